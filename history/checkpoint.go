@@ -1,0 +1,131 @@
+package history
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// DefaultInterval is the least distance between a log's checkpoints.
+const DefaultInterval = 1024
+
+// Checkpoint is where a log stood after the record at Pos.
+type Checkpoint struct {
+	Pos   Pos
+	Chain ChainHash
+	State StateHash
+	Cut   []byte // from Cut.AppendBinary
+	// Blind says that a gap lies between the last Restore or Check and Pos, so
+	// that State lacks what the replica did there.
+	Blind bool
+}
+
+// AppendBinary appends the position, the two hashes, Blind and the cut.
+func (c *Checkpoint) AppendBinary(b []byte) ([]byte, error) {
+	b = appendState(append(binary.AppendUvarint(b, uint64(c.Pos)), c.Chain[:]...), c.State)
+	var blind byte
+	if c.Blind {
+		blind = 1
+	}
+	return appendText(append(b, blind), c.Cut), nil
+}
+
+// UnmarshalBinary reads what AppendBinary wrote.
+func (c *Checkpoint) UnmarshalBinary(encoded []byte) error {
+	in := reader{rest: encoded}
+	c.Pos = Pos(in.uvarint())
+	copy(c.Chain[:], in.take(uint64(len(c.Chain))))
+	c.State, c.Blind, c.Cut = in.state(), in.byte() != 0, append([]byte(nil), in.text()...)
+	return in.finish()
+}
+
+// Progress follows a log record by record. It leaves the chain to a Chainer,
+// since most readers have no use for it.
+type Progress struct {
+	Pos   Pos
+	State StateHash
+	Cut   *Cut
+	Blind bool
+}
+
+// Resume returns the progress at a checkpoint. The zero Checkpoint is a log's start.
+func Resume(origins *Origins, c Checkpoint) (*Progress, error) {
+	cut, err := ReadCut(origins, c.Cut)
+	if err != nil {
+		return nil, err
+	}
+	return &Progress{Pos: c.Pos, State: c.State, Cut: cut, Blind: c.Blind}, nil
+}
+
+// Advance moves past the log's next record, and reports whether that was an
+// event which the replica had applied before.
+func (p *Progress) Advance(r *Record) (repeat bool, err error) {
+	p.Blind = r.Kind == Event && (p.Blind || r.Pos != p.Pos+1)
+	p.Pos, p.State = r.Pos, p.State.After(r)
+	origins := p.Cut.origins
+	switch r.Kind {
+	case Restore:
+		cut, err := ReadCut(origins, r.Extra.Cut)
+		if err != nil {
+			return false, err
+		}
+		p.Cut = cut
+	case Event:
+		if !p.Cut.Add(origins.Dot(r.ID)) {
+			return true, nil
+		}
+		for _, parent := range r.Parents {
+			p.Cut.Mention(origins.Dot(parent))
+		}
+	case Check:
+	}
+	return false, nil
+}
+
+// CheckpointDue reports whether a checkpoint belongs after r, the record that
+// p has just passed. Checkpoints thin out by powers of two as the cut grows,
+// which bounds their cost a record and keeps replicas' checkpoints aligned.
+func (p *Progress) CheckpointDue(r *Record, interval uint64) bool {
+	if r.Kind == Restore {
+		return true
+	}
+	if uint64(p.Pos)%interval != 0 {
+		return false
+	}
+	thinning := uint64(1) << bits.Len64(2*uint64(p.Cut.Weight())/DefaultInterval)
+	return uint64(p.Pos)/interval%thinning == 0
+}
+
+// Checkpoint freezes p, whose chain hash is given.
+func (p *Progress) Checkpoint(chain ChainHash) Checkpoint {
+	return Checkpoint{Pos: p.Pos, Chain: chain, State: p.State, Cut: p.Cut.Bytes(), Blind: p.Blind}
+}
+
+// Span is a run of one log's records at consecutive positions.
+type Span struct {
+	Replica string
+	// Epoch is the writer's claim on the log. A higher one supersedes what a
+	// lower one left unacknowledged.
+	Epoch uint64
+	// Gap counts the positions just before the first record that the recorder
+	// declared as never captured. The chain runs on across them.
+	Gap         uint64
+	Prev, Chain ChainHash // before the first record, and after the last
+	Records     []Record  // never empty
+	Checkpoints []Checkpoint
+}
+
+// First is the position of the span's first record.
+func (s *Span) First() Pos { return s.Records[0].Pos }
+
+// Last is the position of the span's last record.
+func (s *Span) Last() Pos { return s.Records[len(s.Records)-1].Pos }
+
+// ChainAt computes the chain hash after the span's record at pos.
+func (s *Span) ChainAt(pos Pos) ChainHash {
+	var chainer Chainer
+	chain := s.Prev
+	for i := range s.Records[:pos+1-s.First()] {
+		chain = chainer.NextRecord(chain, &s.Records[i])
+	}
+	return chain
+}

@@ -1,0 +1,286 @@
+package history
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// Cut is a set of events: those that a replica has applied. For each origin it
+// keeps the highest number that it has heard of, as an event or as a parent,
+// and the holes: numbers up to that one that were not applied. Under causal
+// delivery there are no holes.
+type Cut struct {
+	origins *Origins
+	top     []uint64
+	holes   map[uint32][]hole // sorted, and neither touching nor empty
+}
+
+// hole is an inclusive range of one origin's numbers.
+type hole struct{ from, to uint64 }
+
+// NewCut returns an empty cut.
+func NewCut(origins *Origins) *Cut { return &Cut{origins: origins} }
+
+// Origins returns the numbering that the cut's dots use.
+func (c *Cut) Origins() *Origins { return c.origins }
+
+// Clone returns an independent copy.
+func (c *Cut) Clone() *Cut {
+	clone := &Cut{origins: c.origins, top: slices.Clone(c.top)}
+	for origin, holes := range c.holes {
+		clone.setHoles(origin, slices.Clone(holes))
+	}
+	return clone
+}
+
+// Reaches reports whether the event is in the cut or is one of its holes.
+func (c *Cut) Reaches(d Dot) bool { return d.Seq <= c.topOf(d.Origin) }
+
+// Has reports whether the event is in the cut.
+func (c *Cut) Has(d Dot) bool {
+	if !c.Reaches(d) {
+		return false
+	}
+	if len(c.holes) == 0 {
+		return true
+	}
+	_, inHole := findHole(c.holes[d.Origin], d.Seq)
+	return !inHole
+}
+
+// Add puts an event in the cut, and reports whether it was new.
+func (c *Cut) Add(d Dot) bool {
+	if !c.Reaches(d) {
+		c.Mention(Dot{Origin: d.Origin, Seq: d.Seq - 1})
+		c.setTop(d)
+		return true
+	}
+	holes := c.holes[d.Origin]
+	i, inHole := findHole(holes, d.Seq)
+	if inHole {
+		halves := []hole{{holes[i].from, d.Seq - 1}, {d.Seq + 1, holes[i].to}}
+		halves = slices.DeleteFunc(halves, func(h hole) bool { return h.from > h.to })
+		c.setHoles(d.Origin, slices.Replace(holes, i, i+1, halves...))
+	}
+	return inHole
+}
+
+// AddThrough puts an event in the cut, with all its origin's earlier ones.
+func (c *Cut) AddThrough(d Dot) {
+	other := NewCut(c.origins)
+	if len(c.holes[d.Origin]) > 0 {
+		other.setTop(d)
+		*c = *c.Union(other)
+	} else if !c.Reaches(d) {
+		c.setTop(d)
+	}
+}
+
+// Mention notes that an event exists. If it is not in the cut, it is a hole.
+func (c *Cut) Mention(d Dot) {
+	if top := c.topOf(d.Origin); d.Seq > top {
+		c.setHoles(d.Origin, appendHole(c.holes[d.Origin], hole{top + 1, d.Seq}))
+		c.setTop(d)
+	}
+}
+
+// Size counts the events in the cut.
+func (c *Cut) Size() uint64 {
+	var size uint64
+	for _, top := range c.top {
+		size += top
+	}
+	for first, last := range c.Holes() {
+		size -= last - first.Seq + 1
+	}
+	return size
+}
+
+// HasHoles reports whether the cut has heard of an event that it lacks.
+func (c *Cut) HasHoles() bool { return len(c.holes) > 0 }
+
+// Holes yields the first event and the last number of each hole, in no fixed order.
+func (c *Cut) Holes() iter.Seq2[Dot, uint64] {
+	return func(yield func(Dot, uint64) bool) {
+		for origin, holes := range c.holes {
+			for _, h := range holes {
+				if !yield(Dot{Origin: origin, Seq: h.from}, h.to) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Tops yields the highest event heard of from each origin.
+func (c *Cut) Tops() iter.Seq[Dot] {
+	return func(yield func(Dot) bool) {
+		for origin, top := range c.top {
+			if top > 0 && !yield(Dot{Origin: uint32(origin), Seq: top}) {
+				return
+			}
+		}
+	}
+}
+
+// Filled returns the cut with its holes filled in.
+func (c *Cut) Filled() *Cut { return &Cut{origins: c.origins, top: slices.Clone(c.top)} }
+
+// Union returns the events in either cut.
+func (c *Cut) Union(other *Cut) *Cut {
+	return c.combine(other, func(a, b uint64) uint64 { return max(a, b) }, func(a, b bool) bool { return a || b })
+}
+
+// Intersect returns the events in both cuts.
+func (c *Cut) Intersect(other *Cut) *Cut {
+	return c.combine(other, func(a, b uint64) uint64 { return min(a, b) }, func(a, b bool) bool { return a && b })
+}
+
+// Without returns the events in c that are not in other.
+func (c *Cut) Without(other *Cut) *Cut {
+	return c.combine(other, func(a, _ uint64) uint64 { return a }, func(a, b bool) bool { return a && !b })
+}
+
+// Contains reports whether every event of other is in c.
+func (c *Cut) Contains(other *Cut) bool { return c.Intersect(other).Size() == other.Size() }
+
+func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a, b bool) bool) *Cut {
+	out := &Cut{origins: c.origins, top: make([]uint64, max(len(c.top), len(other.top)))}
+	var edges []uint64 // membership can change only just after one of these
+	for i := range out.top {
+		origin := uint32(i)
+		mine, theirs := c.topOf(origin), other.topOf(origin)
+		out.top[i] = pickTop(mine, theirs)
+		edges = append(edges[:0], mine, theirs)
+		for _, h := range slices.Concat(c.holes[origin], other.holes[origin]) {
+			edges = append(edges, h.from-1, h.to)
+		}
+		slices.Sort(edges)
+		from := uint64(1)
+		for _, edge := range edges {
+			to, first := min(edge, out.top[i]), Dot{Origin: origin, Seq: from}
+			if to >= from && !keep(c.Has(first), other.Has(first)) {
+				out.setHoles(origin, appendHole(out.holes[origin], hole{from, to}))
+			}
+			from = to + 1
+		}
+	}
+	return out
+}
+
+// Weight is the number of entries that the cut takes to store.
+func (c *Cut) Weight() int {
+	weight := 0
+	for range c.Tops() {
+		weight++
+	}
+	for _, holes := range c.holes {
+		weight += len(holes)
+	}
+	return weight
+}
+
+// AppendBinary appends the cut's one encoding: a count, the origins' names in
+// order, and then for each its top, a count, and its holes as distances.
+func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
+	type entry struct {
+		ID
+		holes []hole
+	}
+	var entries []entry
+	for top := range c.Tops() {
+		entries = append(entries, entry{c.origins.ID(top), c.holes[top.Origin]})
+	}
+	slices.SortFunc(entries, func(x, y entry) int { return strings.Compare(x.Origin, y.Origin) })
+	b = binary.AppendUvarint(b, uint64(len(entries)))
+	for _, e := range entries {
+		b = appendText(b, e.Origin)
+	}
+	for _, e := range entries {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Seq), uint64(len(e.holes)))
+		next := uint64(1)
+		for _, h := range e.holes {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, h.from-next), h.to-h.from)
+			next = h.to + 2
+		}
+	}
+	return b, nil
+}
+
+// Bytes returns the cut's encoding.
+func (c *Cut) Bytes() []byte {
+	b, _ := c.AppendBinary(nil)
+	return b
+}
+
+// ReadCut decodes a cut. No bytes are the empty cut.
+func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
+	c, in := NewCut(origins), reader{rest: encoded}
+	if len(encoded) == 0 {
+		return c, nil
+	}
+	names := make([]string, in.count())
+	for i := range names {
+		if names[i] = in.string(); i > 0 && names[i] <= names[i-1] {
+			return nil, ErrMalformed
+		}
+	}
+	for _, name := range names {
+		top := origins.Dot(ID{Origin: name, Seq: in.uvarint()})
+		if top.Seq > MaxPos {
+			return nil, ErrMalformed
+		}
+		c.setTop(top)
+		next := uint64(1)
+		for n := in.count(); n > 0; n-- {
+			skip, extent := in.uvarint(), in.uvarint()
+			if skip > MaxPos || extent > MaxPos || next+skip+extent > top.Seq {
+				return nil, ErrMalformed
+			}
+			c.setHoles(top.Origin, append(c.holes[top.Origin], hole{next + skip, next + skip + extent}))
+			next += skip + extent + 2
+		}
+	}
+	return c, in.finish()
+}
+
+func (c *Cut) topOf(origin uint32) uint64 {
+	if int(origin) < len(c.top) {
+		return c.top[origin]
+	}
+	return 0
+}
+
+func (c *Cut) setTop(d Dot) {
+	if lack := int(d.Origin) + 1 - len(c.top); lack > 0 {
+		c.top = append(c.top, make([]uint64, lack)...)
+	}
+	c.top[d.Origin] = d.Seq
+}
+
+func (c *Cut) setHoles(origin uint32, holes []hole) {
+	switch {
+	case len(holes) == 0:
+		delete(c.holes, origin)
+	case c.holes == nil:
+		c.holes = map[uint32][]hole{origin: holes}
+	default:
+		c.holes[origin] = holes
+	}
+}
+
+func findHole(holes []hole, seq uint64) (int, bool) {
+	i := sort.Search(len(holes), func(i int) bool { return holes[i].to >= seq })
+	return i, i < len(holes) && holes[i].from <= seq
+}
+
+func appendHole(holes []hole, h hole) []hole {
+	if last := len(holes) - 1; last >= 0 && holes[last].to+1 == h.from {
+		holes[last].to = h.to
+		return holes
+	}
+	return append(holes, h)
+}

@@ -1,0 +1,105 @@
+package history
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+// StateHash is the sum, modulo 2^128, of KeyHash over a replica's keys. The
+// empty state's is zero.
+type StateHash struct{ Hi, Lo uint64 }
+
+// KeyHash is one key's term in the state hash. An absent key adds nothing.
+func KeyHash(key string, value []byte) StateHash {
+	if len(value) == 0 {
+		return StateHash{}
+	}
+	return StateHash(xxh3.Hash128Seed(value, xxh3.HashString(key)))
+}
+
+// Add returns h + other.
+func (h StateHash) Add(other StateHash) StateHash {
+	lo, carry := bits.Add64(h.Lo, other.Lo, 0)
+	return StateHash{Hi: h.Hi + other.Hi + carry, Lo: lo}
+}
+
+// Sub returns h - other.
+func (h StateHash) Sub(other StateHash) StateHash {
+	lo, borrow := bits.Sub64(h.Lo, other.Lo, 0)
+	return StateHash{Hi: h.Hi - other.Hi - borrow, Lo: lo}
+}
+
+// Replace returns the hash after key has gone from one value to another.
+func (h StateHash) Replace(key string, before, after []byte) StateHash {
+	return h.Sub(KeyHash(key, before)).Add(KeyHash(key, after))
+}
+
+// After returns the state hash after a record, given the one before it.
+func (h StateHash) After(r *Record) StateHash {
+	if r.Kind != Event {
+		return r.Extra.State
+	}
+	for i := range r.Changes {
+		c := &r.Changes[i]
+		h = h.Replace(c.Key, c.Before, c.After)
+	}
+	return h
+}
+
+func (h StateHash) String() string { return fmt.Sprintf("%016x%016x", h.Hi, h.Lo) }
+
+// MarshalText writes 32 hexadecimal digits.
+func (h StateHash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText reads 32 hexadecimal digits.
+func (h *StateHash) UnmarshalText(text []byte) error {
+	raw, err := hex.DecodeString(string(text))
+	if err != nil || len(raw) != 16 {
+		return fmt.Errorf("%.80q is not a state hash: want 32 hexadecimal digits", text)
+	}
+	*h = StateHash{Hi: binary.BigEndian.Uint64(raw), Lo: binary.BigEndian.Uint64(raw[8:])}
+	return nil
+}
+
+// ChainHash binds a record to every record before it, and to its room and
+// replica. It is SHA-256, cut to 128 bits, and does not depend on batching.
+type ChainHash [16]byte
+
+// ChainStart is the chain hash before a log's first record.
+func ChainStart(room, replica string) ChainHash {
+	sum := sha256.Sum256(appendText(appendText([]byte("splitpoint chain 1"), room), replica))
+	return ChainHash(sum[:16])
+}
+
+// Chainer extends chains. It only holds scratch space, so one serves any
+// number of logs, on one goroutine.
+type Chainer struct{ scratch []byte }
+
+// Next returns the chain hash after the record at pos, whose content is as
+// Record.AppendContent wrote it.
+func (c *Chainer) Next(prev ChainHash, pos Pos, content []byte) ChainHash {
+	c.scratch = append(c.begin(prev, pos), content...)
+	return c.finish()
+}
+
+// NextRecord is Next for a decoded record.
+func (c *Chainer) NextRecord(prev ChainHash, r *Record) ChainHash {
+	c.scratch = r.AppendContent(c.begin(prev, r.Pos))
+	return c.finish()
+}
+
+func (c *Chainer) begin(prev ChainHash, pos Pos) []byte {
+	return binary.AppendUvarint(append(c.scratch[:0], prev[:]...), uint64(pos))
+}
+
+func (c *Chainer) finish() ChainHash {
+	sum := sha256.Sum256(c.scratch)
+	return ChainHash(sum[:16])
+}
+
+func (h ChainHash) String() string { return hex.EncodeToString(h[:]) }

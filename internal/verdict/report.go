@@ -1,0 +1,137 @@
+package verdict
+
+import (
+	"encoding/json"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
+)
+
+// Outcome is the verdict in one word.
+type Outcome string
+
+// The outcomes.
+const (
+	Agree   Outcome = "agree"
+	Split   Outcome = "split"
+	Refused Outcome = "refused"
+)
+
+// Report is a verdict with its evidence, as `bisect --json` prints it.
+type Report struct {
+	Room     string   `json:"room"`
+	Replicas []string `json:"replicas"`
+	Outcome  Outcome  `json:"outcome"`
+
+	Culprit *Culprit `json:"culprit,omitempty"`
+	Lasting *Culprit `json:"lasting,omitempty"`
+	// Quick says that the culprit comes from bisection alone: it is a real
+	// split, but an earlier one has not been ruled out.
+	Quick bool `json:"quick,omitempty"`
+
+	Reason  source.Reason `json:"reason,omitempty"`
+	Detail  string        `json:"detail,omitempty"` // the reason, as a sentence
+	Missing []Missing     `json:"missing,omitempty"`
+
+	Logs   []Log    `json:"logs,omitempty"`
+	Probes []Probe  `json:"probes,omitempty"`
+	Notes  []string `json:"notes,omitempty"`
+
+	Reducer    string     `json:"reducer"`
+	Replayed   int64      `json:"replayed"`
+	BytesRead  int64      `json:"bytes_read"`
+	Examined   int64      `json:"examined"` // events that this query compared, once for each pair of replicas
+	Background Background `json:"background"`
+}
+
+// Background is the sweeper's earlier work that the verdict rests on.
+type Background struct {
+	Examined int64 `json:"examined"`
+	Replayed int64 `json:"replayed"`
+}
+
+// Missing is a range that stands in the way of a verdict.
+type Missing struct {
+	Replica string        `json:"replica"`
+	From    history.Pos   `json:"from"`
+	To      *history.Pos  `json:"to"` // nil where the end is unknown
+	Reason  source.Reason `json:"-"`
+}
+
+// Log is the extent of one compared replica's log.
+type Log struct {
+	Replica string      `json:"replica"`
+	From    history.Pos `json:"from"`
+	To      history.Pos `json:"to"`
+}
+
+// Probe is one comparison of two replicas' state hashes at a constructed cut.
+type Probe struct {
+	Replicas [2]string            `json:"replicas"`
+	Events   uint64               `json:"events"` // the size of the cut
+	Hashes   [2]history.StateHash `json:"hashes"`
+}
+
+// Kind is what happened at a split.
+type Kind string
+
+// The kinds of split.
+const (
+	Misapplied Kind = "misapplied"
+	Order      Kind = "order"
+	Content    Kind = "content"
+	Duplicate  Kind = "duplicate"
+	Skipped    Kind = "skipped"
+	Drift      Kind = "drift"
+)
+
+// Culprit is one split.
+type Culprit struct {
+	ID      *history.ID `json:"id"` // nil for drift
+	Kind    Kind        `json:"kind"`
+	Replica string      `json:"replica,omitempty"`
+	Keys    []string    `json:"keys"`
+	// Positions says where each replica applied the event. On the replica of a
+	// duplicate that is the repeat, and for drift it is the end of Between.
+	Positions map[string]history.Pos `json:"positions"`
+	Healed    bool                   `json:"healed"`
+
+	With          *history.ID            `json:"with,omitempty"`           // order: the other event
+	WithPositions map[string]history.Pos `json:"with_positions,omitempty"` // order
+	Between       *[2]history.Pos        `json:"between,omitempty"`        // drift; 0 is the log's start
+	Original      history.Pos            `json:"original,omitempty"`       // duplicate: the first application
+	Cause         string                 `json:"cause,omitempty"`          // drift: "restore" or "check", where one of these exposed it
+
+	Evidence Evidence `json:"evidence"`
+}
+
+// Evidence is what the proof of a culprit saw.
+type Evidence struct {
+	// Pair is the two replicas between which the split was proved: the one
+	// whose values are Expected, and then the one whose values are Actual.
+	Pair   [2]string `json:"pair"`
+	Values []Value   `json:"values,omitempty"`
+	// Payloads holds the event's payload, and Builds the reducer build that
+	// applied it, on each replica of the pair that has it.
+	Payloads    map[string]json.RawMessage `json:"payloads,omitempty"`
+	Builds      map[string]string          `json:"builds,omitempty"`
+	WithPayload json.RawMessage            `json:"with_payload,omitempty"` // order
+	// Reproduced counts the events near the culprit on which the reducer was
+	// tried and gave what the replicas recorded.
+	Reproduced int `json:"reproduced"`
+}
+
+// Value is one key at a split, as JSON. What Expected and Actual are depends on the kind:
+//
+//	misapplied  what the reducer gives; what the replica recorded
+//	order       the two events from Before in Pair[0]'s order; in Pair[1]'s
+//	content     Pair[0]'s payload applied to Before; Pair[1]'s
+//	duplicate   the value before the repeat; after it
+//	skipped     the value after the event on Pair[0]; the value without it
+//	drift       what the last event left; what the next one found
+type Value struct {
+	Key      string          `json:"key"`
+	Before   json.RawMessage `json:"before"`
+	Expected json.RawMessage `json:"expected"`
+	Actual   json.RawMessage `json:"actual"`
+}

@@ -1,0 +1,35 @@
+// Package reducer is how the debugger learns what an event should have done.
+package reducer
+
+import (
+	"errors"
+
+	"example.com/splitpoint/history"
+)
+
+// Event is what a reducer is told about an event.
+type Event struct {
+	ID      history.ID
+	Payload []byte // canonical JSON
+	Build   string // the build that applied it on the replica being replayed
+}
+
+// Reducer replays events. It must be deterministic and safe for concurrent use.
+type Reducer interface {
+	// Name identifies the reducer and its version. The sweeper's work is
+	// reused only by a reducer of the same name, so change the name whenever
+	// the behaviour changes.
+	Name() string
+
+	// Apply sets After in each of keys, from the event and the keys' Before
+	// values. The keys are all those that the event may read or write, in
+	// order. After starts out equal to Before. Values are JSON, and empty where
+	// a key is absent. Apply must not write into the bytes that it is given.
+	//
+	// An error that wraps ErrRejected counts as a replay that failed to
+	// reproduce its record. Any other error ends the query.
+	Apply(event Event, keys []history.Change) error
+}
+
+// ErrRejected says that the reducer doesn't understand an event or a value.
+var ErrRejected = errors.New("the reducer rejects the event")
