@@ -1,0 +1,7 @@
+// Splitpoint captures replicas' histories and names the event at which they
+// first diverged. This build replays through the stand-in reducer, kv.
+package main
+
+import "example.com/splitpoint"
+
+func main() { splitpoint.Main(nil) }

@@ -1,0 +1,63 @@
+package command
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+)
+
+// progressDelay keeps the bar out of work that is over before anyone wonders.
+const progressDelay = 500 * time.Millisecond
+
+// progress is a bar on standard error, drawn only on a terminal. It is safe
+// for concurrent use.
+type progress struct {
+	terminal *os.File // nil if nothing is to be drawn
+	label    string
+	start    time.Time
+
+	mu      sync.Mutex
+	bar     *progressbar.ProgressBar
+	stopped bool
+}
+
+// startProgress begins a bar. Stop it before printing anything else.
+func (app *App) startProgress(label string) *progress {
+	p := &progress{label: label, start: time.Now()}
+	if file, ok := app.Stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+		p.terminal = file
+	}
+	return p
+}
+
+// Update says how far the work has got, in any unit. The total may change.
+func (p *progress) Update(done, total int64) {
+	if p.terminal == nil || total <= 0 || time.Since(p.start) < progressDelay {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopped {
+		return
+	}
+	const steps = 1000
+	if p.bar == nil {
+		p.bar = progressbar.NewOptions(steps, progressbar.OptionSetWriter(p.terminal),
+			progressbar.OptionSetDescription(p.label), progressbar.OptionThrottle(100*time.Millisecond))
+	}
+	// The library stops drawing a bar that has once been full. A bar that can't be drawn fails no work.
+	_ = p.bar.Set(min(int(steps*float64(done)/float64(total)), steps-1))
+}
+
+// Stop erases the bar. It may be called again.
+func (p *progress) Stop() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bar != nil && !p.stopped {
+		_ = p.bar.Clear()
+	}
+	p.stopped = true
+}

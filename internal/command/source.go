@@ -1,0 +1,104 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/source"
+)
+
+// The environment's defaults for --cluster and --local.
+const (
+	envCluster = "SPLITPOINT_CLUSTER"
+	envLocal   = "SPLITPOINT_LOCAL"
+)
+
+// sourceFlags says where history lies. Once the command runs, exactly one is set.
+type sourceFlags struct {
+	cluster string // a cluster.json
+	local   string // a folder or an exported file
+}
+
+// addSourceFlags gives cmd --cluster and --local, and takes over its PreRunE.
+func addSourceFlags(cmd *cobra.Command) *sourceFlags {
+	from := addClusterFlag(cmd)
+	cmd.Flags().StringVar(&from.local, "local", "", "a folder or an exported file at `PATH`, in place of a cluster (default $"+envLocal+")")
+	return from
+}
+
+// addClusterFlag is addSourceFlags for a command that needs a cluster.
+func addClusterFlag(cmd *cobra.Command) *sourceFlags {
+	from := new(sourceFlags)
+	cmd.Flags().StringVar(&from.cluster, "cluster", "", "the `FILE` that describes a running cluster (default $"+envCluster+")")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return from.settle(cmd) }
+	return from
+}
+
+// settle applies the environment's default, unless a flag was given: an empty
+// shell variable in a flag must not send a command to another source.
+func (from *sourceFlags) settle(cmd *cobra.Command) error {
+	flags := cmd.Flags()
+	takesLocal := flags.Lookup("local") != nil
+	if !flags.Changed("cluster") && !flags.Changed("local") {
+		from.cluster = os.Getenv(envCluster)
+		if takesLocal {
+			from.local = os.Getenv(envLocal)
+		}
+	}
+	switch {
+	case from.cluster != "" && from.local != "":
+		return usagef("give one source, not both the cluster %q and the local %q", from.cluster, from.local)
+	case from.cluster != "" || from.local != "":
+		return nil
+	case takesLocal:
+		return usagef("no source: give --cluster FILE or --local PATH, or set %s or %s", envCluster, envLocal)
+	default:
+		return usagef("no cluster: give --cluster FILE, or set %s", envCluster)
+	}
+}
+
+// args returns the flag that names this source, for a command that we suggest.
+func (from *sourceFlags) args() []string {
+	if from.cluster != "" {
+		return []string{"--cluster", from.cluster}
+	}
+	return []string{"--local", from.local}
+}
+
+// openedSource is a source that holds files or connections.
+type openedSource interface {
+	source.Source
+	Close() error
+}
+
+// openSource opens history for reading. The caller closes it.
+func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
+	if from.cluster != "" {
+		return openCluster(ctx, from.cluster)
+	}
+	info, err := os.Stat(from.local)
+	if err != nil {
+		return nil, err
+	}
+	if info.IsDir() {
+		return openFolder(from.local)
+	}
+	return openFile(from.local)
+}
+
+func openCluster(_ context.Context, _ string) (openedSource, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// openFolder opens a folder that `record --local` wrote, or a node's data.
+func openFolder(_ string) (openedSource, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// openFile opens an export or a case.
+func openFile(_ string) (openedSource, error) {
+	return nil, errors.ErrUnsupported
+}
