@@ -1,0 +1,35 @@
+package block
+
+import (
+	"fmt"
+
+	"example.com/splitpoint/history"
+)
+
+// The checkpoints of all spans form one section, since their cuts are alike.
+// Each is a length and then history.Checkpoint's own encoding.
+func appendCheckpoints(b []byte, spans []history.Span) []byte {
+	var plain, one []byte
+	for i := range spans {
+		for _, c := range spans[i].Checkpoints {
+			one, _ = c.AppendBinary(one[:0])
+			plain = appendText(plain, one)
+		}
+	}
+	return appendSection(b, plain)
+}
+
+func (b *Block) readCheckpoints() ([][]history.Checkpoint, error) {
+	in := b.checkpoints.expand()
+	checkpoints := make([][]history.Checkpoint, len(b.Extents))
+	for i := range b.Extents {
+		for _, pos := range b.Extents[i].Checkpoints {
+			var c history.Checkpoint
+			if c.UnmarshalBinary(in.text()) != nil || c.Pos != pos {
+				return nil, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
+			}
+			checkpoints[i] = append(checkpoints[i], c)
+		}
+	}
+	return checkpoints, nil
+}
