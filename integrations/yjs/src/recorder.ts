@@ -1,0 +1,68 @@
+import { spawn, type ChildProcessByStdio } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import type { Readable, Writable } from "node:stream";
+
+/** Takes history lines. */
+export interface Sink {
+  /** Returns false if the line was dropped, which leaves a gap in its log. */
+  write(line: string): boolean;
+}
+
+/** Says that a log is saved up to a position. */
+export interface Saved {
+  room: string;
+  replica: string;
+  saved: number;
+}
+
+export interface RecorderOptions {
+  /** The program to run. The default is `splitpoint`. */
+  program?: string;
+  /** Lines are dropped while this much waits for the program. The default is 256 MiB. */
+  maxWaitingBytes?: number;
+  onSaved?: (saved: Saved) => void;
+  /** Called at once if the program fails. The default emits a process warning. */
+  onError?: (error: Error) => void;
+}
+
+/** Runs `splitpoint record`. One serves any number of replicas, and never blocks them. */
+export class Recorder implements Sink {
+  readonly #child: ChildProcessByStdio<Writable, Readable, null>;
+  readonly #maxWaitingBytes: number;
+  readonly #ended: Promise<void>;
+  #dropped = 0;
+
+  /** `source` is `["--cluster", FILE]` or `["--local", FOLDER]`, with any other flags of `record`. */
+  constructor(source: string[], options: RecorderOptions = {}) {
+    this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
+    this.#child = spawn(options.program ?? "splitpoint", ["record", ...source], { stdio: ["pipe", "pipe", "inherit"] });
+    this.#child.stdin.on("error", () => undefined); // the exit status says more than a broken pipe does
+    createInterface({ input: this.#child.stdout }).on("line", (line) => options.onSaved?.(JSON.parse(line) as Saved));
+    this.#ended = once(this.#child, "close").then(([status, signal]) => {
+      if (status !== 0) throw new Error(`splitpoint record ended with ${String(status ?? signal)}`);
+    });
+    this.#ended.catch(options.onError ?? process.emitWarning.bind(process));
+  }
+
+  write(line: string): boolean {
+    const input = this.#child.stdin;
+    if (!input.writable || input.writableLength > this.#maxWaitingBytes) {
+      this.#dropped++;
+      return false;
+    }
+    input.write(line + "\n");
+    return true;
+  }
+
+  /** Closes the logs. It resolves only if every line was saved. */
+  async close(): Promise<void> {
+    // A clean close would pass off a log whose last lines were dropped as complete.
+    // A killed recorder leaves its logs silent, which the debugger refuses.
+    if (this.#dropped > 0) this.#child.kill("SIGKILL");
+    else this.#child.stdin.end();
+    await this.#ended.finally(() => {
+      if (this.#dropped > 0) throw new Error(`${this.#dropped} history lines were dropped`);
+    });
+  }
+}

@@ -1,0 +1,97 @@
+import { hash } from "node:crypto";
+import * as Y from "yjs";
+
+const termOf = (...parts: unknown[]): bigint => BigInt("0x" + hash("sha256", JSON.stringify(parts)).slice(0, 32));
+
+/**
+ * A document's hash, at a cost that follows each transaction's size.
+ *
+ * It sums one term for each live element (a character, a value, a format mark)
+ * and one for each client's clock. The tombstones are exactly the ids below
+ * the clocks that aren't live, so they are covered without being visited.
+ * Nothing depends on how Yjs has split or merged its items, or on garbage collection.
+ */
+export class YjsHash {
+  readonly #doc: Y.Doc;
+  readonly #clients = new Map<number, { clock: number; terms: Map<number, bigint> }>();
+  #sum = 0n;
+
+  constructor(doc: Y.Doc) {
+    this.#doc = doc;
+    this.update([]);
+  }
+
+  toString(): string {
+    return BigInt.asUintN(128, this.#sum).toString(16).padStart(32, "0");
+  }
+
+  /** Takes in all new elements, and what the transactions deleted. */
+  update(transactions: Y.Transaction[]): void {
+    for (const client of this.#doc.store.clients.keys()) {
+      const known = this.#client(client);
+      const clock = Y.getState(this.#doc.store, client);
+      if (clock === known.clock) continue;
+      this.#sum += termOf(client, clock) - (known.clock > 0 ? termOf(client, known.clock) : 0n);
+      this.#refreshAround(client, known.clock, clock);
+      known.clock = clock;
+    }
+    for (const { deleteSet } of transactions) {
+      for (const [client, ranges] of deleteSet.clients) {
+        for (const { clock, len } of ranges) this.#refreshAround(client, clock, clock + len);
+      }
+    }
+  }
+
+  // Neighbours change too: the right one gets a new left, and a split surrogate pair is rewritten.
+  #refreshAround(client: number, from: number, to: number): void {
+    for (const struct of this.#structs(client, from, to)) {
+      this.#refresh(struct, Math.max(from - 1, struct.id.clock), Math.min(to + 1, struct.id.clock + struct.length));
+      if (!(struct instanceof Y.Item)) continue;
+      const { left, right } = struct;
+      if (left) this.#refresh(left, left.lastId.clock, left.lastId.clock + 1);
+      if (right) this.#refresh(right, right.id.clock, right.id.clock + 1);
+    }
+  }
+
+  *#structs(client: number, from: number, to: number): Generator<Y.Item | Y.GC> {
+    const structs = this.#doc.store.clients.get(client) ?? [];
+    for (let i = Y.findIndexSS(structs, from), struct; (struct = structs[i]) && struct.id.clock < to; i++) yield struct;
+  }
+
+  #refresh(struct: Y.Item | Y.GC, from: number, to: number): void {
+    const { terms } = this.#client(struct.id.client);
+    for (let clock = from; clock < to; clock++) {
+      this.#sum -= terms.get(clock) ?? 0n;
+      if (struct instanceof Y.Item && !struct.deleted) {
+        const term = elementTerm(struct, clock - struct.id.clock);
+        terms.set(clock, term);
+        this.#sum += term;
+      } else {
+        terms.delete(clock);
+      }
+    }
+  }
+
+  #client(client: number): { clock: number; terms: Map<number, bigint> } {
+    let known = this.#clients.get(client);
+    if (!known) this.#clients.set(client, (known = { clock: 0, terms: new Map() }));
+    return known;
+  }
+}
+
+/** Covers an element's id, place and content. Its left neighbour may be a tombstone. */
+function elementTerm(item: Y.Item, offset: number): bigint {
+  const { client, clock } = item.id;
+  const left = offset > 0 ? Y.createID(client, clock + offset - 1) : item.left?.lastId;
+  const parent = item.parent as Y.AbstractType<unknown>;
+  const place = parent._item?.id ?? Y.findRootTypeKey(parent);
+  return termOf(client, clock + offset, place, item.parentSub, left, item.content.getRef(), contentAt(item, offset));
+}
+
+function contentAt({ content }: Y.Item, offset: number): string {
+  if (content instanceof Y.ContentString) return content.str.charAt(offset);
+  const encoder = new Y.UpdateEncoderV1();
+  if (content instanceof Y.ContentAny || content instanceof Y.ContentJSON) encoder.writeAny(content.arr[offset]);
+  else content.write(encoder, 0); // the other kinds hold one element
+  return Buffer.from(encoder.toUint8Array()).toString("base64");
+}

@@ -1,0 +1,122 @@
+// The lines that replicas write, checked without the splitpoint program.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Recorder, Reducer, yjs, type Sink } from "../src/index.js";
+import { editConcurrently, join, settle, shareClientID, type Member } from "./rooms.js";
+
+interface Line {
+  replica: string;
+  id: string;
+  parents: string[];
+  payload: string;
+  whole: { before: string; after: string; state?: string };
+}
+
+class Lines implements Sink {
+  readonly all: Line[] = [];
+
+  write(line: string): boolean {
+    this.all.push(JSON.parse(line) as Line);
+    return true;
+  }
+
+  of(replica: string): Line[] {
+    return this.all.filter((line) => line.replica === replica);
+  }
+
+  lastHash(replica: string): string | undefined {
+    return this.of(replica).at(-1)?.whole.after;
+  }
+}
+
+/** Replays a log from its snapshots, loading the document afresh for each event, and expects every recorded hash. */
+function assertReplays(log: Line[]): void {
+  const applied = new Set<string>();
+  let state: string | undefined;
+  let hash = log[0]?.whole.before;
+  for (const { id, parents, payload, whole } of log) {
+    assert.ok(!applied.has(id) && parents.every((parent) => applied.has(parent)), `${id} is out of causal order`);
+    applied.add(id);
+    assert.equal(whole.before, hash, `before ${id}`);
+    const answer = new Reducer(yjs).answer({ payload, before: { "*": whole.state ?? state } });
+    assert.ok("after" in answer);
+    ({ "*": state, hash } = answer.after);
+    assert.equal(hash, whole.after, `after ${id}`);
+  }
+}
+
+test("healthy replicas end on one hash, and replay to every recorded one", () => {
+  for (let seed = 1; seed <= 8; seed++) {
+    const lines = new Lines();
+    editConcurrently(join(lines, "room", [1, 2, 3]), seed, 150);
+    for (const replica of ["a", "b", "c"]) {
+      assert.equal(lines.lastHash(replica), lines.lastHash("a"), `seed ${seed}`);
+      assertReplays(lines.of(replica));
+    }
+  }
+});
+
+test("the cleanup that Yjs writes after concurrent formatting is an event", () => {
+  const lines = new Lines();
+  const members = join(lines, "room", [1, 2]);
+  const [a, b] = members as [Member, Member];
+  a.doc.getText("text").insert(0, "hello");
+  settle(members);
+  for (const { doc } of members) doc.getText("text").format(0, 5, { bold: true });
+  settle(members);
+  assert.ok(b.written.length > 1);
+  assertReplays(lines.of("b"));
+});
+
+test("what observers write in response is replayed too", () => {
+  const lines = new Lines();
+  const members = join(lines, "room", [1, 2]);
+  const [a, b] = members as [Member, Member];
+  b.doc.getText("text").observe(() => {
+    b.doc.getMap("map").set("length", b.doc.getText("text").length);
+    b.doc.getArray("list").push(["edited"]);
+  });
+  a.doc.getText("text").insert(0, "remote");
+  b.doc.getText("text").insert(0, "local");
+  settle(members);
+  assert.equal(lines.lastHash("a"), lines.lastHash("b"));
+  assertReplays(lines.of("b"));
+});
+
+test("the hash sees a tombstone that the content hides", () => {
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  a.doc.getMap("map").set("k", 1);
+  a.doc.getMap("map").delete("k");
+  assert.notEqual(lines.lastHash("a"), lines.of("a")[0]?.whole.before);
+});
+
+test("a shared client id splits the hashes, though each log replays", () => {
+  const lines = new Lines();
+  shareClientID(lines, "room");
+  assert.notEqual(lines.lastHash("a"), lines.lastHash("b"));
+  assertReplays(lines.of("a").slice(0, 210));
+});
+
+test("an object changed in place shows between two events, at the next snapshot", () => {
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  const shape = { x: 1 };
+  a.doc.getMap("map").set("shape", shape);
+  shape.x = 2;
+  for (let i = 0; i < 200; i++) a.doc.getText("text").insert(0, "x");
+  const jumps = lines.all.filter((line, i) => i > 0 && line.whole.before !== lines.all[i - 1]?.whole.after);
+  assert.equal(jumps.length, 1);
+  assert.ok(jumps[0]?.whole.state);
+});
+
+test("the reducer rejects what isn't an update", () => {
+  assert.ok("error" in new Reducer(yjs).answer({ payload: "/////w==", before: {} }));
+});
+
+test("a recorder that can't start says so, and doesn't close cleanly", async () => {
+  const errors: Error[] = [];
+  const recorder = new Recorder([], { program: "./no-such-program", onError: (error) => errors.push(error) });
+  await assert.rejects(recorder.close(), /ENOENT/);
+  assert.equal(errors.length, 1);
+});
