@@ -1,0 +1,106 @@
+// Package field writes and reads the pieces that binary formats are made of:
+// varints, and text as a length and then its bytes.
+package field
+
+import (
+	"encoding/binary"
+	"unsafe"
+)
+
+// Uints appends each number as a varint.
+func Uints(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// Text appends a length and then the bytes.
+func Text[T string | []byte](b []byte, text T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// Reader yields zeros after its first failure, so callers check once, at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads b.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Failed reports whether the input was malformed or too short.
+func (r *Reader) Failed() bool { return r.failed }
+
+// Done reports whether all the input was read, with no failure.
+func (r *Reader) Done() bool { return !r.failed && len(r.rest) == 0 }
+
+// Rest returns what is unread, without consuming it.
+func (r *Reader) Rest() []byte { return r.rest }
+
+// Take reads n bytes, which alias the input.
+func (r *Reader) Take(n int) []byte {
+	if uint(n) > uint(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	taken := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return taken
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Hash reads 16 bytes.
+func (r *Reader) Hash() (h [16]byte) {
+	copy(h[:], r.Take(len(h)))
+	return h
+}
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	n, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return n
+}
+
+// Int reads what binary.AppendVarint wrote.
+func (r *Reader) Int() int64 {
+	zigzag := r.Uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// Count reads the length of a list whose items take a byte or more each.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Bytes reads what Text wrote, aliasing the input.
+func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+
+// Text reads what Text wrote, as a copy.
+func (r *Reader) Text() string { return string(r.Bytes()) }
+
+// View is Text without the copy. The input must not change while it is in use.
+func (r *Reader) View() string {
+	b := r.Bytes()
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}

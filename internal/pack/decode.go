@@ -1,0 +1,132 @@
+package pack
+
+import (
+	"crypto/subtle"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
+)
+
+// Decoder opens packs. The zero value is ready. What it returns, names and
+// cuts included, is valid only until its next use.
+type Decoder struct {
+	body     []byte
+	runs     []Run
+	contents [][]byte
+	times    []int64
+	record   history.Record
+	chainer  history.Chainer
+}
+
+// Decode returns a pack's runs, having checked every record and chain.
+func (d *Decoder) Decode(pack []byte) ([]Run, error) {
+	runs, err := d.Open(pack)
+	if err != nil {
+		return nil, err
+	}
+	seal := history.ChainHash(pack[1:])
+	for i := range runs {
+		if err := d.Complete(&runs[i]); err != nil {
+			return nil, err
+		}
+		subtle.XORBytes(seal[:], seal[:], runs[i].Chain[:])
+	}
+	if seal != (history.ChainHash{}) {
+		return nil, ErrChain
+	}
+	return runs, nil
+}
+
+// Open is the cheap half of Decode, for a pack that was checked before. The
+// runs lack their Chain, Restores and own times until they are given to Complete.
+func (d *Decoder) Open(pack []byte) ([]Run, error) {
+	in := field.NewReader(pack)
+	if v := in.Byte(); v != version {
+		return nil, fmt.Errorf("%w: version %d, where this program reads %d", ErrMalformed, v, version)
+	}
+	in.Hash()
+	count := in.Count()
+	prevs := field.NewReader(in.Take(count * len(history.ChainHash{})))
+	if in.Failed() || count > MaxRecords {
+		return nil, ErrMalformed
+	}
+	decompressor := decompressors.Get().(*zstd.Decoder)
+	body, err := decompressor.DecodeAll(in.Rest(), d.body[:0])
+	decompressors.Put(decompressor)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	d.body, d.contents, d.times = body, d.contents[:0], d.times[:0]
+	d.runs = slices.Grow(d.runs[:0], count)[:count]
+	contents := field.NewReader(body)
+	heads := field.NewReader(contents.Bytes())
+	var stamp int64
+	for i := range d.runs {
+		d.runs[i] = Run{Prev: prevs.Hash()}
+		if !d.readRun(&d.runs[i], &heads, &contents, &stamp) {
+			return nil, ErrMalformed
+		}
+	}
+	if !heads.Done() || !contents.Done() {
+		return nil, ErrMalformed
+	}
+	return d.runs, nil
+}
+
+func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) bool {
+	r.Room, r.Replica = heads.View(), heads.View()
+	r.Epoch, r.First, r.Gap = heads.Uint(), history.Pos(heads.Uint()), heads.Uint()
+	records, checkpoints, start := heads.Count(), heads.Count(), len(d.contents)
+	if records == 0 || start+records > MaxRecords || r.Gap >= uint64(r.First) || r.First > history.Pos(history.MaxPos+1-records) ||
+		len(r.Room) > history.MaxNameBytes || len(r.Replica) > history.MaxNameBytes {
+		return false
+	}
+	for range records {
+		d.contents = append(d.contents, contents.Take(int(min(heads.Uint(), MaxBytes))))
+		*stamp += heads.Int()
+		d.times = append(d.times, *stamp*int64(time.Millisecond))
+	}
+	r.Contents, r.Times = slices.Clip(d.contents[start:]), slices.Clip(d.times[start:])
+	for next := r.First; len(r.Checkpoints) < checkpoints; {
+		var c history.Checkpoint
+		if c.UnmarshalBinary(heads.Bytes()) != nil || c.Pos < next || c.Pos > r.Last() {
+			return false
+		}
+		r.Checkpoints, next = append(r.Checkpoints, c), c.Pos+1
+	}
+	return true
+}
+
+// Complete reads the records of a run from Open, and computes its chain.
+func (d *Decoder) Complete(r *Run) error {
+	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
+		return ErrChain
+	}
+	r.Chain, r.Restores = r.Prev, nil
+	checkpoints := r.Checkpoints
+	for i, content := range r.Contents {
+		pos := r.First + history.Pos(i)
+		if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
+			return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
+		}
+		if !d.record.Stamped {
+			r.Times[i] = d.record.Time
+		}
+		if d.record.Kind == history.Restore {
+			r.Restores = append(r.Restores, pos)
+		}
+		r.Chain = d.chainer.Next(r.Chain, pos, content)
+		if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
+			if checkpoints[0].Chain != r.Chain {
+				return ErrChain
+			}
+			checkpoints = checkpoints[1:]
+		}
+	}
+	return nil
+}
