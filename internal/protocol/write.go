@@ -1,0 +1,156 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+
+	"example.com/splitpoint/history"
+)
+
+// MaxBatch is the most logs in one Open or Declare, and MaxDigests the most
+// positions in one Compare.
+const (
+	MaxBatch   = 4096
+	MaxDigests = 1 << 16
+)
+
+// Session names one life of one recorder. It is random.
+type Session [16]byte
+
+// LogID names a log.
+type LogID struct {
+	_             struct{} `cbor:",toarray"`
+	Room, Replica string
+}
+
+// NextEpoch returns an epoch above the given one. Its low bits are random, so
+// that two writers who saw the same epoch don't pick the same next one.
+func NextEpoch(after uint64) uint64 {
+	const randomBits = 40
+	return (after>>randomBits+1)<<randomBits | rand.Uint64N(1<<randomBits)
+}
+
+// OpenRequest starts a run on each of some logs.
+type OpenRequest struct {
+	Session Session
+	Logs    []Opening
+}
+
+// Opening asks for one log.
+type Opening struct {
+	_       struct{} `cbor:",toarray"`
+	Log     LogID
+	Epoch   uint64
+	Members []string // the room's replicas, if the recorder knows them
+}
+
+// OpenReply answers for each log, in order.
+type OpenReply struct{ Logs []Opened }
+
+// Outcome says how a coordinated call went for one log.
+type Outcome struct {
+	_ struct{} `cbor:",toarray"`
+	// Later, unless zero, is a higher epoch that holds the log.
+	Later uint64
+	// Retry, unless empty, says why the call could not be completed for now.
+	Retry string
+}
+
+// Done reports whether the call took effect.
+func (o Outcome) Done() bool { return o.Later == 0 && o.Retry == "" }
+
+// Opened is the answer for one log. Tail and Base count only if Outcome.Done.
+type Opened struct {
+	_       struct{} `cbor:",toarray"`
+	Outcome Outcome
+	// Tail is where the log stands after its last record, all of which is saved.
+	Tail history.Checkpoint
+	// Base is Tail's place, to be declared unless its Pos is zero.
+	Base Base
+	// End is Tail.Pos, or more if the positions between were declared lost. The
+	// next span's Gap counts from Tail.Pos all the same.
+	End history.Pos
+}
+
+// Base is the record after which a run begins.
+type Base struct {
+	_     struct{} `cbor:",toarray"`
+	Pos   history.Pos
+	Chain history.ChainHash
+	Epoch uint64 // of the run that holds the record
+	// Unfenced says that Open could not reach all candidates but one, so that an
+	// earlier run may have saved records beyond Pos. If it has, the log is forked.
+	Unfenced bool
+}
+
+// DeclareRequest saves what writers say about their runs.
+type DeclareRequest struct{ Logs []Declaration }
+
+// Declaration adds to what is known of a run. Zero fields add nothing.
+type Declaration struct {
+	_      struct{} `cbor:",toarray"`
+	Log    LogID
+	Epoch  uint64
+	Base   Base
+	End    history.Pos // the log has positions up to this one, captured or not
+	Closed bool        // and the run adds no more
+}
+
+// DeclareReply answers for each log, in order.
+type DeclareReply struct{ Logs []Outcome }
+
+// Digest stands for a record's content.
+type Digest [16]byte
+
+// DigestOf digests what history.Record.AppendContent wrote.
+func DigestOf(content []byte) Digest {
+	sum := sha256.Sum256(content)
+	return Digest(sum[:16])
+}
+
+// CompareRequest asks whether records at consecutive positions, none of them
+// past the run's Base, are those that were saved.
+type CompareRequest struct {
+	Log     LogID
+	From    history.Pos
+	Digests []Digest
+}
+
+// CompareReply counts the leading records that are as saved, or past
+// retention. If that is not all, the next one differs or was never captured.
+type CompareReply struct {
+	Same  int
+	InGap bool // the next one lies in a gap, which can't be filled afterwards
+}
+
+// AppendReply acknowledges all of a pack's spans but those listed.
+type AppendReply struct {
+	Map     uint64 // the version of the node's map
+	Refused []Refusal
+}
+
+// Refusal says that a node has not taken a span.
+type Refusal struct {
+	Span   int    // its index in the pack
+	Fenced bool   // a later run has the log; otherwise the span contradicts what the node holds
+	Detail string // for people
+}
+
+// VouchRequest echoes a token, and waits for the next: about two seconds, or
+// less when a query needs it. With no Echo it returns at once.
+type VouchRequest struct {
+	Session Session
+	Echo    Token
+}
+
+// VouchReply carries the next token.
+type VouchReply struct {
+	Token Token
+	Map   uint64 // the version of the node's map
+}
+
+// Token is a moment in one life of one node. Only that node can read it.
+type Token struct {
+	Life   uint64
+	Serial uint64
+}
