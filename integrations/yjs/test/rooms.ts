@@ -51,7 +51,7 @@ export function editConcurrently(members: Member[], seed: number, edits: number)
     const choice = below(4);
     if (choice === 0) text.delete(at, length);
     else if (choice === 1) text.format(at, length, { bold: below(2) ? true : null });
-    else text.insert(at, below(9) ? "word " : "a😀b", below(2) ? { italic: true } : {});
+    else text.insert(at, below(9) ? "word " : "aéb", below(2) ? { italic: true } : {});
   };
   for (let step = 0; step < edits; step++) {
     const { doc, inbox, replica } = members[below(members.length)] as Member;

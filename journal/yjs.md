@@ -1,0 +1,31 @@
+# Hashing a Yjs document after every event
+
+Yjs can't be split by key and has no content hash. The debugger needs a hash after every event that is equal on replicas that hold the same events, and that the reducer can recompute from a snapshot. Figures are from a shared machine, on Node 20.
+
+## Which hash
+
+Times are for the `friendsforever` text near its end, about 21,000 characters. "Healthy rooms" are 200 seeded rooms of three replicas and 200 concurrent edits each, where one replica has garbage collection off.
+
+| Hash | Cost an event | Sees tombstones | Healthy rooms that differ |
+| --- | --- | --- | --- |
+| The visible content | 0.08 ms, growing with the document | No | 0 |
+| The saved bytes | 0.43 ms, growing with the document | Yes | 0 with one GC setting, 200 with two |
+| A sum of terms, kept up from transactions (chosen) | Follows the transaction; 37 ms from scratch | Yes | 0 |
+
+With the sum, recording `friendsforever` on two replicas took 0.19 ms a line in all: Yjs's own work, the hash, the snapshots and the JSON. On a document this small the saved bytes would have done. The sum was chosen because its cost doesn't grow, and because a server with GC off can be compared with a client that has it on.
+
+Tombstones have no terms. The ids below each client's clock that aren't live are exactly the tombstones, so a term for each clock covers them. A term that held a tombstone's place would go stale, because GC turns the children of a deleted type into placeless structs without listing them in any delete set.
+
+## A mismatch that was real
+
+The first run found 23 of the 200 "healthy" rooms with different hashes, and the hash was the suspect. But the visible text differed in 33: the generator edited at indexes inside an emoji, and Yjs then left `U+FFFD` on one replica and the emoji on another. With no surrogate pairs in the generator, all three measures fell to zero.
+
+Ten of those rooms had equal running hashes and different hashes from scratch, since Yjs had rewritten text that no transaction listed. That is why each snapshot recomputes the hash: a change behind the library's back then shows as `drift`.
+
+## Where an event ends
+
+One event for each Yjs transaction doesn't work. Observers, and Yjs's own cleanup of format marks, run their transactions before the first one's `update` is emitted, so the document at that moment already holds later changes. A remote event is therefore hashed inside its transaction, and everything else up to `afterAllTransactions` is one local event. The reducer marks its transactions as local, so that it doesn't repeat the cleanup.
+
+## Snapshots
+
+A snapshot is taken once the lines since the last one outweigh it. On `friendsforever` that gave 481 snapshots in 52,156 lines, or 46% of the bytes, so a replay starts about 50 events back on average.
