@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// Identity is who holds a credential.
+type Identity struct {
+	ID   string // unique to the credential
+	Name string
+	Role Role
+}
+
+// IdentityOf reads a certificate that has been verified.
+func IdentityOf(cert *x509.Certificate) Identity {
+	role, _ := ParseRole(cert.Subject.OrganizationalUnit...) // a role unknown to this build grants nothing
+	return Identity{ID: cert.SerialNumber.Text(16), Name: cert.Subject.CommonName, Role: role}
+}
+
+// Config is all that a program needs to reach a cluster: cluster.json and its like.
+type Config struct {
+	Identity
+	Map       *Map       // the newest when the file was written
+	Authority *Authority // nil except for an admin
+
+	root, cert *x509.Certificate
+	key        ed25519.PrivateKey
+}
+
+// configFile is a Config as JSON. Roles and Nodes are there for people to read:
+// what counts is in the certificate and the signed map.
+type configFile struct {
+	Format       int      `json:"format"`
+	Roles        []string `json:"roles"`
+	Nodes        []Node   `json:"nodes"`
+	Map          []byte   `json:"map"`
+	Root         []byte   `json:"root"`                    // DER
+	Certificate  []byte   `json:"certificate"`             // DER
+	Key          []byte   `json:"key"`                     // Ed25519 seed
+	AuthorityKey []byte   `json:"authority_key,omitempty"` // Ed25519 seed
+}
+
+const (
+	configFormat  = 1
+	maxConfigSize = 4 << 20
+)
+
+// Load reads a Config from a file.
+func Load(path string) (*Config, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, maxConfigSize))
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s is no usable cluster file: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse reads what Marshal wrote.
+func Parse(data []byte) (*Config, error) {
+	var f configFile
+	if err := json.Unmarshal(data, &f); err != nil {
+		return nil, err
+	}
+	if f.Format != configFormat {
+		return nil, fmt.Errorf("it has format %d, and this build reads %d", f.Format, configFormat)
+	}
+	var (
+		c   Config
+		err error
+	)
+	if c.root, err = x509.ParseCertificate(f.Root); err != nil {
+		return nil, fmt.Errorf("root: %w", err)
+	}
+	if c.cert, err = x509.ParseCertificate(f.Certificate); err != nil {
+		return nil, fmt.Errorf("certificate: %w", err)
+	}
+	if c.key, err = keyFor(c.cert, f.Key); err != nil {
+		return nil, err
+	}
+	if c.Map, err = verifyMap(c.root, f.Map); err != nil {
+		return nil, err
+	}
+	if f.AuthorityKey != nil {
+		c.Authority = &Authority{cert: c.root}
+		if c.Authority.key, err = keyFor(c.root, f.AuthorityKey); err != nil {
+			return nil, err
+		}
+	}
+	c.Identity = IdentityOf(c.cert)
+	return &c, nil
+}
+
+func keyFor(cert *x509.Certificate, seed []byte) (ed25519.PrivateKey, error) {
+	if len(seed) == ed25519.SeedSize {
+		if key := ed25519.NewKeyFromSeed(seed); key.Public().(ed25519.PublicKey).Equal(cert.PublicKey) {
+			return key, nil
+		}
+	}
+	return nil, errors.New("a key doesn't match its certificate")
+}
+
+// Marshal returns c as a file's content. It holds secrets.
+func (c *Config) Marshal() []byte {
+	f := configFile{
+		Format: configFormat, Roles: c.Role.Names(), Nodes: c.Map.Nodes, Map: c.Map.signed,
+		Root: c.root.Raw, Certificate: c.cert.Raw, Key: c.key.Seed(),
+	}
+	if c.Authority != nil {
+		f.AuthorityKey = c.Authority.key.Seed()
+	}
+	data, _ := json.MarshalIndent(f, "", "  ") // strings, bytes and integers can't fail
+	return append(data, '\n')
+}
+
+// WithMap returns a copy of c that starts from m.
+func (c *Config) WithMap(m *Map) *Config {
+	next := *c
+	next.Map = m
+	return &next
+}
+
+// SameCluster reports whether two Configs have one authority.
+func (c *Config) SameCluster(other *Config) bool { return c.root.Equal(other.root) }
+
+// TLS returns settings for either end of a connection on which both ends prove
+// a credential of this cluster. A client adds the node's name as ServerName.
+func (c *Config) TLS() *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AddCert(c.root)
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{c.cert.Raw}, PrivateKey: c.key, Leaf: c.cert}},
+		RootCAs:      roots,
+		ClientCAs:    roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}
+}

@@ -1,0 +1,141 @@
+// Package cluster says which nodes there are, where a room lies among them, and
+// who may talk to them.
+//
+// A [Map] lists the nodes. It is signed by the cluster's authority, so anyone
+// may pass one on and only an admin can issue one. A [Config] is the file that
+// a program starts from: a credential and a map, which may be stale. A [View]
+// holds the newest map that a program has seen.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// Defaults and limits of a Map.
+const (
+	DefaultCopies    = 3
+	DefaultRetention = 7 * 24 * time.Hour
+	MaxNodes         = 1000
+)
+
+// State is a node's part in placement.
+type State string
+
+const (
+	// Active nodes are homes to their share of the rooms.
+	Active State = "active"
+	// Draining nodes are nobody's home. They serve what they still hold while they hand it off.
+	Draining State = "draining"
+)
+
+// Node is a capture node.
+type Node struct {
+	Name       string `json:"name"`           // decides its share of the rooms
+	Addr       string `json:"addr"`           // host:port that others dial
+	Zone       string `json:"zone,omitempty"` // empty: it shares a zone with no other node
+	State      State  `json:"state"`
+	Credential string `json:"credential"` // the ID of its credential
+}
+
+// Map is one version of the cluster. Once signed it is immutable, and safe for concurrent use.
+type Map struct {
+	Version   uint64        `json:"version"`
+	Copies    int           `json:"copies"`
+	Retention time.Duration `json:"retention_ns"`
+	Nodes     []Node        `json:"nodes"`
+	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count
+
+	signed []byte
+	orders [Partitions]atomic.Pointer[[]Node] // filled on demand: a cold debugger needs only one
+}
+
+// Next returns an unsigned copy with the next version, to be edited.
+func (m *Map) Next() *Map {
+	return &Map{
+		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention,
+		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked),
+	}
+}
+
+// Node finds a node by name.
+func (m *Map) Node(name string) (Node, bool) {
+	i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// HomeCount is the number of homes that each room has: Copies, or all active nodes if they are fewer.
+func (m *Map) HomeCount() int {
+	active := 0
+	for _, n := range m.Nodes {
+		if n.State == Active {
+			active++
+		}
+	}
+	return min(m.Copies, active)
+}
+
+// SaveCount is the number of different nodes that must hold a record before it
+// is saved: two, except in a cluster of one node.
+func (m *Map) SaveCount() int { return min(2, len(m.Nodes)) }
+
+// Majority is the least number of a room's homes that overlaps any other such set.
+func (m *Map) Majority() int { return m.HomeCount()/2 + 1 }
+
+// A name is also a TLS server name and a folder's name.
+var validName = regexp.MustCompile(`^[a-z]([a-z0-9-]*[a-z0-9])?$`)
+
+const maxNameLen = 63
+
+// Validate reports the first reason why m can't be put in force.
+func (m *Map) Validate() error {
+	switch {
+	case len(m.Nodes) == 0 || len(m.Nodes) > MaxNodes:
+		return fmt.Errorf("a cluster has 1 to %d nodes, not %d", MaxNodes, len(m.Nodes))
+	case m.Copies < m.SaveCount():
+		return fmt.Errorf("copies is %d, but a record is saved only once %d nodes hold it", m.Copies, m.SaveCount())
+	case m.Retention <= 0:
+		return errors.New("retention must be longer than zero")
+	}
+	names, addrs := map[string]bool{}, map[string]bool{}
+	for _, n := range m.Nodes {
+		if err := n.validate(); err != nil {
+			return err
+		}
+		if names[n.Name] {
+			return fmt.Errorf("two nodes are named %q", n.Name)
+		}
+		if addrs[n.Addr] {
+			return fmt.Errorf("two nodes have the address %q", n.Addr)
+		}
+		names[n.Name], addrs[n.Addr] = true, true
+	}
+	if m.HomeCount() < m.SaveCount() {
+		return fmt.Errorf("at least %d nodes must stay active", m.SaveCount())
+	}
+	return nil
+}
+
+func (n Node) validate() error {
+	if !validName.MatchString(n.Name) || len(n.Name) > maxNameLen {
+		return fmt.Errorf("node name %q: want a letter, then letters, digits and hyphens, in lower case and at most %d", n.Name, maxNameLen)
+	}
+	host, port, err := net.SplitHostPort(n.Addr)
+	number, _ := strconv.ParseUint(port, 10, 64)
+	if err != nil || host == "" || number < 1 || number > 65535 || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("node %s: address %q: want the host:port that others dial", n.Name, n.Addr)
+	}
+	if n.State != Active && n.State != Draining {
+		return fmt.Errorf("node %s: unknown state %q", n.Name, n.State)
+	}
+	return nil
+}

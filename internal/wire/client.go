@@ -1,0 +1,90 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// Dialer opens a connection to a node's address.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// DialTCP is the default Dialer.
+func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAlive: -1} // heartbeats do that job
+	return dialer.DialContext(ctx, "tcp", addr)
+}
+
+// ClientOptions are all optional.
+type ClientOptions struct {
+	Dial Dialer
+	// OnNotice is given each notice, and owns body. It runs on the goroutine
+	// that reads the connection, so it must not block.
+	OnNotice func(from *Peer, id uint8, body []byte)
+}
+
+// Client calls a cluster's nodes. It is safe for concurrent use.
+type Client struct {
+	view    *cluster.View
+	options ClientOptions
+	tls     *tls.Config
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+
+	peers    sync.Map // name to *Peer
+	received atomic.Int64
+
+	starting sync.Mutex // orders running.Go before running.Wait
+	running  sync.WaitGroup
+}
+
+var errClosed = errors.New("the client is closed")
+
+// NewClient connects to nothing yet.
+func NewClient(view *cluster.View, options ClientOptions) *Client {
+	if options.Dial == nil {
+		options.Dial = DialTCP
+	}
+	ctx, stop := context.WithCancelCause(context.Background())
+	return &Client{view: view, options: options, tls: tlsConfig(view), ctx: ctx, stop: stop}
+}
+
+// View returns the view that c keeps up to date.
+func (c *Client) View() *cluster.View { return c.view }
+
+// Peer returns the way to the named node: always the same one, at whatever
+// address the newest map gives.
+func (c *Client) Peer(name string) *Peer {
+	peer, ok := c.peers.Load(name)
+	if !ok {
+		peer, _ = c.peers.LoadOrStore(name, &Peer{client: c, name: name})
+	}
+	return peer.(*Peer)
+}
+
+// BytesReceived counts the bytes of all replies so far, abandoned ones included.
+func (c *Client) BytesReceived() int64 { return c.received.Load() }
+
+// Close fails the calls in progress, and returns once every connection has stopped.
+func (c *Client) Close() error {
+	c.starting.Lock()
+	c.stop(errClosed)
+	c.starting.Unlock()
+	c.running.Wait()
+	return nil
+}
+
+func (c *Client) start(f func()) error {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	if c.ctx.Err() != nil {
+		return errClosed
+	}
+	c.running.Go(f)
+	return nil
+}

@@ -1,0 +1,185 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// Each end writes at least every two heartbeats, so silence means that the
+// other is dead, paused or cut off. These only free resources and bring a
+// reconnection about: callers hedge long before.
+const (
+	heartbeat      = 2 * time.Second
+	silenceLimit   = 8 * time.Second
+	connectTimeout = 5 * time.Second
+)
+
+var errRevoked = errors.New("the other end's credential is revoked")
+
+// link is what the two ends of a connection have in common.
+type link struct {
+	view *cluster.View
+	out  *outbox
+	ctx  context.Context // ends with the link; its cause says why
+	fail context.CancelCauseFunc
+
+	// Set by handshake.
+	conn   *tls.Conn
+	remote cluster.Identity
+
+	// The reader's own.
+	extended time.Time // when it last moved its deadline
+	accepted bool      // a frame has come; in TLS 1.3 a client hears of its rejection only after the handshake
+}
+
+func newLink(ctx context.Context, view *cluster.View) *link {
+	ctx, fail := context.WithCancelCause(ctx)
+	return &link{view: view, out: newOutbox(), ctx: ctx, fail: fail}
+}
+
+func tlsConfig(view *cluster.View) *tls.Config {
+	config := view.Config().TLS()
+	config.NextProtos = []string{protocolName}
+	config.SessionTicketsDisabled = true
+	config.DynamicRecordSizingDisabled = true // small first records help browsers, and cost us system calls
+	return config
+}
+
+// handshake takes over raw, which is closed when the link fails.
+func (l *link) handshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	// Closing the TLS connection instead would write a farewell, which can block.
+	context.AfterFunc(l.ctx, func() { raw.Close() })
+	l.conn = wrap(raw, config)
+	ctx, cancel := context.WithTimeout(l.ctx, connectTimeout)
+	defer cancel()
+	if err := l.conn.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	state := l.conn.ConnectionState()
+	if state.NegotiatedProtocol != protocolName {
+		return fmt.Errorf("the other end doesn't speak %s", protocolName)
+	}
+	l.remote = cluster.IdentityOf(state.PeerCertificates[0])
+	return l.checkRevoked(l.view.Map())
+}
+
+func (l *link) checkRevoked(m *cluster.Map) error {
+	if slices.Contains(m.Revoked, l.remote.ID) {
+		return errRevoked
+	}
+	return nil
+}
+
+// run moves frames until the link fails. receive must consume each frame's body.
+func (l *link) run(receive func(header) error) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		l.fail(l.writeFrames())
+	}()
+	l.fail(l.readFrames(receive))
+	<-written
+}
+
+func (l *link) writeFrames() error {
+	tick := time.NewTicker(heartbeat)
+	defer tick.Stop()
+	var (
+		sent  *cluster.Map
+		spare []byte
+		idle  bool
+	)
+	for {
+		frames := l.out.take(spare)
+		spare = frames
+		// The map is read after the frames are taken, so it is at least as new as any of them.
+		m, replaced := l.view.Watch()
+		if m != sent {
+			frames = append(appendFrame(nil, frameMap, 0, 0, m.Signed()), frames...)
+			sent = m
+		}
+		if len(frames) > 0 {
+			if _, err := l.conn.Write(frames); err != nil {
+				return err
+			}
+			idle = false
+		}
+		if err := l.checkRevoked(m); err != nil {
+			return err
+		}
+		select {
+		case <-l.out.ready:
+		case <-replaced:
+		case <-tick.C:
+			if idle {
+				l.out.add(frameHeartbeat, 0, 0, nil)
+			}
+			if cap(spare) > keptBuffer {
+				spare = nil
+			}
+			l.out.shrink()
+			idle = true
+		case <-l.ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (l *link) readFrames(receive func(header) error) error {
+	var raw [headerLen]byte
+	for {
+		if err := l.readFull(raw[:]); err != nil {
+			return err
+		}
+		l.accepted = true
+		h, err := parseHeader(&raw)
+		switch {
+		case err != nil:
+		case h.kind == frameHeartbeat && h.length == 0:
+		case h.kind == frameMap && h.length <= maxMapLen:
+			var signed []byte
+			if signed, err = l.readBody(h); err == nil {
+				err = l.view.Adopt(signed)
+			}
+		default:
+			err = receive(h)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Read fails once the other end has been silent for too long.
+func (l *link) Read(b []byte) (int, error) {
+	if now := time.Now(); now.Sub(l.extended) > time.Second { // moving a deadline is dearer than reading the clock
+		l.extended = now
+		if err := l.conn.SetReadDeadline(now.Add(silenceLimit)); err != nil {
+			return 0, err
+		}
+	}
+	return l.conn.Read(b)
+}
+
+func (l *link) readFull(b []byte) error {
+	_, err := io.ReadFull(l, b)
+	return err
+}
+
+func (l *link) readBody(h header) ([]byte, error) {
+	body := make([]byte, h.length)
+	return body, l.readFull(body)
+}
+
+func (l *link) skipBody(h header) error {
+	_, err := io.CopyN(io.Discard, l, int64(h.length))
+	return err
+}

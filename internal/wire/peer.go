@@ -1,0 +1,250 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// After a failed attempt to connect, calls fail at once for a time that doubles between these.
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 250 * time.Millisecond
+)
+
+// Peer is the way to one node. It connects when called, and again after a failure.
+type Peer struct {
+	client *Client
+	name   string
+
+	mu        sync.Mutex
+	link      *link // nil between a failure and the next call
+	connected bool
+	pending   map[uint32]*call
+	lastCall  uint32
+	failure   error // why the last link ended; nil once another is connected
+	backoff   time.Duration
+	retryAt   time.Time
+}
+
+type call struct {
+	done    func([]byte, error)
+	unwatch func() bool // nil where the call can't be cancelled
+	long    []byte      // a long reply so far, with its whole length as capacity
+}
+
+// Name returns the node's name.
+func (p *Peer) Name() string { return p.name }
+
+// Connected reports whether a connection is established. The node may still be paused.
+func (p *Peer) Connected() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.connected
+}
+
+// Err returns why the last connection, or attempt at one, failed. It is nil
+// before the first attempt has ended, and while Connected.
+func (p *Peer) Err() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failure
+}
+
+// Connect starts to connect if need be, and doesn't wait.
+func (p *Peer) Connect() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = p.ensureLink() // the next call meets the same error
+}
+
+// Call sends a request and waits for the reply, which the caller then owns.
+func (p *Peer) Call(ctx context.Context, m Method, request []byte) ([]byte, error) {
+	var (
+		reply   []byte
+		failure error
+		done    = make(chan struct{})
+	)
+	if err := p.Go(ctx, m, request, func(b []byte, err error) { reply, failure = b, err; close(done) }); err != nil {
+		return nil, err
+	}
+	<-done
+	return reply, failure
+}
+
+// Go sends a copy of request, and never blocks. Either it returns an error and
+// nothing was sent, or done is called exactly once: later, on another
+// goroutine, which it must not block. A call to a paused node lasts until ctx
+// ends or the connection is given up, after about eight seconds.
+func (p *Peer) Go(ctx context.Context, m Method, request []byte, done func(reply []byte, err error)) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	// The node checks these too. Here they save the journey.
+	if err := errors.Join(m.checkRole(p.client.view.Config().Role), m.checkSize(len(request))); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.ensureLink(); err != nil {
+		return err
+	}
+	out := p.link.out
+	if out.full() {
+		return fmt.Errorf("node %s: %w", p.name, ErrBusy)
+	}
+	for p.lastCall++; p.pending[p.lastCall] != nil; { // the numbers wrap
+		p.lastCall++
+	}
+	id, c := p.lastCall, &call{done: done}
+	p.pending[id] = c
+	if ctx.Done() != nil {
+		c.unwatch = context.AfterFunc(ctx, func() {
+			if p.remove(id) != nil {
+				out.add(frameCancel, 0, id, nil)
+				done(nil, ctx.Err())
+			}
+		})
+	}
+	out.add(frameRequest, m.ID, id, request)
+	return nil
+}
+
+// remove returns the call if it was still pending. Whoever removes it finishes it.
+func (p *Peer) remove(id uint32) *call {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.pending[id]
+	delete(p.pending, id)
+	return c
+}
+
+func (c *call) finish(reply []byte, err error) {
+	if c == nil {
+		return
+	}
+	if c.unwatch != nil {
+		c.unwatch()
+	}
+	c.done(reply, err)
+}
+
+func (p *Peer) unreachable(cause error) error {
+	return fmt.Errorf("node %s is %w: %v", p.name, ErrUnreachable, cause) //nolint:errorlint // a dial's timeout must not pass for the caller's
+}
+
+// ensureLink needs p.mu.
+func (p *Peer) ensureLink() error {
+	if p.link != nil {
+		return nil
+	}
+	if time.Now().Before(p.retryAt) {
+		return p.failure
+	}
+	l := newLink(p.client.ctx, p.client.view)
+	if err := p.client.start(func() { p.run(l) }); err != nil {
+		l.fail(err)
+		return p.unreachable(err)
+	}
+	p.link, p.pending = l, map[uint32]*call{}
+	return nil
+}
+
+func (p *Peer) run(l *link) {
+	if err := p.dial(l); err != nil {
+		l.fail(err)
+	} else {
+		p.mu.Lock()
+		p.connected, p.failure = true, nil
+		p.mu.Unlock()
+		l.run(func(h header) error { return p.receive(l, h) })
+	}
+	failure := p.unreachable(context.Cause(l.ctx))
+
+	p.mu.Lock()
+	pending := p.pending
+	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	if l.accepted {
+		p.backoff = 0
+	}
+	p.link, p.connected, p.pending = nil, false, nil
+	p.failure, p.retryAt = failure, time.Now().Add(p.backoff)
+	p.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(pending)) {
+		pending[id].finish(nil, failure)
+	}
+}
+
+func (p *Peer) dial(l *link) error {
+	node, ok := l.view.Map().Node(p.name)
+	if !ok {
+		return errors.New("it isn't in the cluster map")
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, connectTimeout)
+	defer cancel()
+	raw, err := p.client.options.Dial(ctx, node.Addr)
+	if err != nil {
+		return err
+	}
+	config := p.client.tls.Clone()
+	config.ServerName = p.name
+	return l.handshake(raw, tls.Client, config)
+}
+
+func (p *Peer) receive(l *link, h header) error {
+	p.client.received.Add(int64(h.length))
+	if h.kind == framePart {
+		return p.receivePart(l, h)
+	}
+	body, err := l.readBody(h)
+	switch {
+	case err != nil:
+		return err
+	case h.kind == frameReply:
+		p.remove(h.call).finish(body, nil)
+	case h.kind == frameError:
+		p.remove(h.call).finish(nil, fmt.Errorf("node %s: %w", p.name, &Error{h.code, string(body)}))
+	case h.kind == frameLongReply && h.length == 4 && binary.BigEndian.Uint32(body) <= MaxMessage:
+		if c := p.find(h.call); c != nil {
+			c.long = make([]byte, 0, binary.BigEndian.Uint32(body))
+		}
+	case h.kind == frameNotice:
+		if notify := p.client.options.OnNotice; notify != nil {
+			notify(p, h.code, body)
+		}
+	default:
+		return h.unexpected()
+	}
+	return nil
+}
+
+func (p *Peer) find(id uint32) *call {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pending[id]
+}
+
+func (p *Peer) receivePart(l *link, h header) error {
+	c := p.find(h.call)
+	if c == nil {
+		return l.skipBody(h)
+	}
+	start := len(c.long)
+	if h.length > cap(c.long)-start {
+		return h.unexpected()
+	}
+	c.long = c.long[:start+h.length]
+	if err := l.readFull(c.long[start:]); err != nil {
+		return err
+	}
+	if len(c.long) == cap(c.long) {
+		p.remove(h.call).finish(c.long, nil)
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// Handler answers a call. It owns request, and gives up the reply. ctx ends
+// when the caller cancels or the connection closes.
+type Handler func(ctx context.Context, from *Session, request []byte) (reply []byte, err error)
+
+// Server answers calls. Its methods are added before Serve.
+type Server struct {
+	view   *cluster.View
+	log    *slog.Logger
+	tls    *tls.Config
+	routes [256]*route
+
+	sessions atomic.Int64
+	refused  atomic.Uint64
+}
+
+type route struct {
+	Method
+	concurrent Handler
+	ordered    func(*Request)
+
+	calls, failures, bytesIn, bytesOut atomic.Uint64
+}
+
+// NewServer makes a server with a node's credential. log may be nil.
+func NewServer(view *cluster.View, log *slog.Logger) *Server {
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	return &Server{view: view, log: log, tls: tlsConfig(view)}
+}
+
+// Handle has each call of m answered on a goroutine of its own.
+func (s *Server) Handle(m Method, h Handler) { s.add(&route{Method: m, concurrent: h}) }
+
+// HandleOrdered passes calls of m to h on the goroutine that reads their
+// connection: in order, and at no cost for a goroutine or a context. h may
+// return before it replies. While h blocks nothing more is read, which pushes back.
+func (s *Server) HandleOrdered(m Method, h func(*Request)) { s.add(&route{Method: m, ordered: h}) }
+
+func (s *Server) add(r *route) {
+	if old := s.routes[r.ID]; old != nil {
+		panic(fmt.Sprintf("wire: methods %s and %s share the ID %d", old.Name, r.Name, r.ID))
+	}
+	s.routes[r.ID] = r
+}
+
+// Serve answers connections until ctx ends or the listener is closed. It closes
+// the listener and the connections, and waits for the handlers to return.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer listener.Close()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		raw, err := listener.Accept()
+		switch {
+		case err == nil:
+			running.Go(func() { s.serve(ctx, raw, &running) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // out of file descriptors, say, which passes
+			s.log.Warn("can't accept a connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+}
+
+func (s *Server) serve(ctx context.Context, raw net.Conn, running *sync.WaitGroup) {
+	l := newLink(ctx, s.view)
+	if err := l.handshake(raw, tls.Server, s.tls); err != nil {
+		l.fail(err)
+		// A debugger hangs up on the nodes that it turned out not to need.
+		if ctx.Err() == nil && !hungUp(err) {
+			s.refused.Add(1)
+			s.log.Warn("refused a connection", "from", raw.RemoteAddr(), "error", err)
+		}
+		return
+	}
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
+	session := &Session{Identity: l.remote, server: s, link: l, running: running, cancels: map[uint32]context.CancelFunc{}}
+	l.run(session.receive)
+	if err := context.Cause(l.ctx); ctx.Err() == nil && !hungUp(err) {
+		s.log.Warn("dropped a connection", "from", raw.RemoteAddr(), "credential", l.remote.Name, "error", err)
+	}
+}
+
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
+// Stats counts a server's work since it was made.
+type Stats struct {
+	Sessions int    // open now
+	Refused  uint64 // connections that failed the handshake
+	Methods  []MethodStats
+}
+
+// MethodStats counts the calls of one method.
+type MethodStats struct {
+	Name                               string
+	Calls, Failures, BytesIn, BytesOut uint64
+}
+
+// Stats returns the counts so far.
+func (s *Server) Stats() Stats {
+	stats := Stats{Sessions: int(s.sessions.Load()), Refused: s.refused.Load()}
+	for _, r := range s.routes {
+		if r != nil {
+			stats.Methods = append(stats.Methods, MethodStats{r.Name, r.calls.Load(), r.failures.Load(), r.bytesIn.Load(), r.bytesOut.Load()})
+		}
+	}
+	return stats
+}

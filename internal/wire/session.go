@@ -1,0 +1,174 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// What one session's unanswered calls may come to, before more are refused with ErrBusy.
+const (
+	maxOpenCalls = 16 << 10
+	maxOpenBytes = 128 << 20
+)
+
+// Session is a client's connection, as the server sees it. It is comparable, so it may key a map.
+type Session struct {
+	cluster.Identity // of the client's credential, which many clients may share
+
+	server  *Server
+	link    *link
+	running *sync.WaitGroup
+
+	openCalls, openBytes atomic.Int64
+
+	mu      sync.Mutex
+	cancels map[uint32]context.CancelFunc
+}
+
+// Context ends when the connection closes.
+func (s *Session) Context() context.Context { return s.link.ctx }
+
+// Notify sends a notice, of which it copies the body. It never blocks, and there is no answer.
+func (s *Session) Notify(m Method, body []byte) error {
+	if err := m.checkSize(len(body)); err != nil {
+		return err
+	}
+	if s.link.ctx.Err() != nil {
+		return ErrUnreachable
+	}
+	if s.link.out.full() {
+		return ErrBusy
+	}
+	s.link.out.add(frameNotice, m.ID, 0, body)
+	return nil
+}
+
+// Request is a call that waits for its reply.
+type Request struct {
+	Session *Session
+	Body    []byte // the handler's to keep
+
+	route   *route
+	call    uint32
+	size    int
+	replied atomic.Bool
+}
+
+// Reply answers with body, which it may keep, or with err. It never blocks, and
+// may be called from any goroutine. Only the first Reply counts.
+func (r *Request) Reply(body []byte, err error) {
+	if r.replied.Swap(true) {
+		return
+	}
+	s := r.Session
+	s.openCalls.Add(-1)
+	s.openBytes.Add(-int64(r.size))
+	if err == nil && len(body) > MaxMessage {
+		err = fmt.Errorf("%w: the reply to %s has %d bytes", ErrTooLarge, r.route.Name, len(body))
+	}
+	if err != nil {
+		r.route.failures.Add(1)
+		s.refuse(r.call, err)
+		return
+	}
+	r.route.bytesOut.Add(uint64(len(body)))
+	s.link.out.addReply(r.call, body)
+}
+
+func (s *Session) refuse(call uint32, err error) {
+	coded := ErrFailed
+	if e, ok := errors.AsType[*Error](err); ok {
+		coded = e
+	}
+	text := err.Error()
+	s.link.out.add(frameError, coded.Code, call, []byte(text[:min(len(text), maxErrorLen)]))
+}
+
+func (s *Session) receive(h header) error {
+	switch {
+	case h.kind == frameRequest:
+		return s.receiveRequest(h)
+	case h.kind == frameCancel && h.length == 0:
+		s.cancel(h.call)
+		s.link.out.abandon(h.call)
+		return nil
+	}
+	return h.unexpected()
+}
+
+func (s *Session) receiveRequest(h header) error {
+	// A client that doesn't read its replies gets no more work done.
+	if err := s.link.out.awaitRoom(s.link.ctx); err != nil {
+		return err
+	}
+	route := s.server.routes[h.code]
+	if err := s.admit(route, h); err != nil {
+		s.refuse(h.call, err)
+		return s.link.skipBody(h)
+	}
+	body, err := s.link.readBody(h)
+	if err != nil {
+		return err
+	}
+	route.calls.Add(1)
+	route.bytesIn.Add(uint64(h.length))
+	s.openCalls.Add(1)
+	s.openBytes.Add(int64(h.length))
+	request := &Request{Session: s, Body: body, route: route, call: h.call, size: h.length}
+	if route.ordered != nil {
+		defer request.recover()
+		route.ordered(request)
+		return nil
+	}
+	ctx, cancel := context.WithCancel(s.link.ctx)
+	s.mu.Lock()
+	s.cancels[h.call] = cancel
+	s.mu.Unlock()
+	s.running.Go(func() {
+		defer s.cancel(request.call)
+		defer request.recover()
+		request.Reply(route.concurrent(ctx, s, body))
+	})
+	return nil
+}
+
+// admit decides from the header alone, so that a refused body is never held in memory.
+func (s *Session) admit(route *route, h header) error {
+	if route == nil {
+		return fmt.Errorf("%w %d", ErrUnknownMethod, h.code)
+	}
+	err := errors.Join(route.checkRole(s.Role), route.checkSize(h.length))
+	if err == nil && (s.openCalls.Load() >= maxOpenCalls || s.openBytes.Load() >= maxOpenBytes) {
+		err = ErrBusy
+	}
+	if err != nil {
+		route.calls.Add(1)
+		route.failures.Add(1)
+	}
+	return err
+}
+
+func (s *Session) cancel(call uint32) {
+	s.mu.Lock()
+	cancel := s.cancels[call]
+	delete(s.cancels, call)
+	s.mu.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
+
+// recover confines a handler's panic to its call. A request that crashed one
+// node would be sent on to the next, and crash them all.
+func (r *Request) recover() {
+	if p := recover(); p != nil {
+		r.Session.server.log.Error("a handler panicked", "method", r.route.Name, "panic", p, "stack", string(debug.Stack()))
+		r.Reply(nil, fmt.Errorf("%s failed inside the node: see its log", r.route.Name))
+	}
+}
