@@ -78,9 +78,6 @@ type Base struct {
 	Pos   history.Pos
 	Chain history.ChainHash
 	Epoch uint64 // of the run that holds the record
-	// Unfenced says that Open could not reach all candidates but one, so that an
-	// earlier run may have saved records beyond Pos. If it has, the log is forked.
-	Unfenced bool
 }
 
 // DeclareRequest saves what writers say about their runs.

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// Claim is what is known of a run, apart from its records.
+type Claim struct {
+	_       struct{} `cbor:",toarray"`
+	Epoch   uint64
+	Session Session
+	Members []string
+	Base    Base
+	End     history.Pos
+	Closed  bool
+	Sealed  bool // an operator closed it for a recorder that is gone
+	// Unfenced says that the run was opened without all candidates but one, so
+	// an earlier run may have saved records beyond Base.
+	Unfenced bool
+}
+
+// Merge returns all that two claims of one run say. Order and repeats don't
+// matter, so copies converge.
+func (c Claim) Merge(other Claim) Claim {
+	c.Epoch = max(c.Epoch, other.Epoch)
+	if slices.Compare(other.Session[:], c.Session[:]) > 0 {
+		c.Session = other.Session
+	}
+	if slices.Compare(other.Members, c.Members) > 0 {
+		c.Members = other.Members
+	}
+	// A run that is opened again finds its own records, which are no base for it.
+	if other.Base.Epoch < c.Epoch && other.Base.Pos > c.Base.Pos {
+		c.Base = other.Base
+	}
+	c.End = max(c.End, other.End)
+	c.Closed, c.Sealed, c.Unfenced = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Unfenced || other.Unfenced
+	return c
+}
+
+// Extent is a stretch of a run that one node holds.
+type Extent struct {
+	_           struct{} `cbor:",toarray"`
+	From, To    history.Pos
+	Gap         uint64 // positions just before From that were never captured
+	Prev, Chain history.ChainHash
+	Time        int64 // of the last record
+}
+
+// Interval is an inclusive range of positions.
+type Interval struct {
+	_        struct{} `cbor:",toarray"`
+	From, To history.Pos
+}
+
+// Run is what one node holds of a run.
+type Run struct {
+	_        struct{} `cbor:",toarray"`
+	Claim    Claim
+	Extents  []Extent
+	Damaged  []Interval // within Extents, and unreadable
+	Restores []history.Pos
+}
+
+// Log is what one node holds of a log.
+type Log struct {
+	_       struct{} `cbor:",toarray"`
+	Replica string
+	Expired history.Pos
+	Runs    []Run // in order of epoch
+}
+
+// Standing says how far a node's word on a partition can be trusted.
+type Standing struct {
+	_   struct{} `cbor:",toarray"`
+	Map uint64   // the version of its map
+	// Ready says that it still holds whatever it ever acknowledged.
+	Ready bool
+	// Settled says that it also holds what was saved under earlier maps.
+	Settled bool
+}
+
+// Holding is what one node holds of a room, or of one of its logs.
+type Holding struct {
+	_        struct{} `cbor:",toarray"`
+	Standing Standing
+	Logs     []Log // in order of replica
+}
