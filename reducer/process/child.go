@@ -1,0 +1,181 @@
+package process
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+const (
+	maxAnswerBytes = 4 * history.MaxRecordBytes // room for escapes and white space
+	stderrKept     = 2048
+	exitGrace      = time.Second // for a command that has closed its pipes to exit
+)
+
+// child is one running copy of the command, used by one goroutine at a time.
+type child struct {
+	cmd           *exec.Cmd
+	kill          context.CancelFunc
+	timeout       time.Duration
+	stdin, stdout *os.File // not exec's own pipes, which promise no deadlines
+	answers       *bufio.Reader
+	partial       []byte // the start of a line
+	stderr        tail
+	asked, spent  bool // spent: its input is closed
+}
+
+func start(ctx context.Context, options Options) (*child, error) {
+	theirStdin, stdin, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer theirStdin.Close()
+	stdout, theirStdout, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, stdin.Close())
+	}
+	defer theirStdout.Close()
+
+	c := &child{timeout: options.Timeout, stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, 64<<10)}
+	ctx, c.kill = context.WithCancel(ctx)
+	c.cmd = exec.CommandContext(ctx, "/bin/sh", "-c", options.Command)
+	c.cmd.Stdin, c.cmd.Stdout, c.cmd.Stderr = theirStdin, theirStdout, &c.stderr
+	c.cmd.Env = append(os.Environ(), "PYTHONUNBUFFERED=1") // a plain print then needs no flush
+	// The command gets its own process group, so that a kill reaches past the shell.
+	c.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	c.cmd.Cancel = func() error { return syscall.Kill(-c.cmd.Process.Pid, syscall.SIGKILL) }
+	c.cmd.WaitDelay = exitGrace
+	if err := c.cmd.Start(); err != nil {
+		c.kill()
+		return nil, errors.Join(err, stdin.Close(), stdout.Close())
+	}
+	return c, nil
+}
+
+// ask sends a request and returns the answer. After patience it closes the
+// command's input, which makes any command flush.
+func (c *child) ask(request []byte, patience time.Duration) ([]byte, error) {
+	c.asked = true
+	deadline := time.Now().Add(c.timeout)
+	if err := c.stdin.SetWriteDeadline(deadline); err != nil {
+		return nil, err
+	}
+	if _, err := c.stdin.Write(request); err != nil {
+		return nil, err
+	}
+	answer, err := c.readLine(time.Now().Add(min(patience, c.timeout/2)))
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.endInput()
+		answer, err = c.readLine(deadline)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if more, _ := c.answers.Peek(c.answers.Buffered()); len(bytes.TrimSpace(more)) > 0 {
+		return nil, fmt.Errorf("it wrote more than one line: %.200q, then %.200q", answer, more)
+	}
+	return answer, nil
+}
+
+// readLine returns the next line that isn't blank. It can go on after a missed deadline.
+func (c *child) readLine(deadline time.Time) ([]byte, error) {
+	if err := c.stdout.SetReadDeadline(deadline); err != nil {
+		return nil, err
+	}
+	for len(c.partial) <= maxAnswerBytes {
+		chunk, err := c.answers.ReadSlice('\n')
+		c.partial = append(c.partial, chunk...)
+		if errors.Is(err, bufio.ErrBufferFull) {
+			continue
+		}
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		line := bytes.TrimSpace(c.partial)
+		c.partial = nil
+		if len(line) > 0 {
+			return line, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if time.Now().After(deadline) {
+			return nil, os.ErrDeadlineExceeded
+		}
+	}
+	return nil, fmt.Errorf("its answer is longer than %d bytes", maxAnswerBytes)
+}
+
+func (c *child) endInput() {
+	c.spent = true
+	c.stdin.Close()
+}
+
+// finish ends the input, and checks that the command exits cleanly with no more to say.
+func (c *child) finish() error {
+	if !c.asked {
+		_ = c.wait(0) // a spare has told us nothing, so how it ends doesn't matter
+		return nil
+	}
+	c.endInput()
+	extra, err := c.readLine(time.Now().Add(c.timeout))
+	switch {
+	case err == nil:
+		return c.abort(fmt.Errorf("it wrote more lines than it was asked for: %.200q", extra))
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return c.abort(fmt.Errorf("it was still running %v after its input ended", c.timeout))
+	case !errors.Is(err, io.EOF):
+		return c.abort(err)
+	}
+	if err := c.wait(c.timeout); err != nil {
+		return fmt.Errorf("it ended with %w%s", err, &c.stderr)
+	}
+	return nil
+}
+
+// abort stops the command, and explains the failure that was seen.
+func (c *child) abort(seen error) error {
+	if errors.Is(seen, io.EOF) || errors.Is(seen, syscall.EPIPE) {
+		_ = c.wait(exitGrace)
+		return fmt.Errorf("it ended without an answer (%v)%s", c.cmd.ProcessState, &c.stderr)
+	}
+	_ = c.wait(0)
+	if errors.Is(seen, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("it gave no answer within %v%s", c.timeout, &c.stderr)
+	}
+	return fmt.Errorf("%w%s", seen, &c.stderr)
+}
+
+// wait reaps the command, killing it if it is still there after grace.
+func (c *child) wait(grace time.Duration) error {
+	defer c.kill()
+	defer c.stdout.Close()
+	defer c.stdin.Close()
+	defer time.AfterFunc(grace, c.kill).Stop()
+	return c.cmd.Wait()
+}
+
+// tail keeps the end of what a command writes to standard error.
+type tail struct{ kept []byte }
+
+func (t *tail) Write(p []byte) (int, error) {
+	t.kept = append(t.kept, p...)
+	t.kept = t.kept[max(0, len(t.kept)-stderrKept):]
+	return len(p), nil
+}
+
+func (t *tail) String() string {
+	if len(t.kept) == 0 {
+		return ""
+	}
+	return "; its standard error ends:\n" + string(bytes.TrimSpace(t.kept))
+}

@@ -1,0 +1,212 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/reducer"
+)
+
+// echo answers with the request's payload as the key k.
+const echo = `sed -e 's/.*"payload":\(.*\),"before".*/{"after":{"k":\1}}/'`
+
+func answering(line string) string { return `while read -r l; do printf '%s\n' '` + line + `'; done` }
+
+func apply(r *Reducer, payload string, keys ...history.Change) ([]history.Change, error) {
+	if keys == nil {
+		keys = []history.Change{{Key: "k"}}
+	}
+	return keys, r.Apply(reducer.Event{ID: history.ID{Origin: "a", Seq: 4}, Payload: []byte(payload)}, keys)
+}
+
+func TestEachCallerGetsItsOwnAnswer(t *testing.T) {
+	for name, command := range map[string]string{
+		"flushes each line":    `while read -r l; do printf '%s\n' "$l" | ` + echo + `; done`,
+		"flushes at the end":   echo + " | cat",
+		"reads all, then acts": `all=$(cat); printf '%s' "$all" | ` + echo,
+		"slow to start":        "sleep 0.5; " + echo,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := New(t.Context(), Options{Command: command})
+			var callers sync.WaitGroup
+			for caller := range 4 {
+				callers.Go(func() {
+					for i := range 3 {
+						want := strconv.Itoa(100*caller + i)
+						if keys, err := apply(r, want); err != nil || string(keys[0].After) != want {
+							t.Errorf("got %s, %v; want %s", keys[0].After, err, want)
+						}
+					}
+				})
+			}
+			callers.Wait()
+			if err := r.Close(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestEveryRequestIsSentOnce(t *testing.T) {
+	log := filepath.Join(t.TempDir(), "requests")
+	r := New(t.Context(), Options{Command: "tee -a " + log + " | " + echo})
+	if _, err := os.Stat(log); err == nil {
+		t.Fatal("the command started before it was needed")
+	}
+	keys := []history.Change{{Key: "<\n>", Before: []byte(`[1]`)}, {Key: "k"}}
+	for range 5 {
+		if err := r.Apply(reducer.Event{ID: history.ID{Origin: "a", Seq: 4}, Payload: []byte("7"), Build: "v2"}, keys); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := r.Close(); err != nil {
+		t.Fatal(err)
+	}
+	want := strings.Repeat(`{"id":"a:4","payload":7,"before":{"<\n>":[1],"k":null},"build":"v2"}`+"\n", 5)
+	if got, _ := os.ReadFile(log); string(got) != want {
+		t.Errorf("the command read\n%swant\n%s", got, want)
+	}
+}
+
+func TestAnswersAreCanonical(t *testing.T) {
+	r := New(t.Context(), Options{Command: answering(` { "after" : {"gone":null, "new": {"z":1.0, "a":9007199254740993}} }`)})
+	defer r.Close()
+	one := []byte("1")
+	keys, err := apply(r, "0", history.Change{Key: "gone", Before: one, After: one},
+		history.Change{Key: "left out", Before: one, After: one}, history.Change{Key: "new"})
+	got := fmt.Sprintf("%s|%s|%s", keys[0].After, keys[1].After, keys[2].After)
+	if want := `|1|{"a":9007199254740993,"z":1}`; err != nil || got != want {
+		t.Errorf("got %s, %v; want %s", got, err, want)
+	}
+}
+
+func TestLargePayload(t *testing.T) {
+	r := New(t.Context(), Options{Command: echo})
+	defer r.Close()
+	payload := `"` + strings.Repeat("x", 1<<20) + `"`
+	if keys, err := apply(r, payload); err != nil || string(keys[0].After) != payload {
+		t.Errorf("got %d bytes, %v", len(keys[0].After), err)
+	}
+}
+
+func TestRejection(t *testing.T) {
+	r := New(t.Context(), Options{Command: answering(`{"rejected":"unknown op"}`)})
+	defer r.Close()
+	if _, err := apply(r, "0"); !errors.Is(err, reducer.ErrRejected) {
+		t.Errorf("got %v, want a rejection", err)
+	}
+}
+
+func TestFailuresAreErrorsAndNotRejections(t *testing.T) {
+	for name, c := range map[string]struct{ command, want string }{
+		"crash":         {"read -r l; echo boom >&2; exit 7", "exit status 7); its standard error ends:\nboom"},
+		"not found":     {"./no-such-reducer", "exit status 127"},
+		"no answer":     {"cat >/dev/null", "ended without an answer"},
+		"garbage":       {answering("hello"), "not JSON"},
+		"no after":      {answering(`{"error":"oops"}`), `want {"after":{...}}`},
+		"null after":    {answering(`{"after":null}`), `want {"after":{...}}`},
+		"foreign key":   {answering(`{"after":{"other":1}}`), `the key "other"`},
+		"two answers":   {answering(`{"after":{}}` + "\n" + `{"after":{}}`), "more"},
+		"a late answer": {answering(`{"after":{}}`) + `; echo '{"after":{}}'`, "more"},
+		"fails at exit": {answering(`{"after":{}}`) + "; exit 3", "exit status 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := New(t.Context(), Options{Command: c.command})
+			_, err := apply(r, "0")
+			err = errors.Join(err, r.Close())
+			if err == nil || errors.Is(err, reducer.ErrRejected) || !strings.Contains(err.Error(), c.want) {
+				t.Errorf("got %v, want an error with %q", err, c.want)
+			}
+		})
+	}
+}
+
+func TestHangTimesOut(t *testing.T) {
+	for _, command := range []string{"sleep 600", "yes ''"} {
+		r := New(t.Context(), Options{Command: command, Timeout: 200 * time.Millisecond})
+		if _, err := apply(r, "0"); err == nil || !strings.Contains(err.Error(), "no answer within 200ms") {
+			t.Errorf("%s: got %v, want a timeout", command, err)
+		}
+		r.Close()
+	}
+}
+
+func TestCancelKillsPastTheShell(t *testing.T) {
+	fifo := filepath.Join(t.TempDir(), "alive")
+	if err := syscall.Mkfifo(fifo, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	r := New(ctx, Options{Command: "sleep 600 >" + fifo + " & wait"})
+	defer r.Close()
+	applied := make(chan error)
+	go func() {
+		_, err := apply(r, "0")
+		applied <- err
+	}()
+	alive, err := os.Open(fifo) // returns once the grandchild holds the other end
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer alive.Close()
+	cancel()
+	if err := <-applied; !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, want a cancellation", err)
+	}
+	if err := alive.SetReadDeadline(time.Now().Add(time.Minute)); err != nil {
+		t.Skip("this system has no deadlines on a FIFO")
+	}
+	if _, err := io.ReadAll(alive); err != nil {
+		t.Errorf("the grandchild lives on: %v", err)
+	}
+}
+
+func FuzzReadAnswer(f *testing.F) {
+	f.Add([]byte(`{"after":{"k":{"b":1.0,"a":[null]}}}`))
+	f.Add([]byte(`{"rejected":"no"}`))
+	f.Fuzz(func(t *testing.T, line []byte) {
+		first, second := []history.Change{{Key: "k"}}, []history.Change{{Key: "k"}}
+		if readAnswer(line, first) != nil {
+			return
+		}
+		again := fmt.Appendf(nil, `{"after":{"k":%s}}`, appendValue(nil, first[0].After))
+		if err := readAnswer(again, second); err != nil || string(first[0].After) != string(second[0].After) {
+			t.Errorf("%s is not canonical: it becomes %s, %v", first[0].After, second[0].After, err)
+		}
+	})
+}
+
+// BenchmarkApply times one caller against commands that do and don't flush.
+func BenchmarkApply(b *testing.B) {
+	const python = `python3 -c 'import sys, json` + "\n" + `for l in sys.stdin: print(json.dumps({"after": {"k": json.loads(l)["payload"]}}))'`
+	for _, c := range [][2]string{
+		{"python", python},
+		{"python-buffered", "env -u PYTHONUNBUFFERED " + python},
+		{"jq", `jq --unbuffered -c '{after:{k:.payload}}'`},
+		{"jq-buffered", `jq -c '{after:{k:.payload}}'`},
+	} {
+		b.Run(c[0], func(b *testing.B) {
+			r := New(b.Context(), Options{Command: c[1]})
+			defer r.Close()
+			for b.Loop() {
+				if _, err := apply(r, "1"); err != nil {
+					b.Skip(err)
+				}
+			}
+		})
+	}
+}
