@@ -80,13 +80,13 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	root.SetErr(app.Stderr)
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 
-	addGroup(root, "Debug a room")// bisect, splits, export
+	addGroup(root, "Debug a room") // bisect, splits, export
 
-	addGroup(root, "Capture")// record, seal
+	addGroup(root, "Capture") // record, seal
 
-	addGroup(root, "Run a cluster")// up, init, node, status, verify
+	addGroup(root, "Run a cluster") // up, init, node, status, verify
 
-	addGroup(root, "Try it out")// demo, sim, bench
+	addGroup(root, "Try it out") // demo, sim, bench
 
 	root.AddCommand(newVersion(app))
 	root.InitDefaultCompletionCmd()

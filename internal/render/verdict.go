@@ -1,0 +1,145 @@
+package render
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/verdict"
+)
+
+// Verdict is all that bisect has to say. Its JSON is the report's, with more fields.
+type Verdict struct {
+	*verdict.Report
+	Next []Step `json:"next,omitempty"`
+}
+
+// story is a verdict in words, for the text and the page alike. Captured text
+// in it has been through Name or Line.
+type story struct {
+	Outcome  verdict.Outcome
+	Room     string
+	Headline string
+	Lead     []string // what the headline means
+	Splits   []split  // the culprit, and then the lasting one
+	Sections []section
+	Next     []Step
+}
+
+type section struct {
+	Title string
+	Lines []string
+}
+
+func (v *Verdict) story(width int) story {
+	s := story{Outcome: v.Outcome, Room: Name(v.Room), Next: v.Next}
+	switch v.Outcome {
+	case verdict.Agree:
+		s.Headline = fmt.Sprintf("no split among replicas %s", Names(v.Replicas))
+	case verdict.Split:
+		s.Splits = []split{describe(v.Culprit, width)}
+		s.Headline, s.Lead = s.Splits[0].Headline, []string{s.Splits[0].Meaning}
+		if v.Lasting != nil {
+			s.Splits = append(s.Splits, describe(v.Lasting, width))
+		}
+	case verdict.Refused:
+		s.Headline, s.Lead = refusal(v.Report)
+	}
+	if v.Quick {
+		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split, or one that healed, has not been ruled out.")
+	}
+	s.add("Notes", v.Notes...)
+	s.add("Work", work(v.Report)...)
+	return s
+}
+
+func (s *story) add(title string, lines ...string) {
+	if len(lines) == 0 {
+		return
+	}
+	added := section{Title: title}
+	for _, line := range lines {
+		added.Lines = append(added.Lines, Line(line))
+	}
+	s.Sections = append(s.Sections, added)
+}
+
+var reasons = map[source.Reason]string{
+	source.Gap:         "These positions were never captured, or are lost. A gap looks just like a split, so none is named across it.",
+	source.Chain:       "The hash chain is broken, forked or damaged there, so these records can't be trusted.",
+	source.Unflushed:   "The range reaches past what is flushed, or a recorder went silent without closing its log.",
+	source.Unavailable: "The nodes that hold this part can't be reached. Try again when they are back.",
+	source.Expired:     "What is needed lies before the start of retention.",
+	source.Earlier:     "The replicas already differed at --since, and no later culprit was found.",
+	source.Reducer:     "This reducer is not the replicas': it fails to reproduce them even where they agree.",
+}
+
+func refusal(report *verdict.Report) (headline string, lead []string) {
+	for _, m := range report.Missing {
+		lead = append(lead, Lacks(m))
+	}
+	switch {
+	case len(lead) == 1:
+		headline, lead = lead[0], nil
+	case len(lead) > 1:
+		headline = Count(len(lead), "range") + " are missing"
+	case report.Reason == source.Reducer:
+		headline = "the reducer " + Name(report.Reducer) + " doesn't reproduce these replicas"
+	case report.Reason == source.Earlier || report.Reason == source.Expired:
+		headline = "the replicas already differ where the range begins"
+	default:
+		headline = "the history can't be read whole"
+	}
+	lead = append(lead, reasons[report.Reason])
+	if report.Detail != "" {
+		lead = append(lead, "In detail: "+Line(report.Detail))
+	}
+	return fmt.Sprintf("%s (%s)", headline, report.Reason), lead
+}
+
+// Lacks names a missing range.
+func Lacks(m verdict.Missing) string {
+	switch {
+	case m.To == nil:
+		return fmt.Sprintf("replica %s lacks positions from %d on", Name(m.Replica), m.From)
+	case *m.To == m.From:
+		return fmt.Sprintf("replica %s lacks position %d", Name(m.Replica), m.From)
+	default:
+		return fmt.Sprintf("replica %s lacks positions %d-%d", Name(m.Replica), m.From, *m.To)
+	}
+}
+
+func work(report *verdict.Report) []string {
+	if report.Outcome == verdict.Refused && report.Replayed == 0 {
+		return nil
+	}
+	var lines, extents []string
+	for _, log := range report.Logs {
+		if log.To >= log.From {
+			extents = append(extents, fmt.Sprintf("%s %d-%d", Name(log.Replica), log.From, log.To))
+		}
+	}
+	if len(extents) > 0 {
+		lines = append(lines, "The range is positions "+list(extents)+".")
+	}
+	lines = append(lines, fmt.Sprintf("This query took %s, examined %s, replayed %s with %s, and read %s.",
+		Count(len(report.Probes), "probe"), Count(report.Examined, "event"), humanize.Comma(report.Replayed),
+		Name(report.Reducer), humanize.Bytes(uint64(report.BytesRead))))
+	if swept := report.Background; swept.Examined > 0 {
+		lines = append(lines, fmt.Sprintf("Before it, the sweeper had examined %s and replayed %s.",
+			Count(swept.Examined, "event"), humanize.Comma(swept.Replayed)))
+	}
+	return lines
+}
+
+func positions(at map[string]history.Pos) string {
+	var places []string
+	for _, replica := range slices.Sorted(maps.Keys(at)) {
+		places = append(places, fmt.Sprintf("%s at %d", Name(replica), at[replica]))
+	}
+	return list(places)
+}
