@@ -1,0 +1,76 @@
+// Package disk is the file system as storage code sees it, so that tests can
+// put one in its place that loses unsynced writes or fails.
+//
+// The interface is Pebble's, since a node's index needs that one anyway. Its
+// vfs.NewCrashableMem and errorfs.Wrap are the stand-ins.
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// FS is a file system, and File an open file or folder.
+type (
+	FS   = vfs.FS
+	File = vfs.File
+)
+
+// OS returns the real file system. What it creates is private to its owner.
+func OS() FS { return private{vfs.Default} }
+
+type private struct{ vfs.FS }
+
+func (p private) MkdirAll(dir string, _ os.FileMode) error { return p.FS.MkdirAll(dir, 0o700) }
+
+// Create narrows the file's mode while it is still empty, inside a private folder.
+func (p private) Create(name string, category vfs.DiskWriteCategory) (File, error) {
+	file, err := p.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(name, 0o600); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// Create makes an empty file whose name survives a power loss.
+func Create(fs FS, name string) (File, error) {
+	file, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := SyncDir(fs, fs.PathDir(name)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// MakeDir makes a folder and its parents, so that they survive a power loss.
+func MakeDir(fs FS, dir string) error {
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := fs.PathDir(dir)
+	if parent != dir {
+		if err := MakeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}
+
+// SyncDir makes the names in a folder durable, which syncing a file does not.
+func SyncDir(fs FS, dir string) error {
+	folder, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
