@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/archive"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -86,7 +87,7 @@ func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
 	if info.IsDir() {
 		return openFolder(from.local)
 	}
-	return openFile(from.local)
+	return openFile(ctx, from.local)
 }
 
 func openCluster(_ context.Context, _ string) (openedSource, error) {
@@ -99,6 +100,8 @@ func openFolder(_ string) (openedSource, error) {
 }
 
 // openFile opens an export or a case.
-func openFile(_ string) (openedSource, error) {
-	return nil, errors.ErrUnsupported
+func openFile(ctx context.Context, path string) (openedSource, error) {
+	bar := (&App{Stderr: os.Stderr}).startProgress("checking the file")
+	defer bar.Stop()
+	return archive.Open(ctx, path, bar.Update)
 }

@@ -1,0 +1,150 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"example.com/splitpoint/internal/source"
+)
+
+// stripeBytes is the share of a file that one worker checks at a time, and how
+// much is written between syncs, so that progress is the disk's and not the cache's.
+const stripeBytes = 64 << 20
+
+// Summary is what an export holds.
+type Summary struct {
+	Head           source.Head
+	Records, Bytes int64
+}
+
+// Write exports a room to a private file at path, which appears only once it
+// is whole and durable. Ranges that the source turns out to lack are missing
+// in the file too, but one that is merely out of reach fails the export.
+func Write(ctx context.Context, path string, src source.Source, plan Plan) (Summary, error) {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return Summary{}, fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	m, err := plan.outline(ctx, src)
+	if err != nil {
+		return Summary{}, err
+	}
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { _ = pending.Cleanup() }() // fails only if the folder has gone
+	w := &writer{file: pending.File, size: int64(len(magic))}
+	records, err := w.writeAll(ctx, src, m, plan)
+	if err != nil {
+		return Summary{}, err
+	}
+	if err := publish(pending, path, w.size); err != nil {
+		return Summary{}, err
+	}
+	return Summary{Head: m.head(), Records: records, Bytes: w.size}, nil
+}
+
+func publish(pending *renameio.PendingFile, path string, size int64) error {
+	// Dating the file back lets it be stamped at once: see settleTime.
+	if err := os.Chtimes(pending.Name(), time.Time{}, time.Now().Add(-2*settleTime)); err != nil {
+		return err
+	}
+	written, err := pending.Stat()
+	if err != nil {
+		return err
+	}
+	if err := pending.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if size >= stampFromBytes {
+		stampWritten(path, written)
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// writer appends frames to a file. It is safe for concurrent use.
+type writer struct {
+	file *os.File
+
+	mu      sync.Mutex
+	size    int64
+	stripes []int64
+}
+
+func (w *writer) writeAll(ctx context.Context, src source.Source, m *manifest, plan Plan) (records int64, err error) {
+	if _, err := w.file.WriteString(magic); err != nil {
+		return 0, err
+	}
+	if _, err := w.putManifest(planFrame, m); err != nil {
+		return 0, err
+	}
+	c := newCopier(w, src, m, plan.Progress)
+	if err := c.copyAll(ctx); err != nil {
+		return 0, err
+	}
+	for _, l := range c.logs {
+		if err := l.finish(w); err != nil {
+			return 0, err
+		}
+		records += l.held().size()
+	}
+	if m.Marks, err = writeMarks(w, plan.Marks); err != nil {
+		return 0, err
+	}
+	m.Stripes, m.Attachment = w.stripes, plan.Attachment
+	offset, err := w.putManifest(manifestFrame, m)
+	if err != nil {
+		return 0, err
+	}
+	_, err = w.put(trailerFrame, le.AppendUint64(nil, uint64(offset)))
+	return records, err
+}
+
+func (w *writer) putManifest(kind frameKind, m *manifest) (int64, error) {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return 0, err
+	}
+	return w.put(kind, body)
+}
+
+// put appends a frame and returns its offset.
+func (w *writer) put(kind frameKind, body []byte) (int64, error) {
+	if uint64(len(body)) > math.MaxUint32 {
+		return 0, errors.New("a frame would pass 4 GiB")
+	}
+	w.mu.Lock()
+	offset := w.size
+	w.size += headerBytes + int64(len(body))
+	startsStripe := offset/stripeBytes > int64(len(w.stripes))
+	if startsStripe {
+		w.stripes = append(w.stripes, offset)
+	}
+	w.mu.Unlock()
+
+	h := frameHeader{kind: kind, length: uint32(len(body)), checksum: crc32.Checksum(body, castagnoli)}
+	if _, err := w.file.WriteAt(h.encode(offset), offset); err != nil {
+		return 0, err
+	}
+	if _, err := w.file.WriteAt(body, offset+headerBytes); err != nil {
+		return 0, err
+	}
+	if startsStripe {
+		return offset, w.file.Sync()
+	}
+	return offset, nil
+}

@@ -1,0 +1,88 @@
+package command
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/archive"
+	"example.com/splitpoint/internal/render"
+	"example.com/splitpoint/internal/source"
+)
+
+func newExport(app *App) *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "export ROOM --out FILE",
+		Short: "Write a room's history to one file",
+		Long: `Export writes a room's history and the sweeper's work to one private file, which
+any command reads with --local and no cluster. Gaps stay gaps, and a file that is
+damaged or shortened gives no verdict.`,
+		Example: `  splitpoint export doc-42 --cluster cluster.json --out doc-42.split
+  splitpoint bisect doc-42 --local doc-42.split`,
+		Args: cobra.ExactArgs(1),
+	}
+	from := addSourceFlags(cmd)
+	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write, or to replace")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if out == "" {
+			return usagef("no file to write: give --out FILE")
+		}
+		if isSameFile(out, from.local) || isSameFile(out, from.cluster) {
+			return usagef("--out %q would replace the source", out)
+		}
+		src, err := openSource(cmd.Context(), from)
+		if err != nil {
+			return err
+		}
+		defer src.Close()
+		plan, err := planExport(cmd.Context(), src, args[0])
+		if err != nil {
+			return err
+		}
+		bar := app.startProgress("exporting")
+		plan.Progress = bar.Update
+		summary, err := archive.Write(cmd.Context(), out, src, plan)
+		bar.Stop()
+		if err == nil {
+			app.printExport(out, summary)
+		}
+		return err
+	}
+	return cmd
+}
+
+func planExport(ctx context.Context, src source.Source, room string) (archive.Plan, error) {
+	plan := archive.Plan{Room: room}
+	head, err := src.Head(ctx, room)
+	if err != nil {
+		return plan, err
+	}
+	var replicas []string
+	for _, log := range head.Logs {
+		replicas = append(replicas, log.Replica)
+	}
+	plan.Head, err = src.FreshHead(ctx, room, replicas)
+	return plan, err
+}
+
+func (app *App) printExport(path string, summary archive.Summary) {
+	fmt.Fprintf(app.Stdout, "wrote %s: %d records of %d replicas in %d bytes\n", render.Name(path), summary.Records, len(summary.Head.Logs), summary.Bytes)
+	for _, log := range summary.Head.Logs {
+		missing := log.Missing
+		if reason, open := map[source.Tail]source.Reason{source.Silent: source.Unflushed, source.Unreachable: source.Unavailable}[log.Tail]; open {
+			missing = append(missing, source.Missing{Range: source.Range{Replica: log.Replica, From: log.End + 1}, Reason: reason})
+		}
+		for _, m := range missing {
+			fmt.Fprintf(app.Stderr, "in the file, %s\n", m)
+		}
+	}
+}
+
+func isSameFile(a, b string) bool {
+	infoA, errA := os.Stat(a)
+	infoB, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
+}
