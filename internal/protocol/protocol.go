@@ -4,9 +4,9 @@
 //
 // # Where facts lie
 //
-// A room's candidates are the first Copies+2 nodes in its order, and its homes
-// the first Copies. A fact is saved once two candidates have fsynced it (one,
-// on a cluster that keeps one copy). A reader hears from all candidates but
+// A room's Candidates are its homes and the next two nodes in its order.
+// A fact is saved once two candidates have fsynced it (one, on a cluster of
+// one node). A reader hears from all candidates but
 // one, so it meets every saved fact, and never waits for one faulty node.
 //
 // # Runs
@@ -30,7 +30,7 @@
 //     on a node is always of saved records, which repair fills in. Repeats are
 //     harmless, and need not be cut alike.
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
-//     nothing: fetch the map from that node with Exchange, and send again.
+//     nothing. The new map has arrived with it: send again.
 //  7. A span refused as Fenced ends the run: another writer has the log.
 //  8. To close a log, wait until its records are saved and Declare its End.
 //     Declare an End without Closed for records that were lost at the tail.
@@ -62,60 +62,62 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/wire"
 )
 
 // Version leads every message.
 const Version = 1
 
-// Kind numbers a method.
-type Kind = uint8
+// Candidates returns the nodes on which a partition's facts may be saved.
+func Candidates(m *cluster.Map, p cluster.Partition) []cluster.Node {
+	order := m.Order(p)
+	return order[:min(len(order), m.HomeCount()+2)]
+}
 
 // Method is a call with the types of its request and its reply.
-type Method[Request, Reply any] struct{ Kind Kind }
+type Method[Request, Reply any] struct{ wire.Method }
 
-// The methods for recorders. Exchange is for everyone.
-var (
-	Exchange = Method[MapOffer, MapOffer]{1}
-	Open     = Method[OpenRequest, OpenReply]{2}
-	Declare  = Method[DeclareRequest, DeclareReply]{3}
-	Compare  = Method[CompareRequest, CompareReply]{4}
-	Vouch    = Method[VouchRequest, VouchReply]{5}
-)
-
-// AppendKind is the method whose request is a pack, and whose reply is an AppendReply.
-const AppendKind Kind = 6
-
-// Caller is a connection to one node.
-type Caller interface {
-	Call(ctx context.Context, kind Kind, body []byte) ([]byte, error)
+func method[Request, Reply any](id uint8, name string, roles cluster.Role, maxRequest int) Method[Request, Reply] {
+	return Method[Request, Reply]{wire.Method{ID: id, Name: name, Roles: roles, MaxRequest: maxRequest}}
 }
 
 // Call makes the call.
-func (m Method[Request, Reply]) Call(ctx context.Context, node Caller, request Request) (Reply, error) {
-	return call[Reply](ctx, node, m.Kind, Encode(request))
-}
-
-// Append sends a pack, and returns once the node has fsynced it.
-func Append(ctx context.Context, node Caller, pack []byte) (AppendReply, error) {
-	return call[AppendReply](ctx, node, AppendKind, pack)
-}
-
-func call[Reply any](ctx context.Context, node Caller, kind Kind, body []byte) (reply Reply, err error) {
-	if body, err = node.Call(ctx, kind, body); err == nil {
+func (m Method[Request, Reply]) Call(ctx context.Context, node *wire.Peer, request Request) (reply Reply, err error) {
+	body, err := node.Call(ctx, m.Method, Encode(request))
+	if err == nil {
 		err = Decode(body, &reply)
 	}
 	return reply, err
 }
+
+// Handle has the server answer the method.
+func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.Context, *wire.Session, Request) (Reply, error)) {
+	server.Handle(m.Method, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
+		var request Request
+		if err := Decode(body, &request); err != nil {
+			return nil, err
+		}
+		reply, err := answer(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return Encode(reply), nil
+	})
+}
+
+// None is a request or a reply that says nothing.
+type None struct{}
 
 // ErrMalformed reports bytes that are not a message of this Version.
 var ErrMalformed = errors.New("malformed message")
 
 // The decoder checks lengths against the bytes at hand before it allocates,
 // and the transport bounds those. The options are constant and valid.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // Encode returns a message's bytes.
 func Encode(message any) []byte {
@@ -135,11 +137,4 @@ func Decode(body []byte, message any) error {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil
-}
-
-// MapOffer carries a cluster map. The receiver adopts a newer one if the
-// sender may change the cluster, and answers with its own if that is newer.
-type MapOffer struct {
-	Version uint64
-	Map     []byte // empty to only ask, and in a reply that has nothing newer
 }

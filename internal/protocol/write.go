@@ -5,7 +5,23 @@ import (
 	"math/rand/v2"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/wire"
 )
+
+// The methods for recorders.
+var (
+	// Append's request is a pack, and its reply an encoded AppendReply.
+	Append  = wire.Method{ID: 1, Name: "append", Roles: cluster.RoleRecorder, MaxRequest: pack.MaxBytes}
+	Open    = method[OpenRequest, OpenReply](2, "open", cluster.RoleRecorder, maxBatchBytes)
+	Declare = method[DeclareRequest, DeclareReply](3, "declare", cluster.RoleRecorder, maxBatchBytes)
+	Compare = method[CompareRequest, CompareReply](4, "compare", cluster.RoleRecorder, 2<<20)
+	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 256)
+)
+
+// maxBatchBytes has room for MaxBatch logs with the longest names.
+const maxBatchBytes = 128 << 20
 
 // MaxBatch is the most logs in one Open or Declare, and MaxDigests the most
 // positions in one Compare.
