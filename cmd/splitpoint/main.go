@@ -2,6 +2,9 @@
 // first diverged. This build replays through the stand-in reducer, kv.
 package main
 
-import "example.com/splitpoint"
+import (
+	"example.com/splitpoint"
+	"example.com/splitpoint/reducer/kv"
+)
 
-func main() { splitpoint.Main(nil) }
+func main() { splitpoint.Main(kv.Reducer{}) }

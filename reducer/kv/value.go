@@ -1,0 +1,62 @@
+package kv
+
+import (
+	"bytes"
+	"strconv"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/canon"
+)
+
+// value is a key's members, as JSON. One that is absent is nil.
+type value struct {
+	count, id, ts, value []byte
+	// foreign holds the members that kv never writes, each after a comma. They
+	// are kept, so that the events after a corrupting one still replay.
+	foreign []byte
+}
+
+func (v *value) parse(text []byte) bool {
+	for name, member := range canon.Members(text) {
+		switch string(name) {
+		case "count":
+			v.count = member
+		case "id":
+			v.id = member
+		case "ts":
+			v.ts = member
+		case "value":
+			v.value = member
+		default:
+			v.foreign = appendMember(canon.AppendText(append(v.foreign, ','), name), ":", member)
+		}
+	}
+	return len(text) == 0 || canon.IsObject(text)
+}
+
+func (v *value) append(b []byte) []byte {
+	start := len(b)
+	b = appendMember(b, `,"count":`, v.count)
+	b = appendMember(b, `,"id":`, v.id)
+	b = appendMember(b, `,"ts":`, v.ts)
+	b = appendMember(b, `,"value":`, v.value)
+	b = append(append(b, v.foreign...), '}')
+	b[start] = '{'
+	if v.foreign != nil {
+		b, _ = canon.Append(b[:start], bytes.Clone(b[start:])) // only sorts: every member is canonical
+	}
+	return b
+}
+
+func appendMember(b []byte, lead string, member []byte) []byte {
+	if member == nil {
+		return b
+	}
+	return append(append(b, lead...), member...)
+}
+
+func appendID(b []byte, id history.ID) []byte {
+	b = canon.AppendText(b, id.Origin)
+	b[len(b)-1] = ':'
+	return append(strconv.AppendUint(b, id.Seq, 10), '"')
+}
