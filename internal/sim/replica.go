@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/reducer"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// step is one thing that the network has a replica do.
+type step struct {
+	replica  int
+	action   action
+	pos      history.Pos // zero if it leaves no record
+	time     time.Duration
+	cut      Clock // the replica's, afterwards
+	event    event
+	firing   firing
+	snapshot *snapshot
+}
+
+type action uint8
+
+const (
+	apply action = iota
+	reapply
+	drift
+	check
+	save
+	restore
+)
+
+// cell is one key of a replica's state.
+type cell struct {
+	key     string
+	value   []byte
+	touched history.Pos
+	damage  *damage // nil while the value is what it should be
+}
+
+// replica holds a state, and turns steps into records.
+type replica struct {
+	index  int
+	config *Config
+	truth  *Truth
+	start  int64
+	cells  map[string]*cell
+	cut    *history.Cut // kept only if a restore may need it
+
+	writer  writer
+	record  history.Record
+	touched []*cell // in the order of record.Changes
+	values  []byte
+}
+
+// do carries out a step, and emits its record if it has one.
+func (r *replica) do(s *step, emit Emit) error {
+	switch s.action {
+	case save:
+		r.save(s.snapshot)
+		return nil
+	case restore:
+		r.restore(s)
+		return emit(r.index, &r.record)
+	case check:
+		r.describe(s, history.Check)
+		return emit(r.index, &r.record)
+	case apply, reapply, drift:
+	}
+	r.read(s)
+	if s.firing.fault != nil || slices.ContainsFunc(r.touched, func(c *cell) bool { return c.damage != nil }) {
+		r.applyAmiss(s)
+	} else if s.action == apply {
+		r.reduce(r.writer.payload, r.record.Changes)
+	}
+	var err error
+	if s.pos > 0 {
+		err = emit(r.index, &r.record)
+	}
+	r.commit(s)
+	return err
+}
+
+func (r *replica) begin(s *step, kind history.Kind) *history.Record {
+	r.record = history.Record{
+		Pos: s.pos, Kind: kind, Time: r.start + int64(s.time.Truncate(time.Millisecond)),
+		Parents: r.record.Parents[:0], Changes: r.record.Changes[:0],
+	}
+	return &r.record
+}
+
+// read fills the record with the event and the values that it finds.
+func (r *replica) read(s *step) {
+	record := r.begin(s, history.Event)
+	r.writer.write(&s.event, 0)
+	record.ID, record.Payload = r.id(s.event.dot), r.writer.payload
+	for _, parent := range s.event.parents {
+		if parent.seq > 0 {
+			record.Parents = append(record.Parents, r.id(parent))
+		}
+	}
+	slices.SortFunc(record.Parents, history.ID.Compare)
+	slices.SortFunc(r.writer.keys, bytes.Compare)
+	r.touched, r.values = r.touched[:0], reuse(r.values)
+	for _, key := range slices.CompactFunc(r.writer.keys, bytes.Equal) {
+		c := r.cells[string(key)]
+		if c == nil {
+			c = &cell{key: string(key)}
+			r.cells[c.key] = c
+		}
+		r.touched = append(r.touched, c)
+		record.Changes = append(record.Changes, history.Change{Key: c.key, Before: c.value, After: c.value})
+	}
+}
+
+func (r *replica) id(d dot) history.ID {
+	return history.ID{Origin: r.truth.origin(d.origin), Seq: uint64(d.seq)}
+}
+
+func (r *replica) reduce(payload []byte, keys []history.Change) {
+	var err error
+	if r.values, err = kv.AppendApply(r.values, reducer.Event{ID: r.record.ID, Payload: payload}, keys); err != nil {
+		panic(fmt.Sprintf("sim: kv rejects %s: %v", payload, err))
+	}
+}
+
+// commit makes the record's outcome the state.
+func (r *replica) commit(s *step) {
+	for i, c := range r.touched {
+		after := r.record.Changes[i].After
+		if cap(c.value) > 4*len(after)+256 {
+			c.value = nil
+		}
+		c.value, c.touched = append(c.value[:0], after...), cmp.Or(s.pos, c.touched)
+	}
+	if r.cut != nil && s.pos > 0 {
+		origins := r.cut.Origins()
+		r.cut.Add(origins.Dot(r.record.ID))
+		for _, parent := range r.record.Parents {
+			r.cut.Mention(origins.Dot(parent))
+		}
+	}
+}
+
+func byKey(a, b history.Change) int { return strings.Compare(a.Key, b.Key) }

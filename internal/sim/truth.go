@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+// Truth is what really happened in a room. Lists of positions are in the order
+// of Replicas, with 0 where a replica never applied the event. It follows damage
+// on the replica where it arose, but not onto another that resyncs from there.
+type Truth struct {
+	Room       string        `json:"room"`
+	Replicas   []string      `json:"replicas"`
+	Events     uint64        `json:"events"`
+	Ends       []history.Pos `json:"ends"`        // each log's last position
+	StateBytes int64         `json:"state_bytes"` // the first replica's keys and values, at the end
+	Splits     []*Split      `json:"splits"`      // each firing of a fault on a replica, in order of birth
+	// Points are places for a query's bounds: up to a thousand on each log of a
+	// room with faults, and each fault's first event on every replica.
+	Points []Point `json:"points"`
+
+	origins    []string
+	pointEvery history.Pos
+}
+
+// Split is one firing of a fault on one replica, in the terms of the report.
+type Split struct {
+	Fault     int           `json:"fault"` // its index in Config.Faults
+	Event     uint64        `json:"event"`
+	Kind      Kind          `json:"kind"`
+	ID        *history.ID   `json:"id"`                // nil for a drift
+	Replica   string        `json:"replica,omitempty"` // the one at fault, even for Content; none for Order
+	Sharers   []int         `json:"sharers,omitempty"` // all the replicas with this fault, which are wrong alike
+	Keys      []string      `json:"keys"`              // those that went wrong
+	Positions []history.Pos `json:"positions"`         // a duplicate's repeat, and the record that exposed a drift
+	// Effect says that the state went wrong and the records show it. A fault
+	// without one is no split.
+	Effect bool `json:"effect"`
+	// Clock is the event with its ancestors; for a drift, the event that exposed it.
+	Clock  Clock    `json:"clock"`
+	Healed *Healing `json:"healed,omitempty"`
+
+	With          *history.ID     `json:"with,omitempty"`
+	WithPositions []history.Pos   `json:"with_positions,omitempty"`
+	WithClock     Clock           `json:"with_clock,omitzero"`
+	Between       *[2]history.Pos `json:"between,omitempty"`
+	Original      history.Pos     `json:"original,omitempty"`
+
+	wounds int
+}
+
+// Healing is the event that erased the last of a split's damage.
+type Healing struct {
+	Clock Clock       `json:"clock"`
+	Pos   history.Pos `json:"pos,omitempty"` // on the split's replica
+}
+
+// Point is a replica's position, with its time and its cut.
+type Point struct {
+	Replica string      `json:"replica"`
+	Pos     history.Pos `json:"pos"`
+	Time    time.Time   `json:"time"` // whole milliseconds, so its neighbours may share it
+	Cut     Clock       `json:"cut"`
+	Before  Clock       `json:"before"` // the cut without this record's event
+}
+
+// Range is a query: some replicas, or all if none, between optional bounds.
+type Range struct {
+	Replicas     []string
+	Since, Until *Point
+}
+
+// Expected is what a query should find.
+type Expected struct {
+	Earliest []*Split // any one of these is the right culprit; none means no split in the range
+	Lasting  []*Split // the splits in the range that have not healed by its end
+	Earlier  bool     // the replicas already differed at Since
+}
+
+// Expect works out the verdict on a range, for a room whose replicas all reach its end.
+func (t *Truth) Expect(r Range) (want Expected) {
+	for _, s := range t.Splits {
+		switch {
+		case !t.divides(s, r.Replicas) || r.Until != nil && !s.within(r.Until.Cut):
+		case r.Since != nil && s.within(r.Since.Before):
+			want.Earlier = want.Earlier || !s.HealedAt(r.Since.Before)
+		default:
+			if !slices.ContainsFunc(want.Earliest, s.follows) {
+				want.Earliest = append(slices.DeleteFunc(want.Earliest, func(other *Split) bool { return other.follows(s) }), s)
+			}
+			if s.Healed == nil || r.Until != nil && !s.HealedAt(r.Until.Cut) {
+				want.Lasting = append(want.Lasting, s)
+			}
+		}
+	}
+	return want
+}
+
+// HealedAt reports whether the split's damage is gone at a cut.
+func (s *Split) HealedAt(cut Clock) bool { return s.Healed != nil && cut.Covers(s.Healed.Clock) }
+
+func (s *Split) within(cut Clock) bool { return cut.Covers(s.Clock) && cut.Covers(s.WithClock) }
+
+// follows reports whether other's culprit is an ancestor of s's, whichever event of an order split stands for it.
+func (s *Split) follows(other *Split) bool {
+	after := func(event Clock) bool {
+		if event == other.Clock {
+			return other.Kind == Drift && s.Kind != Drift
+		}
+		return event.Covers(other.Clock) || other.Kind == Order && event != other.WithClock && event.Covers(other.WithClock)
+	}
+	return after(s.Clock) && (s.Kind != Order || after(s.WithClock))
+}
+
+// divides reports whether a split sets some of the named replicas apart from others.
+func (t *Truth) divides(s *Split, replicas []string) bool {
+	var sides [2]bool
+	for r, name := range t.Replicas {
+		switch {
+		case len(replicas) > 0 && !slices.Contains(replicas, name):
+		case s.Kind != Order:
+			sides[0] = sides[0] || name == s.Replica
+			sides[1] = sides[1] || !slices.Contains(s.Sharers, r)
+		case s.Positions[r] > 0 && s.WithPositions[r] > 0:
+			sides[0] = sides[0] || s.Positions[r] < s.WithPositions[r]
+			sides[1] = sides[1] || s.Positions[r] > s.WithPositions[r]
+		}
+	}
+	return s.Effect && sides[0] && sides[1]
+}
+
+func newTruth(c *Config) *Truth {
+	t := &Truth{Room: c.Room, Replicas: replicaNames[:c.Replicas:c.Replicas], pointEvery: history.Pos(c.Events/1000 + 1)}
+	if len(c.Faults) == 0 {
+		t.pointEvery = history.MaxPos
+	}
+	t.origins = t.Replicas
+	for client := range c.Origins {
+		t.origins = append(t.origins, "u"+strconv.Itoa(client))
+	}
+	return t
+}
+
+func (t *Truth) origin(index uint32) string { return t.origins[index] }
+
+func (t *Truth) add(index int, f *Fault, event uint64, replica string) *Split {
+	s := &Split{Effect: f.Kind == Order, Fault: index, Event: event, Kind: f.Kind, Replica: replica, Sharers: f.Replicas, Positions: make([]history.Pos, len(t.Replicas))}
+	t.Splits = append(t.Splits, s)
+	return s
+}
+
+// point notes where the record that a replica has just been given stands.
+func (n *network) point(s *step) {
+	p := Point{
+		Replica: replicaNames[s.replica], Pos: s.pos, Cut: s.cut, Before: s.cut,
+		Time: n.config.Start.Add(s.time.Truncate(time.Millisecond)),
+	}
+	if s.action == apply {
+		p.Before[s.event.home]--
+	}
+	n.truth.Points = append(n.truth.Points, p)
+}
