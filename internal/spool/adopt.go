@@ -1,0 +1,129 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Orphan is a spool that no process had open, and the queues left in it, oldest
+// first. They can be read, released and removed, but take no new entries.
+type Orphan struct {
+	*Spool
+	Queues []*Queue
+}
+
+// Adopt opens the spools in dir that are for the destination and have no owner,
+// oldest first. Files that it can't read are left alone, and named in the error.
+func Adopt(dir, destination string) ([]Orphan, error) {
+	files, err := os.ReadDir(dir)
+	var orphans []Orphan
+	for _, file := range files {
+		if !strings.HasSuffix(file.Name(), suffix) {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		switch s, openErr := open(path, destination); {
+		case openErr == nil:
+			orphans = append(orphans, Orphan{s, s.recover()})
+		case !errors.Is(openErr, errNotOurs) && !errors.Is(openErr, fs.ErrNotExist):
+			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, openErr))
+		}
+	}
+	return orphans, err
+}
+
+var errNotOurs = errors.New("in use, or for another destination")
+
+func open(path, destination string) (_ *Spool, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			file.Close()
+		}
+	}()
+	if err := tryLock(file); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errNotOurs
+	} else if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(path) // by name: its owner may have deleted it before letting go
+	if err != nil {
+		return nil, err
+	}
+	got, want := make([]byte, pageBytes), header(destination)
+	if _, err := io.ReadFull(file, got); err != nil || !bytes.HasPrefix(got, want[:len(magic)+4]) {
+		return nil, fmt.Errorf("not a spool of version %d", version)
+	}
+	if !bytes.Equal(got, want) {
+		return nil, errNotOurs
+	}
+	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes)}
+	return s, s.mapFile(info.Size())
+}
+
+// recover finds the queues from their pages' headers.
+func (s *Spool) recover() (queues []*Queue) {
+	type place struct{ stream, index uint64 }
+	places := map[place]uint32{}
+	var ids []uint64
+	for number := uint32(1); int(number) < s.pages; number++ {
+		page := s.page(number)
+		at := place{binary.LittleEndian.Uint64(page), binary.LittleEndian.Uint64(page[8:])}
+		if places[at] = number; at.stream != 0 && at.stream%2 == 0 && at.index == 0 {
+			ids = append(ids, at.stream/2)
+		}
+	}
+	gather := func(st *stream, start uint64) []byte {
+		st.first, st.end = start/pagePayload, start
+		for index := st.first; places[place{st.id, index}] != 0; index++ {
+			st.pages = append(st.pages, places[place{st.id, index}])
+		}
+		return st.scan()
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		q := s.queue(id)
+		if q.label = gather(&q.head, wordBytes); q.label == nil {
+			continue // its owner died while making it
+		}
+		if q.words = q.head.at(0)[:wordBytes]; q.Start() < 1<<62 {
+			gather(&q.body, q.Start())
+			queues = append(queues, q)
+		}
+	}
+	s.queues = len(queues)
+	return queues
+}
+
+// Turn is a lock on a spool folder, with which processes take turns to adopt.
+type Turn struct{ folder *os.File }
+
+// TryTurn takes the folder's lock, and reports false if another holds it.
+func TryTurn(dir string) (*Turn, bool) {
+	folder, err := os.Open(dir)
+	if err == nil && errors.Is(tryLock(folder), unix.EWOULDBLOCK) {
+		folder.Close()
+		return nil, false
+	}
+	return &Turn{folder}, true
+}
+
+// End lets go of the lock. It may be called again, and on nil.
+func (t *Turn) End() {
+	if t != nil {
+		t.folder.Close()
+	}
+}

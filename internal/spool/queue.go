@@ -1,0 +1,115 @@
+package spool
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Words is how many numbers a queue keeps for its user.
+const Words = 7
+
+const wordBytes = 8 * (1 + Words)
+
+// Queue is a sequence of entries, with a label and a few numbers. One queue is
+// not safe for concurrent use, but different queues of a spool are independent.
+type Queue struct {
+	head, body stream
+	words      []byte
+	label      []byte // only after Adopt
+}
+
+// NewQueue starts an empty queue. It fails only if the disk is full.
+func (s *Spool) NewQueue(label []byte) (*Queue, error) {
+	s.mu.Lock()
+	s.lastID++
+	q := s.queue(s.lastID)
+	s.mu.Unlock()
+	if err := q.head.reserve(wordBytes + frameHeader + len(label)); err != nil {
+		return nil, err
+	}
+	q.head.write(zeros[:wordBytes])
+	q.words = q.head.at(0)[:wordBytes]
+	s.count(+1)
+	return q, q.SetLabel(label)
+}
+
+func (s *Spool) queue(id uint64) *Queue {
+	return &Queue{head: stream{spool: s, id: 2 * id}, body: stream{spool: s, id: 2*id + 1}}
+}
+
+func (s *Spool) count(queues int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queues += queues
+}
+
+// SetLabel replaces the label.
+func (q *Queue) SetLabel(label []byte) error { return q.head.appendFrame(label) }
+
+// Label returns the label that an adopted queue was left with.
+func (q *Queue) Label() []byte { return q.label }
+
+// Word returns one of the user's numbers, which start at zero.
+func (q *Queue) Word(i int) uint64 { return binary.LittleEndian.Uint64(q.words[8+8*i:]) }
+
+// SetWord changes one of the user's numbers.
+func (q *Queue) SetWord(i int, n uint64) { binary.LittleEndian.PutUint64(q.words[8+8*i:], n) }
+
+// Start is the offset of the oldest entry.
+func (q *Queue) Start() uint64 { return binary.LittleEndian.Uint64(q.words) }
+
+// End is the offset after the newest entry.
+func (q *Queue) End() uint64 { return q.body.end }
+
+// Append copies an entry into the queue, or fails with ErrFull.
+func (q *Queue) Append(entry []byte) error { return q.body.appendFrame(entry) }
+
+// Read appends whole entries to dst, in the form that Entries takes, starting
+// at an offset and stopping once it has passed about bytes. It returns the
+// offset after them.
+func (q *Queue) Read(dst []byte, offset uint64, bytes int) (_ []byte, next uint64) {
+	offset = max(offset, q.Start())
+	if next = q.End(); next-offset > uint64(bytes) {
+		for next = offset; next-offset < uint64(bytes); {
+			next = q.body.frameEnd(next)
+		}
+	}
+	return q.body.read(dst, offset, next), next
+}
+
+// Entries yields each entry that Queue.Read appended, with the number of bytes
+// that follow it. So the offset after an entry is Read's, less that number.
+func Entries(read []byte) iter.Seq2[[]byte, uint64] {
+	return func(yield func([]byte, uint64) bool) {
+		for len(read) > 0 {
+			end := frameHeader + int(binary.LittleEndian.Uint32(read))
+			entry := read[frameHeader:end:end]
+			if read = read[end:]; !yield(entry, uint64(len(read))) {
+				return
+			}
+		}
+	}
+}
+
+// Release drops the entries before an offset. A queue that this empties gives
+// up its last page too, which moves Start and End on.
+func (q *Queue) Release(offset uint64) {
+	if offset <= q.Start() {
+		return
+	}
+	if offset == q.End() {
+		offset = q.body.capacity()
+		q.body.end = offset
+	}
+	binary.LittleEndian.PutUint64(q.words, offset)
+	q.body.spool.shrink(&q.body, int(offset/pagePayload-q.body.first))
+}
+
+// Remove deletes the queue, which must not be used again.
+func (q *Queue) Remove() {
+	s := q.head.spool
+	clear(s.page(q.head.pages[0]))
+	s.shrink(&q.head, len(q.head.pages))
+	s.shrink(&q.body, len(q.body.pages))
+	s.count(-1)
+}
