@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+func find(m *cluster.Map, name string) (*cluster.Node, error) {
+	for i := range m.Nodes {
+		if m.Nodes[i].Name == name {
+			return &m.Nodes[i], nil
+		}
+	}
+	return nil, fmt.Errorf("the cluster has no node %q", name)
+}
+
+// Add adds an active node.
+func Add(node cluster.Node) Edit {
+	return func(m *cluster.Map) error {
+		if old, ok := m.Node(node.Name); ok && old.Credential == node.Credential {
+			return nil
+		}
+		node.State = cluster.Active
+		m.Nodes = append(m.Nodes, node) // Validate refuses a name or an address that is taken
+		return nil
+	}
+}
+
+// SetState drains a node, or makes it active again.
+func SetState(name string, state cluster.State) Edit {
+	return func(m *cluster.Map) error {
+		node, err := find(m, name)
+		if err == nil {
+			node.State = state
+		}
+		return err
+	}
+}
+
+// Remove takes a node out, and revokes its credential.
+func Remove(node cluster.Node) Edit {
+	return func(m *cluster.Map) error {
+		if now, ok := m.Node(node.Name); ok && now.Credential != node.Credential {
+			return fmt.Errorf("node %s has been replaced meanwhile", node.Name)
+		}
+		m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == node.Name })
+		return Revoke(node.Credential)(m)
+	}
+}
+
+// Replace gives a node's name, and so its rooms, to a new address and
+// credential, and revokes the old credential.
+func Replace(old cluster.Node, addr, credential string) Edit {
+	return func(m *cluster.Map) error {
+		node, err := find(m, old.Name)
+		if err != nil || node.Credential == credential {
+			return err
+		}
+		if node.Credential != old.Credential {
+			return fmt.Errorf("node %s has been replaced meanwhile", old.Name)
+		}
+		node.Addr, node.Credential = addr, credential
+		return Revoke(old.Credential)(m)
+	}
+}
+
+// Revoke ends a credential that no node of the map uses.
+func Revoke(credential string) Edit {
+	return func(m *cluster.Map) error {
+		for _, node := range m.Nodes {
+			if node.Credential == credential {
+				return fmt.Errorf("node %s uses that credential: replace or remove the node", node.Name)
+			}
+		}
+		if !slices.Contains(m.Revoked, credential) {
+			m.Revoked = append(m.Revoked, credential)
+		}
+		return nil
+	}
+}
