@@ -80,7 +80,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	root.SetErr(app.Stderr)
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 
-	addGroup(root, "Debug a room") // bisect, splits, export
+	addGroup(root, "Debug a room", newExport(app)) // bisect, splits
 
 	addGroup(root, "Capture") // record, seal
 
