@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -84,12 +85,12 @@ func Open(encoded []byte) (*Block, error) {
 	if encoded[0] != version {
 		return nil, fmt.Errorf("block has format version %d, and this program reads version %d", encoded[0], version)
 	}
-	in := column{rest: encoded[1:end]}
+	in := field.NewReader(encoded[1:end])
 	b := &Block{}
 	b.Room, b.Extents = readHeader(&in)
 	b.checkpoints = readSection(&in)
-	b.records = in.rest
-	if in.failed {
+	b.records = in.Rest()
+	if in.Failed() {
 		return nil, fmt.Errorf("%w: malformed header", ErrDamaged)
 	}
 	return b, nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
 )
 
 // The checkpoints of all spans form one section, since their cuts are alike.
@@ -13,10 +14,10 @@ func appendCheckpoints(b []byte, spans []history.Span) []byte {
 	for i := range spans {
 		for _, c := range spans[i].Checkpoints {
 			one, _ = c.AppendBinary(one[:0])
-			plain = appendText(plain, one)
+			plain = field.Text(plain, one)
 		}
 	}
-	return appendSection(b, plain)
+	return appendSection(b, plain, true)
 }
 
 func (b *Block) readCheckpoints() ([][]history.Checkpoint, error) {
@@ -25,7 +26,7 @@ func (b *Block) readCheckpoints() ([][]history.Checkpoint, error) {
 	for i := range b.Extents {
 		for _, pos := range b.Extents[i].Checkpoints {
 			var c history.Checkpoint
-			if c.UnmarshalBinary(in.text()) != nil || c.Pos != pos {
+			if c.UnmarshalBinary(in.Bytes()) != nil || c.Pos != pos {
 				return nil, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
 			}
 			checkpoints[i] = append(checkpoints[i], c)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -45,6 +46,9 @@ func describe(spans []history.Span) ([]Extent, error) {
 			if r.Pos != e.First+history.Pos(j) {
 				return nil, fmt.Errorf("a span of replica %q jumps to position %d", span.Replica, r.Pos)
 			}
+			if !hasSoundKind(r.Kind, r.Extra) {
+				return nil, fmt.Errorf("position %d of replica %q: %w", r.Pos, span.Replica, history.ErrMalformed)
+			}
 			if r.Kind == history.Restore {
 				e.Restores = append(e.Restores, r.Pos)
 			}
@@ -65,6 +69,10 @@ func describe(spans []history.Span) ([]Extent, error) {
 		return nil, errors.New("too much history for one block")
 	}
 	return extents, nil
+}
+
+func hasSoundKind(kind history.Kind, extra *history.Extra) bool {
+	return kind == history.Event || kind <= history.Check && extra != nil
 }
 
 // ContentBytes estimates a record's size before compression, as it counts
@@ -107,7 +115,7 @@ const (
 const millisecond = 1_000_000
 
 func appendHeader(b []byte, room string, extents []Extent) []byte {
-	b = binary.AppendUvarint(appendText(b, room), uint64(len(extents)))
+	b = binary.AppendUvarint(field.Text(b, room), uint64(len(extents)))
 	var before Extent
 	for _, e := range extents {
 		elapsed := e.LastTime - before.LastTime
@@ -118,7 +126,7 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 		if flags&inMilliseconds != 0 {
 			elapsed /= millisecond
 		}
-		b = append(appendText(b, e.Replica), flags)
+		b = append(field.Text(b, e.Replica), flags)
 		for _, difference := range [...]int64{int64(e.Epoch - before.Epoch), int64(e.First - before.First), int64(e.Last - e.First - (before.Last - before.First)), elapsed} {
 			b = binary.AppendVarint(b, difference)
 		}
@@ -138,36 +146,36 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 	return b
 }
 
-func readHeader(in *column) (room string, extents []Extent) {
-	room = string(in.text())
+func readHeader(in *field.Reader) (room string, extents []Extent) {
+	room = in.Text()
 	var before Extent
 	records := 0
-	for n := in.count(); n > 0 && !in.failed; n-- {
-		e := Extent{Replica: string(in.text())}
-		flags := in.byte()
-		e.Epoch = before.Epoch + uint64(in.varint())
-		e.First = before.First + history.Pos(in.varint())
-		e.Last = e.First + (before.Last - before.First) + history.Pos(in.varint())
-		elapsed := in.varint()
+	for n := in.Count(); n > 0 && !in.Failed(); n-- {
+		e := Extent{Replica: in.Text()}
+		flags := in.Byte()
+		e.Epoch = before.Epoch + uint64(in.Int())
+		e.First = before.First + history.Pos(in.Int())
+		e.Last = e.First + (before.Last - before.First) + history.Pos(in.Int())
+		elapsed := in.Int()
 		if flags&inMilliseconds != 0 {
 			elapsed *= millisecond
 		}
 		e.LastTime = before.LastTime + elapsed
-		copy(e.Chain[:], in.take(len(e.Chain)))
+		e.Chain = in.Hash()
 		if flags&hasPrev != 0 {
-			copy(e.Prev[:], in.take(len(e.Prev)))
+			e.Prev = in.Hash()
 		} else {
 			e.Prev = history.ChainStart(room, e.Replica)
 		}
 		if flags&hasGap != 0 {
-			e.Gap = in.uvarint()
+			e.Gap = in.Uint()
 		}
 		e.MaxTime = e.LastTime
 		if flags&hasMaxTime != 0 {
-			e.MaxTime += int64(in.uvarint())
+			e.MaxTime += int64(in.Uint())
 		}
 		if e.First == 0 || e.Last < e.First || e.Last > history.MaxPos || e.Len() > MaxRecords-records {
-			in.fail()
+			in.Fail()
 		}
 		if flags&hasRestores != 0 {
 			e.Restores = readPositions(in, &e)
@@ -190,12 +198,12 @@ func appendPositions(b []byte, next history.Pos, positions []history.Pos) []byte
 	return b
 }
 
-func readPositions(in *column, e *Extent) []history.Pos {
-	positions, next := make([]history.Pos, in.count()), e.First
+func readPositions(in *field.Reader, e *Extent) []history.Pos {
+	positions, next := make([]history.Pos, in.Count()), e.First
 	for i := range positions {
-		distance := history.Pos(in.uvarint())
+		distance := history.Pos(in.Uint())
 		if distance >= e.Last+1-next {
-			in.fail()
+			in.Fail()
 			return nil
 		}
 		positions[i], next = next+distance, next+distance+1

@@ -1,0 +1,81 @@
+package block
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/sim"
+)
+
+// workload is blocks of so many events, cut from a room that is past its youth.
+type workload struct {
+	name           string
+	config         sim.Config
+	events, blocks int
+}
+
+func workloads() []workload {
+	quiet := sim.Config{Replicas: 4, Origins: 8, Rate: 1}
+	busy := sim.Config{Replicas: 4, Origins: 200, Rate: 661, Keys: 10_000}
+	big := sim.Config{Replicas: 3, Origins: 5000, Rate: 661, Keys: 1_000_000}
+	mixed := busy
+	mixed.Sizes, mixed.Batches = sim.Mixed, 0.1
+	return []workload{
+		{"quiet", quiet, 10, 1000}, {"quiet", quiet, 25, 400}, {"quiet", quiet, 50, 200}, {"quiet", quiet, 250, 40},
+		{"busy", busy, 1024, 32}, {"busy", busy, 8192, 4}, {"big", big, 8192, 8}, {"mixed", mixed, 8192, 4},
+	}
+}
+
+func (w workload) String() string { return fmt.Sprintf("%s/%d", w.name, w.events) }
+
+func (w workload) spans(t testing.TB) (blocks [][]history.Span, records int) {
+	youth := w.events * w.blocks
+	w.config.Events, w.config.Start = uint64(2*youth), time.Unix(1_800_000_000, 0)
+	src, logs := simulate(t, w.config, w.events)
+	for from := youth; from < 2*youth; from += w.events {
+		blocks = append(blocks, readAll(t, src, logs, from+1, from+w.events))
+	}
+	return blocks, youth * w.config.Replicas
+}
+
+func reportPerRecord(b *testing.B, records int) {
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*records), "ns/record")
+	b.ReportMetric(0, "ns/op")
+}
+
+func BenchmarkAppend(b *testing.B) {
+	for _, w := range workloads() {
+		b.Run(w.String(), func(b *testing.B) {
+			blocks, records := w.spans(b)
+			var encoded []byte
+			for b.Loop() {
+				encoded = encoded[:0]
+				for _, spans := range blocks {
+					encoded = must(Append(encoded, room, spans))
+				}
+			}
+			reportPerRecord(b, records)
+			b.ReportMetric(float64(len(encoded))/float64(records), "bytes/record")
+		})
+	}
+}
+
+func BenchmarkDecode(b *testing.B) {
+	for _, w := range workloads() {
+		b.Run(w.String(), func(b *testing.B) {
+			blocks, records := w.spans(b)
+			var encoded [][]byte
+			for _, spans := range blocks {
+				encoded = append(encoded, must(Append(nil, room, spans)))
+			}
+			for b.Loop() {
+				for _, one := range encoded {
+					must(Decode(one))
+				}
+			}
+			reportPerRecord(b, records)
+		})
+	}
+}
