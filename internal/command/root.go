@@ -80,21 +80,35 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	root.SetErr(app.Stderr)
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 
-	addGroup(root, "Debug a room", newExport(app)) // bisect, splits
+	addGroup(root, "Debug a room", []*cobra.Command{
+		newBisect(app),
 
-	addGroup(root, "Capture") // record, seal
+		// splits
 
-	addGroup(root, "Run a cluster") // up, init, node, status, verify
+		newExport(app),
+	})
+	addGroup(root, "Capture", []*cobra.Command{
+		// record
 
-	addGroup(root, "Try it out") // demo, sim, bench
+		// seal
+	})
+	addGroup(root, "Run a cluster", []*cobra.Command{
+		// up, init, node, member
 
+		// status, verify, dump
+	})
+	addGroup(root, "Try it out", []*cobra.Command{
+		// demo, sim
+
+		// bench
+	})
 	root.AddCommand(newVersion(app))
 	root.InitDefaultCompletionCmd()
 	rejectWrongCalls(root)
 	return root
 }
 
-func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+func addGroup(root *cobra.Command, title string, commands []*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 	for _, cmd := range commands {
 		cmd.GroupID = title
