@@ -9,7 +9,7 @@ export interface Request {
   before: { "*"?: string | null };
 }
 
-export type Answer = { after: { "*": string; hash: string } } | { error: string };
+export type Answer = { after: { "*": string; hash: string } } | { rejected: string };
 
 /** Replays events for the debugger. */
 export class Reducer {
@@ -24,16 +24,16 @@ export class Reducer {
   answer({ payload, before }: Request): Answer {
     const last = this.#last;
     this.#last = undefined; // a failure leaves the document half changed
+    const saved = before["*"];
+    const document = last && last.state === saved ? last.document : this.#library.load(saved ? fromText(saved) : undefined);
     try {
-      const saved = before["*"];
-      const document = last && last.state === saved ? last.document : this.#library.load(saved ? fromText(saved) : undefined);
       document.apply(fromText(payload), () => undefined);
-      const state = toText(document.save());
-      this.#last = { state, document };
-      return { after: { "*": state, hash: document.hash() } };
     } catch (error) {
-      return { error: String(error) };
+      return { rejected: String(error) };
     }
+    const state = toText(document.save());
+    this.#last = { state, document };
+    return { after: { "*": state, hash: document.hash() } };
   }
 
   /** Speaks the `--reducer-cmd` protocol until the input ends. */

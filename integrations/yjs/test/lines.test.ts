@@ -111,7 +111,7 @@ test("an object changed in place shows between two events, at the next snapshot"
 });
 
 test("the reducer rejects what isn't an update", () => {
-  assert.ok("error" in new Reducer(yjs).answer({ payload: "/////w==", before: {} }));
+  assert.ok("rejected" in new Reducer(yjs).answer({ payload: "/////w==", before: {} }));
 });
 
 test("a recorder that can't start says so, and doesn't close cleanly", async () => {
