@@ -1,0 +1,83 @@
+// Peer offers the traffic of `splitpoint bench load` to NATS JetStream, in the
+// best durable set-up that we know: senders publish a zstd pack every 100 ms to
+// streams that are fsynced in three copies. It prints the same figures.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/bench"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRoot().ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(2)
+	}
+}
+
+func newRoot() *cobra.Command {
+	cmd := &cobra.Command{Use: "peer", Short: "Load NATS JetStream as `splitpoint bench load` does", Args: cobra.NoArgs, SilenceUsage: true}
+	var (
+		traffic bench.Traffic
+		s       settings
+		flags   = cmd.Flags()
+		servers = flags.StringSlice("servers", nil, "the addresses of running servers (default: start some on this machine)")
+		nodes   = flags.Int("nodes", 3, "servers to start")
+		dir     = flags.String("dir", "", "where to make the temporary folder of the servers that are started; with --servers, the --dir of those on this machine")
+	)
+	traffic.AddFlags(flags)
+	flags.IntVar(&s.streams, "streams", 3, "streams that the senders are spread over")
+	flags.IntVar(&s.copies, "copies", 3, "copies of a stream")
+	flags.DurationVar(&s.flushEvery, "flush", 100*time.Millisecond, "how long records gather before they are sent")
+	flags.DurationVar(&s.spillAfter, "spill-after", 10*time.Second, "how long a pack waits before it goes to another stream; 250ms is best when a server fails, but adds to an overload")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *nodes < 1 || s.streams < 1 || s.flushEvery <= 0 {
+			return errors.New("--nodes, --streams and --flush must be positive")
+		}
+		if len(*servers) == 0 {
+			var err error
+			if *dir, err = os.MkdirTemp(*dir, "peer-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(*dir)
+			var stop func()
+			if *servers, stop, err = startServers(*dir, *nodes); err != nil {
+				return err
+			}
+			defer stop()
+		}
+		target, err := openPeer(cmd.Context(), *servers, s)
+		if err != nil {
+			return err
+		}
+		out := bench.Output{Figures: cmd.OutOrStdout(), Narration: cmd.ErrOrStderr()}
+		_, err = bench.Load(cmd.Context(), out, traffic, target, bench.Meter{Dir: *dir})
+		return err
+	}
+	cmd.AddCommand(newServer())
+	return cmd
+}
+
+func newServer() *cobra.Command {
+	cmd := &cobra.Command{Use: "server", Short: "Run one server, with no authentication: keep it on a private network", Args: cobra.NoArgs}
+	var (
+		flags   = cmd.Flags()
+		dir     = flags.String("dir", ".", "the folder that holds this server's node-I")
+		index   = flags.Int("index", 0, "this server's place in the two lists, from 0")
+		servers = flags.StringSlice("servers", nil, "every server's address for clients")
+		routes  = flags.StringSlice("routes", nil, "every server's address for the other servers")
+	)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return runServer(cmd.Context(), *dir, *index, *servers, *routes)
+	}
+	return cmd
+}

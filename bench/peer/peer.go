@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+
+	"example.com/splitpoint/internal/bench"
+)
+
+// settings are how the senders use the servers.
+type settings struct {
+	streams    int
+	copies     int
+	flushEvery time.Duration
+	spillAfter time.Duration
+}
+
+// peer is a JetStream cluster as a bench.Target.
+type peer struct {
+	settings
+	servers []string
+	run     string // sets this process's messages apart from other shards' and earlier runs'
+	encoder *zstd.Encoder
+	senders int
+}
+
+// openPeer creates the streams, and waits until the servers have elected their leaders.
+func openPeer(ctx context.Context, servers []string, s settings) (*peer, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	if err != nil {
+		return nil, err
+	}
+	p := &peer{settings: s, servers: servers, run: rand.Text()[:8], encoder: encoder}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		if err = p.createStreams(ctx); err == nil || ctx.Err() != nil {
+			return p, err
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+func (p *peer) createStreams(ctx context.Context) error {
+	js, err := p.connect(0)
+	if err != nil {
+		return err
+	}
+	defer js.Conn().Close()
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for i := range p.streams {
+		config := jetstream.StreamConfig{
+			Name: streamName(i), Subjects: []string{streamName(i) + ".*"}, Storage: jetstream.FileStorage, Replicas: p.copies,
+		}
+		stream, err := js.CreateStream(ctx, config)
+		if err != nil {
+			return err
+		}
+		if err := p.placeLeader(ctx, js, stream.CachedInfo(), i); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// placeLeader spreads the streams' leaders over the servers, and puts each where its senders connect.
+func (p *peer) placeLeader(ctx context.Context, js jetstream.JetStream, info *jetstream.StreamInfo, stream int) error {
+	want := serverName(stream % len(p.servers))
+	if p.copies < len(p.servers) || info.Cluster == nil || info.Cluster.Leader == want {
+		return nil // with more servers than copies, JetStream's own placement stands
+	}
+	request := fmt.Sprintf(`{"placement":{"preferred":%q}}`, want)
+	if _, err := js.Conn().RequestWithContext(ctx, "$JS.API.STREAM.LEADER.STEPDOWN."+info.Config.Name, []byte(request)); err != nil {
+		return err
+	}
+	return fmt.Errorf("stream %s is led by %q, not yet by %s", info.Config.Name, info.Cluster.Leader, want)
+}
+
+func streamName(i int) string { return fmt.Sprintf("packs%d", i) }
+
+func (p *peer) subject(stream int) string { return streamName(stream) + "." + p.run }
+
+// connect prefers one server, and falls back on the others.
+func (p *peer) connect(preferred int) (jetstream.JetStream, error) {
+	urls := make([]string, len(p.servers))
+	for i := range urls {
+		urls[i] = p.servers[(preferred+i)%len(urls)]
+	}
+	conn, err := nats.Connect(strings.Join(urls, ","), nats.DontRandomize(), nats.MaxReconnects(-1), nats.ReconnectWait(100*time.Millisecond))
+	if err != nil {
+		return nil, err
+	}
+	return jetstream.New(conn)
+}
+
+func (p *peer) NewSender() (bench.Sender, error) {
+	number := p.senders
+	p.senders++
+	js, err := p.connect(number % p.streams)
+	if err != nil {
+		return nil, err
+	}
+	return startSender(p, number, js), nil
+}
+
+// ReadBack reads all of this run's messages, since a stream can't find one room.
+func (p *peer) ReadBack(ctx context.Context, _ []string) (map[bench.LogName]*bench.Tally, error) {
+	js, err := p.connect(0)
+	if err != nil {
+		return nil, err
+	}
+	defer js.Conn().Close()
+	decoder, err := zstd.NewReader(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	seen, tallies := map[[2]uint64]bool{}, map[bench.LogName]*bench.Tally{}
+	for stream := range p.streams {
+		err := p.readStream(ctx, js, stream, func(message []byte) error { return unpack(decoder, message, seen, tallies) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	return tallies, nil
+}
+
+func (p *peer) readStream(ctx context.Context, js jetstream.JetStream, stream int, take func([]byte) error) error {
+	consumer, err := js.OrderedConsumer(ctx, streamName(stream), jetstream.OrderedConsumerConfig{FilterSubjects: []string{p.subject(stream)}})
+	if err != nil {
+		return err
+	}
+	left := consumer.CachedInfo().NumPending
+	messages, err := consumer.Messages(jetstream.PullMaxBytes(maxMessageBytes))
+	if err != nil {
+		return err
+	}
+	defer messages.Stop()
+	for left > 0 {
+		message, err := messages.Next(jetstream.NextContext(ctx))
+		if err != nil {
+			return err
+		}
+		metadata, err := message.Metadata()
+		if err != nil {
+			return err
+		}
+		if err := take(message.Data()); err != nil {
+			return err
+		}
+		left = metadata.NumPending
+	}
+	return nil
+}
+
+func (p *peer) Copies() int { return p.copies }

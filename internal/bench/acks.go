@@ -1,0 +1,111 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+const (
+	pollEvery = time.Millisecond // bounds what the measurement itself adds to a wait
+	patience  = 2 * time.Minute  // for one acknowledgement
+)
+
+// sample is a record whose acknowledgement is timed. It stands for those sent
+// since the sample before it. Its times count from the start of the load.
+type sample struct {
+	log     Log
+	pos     history.Pos
+	records int64
+	// A wait runs from due, when the schedule wanted the record sent, so that
+	// a sender that is held up hides no delay.
+	due, sent, saved time.Duration
+}
+
+// ackTimer times the acknowledgements of sampled records.
+type ackTimer struct {
+	start   time.Time
+	unsaved atomic.Int64 // records
+
+	mu      sync.Mutex
+	pending []sample
+	saved   []sample // in order of saved
+}
+
+func (t *ackTimer) now() time.Duration { return time.Since(t.start) }
+
+func (t *ackTimer) add(s sample) {
+	t.unsaved.Add(s.records)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.sent = t.now()
+	t.pending = append(t.pending, s)
+}
+
+// watch notes acknowledgements until the context ends.
+func (t *ackTimer) watch(ctx context.Context) error {
+	for t.now()-t.poll() < patience {
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return errors.New("a record has waited two minutes for its acknowledgement")
+}
+
+// poll returns the moment up to which every sample is saved.
+func (t *ackTimer) poll() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.now()
+	t.pending = slices.DeleteFunc(t.pending, func(s sample) bool {
+		if s.log.Saved() < s.pos {
+			return false
+		}
+		s.saved = now
+		t.saved = append(t.saved, s)
+		t.unsaved.Add(-s.records)
+		return true
+	})
+	if len(t.pending) == 0 {
+		return now
+	}
+	return t.pending[0].sent
+}
+
+// between waits until all that was sent before to is saved. It returns how many
+// records were saved between the two moments, and the waits of those sent between them.
+func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (saved int64, waits Spread[time.Duration], err error) {
+	for t.poll() < to {
+		if err := sleep(ctx, 20*pollEvery); err != nil {
+			return 0, waits, err
+		}
+	}
+	t.mu.Lock()
+	samples := t.saved
+	t.mu.Unlock()
+	var all []time.Duration
+	for _, s := range samples[sort.Search(len(samples), func(i int) bool { return samples[i].saved >= from }):] {
+		if s.saved < to {
+			saved += s.records
+		}
+		if s.sent >= from && s.sent < to {
+			all = append(all, s.saved-s.due)
+		}
+	}
+	return saved, spreadOf(all), nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,138 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Output is where a benchmark prints: figures on one side, progress on the other.
+type Output struct{ Figures, Narration io.Writer }
+
+func (o Output) figure(label, format string, args ...any) {
+	fmt.Fprintf(o.Figures, "  %-38s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+func (o Output) heading(format string, args ...any) { fmt.Fprintf(o.Figures, format+"\n", args...) }
+
+// Capture is what a stretch of recording saved and cost.
+type Capture struct {
+	Elapsed time.Duration
+	Records int64
+	Waits   Spread[time.Duration]
+	Used    Reading
+}
+
+func (c Capture) print(out Output) {
+	out.figure("saved", "%.0f records/s for %.1f s", float64(c.Records)/c.Elapsed.Seconds(), c.Elapsed.Seconds())
+	if c.Waits.Count > 0 {
+		out.figure("acknowledgement p50 / p99 / max", "%s", formatTimes(c.Waits))
+	}
+	c.Used.Nodes.print(out, "nodes", c)
+	c.Used.Sweepers.print(out, "sweepers", c)
+	c.Used.Senders.print(out, "senders and generator", c)
+}
+
+func (u Usage) print(out Output, name string, c Capture) {
+	if u.Processes == 0 {
+		return
+	}
+	cost := fmt.Sprintf("%.2f cores, %s MB written, largest process %s MB",
+		u.CPU.Seconds()/c.Elapsed.Seconds(), megabytes(u.Written), megabytes(u.PeakMemory))
+	if c.Records > 0 {
+		cost = fmt.Sprintf("%.2f CPU-s per million records, %s", u.CPU.Seconds()/float64(c.Records)*1e6, cost)
+	}
+	out.figure(name, "%s", cost)
+}
+
+// Watch prints what the processes of a cluster's folder use for a while. It is
+// for machines that hold nodes but offer no load.
+func Watch(ctx context.Context, out Output, meter Meter, duration time.Duration) error {
+	start, before := time.Now(), meter.Read()
+	if before.Nodes.Processes+before.Sweepers.Processes == 0 {
+		return fmt.Errorf("no node or sweeper of %s runs on this machine", meter.Dir)
+	}
+	if err := sleep(ctx, duration); err != nil {
+		return err
+	}
+	c := Capture{Elapsed: time.Since(start), Used: meter.Read().since(before)}
+	c.Used.Nodes.print(out, "nodes", c)
+	c.Used.Sweepers.print(out, "sweepers", c)
+	stored, err := meter.Stored()
+	out.figure("stored", "%s MB", megabytes(stored))
+	return err
+}
+
+// Load offers traffic to a target, prints what was saved and what that cost,
+// and then reads everything back. It returns the rooms, busiest first.
+func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter Meter) ([]string, error) {
+	storedBefore, err := meter.Stored()
+	if err != nil {
+		return nil, err
+	}
+	l, err := startLoad(ctx, traffic, target, out.Narration)
+	if err != nil {
+		return nil, err
+	}
+	_ = sleep(l.ctx, traffic.WarmUp) // measure reports a failure
+	capture, err := l.measure(meter, func(ctx context.Context) error { return sleep(ctx, traffic.Duration) })
+	if stopErr := l.stop(); err != nil || stopErr != nil {
+		return nil, cmp.Or(stopErr, err)
+	}
+	offered := "flat out"
+	if traffic.Rate > 0 {
+		offered = fmt.Sprintf("offered %.0f records/s", traffic.Rate/float64(traffic.Shards))
+	}
+	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), len(l.sent), offered)
+	capture.print(out)
+	records, err := l.check(ctx, out)
+	if err != nil {
+		return nil, err
+	}
+	return l.rooms, printStored(out, meter, storedBefore, records*uint64(traffic.Shards), target.Copies())
+}
+
+// printStored prints how much the nodes' folders have grown, journals and indexes included.
+func printStored(out Output, meter Meter, before int64, records uint64, copies int) error {
+	after, err := meter.Stored()
+	if err == nil && after > 0 {
+		out.figure("stored", "%.1f bytes a record a copy, %s MB in %d copies",
+			float64(after-before)/float64(records)/float64(copies), megabytes(after-before), copies)
+	}
+	return err
+}
+
+// check reads everything back after stop, and returns the number of records retained.
+func (l *load) check(ctx context.Context, out Output) (records uint64, err error) {
+	start := time.Now()
+	read, err := l.target.ReadBack(ctx, l.rooms)
+	if err != nil {
+		return 0, fmt.Errorf("reading back: %w", err)
+	}
+	var wrong []error
+	expired := 0
+	for name, log := range l.sent {
+		got, want := Tally{}, log.tally
+		if read[name] != nil {
+			got = *read[name]
+		}
+		if got.Expired > 0 { // the digest of what is left wasn't kept
+			want = Tally{Expired: got.Expired, Records: want.Records - uint64(got.Expired), Digest: got.Digest}
+			expired++
+		}
+		if records += got.Records; got != want {
+			wrong = append(wrong, fmt.Errorf("replica %s of room %s: sent %+v, read %+v", name.Replica, name.Room, want, got))
+		}
+	}
+	if len(wrong) > 0 {
+		return 0, fmt.Errorf("%d logs have gaps or differ from what was sent:\n%w", len(wrong), errors.Join(wrong[:min(5, len(wrong))]...))
+	}
+	out.figure("read back", "%d records in %.1f s, all as sent, no gaps", records, time.Since(start).Seconds())
+	if expired > 0 {
+		out.figure("partly expired, so checked by count", "%d logs", expired)
+	}
+	return records, nil
+}

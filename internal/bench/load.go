@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/sim"
+)
+
+const (
+	samplesPerSecond = 5000
+	// maxUnsaved holds back a load that runs flat out. Without it the senders'
+	// buffers would fill, and their size would set the waits.
+	maxUnsaved = 1_000_000
+)
+
+// load is traffic that flows from startLoad until stop.
+type load struct {
+	Traffic
+	target  Target
+	senders []Sender
+	rooms   []string
+	sent    map[LogName]*sentLog
+	timer   ackTimer
+
+	ctx  context.Context // ends early, with a cause, if the load fails
+	fail context.CancelCauseFunc
+	halt context.CancelFunc // stops the generators
+
+	generating, watching sync.WaitGroup
+}
+
+type sentLog struct {
+	Log
+	tally Tally
+}
+
+// startLoad opens the senders and their logs, and starts the traffic. The caller must stop it.
+func startLoad(ctx context.Context, traffic Traffic, target Target, narration io.Writer) (*load, error) {
+	if err := traffic.validate(); err != nil {
+		return nil, err
+	}
+	l := &load{Traffic: traffic, target: target, sent: map[LogName]*sentLog{}}
+	l.ctx, l.fail = context.WithCancelCause(ctx)
+	generating, halt := context.WithCancel(l.ctx)
+	l.halt = halt
+	workers, err := l.open()
+	if err != nil {
+		l.fail(err)
+		return nil, l.stop()
+	}
+	l.timer.start = time.Now()
+	l.watching.Go(func() { l.fail(l.timer.watch(l.ctx)) })
+	l.watching.Go(func() { l.narrate(narration) })
+	for _, w := range workers {
+		l.generating.Go(func() {
+			if err := w.play(generating); err != nil && generating.Err() == nil {
+				l.fail(err)
+			}
+		})
+	}
+	return l, nil
+}
+
+func (l *load) open() ([]*worker, error) {
+	for i := l.Shard; i < l.Senders; i += l.Shards {
+		sender, err := l.target.NewSender()
+		if err != nil {
+			return nil, err
+		}
+		l.senders = append(l.senders, sender)
+	}
+	start := time.Now().Truncate(time.Millisecond)
+	workers := make([]*worker, l.Workers)
+	for i := range workers {
+		workers[i] = newWorker(l, start)
+	}
+	random := rand.New(rand.NewPCG(l.Seed, uint64(l.Shard)))
+	for i, config := range l.Traffic.rooms(start) {
+		room, err := sim.NewRoom(config)
+		if err != nil {
+			return nil, err
+		}
+		// A room's replicas lie on different senders, if there are enough.
+		sender, stride := random.IntN(len(l.senders)), 1+random.IntN(max(1, len(l.senders)/sim.MaxReplicas))
+		logs := make([]sentLog, config.Replicas)
+		for r, replica := range room.Replicas() {
+			name := LogName{Room: room.Name(), Replica: replica}
+			if logs[r].Log, err = l.senders[(sender+r*stride)%len(l.senders)].Log(name, room.Replicas()); err != nil {
+				return nil, err
+			}
+			l.sent[name] = &logs[r]
+		}
+		l.rooms = append(l.rooms, room.Name())
+		workers[i%len(workers)].add(room, logs)
+	}
+	return workers, nil
+}
+
+// stop ends the traffic, and closes the senders once all of it is saved.
+func (l *load) stop() error {
+	defer l.watching.Wait()
+	defer l.fail(nil)
+	l.halt()
+	l.generating.Wait()
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	err := closeSenders(ctx, l.senders)
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	return err
+}
+
+// measure reports on the load for as long as during runs.
+func (l *load) measure(meter Meter, during func(context.Context) error) (Capture, error) {
+	from, before := l.timer.now(), meter.Read()
+	err := during(l.ctx)
+	to, used := l.timer.now(), meter.Read().since(before)
+	if err != nil {
+		return Capture{}, err
+	}
+	saved, waits, err := l.timer.between(l.ctx, from, to)
+	return Capture{Elapsed: to - from, Records: saved, Waits: waits, Used: used}, err
+}
+
+// narrate prints a line for each second, once what was sent in it is saved, until the load stops.
+func (l *load) narrate(w io.Writer) {
+	for at := time.Second; sleep(l.ctx, at-l.timer.now()) == nil; at += time.Second {
+		if saved, waits, err := l.timer.between(l.ctx, at-time.Second, at); err == nil && waits.Count+int(saved) > 0 {
+			fmt.Fprintf(w, "%4d s %10d saved   ack p50 / p99 / max %s\n", at/time.Second, saved, formatTimes(waits))
+		}
+	}
+}
+
+// worker generates a share of the rooms on one goroutine.
+type worker struct {
+	load    *load
+	tracks  []sim.Track
+	start   int64 // of the simulated clock
+	content []byte
+
+	// Samples are a random number of records apart, so that they don't keep to one replica.
+	stride, meanStride, left int64
+}
+
+func newWorker(l *load, start time.Time) *worker {
+	w := &worker{load: l, start: start.UnixNano(), meanStride: 256, stride: 1, left: 1}
+	if l.Rate > 0 {
+		w.meanStride = 1 + int64(l.Rate)/int64(l.Shards)/samplesPerSecond
+	}
+	return w
+}
+
+func (w *worker) add(room *sim.Room, logs []sentLog) {
+	emit := func(replica int, r *history.Record) error { return w.send(&logs[replica], r) }
+	w.tracks = append(w.tracks, sim.Track{Room: room, Emit: emit})
+}
+
+func (w *worker) play(ctx context.Context) error {
+	speed := 1.0
+	if w.load.Rate == 0 {
+		speed = 0
+	}
+	return sim.Play(ctx, w.tracks, speed)
+}
+
+func (w *worker) send(log *sentLog, r *history.Record) error {
+	if err := log.AppendRecord(r); err != nil {
+		return err
+	}
+	w.content = r.AppendContent(w.content[:0])
+	log.tally.Add(r.Pos, w.content)
+	if w.left--; w.left > 0 {
+		return nil
+	}
+	l := w.load
+	s := sample{log: log.Log, pos: r.Pos, records: w.stride, due: time.Duration(r.Time - w.start)}
+	if l.Rate == 0 {
+		s.due = l.timer.now()
+	}
+	l.timer.add(s)
+	w.stride = 1 + rand.Int64N(2*w.meanStride-1)
+	w.left = w.stride
+	for l.Rate == 0 && l.timer.unsaved.Load() > maxUnsaved {
+		if err := sleep(l.ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	return nil
+}

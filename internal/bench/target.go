@@ -1,0 +1,59 @@
+package bench
+
+import (
+	"context"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+)
+
+// Target is a capture system under load: a splitpoint cluster, or the peer
+// that it is compared with.
+type Target interface {
+	// NewSender stands for one server of the product.
+	NewSender() (Sender, error)
+	// ReadBack reads all that is saved of the rooms.
+	ReadBack(ctx context.Context, rooms []string) (map[LogName]*Tally, error)
+	// Copies is how many copies it keeps of a record.
+	Copies() int
+}
+
+// Sender saves the records of many logs. It is safe for concurrent use.
+type Sender interface {
+	Log(name LogName, members []string) (Log, error)
+	// Close saves what is left, unless the context has ended.
+	Close(ctx context.Context) error
+}
+
+func closeSenders(ctx context.Context, senders []Sender) error {
+	var group errgroup.Group
+	for _, sender := range senders {
+		group.Go(func() error { return sender.Close(ctx) })
+	}
+	return group.Wait()
+}
+
+// Log takes one replica's records. Saved may be called from any goroutine.
+type Log interface {
+	AppendRecord(*history.Record) error
+	Saved() history.Pos
+}
+
+// LogName names a log.
+type LogName struct{ Room, Replica string }
+
+// Tally sums up a log's records, in any order, so that what was read can be
+// compared with what was sent while neither is kept.
+type Tally struct {
+	Expired history.Pos // records up to here are left out
+	Records uint64
+	Digest  uint64
+}
+
+// Add counts a record, given its content as history.Record.AppendContent writes it.
+func (t *Tally) Add(pos history.Pos, content []byte) {
+	t.Records++
+	t.Digest += xxh3.HashSeed(content, uint64(pos))
+}
