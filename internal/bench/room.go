@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/source"
 )
 
 // recording is a big room on its way through one sender for each replica.
@@ -27,6 +28,9 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	config, err := big.config(time.Now())
 	if err != nil {
 		return err
+	}
+	if _, err := cluster.Source.Head(ctx, big.Name); !errors.Is(err, source.ErrNoRoom) {
+		return cmp.Or(err, fmt.Errorf("the cluster already has a room %q", big.Name))
 	}
 	var r recording
 	if r.room, err = sim.NewRoom(config); err != nil {
