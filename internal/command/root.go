@@ -100,7 +100,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	addGroup(root, "Try it out", []*cobra.Command{
 		// demo, sim
 
-		// bench
+		newBench(app),
 	})
 	root.AddCommand(newVersion(app))
 	root.InitDefaultCompletionCmd()
