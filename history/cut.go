@@ -68,6 +68,17 @@ func (c *Cut) Add(d Dot) bool {
 	return inHole
 }
 
+// Apply is Add, and also mentions the parents of an event that is new.
+func (c *Cut) Apply(d Dot, parents []Dot) bool {
+	if !c.Add(d) {
+		return false
+	}
+	for _, parent := range parents {
+		c.Mention(parent)
+	}
+	return true
+}
+
 // AddThrough puts an event in the cut, with all its origin's earlier ones.
 func (c *Cut) AddThrough(d Dot) {
 	other := NewCut(c.origins)
@@ -154,6 +165,9 @@ func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a,
 		origin := uint32(i)
 		mine, theirs := c.topOf(origin), other.topOf(origin)
 		out.top[i] = pickTop(mine, theirs)
+		if c.holes[origin] == nil && other.holes[origin] == nil && keep(true, true) {
+			continue // a union or an intersection of two unbroken runs is one too
+		}
 		edges = append(edges[:0], mine, theirs)
 		for _, h := range slices.Concat(c.holes[origin], other.holes[origin]) {
 			edges = append(edges, h.from-1, h.to)

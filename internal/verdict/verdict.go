@@ -4,10 +4,9 @@ package verdict
 import (
 	"context"
 	"errors"
-	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/reducer"
 )
 
@@ -24,11 +23,7 @@ type Query struct {
 }
 
 // Bound is one end of a range: a replica's position, a time, or nothing.
-type Bound struct {
-	Replica string
-	Pos     history.Pos
-	Time    time.Time
-}
+type Bound = timeline.Bound
 
 // Bisect gives the verdict. A refusal is a report, not an error.
 func Bisect(_ context.Context, _ source.Source, _ Query) (*Report, error) {

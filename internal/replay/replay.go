@@ -1,0 +1,202 @@
+// Package replay runs recorded events through a reducer: singly, to check a
+// record, and in runs, to construct the state at a cut that a replica never
+// passed through.
+package replay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/timeline"
+	"example.com/splitpoint/reducer"
+)
+
+// Value is a key's value during replay.
+type Value struct {
+	Seen []byte // what a replica would record: canonical JSON, or nothing for an absent key
+	// Status is Sure unless some replay on the way to this value failed.
+	Status Status
+	whole  *wholeState
+}
+
+// Status says how far a Value can be trusted.
+type Status uint8
+
+const (
+	// Sure values can be compared.
+	Sure Status = iota
+	// Unsure values couldn't be worked out, and say nothing either way.
+	Unsure
+	// Rejected values come from an event that the reducer doesn't understand.
+	Rejected
+)
+
+// Replayer counts and remembers a reducer's work. It is safe for concurrent use.
+type Replayer struct {
+	reducer reducer.Reducer
+	calls   atomic.Int64
+	memo    []atomic.Pointer[outcome]
+	states  stateCache
+}
+
+// outcome is a remembered replay. Replicas mostly apply an event to the same
+// values, and each replica is compared with several others.
+type outcome struct {
+	input xxh3.Uint128
+	after []Value
+}
+
+// New returns a replayer that remembers about memoSize replays.
+func New(r reducer.Reducer, memoSize int) *Replayer {
+	return &Replayer{reducer: r, memo: make([]atomic.Pointer[outcome], memoSize)}
+}
+
+// Calls counts the reducer calls so far.
+func (r *Replayer) Calls() int64 { return r.calls.Load() }
+
+// Before returns the values that a replica held before an event, one for each key.
+func Before(e *timeline.Entry) []Value {
+	values := make([]Value, len(e.Changes))
+	for i := range values {
+		values[i] = BeforeKey(e, i)
+	}
+	return values
+}
+
+// BeforeKey returns the value that a replica held for an event's i-th key.
+func BeforeKey(e *timeline.Entry, i int) Value {
+	if e.Whole() {
+		return Value{Seen: e.Changes[i].Before, whole: &wholeState{before: e}}
+	}
+	return Value{Seen: e.Changes[i].Before}
+}
+
+// Check replays an event from what the replica held, and says whether that
+// gives what the replica recorded. It returns the reducer's values too.
+func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
+	after, err := r.Apply(e, Before(e))
+	if err != nil {
+		return Unknown, nil, err
+	}
+	for i, value := range after {
+		if value.Status == Unsure {
+			return Unknown, after, nil
+		}
+		if value.Status == Rejected || !bytes.Equal(value.Seen, e.Changes[i].After) {
+			return Wrong, after, nil
+		}
+	}
+	return Right, after, nil
+}
+
+// Verdict is whether a replay reproduces its record.
+type Verdict uint8
+
+// The results of Check.
+const (
+	Right Verdict = iota
+	Wrong
+	Unknown
+)
+
+// Apply replays an event on one value for each of its keys. The caller must not change the result.
+func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
+	for _, value := range before {
+		if value.Status != Sure {
+			return failed(len(before), Unsure), nil
+		}
+	}
+	if e.Whole() {
+		return r.applyWhole(e, before[0])
+	}
+	if len(r.memo) == 0 {
+		return r.applyKeyed(e, before)
+	}
+	input := digest(e, before)
+	slot := &r.memo[input.Lo%uint64(len(r.memo))]
+	if known := slot.Load(); known != nil && known.input == input {
+		return known.after, nil
+	}
+	after, err := r.applyKeyed(e, before)
+	if err == nil && len(e.Payload) < 4096 {
+		slot.Store(&outcome{input: input, after: after})
+	}
+	return after, err
+}
+
+func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
+	keys := make([]history.Change, len(before))
+	for i, value := range before {
+		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
+	}
+	if understood, err := r.call(e, keys); !understood {
+		return failed(len(before), Rejected), err
+	}
+	after := make([]Value, len(keys))
+	for i := range keys {
+		after[i].Seen = keys[i].After
+		// Recorded values are canonical, so one that equals a recorded value is too.
+		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
+			continue
+		}
+		var err error
+		if after[i].Seen, err = canonical(e, keys[i].After); err != nil {
+			return nil, err
+		}
+	}
+	return after, nil
+}
+
+func (r *Replayer) call(e *timeline.Entry, keys []history.Change) (understood bool, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			understood, err = false, fmt.Errorf("the reducer panicked on event %q: %v", e.ID, cause)
+		}
+	}()
+	r.calls.Add(1)
+	err = r.reducer.Apply(reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.Build()}, keys)
+	if err != nil && !errors.Is(err, reducer.ErrRejected) {
+		return false, fmt.Errorf("replaying event %q: %w", e.ID, err)
+	}
+	return err == nil, nil
+}
+
+func canonical(e *timeline.Entry, value []byte) ([]byte, error) {
+	if len(value) == 0 {
+		return nil, nil
+	}
+	value, err := canon.Value(value)
+	if err != nil {
+		return nil, fmt.Errorf("the reducer's answer for event %q: %w", e.ID, err)
+	}
+	if string(value) == "null" {
+		return nil, nil
+	}
+	return value, nil
+}
+
+func failed(keys int, status Status) []Value {
+	values := make([]Value, keys)
+	for i := range values {
+		values[i].Status = status
+	}
+	return values
+}
+
+func digest(e *timeline.Entry, before []Value) xxh3.Uint128 {
+	b := binary.AppendUvarint(make([]byte, 0, 512), e.Dot.Seq)
+	b = append(binary.AppendUvarint(b, uint64(len(e.ID.Origin))), e.ID.Origin...)
+	b = append(binary.AppendUvarint(b, uint64(len(e.Build()))), e.Build()...)
+	for i, value := range before {
+		b = append(binary.AppendUvarint(b, uint64(len(e.Changes[i].Key))), e.Changes[i].Key...)
+		b = append(binary.AppendUvarint(b, uint64(len(value.Seen))), value.Seen...)
+	}
+	return xxh3.Hash128(append(b, e.Payload...))
+}

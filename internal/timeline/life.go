@@ -1,0 +1,195 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+)
+
+// Life is a part of a log that is whole, and in which the cut only grows. A
+// restore or a missing range ends one life and starts the next.
+type Life struct {
+	Log       *Log
+	Base, End history.Pos // its records are those after Base, through End
+	Start     Start
+	Replaced  bool // a restore follows, so End is final
+
+	base, final func() (*history.Progress, error)
+}
+
+// Start is how a life began.
+type Start uint8
+
+// The ways in which a life begins.
+const (
+	Born        Start = iota // from the empty state
+	Restored                 // from a snapshot: the record at Base
+	AfterGap                 // from a state and a cut that weren't captured
+	AfterExpiry              // where retention begins
+)
+
+// Lives splits the log, as far as end, into lives.
+func (l *Log) Lives(end history.Pos) []*Life {
+	type edge struct {
+		from, to history.Pos
+		start    Start
+	}
+	var edges []edge
+	for _, m := range l.Missing {
+		edges = append(edges, edge{m.From, cmp.Or(m.To, l.End), AfterGap})
+	}
+	for _, pos := range l.Restores {
+		edges = append(edges, edge{pos, pos, Restored})
+	}
+	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(x.from, y.from) })
+
+	var lives []*Life
+	life := &Life{Log: l, Base: l.Expired}
+	if l.Expired > 0 {
+		life.Start = AfterExpiry
+	}
+	for _, e := range edges {
+		if e.to <= l.Expired || e.from > end {
+			continue
+		}
+		life.End, life.Replaced = e.from-1, e.start == Restored
+		if life.End > life.Base || life.Start == Restored {
+			lives = append(lives, life)
+		}
+		life = &Life{Log: l, Base: e.to, Start: e.start}
+	}
+	if life.End = end; life.Base <= end {
+		lives = append(lives, life)
+	}
+	for _, life := range lives {
+		life.base = sync.OnceValues(life.findBase)
+		life.final = sync.OnceValues(func() (*history.Progress, error) { return l.ProgressAt(life.End) })
+	}
+	return lives
+}
+
+// First returns the progress at Base. The caller must not change it.
+func (life *Life) First() (*history.Progress, error) { return life.base() }
+
+// Last returns the progress at End. The caller must not change it.
+func (life *Life) Last() (*history.Progress, error) { return life.final() }
+
+// findBase takes care after a range that was captured and then lost: its
+// events are in the cuts of later checkpoints, so they belong in the base too.
+func (life *Life) findBase() (*history.Progress, error) {
+	base, err := life.Log.ProgressAt(life.Base)
+	if err != nil || life.Start != AfterGap {
+		return base, err
+	}
+	for pos, step := life.Base, history.Pos(history.DefaultInterval); pos < life.End; step *= 2 {
+		pos = min(pos+step, life.End)
+		next, err := life.checkpoint(pos)
+		if err != nil {
+			return nil, err
+		}
+		if next.Pos <= life.Base {
+			continue
+		}
+		since := history.NewCut(base.Cut.Origins())
+		for e, err := range life.Log.Scan(life.Base+1, next.Pos) {
+			if err != nil {
+				return nil, err
+			}
+			if e.Kind == history.Event {
+				since.Add(e.Dot)
+			}
+		}
+		if lost := next.Cut.Without(since); !base.Cut.Contains(lost) {
+			base.Cut = base.Cut.Union(lost)
+		}
+		break
+	}
+	return base, nil
+}
+
+func (life *Life) checkpoint(pos history.Pos) (*history.Progress, error) {
+	checkpoint, err := life.Log.Checkpoint(pos)
+	if err != nil {
+		return nil, err
+	}
+	return history.Resume(life.Log.Room.Origins, checkpoint)
+}
+
+// Seek returns the last checkpoint whose cut has not yet passed some point, or
+// else the life's first progress. It searches outward from hint, so a good
+// hint makes its cost independent of the log's length.
+func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*history.Progress, error) {
+	var best *history.Progress
+	low, high := life.Base+1, life.End // what is left to search
+	for pos, stride := min(max(hint, low), high), history.Pos(0); low <= high; stride = 4*stride + longRead/2 {
+		progress, err := life.checkpoint(pos)
+		if err != nil {
+			return nil, err
+		}
+		if progress.Pos >= low && passed(progress.Cut) {
+			high = progress.Pos - 1
+			pos = max(high-min(stride, high), (low+high+1)/2)
+		} else {
+			if progress.Pos >= low {
+				best = progress
+			}
+			low = pos + 1
+			pos = min(pos+stride+longRead, (low+high+1)/2)
+		}
+		if best != nil && high-best.Pos < 2*longRead {
+			break // the caller scans on from here, which costs less than more round trips
+		}
+		stride = min(stride, high)
+	}
+	if best != nil {
+		return best, nil
+	}
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	return life.Log.Advance(first, first.Pos)
+}
+
+// Locate finds where this life first applied an event, or heard of it as a
+// parent if mentioned is set. It returns Base if the life began with the event,
+// and false if it never did. The hint is a position thought to be near.
+func (life *Life) Locate(id history.ID, hint history.Pos, mentioned bool) (history.Pos, bool, error) {
+	dot := life.Log.Room.Origins.Dot(id)
+	holds := func(cut *history.Cut) bool { return cut.Has(dot) || mentioned && cut.Reaches(dot) }
+	if pos, found, err := life.locateNear(dot, hint); found || err != nil {
+		return pos, found, err
+	}
+	progress, err := life.Seek(hint, holds)
+	if err != nil || holds(progress.Cut) {
+		return life.Base, err == nil, err
+	}
+	for e, err := range life.Log.Scan(progress.Pos+1, life.End) {
+		if err != nil {
+			return 0, false, err
+		}
+		if e.Kind == history.Event && progress.Cut.Apply(e.Dot, e.ParentDots) && holds(progress.Cut) {
+			return e.Pos, true, nil
+		}
+	}
+	return 0, false, nil
+}
+
+// locateNear accepts a record only if the one before it from its origin is its
+// predecessor and none is later. That rules out a repeat without reading a cut.
+func (life *Life) locateNear(dot history.Dot, hint history.Pos) (history.Pos, bool, error) {
+	const reach = firstRead / 2
+	entries, err := life.Log.Range(max(hint-min(hint, reach), life.Base+1), min(hint+reach, life.End))
+	var latest uint64
+	for _, e := range entries {
+		if e.Dot == dot {
+			return e.Pos, latest == dot.Seq-1 && (latest > 0 || entries[0].Pos == 1), nil
+		}
+		if e.Kind == history.Event && e.Dot.Origin == dot.Origin {
+			latest = max(latest, e.Dot.Seq)
+		}
+	}
+	return 0, false, err
+}

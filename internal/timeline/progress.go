@@ -1,0 +1,84 @@
+package timeline
+
+import (
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+// Checkpoint returns the log's last checkpoint at or before pos.
+func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
+	if pos == 0 {
+		return history.Checkpoint{}, nil
+	}
+	fetch, _ := l.checkpoints.LoadOrStore(pos, sync.OnceValues(func() (history.Checkpoint, error) {
+		return l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
+	}))
+	if pos != l.End && pos != l.Expired {
+		defer l.checkpoints.Delete(pos) // kept, a long search's would add up
+	}
+	return fetch.(func() (history.Checkpoint, error))()
+}
+
+// SeekTime returns the position of the first retained record at or after t, or one past the end.
+func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
+	pos, err := l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t)
+	return min(pos, l.End+1), err
+}
+
+// ProgressAt returns the log's cut and state hash after pos. Missing ranges
+// are stepped over, and leave it Blind.
+func (l *Log) ProgressAt(pos history.Pos) (*history.Progress, error) {
+	checkpoint, err := l.Checkpoint(pos)
+	if err != nil {
+		return nil, err
+	}
+	progress, err := history.Resume(l.Room.Origins, checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	return progress, l.follow(progress, pos)
+}
+
+// Advance returns the progress at pos, from an earlier one if that is near.
+func (l *Log) Advance(from *history.Progress, pos history.Pos) (*history.Progress, error) {
+	if pos < from.Pos || pos-from.Pos > longRead {
+		return l.ProgressAt(pos)
+	}
+	progress := *from
+	progress.Cut = from.Cut.Clone()
+	return &progress, l.follow(&progress, pos)
+}
+
+func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
+	for progress.Pos < pos {
+		last, resume := pos, pos
+		if lacking := l.Lacks(progress.Pos+1, pos); len(lacking) > 0 {
+			if last = lacking[0].From - 1; lacking[0].To != 0 {
+				resume = min(lacking[0].To, pos)
+			}
+		}
+		entries, err := l.Range(progress.Pos+1, last)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if err := e.advance(progress); err != nil {
+				return err
+			}
+		}
+		progress.Blind, progress.Pos = progress.Blind || last != resume, resume
+	}
+	return nil
+}
+
+func (e *Entry) advance(progress *history.Progress) error {
+	if e.Kind != history.Event {
+		_, err := progress.Advance(e.Record)
+		return err
+	}
+	progress.Pos, progress.State = e.Pos, progress.State.After(e.Record)
+	progress.Cut.Apply(e.Dot, e.ParentDots)
+	return nil
+}

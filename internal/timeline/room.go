@@ -1,0 +1,126 @@
+// Package timeline reads one room's logs from a source: in order, backwards or
+// at a point, through one cache, and with each event's origin numbered so that
+// cuts are cheap.
+package timeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
+)
+
+// ErrNoReplica reports a name that the room doesn't know.
+var ErrNoReplica = errors.New("no such replica")
+
+// Room is a room as one Head describes it. It is safe for concurrent use, and
+// lives no longer than the context that it was opened with.
+type Room struct {
+	Name    string
+	Members []string
+	Logs    []*Log // in order of replica
+	Origins *history.Origins
+
+	ctx context.Context
+	src source.Source
+
+	mu       sync.Mutex
+	together []*Log
+	loaded   []*chunk // oldest first
+	weight   int
+}
+
+// Log is one replica's log.
+type Log struct {
+	source.Log
+	Room *Room
+
+	chunks      []*chunk // by position, under Room.mu
+	checkpoints sync.Map // of history.Pos to func() (history.Checkpoint, error)
+}
+
+// Entry is a record with its ids numbered.
+type Entry struct {
+	*history.Record
+	Log        *Log
+	Dot        history.Dot
+	ParentDots []history.Dot
+}
+
+// Open reads the room's head.
+func Open(ctx context.Context, src source.Source, name string) (*Room, error) {
+	head, err := src.Head(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", name, err)
+	}
+	return At(ctx, src, name, head), nil
+}
+
+// At returns the room as a head describes it.
+func At(ctx context.Context, src source.Source, name string, head source.Head) *Room {
+	room := &Room{Name: name, Members: head.Members, Origins: &history.Origins{}, ctx: ctx, src: src}
+	for _, log := range head.Logs {
+		room.Logs = append(room.Logs, &Log{Log: log, Room: room})
+	}
+	return room
+}
+
+// Context is the context that the room was opened with.
+func (r *Room) Context() context.Context { return r.ctx }
+
+// Log finds a replica's log.
+func (r *Room) Log(replica string) (*Log, error) {
+	for _, log := range r.Logs {
+		if log.Replica == replica {
+			return log, nil
+		}
+	}
+	return nil, fmt.Errorf("room %q: %w %q", r.Name, ErrNoReplica, replica)
+}
+
+// ReadTogether says that these logs will be scanned side by side. A stored
+// block holds every replica, so one read then serves them all.
+func (r *Room) ReadTogether(logs []*Log) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.together = logs
+}
+
+// Lacks lists what is missing between two positions, expired ones included.
+func (l *Log) Lacks(from, to history.Pos) []source.Missing {
+	var lacking []source.Missing
+	expired := source.Missing{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Expired}
+	if from <= min(to, l.Expired) {
+		lacking = append(lacking, expired)
+	}
+	for _, m := range l.Missing {
+		if m.From <= to && (m.To == 0 || m.To >= from) {
+			lacking = append(lacking, m)
+		}
+	}
+	return lacking
+}
+
+// ChainAt returns the chain hash after the record at pos.
+func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
+	if pos == l.End && len(l.Lacks(pos, pos)) == 0 {
+		return l.Chain, nil
+	}
+	c, err := l.chunkAt(pos, pos)
+	if err != nil {
+		return history.ChainHash{}, err
+	}
+	for _, span := range c.spans {
+		if span.First() <= pos && pos <= span.Last() {
+			return span.ChainAt(pos), nil
+		}
+	}
+	return history.ChainHash{}, l.lost(pos, pos)
+}
+
+func (l *Log) lost(from, to history.Pos) error {
+	return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: source.Gap}}}
+}

@@ -1,0 +1,132 @@
+package timeline
+
+import (
+	"iter"
+	"runtime"
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// Reads start small, for the sake of point queries, and grow as a scan goes on.
+const (
+	firstRead = 1024
+	readBytes = 8 << 20
+	longRead  = 16384
+)
+
+// Cursor reads a range of a log in order, fetching ahead in parallel.
+type Cursor struct {
+	log              *Log
+	first, next, end history.Pos
+	asked            history.Pos // the last position that has been prefetched
+	step             history.Pos
+	buffered         []Entry
+}
+
+// Cursor starts at from, and ends after to.
+func (l *Log) Cursor(from, to history.Pos) *Cursor {
+	return &Cursor{log: l, first: from, next: from, end: to, asked: from - 1, step: firstRead}
+}
+
+// Next returns the next entry, or nil at the end. A missing position is a *source.MissingError.
+func (c *Cursor) Next() (*Entry, error) {
+	if len(c.buffered) == 0 {
+		if c.next > c.end {
+			return nil, nil
+		}
+		if err := c.refill(); err != nil {
+			return nil, err
+		}
+	}
+	e := &c.buffered[0]
+	c.buffered = c.buffered[1:]
+	return e, nil
+}
+
+func (c *Cursor) refill() error {
+	if err := c.log.Room.ctx.Err(); err != nil {
+		return err
+	}
+	ahead := min(4*(c.next-c.first), c.step*history.Pos(runtime.GOMAXPROCS(0)))
+	for c.asked < min(c.next+ahead, c.end) {
+		to := min(c.asked+c.step, c.end)
+		if c.step == longRead {
+			to = min((c.asked/longRead+1)*longRead, c.end) // cursors that share a log then share reads
+		}
+		c.log.prefetch(c.asked+1, to, true)
+		c.asked = to
+	}
+	loaded, err := c.log.chunkAt(c.next, min(c.next+c.step-1, c.end))
+	if err != nil {
+		return err
+	}
+	last := min(loaded.to, c.end)
+	c.buffered, c.next = loaded.entries[c.next-loaded.from:last+1-loaded.from], last+1
+	c.step = history.Pos(max(1, min(longRead, 4*int(c.step), readBytes*len(loaded.entries)/loaded.weight)))
+	return nil
+}
+
+// Scan yields a range of the log in order. It ends after its first error.
+func (l *Log) Scan(from, to history.Pos) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		for cursor := l.Cursor(from, to); ; {
+			e, err := cursor.Next()
+			if (e == nil && err == nil) || !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Backward yields a range of the log from its last entry to its first.
+func (l *Log) Backward(from, to history.Pos) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		for step := history.Pos(firstRead / 4); to >= from; step = min(4*step, longRead*history.Pos(runtime.GOMAXPROCS(0))) {
+			first := to + 1 - min(step, to+1-from)
+			entries, err := l.Range(first, to)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, e := range slices.Backward(entries) {
+				if !yield(e, nil) {
+					return
+				}
+			}
+			to = first - 1
+		}
+	}
+}
+
+// Range reads a short range of the log, all at once.
+func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
+	if from > to {
+		return nil, nil
+	}
+	if to-from >= longRead/4 {
+		for first := from; first <= to; first += longRead / 4 {
+			l.prefetch(first, min(first+longRead/4-1, to), false)
+		}
+	}
+	entries := make([]*Entry, 0, to+1-from)
+	for from <= to {
+		loaded, err := l.chunkAt(from, to)
+		if err != nil {
+			return nil, err
+		}
+		for ; from <= min(loaded.to, to); from++ {
+			entries = append(entries, &loaded.entries[from-loaded.from])
+		}
+	}
+	return entries, nil
+}
+
+// At reads one entry.
+func (l *Log) At(pos history.Pos) (*Entry, error) {
+	entries, err := l.Range(pos, pos)
+	if err != nil {
+		return nil, err
+	}
+	return entries[0], nil
+}
