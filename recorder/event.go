@@ -1,9 +1,11 @@
 package recorder
 
 import (
+	"iter"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/canon"
 )
 
 // Event is an event that a replica has applied. JSON may have any spelling.
@@ -42,4 +44,51 @@ type State struct {
 	Hash    history.StateHash // from HashState
 	Time    time.Time
 	OwnHash string
+}
+
+// HashState returns the state hash of keys with JSON values. The hashes of
+// disjoint parts of a state add up to the hash of the whole.
+func HashState(values iter.Seq2[string, []byte]) (hash history.StateHash, err error) {
+	var canonical []byte
+	for key, value := range values {
+		if canonical, err = appendValue(canonical[:0], value); err != nil {
+			return hash, invalid("the value of %.80q: %v", key, err)
+		}
+		hash = hash.Add(history.KeyHash(key, canonical))
+	}
+	return hash, nil
+}
+
+func (w *Whole) changes() []history.Change {
+	quote := func(hash string) []byte {
+		if hash == "" {
+			return nil
+		}
+		return canon.AppendText(nil, hash)
+	}
+	return []history.Change{{Key: history.WholeKey, Before: quote(w.Before), After: quote(w.After)}}
+}
+
+// record leaves the hash of a listed state to the canonicaliser.
+func (s *State) record(kind history.Kind) *history.Record {
+	r := &history.Record{Kind: kind, Pos: s.Pos, Extra: &history.Extra{OwnHash: s.OwnHash, State: s.Hash, Listed: s.Values != nil}}
+	setTime(r, s.Time)
+	for key, value := range s.Values {
+		r.Changes = append(r.Changes, history.Change{Key: key, After: value})
+	}
+	if kind == history.Restore {
+		var origins history.Origins
+		cut := history.NewCut(&origins)
+		for origin, seq := range s.Cut {
+			cut.AddThrough(origins.Dot(history.ID{Origin: origin, Seq: seq}))
+		}
+		r.Extra.Cut = cut.Bytes()
+	}
+	return r
+}
+
+func setTime(r *history.Record, t time.Time) {
+	if r.Stamped = t.IsZero(); !r.Stamped {
+		r.Time = t.UnixNano()
+	}
 }

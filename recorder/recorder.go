@@ -1,73 +1,270 @@
-// Package recorder captures the events that a server's replicas apply.
+// Package recorder captures the events that a server's replicas apply, and
+// saves them on a splitpoint cluster.
+//
+// [Log.Append] copies an event into a memory-mapped spool and returns. It never
+// waits for the network and doesn't allocate. In the background the recorder
+// chains the records and sends them, and they are saved once two nodes have
+// fsynced them: see [Log.Saved], [Options].OnSaved and [Recorder.Flush].
+//
+// Nothing is dropped silently. While the cluster can't be reached, records
+// gather in the spool. If the process is killed, the next recorder on the same
+// spool folder sends them. If the spool fills up, the positions that don't fit
+// are recorded as a gap, over which the debugger refuses a verdict.
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/uplink"
+)
+
+// Defaults of Options.
+const (
+	DefaultSpoolBytes    = 1 << 30
+	DefaultFlushInterval = 50 * time.Millisecond
 )
 
 // Options configure a Recorder. Only Cluster is required.
 type Options struct {
-	Cluster            string        // the path of the cluster file
-	Spool              string        // a folder for records that are not saved yet
-	SpoolBytes         int64         // the spool's limit
-	WaitWhenFull       bool          // Append waits for room instead of recording a gap
-	FlushInterval      time.Duration // how long records gather before they are sent
+	// Cluster is the path of the cluster file.
+	Cluster string
+	// Spool is a folder for records that are not saved yet. It should outlive
+	// the process, and any number of recorders may share it. The default is
+	// under $XDG_STATE_HOME/splitpoint, or ~/.local/state/splitpoint.
+	Spool string
+	// SpoolBytes limits this recorder's records in the spool.
+	SpoolBytes int64
+	// WaitWhenFull has Append wait for room in the spool instead of recording a
+	// gap. It suits bulk loads, and not servers.
+	WaitWhenFull bool
+	// FlushInterval is the least time between batches. A longer one makes them
+	// larger and cheaper, and acknowledgements later.
+	FlushInterval time.Duration
+	// CheckpointInterval is the least distance between a log's checkpoints. The
+	// default is history.DefaultInterval.
 	CheckpointInterval uint64
-	OnSaved            func(log *Log, pos history.Pos)
-	OnError            func(err error)
-	Dial               func(ctx context.Context, network, address string) (net.Conn, error)
-	Now                func() time.Time
+
+	// OnSaved is told that a log is saved up to a position. OnError is told of
+	// each *Error. They run one at a time on the recorder's own goroutine, so
+	// they must be quick, and must not call Flush, Close or Stop.
+	OnSaved func(log *Log, pos history.Pos)
+	OnError func(err error)
+
+	// Dial connects to a node, and Now stamps records that have no time.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Now  func() time.Time
+
+	// Destination takes the place of Cluster in splitpoint's own commands. The
+	// recorder closes it.
+	Destination uplink.Destination
 }
 
-// Recorder captures any number of logs.
-type Recorder struct{}
+// Recorder captures any number of logs. It is safe for concurrent use.
+type Recorder struct {
+	options Options
+	spool   *spool.Spool
+	pump    *pump
+	lost    atomic.Uint64
 
-// Log is one replica's history of one room.
-type Log struct{ room, replica string }
-
-var errNotYet = errors.New("recorder: not built yet")
+	mu     sync.Mutex
+	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
+	dirty  []*Log                  // those with news for the pump
+	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
+	finish sync.Once
+}
 
 // Open starts a recorder. It doesn't wait for the network.
-func Open(Options) (*Recorder, error) { return nil, errNotYet }
+func Open(options Options) (_ *Recorder, err error) {
+	if options.SpoolBytes < 0 || options.FlushInterval < 0 {
+		return nil, errors.New("recorder: SpoolBytes and FlushInterval can't be negative")
+	}
+	options.SpoolBytes = cmp.Or(options.SpoolBytes, DefaultSpoolBytes)
+	options.FlushInterval = cmp.Or(options.FlushInterval, DefaultFlushInterval)
+	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, history.DefaultInterval)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.Destination == nil {
+		if options.Destination, err = options.connect(); err != nil {
+			return nil, err
+		}
+	}
+	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}}
+	if err := r.createSpool(); err != nil {
+		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
+	}
+	r.pump = newPump(r)
+	r.pump.start()
+	return r, nil
+}
 
-// Log opens a log. Members, if given, are all the room's replicas.
-func (r *Recorder) Log(room, replica string, members ...string) (*Log, error) { return nil, errNotYet }
+func (o *Options) connect() (uplink.Destination, error) {
+	config, err := cluster.Load(o.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role&cluster.RoleRecorder == 0 {
+		return nil, fmt.Errorf("the credential in %s may not record: its roles are [%s]", o.Cluster, config.Role)
+	}
+	if o.Dial == nil {
+		return uplink.Cluster(config, nil), nil
+	}
+	dial := o.Dial
+	return uplink.Cluster(config, func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }), nil
+}
 
-// Flush waits until everything appended before the call is saved.
-func (r *Recorder) Flush(context.Context) error { return errNotYet }
+// createSpool falls back on the temporary folder for a service that has no
+// home, or can't write there.
+func (r *Recorder) createSpool() (err error) {
+	o, id := &r.options, r.options.Destination.ID()
+	folders := []string{o.Spool}
+	if o.Spool == "" {
+		folders = []string{filepath.Join(os.TempDir(), fmt.Sprintf("splitpoint-spool-%d-%s", os.Getuid(), id))}
+		if state := stateHome(); filepath.IsAbs(state) {
+			folders = slices.Insert(folders, 0, filepath.Join(state, "splitpoint", "spool", id))
+		}
+	}
+	for _, o.Spool = range folders {
+		if r.spool, err = spool.Create(o.Spool, id, o.SpoolBytes); err == nil {
+			break
+		}
+	}
+	return err
+}
 
-// Close saves everything and closes every log cleanly.
-func (r *Recorder) Close(context.Context) error { return errNotYet }
+func stateHome() string {
+	return cmp.Or(os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state"))
+}
 
-// Stop saves what it can until the context ends, and leaves the logs unclosed.
-// With a context that has ended it is as good as a crash.
-func (r *Recorder) Stop(context.Context) error { return errNotYet }
+// Log returns a replica's log of a room, and opens it if it isn't open. That
+// takes the log over from any other recorder. Members, if given, are all the
+// room's replicas, so that the debugger misses one that was never captured.
+func (r *Recorder) Log(room, replica string, members ...string) (*Log, error) {
+	if err := checkNames(append([]string{room, replica}, members...)); err != nil {
+		return nil, err
+	}
+	l, err := r.open(protocol.LogID{Room: room, Replica: replica})
+	if err != nil {
+		return nil, err
+	}
+	return l, l.announce(members)
+}
 
-// Room names the log's room.
-func (l *Log) Room() string { return l.room }
+func (r *Recorder) open(id protocol.LogID) (*Log, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.logs == nil {
+		return nil, ErrClosed
+	}
+	if l := r.logs[id]; l != nil {
+		return l, nil
+	}
+	id.Room, id.Replica = strings.Clone(id.Room), strings.Clone(id.Replica)
+	queue, err := r.spool.NewQueue(label(id, nil))
+	if err != nil {
+		return nil, err
+	}
+	r.logs[id] = newLog(r, id, queue)
+	r.logs[id].dirty = true
+	r.tell(r.logs[id])
+	return r.logs[id], nil
+}
 
-// Replica names the log's replica.
-func (l *Log) Replica() string { return l.replica }
+// tell gives the pump a log to look at. It needs r.mu.
+func (r *Recorder) tell(l *Log) {
+	if r.dirty = append(r.dirty, l); len(r.dirty) == 1 {
+		r.pump.wake()
+	}
+}
 
-// Append copies an event into the spool.
-func (l *Log) Append(*Event) error { return errNotYet }
+// forget lets the next call of Log start a new run.
+func (r *Recorder) forget(l *Log) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.logs[l.id] == l {
+		delete(r.logs, l.id)
+	}
+}
 
-// AppendRecord is Append for any kind of record. Stamped leaves its time to the recorder.
-func (l *Log) AppendRecord(*history.Record) error { return errNotYet }
+// roomFreed returns a channel that is closed when the spool next has more room.
+func (r *Recorder) roomFreed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.freed == nil {
+		r.freed = make(chan struct{})
+	}
+	return r.freed
+}
 
-// Restore records that the replica's state was replaced.
-func (l *Log) Restore(*State) error { return errNotYet }
+func (r *Recorder) wakeWaiters() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.freed != nil {
+		close(r.freed)
+		r.freed = nil
+	}
+}
 
-// Check records what the replica's whole state really is.
-func (l *Log) Check(*State) error { return errNotYet }
+// Stats is how a recorder is doing.
+type Stats struct {
+	SpoolBytes int64  // taken by records that are not saved yet
+	Lost       uint64 // records that became gaps
+	Trouble    error  // why a call to a node last failed, if nothing was saved since
+}
 
-// Saved returns the position up to which the log is acknowledged.
-func (l *Log) Saved() history.Pos { return 0 }
+// Stats is cheap enough to poll.
+func (r *Recorder) Stats() Stats {
+	return Stats{SpoolBytes: r.spool.Bytes(), Lost: r.lost.Load(), Trouble: r.pump.link.Trouble()}
+}
 
-// Close ends the log cleanly once its records are saved. It doesn't wait.
-func (l *Log) Close() error { return errNotYet }
+// Flush waits until everything appended before the call is saved, or recorded
+// as a gap. It returns the first *Error that no earlier call has returned.
+func (r *Recorder) Flush(ctx context.Context) error {
+	return errors.Join(r.pump.settle(ctx, true), r.pump.takeError())
+}
+
+// Close closes every log cleanly, waits as Flush does, and releases the
+// recorder. If the context ends first, the rest stays in the spool for the next recorder.
+func (r *Recorder) Close(ctx context.Context) error { return r.end(ctx, closed) }
+
+// Stop is Close for a recorder that has missed events: its logs stay unclosed,
+// so that they don't pass for complete. A log that it added nothing to is left
+// as it was found. With a context that has ended, Stop is as good as a crash.
+func (r *Recorder) Stop(ctx context.Context) error { return r.end(ctx, left) }
+
+func (r *Recorder) end(ctx context.Context, how ending) error {
+	err := ErrClosed
+	r.finish.Do(func() {
+		r.mu.Lock()
+		logs := r.logs
+		r.logs = nil
+		r.mu.Unlock()
+		if ctx.Err() != nil {
+			r.pump.stop()
+		}
+		for _, l := range logs {
+			_ = l.end(how) // a log that has failed is reported by Flush
+		}
+		r.wakeWaiters()
+		if err = r.Flush(ctx); ctx.Err() == nil {
+			r.pump.link.Linger(ctx)
+		}
+		err = errors.Join(err, r.pump.close(), r.spool.Close())
+	})
+	return err
+}

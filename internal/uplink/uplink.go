@@ -1,0 +1,177 @@
+// Package uplink is a recorder's side of package protocol: it chooses nodes,
+// repeats and hedges calls, and counts acknowledgements. It knows nothing of
+// spools, or of what a record holds.
+package uplink
+
+import (
+	"context"
+	"encoding/hex"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+// Destination is where records go: a cluster, or something that acts as one.
+type Destination interface {
+	// ID tells this destination from any other, for as long as it exists.
+	ID() string
+	Map() *cluster.Map
+	Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error)
+	Close() error
+}
+
+// Cluster returns the destination that a cluster file describes.
+func Cluster(config *cluster.Config, dial wire.Dialer) Destination {
+	authority := config.TLS().Certificates[0].Leaf.AuthorityKeyId
+	return clusterNodes{wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: dial}), hex.EncodeToString(authority)}
+}
+
+type clusterNodes struct {
+	*wire.Client
+	id string
+}
+
+func (c clusterNodes) ID() string        { return c.id }
+func (c clusterNodes) Map() *cluster.Map { return c.View().Map() }
+
+func (c clusterNodes) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	return c.Peer(node).Call(ctx, method, body)
+}
+
+// Node is something that answers as a capture node does.
+type Node interface {
+	Call(ctx context.Context, method wire.Method, body []byte) ([]byte, error)
+	Close() error
+}
+
+// Single returns a destination of one node, which keeps one copy.
+func Single(id string, node Node) Destination {
+	return singleNode{node, id, &cluster.Map{Version: 1, Copies: 1, Nodes: []cluster.Node{{Name: id, State: cluster.Active}}}}
+}
+
+type singleNode struct {
+	Node
+	id string
+	m  *cluster.Map
+}
+
+func (s singleNode) ID() string        { return s.id }
+func (s singleNode) Map() *cluster.Map { return s.m }
+
+func (s singleNode) Call(ctx context.Context, _ string, method wire.Method, body []byte) ([]byte, error) {
+	return s.Node.Call(ctx, method, body)
+}
+
+const (
+	// RetryDelay is the pause before a call that failed is made again.
+	RetryDelay = 50 * time.Millisecond
+	// A node that owes answers and has given none for stallTime is not counted on.
+	stallTime = time.Second
+	// maxOwedBytes bounds the packs that a slow node has not answered. It
+	// misses the packs beyond that, and repair brings them.
+	maxOwedBytes = 32 << 20
+)
+
+// Link is safe for concurrent use.
+type Link struct {
+	to      Destination
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	nodes   map[string]*health
+	trouble error
+	turn    int // moves on whenever a coordinator can't finish
+}
+
+// health is what recent calls say about a node.
+type health struct {
+	owedBytes int
+	heardAt   time.Time // the last answer, or when it began to owe one
+	failedAt  time.Time
+	answering bool // its last call of any kind succeeded in time
+}
+
+func (h *health) stalled(now time.Time) bool {
+	return h.owedBytes > 0 && now.Sub(h.heardAt) > stallTime
+}
+
+func (h *health) takesPacks(now time.Time) bool {
+	return h.owedBytes < maxOwedBytes && now.Sub(h.failedAt) >= RetryDelay
+}
+
+// New returns a link, which owns the destination.
+func New(to Destination) *Link {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Link{to: to, ctx: ctx, stop: stop, nodes: map[string]*health{}}
+}
+
+// Trouble returns why a call last failed, or nil if a pack was saved since.
+func (l *Link) Trouble() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.trouble
+}
+
+// Linger gives nodes a moment to take the last copies of packs that are saved
+// already, which spares them a repair.
+func (l *Link) Linger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stallTime/2)
+	defer cancel()
+	for l.owed() && Sleep(ctx, time.Millisecond) {
+	}
+}
+
+func (l *Link) owed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range l.nodes {
+		if h.owedBytes > 0 && h.answering && !h.stalled(time.Now()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Close ends all calls and closes the destination. No method may be running.
+func (l *Link) Close() error {
+	l.stop()
+	l.running.Wait()
+	return l.to.Close()
+}
+
+// health needs l.mu.
+func (l *Link) health(node string) *health {
+	if l.nodes[node] == nil {
+		l.nodes[node] = new(health)
+	}
+	return l.nodes[node]
+}
+
+// call makes one call, decodes its reply, and notes how the node did.
+func (l *Link) call(ctx context.Context, node string, method wire.Method, request []byte, reply any) error {
+	body, err := l.to.Call(ctx, node, method, request)
+	if err == nil {
+		err = protocol.Decode(body, reply)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.health(node).answering = err == nil; err != nil && ctx.Err() == nil {
+		l.trouble = err
+	}
+	return err
+}
+
+// Sleep waits, and reports false if the context ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

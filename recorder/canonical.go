@@ -1,0 +1,110 @@
+package recorder
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/canon"
+)
+
+// checkShape makes the checks that are cheap enough for the applying goroutine.
+func checkShape(r *history.Record, size int) error {
+	switch {
+	case size > history.MaxRecordBytes:
+		return invalid("its %d bytes are past the limit of %d", size, history.MaxRecordBytes)
+	case r.Kind > history.Check || (r.Kind != history.Event && r.Extra == nil):
+		return invalid("it is of no known kind")
+	case r.Kind == history.Event && !validID(r.ID):
+		return invalid("its id needs an origin, and a number from 1")
+	}
+	for _, parent := range r.Parents {
+		if !validID(parent) {
+			return invalid("each parent needs an origin, and a number from 1")
+		}
+	}
+	return nil
+}
+
+func validID(id history.ID) bool {
+	return id.Origin != "" && len(id.Origin) <= history.MaxNameBytes && id.Seq >= 1 && id.Seq <= history.MaxPos
+}
+
+// canonicaliser brings records to the one form that history.Record describes.
+type canonicaliser struct {
+	values []byte // what the last record's JSON points into
+	err    error
+}
+
+func (c *canonicaliser) rewrite(r *history.Record) error {
+	c.values, c.err = c.values[:0], nil
+	slices.SortFunc(r.Parents, history.ID.Compare)
+	r.Parents = slices.Compact(r.Parents)
+	if r.Kind == history.Event {
+		if r.Payload = c.value("payload", r.Payload); r.Payload == nil {
+			r.Payload = null
+		}
+	}
+	slices.SortFunc(r.Changes, func(a, b history.Change) int { return strings.Compare(a.Key, b.Key) })
+	for i := range r.Changes {
+		change := &r.Changes[i]
+		if !utf8.ValidString(change.Key) || (i > 0 && change.Key == r.Changes[i-1].Key) {
+			return invalid("the key %.80q is listed twice, or is not UTF-8", change.Key)
+		}
+		change.Before, change.After = c.value(change.Key, change.Before), c.value(change.Key, change.After)
+	}
+	if r.Extra != nil {
+		c.rewriteExtra(r)
+	}
+	return c.err
+}
+
+func (c *canonicaliser) rewriteExtra(r *history.Record) {
+	x := r.Extra
+	if len(x.Snapshot) > 0 {
+		if x.Snapshot = c.value("state", x.Snapshot); x.Snapshot == nil {
+			x.Snapshot = null
+		}
+	}
+	if x.Listed {
+		r.Changes = slices.DeleteFunc(r.Changes, func(c history.Change) bool { return c.After == nil })
+		x.State = history.StateHash{}
+		for _, change := range r.Changes {
+			x.State = x.State.Add(history.KeyHash(change.Key, change.After))
+		}
+	}
+	if x.Build == history.DefaultBuild {
+		x.Build = ""
+	}
+	if r.Kind == history.Event && !x.Whole && x.Build == "" && x.OwnHash == "" {
+		r.Extra = nil
+	}
+}
+
+var null = []byte("null")
+
+// value returns a value's canonical form, which is nil for an absent one.
+func (c *canonicaliser) value(name string, src []byte) []byte {
+	start := len(c.values)
+	var err error
+	if c.values, err = appendValue(c.values, src); err != nil {
+		c.err = invalid("the JSON of %.80q: %v", name, err)
+	}
+	if len(c.values) == start {
+		return nil
+	}
+	return c.values[start:]
+}
+
+// appendValue is canon.Append, except that null and nothing both add nothing.
+func appendValue(dst, src []byte) ([]byte, error) {
+	if len(src) == 0 {
+		return dst, nil
+	}
+	out, err := canon.Append(dst, src)
+	if canon.IsNull(out[len(dst):]) {
+		return out[:len(dst)], err
+	}
+	return out, err
+}

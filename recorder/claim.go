@@ -1,0 +1,159 @@
+package recorder
+
+import (
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/uplink"
+)
+
+// calls is what some logs ask in one Open or Declare.
+type calls[Request any] struct {
+	writers  []*writer
+	requests []Request
+}
+
+// add reports false if the pump has no room for another call.
+func (c *calls[Request]) add(p *pump, w *writer, request Request, send func()) bool {
+	if len(c.writers) == 0 {
+		if p.calls == maxCalls {
+			return false
+		}
+		p.calls++
+	}
+	w.busy = true
+	if c.writers, c.requests = append(c.writers, w), append(c.requests, request); len(c.writers) == protocol.MaxBatch {
+		send()
+	}
+	return true
+}
+
+// sendCalls makes the call as a job, and has the pump take each answer. Logs
+// whose answer is to retry are listed again after a pause.
+func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Request) []Answer, take func(*writer, *Request, *Answer) (retry bool)) {
+	writers, requests := c.writers, c.requests
+	if *c = (calls[Request]{}); len(writers) == 0 {
+		return
+	}
+	p.running.Go(func() {
+		answers := call(requests)
+		p.post(func() {
+			var again []*writer
+			for i, w := range writers {
+				if take(w, &requests[i], &answers[i]) {
+					again = append(again, w)
+				}
+			}
+			p.calls, p.hurry = p.calls-1, true
+			p.resumeLater(again)
+		})
+	})
+}
+
+func (p *pump) resumeLater(writers []*writer) {
+	if len(writers) == 0 {
+		return
+	}
+	p.running.Go(func() {
+		uplink.Sleep(p.ctx, 2*uplink.RetryDelay)
+		p.post(func() {
+			for _, w := range writers {
+				p.resume(w)
+			}
+		})
+	})
+}
+
+// unvouched reports whether the run must not count as alive.
+func (w *writer) unvouched() bool { return w.recovered || w.disowned }
+
+func (r *round) open(w *writer, n *news) bool {
+	if w.epoch == 0 {
+		w.epoch = protocol.NextEpoch(0)
+	}
+	session := bit(w.unvouched())
+	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members}
+	return r.openings[session].add(r.pump, w, opening, func() { r.sendOpenings(session) })
+}
+
+func (r *round) sendOpenings(unvouched uint64) {
+	p, session := r.pump, r.session
+	if unvouched == 1 {
+		rand.Read(session[:])
+	}
+	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []protocol.Opened {
+		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
+	}, p.opened)
+}
+
+func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opened) (retry bool) {
+	switch later := answer.Outcome.Later; {
+	case later != 0 && w.phase == unopened && w.outbids(later):
+		w.epoch = protocol.NextEpoch(later)
+	case later != 0 && w.meek && time.Now().Before(p.recovery.meekUntil):
+		return true
+	case later != 0:
+		p.fail(w, w.errorAt(0, 0, ErrFenced))
+		return false
+	case answer.Outcome.Retry != "":
+		return true
+	case w.phase == unopened && w.begin(answer) != nil:
+		return true
+	default:
+		w.members = append(slices.Clone(w.members), asked.Members...)
+	}
+	p.resume(w)
+	return false
+}
+
+// outbids reports whether the run may take its log from a later epoch. A dead
+// recorder's run must not fence its successor: it continues its own epoch, or,
+// if it never had one, asks meekly, which a live run refuses at any epoch.
+func (w *writer) outbids(later uint64) bool {
+	return !w.unvouched() || (w.meek && later > w.epoch)
+}
+
+// begin starts the run from the log's tail.
+func (w *writer) begin(opened *protocol.Opened) (err error) {
+	if w.progress, err = history.Resume(new(history.Origins), opened.Tail); err != nil {
+		return err
+	}
+	w.log.remember(wordEpoch, w.epoch)
+	w.meek = false
+	w.base, w.chain, w.end = opened.Base, opened.Tail.Chain, opened.End
+	if w.phase = unbased; opened.Tail.Pos == 0 {
+		w.phase, w.chain = writing, history.ChainStart(w.log.id.Room, w.log.id.Replica)
+	}
+	return nil
+}
+
+func (r *round) declare(w *writer, d protocol.Declaration) bool {
+	d.Log, d.Epoch = w.log.id, w.epoch
+	return r.declarations.add(r.pump, w, d, r.sendDeclarations)
+}
+
+func (r *round) sendDeclarations() {
+	p := r.pump
+	sendCalls(p, &r.declarations, func(logs []protocol.Declaration) []protocol.Outcome {
+		return p.link.Declare(p.ctx, protocol.DeclareRequest{Logs: logs})
+	}, p.declared)
+}
+
+func (p *pump) declared(w *writer, asked *protocol.Declaration, answer *protocol.Outcome) (retry bool) {
+	switch {
+	case answer.Later != 0:
+		p.fail(w, w.errorAt(0, 0, ErrFenced))
+	case answer.Retry != "":
+		return true
+	case asked.Closed:
+		p.finish(w)
+	default:
+		w.phase = writing
+		w.cover(asked.End, 0)
+		p.resume(w)
+	}
+	return false
+}

@@ -1,0 +1,74 @@
+package recorder
+
+import (
+	"encoding/binary"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/protocol"
+)
+
+// What the recorder keeps in its spool, under the spool's version. Each run of
+// a log is a queue:
+//
+//	label   room, replica, count, members
+//	words   as below
+//	entry   number(8) flags(1) stamp tag content
+//
+// An entry's position is its number plus the run's offset. Its stamp is in Unix
+// milliseconds, and its content is as history.Record.AppendContent writes it.
+const (
+	wordLast    = iota // the highest number accepted
+	wordCovered        // the highest number that is saved or declared lost
+	wordCounted        // 1 if numbers count the run's records
+	wordOffset         // 1 plus the offset of counted numbers, or 0 until that is known
+	wordEpoch          // the epoch that was granted, or 0
+	wordClosed         // 1 if the host closed the log
+)
+
+const entryCanonical = 1 // a flag: the content needs no canonicalising
+
+type entry struct {
+	number    uint64
+	canonical bool
+	stamp     int64
+	tag       uint64
+	content   []byte
+}
+
+func appendEntry(b []byte, r *history.Record, stamp int64, tag uint64, canonical bool) []byte {
+	b = append(binary.LittleEndian.AppendUint64(b, 0), byte(bit(canonical)*entryCanonical))
+	return r.AppendContent(binary.AppendUvarint(binary.AppendVarint(b, stamp), tag))
+}
+
+func setNumber(entry []byte, number uint64) { binary.LittleEndian.PutUint64(entry, number) }
+
+// readEntry trusts its input, which the spool has checked.
+func readEntry(b []byte) entry {
+	in := field.NewReader(b[8:])
+	return entry{binary.LittleEndian.Uint64(b), in.Byte()&entryCanonical != 0, in.Int(), in.Uint(), in.Rest()}
+}
+
+func label(id protocol.LogID, members []string) []byte {
+	b := field.Uints(field.Text(field.Text(nil, id.Room), id.Replica), uint64(len(members)))
+	for _, member := range members {
+		b = field.Text(b, member)
+	}
+	return b
+}
+
+func readLabel(b []byte) (id protocol.LogID, members []string) {
+	in := field.NewReader(b)
+	id.Room, id.Replica = in.Text(), in.Text()
+	for range in.Count() {
+		members = append(members, in.Text())
+	}
+	return id, members
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}

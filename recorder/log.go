@@ -1,0 +1,204 @@
+package recorder
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/spool"
+)
+
+// ending says whether a log takes more records, and if not, what becomes of it.
+type ending uint8
+
+const (
+	going  ending = iota
+	closed        // its end is declared
+	left          // it is left unclosed
+)
+
+// Log is one replica's history of one room. It is safe for concurrent use, but
+// its records must be appended in the order in which they were applied.
+type Log struct {
+	recorder *Recorder
+	id       protocol.LogID
+	saved    atomic.Uint64
+	writer   writer // the pump's
+
+	mu sync.Mutex
+	intake
+	queue *spool.Queue // nil once the pump has finished with the log
+	dirty bool         // the pump has been told of news, and has not yet looked
+	err   error        // why the log takes no more records
+}
+
+// intake is what the host has given a log.
+type intake struct {
+	last    uint64 // the highest number accepted, whether its record was kept or lost
+	counted bool   // numbers count this run's records; otherwise they are positions
+	members []string
+	ending  ending
+}
+
+func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
+	l := &Log{recorder: r, id: id, queue: queue}
+	l.writer.log = l
+	return l
+}
+
+// Room names the log's room.
+func (l *Log) Room() string { return l.id.Room }
+
+// Replica names the log's replica.
+func (l *Log) Replica() string { return l.id.Replica }
+
+// Saved returns the highest position given to this Log that is acknowledged.
+// Every position before it is saved too, or is a recorded gap.
+func (l *Log) Saved() history.Pos { return history.Pos(l.saved.Load()) }
+
+// Append copies an event into the spool, and keeps no reference to it. After
+// ErrSpoolFull or ErrInvalid the event's position is a gap, and the log goes on.
+// JSON is checked later, in the background.
+func (l *Log) Append(e *Event) error {
+	r := history.Record{Pos: e.Pos, ID: e.ID, Parents: e.Parents, Payload: e.Payload, Changes: e.Changes}
+	setTime(&r, e.Time)
+	extra := history.Extra{Build: e.Build, OwnHash: e.OwnHash}
+	if e.Whole != nil {
+		r.Changes, extra.Whole, extra.Snapshot = e.Whole.changes(), true, e.Whole.State
+	}
+	if extra.Whole || extra.Build != "" || extra.OwnHash != "" {
+		r.Extra = &extra
+	}
+	return l.append(&r, 0, false)
+}
+
+// Restore records that the replica's state was replaced. Call it whenever a
+// replica starts from anything but an empty state on an empty log: after a
+// restart, a rollback, a late join or a resync from a peer.
+func (l *Log) Restore(s *State) error { return l.append(s.record(history.Restore), 0, false) }
+
+// Check records what the replica's whole state really is, which exposes a change
+// to a key that no event touches.
+func (l *Log) Check(s *State) error { return l.append(s.record(history.Check), 0, false) }
+
+// AppendRecord appends a record that is already in the canonical form which
+// history.Record describes, such as one that was read from a log. If it is
+// Stamped, the recorder gives it a new stamp.
+func (l *Log) AppendRecord(r *history.Record) error { return l.append(r, 0, true) }
+
+// AppendTagged is AppendRecord with a number of the caller's, such as a line
+// number, that comes back in an Error about the record.
+func (l *Log) AppendTagged(r *history.Record, tag uint64) error { return l.append(r, tag, true) }
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
+	var stamp int64
+	if r.Stamped {
+		stamp = l.recorder.options.Now().UnixMilli()
+	}
+	buffer := buffers.Get().(*[]byte)
+	*buffer = appendEntry((*buffer)[:0], r, stamp, tag, canonical)
+	flaw := checkShape(r, len(*buffer))
+	err := l.accept(*buffer, r.Pos, flaw)
+	for l.recorder.options.WaitWhenFull && errors.Is(err, ErrSpoolFull) {
+		freed := l.recorder.roomFreed()
+		if err = l.accept(*buffer, r.Pos, flaw); errors.Is(err, ErrSpoolFull) {
+			select {
+			case <-freed:
+			case <-time.After(time.Second): // room on a full disk comes unannounced
+			}
+		}
+	}
+	buffers.Put(buffer)
+	return err
+}
+
+var errMixed = errors.New("a log's records either all give a position, or none does")
+
+// accept numbers an entry and spools it. A flawed one only uses up its number.
+func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	number, counted := uint64(pos), pos == 0
+	switch {
+	case l.err != nil:
+		return l.err
+	case pos > history.MaxPos:
+		return invalid("position %d is past the limit of 2^62", pos)
+	case l.last == 0:
+		l.counted = counted
+		l.queue.SetWord(wordCounted, bit(counted))
+	case l.counted != counted:
+		return errMixed
+	}
+	if counted {
+		number = l.last + 1
+	}
+	err := flaw
+	if err == nil {
+		setNumber(entry, number)
+		if err = l.queue.Append(entry); err != nil && l.recorder.options.WaitWhenFull {
+			return err
+		}
+	}
+	if err != nil {
+		l.recorder.lost.Add(1)
+	}
+	l.last = max(l.last, number)
+	l.queue.SetWord(wordLast, l.last)
+	l.touch()
+	return err
+}
+
+// touch tells the pump that the log has news. It needs l.mu.
+func (l *Log) touch() {
+	if !l.dirty {
+		l.dirty = true
+		l.recorder.mu.Lock()
+		l.recorder.tell(l)
+		l.recorder.mu.Unlock()
+	}
+}
+
+func (l *Log) announce(members []string) error {
+	if len(members) == 0 {
+		return nil
+	}
+	members = slices.Compact(slices.Sorted(slices.Values(members)))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil || slices.Equal(members, l.members) {
+		return l.err
+	}
+	for i := range members {
+		members[i] = strings.Clone(members[i])
+	}
+	l.members = members
+	l.touch()
+	return l.queue.SetLabel(label(l.id, members))
+}
+
+// Close says that the replica applies no more events here. It doesn't wait: the
+// log is closed once its records are saved, which Recorder.Flush waits for.
+func (l *Log) Close() error {
+	l.recorder.forget(l)
+	return l.end(closed)
+}
+
+func (l *Log) end(how ending) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return l.err
+	}
+	l.err, l.ending = ErrClosed, how
+	l.queue.SetWord(wordClosed, bit(how == closed))
+	l.touch()
+	return nil
+}

@@ -1,0 +1,233 @@
+package recorder
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/uplink"
+)
+
+// pump moves records from the spool to the nodes. One goroutine owns its state.
+// Anything slow runs as a job, which hands its result back as a function.
+//
+// It works in rounds, a FlushInterval apart. A round looks at each log that has
+// news and isn't busy, and starts its next step: open it, ship its records,
+// declare its end. A log takes one step at a time, so that its records are saved
+// in order, and an idle log is never looked at.
+type pump struct {
+	recorder *Recorder
+	link     *uplink.Link
+	session  protocol.Session
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	wakeups  chan struct{}
+	results  chan func()
+
+	first     map[protocol.LogID]*writer // the run whose turn it is
+	unsettled map[*writer]struct{}       // those that may have work left
+	ready     []*writer                  // for the next round
+	hurry     bool                       // that round is not to wait
+	barriers  []*barrier
+	recovery  recovery
+
+	shippingBytes, streams, calls int // in progress
+
+	mu  sync.Mutex
+	err error // the first that Flush has not returned
+}
+
+func newPump(r *Recorder) *pump {
+	p := &pump{
+		recorder: r, link: uplink.New(r.options.Destination),
+		wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
+		first: map[protocol.LogID]*writer{}, unsettled: map[*writer]struct{}{},
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	rand.Read(p.session[:])
+	return p
+}
+
+func (p *pump) start() {
+	p.running.Go(p.run)
+	p.running.Go(func() {
+		p.link.Vouch(p.ctx, p.session, func(ctx context.Context) error { return p.settle(ctx, false) })
+	})
+}
+
+func (p *pump) close() error {
+	p.stop()
+	p.running.Wait()
+	return errors.Join(p.link.Close(), p.recovery.close())
+}
+
+func (p *pump) wake() {
+	select {
+	case p.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// post has the pump's goroutine run f, unless the pump stops first.
+func (p *pump) post(f func()) {
+	select {
+	case p.results <- f:
+	case <-p.ctx.Done():
+	}
+}
+
+func (p *pump) run() {
+	p.recover()
+	pause := time.NewTimer(0)
+	defer pause.Stop()
+	for rested := true; p.ctx.Err() == nil; {
+		select {
+		case f := <-p.results:
+			f()
+			for range len(p.results) {
+				(<-p.results)()
+			}
+		case <-p.wakeups:
+		case <-pause.C:
+			rested = true
+		case <-p.ctx.Done():
+			return
+		}
+		if rested || p.hurry || p.flushing() {
+			p.hurry = false
+			if p.gather(); p.round() {
+				rested = false
+				pause.Reset(p.recorder.options.FlushInterval)
+			}
+		}
+		p.passBarriers()
+	}
+}
+
+// gather takes the logs that the host has touched.
+func (p *pump) gather() {
+	r := p.recorder
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.dirty {
+		p.admit(&l.writer)
+	}
+	clear(r.dirty)
+	r.dirty = r.dirty[:0]
+}
+
+// admit lists a run that has news. A new one waits behind earlier runs of its log.
+func (p *pump) admit(w *writer) {
+	if w.phase == finished {
+		return
+	}
+	p.unsettled[w] = struct{}{}
+	if !w.admitted {
+		w.admitted = true
+		if earlier := p.first[w.log.id]; earlier == nil {
+			p.first[w.log.id] = w
+		} else {
+			for earlier.next != nil {
+				earlier = earlier.next
+			}
+			earlier.next, w.busy = w, true
+		}
+	}
+	p.list(w)
+}
+
+func (p *pump) list(w *writer) {
+	if !w.listed && !w.busy {
+		w.listed, p.ready = true, append(p.ready, w)
+	}
+}
+
+// resume lists a run whose step is over.
+func (p *pump) resume(w *writer) {
+	w.busy = false
+	p.list(w)
+}
+
+// round starts the next step of each ready log, and reports whether it shipped
+// anything. Logs for which there is no room stay first in line.
+func (p *pump) round() (shipped bool) {
+	r := round{pump: p}
+	ready := p.ready
+	p.ready = make([]*writer, 0, len(ready))
+	for _, w := range ready {
+		if w.listed = false; !r.step(w) {
+			p.list(w)
+		}
+	}
+	r.flush()
+	return r.shipped
+}
+
+// finish forgets a run, and lets the next run of its log begin.
+func (p *pump) finish(w *writer) {
+	l := w.log
+	l.mu.Lock()
+	l.queue.Remove()
+	l.queue, l.dirty = nil, true
+	l.mu.Unlock()
+	w.phase, w.progress = finished, nil
+	delete(p.unsettled, w)
+	if delete(p.first, l.id); w.next != nil {
+		p.first[l.id], p.hurry = w.next, true
+		p.resume(w.next)
+	}
+	if w.recovered {
+		p.recovery.left--
+		p.endRecovery()
+	}
+	p.recorder.wakeWaiters()
+}
+
+// fail ends a run that can't go on. Unless another has taken the log over, the
+// run is still vouched for, and the records that it drops would not be missed.
+// So it opens the log once more, under a session that never vouches.
+func (p *pump) fail(w *writer, err *Error) {
+	l := w.log
+	p.recorder.forget(l)
+	l.mu.Lock()
+	l.err, l.intake = err, intake{ending: left}
+	l.queue.SetWord(wordLast, 0)
+	l.queue.SetWord(wordClosed, 0)
+	end := l.queue.End()
+	l.mu.Unlock()
+	w.cover(0, end)
+	if !w.disowned {
+		p.report(err)
+	}
+	if errors.Is(err, ErrFenced) {
+		p.finish(w)
+		return
+	}
+	if w.disowned = true; w.wrote || !w.wasClosed {
+		w.phase, w.epoch = unopened, w.epoch+1
+	}
+	p.hurry = true
+	p.resume(w)
+}
+
+func (p *pump) report(err *Error) {
+	p.mu.Lock()
+	if p.err == nil && !err.Recovered {
+		p.err = err
+	}
+	p.mu.Unlock()
+	if notify := p.recorder.options.OnError; notify != nil {
+		notify(err)
+	}
+}
+
+func (p *pump) takeError() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err, p.err = p.err, nil
+	return err
+}

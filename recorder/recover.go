@@ -1,0 +1,95 @@
+package recorder
+
+import (
+	"errors"
+	"time"
+
+	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/uplink"
+)
+
+// turnPatience is how long a recorder waits for another on the same spool
+// folder to send what the dead have left. Going first could declare a gap over
+// records that are about to arrive.
+const turnPatience = 5 * time.Second
+
+// recovery is the sending of what dead recorders left in the spool folder.
+// Their logs go the same way as any other: opened, compared, shipped.
+type recovery struct {
+	turn    *spool.Turn
+	orphans []spool.Orphan
+	left    int // logs
+	// Until meekUntil, a run that is still live may be one that died just before.
+	meekUntil time.Time
+}
+
+// recover runs before anything else, so that recovered runs are first in line.
+func (p *pump) recover() {
+	options, r := &p.recorder.options, &p.recovery
+	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
+		var ours bool
+		if r.turn, ours = spool.TryTurn(options.Spool); ours || !uplink.Sleep(p.ctx, 2*time.Millisecond) {
+			break
+		}
+	}
+	r.meekUntil = time.Now().Add(15 * time.Second)
+	var err error
+	if r.orphans, err = spool.Adopt(options.Spool, options.Destination.ID()); err != nil {
+		p.report(&Error{Recovered: true, Err: err})
+	}
+	for _, orphan := range r.orphans {
+		for _, queue := range orphan.Queues {
+			if w := p.revive(queue); w != nil {
+				r.left++
+				p.admit(w)
+			}
+		}
+	}
+	p.endRecovery()
+}
+
+// revive returns a dead recorder's run, or nil if that left nothing undone.
+func (p *pump) revive(q *spool.Queue) *writer {
+	if q.Start() == q.End() && q.Word(wordLast) <= q.Word(wordCovered) && q.Word(wordClosed) == 0 {
+		q.Remove()
+		return nil
+	}
+	id, members := readLabel(q.Label())
+	l := newLog(p.recorder, id, q)
+	// The last entry may have been written, and its number not yet noted.
+	l.intake = intake{last: max(q.Word(wordLast), 1), counted: q.Word(wordCounted) == 1, members: members, ending: left}
+	if q.Start() == q.End() {
+		l.last = q.Word(wordLast)
+	}
+	if q.Word(wordClosed) == 1 {
+		l.ending = closed
+	}
+	w := &l.writer
+	w.recovered, w.meek = true, q.Word(wordEpoch) == 0
+	if !w.meek {
+		w.epoch = q.Word(wordEpoch) + 1 // below any epoch that a successor has taken
+	}
+	if offset := q.Word(wordOffset); offset > 0 {
+		w.offset, w.placed = offset-1, true
+	}
+	return w
+}
+
+// endRecovery deletes the dead recorders' spools, once all their logs are finished.
+func (p *pump) endRecovery() {
+	if p.recovery.left > 0 {
+		return
+	}
+	if err := p.recovery.close(); err != nil {
+		p.report(&Error{Recovered: true, Err: err})
+	}
+}
+
+func (r *recovery) close() (err error) {
+	for _, orphan := range r.orphans {
+		err = errors.Join(err, orphan.Close())
+	}
+	r.orphans = nil
+	r.turn.End()
+	return err
+}

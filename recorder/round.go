@@ -1,0 +1,133 @@
+package recorder
+
+import (
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/uplink"
+)
+
+// What the pump has in progress at once. They bound its memory, and are how a
+// slow cluster pushes back: the rest waits in the spool.
+const (
+	streamBacklog    = 256 << 10 // a log with this much waiting gets a stream of its own
+	maxBatchBytes    = 1 << 20
+	maxShippingBytes = 16 << 20
+	maxStreams       = 32
+	maxCalls         = 8
+)
+
+// round gathers many logs' steps into few calls.
+type round struct {
+	*pump
+	batch        *batch
+	openings     [2]calls[protocol.Opening] // for our session, and for one that never vouches
+	declarations calls[protocol.Declaration]
+	shipped      bool
+}
+
+// step starts what a log needs next, and reports false if it has to wait for room.
+func (r *round) step(w *writer) bool {
+	n := w.log.look()
+	switch {
+	case w.phase == unbased:
+		return r.declare(w, protocol.Declaration{Base: w.base})
+	case w.phase == unopened || w.owesMembers(&n):
+		return r.open(w, &n)
+	}
+	w.place(&n)
+	if backlog := n.end - max(w.unread, n.start); backlog > 0 {
+		return r.write(w, backlog)
+	}
+	if w.released < n.end { // entries that were dropped as flawed
+		w.cover(0, n.end)
+	}
+	closing := n.ending == closed || (n.ending == left && w.wasClosed && !w.wrote && w.lastPosition(&n) <= w.end)
+	switch {
+	case closing || w.lastPosition(&n) > w.end:
+		return r.declare(w, protocol.Declaration{End: max(w.end, w.lastPosition(&n)), Closed: closing})
+	case n.ending == left:
+		r.finish(w)
+	default:
+		delete(r.unsettled, w)
+	}
+	return true
+}
+
+func (r *round) write(w *writer, backlog uint64) bool {
+	if backlog >= streamBacklog || w.repeats {
+		return r.startStream(w)
+	}
+	if r.shippingBytes >= maxShippingBytes {
+		return false
+	}
+	if r.batch == nil {
+		r.batch = newBatch()
+	}
+	if !r.batch.add(w, streamBacklog) {
+		return r.step(w) // it met a repeat, or only flawed entries
+	}
+	w.busy = true
+	r.shippingBytes += r.batch.receipts[len(r.batch.receipts)-1].bytes
+	if len(r.batch.bytes) >= maxBatchBytes {
+		r.ship()
+	}
+	return true
+}
+
+func (r *round) flush() {
+	r.ship()
+	r.sendOpenings(0)
+	r.sendOpenings(1)
+	r.sendDeclarations()
+}
+
+func (r *round) ship() {
+	p, b := r.pump, r.batch
+	if b == nil {
+		return
+	}
+	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
+	p.reportFlaws(b.flaws)
+	p.running.Go(func() {
+		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
+			p.post(func() { p.landed(b, outcomes) })
+		})
+		if err == nil {
+			p.post(func() { batches.Put(b) })
+		}
+	})
+}
+
+// landed takes in the outcomes of some of a batch's runs.
+func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
+	// Logs that had to wait for room have waited long enough.
+	p.hurry = p.hurry || p.shippingBytes >= maxShippingBytes
+	for _, outcome := range outcomes {
+		receipt := b.receipts[outcome.Run]
+		p.shippingBytes -= receipt.bytes
+		if w := receipt.writer; outcome.Err != nil {
+			p.fail(w, w.errorAt(0, 0, outcome.Err))
+		} else {
+			p.acknowledge(receipt)
+			p.resume(w)
+		}
+	}
+	p.recorder.wakeWaiters()
+}
+
+func (p *pump) acknowledge(r receipt) {
+	w, l := r.writer, r.writer.log
+	if w.cover(r.pos, r.offset); r.pos <= l.Saved() {
+		return
+	}
+	l.saved.Store(uint64(r.pos))
+	if notify := p.recorder.options.OnSaved; notify != nil && !w.recovered {
+		notify(l, r.pos)
+	}
+}
+
+func (p *pump) reportFlaws(flaws []*Error) {
+	for _, flaw := range flaws {
+		p.recorder.lost.Add(1)
+		p.report(flaw)
+	}
+}

@@ -1,0 +1,147 @@
+package recorder
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/spool"
+)
+
+// phase is how far a run has got with claiming its log.
+type phase uint8
+
+const (
+	unopened phase = iota
+	unbased        // opened, and its Base is still to be declared
+	writing
+	finished
+)
+
+// writer is one run of a log, as the pump sees it. It belongs to the pump's
+// goroutine, except that a stream borrows the fields from progress down.
+type writer struct {
+	log       *Log
+	next      *writer // a later run of the same log, which waits for this one
+	admitted  bool    // it is the first in line for its log, or has a place in line
+	busy      bool    // it waits for a call, or for its turn
+	listed    bool    // it is on the pump's list for the next round
+	recovered bool    // its recorder is dead
+	disowned  bool    // it has failed, and only has to stop being vouched for
+	meek      bool    // it is recovered, and was never granted an epoch
+
+	phase     phase
+	epoch     uint64
+	base      protocol.Base
+	members   []string    // as last told to the nodes
+	wasClosed bool        // the run before it closed the log
+	end       history.Pos // every position up to this one is saved or declared lost
+	offset    uint64      // a position less its entry's number
+	placed    bool        // offset is known
+	released  uint64      // the spool offset before which all is saved
+
+	progress *history.Progress
+	chain    history.ChainHash
+	unread   uint64 // the spool offset of the next entry
+	repeats  bool   // that entry is at a position that was given already
+	wrote    bool
+}
+
+// news is a log's state at one moment.
+type news struct {
+	intake
+	start, end uint64 // of its entries in the spool
+}
+
+// look returns the log's state, and asks to be told when that changes.
+func (l *Log) look() news {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dirty = false
+	return news{l.intake, l.queue.Start(), l.queue.End()}
+}
+
+func (l *Log) read(dst []byte, offset uint64) ([]byte, uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queue.Read(dst, offset, readBytes)
+}
+
+// backlog is the size of the entries from an offset on.
+func (l *Log) backlog(offset uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queue.End() - max(offset, l.queue.Start())
+}
+
+// remember keeps a number where the next recorder finds it, should this one die.
+func (l *Log) remember(word int, n uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.SetWord(word, n)
+}
+
+func (w *writer) position(number uint64) history.Pos { return history.Pos(number + w.offset) }
+
+// lastPosition is the position of the last record that the host had given, or 0.
+func (w *writer) lastPosition(n *news) history.Pos {
+	if n.last == 0 {
+		return 0
+	}
+	return w.position(n.last)
+}
+
+// place decides where a run's counted records go. A log that wasn't closed may
+// have lost its tail, and going straight on would hide that, so unless the run
+// starts by stating its own state, it leaves a gap.
+func (w *writer) place(n *news) {
+	if w.placed || n.last == 0 {
+		return
+	}
+	if w.placed = true; !n.counted {
+		return
+	}
+	if w.offset = uint64(w.end); w.end > 0 && !w.wasClosed && !w.startsWithRestore() {
+		w.offset++
+	}
+	w.log.remember(wordOffset, w.offset+1)
+}
+
+func (w *writer) startsWithRestore() bool {
+	entries, _ := w.log.read(nil, 0)
+	for raw := range spool.Entries(entries) {
+		var r history.Record
+		return r.ReadContent(readEntry(raw).content) == nil && r.Kind == history.Restore
+	}
+	return false
+}
+
+// cover notes that a position is saved or declared lost, and that the entries
+// before an offset are done with.
+func (w *writer) cover(pos history.Pos, offset uint64) {
+	l := w.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.Release(offset)
+	w.end, w.released = max(w.end, pos), l.queue.Start()
+	if w.placed {
+		l.queue.SetWord(wordCovered, uint64(w.end)-min(w.offset, uint64(w.end)))
+	}
+}
+
+// covers reports whether all that the host had given at some moment is saved or declared.
+func (w *writer) covers(n *news) bool {
+	if w.phase != writing || w.disowned || n.ending != going {
+		return w.phase == finished
+	}
+	return w.released >= n.end && (n.last == 0 || w.placed) && w.end >= w.lastPosition(n) && !w.owesMembers(n)
+}
+
+// owesMembers reports whether the nodes have yet to hear of a member.
+func (w *writer) owesMembers(n *news) bool {
+	return slices.ContainsFunc(n.members, func(member string) bool { return !slices.Contains(w.members, member) })
+}
+
+func (w *writer) errorAt(pos history.Pos, tag uint64, err error) *Error {
+	return &Error{Room: w.log.id.Room, Replica: w.log.id.Replica, Pos: pos, Tag: tag, Recovered: w.recovered, Err: err}
+}
