@@ -88,7 +88,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 		newExport(app),
 	})
 	addGroup(root, "Capture", []*cobra.Command{
-		// record
+		newRecord(app),
 
 		// seal
 	})
