@@ -8,15 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/sim"
-)
-
-const (
-	samplesPerSecond = 5000
-	// maxUnsaved holds back a load that runs flat out. Without it the senders'
-	// buffers would fill, and their size would set the waits.
-	maxUnsaved = 1_000_000
 )
 
 // load is traffic that flows from startLoad until stop.
@@ -35,11 +27,6 @@ type load struct {
 	generating, watching sync.WaitGroup
 }
 
-type sentLog struct {
-	Log
-	tally Tally
-}
-
 // startLoad opens the senders and their logs, and starts the traffic. The caller must stop it.
 func startLoad(ctx context.Context, traffic Traffic, target Target, narration io.Writer) (*load, error) {
 	if err := traffic.validate(); err != nil {
@@ -49,7 +36,7 @@ func startLoad(ctx context.Context, traffic Traffic, target Target, narration io
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	generating, halt := context.WithCancel(l.ctx)
 	l.halt = halt
-	workers, err := l.open()
+	players, err := l.open()
 	if err != nil {
 		l.fail(err)
 		return nil, l.stop()
@@ -57,9 +44,9 @@ func startLoad(ctx context.Context, traffic Traffic, target Target, narration io
 	l.timer.start = time.Now()
 	l.watching.Go(func() { l.fail(l.timer.watch(l.ctx)) })
 	l.watching.Go(func() { l.narrate(narration) })
-	for _, w := range workers {
+	for _, p := range players {
 		l.generating.Go(func() {
-			if err := w.play(generating); err != nil && generating.Err() == nil {
+			if err := p.play(generating); err != nil && generating.Err() == nil {
 				l.fail(err)
 			}
 		})
@@ -67,7 +54,7 @@ func startLoad(ctx context.Context, traffic Traffic, target Target, narration io
 	return l, nil
 }
 
-func (l *load) open() ([]*worker, error) {
+func (l *load) open() ([]*player, error) {
 	for i := l.Shard; i < l.Senders; i += l.Shards {
 		sender, err := l.target.NewSender()
 		if err != nil {
@@ -76,9 +63,9 @@ func (l *load) open() ([]*worker, error) {
 		l.senders = append(l.senders, sender)
 	}
 	start := time.Now().Truncate(time.Millisecond)
-	workers := make([]*worker, l.Workers)
-	for i := range workers {
-		workers[i] = newWorker(l, start)
+	players := make([]*player, l.Workers)
+	for i := range players {
+		players[i] = newPlayer(l.Traffic, &l.timer, start)
 	}
 	random := rand.New(rand.NewPCG(l.Seed, uint64(l.Shard)))
 	for i, config := range l.Traffic.rooms(start) {
@@ -88,7 +75,7 @@ func (l *load) open() ([]*worker, error) {
 		}
 		// A room's replicas lie on different senders, if there are enough.
 		sender, stride := random.IntN(len(l.senders)), 1+random.IntN(max(1, len(l.senders)/sim.MaxReplicas))
-		logs := make([]sentLog, config.Replicas)
+		logs := &players[i%len(players)].add(room).logs
 		for r, replica := range room.Replicas() {
 			name := LogName{Room: room.Name(), Replica: replica}
 			if logs[r].Log, err = l.senders[(sender+r*stride)%len(l.senders)].Log(name, room.Replicas()); err != nil {
@@ -97,9 +84,13 @@ func (l *load) open() ([]*worker, error) {
 			l.sent[name] = &logs[r]
 		}
 		l.rooms = append(l.rooms, room.Name())
-		workers[i%len(workers)].add(room, logs)
 	}
-	return workers, nil
+	var preparing sync.WaitGroup
+	for _, p := range players {
+		preparing.Go(p.prepare)
+	}
+	preparing.Wait()
+	return players, nil
 }
 
 // stop ends the traffic, and closes the senders once all of it is saved.
@@ -138,59 +129,3 @@ func (l *load) narrate(w io.Writer) {
 	}
 }
 
-// worker generates a share of the rooms on one goroutine.
-type worker struct {
-	load    *load
-	tracks  []sim.Track
-	start   int64 // of the simulated clock
-	content []byte
-
-	// Samples are a random number of records apart, so that they don't keep to one replica.
-	stride, meanStride, left int64
-}
-
-func newWorker(l *load, start time.Time) *worker {
-	w := &worker{load: l, start: start.UnixNano(), meanStride: 256, stride: 1, left: 1}
-	if l.Rate > 0 {
-		w.meanStride = 1 + int64(l.Rate)/int64(l.Shards)/samplesPerSecond
-	}
-	return w
-}
-
-func (w *worker) add(room *sim.Room, logs []sentLog) {
-	emit := func(replica int, r *history.Record) error { return w.send(&logs[replica], r) }
-	w.tracks = append(w.tracks, sim.Track{Room: room, Emit: emit})
-}
-
-func (w *worker) play(ctx context.Context) error {
-	speed := 1.0
-	if w.load.Rate == 0 {
-		speed = 0
-	}
-	return sim.Play(ctx, w.tracks, speed)
-}
-
-func (w *worker) send(log *sentLog, r *history.Record) error {
-	if err := log.AppendRecord(r); err != nil {
-		return err
-	}
-	w.content = r.AppendContent(w.content[:0])
-	log.tally.Add(r.Pos, w.content)
-	if w.left--; w.left > 0 {
-		return nil
-	}
-	l := w.load
-	s := sample{log: log.Log, pos: r.Pos, records: w.stride, due: time.Duration(r.Time - w.start)}
-	if l.Rate == 0 {
-		s.due = l.timer.now()
-	}
-	l.timer.add(s)
-	w.stride = 1 + rand.Int64N(2*w.meanStride-1)
-	w.left = w.stride
-	for l.Rate == 0 && l.timer.unsaved.Load() > maxUnsaved {
-		if err := sleep(l.ctx, pollEvery); err != nil {
-			return err
-		}
-	}
-	return nil
-}

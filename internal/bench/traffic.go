@@ -4,6 +4,7 @@
 package bench
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -63,8 +64,9 @@ func (t *Traffic) validate() error {
 	return nil
 }
 
-// peakRate sets the simulated clock of a load that runs flat out, and so how concurrent its events are.
-const peakRate = 1_250_000
+// simulatedRate is the rate by the rooms' clock, which decides how concurrent
+// their events are. A load that runs flat out is today's peak, sped up.
+func (t *Traffic) simulatedRate() float64 { return cmp.Or(t.Rate, 1_250_000) }
 
 // rooms returns this shard's rooms, busiest first.
 func (t *Traffic) rooms(start time.Time) []sim.Config {
@@ -81,12 +83,8 @@ func (t *Traffic) rooms(start time.Time) []sim.Config {
 			mine = append(mine, config)
 		}
 	}
-	rate := t.Rate
-	if rate == 0 {
-		rate = peakRate
-	}
 	for i := range mine {
-		mine[i].Rate *= rate / records
+		mine[i].Rate *= t.simulatedRate() / records
 	}
 	return mine
 }

@@ -1,0 +1,175 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/sim"
+)
+
+const (
+	// A room is simulated this many bytes ahead. Stepping 60,000 rooms one
+	// record at a time costs more in cache misses than a recorder costs in all.
+	bytesAhead = 8 << 10
+	tick       = 2 * time.Millisecond
+	wheelSlots = 1 << 13
+
+	samplesPerSecond = 5000
+	// maxUnsaved holds back a load that runs flat out. Without it the senders'
+	// buffers would fill, and their size would set the waits.
+	maxUnsaved = 1_000_000
+)
+
+// track is a room and its logs.
+type track struct {
+	// ahead holds the records that are simulated but not sent: for each, the
+	// tick when it is due, its replica, its position and its content.
+	ahead field.Reader
+	due   uint64 // the tick of the first, which has been read off
+	logs  [sim.MaxReplicas]sentLog
+
+	room   *sim.Room
+	buffer []byte
+}
+
+type sentLog struct {
+	Log
+	tally Tally
+}
+
+// player sends a share of the rooms' records, each at its time, on one goroutine.
+type player struct {
+	timer   *ackTimer
+	start   int64 // of the simulated clock
+	flatOut bool
+	tracks  []*track
+	wheel   [wheelSlots][]*track // by due tick
+
+	record  history.Record
+	content []byte
+	touched uint64 // keeps prefetch from being compiled away
+	// Samples are a random number of records apart, so that they don't keep to one replica.
+	sampleEvery, sampled, untilSample int64
+}
+
+func newPlayer(t Traffic, timer *ackTimer, start time.Time) *player {
+	p := &player{timer: timer, start: start.UnixNano(), flatOut: t.Rate == 0, sampled: 1, untilSample: 1}
+	p.sampleEvery = 1 + int64(t.simulatedRate())/int64(t.Shards)/samplesPerSecond
+	return p
+}
+
+func (p *player) add(room *sim.Room) *track {
+	t := &track{room: room}
+	p.tracks = append(p.tracks, t)
+	return t
+}
+
+// prepare simulates the first stretch of every room.
+func (p *player) prepare() {
+	for _, t := range p.tracks {
+		p.simulate(t, 1+rand.IntN(bytesAhead)) // so that they don't all run out together
+		p.schedule(t)
+	}
+}
+
+func (p *player) schedule(t *track) {
+	slot := &p.wheel[t.due%wheelSlots]
+	*slot = append(*slot, t)
+}
+
+// simulate refills a track that has nothing ahead. The rooms of a load never end.
+func (p *player) simulate(t *track, bytes int) {
+	const capacity = bytesAhead + 2<<10
+	if t.buffer = t.buffer[:0]; cap(t.buffer) != capacity { // new, or stretched by a rare large payload
+		t.buffer = make([]byte, 0, capacity)
+	}
+	keep := func(replica int, r *history.Record) error {
+		due := uint64(time.Duration(r.Time-p.start) / tick)
+		p.content = r.AppendContent(p.content[:0])
+		t.buffer = field.Text(field.Uints(t.buffer, due, uint64(replica), uint64(r.Pos)), p.content)
+		return nil
+	}
+	for len(t.buffer) < bytes {
+		next, _ := t.room.Next()
+		_ = t.room.Advance(next, keep)
+	}
+	t.ahead = field.NewReader(t.buffer)
+	t.due = t.ahead.Uint()
+}
+
+// play sends records until the context ends.
+func (p *player) play(ctx context.Context) error {
+	var visiting []*track
+	for now := uint64(0); ctx.Err() == nil; now++ {
+		if err := p.await(ctx, now); err != nil {
+			return err
+		}
+		slot := &p.wheel[now%wheelSlots]
+		visiting, *slot = *slot, visiting[:0]
+		p.prefetch(visiting)
+		for _, t := range visiting {
+			for t.due <= now {
+				if err := p.send(t); err != nil {
+					return err
+				}
+			}
+			p.schedule(t)
+		}
+	}
+	return nil
+}
+
+// prefetch touches what send will read. These loads don't depend on each other,
+// so their cache misses overlap, where send would take them one at a time.
+func (p *player) prefetch(tracks []*track) {
+	const cacheLine, reach = 64, 256
+	for _, t := range tracks {
+		p.touched += t.due + t.logs[1].tally.Records + t.logs[3].tally.Records
+	}
+	for _, t := range tracks {
+		ahead := t.ahead.Rest()
+		for i := 0; i < min(reach, len(ahead)); i += cacheLine {
+			p.touched += uint64(ahead[i])
+		}
+	}
+}
+
+func (p *player) await(ctx context.Context, now uint64) (err error) {
+	if early := time.Duration(now)*tick - p.timer.now(); early > 0 && !p.flatOut {
+		return sleep(ctx, early)
+	}
+	for p.flatOut && err == nil && p.timer.unsaved.Load() > maxUnsaved {
+		err = sleep(ctx, pollEvery)
+	}
+	return err
+}
+
+func (p *player) send(t *track) error {
+	log, pos, content := &t.logs[t.ahead.Uint()], history.Pos(t.ahead.Uint()), t.ahead.Bytes()
+	if err := p.record.ReadContent(content); err != nil {
+		return err
+	}
+	p.record.Pos = pos
+	if err := log.AppendRecord(&p.record); err != nil {
+		return err
+	}
+	log.tally.Add(pos, content)
+	if p.untilSample--; p.untilSample == 0 {
+		s := sample{log: log.Log, pos: pos, records: p.sampled, due: time.Duration(t.due) * tick}
+		if p.flatOut {
+			s.due = p.timer.now()
+		}
+		p.timer.add(s)
+		p.sampled = 1 + rand.Int64N(2*p.sampleEvery-1)
+		p.untilSample = p.sampled
+	}
+	if len(t.ahead.Rest()) == 0 {
+		p.simulate(t, bytesAhead)
+	} else {
+		t.due = t.ahead.Uint()
+	}
+	return nil
+}
