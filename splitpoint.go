@@ -9,6 +9,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"example.com/splitpoint/internal/command"
@@ -23,6 +24,6 @@ import (
 func Main(r reducer.Reducer) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	app := &command.App{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Reducer: r}
+	app := &command.App{Program: filepath.Base(os.Args[0]), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Reducer: r}
 	os.Exit(app.Run(ctx, os.Args[1:]))
 }

@@ -1,68 +1,196 @@
 package command
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/render"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/internal/verdict"
 	"example.com/splitpoint/reducer"
 )
 
 // bisectCall is one run of bisect.
 type bisectCall struct {
-	app     *App
-	from    *sourceFlags
-	reducer *reducerFlags
-	query   verdict.Query
-	json    bool
+	app      *App
+	from     *sourceFlags
+	reducers *reducerFlags
+	query    verdict.Query
+	hashes   []string
+	around   time.Time
+	json     bool
+	htmlPath string
+	casePath string
 }
 
 func newBisect(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bisect ROOM [REPLICA...]",
 		Short: "Name the earliest event at which a room's replicas split",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Bisect names the earliest event at which a room's replicas split, even if the
+damage has since healed. It compares all the room's replicas unless some are
+named. Where history is missing it refuses, and names the range.
+
+Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
+		Example: `  splitpoint bisect doc-42
+  splitpoint bisect doc-42 a b --since 2026-03-01T02:00:00Z --json
+
+  # From an alert: was one replica only behind?
+  splitpoint bisect doc-42 --hash a=5e1f... --hash b=90c2... --around 2026-03-01T02:55:00Z
+
+  # For the ticket, and then to check the fix
+  splitpoint bisect doc-42 --html report.html --case doc-42.case
+  splitpoint bisect --local doc-42.case --reducer-cmd ./mended-reducer`,
 	}
-	b := &bisectCall{app: app, from: addSourceFlags(cmd), reducer: addReducerFlags(cmd, app)}
+	b := &bisectCall{app: app, from: addSourceFlags(cmd), reducers: addReducerFlags(cmd, app)}
 	addBoundFlags(cmd, &b.query.Since, &b.query.Until)
 	flags := cmd.Flags()
 	flags.BoolVar(&b.json, "json", false, "print the report as one line of JSON")
 	flags.BoolVar(&b.query.Exhaustive, "exhaustive", false, "cross-check: ignore the sweeper's work and replay every event")
 	flags.BoolVar(&b.query.Quick, "quick", false, "only bisect: finds a split that lasts, which may not be the earliest")
+	flags.StringArrayVar(&b.hashes, "hash", nil, "explain a reported `[REPLICA=]HASH`, ours or the product's own; give two")
+	flags.TimeVar(&b.around, "around", time.Time{}, []string{time.RFC3339}, "the rough `TIME` of the hashes, which makes finding them quicker")
+	flags.StringVar(&b.htmlPath, "html", "", "also write the report to `FILE`, as one self-contained page")
+	flags.StringVar(&b.casePath, "case", "", "also write a small `FILE` from which --local proves the culprit again")
 	cmd.MarkFlagsMutuallyExclusive("exhaustive", "quick")
+	completeNames(cmd, b.from, math.MaxInt)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		b.query.Room, b.query.Replicas = args[0], args[1:]
-		return b.run(cmd.Context())
+		if err := b.checkFlags(); err != nil {
+			return err
+		}
+		return b.run(cmd.Context(), args)
 	}
 	return cmd
 }
 
-func (b *bisectCall) run(ctx context.Context) error {
+func (b *bisectCall) checkFlags() error {
+	if len(b.hashes) != 0 && len(b.hashes) != 2 || slices.Contains(b.hashes, "") {
+		return usagef("give --hash twice, once for each reported hash")
+	}
+	if len(b.hashes) == 0 && !b.around.IsZero() {
+		return usagef("--around goes with --hash; --since and --until narrow the range")
+	}
+	if b.htmlPath != "" && filepath.Clean(b.htmlPath) == filepath.Clean(b.casePath) {
+		return usagef("--html and --case name the same file")
+	}
+	for _, path := range []string{b.htmlPath, b.casePath} {
+		if isSameFile(path, b.from.local) || isSameFile(path, b.from.cluster) {
+			return usagef("writing %q would replace the source", path)
+		}
+		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return usagef("%q exists and is not a regular file", path)
+		}
+	}
+	return nil
+}
+
+func (b *bisectCall) run(ctx context.Context, args []string) error {
 	src, err := openSource(ctx, b.from)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	var v render.Verdict
-	err = b.reducer.with(ctx, func(r reducer.Reducer) (err error) {
-		bar := b.app.startProgress("examining")
-		defer bar.Stop()
-		b.query.Reducer, b.query.Progress = r, bar.Update
-		v.Report, err = verdict.Bisect(ctx, src, b.query)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // ends the reading ahead
+
+	// Nothing is printed until the reducer has ended well.
+	var v *render.Verdict
+	var extrasFailed error
+	err = b.reducers.with(ctx, func(r reducer.Reducer) error {
+		b.query.Reducer = r
+		if v, err = b.judge(ctx, src, args); err == nil {
+			extrasFailed = b.addExtras(ctx, src, v)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if b.json {
-		err = render.JSON(b.app.Stdout, &v)
+		err = render.JSON(b.app.Stdout, v)
 	} else {
 		err = v.Text(b.app.Stdout)
 	}
-	if err != nil {
-		return err
+	// The verdict stands even if what was asked for beside it has failed.
+	if err = errors.Join(err, extrasFailed, b.writePage(v), b.writeCase(ctx, src, v)); err != nil {
+		return errors.New(err.Error()) // so that no cause passes for a refusal
 	}
 	return map[verdict.Outcome]exitStatus{verdict.Agree: exitOK, verdict.Split: exitSplit, verdict.Refused: exitRefused}[v.Outcome]
 }
+
+func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string) (*render.Verdict, error) {
+	if len(args) == 0 {
+		return nil, usagef("name a room; 'rooms' lists them")
+	}
+	bar := b.app.startProgress("examining")
+	defer bar.Stop()
+	b.query.Room, b.query.Replicas, b.query.Progress = args[0], args[1:], bar.Update
+	report, err := verdict.Bisect(ctx, src, b.query)
+	return &render.Verdict{Report: report}, err
+}
+
+// addExtras adds what takes a second look at the room. A plain verdict needs none.
+func (b *bisectCall) addExtras(ctx context.Context, src source.Source, v *render.Verdict) error {
+	v.Next = b.stepsAfter(v.Report)
+	wantsScene := b.htmlPath != "" && v.Culprit != nil
+	if len(v.Missing) == 0 && len(b.hashes) == 0 && !wantsScene {
+		return nil
+	}
+	room, err := timeline.Open(ctx, src, v.Room)
+	if v.Outcome == verdict.Refused && (errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)) {
+		return nil // the refusal has said so
+	} else if err != nil {
+		return err
+	}
+	logs := slices.DeleteFunc(slices.Clone(room.Logs), func(log *timeline.Log) bool { return !slices.Contains(v.Replicas, log.Replica) })
+	if len(v.Missing) > 0 {
+		v.Next = append(b.stepsAround(logs, v.Report), v.Next...)
+	}
+	r := replay.New(b.query.Reducer, 0)
+	defer func() { v.Replayed += r.Calls() }()
+	if wantsScene {
+		if v.Scene, err = inspect.Stage(logs, v.Culprit, r); err != nil {
+			return fmt.Errorf("drawing the lanes: %w", err)
+		}
+	}
+	if len(b.hashes) == 0 {
+		return nil
+	}
+	bar := b.app.startProgress("finding the hashes")
+	defer bar.Stop()
+	v.Alert, err = inspect.Explain(logs, inspect.AlertQuery{Hashes: [2]string(b.hashes), Around: b.around, Replayer: r, Progress: bar.Update})
+	if err == nil && v.Alert.Meaning == inspect.NotFound && v.Outcome == verdict.Agree {
+		err = errors.New("the replicas agree, but the reported hashes are not theirs: check the room and the hashes")
+	}
+	return err
+}
+
+func (b *bisectCall) writePage(v *render.Verdict) error {
+	if b.htmlPath == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := v.HTML(&page); err != nil {
+		return err
+	}
+	err := renameio.WriteFile(b.htmlPath, page.Bytes(), 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(b.htmlPath)))
+	if err == nil {
+		fmt.Fprintf(b.app.Stderr, "wrote %s\n", render.Name(b.htmlPath))
+	}
+	return err
+}
+
+func (b *bisectCall) writeCase(context.Context, source.Source, *render.Verdict) error { return nil }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ const progressDelay = 500 * time.Millisecond
 // progress is a bar on standard error, drawn only on a terminal. It is safe
 // for concurrent use.
 type progress struct {
-	terminal *os.File // nil if nothing is to be drawn
+	terminal io.Writer // nil if nothing is to be drawn
 	label    string
 	start    time.Time
 
@@ -27,10 +28,26 @@ type progress struct {
 // startProgress begins a bar. Stop it before printing anything else.
 func (app *App) startProgress(label string) *progress {
 	p := &progress{label: label, start: time.Now()}
-	if file, ok := app.Stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		p.terminal = file
+	if isTerminal(app.Stderr) {
+		p.terminal = app.Stderr
 	}
 	return p
+}
+
+// startQuietProgress is startProgress for work that prints as it goes. It
+// draws only if the output goes to a file, since a pipe may end on the terminal too.
+func (app *App) startQuietProgress(label string) *progress {
+	if file, ok := app.Stdout.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return app.startProgress(label)
+		}
+	}
+	return &progress{}
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 // Update says how far the work has got, in any unit. The total may change.

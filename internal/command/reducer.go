@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/process"
 )
@@ -79,6 +80,11 @@ func (r *reducerFlags) with(ctx context.Context, work func(reducer.Reducer) erro
 		return failed
 	}
 	return err
+}
+
+// replaying is with, for work that replays through package replay.
+func (r *reducerFlags) replaying(ctx context.Context, work func(*replay.Replayer) error) error {
+	return r.with(ctx, func(chosen reducer.Reducer) error { return work(replay.New(chosen, 0)) })
 }
 
 // args returns the flags that choose this reducer, for a command that we suggest or start.

@@ -4,6 +4,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,13 @@ import (
 
 // App is what a command gets from its process.
 type App struct {
+	Program        string // the name that it was run by, if not splitpoint
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 	Reducer        reducer.Reducer // the one that the program was built with
 }
+
+func (app *App) program() string { return cmp.Or(app.Program, "splitpoint") }
 
 // exitStatus ends a command that has already said all that it has to say.
 type exitStatus int
@@ -59,7 +63,7 @@ func (app *App) Run(ctx context.Context, args []string) int {
 
 func newRoot(app *App) *cobra.Command {
 	root := &cobra.Command{
-		Use:   "splitpoint",
+		Use:   app.program(),
 		Short: "Name the event at which replicas first diverged",
 		Long: `Splitpoint captures what each replica of a room applied, and names the earliest
 event at which their states split.
@@ -81,7 +85,8 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 
 	addGroup(root, "Debug a room", []*cobra.Command{
-		newBisect(app),
+		newBisect(app), newShow(app), newDiff(app), newState(app),
+		newCat(app), newReplay(app), newRooms(app), newReplicas(app),
 
 		// splits
 

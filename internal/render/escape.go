@@ -4,6 +4,8 @@ package render
 
 import (
 	"fmt"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -47,4 +49,14 @@ func Lines(text string) string {
 		lines[i] = Line(line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// WriteLine writes a line of compact JSON, newline included, as Line would show it.
+func WriteLine(w io.Writer, line []byte) error {
+	text := line[:len(line)-1]
+	if slices.ContainsFunc(text, func(b byte) bool { return b > '~' }) { // JSON has escaped the controls below these
+		line = []byte(Line(string(text)) + "\n")
+	}
+	_, err := w.Write(line)
+	return err
 }

@@ -24,8 +24,7 @@ func JSON(w io.Writer, value any) error {
 	if err := encoder.Encode(value); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(w, Line(string(bytes.TrimSpace(line.Bytes()))))
-	return err
+	return WriteLine(w, line.Bytes())
 }
 
 // Text writes the verdict for a terminal. The first line is the answer.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
 )
@@ -15,7 +17,9 @@ import (
 // Verdict is all that bisect has to say. Its JSON is the report's, with more fields.
 type Verdict struct {
 	*verdict.Report
-	Next []Step `json:"next,omitempty"`
+	Alert *inspect.Alert `json:"alert,omitempty"`
+	Next  []Step         `json:"next,omitempty"`
+	Scene *inspect.Scene `json:"-"` // for the page
 }
 
 // story is a verdict in words, for the text and the page alike. Captured text
@@ -51,6 +55,11 @@ func (v *Verdict) story(width int) story {
 	}
 	if v.Quick {
 		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split, or one that healed, has not been ruled out.")
+	}
+	if v.Alert != nil {
+		lines := explainAlert(v.Alert)
+		s.Lead = append(s.Lead, "The reported hashes: "+strings.ToLower(lines[0][:1])+lines[0][1:])
+		s.add("The reported hashes", lines[1:]...)
 	}
 	s.add("Notes", v.Notes...)
 	s.add("Work", work(v.Report)...)
@@ -102,14 +111,16 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 }
 
 // Lacks names a missing range.
-func Lacks(m verdict.Missing) string {
+func Lacks(m verdict.Missing) string { return "replica " + Name(m.Replica) + " lacks " + span(m) }
+
+func span(m verdict.Missing) string {
 	switch {
 	case m.To == nil:
-		return fmt.Sprintf("replica %s lacks positions from %d on", Name(m.Replica), m.From)
+		return fmt.Sprintf("positions from %d on", m.From)
 	case *m.To == m.From:
-		return fmt.Sprintf("replica %s lacks position %d", Name(m.Replica), m.From)
+		return fmt.Sprintf("position %d", m.From)
 	default:
-		return fmt.Sprintf("replica %s lacks positions %d-%d", Name(m.Replica), m.From, *m.To)
+		return fmt.Sprintf("positions %d-%d", m.From, *m.To)
 	}
 }
 

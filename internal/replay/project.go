@@ -114,6 +114,8 @@ type AtCut struct {
 	Pos  history.Pos // the last record that the cut needs
 	Hash history.StateHash
 	Sure bool // whether Hash can be compared
+	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
+	Keys map[string]*Projected
 	// State holds the keys' values, if they were asked for. Unless Complete,
 	// keys that the life neither began with nor touched are unknown, not absent.
 	State    map[string][]byte
@@ -177,7 +179,8 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 			return AtCut{}, err
 		}
 	}
-	for key, p := range projection.Keys {
+	at.Keys = projection.Keys
+	for key, p := range at.Keys {
 		at.Hash, at.Sure = at.Hash.Replace(key, p.recorded, p.Seen), at.Sure && p.Status == Sure && !p.drifted
 		if at.State != nil {
 			at.State[key] = p.Seen
