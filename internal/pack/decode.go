@@ -19,6 +19,7 @@ type Decoder struct {
 	runs     []Run
 	contents [][]byte
 	times    []int64
+	chains   []history.ChainHash
 	record   history.Record
 	chainer  history.Chainer
 }
@@ -43,7 +44,7 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 }
 
 // Open is the cheap half of Decode, for a pack that was checked before. The
-// runs lack their Chain, Restores and own times until they are given to Complete.
+// runs lack their chains, Restores and own times until they are given to Complete.
 func (d *Decoder) Open(pack []byte) ([]Run, error) {
 	in := field.NewReader(pack)
 	if v := in.Byte(); v != version {
@@ -61,7 +62,7 @@ func (d *Decoder) Open(pack []byte) ([]Run, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	d.body, d.contents, d.times = body, d.contents[:0], d.times[:0]
+	d.body, d.contents, d.times, d.chains = body, d.contents[:0], d.times[:0], d.chains[:0]
 	d.runs = slices.Grow(d.runs[:0], count)[:count]
 	contents := field.NewReader(body)
 	heads := field.NewReader(contents.Bytes())
@@ -108,7 +109,7 @@ func (d *Decoder) Complete(r *Run) error {
 		return ErrChain
 	}
 	r.Chain, r.Restores = r.Prev, nil
-	checkpoints := r.Checkpoints
+	checkpoints, start := r.Checkpoints, len(d.chains)
 	for i, content := range r.Contents {
 		pos := r.First + history.Pos(i)
 		if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
@@ -121,6 +122,7 @@ func (d *Decoder) Complete(r *Run) error {
 			r.Restores = append(r.Restores, pos)
 		}
 		r.Chain = d.chainer.Next(r.Chain, pos, content)
+		d.chains = append(d.chains, r.Chain)
 		if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
 			if checkpoints[0].Chain != r.Chain {
 				return ErrChain
@@ -128,5 +130,6 @@ func (d *Decoder) Complete(r *Run) error {
 			checkpoints = checkpoints[1:]
 		}
 	}
+	r.Chains = slices.Clip(d.chains[start:])
 	return nil
 }

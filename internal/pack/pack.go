@@ -59,7 +59,33 @@ type Run struct {
 	// millisecond, so a sender may leave it nil if no record is Stamped.
 	Times       []int64
 	Checkpoints []history.Checkpoint // in order, each at one of the run's positions
-	Restores    []history.Pos        // where its Restore records are; Decoder fills it in
+
+	// Decoder fills these in.
+	Restores []history.Pos       // where its Restore records are
+	Chains   []history.ChainHash // after each record
+}
+
+// Slice returns the part of a decoded run at the positions from..to.
+func (r *Run) Slice(from, to history.Pos) Run {
+	part, i, j := *r, from-r.First, to+1-r.First
+	part.First, part.Chain = from, r.Chains[j-1]
+	if i > 0 {
+		part.Gap, part.Prev = 0, r.Chains[i-1]
+	}
+	part.Contents, part.Times, part.Chains = r.Contents[i:j], r.Times[i:j], r.Chains[i:j]
+	part.Restores = within(r.Restores, from, to, func(p *history.Pos) history.Pos { return *p })
+	part.Checkpoints = within(r.Checkpoints, from, to, func(c *history.Checkpoint) history.Pos { return c.Pos })
+	return part
+}
+
+func within[T any](list []T, from, to history.Pos, pos func(*T) history.Pos) []T {
+	for len(list) > 0 && pos(&list[0]) < from {
+		list = list[1:]
+	}
+	for len(list) > 0 && pos(&list[len(list)-1]) > to {
+		list = list[:len(list)-1]
+	}
+	return list
 }
 
 // Last is the position of the run's last record.

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"container/heap"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// backlog knows the drafts: how much memory they take, which is to become a
+// block next, and how much of the write-ahead log they still depend on.
+//
+// A draft comes due by a clock that both time and arriving records advance,
+// so that a restart has a bounded amount to replay at any load.
+type backlog struct {
+	limit   int64         // bytes: appends wait above it, and drafts come due early above half of it
+	horizon int64         // how far the clock may run before a draft is due, in bytes of records
+	maxAge  time.Duration // how long that takes if no record arrives
+	began   time.Time
+
+	bytes   atomic.Int64
+	arrived atomic.Int64
+	wake    chan struct{} // tells the regrouper to look
+
+	mu      sync.Mutex
+	waiting dueHeap
+	ready   []*draft
+	leaving int64          // bytes of the drafts that are becoming blocks
+	sealed  int            // drafts so far
+	gone    int            // of those; they go in the order that they were sealed
+	pins    map[uint64]int // commits that a draft or a call in progress depends on
+	freed   chan struct{}  // closed and replaced when drafts have gone
+	jitter  *rand.Rand
+}
+
+func newBacklog(options Options) *backlog {
+	return &backlog{
+		limit: options.Memory, horizon: 3 * options.Memory, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
+	}
+}
+
+func (b *backlog) clock() int64 {
+	return b.arrived.Load() + int64(float64(time.Since(b.began))/float64(b.maxAge)*float64(b.horizon))
+}
+
+func (b *backlog) poke() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+// pin keeps the write-ahead log from a commit on, until unpin.
+func (b *backlog) pin(commit func() uint64) uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	pinned := commit()
+	b.pins[pinned]++
+	return pinned
+}
+
+func (b *backlog) unpin(commit uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.release(commit)
+}
+
+func (b *backlog) release(commit uint64) {
+	if b.pins[commit]--; b.pins[commit] == 0 {
+		delete(b.pins, commit)
+	}
+}
+
+// oldestPin returns the first commit that is needed, given the next to be made.
+func (b *backlog) oldestPin(next func() uint64) uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	oldest := next()
+	for commit := range b.pins {
+		oldest = min(oldest, commit)
+	}
+	return oldest
+}
+
+// enlist adds a new draft. Rooms that begin together don't all come due together.
+func (b *backlog) enlist(d *draft) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pins[d.pin]++
+	heap.Push(&b.waiting, due{b.clock() + b.horizon/2 + b.jitter.Int64N(b.horizon/2), d})
+}
+
+// repin makes a draft depend on an earlier commit. It needs the room's lock.
+func (b *backlog) repin(d *draft, commit uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.release(d.pin)
+	d.pin = commit
+	b.pins[commit]++
+}
+
+// seal ends a draft and queues it. It needs the room's lock.
+func (b *backlog) seal(d *draft) {
+	if d.sealed {
+		return
+	}
+	d.sealed, d.models = true, nil
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ready, b.leaving, b.sealed = append(b.ready, d), b.leaving+d.counted, b.sealed+1
+	b.poke()
+}
+
+// sealDue seals the drafts whose time has come or whose memory is needed, or all.
+func (b *backlog) sealDue(all bool) {
+	for now := b.clock(); ; {
+		b.mu.Lock()
+		if len(b.waiting) == 0 || (!all && b.waiting[0].at > now && b.bytes.Load()-b.leaving <= b.limit/2) {
+			b.mu.Unlock()
+			return
+		}
+		d := heap.Pop(&b.waiting).(due).draft
+		b.mu.Unlock()
+		d.room.mu.Lock()
+		b.seal(d)
+		d.room.mu.Unlock()
+	}
+}
+
+// takeReady returns sealed drafts, of about the given size in all.
+func (b *backlog) takeReady(bytes int64) (drafts []*draft) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for len(b.ready) > 0 && bytes > 0 {
+		drafts, bytes = append(drafts, b.ready[0]), bytes-b.ready[0].counted
+		b.ready = b.ready[1:]
+	}
+	return drafts
+}
+
+// discharge forgets drafts that have left their rooms.
+func (b *backlog) discharge(drafts []*draft) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, d := range drafts {
+		b.release(d.pin)
+		b.leaving -= d.counted
+		b.bytes.Add(-d.counted)
+		d.data, d.pieces = nil, nil // it may stay among the waiting for a while
+	}
+	b.gone += len(drafts)
+	close(b.freed)
+	b.freed = make(chan struct{})
+}
+
+// await returns once a condition holds that only a discharge can bring about.
+// The condition runs under b.mu.
+func (b *backlog) await(ctx, failed context.Context, holds func() bool) error {
+	for {
+		b.mu.Lock()
+		freed, done := b.freed, holds()
+		b.mu.Unlock()
+		if done {
+			return nil
+		}
+		b.poke()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-failed.Done():
+			return context.Cause(failed)
+		}
+	}
+}
+
+// awaitSealed returns once the drafts sealed so far have gone.
+func (b *backlog) awaitSealed(ctx, failed context.Context) error {
+	b.mu.Lock()
+	sealed := b.sealed
+	b.mu.Unlock()
+	return b.await(ctx, failed, func() bool { return b.gone >= sealed })
+}
+
+type due struct {
+	at    int64
+	draft *draft
+}
+
+type dueHeap []due
+
+func (h dueHeap) Len() int           { return len(h) }
+func (h dueHeap) Less(i, j int) bool { return h[i].at < h[j].at }
+func (h dueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *dueHeap) Push(x any)        { *h = append(*h, x.(due)) }
+
+func (h *dueHeap) Pop() any {
+	last := len(*h) - 1
+	popped := (*h)[last]
+	(*h)[last], *h = due{}, (*h)[:last]
+	return popped
+}

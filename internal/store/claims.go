@@ -1,0 +1,80 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+
+	"example.com/splitpoint/internal/field"
+)
+
+// Claim is an update to what is said of a run. The store doesn't look inside
+// Value, which is never empty.
+type Claim struct {
+	RunID
+	Value []byte
+}
+
+// Claim durably merges claims, which fences the logs' lower epochs. Once it
+// has returned, Room shows every run of those that Append will ever accept.
+func (s *Store) Claim(claims []Claim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	if err := s.enterToWrite(); err != nil {
+		return err
+	}
+	defer s.leave()
+	var entry []byte
+	for _, c := range claims {
+		entry = field.Text(field.Uints(field.Text(field.Text(entry, c.Room), c.Replica), c.Epoch), c.Value)
+	}
+	return s.logged(claimEntry, entry, func(uint64) error { return s.applyClaims(entry) })
+}
+
+func (s *Store) applyClaims(entry []byte) error {
+	for in := field.NewReader(entry); !in.Done(); {
+		name, replica, epoch, update := in.View(), in.View(), in.Uint(), in.Bytes()
+		if in.Failed() {
+			return errors.New("malformed claims")
+		}
+		r, err := s.lock(name)
+		if err != nil {
+			return err
+		}
+		run := r.run(replica, epoch)
+		if merged := s.options.MergeClaims(run.claim, update); !bytes.Equal(merged, run.claim) {
+			run.claim = bytes.Clone(merged)
+			s.feed.note(r)
+			err = s.index.save(r, nil)
+		}
+		r.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Meta returns what SetMeta stored, or nil. It is lost if the index is built again.
+func (s *Store) Meta(key string) ([]byte, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return s.index.get(namedKey(metaKeys, key))
+}
+
+// SetMeta durably stores a small value of the node's own. It takes a flush of the index.
+func (s *Store) SetMeta(key string, value []byte) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := s.index.set(namedKey(metaKeys, key), value); err != nil {
+		return err
+	}
+	return s.flushIndex()
+}

@@ -1,0 +1,226 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/block"
+)
+
+// expireOld frees the block files that are past retention. Each run that they
+// hold is first cut at a checkpoint, its floor, which stays in the index.
+func (s *Store) expireOld() error {
+	cutoff := s.options.Now().Add(-s.options.Retention).Unix()
+	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > cutoff || f.size > f.durable })
+	if len(old) == 0 {
+		return nil
+	}
+	ends := map[string]map[RunID]history.Pos{}
+	for _, f := range old {
+		err := s.shelf.scan(f.id, f.durable, func(_ location, data []byte) error {
+			opened, err := block.Open(data)
+			if err != nil {
+				return err
+			}
+			if ends[opened.Room] == nil {
+				ends[opened.Room] = map[RunID]history.Pos{}
+			}
+			for _, span := range opened.Extents {
+				id := RunID{opened.Room, span.Replica, span.Epoch}
+				ends[id.Room][id] = max(ends[id.Room][id], span.Last)
+			}
+			return s.closing.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, room := range slices.Sorted(maps.Keys(ends)) {
+		if err := errors.Join(s.expireRoom(room, ends[room]), s.closing.Err()); err != nil {
+			return err
+		}
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	for _, f := range old {
+		if err := s.shelf.remove(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expireRoom cuts runs at the given ends. All floors are worked out before
+// any is set, since a run's may need the records of the run before it.
+func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
+	held, err := s.summary(room)
+	if err != nil {
+		return err
+	}
+	w := floorFinder{store: s, held: held, decoded: map[string][]history.Span{}}
+	floors := map[RunID][]history.Checkpoint{}
+	for id, end := range ends {
+		h := held.holding(id)
+		if h.extentAt(end) == nil {
+			continue
+		}
+		// A later run may branch off before this one's end, and then starts from there.
+		cuts := []history.Pos{end}
+		for _, later := range held.runs(id.Replica) {
+			if later.Epoch > id.Epoch && len(later.Extents) > 0 && h.extentAt(later.Extents[0].after()) != nil {
+				cuts = append(cuts, min(later.Extents[0].after(), end))
+			}
+		}
+		slices.Sort(cuts)
+		for _, pos := range slices.Compact(cuts) {
+			floor, ok, err := w.at(id, pos)
+			if err == nil && !ok {
+				// The rest turns up as damage once its file is gone, until a peer's floor is adopted.
+				floor, err = s.lastCheckpoint(id, pos)
+			}
+			if err != nil {
+				return err
+			}
+			if floor.Pos > h.Expired {
+				floors[id] = append(floors[id], floor)
+			}
+		}
+	}
+	for id, end := range ends {
+		if err := s.setFloors(id, floors[id]); err != nil {
+			return err
+		}
+		var loseErr error
+		err := s.index.entries(id, 0, walk{}, func(e entry) bool {
+			if e.To <= end {
+				loseErr = s.lose(id, e)
+			}
+			return e.To < end && loseErr == nil
+		})
+		if err = errors.Join(err, loseErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Expire adopts a peer's word that a run has expired up to a checkpoint. It
+// becomes durable within seconds.
+func (s *Store) Expire(id RunID, at history.Checkpoint) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	defer s.unflushed.Store(true)
+	return s.setFloors(id, []history.Checkpoint{at})
+}
+
+// setFloors stores checkpoints, given in order, and expires the run up to the last.
+func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
+	if len(floors) == 0 {
+		return nil
+	}
+	r, err := s.lock(id.Room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	last, run := floors[len(floors)-1], r.run(id.Replica, id.Epoch)
+	var spent [][]byte
+	// The floor that is replaced stays if a later run may begin from it.
+	if i, _ := r.find(id.Replica, id.Epoch); last.Pos > run.filed.Expired && (i+1 == len(r.runs) || r.runs[i+1].replica != id.Replica) {
+		spent = append(spent, appendPos(runPrefix(floorKeys, id), run.filed.Expired))
+	}
+	err = s.index.entries(id, 0, walk{}, func(e entry) bool {
+		if e.To <= last.Pos {
+			spent = append(spent, appendPos(runPrefix(entryKeys, id), e.To))
+		}
+		return e.To < last.Pos
+	})
+	if err != nil {
+		return err
+	}
+	run.held.expire(last.Pos, last.Chain)
+	run.filed.expire(last.Pos, last.Chain)
+	return s.index.save(r, func(batch *pebble.Batch) {
+		for _, key := range spent {
+			_ = batch.Delete(key, nil)
+		}
+		for _, floor := range floors {
+			encoded, _ := floor.AppendBinary(nil)
+			_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
+		}
+	})
+}
+
+// floor returns a run's last floor at or before pos, or the zero Checkpoint.
+func (x index) floor(id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
+	walkErr := x.walk(walk{prefix: runPrefix(floorKeys, id), start: appendPos(nil, pos+1), backward: true}, func(_, value []byte) bool {
+		err = floor.UnmarshalBinary(value)
+		return false
+	})
+	return floor, errors.Join(err, walkErr)
+}
+
+// floorFinder works out checkpoints where the recorder wrote none. Without
+// them a quiet log, which has one in a thousand records, would never expire.
+type floorFinder struct {
+	store   *Store
+	held    Room
+	decoded map[string][]history.Span // by the blocks' bytes: replicas share them
+}
+
+// at returns the checkpoint after a run's record, unless a hole is in the way.
+func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bool, err error) {
+	start, err := w.store.lastCheckpoint(id, pos)
+	if err != nil || start.Pos == pos {
+		return start, err == nil, err
+	}
+	if start.Pos == 0 {
+		if start, ok, err = w.base(id); !ok {
+			return start, false, err
+		}
+	}
+	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, start.Pos + 1, pos}}, math.MaxInt)
+	if err != nil {
+		return start, false, err
+	}
+	var spans []history.Span
+	for _, b := range blocks {
+		if _, known := w.decoded[string(b.Data)]; !known {
+			if w.decoded[string(b.Data)], err = block.Decode(b.Data); err != nil {
+				return start, false, err
+			}
+		}
+		spans = append(spans, w.decoded[string(b.Data)]...)
+	}
+	spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != id.Replica || s.Epoch != id.Epoch })
+	return CheckpointAt(start, spans, pos)
+}
+
+// base returns the checkpoint that a run begins from.
+func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
+	extents := w.held.holding(id).Extents
+	if len(extents) == 0 {
+		return history.Checkpoint{}, false, nil
+	}
+	first := &extents[0]
+	if first.after() == 0 {
+		return history.Checkpoint{}, true, nil
+	}
+	for _, earlier := range slices.Backward(w.held.runs(id.Replica)) {
+		if earlier.Epoch < id.Epoch && (earlier.extentAt(first.after()) != nil || earlier.Expired >= first.after()) {
+			base, ok, err := w.at(RunID{id.Room, id.Replica, earlier.Epoch}, first.after())
+			if err != nil || (ok && base.Chain == first.Prev) {
+				return base, ok, err
+			}
+		}
+	}
+	return history.Checkpoint{}, false, nil
+}

@@ -1,0 +1,286 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/field"
+)
+
+// The index's keys. Names inside a key have their length in front, and
+// numbers are 8 bytes, big-endian.
+const (
+	roomKeys  = 'r' // room: its runs (room.go)
+	entryKeys = 'e' // room, replica, epoch, last position: an entry
+	floorKeys = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
+	markKeys  = 'm' // room, key: version, value
+	fileKeys  = 'f' // a block file's name: its durable size, and how much of it is known to be bad
+	metaKeys  = 'n' // a key of the node's own
+
+	versionKey = "v" // indexVersion
+	replayKey  = "w" // the first commit of the write-ahead log that isn't wholly in the index
+
+	indexVersion = 1
+)
+
+var errIndex = errors.New("the index is damaged")
+
+// index is a Pebble database without a log of its own. What it loses in a
+// crash is replayed from the store's.
+type index struct{ db *pebble.DB }
+
+func (s *Store) openIndex() error {
+	cache := pebble.NewCache(s.options.Memory / 16)
+	defer cache.Unref()
+	options := &pebble.Options{
+		FS: patientFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
+		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
+		MemTableSize: uint64(max(s.options.Memory/32, 1<<18)), MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,
+		L0CompactionThreshold:   8,
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{collectTimes},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = s.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.condemnIndex(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(s.path(indexDir), options)
+	s.index = index{db}
+	return err
+}
+
+// patientFS keeps Pebble, which retries a failed flush at once and for ever,
+// from spinning on a bad disk.
+type patientFS struct {
+	disk.FS
+	store *Store
+}
+
+func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
+	if err := p.store.Err(); err != nil && p.store.opened.Load() {
+		<-p.store.stopped.Done()
+		return nil, err
+	}
+	return p.FS.Create(name, category)
+}
+
+// indexLogger turns Pebble's fatal errors, which are failed writes of its
+// manifest, into a store that takes no more writes.
+type indexLogger struct{ store *Store }
+
+func (indexLogger) Infof(string, ...any) {}
+
+func (l indexLogger) Errorf(format string, args ...any) {
+	l.store.options.Logger.Error("index: " + fmt.Sprintf(format, args...))
+}
+
+func (l indexLogger) Fatalf(format string, args ...any) {
+	_ = l.store.fail(fmt.Errorf(format, args...))
+}
+
+// flushIndex makes all earlier writes to the index durable.
+func (s *Store) flushIndex() error {
+	flushed, err := s.index.db.AsyncFlush()
+	if err != nil {
+		return s.fail(err)
+	}
+	select {
+	case <-flushed:
+	case <-s.failed.Done():
+	}
+	return s.Err()
+}
+
+// get returns nil for a key that is absent.
+func (x index) get(key []byte) ([]byte, error) {
+	value, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+func (x index) set(key, value []byte) error { return x.db.Set(key, value, pebble.NoSync) }
+
+// write commits what fill puts in a batch. A batch that isn't indexed can't fail to take a write.
+func (x index) write(fill func(*pebble.Batch)) error {
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	fill(batch)
+	return batch.Commit(pebble.NoSync)
+}
+
+func (x index) runs(room string) ([]run, error) {
+	encoded, err := x.get(namedKey(roomKeys, room))
+	if err != nil {
+		return nil, err
+	}
+	return readRuns(encoded)
+}
+
+// save commits a locked room's runs, together with what fill adds.
+func (x index) save(r *room, fill func(*pebble.Batch)) error {
+	return x.write(func(batch *pebble.Batch) {
+		if fill != nil {
+			fill(batch)
+		}
+		_ = batch.Set(namedKey(roomKeys, r.name), appendRuns(make([]byte, 0, 160*len(r.runs)), r.runs), nil)
+	})
+}
+
+// walk says which keys to visit: those with a prefix, from a start on.
+type walk struct {
+	prefix, start []byte
+	backward      bool
+	filter        pebble.BlockPropertyFilter
+}
+
+// walk calls visit, until it returns false, with keys that have lost their prefix.
+func (x index) walk(w walk, visit func(key, value []byte) bool) error {
+	options := &pebble.IterOptions{LowerBound: w.prefix, UpperBound: pastPrefix(w.prefix)}
+	if w.filter != nil {
+		options.PointKeyFilters = []pebble.BlockPropertyFilter{w.filter}
+	}
+	it, err := x.db.NewIter(options)
+	if err != nil {
+		return err
+	}
+	seek, step := it.SeekGE, it.Next
+	if w.backward {
+		seek, step = it.SeekLT, it.Prev
+	}
+	for more := seek(slices.Concat(w.prefix, w.start)); more && visit(it.Key()[len(w.prefix):], it.Value()); more = step() {
+	}
+	return it.Close()
+}
+
+// list is a forward walk on a caller's behalf. It reads a page at a time, so
+// that a slow caller holds up neither compactions nor Close.
+func (s *Store) list(prefix, start []byte, visit func(key, value []byte) bool) error {
+	const pageSize = 256
+	for {
+		if err := s.enter(); err != nil {
+			return err
+		}
+		var page [][2][]byte
+		err := s.index.walk(walk{prefix: prefix, start: start}, func(key, value []byte) bool {
+			page = append(page, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+			return len(page) < pageSize
+		})
+		s.leave()
+		for _, pair := range page {
+			if !visit(pair[0], pair[1]) {
+				return nil
+			}
+		}
+		if err != nil || len(page) < pageSize {
+			return err
+		}
+		start = append(page[pageSize-1][0], 0)
+	}
+}
+
+// pastPrefix returns the least key after all those with a prefix.
+func pastPrefix(prefix []byte) []byte {
+	end := len(prefix)
+	for prefix[end-1] == 0xff {
+		end--
+	}
+	return append(bytes.Clone(prefix[:end-1]), prefix[end-1]+1)
+}
+
+func namedKey(kind byte, name string) []byte { return append([]byte{kind}, name...) }
+
+func roomPrefix(kind byte, room string) []byte {
+	return field.Text(append(make([]byte, 0, 64), kind), room)
+}
+
+func runPrefix(kind byte, id RunID) []byte {
+	return binary.BigEndian.AppendUint64(field.Text(roomPrefix(kind, id.Room), id.Replica), id.Epoch)
+}
+
+func appendPos(key []byte, pos history.Pos) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(pos))
+}
+
+// entry says which block holds a stretch of a run. A run's entries never overlap.
+type entry struct {
+	Stretch
+	at         location
+	checkpoint history.Pos // the first in the stretch, or zero
+	latest     uint64      // secondOf its latest record
+}
+
+// secondOf is a time's whole second, counted so that all times are positive and keep their order.
+func secondOf(nanoseconds int64) uint64 { return (uint64(nanoseconds) ^ 1<<63) / 1e9 }
+
+func (e *entry) put(batch *pebble.Batch, id RunID) {
+	var checkpoint history.Pos
+	if e.checkpoint > 0 {
+		checkpoint = e.To + 1 - e.checkpoint
+	}
+	value := e.at.append(field.Uints(make([]byte, 0, 48), e.latest, uint64(e.To-e.From), uint64(checkpoint)))
+	_ = batch.Set(appendPos(runPrefix(entryKeys, id), e.To), value, nil)
+}
+
+func readEntry(to history.Pos, value []byte) entry {
+	in := field.NewReader(value)
+	e := entry{latest: in.Uint(), Stretch: Stretch{From: to - history.Pos(in.Uint()), To: to}}
+	if distance := history.Pos(in.Uint()); distance > 0 {
+		e.checkpoint = to + 1 - distance
+	}
+	e.at = readLocation(&in)
+	return e
+}
+
+// entries visits a run's entries that end at pos or later, or, backward, those that end before it.
+func (x index) entries(id RunID, pos history.Pos, w walk, visit func(entry) bool) error {
+	w.prefix, w.start = runPrefix(entryKeys, id), appendPos(nil, pos)
+	return x.walk(w, func(key, value []byte) bool {
+		return visit(readEntry(history.Pos(binary.BigEndian.Uint64(key)), value))
+	})
+}
+
+// Pebble keeps the range of entries' times for each of its blocks and tables,
+// which lets a search by time skip them although clocks may have stepped back.
+const timesProperty = "splitpoint.times"
+
+type entryTimes struct{}
+
+func collectTimes() pebble.BlockPropertyCollector {
+	return sstable.NewBlockIntervalCollector(timesProperty, entryTimes{}, nil)
+}
+
+func (entryTimes) MapPointKey(key pebble.InternalKey, value []byte) (sstable.BlockInterval, error) {
+	if key.UserKey[0] != entryKeys {
+		return sstable.BlockInterval{}, nil
+	}
+	if kind := key.Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
+		return everyTime, nil // a deletion that was skipped would bring its entry back
+	}
+	latest, _ := binary.Uvarint(value)
+	return sstable.BlockInterval{Lower: latest, Upper: latest + 1}, nil
+}
+
+func (entryTimes) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) { return everyTime, nil }
+
+var everyTime = sstable.BlockInterval{Upper: 1 << 62}
+
+// notBefore skips entries whose records are all before the given second, where it cheaply can.
+func notBefore(second uint64) pebble.BlockPropertyFilter {
+	return sstable.NewBlockIntervalFilter(timesProperty, second, everyTime.Upper, nil)
+}

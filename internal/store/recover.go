@@ -1,0 +1,169 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/store/wal"
+)
+
+// The kinds of entry in the write-ahead log.
+const (
+	packEntry   = 1 // a pack
+	claimEntry  = 2 // claims (claims.go)
+	importEntry = 3 // the locations of imported blocks
+)
+
+// condemnedFile, while it exists, says that the index is to be built again.
+const condemnedFile = "index-is-damaged"
+
+// periods is how many files' worth of time retention is cut into.
+const periods = 64
+
+func open(options Options) (_ *Store, err error) {
+	s := &Store{options: options, backlog: newBacklog(options), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1}}
+	s.failed, s.setFail = context.WithCancelCause(context.Background())
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	s.closing, s.shut = context.WithCancel(context.Background())
+	for i := range s.shards {
+		s.shards[i].rooms = map[string]*room{}
+	}
+	defer func() {
+		if err = errors.Join(err, s.Err()); err != nil {
+			if pebble.IsCorruptionError(err) || errors.Is(err, errIndex) {
+				s.condemnIndex(err)
+				err = errors.Join(err, errIndex)
+			}
+			_ = s.release() // the first error says more
+		}
+	}()
+	if err := disk.MakeDir(options.FS, s.path(indexDir)); err != nil {
+		return nil, err
+	}
+	if err := s.discardCondemned(); err != nil {
+		return nil, err
+	}
+	if err := s.openIndex(); err != nil {
+		return nil, err
+	}
+	s.opened.Store(true)
+	if s.shelf, err = openShelf(options.FS, s.path(blockDir), options.Retention/periods, s.index); err != nil {
+		return nil, err
+	}
+	if err := s.checkVersion(); err != nil {
+		return nil, err
+	}
+	s.workers.Go(s.regroup)
+	return s, s.replay()
+}
+
+// condemnIndex fails the store, and has its next start build the index again from the blocks.
+func (s *Store) condemnIndex(cause error) {
+	_ = s.fail(fmt.Errorf("%w: %w", errIndex, cause))
+	if file, err := disk.Create(s.options.FS, s.path(condemnedFile)); err == nil {
+		_ = file.Close() // if it can't be made, the damage will be found again
+	}
+}
+
+func (s *Store) discardCondemned() error {
+	fs := s.options.FS
+	if _, err := fs.Stat(s.path(condemnedFile)); err != nil {
+		return nil //nolint:nilerr // it isn't condemned, as far as can be told
+	}
+	s.options.Logger.Warn("building the index again; claims must come from other nodes")
+	if err := fs.RemoveAll(s.path(indexDir)); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(fs, s.path(indexDir)); err != nil {
+		return err
+	}
+	return errors.Join(fs.Remove(s.path(condemnedFile)), disk.SyncDir(fs, s.options.Dir))
+}
+
+// checkVersion also completes an index that has none yet, from whatever blocks there are.
+func (s *Store) checkVersion() error {
+	version, err := s.index.get([]byte(versionKey))
+	if err != nil || bytes.Equal(version, []byte{indexVersion}) {
+		return err
+	} else if version != nil {
+		return fmt.Errorf("its version is %v, where this program reads %d", version, indexVersion)
+	}
+	for _, f := range s.shelf.list() {
+		size, err := s.shelf.syncFound(f.id)
+		if err == nil {
+			err = s.shelf.scan(f.id, size, s.adopt)
+		}
+		if err != nil {
+			return err
+		}
+		s.evict()
+	}
+	if err := s.index.set([]byte(versionKey), []byte{indexVersion}); err != nil {
+		return err
+	}
+	return s.flushIndex()
+}
+
+// replay takes in the write-ahead log from where the index ends. Packs don't
+// depend on each other, so they go in parallel.
+func (s *Store) replay() error {
+	encoded, err := s.index.get([]byte(replayKey))
+	if err != nil {
+		return err
+	}
+	s.trimmed, _ = binary.Uvarint(encoded)
+	var packs errgroup.Group
+	packs.SetLimit(runtime.GOMAXPROCS(0))
+	var lost uint64
+	s.wal, lost, err = wal.Open(s.options.FS, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
+		switch kind {
+		case packEntry:
+			packed := bytes.Clone(entry)
+			packs.Go(func() error { return s.replayPack(packed, commit) })
+			return s.awaitMemory(s.closing)
+		case claimEntry:
+			return s.applyClaims(entry)
+		case importEntry:
+			return s.replayImport(entry)
+		}
+		return fmt.Errorf("an entry is of unknown kind %d", kind)
+	})
+	if lost > 0 {
+		s.options.Logger.Error("acknowledged writes are damaged in the write-ahead log, and must come from other nodes", "commits", lost)
+		s.damagedBlocks.Add(int64(lost))
+	}
+	return errors.Join(err, packs.Wait())
+}
+
+// replayPack ignores fences: it can't tell whether a run was acknowledged just
+// before a claim, and one that wasn't is superseded like any other tail.
+func (s *Store) replayPack(packed []byte, commit uint64) error {
+	decoder := decoders.Get().(*pack.Decoder)
+	defer decoders.Put(decoder)
+	runs, err := decoder.Open(packed)
+	if err != nil {
+		return err
+	}
+	return s.takeRuns(runs, func(r *room, i int) error {
+		arrived := &runs[i]
+		var buffer [2]Stretch
+		if len(r.run(arrived.Replica, arrived.Epoch).held.lacks(buffer[:0], arrived.First, arrived.Last())) == 0 {
+			return nil
+		}
+		if err := decoder.Complete(arrived); err != nil {
+			return err
+		}
+		_ = s.take(r, arrived, commit, false) // a conflict was refused the first time too
+		return nil
+	})
+}

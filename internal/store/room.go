@@ -1,0 +1,236 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/field"
+)
+
+// Room is what a node durably holds of a room.
+type Room struct{ Logs []Log } // in order of replica; none if the room is unknown
+
+// Log is what a node holds of one replica.
+type Log struct {
+	Replica string
+	Runs    []Run // in order of epoch
+}
+
+// Run is what a node holds of one writer's turn at a log.
+type Run struct {
+	Epoch uint64
+	Claim []byte // nil if only records have arrived
+	Holding
+}
+
+// RunID names a run.
+type RunID struct {
+	Room, Replica string
+	Epoch         uint64
+}
+
+// room is a room that is being written to. Others are only in the index.
+type room struct {
+	mu     sync.Mutex
+	runs   []run    // in order of replica and epoch
+	drafts []*draft // until their blocks are in the index
+	noted  uint64   // its last place in the feed of changes
+	loaded bool
+	used   bool // since the last eviction
+	gone   bool // evicted or dropped: whoever waited for the lock must look again
+	name   string
+}
+
+type run struct {
+	replica string
+	epoch   uint64
+	claim   []byte
+	held    Holding // all that is durable
+	filed   Holding // the part that is in blocks, as the index has it
+}
+
+type shard struct {
+	mu    sync.Mutex
+	rooms map[string]*room
+
+	marking sync.Mutex // orders the writers of its rooms' marks
+}
+
+func (s *Store) shard(name string) *shard {
+	return &s.shards[xxh3.HashString(name)%uint64(len(s.shards))]
+}
+
+// resident returns a room, locked, or nil if it isn't in memory.
+func (s *Store) resident(name string, create bool) *room {
+	for sh := s.shard(name); ; {
+		sh.mu.Lock()
+		r := sh.rooms[name]
+		if r == nil && create {
+			r = &room{name: strings.Clone(name)}
+			sh.rooms[r.name] = r
+		}
+		sh.mu.Unlock()
+		if r == nil {
+			return nil
+		}
+		r.mu.Lock()
+		if !r.gone && (r.loaded || create) {
+			return r
+		}
+		gone := r.gone
+		r.mu.Unlock()
+		if !gone {
+			return nil
+		}
+	}
+}
+
+// lock returns a room for writing. The caller unlocks it.
+func (s *Store) lock(name string) (*room, error) {
+	r := s.resident(name, true)
+	if r.used = true; !r.loaded {
+		var err error
+		if r.runs, err = s.index.runs(name); err != nil {
+			r.mu.Unlock()
+			return nil, err
+		}
+		r.loaded = true
+	}
+	return r, nil
+}
+
+// forget takes a locked room out of memory.
+func (s *Store) forget(r *room) {
+	sh := s.shard(r.name)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	delete(sh.rooms, r.name)
+	r.gone = true
+}
+
+// evict forgets the rooms that nothing has written to since the last call.
+func (s *Store) evict() {
+	var rooms []*room
+	for i := range s.shards {
+		sh := &s.shards[i]
+		sh.mu.Lock()
+		rooms = rooms[:0]
+		for _, r := range sh.rooms {
+			rooms = append(rooms, r)
+		}
+		sh.mu.Unlock()
+		for _, r := range rooms {
+			r.mu.Lock()
+			if !r.used && !r.gone && len(r.drafts) == 0 {
+				s.forget(r)
+			}
+			r.used = false
+			r.mu.Unlock()
+		}
+	}
+}
+
+// find returns where a run is or belongs.
+func (r *room) find(replica string, epoch uint64) (int, bool) {
+	i := sort.Search(len(r.runs), func(i int) bool {
+		return cmp.Or(strings.Compare(r.runs[i].replica, replica), cmp.Compare(r.runs[i].epoch, epoch)) >= 0
+	})
+	return i, i < len(r.runs) && r.runs[i].epoch == epoch && r.runs[i].replica == replica
+}
+
+// run returns a run, which it adds if need be. The pointer is good until the next is added.
+func (r *room) run(replica string, epoch uint64) *run {
+	i, found := r.find(replica, epoch)
+	if !found {
+		r.runs = slices.Insert(r.runs, i, run{replica: strings.Clone(replica), epoch: epoch})
+	}
+	return &r.runs[i]
+}
+
+// Room returns what is held of a room, at a cost that doesn't grow with its history.
+func (s *Store) Room(name string) (Room, error) {
+	if err := s.enter(); err != nil {
+		return Room{}, err
+	}
+	defer s.leave()
+	return s.summary(name)
+}
+
+func (s *Store) summary(name string) (Room, error) {
+	if r := s.resident(name, false); r != nil {
+		defer r.mu.Unlock()
+		return summarize(r.runs), nil
+	}
+	runs, err := s.index.runs(name)
+	return summarize(runs), err
+}
+
+func summarize(runs []run) (summary Room) {
+	for i := range runs {
+		r := &runs[i]
+		if i == 0 || runs[i-1].replica != r.replica {
+			summary.Logs = append(summary.Logs, Log{Replica: r.replica})
+		}
+		log := &summary.Logs[len(summary.Logs)-1]
+		log.Runs = append(log.Runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: r.held.clone()})
+	}
+	return summary
+}
+
+// runs returns a replica's runs.
+func (r Room) runs(replica string) []Run {
+	for _, log := range r.Logs {
+		if log.Replica == replica {
+			return log.Runs
+		}
+	}
+	return nil
+}
+
+// holding returns what is held of one run.
+func (r Room) holding(id RunID) Holding {
+	for _, run := range r.runs(id.Replica) {
+		if run.Epoch == id.Epoch {
+			return run.Holding
+		}
+	}
+	return Holding{}
+}
+
+// Rooms lists the rooms from the given name on, in order.
+func (s *Store) Rooms(from string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		err := s.list([]byte{roomKeys}, []byte(from), func(name, _ []byte) bool { return yield(string(name), nil) })
+		if err != nil {
+			yield("", err)
+		}
+	}
+}
+
+// appendRuns writes a room's entry in the index: for each run its replica, epoch, claim and holding.
+func appendRuns(b []byte, runs []run) []byte {
+	for i := range runs {
+		r := &runs[i]
+		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch), r.claim))
+	}
+	return b
+}
+
+func readRuns(encoded []byte) (runs []run, err error) {
+	for in := field.NewReader(encoded); !in.Done(); {
+		r := run{replica: in.Text(), epoch: in.Uint(), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
+		if in.Failed() {
+			return nil, fmt.Errorf("a room's entry: %w", errIndex)
+		}
+		r.held = r.filed.clone()
+		runs = append(runs, r)
+	}
+	return runs, nil
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/frame"
+)
+
+// Scrubbed is the result of a scrub. DamagedBlocks counts only new damage.
+type Scrubbed struct{ Blocks, Bytes, DamagedBlocks int64 }
+
+// Scrub reads every block and the index once, at most bytesPerSecond unless
+// that is zero. Rotten, shortened and missing files become Run.Damaged, and
+// one that has been put back mends it.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbed, err error) {
+	if err := s.enter(); err != nil {
+		return result, err
+	}
+	defer s.leave()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+	began, paced := time.Now(), int64(0)
+	pace := func(bytes int) error {
+		if paced += int64(bytes); bytesPerSecond > 0 {
+			if ahead := time.Duration(float64(paced)/float64(bytesPerSecond)*float64(time.Second)) - time.Since(began); ahead > 10*time.Millisecond {
+				select {
+				case <-time.After(ahead):
+				case <-ctx.Done():
+				}
+			}
+		}
+		return ctx.Err()
+	}
+	suspects := map[fileID]int64{}
+	for _, f := range s.shelf.list() {
+		bad := f.durable
+		err := s.shelf.scan(f.id, f.durable, func(at location, data []byte) error {
+			bad -= int64(frame.HeadSize + at.size)
+			result.Blocks, result.Bytes = result.Blocks+1, result.Bytes+int64(at.size)
+			if f.bad > 0 {
+				return errors.Join(s.mendFrom(at, data), pace(at.size))
+			}
+			return pace(at.size)
+		})
+		if err != nil && !errors.Is(err, syscall.EIO) {
+			return result, err
+		}
+		if bad != f.bad {
+			suspects[f.id] = bad
+		}
+	}
+	if result.DamagedBlocks, err = s.checkIndex(suspects, pace); err != nil {
+		return result, err
+	}
+	for id, bad := range suspects {
+		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.bad = bad }))
+	}
+	return result, err
+}
+
+// checkIndex reads the whole index, which has Pebble check its checksums, and
+// checks each entry that points into a suspect file. A bad block's own header
+// can't be trusted to say what it held.
+func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (damaged int64, err error) {
+	lost := map[location]bool{}
+	for _, kind := range []byte{roomKeys, floorKeys, markKeys, entryKeys} {
+		listErr := s.list([]byte{kind}, nil, func(key, value []byte) bool {
+			if err = pace(len(value)); err != nil || kind != entryKeys {
+				return err == nil
+			}
+			in := field.NewReader(key)
+			id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
+			e := readEntry(history.Pos(binary.BigEndian.Uint64(in.Rest())), value)
+			if _, suspect := suspects[e.at.file]; suspect {
+				if _, err = s.shelf.get(e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
+					lost[e.at], err = true, s.lose(id, e)
+				}
+			}
+			return err == nil
+		})
+		if err = errors.Join(err, listErr); err != nil {
+			break
+		}
+	}
+	return int64(len(lost)), err
+}
+
+// lose turns an entry whose block can't be read into a damaged range.
+func (s *Store) lose(id RunID, e entry) error {
+	r, err := s.lock(id.Room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	key := appendPos(runPrefix(entryKeys, id), e.To)
+	if value, err := s.index.get(key); value == nil || readEntry(e.To, value) != e {
+		return err // it has expired or been mended meanwhile
+	}
+	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
+	s.damagedBlocks.Add(1)
+	run := r.run(id.Replica, id.Epoch)
+	run.held.lose(e.Stretch)
+	run.filed.lose(e.Stretch)
+	s.feed.note(r)
+	defer s.unflushed.Store(true)
+	return errors.Join(
+		s.index.save(r, func(batch *pebble.Batch) { _ = batch.Delete(key, nil) }),
+		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
+	)
+}
+
+// mendFrom adopts a sound block of a file that had damage, if its room still lacks something.
+func (s *Store) mendFrom(at location, data []byte) error {
+	opened, err := block.Open(data)
+	if err != nil {
+		return err
+	}
+	held, err := s.summary(opened.Room)
+	mends := func(span block.Extent) bool {
+		return slices.ContainsFunc(held.holding(RunID{opened.Room, span.Replica, span.Epoch}).Damaged,
+			func(d Stretch) bool { return d.From <= span.Last && d.To >= span.First })
+	}
+	if err != nil || !slices.ContainsFunc(opened.Extents, mends) {
+		return err
+	}
+	defer s.unflushed.Store(true)
+	return s.adopt(at, data)
+}

@@ -1,0 +1,286 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/frame"
+)
+
+const blockFileBytes = 1 << 30
+
+// fileID names a block file. All its blocks arrived in one period, so that
+// retention frees whole files, also on a node that was refilled with old ones.
+type fileID struct {
+	period int64 // when the period ends, in Unix seconds
+	serial uint64
+}
+
+const fileNameFormat = "%d-%d.blocks"
+
+func (id fileID) String() string { return fmt.Sprintf(fileNameFormat, id.period, id.serial) }
+
+func parseFileID(name string) (id fileID, ok bool) {
+	_, err := fmt.Sscanf(name, fileNameFormat, &id.period, &id.serial)
+	return id, err == nil && id.String() == name
+}
+
+// location is where a block lies: in a frame, whose tag is its time of arrival.
+type location struct {
+	file   fileID
+	offset int64
+	size   int
+}
+
+func (l location) append(b []byte) []byte {
+	return field.Uints(b, uint64(l.file.period), l.file.serial, uint64(l.offset), uint64(l.size))
+}
+
+func readLocation(in *field.Reader) location {
+	return location{file: fileID{int64(in.Uint()), in.Uint()}, offset: int64(in.Uint()), size: int(in.Uint())}
+}
+
+// shelf is the folder of block files.
+type shelf struct {
+	fs     disk.FS
+	dir    string
+	period int64 // in seconds
+	index  index
+
+	syncing turn // held while files are synced, closed or removed
+
+	mu      sync.Mutex
+	files   map[fileID]*blockFile
+	writing map[int64]*blockFile // by period
+	open    []*blockFile
+	serial  uint64
+}
+
+type blockFile struct {
+	id      fileID
+	handle  disk.File // while it is open for writing
+	size    int64
+	durable int64
+	bad     int64 // bytes whose loss the index already knows of
+	idle    int   // syncs since its last write
+}
+
+func openShelf(fs disk.FS, dir string, period time.Duration, x index) (*shelf, error) {
+	sh := &shelf{
+		fs: fs, dir: dir, period: max(int64(period/time.Second), 1), index: x, syncing: newTurn(),
+		files: map[fileID]*blockFile{}, writing: map[int64]*blockFile{},
+	}
+	if err := disk.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, ok := parseFileID(name); ok {
+			sh.files[id] = &blockFile{id: id}
+		}
+	}
+	// The index also knows the files that should be there and aren't.
+	err = x.walk(walk{prefix: []byte{fileKeys}}, func(name, value []byte) bool {
+		id, _ := parseFileID(string(name))
+		in := field.NewReader(value)
+		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint())}
+		return true
+	})
+	for id, f := range sh.files {
+		sh.serial, f.size = max(sh.serial, id.serial), f.durable
+	}
+	return sh, err
+}
+
+func (sh *shelf) path(id fileID) string { return sh.fs.PathJoin(sh.dir, id.String()) }
+
+// put writes a frame from frame.Begin, which is durable after the next sync.
+func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
+	period := (max(arrived.Unix(), 0)/sh.period + 1) * sh.period
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.writing[period]
+	if f == nil || f.size >= blockFileBytes {
+		sh.serial++
+		f = &blockFile{id: fileID{period, sh.serial}}
+		var err error
+		if f.handle, err = disk.Create(sh.fs, sh.path(f.id)); err != nil {
+			return location{}, err
+		}
+		sh.files[f.id], sh.writing[period], sh.open = f, f, append(sh.open, f)
+	}
+	at := location{file: f.id, offset: f.size, size: len(framed) - frame.HeadSize}
+	frame.Seal(framed, at.offset, uint64(arrived.UnixNano()))
+	n, err := f.handle.Write(framed)
+	f.size, f.idle = f.size+int64(n), 0
+	return at, err
+}
+
+// sync makes all earlier puts durable, and closes the files that are done with.
+func (sh *shelf) sync() error {
+	const patience = 1000 // syncs that a file stays open for, since a peer's old blocks come in any order
+	defer sh.syncing.take()()
+	sh.mu.Lock()
+	open := slices.Clone(sh.open)
+	sh.mu.Unlock()
+	for _, f := range open {
+		sh.mu.Lock()
+		size, unsynced := f.size, f.size > f.durable
+		f.idle++
+		done := sh.writing[f.id.period] != f || f.idle > patience
+		if done {
+			sh.retire(f)
+		}
+		sh.mu.Unlock()
+		var err error
+		if unsynced {
+			if err = f.handle.SyncData(); err == nil {
+				err = sh.update(f.id, func(f *blockFile) { f.durable = size })
+			}
+		}
+		if done {
+			err = errors.Join(err, f.handle.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncFound makes a file durable that the index doesn't know, and returns its size.
+func (sh *shelf) syncFound(id fileID) (int64, error) {
+	file, err := sh.fs.Open(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return 0, err
+	}
+	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = info.Size() })
+}
+
+// retire stops writes to a file, and reports whether it was open. It needs mu.
+func (sh *shelf) retire(f *blockFile) bool {
+	if sh.writing[f.id.period] == f {
+		delete(sh.writing, f.id.period)
+	}
+	open := len(sh.open)
+	sh.open = slices.DeleteFunc(sh.open, func(other *blockFile) bool { return other == f })
+	return len(sh.open) < open
+}
+
+// update changes what is known of a file, in the index too.
+func (sh *shelf) update(id fileID, change func(*blockFile)) error {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.files[id]
+	if f == nil {
+		return nil
+	}
+	change(f)
+	f.size = max(f.size, f.durable)
+	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad)))
+}
+
+// list returns the files, oldest first.
+func (sh *shelf) list() []blockFile {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	var files []blockFile
+	for f := range maps.Values(sh.files) {
+		files = append(files, *f)
+	}
+	slices.SortFunc(files, func(a, b blockFile) int {
+		return cmp.Or(cmp.Compare(a.id.period, b.id.period), cmp.Compare(a.id.serial, b.id.serial))
+	})
+	return files
+}
+
+// get reads a block. A missing or short file is frame.ErrDamaged too.
+func (sh *shelf) get(at location) (Block, error) {
+	file, err := sh.fs.Open(sh.path(at.file))
+	if errors.Is(err, os.ErrNotExist) {
+		return Block{}, frame.ErrDamaged
+	} else if err != nil {
+		return Block{}, err
+	}
+	defer file.Close()
+	found, err := frame.Read(file, at.offset, at.size)
+	return Block{Data: found.Payload, Arrived: time.Unix(0, int64(found.Tag))}, err
+}
+
+// scan visits the sound blocks in a file's first size bytes.
+func (sh *shelf) scan(id fileID, size int64, visit func(at location, data []byte) error) error {
+	file, err := sh.fs.Open(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for found, err := range frame.Scan(file, 0, size) {
+		if err == nil {
+			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, found.Payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// remove deletes a file, unless it has grown since it was listed.
+func (sh *shelf) remove(listed blockFile) error {
+	defer sh.syncing.take()()
+	sh.mu.Lock()
+	f := sh.files[listed.id]
+	if f.size > listed.durable {
+		sh.mu.Unlock()
+		return nil
+	}
+	delete(sh.files, f.id)
+	if sh.retire(f) {
+		_ = f.handle.Close() // nothing in it matters any more
+	}
+	sh.mu.Unlock()
+	if err := sh.fs.Remove(sh.path(f.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return sh.index.db.Delete(namedKey(fileKeys, f.id.String()), pebble.NoSync)
+}
+
+func (sh *shelf) close() (err error) {
+	for _, f := range sh.open {
+		err = errors.Join(err, f.handle.Close())
+	}
+	return err
+}
+
+// turn is a lock that may be held across a wait for the disk. Unlike a mutex,
+// it lets testing/synctest's clock run on meanwhile.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take() (release func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}

@@ -1,0 +1,272 @@
+// Package store is one capture node's storage. It knows logs, runs and chains,
+// but nothing of other nodes or of what a claim says.
+//
+// A pack is checked, appended to the write-ahead log as it came, and only then
+// sorted by room into drafts, which readers see. A draft becomes a block once
+// it is full or old. The order of writes follows from three invariants:
+//
+//  1. What a call has acknowledged, or Room has shown, is in the write-ahead
+//     log or in a block that the durable index points at.
+//  2. The index points only at blocks that are synced.
+//  3. A commit is trimmed from the log only when nothing in memory depends on
+//     it and the index has been flushed since. Replaying one twice is harmless.
+//
+// The folder holds wal/ (package wal), blocks/ (shelf.go) and index/ (index.go).
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/store/wal"
+)
+
+// Options configure a store. Only Dir is required.
+type Options struct {
+	Dir       string
+	FS        disk.FS          // default disk.OS()
+	Now       func() time.Time // the wall clock, which only retention reads
+	Retention time.Duration    // by time of arrival; default seven days
+	Memory    int64            // the most that records not yet in blocks may take; default 1 GB
+	Logger    *slog.Logger
+	// MergeClaims joins two values of one run's claim. It must be commutative and
+	// idempotent, and change neither argument. Old is nil for the first.
+	MergeClaims func(old, update []byte) []byte
+}
+
+// Errors of a store.
+var (
+	ErrFenced   = errors.New("a later run has claimed the log")
+	ErrConflict = errors.New("the records contradict those held")
+	ErrFull     = errors.New("the disk is full")
+	ErrFailed   = errors.New("the store takes no more writes")
+	ErrClosed   = errors.New("the store is closed")
+)
+
+const (
+	walDir   = "wal"
+	blockDir = "blocks"
+	indexDir = "index"
+
+	evictEvery = 30 * time.Second
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	options Options
+	wal     *wal.Log
+	index   index
+	shelf   *shelf
+	backlog *backlog
+	feed    feed
+	shards  [256]shard
+
+	trimming  turn
+	trimmed   uint64
+	unflushed atomic.Bool // the index has writes that the log doesn't
+
+	failed  context.Context // ends with the first error that leaves the disk in doubt
+	setFail context.CancelCauseFunc
+	stopped context.Context
+	stop    context.CancelFunc
+	opened  atomic.Bool
+	full    atomic.Bool
+	workers sync.WaitGroup
+
+	callsMu sync.RWMutex
+	closing context.Context
+	shut    context.CancelFunc
+	calls   sync.WaitGroup
+
+	records, blocks, damagedBlocks atomic.Int64
+}
+
+// Open recovers a store, or creates one.
+func Open(options Options) (*Store, error) {
+	options.Retention, options.Memory = cmp.Or(options.Retention, 7*24*time.Hour), cmp.Or(options.Memory, 1<<30)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.FS == nil {
+		options.FS = disk.OS()
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.MergeClaims == nil {
+		options.MergeClaims = func(_, update []byte) []byte { return update }
+	}
+	s, err := open(options)
+	if errors.Is(err, errIndex) { // it is condemned by now, and so will be rebuilt
+		s, err = open(options)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the store in %s: %w", options.Dir, err)
+	}
+	s.checkSpace()
+	s.every(trimEvery, func() { _ = s.trim(); s.checkSpace() })
+	s.every(evictEvery, s.evict)
+	s.every(min(time.Duration(s.shelf.period)*time.Second, time.Minute), func() {
+		if err := s.expireOld(); err != nil && s.closing.Err() == nil {
+			s.options.Logger.Error("retention failed, and will be tried again", "error", err)
+		}
+	})
+	return s, nil
+}
+
+// every runs a chore, as if it were a call, until the store closes or fails.
+func (s *Store) every(interval time.Duration, chore func()) {
+	s.workers.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+			case <-s.stopped.Done():
+			}
+			if s.Err() != nil || s.enter() != nil {
+				return
+			}
+			chore()
+			s.leave()
+		}
+	})
+}
+
+// Close waits for the calls in progress, and puts what is in memory into blocks.
+func (s *Store) Close() error {
+	s.callsMu.Lock()
+	closed := s.closing.Err() != nil
+	s.shut()
+	s.callsMu.Unlock()
+	if closed {
+		return nil
+	}
+	s.calls.Wait()
+	var err error
+	if s.Err() == nil {
+		err = s.flush(context.Background())
+	}
+	return errors.Join(err, s.release())
+}
+
+// release stops the workers and closes whatever is open.
+func (s *Store) release() (err error) {
+	s.stop()
+	s.workers.Wait()
+	if s.wal != nil {
+		err = s.wal.Close()
+	}
+	if s.shelf != nil {
+		err = errors.Join(err, s.shelf.close())
+	}
+	if s.index.db != nil {
+		err = errors.Join(err, s.index.db.Close())
+	}
+	return err
+}
+
+// enter begins a call, which leave ends.
+func (s *Store) enter() error {
+	s.callsMu.RLock()
+	defer s.callsMu.RUnlock()
+	if s.closing.Err() != nil {
+		return ErrClosed
+	}
+	s.calls.Add(1)
+	return nil
+}
+
+func (s *Store) enterToWrite() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if s.full.Load() {
+		return ErrFull
+	}
+	return s.enter()
+}
+
+func (s *Store) leave() { s.calls.Done() }
+
+// Err returns the failure after which the store takes no writes, or nil. Only
+// opening it again, which reads what really is on the disk, ends that.
+func (s *Store) Err() error { return context.Cause(s.failed) }
+
+// Failed is closed when Err is no longer nil.
+func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
+
+// Full reports whether writes are refused until disk space is freed.
+func (s *Store) Full() bool { return s.full.Load() }
+
+// fail stops all writes if err isn't nil.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	if s.Err() == nil {
+		s.options.Logger.Error("the store has failed", "error", err)
+		s.setFail(fmt.Errorf("%w: %w", ErrFailed, err))
+	}
+	return s.Err()
+}
+
+// checkSpace stops writes while there is still room to regroup and to expire,
+// so that a full disk mends itself.
+func (s *Store) checkSpace() {
+	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
+		full := usage.AvailBytes < min(uint64(s.options.Memory), usage.TotalBytes/10)
+		if s.full.Swap(full) != full {
+			s.options.Logger.Warn("disk space", "full", full, "free", usage.AvailBytes)
+		}
+	}
+}
+
+func (s *Store) path(name string) string { return s.options.FS.PathJoin(s.options.Dir, name) }
+
+// Commits grows with each durable write, across restarts.
+func (s *Store) Commits() uint64 { return s.wal.Commits() }
+
+func (s *Store) nextCommit() uint64 { return s.wal.Commits() + 1 }
+
+// logged makes an entry durable and then applies it. Whatever apply leaves in
+// memory must pin the commit that it is given.
+func (s *Store) logged(kind byte, entry []byte, apply func(pin uint64) error) error {
+	pin := s.backlog.pin(s.nextCommit)
+	err := s.wal.Append(kind, entry)
+	if err == nil {
+		err = apply(pin)
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	s.backlog.unpin(pin)
+	return nil
+}
+
+// Stats are a store's counters since it was opened, and its gauges.
+type Stats struct {
+	Records, Blocks, DamagedBlocks   int64
+	WALBytes, BlockBytes, IndexBytes int64 // on disk
+	HeldBytes                        int64 // of records in memory
+}
+
+// Stats returns the counters.
+func (s *Store) Stats() Stats {
+	stats := Stats{Records: s.records.Load(), Blocks: s.blocks.Load(), DamagedBlocks: s.damagedBlocks.Load()}
+	if s.enter() != nil {
+		return stats
+	}
+	defer s.leave()
+	stats.WALBytes, stats.HeldBytes = s.wal.Size(), s.backlog.bytes.Load()
+	stats.IndexBytes = int64(s.index.db.Metrics().DiskSpaceUsage())
+	for _, f := range s.shelf.list() {
+		stats.BlockBytes += f.size
+	}
+	return stats
+}

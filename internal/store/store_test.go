@@ -1,0 +1,262 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/pack/packtest"
+	"example.com/splitpoint/internal/source"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func equal(t *testing.T, what string, got, want any) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+func openOn(t *testing.T, fs disk.FS) *Store {
+	s := must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour}))
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+func put(t *testing.T, s *Store, runs ...pack.Run) {
+	t.Helper()
+	equal(t, "refusals", must(s.Append(t.Context(), packtest.Pack(runs...))), []Refusal(nil))
+}
+
+func idOf(l *packtest.Log, epoch uint64) RunID { return RunID{l.Room, l.Replica, epoch} }
+
+func holdingOf(s *Store, l *packtest.Log, epoch uint64) Holding {
+	return must(s.Room(l.Room)).holding(idOf(l, epoch))
+}
+
+func everything(s *Store, l *packtest.Log, epoch uint64) []Block {
+	return must(s.Read(l.Room, []Want{{l.Replica, epoch, 1, l.End()}}, math.MaxInt))
+}
+
+// readable returns which positions can be read, having checked that they are
+// right, and exactly those that Room shows.
+func readable(t *testing.T, s *Store, l *packtest.Log, epoch uint64) []bool {
+	t.Helper()
+	read := make([]bool, l.End()+1)
+	for _, b := range everything(s, l, epoch) {
+		for _, span := range must(block.Decode(b.Data)) {
+			if span.Replica == l.Replica && span.Epoch == epoch {
+				check(l.Check(&span))
+				for pos := span.First(); pos <= span.Last(); pos++ {
+					read[pos] = true
+				}
+			}
+		}
+	}
+	h := holdingOf(s, l, epoch)
+	for pos := history.Pos(1); pos <= l.End(); pos++ {
+		shown := pos > h.Expired && len(h.lacks(nil, pos, pos)) == 0
+		if shown && !read[pos] {
+			t.Fatalf("%s/%s: position %d can't be read, but Room shows %+v", l.Room, l.Replica, pos, h)
+		}
+		read[pos] = shown
+	}
+	for _, e := range h.Extents {
+		var restores []history.Pos
+		for pos := e.From; pos <= e.To; pos++ {
+			if l.Records[pos].Kind == history.Restore {
+				restores = append(restores, pos)
+			}
+		}
+		e.Restores = append([]history.Pos(nil), e.Restores...)
+		equal(t, "extent", e, Extent{From: e.From, To: e.To, Prev: l.After[e.From-1].Chain, Chain: l.After[e.To].Chain, Time: l.Records[e.To].Time, Restores: restores})
+	}
+	return read
+}
+
+func wantWhole(t *testing.T, s *Store, l *packtest.Log, epoch uint64) {
+	t.Helper()
+	if pos := slices.Index(readable(t, s, l, epoch)[1:], false); pos >= 0 {
+		t.Fatalf("%s/%s lacks position %d", l.Room, l.Replica, pos+1)
+	}
+}
+
+func TestRunsInAnyOrderReadBackWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, random := openOn(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+		logs := []*packtest.Log{packtest.NewLog("r", "a", 1, 7000), packtest.NewLog("r", "b", 1, 7000), packtest.NewLog("q", "a", 2, 90)}
+		var runs []pack.Run
+		for _, l := range logs {
+			for from := history.Pos(1); from <= l.End(); {
+				to := min(l.End(), from+history.Pos(random.IntN(1+random.IntN(400))))
+				runs, from = append(runs, l.Run(1, max(from, 21)-20, to)), to+1
+			}
+		}
+		random.Shuffle(len(runs), reflect.Swapper(runs))
+		for batch := range slices.Chunk(runs, 3) {
+			put(t, s, batch...)
+			time.Sleep(time.Duration(random.IntN(5)) * time.Second)
+		}
+		for _, stage := range []string{"drafts", "blocks"} {
+			for _, l := range logs {
+				wantWhole(t, s, l, 1)
+				equal(t, "extents", len(holdingOf(s, l, 1).Extents), 1)
+				for range 40 {
+					pos := 1 + history.Pos(random.Uint64N(uint64(l.End())))
+					var want history.Checkpoint
+					if pos >= packtest.Interval {
+						want = l.After[pos-pos%packtest.Interval]
+					}
+					equal(t, "checkpoint in "+stage, must(s.Checkpoint(idOf(l, 1), pos)), want)
+					sought := l.Records[pos].Time
+					first := slices.IndexFunc(l.Records, func(r history.Record) bool { return r.Time >= sought })
+					equal(t, "seek in "+stage, must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Unix(0, sought))), history.Pos(first))
+				}
+				equal(t, "seek past the end", must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))), history.Pos(0))
+			}
+			check(s.Flush(t.Context()))
+		}
+		equal(t, "bytes left in the log and in memory", s.Stats().WALBytes+s.Stats().HeldBytes, int64(0))
+	})
+}
+
+func TestFencesAndConflicts(t *testing.T) {
+	s := openOn(t, vfs.NewMem())
+	l, other := packtest.NewLog("r", "a", 1, 100), packtest.NewLog("r", "a", 2, 100)
+	put(t, s, l.Run(1, 1, 50))
+	refused := must(s.Append(t.Context(), packtest.Pack(other.Run(1, 51, 60), other.Run(1, 40, 60), l.Run(1, 51, 55))))
+	equal(t, "conflicts", refused, []Refusal{{0, ErrConflict}, {1, ErrConflict}})
+	check(s.Claim([]Claim{{idOf(l, 2), []byte("second")}}))
+	refused = must(s.Append(t.Context(), packtest.Pack(other.Run(2, 1, 100), l.Run(1, 56, 60))))
+	equal(t, "fenced", refused, []Refusal{{1, ErrFenced}})
+	wantWhole(t, s, other, 2)
+	equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 55)
+
+	forged := l.Run(2, 1, 5)
+	forged.Contents[2] = forged.Contents[3]
+	if _, err := s.Append(t.Context(), packtest.Pack(forged)); !errors.Is(err, pack.ErrChain) {
+		t.Fatalf("a broken chain gave %v", err)
+	}
+}
+
+func TestDeclaredGapsCannotBeFilled(t *testing.T) {
+	s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 200)
+	span := l.Span(1, 101, 110)
+	span.Gap, span.Prev = 30, l.After[70].Chain
+	span.Chain = span.ChainAt(110)
+	put(t, s, pack.FromSpan("r", &span), l.Run(1, 1, 70))
+	equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
+	equal(t, "checkpoint across the gap", must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
+	equal(t, "filling", must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{0, ErrConflict}})
+	put(t, s, l.Run(1, 150, 160))
+	equal(t, "checkpoint across a hole", must(s.Checkpoint(idOf(l, 1), 155)), history.Checkpoint{})
+}
+
+func TestImportAndDrop(t *testing.T) {
+	from, fs, l := openOn(t, vfs.NewMem()), vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 5000)
+	put(t, from, l.Run(1, 1, 5000))
+	to := openOn(t, fs)
+	put(t, to, l.Run(1, 2000, 2100))
+	check(to.Claim([]Claim{{idOf(l, 9), []byte("fence")}}))
+	check(to.Import(everything(from, l, 1)))
+	wantWhole(t, to, l, 1)
+	wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
+
+	equal(t, "dropped against advice", must(to.Drop("r", true, func(Room) bool { return false })), false)
+	equal(t, "dropped", must(to.Drop("r", true, func(Room) bool { return true })), true)
+	check(to.Flush(t.Context()))
+	equal(t, "room", must(to.Room("r")), Room{Logs: []Log{{"a", []Run{{Epoch: 9, Claim: []byte("fence")}}}}})
+	equal(t, "blocks", len(everything(to, l, 1)), 0)
+}
+
+func TestMarksRoomsAndFeed(t *testing.T) {
+	s := openOn(t, vfs.NewMem())
+	_, cursor, complete := s.Changed(Cursor{})
+	equal(t, "complete from nowhere", complete, false)
+	var names []string
+	for i := range 600 {
+		names = append(names, string(bytes.Repeat([]byte{0xff}, i)))
+	}
+	var runs []pack.Run
+	for _, name := range names {
+		runs = append(runs, packtest.NewLog(name, "a", 1, 1).Run(1, 1, 1))
+	}
+	put(t, s, runs...)
+	changed, cursor, _ := s.Changed(cursor)
+	equal(t, "changed", changed, names)
+	var listed []string
+	for name, err := range s.Rooms("") {
+		listed = append(listed, must(name, err))
+	}
+	equal(t, "listed", listed, names)
+
+	newer := source.Mark{Key: "k", Version: 2, Value: []byte("new")}
+	check(s.PutMarks("", []source.Mark{newer, {Key: "gone", Version: 1, Value: []byte("x")}}))
+	check(s.PutMarks("", []source.Mark{{Key: "k", Version: 1, Value: []byte("old")}, {Key: "gone", Version: 2}}))
+	equal(t, "mark", must(s.Mark("", "k")), newer)
+	equal(t, "deleted mark", must(s.Mark("", "gone")), source.Mark{})
+
+	put(t, s, runs[1], packtest.NewLog(names[2], "a", 1, 2).Run(1, 2, 2))
+	changed, _, _ = s.Changed(cursor)
+	equal(t, "changed again", changed, names[2:3])
+}
+
+func TestIdleRoomsLeaveMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 20)
+		put(t, s, l.Run(1, 1, 10))
+		time.Sleep(3 * time.Minute)
+		equal(t, "resident", s.resident("r", false), (*room)(nil))
+		put(t, s, l.Run(1, 11, 20))
+		wantWhole(t, s, l, 1)
+	})
+}
+
+func TestRetentionCutsAtCheckpointsAndFreesSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 300)
+		put(t, s, l.Run(1, 1, 100))
+		time.Sleep(30 * time.Minute)
+		put(t, s, l.Run(2, 91, 110)) // it supersedes a tail, and has no checkpoint of its own
+		time.Sleep(20 * time.Minute)
+		put(t, s, l.Run(2, 111, 300))
+		equal(t, "expired early", holdingOf(s, l, 1).Expired, history.Pos(0))
+
+		time.Sleep(15 * time.Minute)
+		equal(t, "first run", holdingOf(s, l, 1).Expired, history.Pos(100))
+		equal(t, "floor where the second run begins", must(s.Checkpoint(idOf(l, 1), 90)), l.After[90])
+		time.Sleep(30 * time.Minute)
+		equal(t, "second run", holdingOf(s, l, 2).Expired, history.Pos(110))
+		equal(t, "floor", must(s.Checkpoint(idOf(l, 2), 120)), l.After[110])
+		equal(t, "first readable", slices.Index(readable(t, s, l, 2), true), 111)
+
+		time.Sleep(30 * time.Minute)
+		put(t, s, l.Run(2, 250, 300))
+		h := holdingOf(s, l, 2)
+		equal(t, "at last", []int{int(h.Expired), len(h.Extents), len(h.Damaged)}, []int{300, 0, 0})
+		equal(t, "last floor", must(s.Checkpoint(idOf(l, 2), 300)), l.After[300])
+		equal(t, "files", len(must(s.options.FS.List("data/blocks"))), 0)
+	})
+}

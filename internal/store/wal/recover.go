@@ -1,0 +1,106 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/frame"
+)
+
+// Replay receives an entry, which is valid only until it returns.
+type Replay func(commit uint64, kind byte, entry []byte) error
+
+// Open replays the commits from the given number on, and returns the log,
+// ready for more. Lost counts the acknowledged commits that it couldn't read.
+func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint64, err error) {
+	l = &Log{fs: fs, dir: dir, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	if err := l.listFiles(); err != nil {
+		return nil, 0, err
+	}
+	if from == 0 && len(l.files) > 0 {
+		from = l.files[0].first
+	}
+	l.commits.Store(max(from, 1) - 1)
+	reach := func(commit uint64) {
+		if commit > l.Commits() {
+			lost += commit - l.Commits()
+			l.commits.Store(commit)
+		}
+	}
+	for i := range l.files {
+		reach(l.files[i].first - 1)
+		err := l.readFile(&l.files[i], func(f frame.Frame) error {
+			if f.Tag <= l.Commits() {
+				return nil
+			}
+			reach(f.Tag - 1)
+			l.commits.Add(1)
+			return replayCommit(f, replay)
+		})
+		if err != nil {
+			return nil, 0, fmt.Errorf("replaying %s: %w", l.path(l.files[i].first), err)
+		}
+	}
+	if err := l.startFile(); err != nil {
+		return nil, 0, err
+	}
+	go l.writeGroups()
+	return l, lost, nil
+}
+
+func (l *Log) listFiles() error {
+	if err := disk.MakeDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	names, err := l.fs.List(l.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if first, err := strconv.ParseUint(strings.TrimSuffix(name, ".wal"), 10, 64); err == nil && first > 0 {
+			l.files = append(l.files, file{first: first})
+		}
+	}
+	return err
+}
+
+func (l *Log) readFile(f *file, visit func(frame.Frame) error) error {
+	opened, err := l.fs.Open(l.path(f.first))
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	// A killed process may have left a commit that can be read but isn't durable yet.
+	if err := opened.Sync(); err != nil {
+		return err
+	}
+	info, err := opened.Stat()
+	if err != nil {
+		return err
+	}
+	f.size = info.Size()
+	for found, err := range frame.Scan(opened, 0, f.size) {
+		if err == nil {
+			err = visit(found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func replayCommit(f frame.Frame, replay Replay) error {
+	for in := field.NewReader(f.Payload); !in.Done(); {
+		kind, entry := in.Byte(), in.Bytes()
+		if in.Failed() {
+			return fmt.Errorf("commit %d is malformed", f.Tag)
+		}
+		if err := replay(f.Tag, kind, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
