@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/squeeze"
 )
 
 // Decoder opens packs. The zero value is ready. What it returns, names and
@@ -56,9 +55,7 @@ func (d *Decoder) Open(pack []byte) ([]Run, error) {
 	if in.Failed() || count > MaxRecords {
 		return nil, ErrMalformed
 	}
-	decompressor := decompressors.Get().(*zstd.Decoder)
-	body, err := decompressor.DecodeAll(in.Rest(), d.body[:0])
-	decompressors.Put(decompressor)
+	body, err := squeeze.Expand(d.body, in.Rest(), MaxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

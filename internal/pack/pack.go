@@ -22,13 +22,11 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/squeeze"
 )
 
 const (
@@ -167,22 +165,7 @@ func (b *Builder) Finish(dst []byte) []byte {
 	dst = append(append(dst, version), b.seal[:]...)
 	dst = append(binary.AppendUvarint(dst, uint64(b.Runs())), b.prevs...)
 	b.body = append(field.Text(b.body[:0], b.heads), b.contents...)
-	compressor := compressors.Get().(*zstd.Encoder)
-	dst = compressor.EncodeAll(b.body, dst)
-	compressors.Put(compressor)
+	dst = squeeze.Append(dst, b.body)
 	*b = Builder{prevs: b.prevs[:0], heads: b.heads[:0], contents: b.contents[:0], body: b.body}
 	return dst
 }
-
-// Neither constructor can fail with these options.
-var (
-	compressors = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(1<<20), zstd.WithSingleSegment(true))
-		return e
-	}}
-	decompressors = sync.Pool{New: func() any {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBytes))
-		return d
-	}}
-)

@@ -1,0 +1,58 @@
+// Package squeeze is zstd at its fastest level, for whole buffers.
+//
+// Its state is shared by the process, so it must hold no channel that was made
+// inside a testing/synctest bubble. That is why the decoder is made at start-up,
+// and why encoders are used as streams: EncodeAll makes a channel on first use.
+package squeeze
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// ErrTooLarge reports data that would expand past the caller's limit.
+var ErrTooLarge = errors.New("compressed data is too large")
+
+// Neither constructor can fail with these options.
+var (
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+	encoders   = sync.Pool{New: func() any {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
+		return e
+	}}
+)
+
+// Append appends plain as one checksummed zstd frame.
+func Append(dst, plain []byte) []byte {
+	out, encoder := bytes.NewBuffer(dst), encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	encoder.ResetContentSize(out, int64(len(plain)))
+	_, _ = encoder.Write(plain) // a bytes.Buffer takes everything
+	_ = encoder.Close()
+	return out.Bytes()
+}
+
+// Expand is the inverse of Append. It uses buffer if that has room.
+func Expand(buffer, squeezed []byte, limit int) ([]byte, error) {
+	const (
+		unstated = 256 // a frame may leave out a size below this
+		slack    = 64  // lets the decoder copy in wide steps
+	)
+	var header zstd.Header
+	if err := header.Decode(squeezed); err != nil {
+		return nil, err
+	}
+	if header.FrameContentSize > uint64(limit) {
+		return nil, ErrTooLarge
+	}
+	plain, err := decoder.DecodeAll(squeezed, slices.Grow(buffer[:0], max(int(header.FrameContentSize), unstated)+slack))
+	if len(plain) > limit {
+		return nil, ErrTooLarge
+	}
+	return plain, err
+}
