@@ -77,7 +77,7 @@ func TestPowerLossAtAnyWrite(t *testing.T) {
 			crashes := make(chan crash, 1000)
 			var ops atomic.Uint64
 			s := openOn(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if n := ops.Add(1); op.Kind.ReadOrWrite() == errorfs.OpIsWrite && n%23 == seed {
+				if n := ops.Add(1); op.Kind.ReadOrWrite() == errorfs.OpIsWrite && n%7 == seed {
 					holds := w.promised()
 					crashes <- crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(n%3) * 50, RNG: rand.New(rand.NewPCG(seed, n))}), holds}
 				}
@@ -112,7 +112,7 @@ func TestFailingDiskAcknowledgesNothing(t *testing.T) {
 				}
 				return nil
 			})))
-			countdown.Store(1 + random.Int64N(300))
+			countdown.Store(1 + random.Int64N(130))
 			if err := w.run(t, s, random); err != nil && !errors.Is(err, ErrFailed) || err == nil && seed%2 == 0 {
 				t.Fatalf("seed %d: the workload ended with %v", seed, err)
 			}
@@ -137,11 +137,16 @@ func TestFullDiskRefusesUntilSpaceIsFreed(t *testing.T) {
 	})
 }
 
-// rewrite changes the first file in a folder that has the suffix, and returns what it held.
-func rewrite(fs disk.FS, dir, suffix string, change func([]byte) []byte) []byte {
+// first returns the first file in a folder that has the suffix.
+func first(fs disk.FS, dir, suffix string) string {
 	names := must(fs.List(dir))
 	slices.Sort(names)
-	path := fs.PathJoin(dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })])
+	return fs.PathJoin(dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })])
+}
+
+// rewrite changes that file, and returns what it held.
+func rewrite(fs disk.FS, dir, suffix string, change func([]byte) []byte) []byte {
+	path := first(fs, dir, suffix)
 	file := must(fs.Open(path))
 	old := must(io.ReadAll(file))
 	check(file.Close())
@@ -222,6 +227,7 @@ func TestIndexIsBuiltAgain(t *testing.T) {
 	l := packtest.NewLog("r", "a", 1, 3000)
 	for name, harm := range map[string]func(disk.FS){
 		"deleted":        func(fs disk.FS) { check(fs.RemoveAll("data/index")) },
+		"deleted table":  func(fs disk.FS) { check(fs.Remove(first(fs, "data/index", ".sst"))) },
 		"rotten table":   func(fs disk.FS) { rewrite(fs, "data/index", ".sst", flip(0)) },
 		"shortened file": func(fs disk.FS) { rewrite(fs, "data/index", ".sst", func(b []byte) []byte { return b[:9] }) },
 	} {

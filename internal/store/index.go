@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -57,7 +58,16 @@ func (s *Store) openIndex() error {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(s.path(indexDir), options)
 	s.index = index{db}
+	if pebble.IsCorruptionError(err) || (err != nil && lostTable(err.Error())) {
+		return fmt.Errorf("%w: %w", errIndex, err)
+	}
 	return err
+}
+
+// lostTable recognizes a missing or shortened table, which Pebble reports in words only.
+func lostTable(message string) bool {
+	return slices.ContainsFunc([]string{"object size mismatch", "unknown to the objstorage provider"},
+		func(words string) bool { return strings.Contains(message, words) })
 }
 
 // patientFS keeps Pebble, which retries a failed flush at once and for ever,
