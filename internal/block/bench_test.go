@@ -2,6 +2,7 @@ package block
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,9 +36,29 @@ func (w workload) spans(t testing.TB) (blocks [][]history.Span, records int) {
 	w.config.Events, w.config.Start = uint64(2*youth), time.Unix(1_800_000_000, 0)
 	src, logs := simulate(t, w.config, w.events)
 	for from := youth; from < 2*youth; from += w.events {
-		blocks = append(blocks, readAll(t, src, logs, from+1, from+w.events))
+		blocks = append(blocks, repacked(readAll(t, src, logs, from+1, from+w.events)))
 	}
 	return blocks, youth * w.config.Replicas
+}
+
+// repacked lays records out in memory as a node does that has read them from its log.
+func repacked(spans []history.Span) []history.Span {
+	for i, span := range spans {
+		content, ends, parents, changes := []byte(nil), []int{0}, 0, 0
+		for _, r := range span.Records {
+			content = r.AppendContent(content)
+			ends, parents, changes = append(ends, len(content)), parents+len(r.Parents), changes+len(r.Changes)
+		}
+		records, allParents, allChanges := slices.Clone(span.Records), make([]history.ID, parents), make([]history.Change, changes)
+		for j := range records {
+			r := &records[j]
+			r.Parents, r.Changes = allParents[:0], allChanges[:0]
+			must(0, r.ReadContent(content[ends[j]:ends[j+1]]))
+			allParents, allChanges = allParents[len(r.Parents):], allChanges[len(r.Changes):]
+		}
+		spans[i].Records = records
+	}
+	return spans
 }
 
 func reportPerRecord(b *testing.B, records int) {

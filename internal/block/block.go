@@ -37,6 +37,8 @@ const (
 // ErrDamaged reports bytes that are not a block as it was written.
 var ErrDamaged = errors.New("damaged block")
 
+var errTooLarge = errors.New("too much history for one block")
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Source is what a source.Source also implements if it holds blocks, so that
@@ -67,10 +69,14 @@ func Append(b []byte, room string, spans []history.Span) ([]byte, error) {
 	if err != nil {
 		return b, err
 	}
+	e := encoders.Get().(*encoder)
+	defer e.release()
+	if !e.putSpans(spans) {
+		return b, errTooLarge
+	}
 	start := len(b)
 	b = appendHeader(append(b, version), room, extents)
-	b = appendCheckpoints(b, spans)
-	b = appendRecords(b, spans)
+	b = e.appendRecords(e.appendCheckpoints(b, spans))
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli)), nil
 }
 

@@ -9,19 +9,23 @@ import (
 
 // The checkpoints of all spans form one section, since their cuts are alike.
 // Each is a length and then history.Checkpoint's own encoding.
-func appendCheckpoints(b []byte, spans []history.Span) []byte {
+func (c *compressor) appendCheckpoints(b []byte, spans []history.Span) []byte {
 	var plain, one []byte
 	for i := range spans {
-		for _, c := range spans[i].Checkpoints {
-			one, _ = c.AppendBinary(one[:0])
+		for _, checkpoint := range spans[i].Checkpoints {
+			one, _ = checkpoint.AppendBinary(one[:0])
 			plain = field.Text(plain, one)
 		}
 	}
-	return appendSection(b, plain, true)
+	return c.appendSection(b, plain, true)
 }
 
 func (b *Block) readCheckpoints() ([][]history.Checkpoint, error) {
-	in := b.checkpoints.expand()
+	plain, err := b.checkpoints.expand(nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	in := field.NewReader(plain)
 	checkpoints := make([][]history.Checkpoint, len(b.Extents))
 	for i := range b.Extents {
 		for _, pos := range b.Extents[i].Checkpoints {

@@ -3,6 +3,7 @@ package block
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"example.com/splitpoint/history"
@@ -13,6 +14,7 @@ import (
 // them, and notes a failure by failing one.
 type decoder struct {
 	columns [columnCount]field.Reader
+	buffers [columnCount][]byte
 	clock   clock
 
 	events    []event
@@ -37,13 +39,16 @@ type decoder struct {
 	payload, before, value slotted
 }
 
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
+
 // readRecords fills in the spans' records, and reports whether they were well formed.
 func readRecords(encoded []byte, extents []Extent, spans []history.Span) bool {
 	count := 0
 	for i := range extents {
 		count += extents[i].Len()
 	}
-	d := new(decoder)
+	d := decoders.Get().(*decoder)
+	defer d.release()
 	if !d.start(field.NewReader(encoded), count) {
 		return false
 	}
@@ -67,18 +72,32 @@ func (d *decoder) start(in field.Reader, records int) bool {
 	clockWord, events, parents, changes, text := in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	d.clock = clock{unit: int64(clockWord >> 1), followsEvents: clockWord&1 != 0}
 	for i := range d.columns {
-		d.columns[i] = readSection(&in).expand()
+		plain, err := readSection(&in).expand(d.buffers[i])
+		if d.columns[i] = field.NewReader(plain); err != nil {
+			return false
+		}
+		if i < namesColumn && len(plain) < keptBytes/columnCount { // the records point into the others
+			d.buffers[i] = plain
+		}
 	}
 	size := func(column int) uint64 { return uint64(len(d.columns[column].Rest())) }
 	if !in.Done() || d.clock.unit == 0 || text > MaxContentBytes || uint64(records) > size(flagsColumn) ||
 		events > size(countsColumn) || parents > size(parentsColumn) || changes > size(flagsColumn) {
 		return false
 	}
-	d.events, d.eventKeys = make([]event, 0, events), make([]uint32, 0, events+events/4)
-	d.keys, d.origins = make([]keyValues, 0, min(events, events/3+32)), make([]origin, 0, min(events, events/4+16))
+	d.events = slices.Grow(d.events, int(events))
 	d.parents, d.changes = make([]history.ID, 0, parents), make([]history.Change, 0, changes)
 	d.text, d.textLimit = make([]byte, 0, min(text, 16<<20)), int(text)
 	return true
+}
+
+// release lets go of the records, and keeps the space.
+func (d *decoder) release() {
+	*d = decoder{
+		buffers: d.buffers, events: emptied(d.events), eventKeys: d.eventKeys[:0], origins: emptied(d.origins),
+		keys: emptied(d.keys), templates: emptied(d.templates), steps: emptied(d.steps),
+	}
+	decoders.Put(d)
 }
 
 func (d *decoder) fail() { d.columns[flagsColumn].Fail() }

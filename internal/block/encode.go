@@ -13,6 +13,7 @@ import (
 // encoder spreads records over the columns. Its decoder twin makes the same
 // predictions in the same order.
 type encoder struct {
+	compressor
 	columns [columnCount][]byte
 	clock   clock
 
@@ -27,20 +28,22 @@ type encoder struct {
 	span      int             // from 1
 	lastEvent int             // of the record before
 	usual     *history.Record // the last unusual record
-	sizes     struct{ parents, changes, text int }
+	sizes     sizes
 
 	recent                 recentNumbers
 	payload, before, value slotted
 	templateText, id       []byte
 }
 
-// An encoder that has grown past this is not kept for the next block.
-const keptEncoderBytes = 8 << 20
+// An encoder or decoder whose columns have grown past this is not kept for the next block.
+const keptBytes = 8 << 20
+
+type sizes struct{ parents, changes, text int }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
-func appendRecords(b []byte, spans []history.Span) []byte {
-	e := encoders.Get().(*encoder)
+// putSpans reports whether the spans fit in a block.
+func (e *encoder) putSpans(spans []history.Span) bool {
 	e.start(spans)
 	for _, span := range spans {
 		e.span, e.lastEvent = e.span+1, -1
@@ -49,12 +52,22 @@ func appendRecords(b []byte, spans []history.Span) []byte {
 			e.putRecord(&span.Records[i], i == len(span.Records)-1)
 		}
 	}
+	return e.sizes.text <= MaxContentBytes && e.columnBytes() <= MaxContentBytes
+}
+
+func (e *encoder) columnBytes() (size int) {
+	for _, column := range e.columns {
+		size += len(column)
+	}
+	return size
+}
+
+func (e *encoder) appendRecords(b []byte) []byte {
 	b = field.Uints(b, uint64(e.clock.unit)<<1|uint64(flagIf(e.clock.followsEvents, 1)),
 		uint64(len(e.events)), uint64(e.sizes.parents), uint64(e.sizes.changes), uint64(e.sizes.text))
 	for i, column := range e.columns {
-		b = appendSection(b, column, i >= namesColumn)
+		b = e.appendSection(b, column, i >= namesColumn)
 	}
-	e.release()
 	return b
 }
 
@@ -72,7 +85,7 @@ func (e *encoder) start(spans []history.Span) {
 
 // release lets go of the caller's records, and keeps the space.
 func (e *encoder) release() {
-	if cap(e.columns[textColumn])+cap(e.columns[namesColumn])+cap(e.templateText) > keptEncoderBytes {
+	if e.columnBytes() > keptBytes {
 		return
 	}
 	for i := range e.columns {
@@ -81,7 +94,7 @@ func (e *encoder) release() {
 	e.events, e.origins, e.keys, e.templates = emptied(e.events), emptied(e.origins), emptied(e.keys), emptied(e.templates)
 	e.eventKeys, e.templateText = e.eventKeys[:0], e.templateText[:0]
 	e.payload.text, e.before.text, e.value.text, e.usual = nil, nil, nil, nil
-	e.span, e.sizes, e.recent = 0, struct{ parents, changes, text int }{}, recentNumbers{}
+	e.span, e.sizes, e.recent = 0, sizes{}, recentNumbers{}
 	encoders.Put(e)
 }
 

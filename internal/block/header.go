@@ -2,7 +2,6 @@ package block
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"example.com/splitpoint/history"
@@ -33,7 +32,7 @@ func (e *Extent) Len() int { return int(e.Last-e.First) + 1 }
 // describe returns the spans' extents, or says why a block can't hold them.
 func describe(spans []history.Span) ([]Extent, error) {
 	extents := make([]Extent, len(spans))
-	records, content := 0, 0
+	records, cuts := 0, 0
 	for i := range spans {
 		span := &spans[i]
 		if len(span.Records) == 0 || span.First() == 0 || span.Last() > history.MaxPos {
@@ -53,7 +52,6 @@ func describe(spans []history.Span) ([]Extent, error) {
 				e.Restores = append(e.Restores, r.Pos)
 			}
 			e.LastTime, e.MaxTime = r.Time, max(e.MaxTime, r.Time)
-			content += ContentBytes(r)
 		}
 		next := e.First
 		for _, c := range span.Checkpoints {
@@ -61,12 +59,12 @@ func describe(spans []history.Span) ([]Extent, error) {
 				return nil, fmt.Errorf("the checkpoint of replica %q at %d is out of order or outside its span", span.Replica, c.Pos)
 			}
 			e.Checkpoints, next = append(e.Checkpoints, c.Pos), c.Pos+1
-			content += len(c.Cut)
+			cuts += len(c.Cut)
 		}
 		records += len(span.Records)
 	}
-	if records > MaxRecords || content > MaxContentBytes {
-		return nil, errors.New("too much history for one block")
+	if records > MaxRecords || cuts > MaxContentBytes {
+		return nil, errTooLarge
 	}
 	return extents, nil
 }
@@ -75,8 +73,8 @@ func hasSoundKind(kind history.Kind, extra *history.Extra) bool {
 	return kind == history.Event || kind <= history.Check && extra != nil
 }
 
-// ContentBytes estimates a record's size before compression, as it counts
-// toward MaxContentBytes.
+// ContentBytes estimates a record's size before compression. A block has room
+// for any records that add up to a quarter of MaxContentBytes.
 func ContentBytes(r *history.Record) int {
 	const perItem = 16
 	size := len(r.ID.Origin) + len(r.Payload)

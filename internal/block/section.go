@@ -1,8 +1,8 @@
 package block
 
 import (
-	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
@@ -11,116 +11,147 @@ import (
 	"example.com/splitpoint/internal/field"
 )
 
-// A section is bytes, compressed in whichever way is worth its set-up cost:
+// A section is bytes, compressed in whichever way is worth its set-up:
 //
 //	length<<2 | method   a varint
-//	plain length         a varint, for Huffman only
+//	plain length         a varint, for the two Huffman codes only
 //	data                 length bytes
 type section struct {
-	method    uint64
+	method    method
 	plainSize uint64
 	data      []byte
 }
 
+type method uint8
+
 const (
-	asIs = iota
-	byHuffman
+	asIs      method = iota
+	byOwnCode        // a huff0 table, and one stream
+	byTextCode
 	byZstd
 )
 
-// The least plain bytes that repay a method's tables, in size and in time.
-var (
-	huffmanFromBytes = 128
-	zstdFromBytes    = 4096
+// The sizes from which a method repays its set-up, in bytes and in time.
+const (
+	textCodeFromBytes = 16
+	ownCodeFromBytes  = 512
+	zstdFromBytes     = 2048
 )
 
-// compressor is scratch space for one goroutine.
-type compressor struct {
-	huffman huff0.Scratch
-	zstd    *zstd.Encoder
-	out     []byte
-}
+// textCode is a huff0 table for English words among JSON's digits and
+// punctuation. Short text can't pay for a table of its own. It is part of the
+// format, and can never change.
+const textCode = "\x48\x10\x90\x55\xd8\x04\x00\x0c\x00\x0c\x00\x0c\x00\x0c\x00\x0c\x00\x0c\x00\x0c\x40\xaa\xf4\xe9\xa9\xc9\x94\xf2" +
+	"\x93\x4c\x22\xff\xcf\x24\xe2\xbb\x9b\x67\xdc\xb7\x6d\x03\x72\x83\x09\x99\x1b\xbe\xd1\xe4\x3e\x26\x45\x76\x77\x77" +
+	"\xb7\xeb\xbb\x77\xc4\x3f\xe6\x0b\x48\x06\x90\xd8\xb6\x6d\xdb\x6c\x0b"
 
 var (
-	compressors  = sync.Pool{New: func() any { return new(compressor) }}
-	decompressor = sync.OnceValue(func() *zstd.Decoder {
-		z, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxContentBytes)) // fails only on wrong options
+	textTable = sync.OnceValue(func() *huff0.Scratch {
+		table, _, err := huff0.ReadTable([]byte(textCode), nil)
+		if err != nil {
+			panic(err)
+		}
+		return table
+	})
+	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+		z, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxContentBytes))
+		if err != nil {
+			panic(err)
+		}
 		return z
 	})
 	huffmanTables = sync.Pool{New: func() any { return new(huff0.Scratch) }}
 )
 
-// appendSection appends plain as a section. Repeats says that it may repeat
-// strings, and isn't only skewed in its bytes.
-func appendSection(b, plain []byte, repeats bool) []byte {
-	if len(plain) >= huffmanFromBytes {
-		c := compressors.Get().(*compressor)
-		defer compressors.Put(c)
-		method, data := c.compress(plain, repeats)
-		if method == byHuffman {
-			return append(field.Uints(b, uint64(len(data))<<2|method, uint64(len(plain))), data...)
-		}
-		if method == byZstd && len(data) < len(plain) {
-			return append(field.Uints(b, uint64(len(data))<<2|method), data...)
-		}
-	}
-	return append(field.Uints(b, uint64(len(plain))<<2|asIs), plain...)
+// compressor writes sections, on one goroutine.
+type compressor struct {
+	own, text *huff0.Scratch
+	zstd      *zstd.Encoder
+	out       []byte
 }
 
-func (c *compressor) compress(plain []byte, repeats bool) (method uint64, data []byte) {
-	if len(plain) <= huff0.BlockSizeMax && (!repeats || len(plain) < zstdFromBytes) {
-		c.huffman.Reuse = huff0.ReusePolicyNone
-		data, _, err := huff0.Compress1X(plain, &c.huffman)
-		if err == nil {
-			return byHuffman, data
-		}
-		if !errors.Is(err, huff0.ErrUseRLE) {
-			return asIs, nil
+// appendSection appends plain, which is either text or varints.
+func (c *compressor) appendSection(b, plain []byte, isText bool) []byte {
+	method, data := c.compress(plain, isText)
+	if len(data) >= len(plain) {
+		method, data = asIs, plain
+	}
+	b = field.Uints(b, uint64(len(data))<<2|uint64(method))
+	if method == byOwnCode || method == byTextCode {
+		b = field.Uints(b, uint64(len(plain)))
+	}
+	return append(b, data...)
+}
+
+func (c *compressor) compress(plain []byte, isText bool) (method, []byte) {
+	if c.own == nil {
+		c.own, c.text = &huff0.Scratch{Reuse: huff0.ReusePolicyNone}, &huff0.Scratch{Reuse: huff0.ReusePolicyMust}
+		c.text.TransferCTable(textTable())
+	}
+	if len(plain) > huff0.BlockSizeMax || isText && len(plain) >= zstdFromBytes {
+		return byZstd, c.byZstd(plain)
+	}
+	if isText && len(plain) >= textCodeFromBytes {
+		if data, _, err := huff0.Compress1X(plain, c.text); err == nil {
+			return byTextCode, data
 		}
 	}
+	if len(plain) >= ownCodeFromBytes {
+		data, _, err := huff0.Compress1X(plain, c.own)
+		if err == nil {
+			return byOwnCode, data
+		}
+		if errors.Is(err, huff0.ErrUseRLE) {
+			return byZstd, c.byZstd(plain)
+		}
+	}
+	return asIs, plain
+}
+
+func (c *compressor) byZstd(plain []byte) []byte {
 	if c.zstd == nil {
-		c.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true)) // fails only on wrong options
+		var err error
+		c.zstd, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true))
+		if err != nil {
+			panic(err)
+		}
 	}
 	c.out = c.zstd.EncodeAll(plain, c.out[:0])
-	return byZstd, c.out
+	return c.out
 }
 
 func readSection(in *field.Reader) section {
 	head := in.Uint()
-	s := section{method: head & 3}
-	if s.method == byHuffman {
+	s := section{method: method(head & 3)}
+	if s.method == byOwnCode || s.method == byTextCode {
 		s.plainSize = in.Uint()
 	}
 	s.data = in.Take(int(head >> 2))
 	return s
 }
 
-// expand returns a reader of the plain bytes, which don't alias the section.
-func (s section) expand() field.Reader {
-	plain, err := s.plain()
-	in := field.NewReader(plain)
-	if err != nil {
-		in.Fail()
-	}
-	return in
-}
-
-func (s section) plain() ([]byte, error) {
+// expand returns the plain bytes, in buffer if that has room.
+func (s section) expand(buffer []byte) ([]byte, error) {
 	switch {
 	case s.method == asIs:
-		return bytes.Clone(s.data), nil
+		return append(buffer[:0], s.data...), nil
 	case s.method == byZstd:
-		return decompressor().DecodeAll(s.data, nil)
-	case s.method == byHuffman && s.plainSize <= huff0.BlockSizeMax:
-		scratch := huffmanTables.Get().(*huff0.Scratch)
-		defer huffmanTables.Put(scratch)
-		table, data, err := huff0.ReadTable(s.data, scratch)
-		if err != nil {
-			return nil, err
-		}
-		return table.Decoder().Decompress1X(make([]byte, 0, s.plainSize), data)
-	default:
+		return zstdDecoder().DecodeAll(s.data, buffer[:0])
+	case s.plainSize > huff0.BlockSizeMax:
 		return nil, ErrDamaged
 	}
+	table, data := textTable(), s.data
+	if s.method == byOwnCode {
+		scratch := huffmanTables.Get().(*huff0.Scratch)
+		defer huffmanTables.Put(scratch)
+		var err error
+		if table, data, err = huff0.ReadTable(data, scratch); err != nil {
+			return nil, err
+		}
+	}
+	// The capacity tells huff0 the plain size.
+	buffer = slices.Grow(buffer[:0], int(s.plainSize))
+	plain, err := table.Decoder().Decompress1X(buffer[:0:s.plainSize], data)
+	return append(buffer, plain...), err
 }
