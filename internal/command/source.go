@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/archive"
+	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -90,8 +91,8 @@ func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
 	return openFile(ctx, from.local)
 }
 
-func openCluster(_ context.Context, _ string) (openedSource, error) {
-	return nil, errors.ErrUnsupported
+func openCluster(_ context.Context, path string) (openedSource, error) {
+	return client.Load(path)
 }
 
 // openFolder opens a folder that `record --local` wrote, or a node's data.

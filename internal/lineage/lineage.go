@@ -38,8 +38,7 @@ type Log struct {
 	// a later run took over. Unless they equal the log's own, it is forked there.
 	Rivals []Piece
 
-	expiries []history.Pos
-	broken   Set
+	broken Set
 }
 
 // Piece is the stretch of a log that one run supplies.
@@ -63,7 +62,6 @@ func Resolve(answers []Answer) []*Log {
 			if !found {
 				logs = slices.Insert(logs, i, &Log{Replica: held.Replica})
 			}
-			logs[i].expiries = append(logs[i].expiries, held.Expired)
 			for r := range held.Runs {
 				logs[i].run(held.Runs[r].Claim.Epoch).add(answer.Node, &held.Runs[r])
 			}
@@ -71,7 +69,6 @@ func Resolve(answers []Answer) []*Log {
 	}
 	for _, log := range logs {
 		log.trace()
-		log.settleExpiry()
 	}
 	return logs
 }
@@ -128,6 +125,7 @@ func (l *Log) trace() {
 		}
 		if to > base.Pos {
 			l.Pieces = append(l.Pieces, Piece{Run: run, From: base.Pos + 1, To: to})
+			l.Expired = max(l.Expired, min(to, run.expired()))
 		}
 		if from := run.firstBreak(); from > 0 {
 			l.broken = l.broken.Union(Between(from, max(from, to)))
@@ -152,25 +150,12 @@ func (l *Log) findRivals(later *Run) {
 	}
 }
 
-// settleExpiry keeps as much as any node still can serve, since nodes expire
-// records at different moments, and by clocks that may be wrong.
-func (l *Log) settleExpiry() {
-	slices.Sort(l.expiries)
-	latest := l.expiries[len(l.expiries)-1]
-	for _, l.Expired = range l.expiries {
-		if l.Expired == latest || len(l.Holes().Intersect(Between(0, latest))) == 0 {
-			break
-		}
-	}
-	l.Expired = min(l.Expired, l.End)
-}
-
 // Holes returns the retained positions that were captured, but that none of the
 // nodes can serve.
 func (l *Log) Holes() Set {
 	var holes Set
 	for _, p := range l.Pieces {
-		holes = append(holes, Between(max(p.From, l.Expired+1), p.To).Without(p.Run.Held).Without(p.Run.gaps)...)
+		holes = append(holes, p.Run.holes(max(p.From, l.Expired+1), p.To)...)
 	}
 	return holes
 }

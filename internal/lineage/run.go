@@ -23,8 +23,9 @@ type Run struct {
 
 // Copy is the part of a run that one node can serve.
 type Copy struct {
-	Node string
-	Held Set
+	Node    string
+	Held    Set
+	Expired history.Pos
 }
 
 // link is someone's word on the chain hash after a position.
@@ -36,7 +37,7 @@ type link struct {
 func (r *Run) add(node string, held *protocol.Run) {
 	r.Claim = r.Merge(held.Claim)
 	readable := Readable(held)
-	r.Copies = append(r.Copies, Copy{Node: node, Held: readable})
+	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired})
 	r.Held = r.Held.Union(readable)
 	r.damaged = r.damaged.Union(held.Damaged)
 	r.restores = append(r.restores, held.Restores...)
@@ -64,6 +65,27 @@ func (r *Run) firstBreak() history.Pos {
 		}
 	}
 	return 0
+}
+
+// holes returns the positions in a range that were captured, but that no node can serve.
+func (r *Run) holes(from, to history.Pos) Set {
+	return Between(from, to).Without(r.Held).Without(r.gaps)
+}
+
+// expired keeps as much as the nodes still can serve, since they expire records
+// at different moments, and by clocks that may be wrong.
+func (r *Run) expired() history.Pos {
+	var latest history.Pos
+	for _, c := range r.Copies {
+		latest = max(latest, c.Expired)
+	}
+	earliest := latest
+	for _, c := range r.Copies {
+		if c.Expired < earliest && len(r.holes(max(c.Expired, r.Base.Pos)+1, latest)) == 0 {
+			earliest = c.Expired
+		}
+	}
+	return earliest
 }
 
 // Scarce returns those of the given positions that fewer than so many nodes hold.

@@ -75,6 +75,15 @@ func (s Set) Size() (size uint64) {
 	return size
 }
 
+// Parts returns the positions as parts of a run.
+func (s Set) Parts(log protocol.LogID, epoch uint64) []protocol.Part {
+	parts := make([]protocol.Part, len(s))
+	for i, r := range s {
+		parts[i] = protocol.Part{Log: log, Epoch: epoch, From: r.From, To: r.To}
+	}
+	return parts
+}
+
 // search returns the index of the first interval that reaches pos.
 func (s Set) search(pos history.Pos) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].To >= pos })

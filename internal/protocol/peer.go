@@ -16,9 +16,10 @@ var (
 	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
-	Greet     = method[uint64, Greeting](44, "greet", cluster.RoleNode, 256)
-	Status    = method[None, NodeStatus](45, "status", readers, 256)
-	Verify    = method[None, Verified](46, "verify", readers, 256)
+	// Witness has a peer note the caller's wear, and returns the most that it has seen.
+	Witness = method[Wear, Wear](44, "witness", cluster.RoleNode, 256)
+	Status  = method[None, NodeStatus](45, "status", readers, 256)
+	Verify  = method[None, Verified](46, "verify", readers, 256)
 )
 
 // LogClaim is a claim with its log.
@@ -34,13 +35,19 @@ type FetchRequest struct {
 	Parts []Part
 }
 
-// InventoryReply is a ChangesReply with digests, of the rooms for which the
-// asking node is a candidate.
+// Cursor is a place in one node's feed of changed rooms. The zero Cursor, like
+// one that the node no longer knows, starts with all its rooms.
+type Cursor struct {
+	Life, Serial uint64
+	From         string // while all rooms are being listed, the next name
+}
+
+// InventoryReply lists the changed rooms for which the asking node is a candidate.
 type InventoryReply struct {
-	Map   uint64 // the version of the node's map, before it looked
-	Rooms []Summary
-	Next  Cursor
-	More  bool
+	Map    uint64 // the version of the node's map, before it looked
+	Behind bool   // its disk may lack what it has acknowledged
+	Rooms  []Summary
+	Next   Cursor // if it has a From, ask again at once
 }
 
 // Summary digests what a node holds of a room. A digest of nothing is zero.
@@ -50,11 +57,16 @@ type Summary struct {
 	Claims, Records uint64
 }
 
-// Greeting answers a node that says how many commits its disk has seen.
-type Greeting struct {
-	// Behind says that the node has once named a higher count, so that its disk
-	// must be an old or an empty one.
-	Behind bool
+// Wear tells states of one node's disk apart: a later one has more. A node that
+// starts with less than it once showed has an old or an empty disk.
+type Wear struct {
+	Generation uint64 // grows each time that the node has caught up
+	Commits    uint64
+}
+
+// Less reports whether w is the earlier.
+func (w Wear) Less(other Wear) bool {
+	return w.Generation < other.Generation || (w.Generation == other.Generation && w.Commits < other.Commits)
 }
 
 // NodeStatus is a node's account of itself.

@@ -18,7 +18,6 @@ var (
 	Checkpoint = method[[]Part, history.Checkpoint](23, "checkpoint", readers, maxBatchBytes)
 	Seek       = method[SeekRequest, history.Pos](24, "seek", readers, maxBatchBytes)
 	Rooms      = method[RoomsRequest, RoomsReply](25, "rooms", readers, 0)
-	Changes    = method[Cursor, ChangesReply](26, "changes", readers, 256)
 	Mark       = method[MarkRequest, source.Mark](27, "mark", readers, 0)
 	PutMarks   = method[RoomMarks, None](28, "put marks", cluster.RoleSweeper, maxBatchBytes)
 )
@@ -56,7 +55,10 @@ type Part struct {
 
 // ReadReply holds blocks that cover as much of the parts, from their starts on,
 // as the node has and as fits in some megabytes. They may hold more.
-type ReadReply struct{ Blocks [][]byte }
+type ReadReply struct {
+	Blocks [][]byte
+	Ages   []time.Duration // since each block's records arrived, so that a copy expires with them
+}
 
 // SeekRequest asks for the first record whose time is Time or later.
 type SeekRequest struct {
@@ -72,21 +74,6 @@ type RoomsReply struct {
 	Rooms []string
 	More  bool
 	Ready bool // in every partition
-}
-
-// Cursor is a place in one node's feed of changed rooms. The zero Cursor, like
-// one that the node no longer knows, starts with all its rooms.
-type Cursor struct {
-	Life, Serial uint64
-	Listing      bool   // all rooms are being listed
-	From         string // while Listing, the next name
-}
-
-// ChangesReply lists rooms that have changed. With More, ask again at once.
-type ChangesReply struct {
-	Rooms []string
-	Next  Cursor
-	More  bool
 }
 
 // MarkRequest asks for one of the sweeper's entries.

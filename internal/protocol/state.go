@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"reflect"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -40,6 +41,9 @@ func (c Claim) Merge(other Claim) Claim {
 	return c
 }
 
+// Includes reports whether c says all that another claim of its run does.
+func (c Claim) Includes(other Claim) bool { return reflect.DeepEqual(c, c.Merge(other)) }
+
 // Extent is a stretch of a run that one node holds.
 type Extent struct {
 	_           struct{} `cbor:",toarray"`
@@ -59,8 +63,9 @@ type Interval struct {
 type Run struct {
 	_        struct{} `cbor:",toarray"`
 	Claim    Claim
-	Extents  []Extent
-	Damaged  []Interval // within Extents, and unreadable
+	Expired  history.Pos // the last position past retention
+	Extents  []Extent    // if all has expired, one empty extent that ends there
+	Damaged  []Interval  // within Extents, and unreadable
 	Restores []history.Pos
 }
 
@@ -68,7 +73,6 @@ type Run struct {
 type Log struct {
 	_       struct{} `cbor:",toarray"`
 	Replica string
-	Expired history.Pos
 	Runs    []Run // in order of epoch
 }
 

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/wire"
+)
+
+// callTimeout bounds a call to a node that is connected, but whose disk hangs.
+const callTimeout = 30 * time.Second
+
+// call is a question that any node can be asked.
+type call[T any] func(ctx context.Context, node *wire.Peer) (T, error)
+
+// result is one node's answer.
+type result[T any] struct {
+	node  string
+	value T
+	err   error
+}
+
+func start[T any](ctx context.Context, c *Client, node string, ask call[T], results chan<- result[T]) {
+	c.calls.Go(func() {
+		value, err := ask(ctx, c.wire.Peer(node))
+		if err != nil {
+			err = fmt.Errorf("%s: %w", node, err)
+		}
+		results <- result[T]{node, value, err}
+	})
+}
+
+// askAll asks the nodes at once, and yields their answers as they come. Those
+// that are outstanding when the loop ends are cancelled.
+func askAll[T any](ctx context.Context, c *Client, nodes []string, timeout time.Duration, ask call[T]) iter.Seq[result[T]] {
+	return func(yield func(result[T]) bool) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		results := make(chan result[T], len(nodes))
+		for _, node := range nodes {
+			start(ctx, c, node, ask, results)
+		}
+		for range nodes {
+			if !yield(<-results) {
+				return
+			}
+		}
+	}
+}
+
+// askAny returns the first success. It asks the nodes in turn, going on to the
+// next when one fails or is slower than calls have lately been.
+func askAny[T any](ctx context.Context, c *Client, nodes []string, ask call[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	results := make(chan result[T], len(nodes))
+	began, failures := map[string]time.Time{}, []error{}
+	for len(failures) < len(nodes) {
+		var hedge <-chan time.Time
+		if asked := len(began); asked < len(nodes) {
+			began[nodes[asked]] = time.Now()
+			start(ctx, c, nodes[asked], ask, results)
+			hedge = time.After(c.pace.patience())
+		}
+		select {
+		case <-hedge:
+		case r := <-results:
+			if r.err == nil {
+				c.pace.observe(time.Since(began[r.node]), nodes[:slices.Index(nodes, r.node)])
+				return r.value, nil
+			}
+			failures = append(failures, r.err)
+		}
+	}
+	var none T
+	return none, errors.Join(append(failures, errNoCopy)...)
+}
+
+var errNoCopy = errors.New("no node had it")
+
+// pace remembers how long calls take, and which nodes were lately overtaken.
+type pace struct {
+	mu        sync.Mutex
+	typical   time.Duration
+	overtaken map[string]time.Time
+}
+
+// patience is how long to wait before asking another node. It follows the load,
+// so that a scan which makes every call slow doesn't also double them.
+func (p *pace) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(10*time.Millisecond+3*p.typical, 2*time.Second)
+}
+
+func (p *pace) observe(took time.Duration, overtaken []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.typical += (took - p.typical) / 8
+	for _, node := range overtaken {
+		if p.overtaken == nil {
+			p.overtaken = map[string]time.Time{}
+		}
+		p.overtaken[node] = time.Now()
+	}
+}
+
+// quickFirst moves nodes that were lately overtaken to the end.
+func (p *pace) quickFirst(nodes []string) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var quick, slow []string
+	for _, node := range nodes {
+		if at, was := p.overtaken[node]; was && time.Since(at) < time.Second {
+			slow = append(slow, node)
+		} else {
+			quick = append(quick, node)
+		}
+	}
+	return append(quick, slow...)
+}

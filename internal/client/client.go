@@ -1,0 +1,94 @@
+// Package client reads a cluster's rooms, and carries out the calls that need
+// several nodes to agree: opening, closing and sealing logs. Package protocol
+// states the rules that it follows.
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
+)
+
+// rememberedRooms bounds the views kept between a Head and the reads after it.
+const rememberedRooms = 4096
+
+// Client is a source.Source over a cluster. It is safe for concurrent use.
+type Client struct {
+	wire  *wire.Client
+	views *lru.Cache[string, *view]
+	pace  pace
+
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	calls  sync.WaitGroup
+}
+
+var (
+	_ source.Source     = (*Client)(nil)
+	_ source.MarkWriter = (*Client)(nil)
+	_ block.Source      = (*Client)(nil)
+)
+
+// New takes over the connections, which Close closes.
+func New(connections *wire.Client) *Client {
+	c := &Client{wire: connections}
+	c.views, _ = lru.New[string, *view](rememberedRooms) // fails only for a size below one
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// Load returns a client for the cluster that a file describes.
+func Load(path string) (*Client, error) {
+	config, err := cluster.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(wire.NewClient(cluster.NewView(config), wire.ClientOptions{})), nil
+}
+
+// Close ends the calls in progress.
+func (c *Client) Close() error {
+	c.cancel()
+	err := c.wire.Close()
+	c.calls.Wait()
+	return err
+}
+
+// Wire returns the connections, for calls that this package doesn't make.
+func (c *Client) Wire() *wire.Client { return c.wire }
+
+// Map returns the newest map that the client has seen.
+func (c *Client) Map() *cluster.Map { return c.wire.View().Map() }
+
+// BytesRead implements source.Source.
+func (c *Client) BytesRead() int64 { return c.wire.BytesReceived() }
+
+func names(nodes []cluster.Node) []string {
+	list := make([]string, len(nodes))
+	for i := range nodes {
+		list[i] = nodes[i].Name
+	}
+	return list
+}
+
+// sleep returns early, with the reason, if ctx ends.
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *Client) candidates(room string) []string {
+	return names(protocol.Candidates(c.Map(), cluster.PartitionOf(room)))
+}

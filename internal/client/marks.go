@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
+)
+
+// Mark implements source.Source. Marks can be recomputed, so one that can't be
+// reached is absent, and no error.
+func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
+	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
+	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
+		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key})
+	}
+	// PutMarks waits for two homes, so all but one of them know the newest version.
+	var newest source.Mark
+	unheard := len(homes)
+	for r := range askAll(ctx, c, homes, 2*patience, ask) {
+		if r.err != nil {
+			continue
+		}
+		if r.value.Version > newest.Version || newest.Key == "" {
+			newest = r.value
+		}
+		if unheard--; unheard <= 1 || (atLeast > 0 && newest.Version >= atLeast) {
+			break
+		}
+	}
+	if newest.Version < atLeast || len(newest.Value) == 0 {
+		newest = source.Mark{}
+	}
+	return newest, ctx.Err()
+}
+
+// PutMarks implements source.MarkWriter. It returns once two homes have the
+// marks, or one if no more can be reached, and leaves the others to finish.
+func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark) error {
+	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
+	request := protocol.Encode(protocol.RoomMarks{Room: room, Marks: marks})
+	results := make(chan error, len(homes))
+	for _, home := range homes {
+		if err := c.wire.Peer(home).Go(c.ctx, protocol.PutMarks.Method, request, func(_ []byte, err error) { results <- err }); err != nil {
+			results <- err
+		}
+	}
+	var failures []error
+	for stored := 0; stored < 2 && stored+len(failures) < len(homes); {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case err := <-results:
+			if err != nil {
+				failures = append(failures, err)
+			} else {
+				stored++
+			}
+		}
+	}
+	if len(failures) == len(homes) {
+		return fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...))
+	}
+	return nil
+}

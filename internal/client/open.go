@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
+)
+
+// tailReaders bounds the logs whose tails one Open works out at a time.
+const tailReaders = 32
+
+// claimed is the result of putting one claim.
+type claimed struct {
+	protocol.Outcome
+	view    *view // of that log alone
+	answers []lineage.Answer
+}
+
+// putClaims saves claims on their candidates.
+func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want, accept level) ([]claimed, error) {
+	p := poll{rooms: make([]string, len(claims)), want: want, accept: accept, writes: true}
+	for i := range claims {
+		p.rooms[i] = claims[i].Log.Room
+	}
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
+		return protocol.PutClaims.Call(ctx, node, pick(claims, indexes))
+	}
+	tallies, err := p.run(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]claimed, len(claims))
+	for i, t := range tallies {
+		r := &results[i]
+		r.view, r.answers = &view{room: p.rooms[i], logs: lineage.Resolve(t.answers), level: t.level}, t.answers
+		if logs := r.view.logs; len(logs) > 0 && logs[0].Newest().Epoch > claims[i].Claim.Epoch {
+			r.Later = logs[0].Newest().Epoch
+		} else if t.level < accept || len(logs) == 0 {
+			r.Retry = t.err().Error()
+		}
+	}
+	return results, nil
+}
+
+// Declare saves what writers say about their runs.
+func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (protocol.DeclareReply, error) {
+	claims := make([]protocol.LogClaim, len(request.Logs))
+	for i, d := range request.Logs {
+		claims[i] = protocol.LogClaim{Log: d.Log, Claim: protocol.Claim{Epoch: d.Epoch, Base: d.Base, End: d.End, Closed: d.Closed}}
+	}
+	results, err := c.putClaims(ctx, claims, stored, stored)
+	var reply protocol.DeclareReply
+	for _, r := range results {
+		reply.Logs = append(reply.Logs, r.Outcome)
+	}
+	return reply, err
+}
+
+// Open fences the logs' earlier writers, and finds where each log stands.
+func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protocol.OpenReply, error) {
+	claims := make([]protocol.LogClaim, len(request.Logs))
+	for i, o := range request.Logs {
+		claims[i] = protocol.LogClaim{Log: o.Log, Claim: protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members}}
+	}
+	results, err := c.putClaims(ctx, claims, whole, majority)
+	if err != nil {
+		return protocol.OpenReply{}, err
+	}
+	if err := c.noteUnfenced(ctx, claims, results); err != nil {
+		return protocol.OpenReply{}, err
+	}
+	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(claims))}
+	var readers errgroup.Group
+	readers.SetLimit(tailReaders)
+	for i, r := range results {
+		opened := &reply.Logs[i]
+		if opened.Outcome = r.Outcome; !r.Done() {
+			continue
+		}
+		log := r.view.logs[0]
+		if opened.Base, opened.End = log.Tip, log.End; log.Tip.Pos == 0 {
+			continue
+		}
+		readers.Go(func() (err error) {
+			if opened.Tail, err = c.tail(ctx, r.view); err == nil {
+				err = c.secureTail(ctx, r)
+			}
+			if err != nil {
+				opened.Outcome.Retry = err.Error()
+			}
+			return ctx.Err()
+		})
+	}
+	return reply, readers.Wait()
+}
+
+// noteUnfenced records which runs begin while an earlier writer might still save.
+func (c *Client) noteUnfenced(ctx context.Context, claims []protocol.LogClaim, results []claimed) error {
+	var indexes []int
+	for i, r := range results {
+		if r.Done() && r.view.level < whole {
+			claims[i].Claim.Unfenced, indexes = true, append(indexes, i)
+		}
+	}
+	noted, err := c.putClaims(ctx, pick(claims, indexes), majority, majority)
+	for k := range noted {
+		results[indexes[k]].Outcome = noted[k].Outcome
+	}
+	return err
+}
+
+// secureTail copies the records that only one node has to a second one. They
+// may have been acknowledged, so the new run has to build on them.
+func (c *Client) secureTail(ctx context.Context, r claimed) error {
+	log := r.view.logs[0]
+	last := log.Pieces[len(log.Pieces)-1]
+	// Whatever lies before a record that two nodes hold is saved already.
+	scarce := last.Run.Scarce(last.Positions().Intersect(last.Run.Held), c.Map().SaveCount())
+	if !scarce.Has(last.To) {
+		return nil
+	}
+	for _, held := range last.Run.Copies {
+		id := protocol.LogID{Room: r.view.room, Replica: log.Replica}
+		request := protocol.FetchRequest{From: held.Node, Parts: scarce[len(scarce)-1:].Intersect(held.Held).Parts(id, last.Run.Epoch)}
+		if len(request.Parts) == 0 {
+			continue
+		}
+		if _, err := askAny(ctx, c, c.helpers(r, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.None, error) {
+			return protocol.Fetch.Call(ctx, node, request)
+		}); err != nil {
+			return fmt.Errorf("copy the log's tail to a second node: %w", err)
+		}
+	}
+	return nil
+}
+
+// helpers lists the room's candidates but the holder: first those that answered.
+func (c *Client) helpers(r claimed, holder string) []string {
+	var answered, others []string
+	for _, node := range c.candidates(r.view.room) {
+		switch {
+		case node == holder:
+		case slices.ContainsFunc(r.answers, func(a lineage.Answer) bool { return a.Node == node }):
+			answered = append(answered, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	return append(answered, others...)
+}
+
+// tail returns where the view's one log stands after its last record. Records
+// that are lost make it Blind, and don't keep the log from going on.
+func (c *Client) tail(ctx context.Context, v *view) (history.Checkpoint, error) {
+	log := v.logs[0]
+	if len(log.Holes()) > 0 && v.level < everyone {
+		wider, err := c.look(ctx, v.room, everyone)
+		if err != nil {
+			return history.Checkpoint{}, err
+		}
+		if same := lineage.Find(wider.logs, log.Replica); same != nil && same.Tip == log.Tip {
+			v, log = wider, same
+		}
+	}
+	last, err := c.checkpoint(ctx, v, log.Replica, log.Tip.Pos)
+	if err != nil {
+		return last, err
+	}
+	progress, err := history.Resume(new(history.Origins), last)
+	if err != nil {
+		return last, err
+	}
+	unread := lineage.Between(last.Pos+1, log.Tip.Pos)
+	for _, m := range log.Missing(v.level == everyone) {
+		if m.Reason != source.Unavailable {
+			unread = unread.Without(lineage.Between(m.From, m.To))
+		}
+	}
+	err = c.eachRecord(ctx, v, log.Replica, unread, func(r *history.Record) error {
+		_, err := progress.Advance(r)
+		return err
+	})
+	progress.Pos, progress.Blind = log.Tip.Pos, progress.Blind || progress.Pos < log.Tip.Pos
+	return progress.Checkpoint(log.Tip.Chain), err
+}
+
+// eachRecord visits a log's records at some positions, in order.
+func (c *Client) eachRecord(ctx context.Context, v *view, replica string, positions lineage.Set, visit func(*history.Record) error) error {
+	const page = 4096
+	for _, r := range positions {
+		for next := r.From; next <= r.To; {
+			to := min(r.To, next+page-1)
+			spans, err := c.read(ctx, v, []source.Range{{Replica: replica, From: next, To: to}})
+			if err != nil {
+				return err
+			}
+			for next <= to {
+				s := &spans[slices.IndexFunc(spans, func(s history.Span) bool {
+					return s.Replica == replica && s.First() <= next && next <= s.Last()
+				})]
+				for ; next <= min(r.To, s.Last()); next++ {
+					if err := visit(&s.Records[next-s.First()]); err != nil {
+						return err
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+var errDiffers = errors.New("differs")
+
+// Compare checks records that were given again against those that are saved.
+func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
+	v, err := c.look(ctx, request.Log.Room, whole)
+	if err != nil {
+		return protocol.CompareReply{}, err
+	}
+	log := lineage.Find(v.logs, request.Log.Replica)
+	if log == nil {
+		return protocol.CompareReply{}, fmt.Errorf("no log of replica %q", request.Log.Replica)
+	}
+	from, to := max(request.From, log.Expired+1), request.From+history.Pos(len(request.Digests))-1
+	reply := protocol.CompareReply{Same: len(request.Digests)}
+	for _, m := range log.Missing(v.level == everyone) {
+		if m.Reason != source.Unavailable && m.To >= from && m.From <= to {
+			to = max(m.From, from) - 1
+			reply = protocol.CompareReply{Same: int(to + 1 - request.From), InGap: true}
+		}
+	}
+	var content []byte
+	err = c.eachRecord(ctx, v, log.Replica, lineage.Between(from, to), func(r *history.Record) error {
+		index := int(r.Pos - request.From)
+		if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != request.Digests[index] {
+			reply = protocol.CompareReply{Same: index}
+			return errDiffers
+		}
+		return nil
+	})
+	if errors.Is(err, errDiffers) {
+		err = nil
+	}
+	return reply, err
+}

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
+)
+
+// need is the positions of one run that a read has yet to get.
+type need struct {
+	replica string
+	run     *lineage.Run
+	left    lineage.Set
+}
+
+// fetched is a block whose checksum holds.
+type fetched struct {
+	*block.Block
+	encoded []byte
+}
+
+// Read implements source.Source.
+func (c *Client) Read(ctx context.Context, room string, ranges []source.Range) (spans []history.Span, err error) {
+	err = c.withView(ctx, room, func(v *view) error {
+		spans, err = c.read(ctx, v, ranges)
+		return err
+	})
+	return spans, err
+}
+
+// withView tries the remembered view and then, if that lacks anything, a new one.
+func (c *Client) withView(ctx context.Context, room string, try func(*view) error) error {
+	if v, remembered := c.views.Get(room); remembered {
+		if err := try(v); err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	var err error
+	for _, want := range []level{whole, everyone} {
+		var v *view
+		if v, err = c.look(ctx, room, want); err != nil {
+			return err
+		}
+		if err = try(v); err == nil || ctx.Err() != nil || v.level == everyone {
+			break
+		}
+	}
+	return err
+}
+
+func (c *Client) read(ctx context.Context, v *view, ranges []source.Range) ([]history.Span, error) {
+	needs, err := v.plan(ranges)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := c.readAll(ctx, v.room, needs)
+	var sound []history.Span
+	for i := range spans {
+		sound = v.appendSound(sound, &spans[i])
+	}
+	return sound, err
+}
+
+func (c *Client) readAll(ctx context.Context, room string, needs []need) ([]history.Span, error) {
+	var decoders errgroup.Group
+	decoders.SetLimit(runtime.GOMAXPROCS(0))
+	var decoded []*[]history.Span
+	var err error
+	for len(needs) > 0 && err == nil {
+		var blocks []fetched
+		blocks, needs, err = c.fetch(ctx, room, needs)
+		for _, b := range blocks {
+			into := new([]history.Span)
+			decoded = append(decoded, into)
+			decoders.Go(func() (err error) {
+				*into, err = b.Spans()
+				return err
+			})
+		}
+	}
+	if err := errors.Join(err, decoders.Wait()); err != nil {
+		return nil, err
+	}
+	var spans []history.Span
+	for _, some := range decoded {
+		spans = append(spans, *some...)
+	}
+	return spans, nil
+}
+
+// ReadRun returns spans that cover some positions of a run, superseded or not.
+func (c *Client) ReadRun(ctx context.Context, log protocol.LogID, run *lineage.Run, positions lineage.Set) ([]history.Span, error) {
+	spans, err := c.readAll(ctx, log.Room, []need{{log.Replica, run, positions}})
+	var mine []history.Span
+	for i := range spans {
+		if s := &spans[i]; s.Replica == log.Replica && s.Epoch == run.Epoch {
+			mine = appendTrimmed(mine, s, positions)
+		}
+	}
+	return mine, err
+}
+
+// Blocks implements block.Source.
+func (c *Client) Blocks(ctx context.Context, room string, r source.Range) (encoded [][]byte, err error) {
+	err = c.withView(ctx, room, func(v *view) error {
+		needs, err := v.plan([]source.Range{r})
+		if err != nil || len(needs) == 0 {
+			return err
+		}
+		blocks, _, err := c.fetch(ctx, room, needs[:1])
+		if err != nil {
+			return err
+		}
+		encoded, err = v.soundBlocks(blocks, needs[0])
+		return err
+	})
+	return encoded, err
+}
+
+// fetch gets blocks from one node, among them the first position that is
+// needed, and returns what is needed after that.
+func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetched, []need, error) {
+	var parts []protocol.Part
+	for _, n := range needs {
+		parts = append(parts, n.left.Parts(protocol.LogID{Room: room, Replica: n.replica}, n.run.Epoch)...)
+	}
+	first := needs[0]
+	blocks, err := askAny(ctx, c, c.holders(room, first), func(ctx context.Context, node *wire.Peer) ([]fetched, error) {
+		reply, err := protocol.Read.Call(ctx, node, parts)
+		if err != nil {
+			return nil, err
+		}
+		var blocks []fetched
+		for _, encoded := range reply.Blocks {
+			if b, err := block.Open(encoded); err == nil && b.Room == room {
+				blocks = append(blocks, fetched{b, encoded})
+			}
+		}
+		if !first.covered(blocks).Has(first.left[0].From) {
+			return nil, errNoCopy
+		}
+		return blocks, nil
+	})
+	if ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
+	if errors.Is(err, wire.ErrDenied) {
+		return nil, nil, err
+	}
+	if err != nil {
+		// Nodes note damage as they meet it, so the next view tells if that was the cause.
+		lacking := source.Range{Replica: first.replica, From: first.left[0].From, To: first.left[0].To}
+		return nil, nil, &source.MissingError{Missing: []source.Missing{{Range: lacking, Reason: source.Unavailable}}}
+	}
+	var rest []need
+	for _, n := range needs {
+		if n.left = n.left.Without(n.covered(blocks)); len(n.left) > 0 {
+			rest = append(rest, n)
+		}
+	}
+	return blocks, rest, nil
+}
+
+// covered returns the positions of the need's run that the blocks hold.
+func (n need) covered(blocks []fetched) lineage.Set {
+	var held []protocol.Interval
+	for _, b := range blocks {
+		for i := range b.Extents {
+			if e := &b.Extents[i]; e.Replica == n.replica && e.Epoch == n.run.Epoch {
+				held = append(held, protocol.Interval{From: e.First, To: e.Last})
+			}
+		}
+	}
+	return lineage.SetOf(held)
+}
+
+// holders orders the nodes to ask for a need: those known to hold its start,
+// in a random order that spreads a scan, and then any others that may.
+func (c *Client) holders(room string, n need) []string {
+	var nodes []string
+	for _, i := range rand.Perm(len(n.run.Copies)) {
+		if held := n.run.Copies[i]; held.Held.Has(n.left[0].From) {
+			nodes = append(nodes, held.Node)
+		}
+	}
+	nodes = c.pace.quickFirst(nodes)
+	for _, node := range c.candidates(room) {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// settleRivals marks the logs that two writers have forked.
+func (c *Client) settleRivals(ctx context.Context, v *view) error {
+	for _, log := range v.logs {
+		for _, rival := range log.Rivals {
+			if rival.To <= log.Expired {
+				continue
+			}
+			same, err := c.sameChain(ctx, v.room, log, rival)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err != nil || !same {
+				log.Fork(rival)
+			}
+		}
+	}
+	return nil
+}
+
+// sameChain reports whether a rival's records are the log's own, sent twice.
+func (c *Client) sameChain(ctx context.Context, room string, log *lineage.Log, rival lineage.Piece) (bool, error) {
+	for _, p := range log.Pieces {
+		if p.Positions().Has(rival.To) {
+			spans, err := c.ReadRun(ctx, protocol.LogID{Room: room, Replica: log.Replica}, p.Run, lineage.Between(rival.To, rival.To))
+			return err == nil && spans[0].Chain == rival.Run.Last.Chain, err
+		}
+	}
+	return false, nil
+}

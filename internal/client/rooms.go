@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
+)
+
+// Rooms implements source.Source.
+func (c *Client) Rooms(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for from, more := "", true; more; {
+			var rooms []string
+			var err error
+			if rooms, more, err = c.roomsFrom(ctx, from); err != nil {
+				yield("", err)
+				return
+			}
+			for _, room := range rooms {
+				if from = room + "\x00"; !yield(room, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// roomsFrom merges a page from all nodes but one, as far as every page reaches.
+func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, more bool, err error) {
+	m := c.Map()
+	ask := func(ctx context.Context, node *wire.Peer) (protocol.RoomsReply, error) {
+		return protocol.Rooms.Call(ctx, node, protocol.RoomsRequest{From: from})
+	}
+	var reach string
+	lacking, failure := len(m.Nodes)-m.SaveCount()+1, errors.New("some are still catching up")
+	for r := range askAll(ctx, c, names(m.Nodes), quorumTimeout, ask) {
+		if r.err != nil {
+			failure = r.err
+			continue
+		}
+		page := r.value.Rooms
+		rooms = append(rooms, page...)
+		if r.value.More && len(page) > 0 && (!more || page[len(page)-1] < reach) {
+			reach, more = page[len(page)-1], true
+		}
+		if r.value.Ready {
+			lacking--
+		}
+		if lacking == 0 {
+			break
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, false, ctx.Err()
+	case c.Map().Version != m.Version:
+		return c.roomsFrom(ctx, from)
+	case errors.Is(failure, wire.ErrDenied):
+		return nil, false, failure
+	case lacking > 0:
+		return nil, false, fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
+	}
+	slices.Sort(rooms)
+	return slices.DeleteFunc(slices.Compact(rooms), func(room string) bool { return more && room > reach }), more, nil
+}
+
+// EachNode keeps one call of work running for each node in the map. It ends a
+// call's context when that node leaves, and returns once ctx has ended them all.
+func (c *Client) EachNode(ctx context.Context, work func(context.Context, *wire.Peer)) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	running := map[string]context.CancelFunc{}
+	for ctx.Err() == nil {
+		m, changed := c.wire.View().Watch()
+		for _, node := range m.Nodes {
+			if running[node.Name] == nil {
+				ctx, cancel := context.WithCancel(ctx)
+				running[node.Name] = cancel
+				workers.Go(func() { work(ctx, c.wire.Peer(node.Name)) })
+			}
+		}
+		for name, cancel := range running {
+			if _, present := m.Node(name); !present {
+				cancel()
+				delete(running, name)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}

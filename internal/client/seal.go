@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+)
+
+// Errors of Seal.
+var (
+	ErrAlive  = errors.New("its recorder is alive")
+	ErrClosed = errors.New("it is closed already")
+)
+
+// Seal ends a log whose recorder is gone for good, at the last position known,
+// which it returns. It fences that recorder, and a later one may still continue the log.
+func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, error) {
+	v, err := c.look(ctx, id.Room, whole)
+	if err != nil {
+		return 0, err
+	}
+	log := lineage.Find(v.logs, id.Replica)
+	switch {
+	case log == nil:
+		return 0, errors.New("no such replica")
+	case v.level < whole:
+		return 0, source.ErrUnavailable
+	case log.Newest().Closed:
+		return log.End, ErrClosed
+	case v.live[log.Newest().Session] && c.poke(ctx, id.Room, log.Newest().Session):
+		return 0, ErrAlive
+	}
+	claim := protocol.Claim{Epoch: protocol.NextEpoch(log.Newest().Epoch), Closed: true, Sealed: true}
+	reply, err := c.Open(ctx, protocol.OpenRequest{Logs: []protocol.Opening{{Log: id, Epoch: claim.Epoch}}})
+	if err != nil {
+		return 0, err
+	}
+	opened := reply.Logs[0]
+	if err := outcomeError(opened.Outcome); err != nil {
+		return 0, err
+	}
+	claim.Base, claim.End = opened.Base, opened.End
+	results, err := c.putClaims(ctx, []protocol.LogClaim{{Log: id, Claim: claim}}, stored, stored)
+	if err != nil {
+		return 0, err
+	}
+	return claim.End, outcomeError(results[0].Outcome)
+}
+
+func outcomeError(o protocol.Outcome) error {
+	switch {
+	case o.Later != 0:
+		return ErrAlive
+	case o.Retry != "":
+		return fmt.Errorf("%w: %s", source.ErrUnavailable, o.Retry)
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
+)
+
+// mergeClaims is store.Options.MergeClaims. Both values were encoded by a node,
+// and the store keeps checksums, so they decode.
+func mergeClaims(old, update []byte) []byte {
+	var merged protocol.Claim
+	for _, encoded := range [][]byte{old, update} {
+		var claim protocol.Claim
+		if protocol.Decode(encoded, &claim) == nil {
+			merged = merged.Merge(claim)
+		}
+	}
+	return protocol.Encode(merged)
+}
+
+func runID(log protocol.LogID, epoch uint64) store.RunID {
+	return store.RunID{Room: log.Room, Replica: log.Replica, Epoch: epoch}
+}
+
+// holding returns what the node holds of a room, or of one replica's log.
+func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
+	// The standing comes first: it must not vouch for a catch-up that the rest predates.
+	holding := protocol.Holding{Standing: n.standing.in(cluster.PartitionOf(room))}
+	stored, err := n.store.Room(room)
+	if err != nil {
+		return holding, err
+	}
+	for _, log := range stored.Logs {
+		if only != nil && log.Replica != *only {
+			continue
+		}
+		runs := make([]protocol.Run, len(log.Runs))
+		for i := range runs {
+			if runs[i], err = n.describe(protocol.LogID{Room: room, Replica: log.Replica}, &log.Runs[i]); err != nil {
+				return holding, err
+			}
+		}
+		holding.Logs = append(holding.Logs, protocol.Log{Replica: log.Replica, Runs: runs})
+	}
+	return holding, nil
+}
+
+func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, error) {
+	run := protocol.Run{Claim: protocol.Claim{Epoch: stored.Epoch}, Expired: stored.Expired}
+	if stored.Claim != nil {
+		if err := protocol.Decode(stored.Claim, &run.Claim); err != nil {
+			return run, err
+		}
+	}
+	for _, e := range stored.Extents {
+		run.Extents = append(run.Extents, protocol.Extent{From: e.From, To: e.To, Gap: e.Gap, Prev: e.Prev, Chain: e.Chain, Time: e.Time})
+		run.Restores = append(run.Restores, e.Restores...)
+	}
+	for _, d := range stored.Damaged {
+		run.Damaged = append(run.Damaged, protocol.Interval{From: d.From, To: d.To})
+	}
+	if len(run.Extents) == 0 && run.Expired > 0 {
+		last, err := n.store.Checkpoint(runID(log, stored.Epoch), run.Expired)
+		if err != nil {
+			return run, err
+		}
+		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: last.Chain, Chain: last.Chain}}
+	}
+	return run, nil
+}
+
+// summarize digests a room, so that two nodes which hold the same say the same.
+func summarize(name string, room store.Room) protocol.Summary {
+	summary := protocol.Summary{Room: name}
+	var positions []byte
+	add := func(from, to history.Pos) {
+		positions = binary.AppendUvarint(binary.AppendUvarint(positions, uint64(from)), uint64(to))
+	}
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			run := &log.Runs[i]
+			seed := xxh3.HashStringSeed(log.Replica, run.Epoch)
+			if run.Claim != nil {
+				summary.Claims += xxh3.HashSeed(run.Claim, seed)
+			}
+			if len(run.Extents) == 0 && run.Expired == 0 {
+				continue
+			}
+			positions = binary.AppendUvarint(positions[:0], uint64(run.Expired))
+			for _, e := range run.Extents {
+				add(e.From, e.To)
+			}
+			for _, d := range run.Damaged {
+				add(d.To+1, d.From) // backwards, unlike any extent
+			}
+			summary.Records += xxh3.HashSeed(positions, seed)
+		}
+	}
+	return summary
+}
+
+func (n *Node) summary(room string) (protocol.Summary, error) {
+	stored, err := n.store.Room(room)
+	return summarize(room, stored), err
+}
+
+// findRun returns one run of a holding, or an empty one.
+func findRun(holding protocol.Holding, replica string, epoch uint64) *protocol.Run {
+	for _, log := range holding.Logs {
+		for i := range log.Runs {
+			if log.Replica == replica && log.Runs[i].Claim.Epoch == epoch {
+				return &log.Runs[i]
+			}
+		}
+	}
+	return &protocol.Run{Claim: protocol.Claim{Epoch: epoch}}
+}

@@ -1,0 +1,269 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+const (
+	minRoundPause = 500 * time.Millisecond
+	maxRoundPause = 15 * time.Second
+	// restShare keeps comparing to a small share of one core, however many rooms change.
+	restShare = 30
+	// fullRoundInterval bounds how long a difference that no feed names can last.
+	fullRoundInterval = 10 * time.Minute
+	// inFlight is how long a record that a peer has may still be on its way here.
+	inFlight = 250 * time.Millisecond
+
+	roomsPerCall = 512
+	copyWorkers  = 4
+	peerTimeout  = time.Minute // for one call to a peer whose disk may hang
+)
+
+var errMapChanged = errors.New("the map has changed")
+
+// round copies what one peer has and this node lacks, of the rooms that changed
+// on the peer since the last round.
+type round struct {
+	*Node
+	peer   *wire.Peer
+	m      *cluster.Map
+	cursor protocol.Cursor
+	// urgent says that the node has been out of touch: what it lacks isn't on its
+	// way, and it has missed marks too.
+	urgent bool
+
+	peerBehind bool
+	rooms      [groups][]string
+	parts      [groups][]protocol.Part
+	comparing  time.Duration
+}
+
+// follow repairs the node from one peer, round after round.
+func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
+	if peer.Name() == n.name {
+		return
+	}
+	var cursor protocol.Cursor
+	var version, rescans uint64
+	var listed time.Time
+	for failures := 0; ctx.Err() == nil; {
+		m, changed := n.view.Watch()
+		if now := n.rescans.Load(); m.Version != version || now != rescans || time.Since(listed) > fullRoundInterval {
+			cursor, version, rescans, listed = protocol.Cursor{}, m.Version, now, time.Now()
+		}
+		r := &round{Node: n, peer: peer, m: m, cursor: cursor, urgent: failures > 0 || cursor == protocol.Cursor{}}
+		err := r.run(ctx)
+		pause := min(max(minRoundPause, restShare*r.comparing), maxRoundPause)
+		if err == nil {
+			cursor, failures = r.cursor, 0
+		} else if ctx.Err() == nil {
+			if failures++; failures == 1 && !errors.Is(err, errMapChanged) {
+				n.log.Info("can't repair from a peer for now", "peer", peer.Name(), "error", err)
+			}
+			n.standing.update(peer.Name(), func(p *progress) { p.failed = true })
+			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
+		}
+		select {
+		case <-time.After(pause):
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// ask makes one call to a peer.
+func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protocol.Method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return method.Call(ctx, peer, request)
+}
+
+func (r *round) run(ctx context.Context) error {
+	shown, err := ask(ctx, r.peer, protocol.Witness, r.wear.shown())
+	if err != nil {
+		return err
+	}
+	if err := r.wear.learn(shown); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := r.compare(ctx); err != nil {
+		return err
+	}
+	r.comparing = time.Since(began)
+	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
+	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
+		sleep(ctx, inFlight)
+	}
+	if err := r.copy(ctx); err != nil {
+		return err
+	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = began })
+	return nil
+}
+
+// compare saves the claims that the node lacks, and lists the records.
+func (r *round) compare(ctx context.Context) error {
+	for more := true; more; more = r.cursor.From != "" {
+		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
+		if err != nil {
+			return err
+		}
+		if reply.Map != r.m.Version {
+			return errMapChanged
+		}
+		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
+		var differing []string
+		for _, theirs := range reply.Rooms {
+			mine, err := r.summary(theirs.Room)
+			if err != nil {
+				return err
+			}
+			if theirs.Claims != mine.Claims || (theirs.Records != mine.Records && theirs.Records != 0 && r.isHome(theirs.Room)) {
+				differing = append(differing, theirs.Room)
+			}
+		}
+		for rooms := range slices.Chunk(differing, roomsPerCall) {
+			if err := r.compareRooms(ctx, rooms); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
+
+func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.Holding, error) {
+	reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: rooms})
+	if err == nil && len(reply.Rooms) != len(rooms) {
+		err = protocol.ErrMalformed
+	}
+	return reply.Rooms, err
+}
+
+func (r *round) compareRooms(ctx context.Context, rooms []string) error {
+	theirs, err := holdings(ctx, r.peer, rooms)
+	if err != nil {
+		return err
+	}
+	var claims []protocol.LogClaim
+	for i, room := range rooms {
+		mine, err := r.holding(room, nil)
+		if err != nil {
+			return err
+		}
+		lacks := lacking(room, mine, theirs[i])
+		if claims = append(claims, lacks.claims...); !r.isHome(room) {
+			continue
+		}
+		g := groupOf(cluster.PartitionOf(room))
+		r.rooms[g], r.parts[g] = append(r.rooms[g], room), append(r.parts[g], lacks.parts...)
+		for _, expired := range lacks.expiries {
+			if err := r.adoptExpiry(ctx, expired); err != nil {
+				return err
+			}
+		}
+	}
+	return r.saveClaims(claims)
+}
+
+// lack is what one holding has and another doesn't.
+type lack struct {
+	claims   []protocol.LogClaim
+	parts    []protocol.Part
+	expiries []protocol.Part // what has expired there, and never came here
+}
+
+func lacking(room string, here, there protocol.Holding) (l lack) {
+	for _, log := range there.Logs {
+		id := protocol.LogID{Room: room, Replica: log.Replica}
+		for i := range log.Runs {
+			theirs := &log.Runs[i]
+			epoch := theirs.Claim.Epoch
+			mine := findRun(here, log.Replica, epoch)
+			if !mine.Claim.Includes(theirs.Claim) {
+				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
+			}
+			held := lineage.Readable(mine)
+			// A peer's clock may be wrong, so its word never expires records that are here.
+			if theirs.Expired > mine.Expired && (len(held) == 0 || held[0].From > theirs.Expired) {
+				l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: theirs.Expired})
+			}
+			l.parts = append(l.parts, lineage.Readable(theirs).Without(held).Without(lineage.Between(0, mine.Expired)).Parts(id, epoch)...)
+		}
+	}
+	return l
+}
+
+func (r *round) adoptExpiry(ctx context.Context, expired protocol.Part) error {
+	at, err := ask(ctx, r.peer, protocol.Checkpoint, []protocol.Part{expired})
+	if err != nil || at.Pos == 0 {
+		return err
+	}
+	return r.store.Expire(runID(expired.Log, expired.Epoch), at)
+}
+
+// copy fetches the records, and reports each group as soon as it has them.
+func (r *round) copy(ctx context.Context) error {
+	var workers errgroup.Group
+	workers.SetLimit(copyWorkers)
+	var missing [groups]uint64
+	for g := range groups {
+		var err error
+		if r.parts[g], err = r.copier.stillLacking(r.parts[g]); err != nil {
+			return err
+		}
+		for _, p := range r.parts[g] {
+			missing[g] += uint64(p.To-p.From) + 1
+		}
+	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.missing = missing })
+	for g := range groups {
+		workers.Go(func() error {
+			if r.view.Map().Version != r.m.Version {
+				return errMapChanged
+			}
+			if err := r.copier.copyGroup(ctx, r.peer, g, r.parts[g]); err != nil {
+				return err
+			}
+			if r.urgent {
+				r.copyMarks(ctx, r.rooms[g])
+			}
+			r.standing.update(r.peer.Name(), func(p *progress) {
+				if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
+					p.settled[g] = r.m.Version
+				}
+			})
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// copyMarks does its best: marks can be recomputed, so repair goes on without them.
+func (r *round) copyMarks(ctx context.Context, rooms []string) {
+	for len(rooms) > 0 {
+		listed, err := ask(ctx, r.peer, protocol.ListMarks, rooms[:min(len(rooms), roomsPerCall)])
+		for _, room := range listed {
+			if len(room.Marks) > 0 {
+				err = errors.Join(err, r.store.PutMarks(room.Room, room.Marks))
+			}
+		}
+		if err != nil || len(listed) == 0 || len(listed) > len(rooms) {
+			r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
+			return
+		}
+		rooms = rooms[len(listed):]
+	}
+}

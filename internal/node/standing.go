@@ -1,0 +1,236 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+)
+
+const (
+	// Partitions catch up in groups, so that small rooms share round trips and fsyncs.
+	groups = 64
+	// peerPatience is how long a restarted node waits for the last of its peers.
+	peerPatience = time.Second
+)
+
+func groupOf(p cluster.Partition) int { return int(p) % groups }
+
+func isCandidate(m *cluster.Map, room, name string) bool {
+	return slices.ContainsFunc(protocol.Candidates(m, cluster.PartitionOf(room)), func(n cluster.Node) bool { return n.Name == name })
+}
+
+// standing decides, from the progress of repair, where the node may vote.
+type standing struct {
+	node    *Node
+	started time.Time
+
+	ready       [cluster.Partitions]atomic.Bool
+	settled     [groups]atomic.Uint64 // the version of the map under which each is
+	knowsClaims atomic.Bool           // of all peers
+	allReady    chan struct{}
+	progressed  chan struct{}
+
+	mu    sync.Mutex
+	peers map[string]*progress
+}
+
+// progress is how far the node has followed one peer since it started.
+type progress struct {
+	failed  bool // a round has
+	claims  bool
+	missing [groups]uint64 // the records that a round has yet to copy
+	copied  [groups]bool
+	settled [groups]uint64 // the map under which each was copied, from a peer that wasn't behind
+	synced  time.Time      // the node holds all that the peer had then; zero before the first round
+}
+
+func newStanding(n *Node) *standing {
+	return &standing{
+		node: n, started: time.Now(), peers: map[string]*progress{},
+		allReady: make(chan struct{}), progressed: make(chan struct{}, 1),
+	}
+}
+
+func (s *standing) in(p cluster.Partition) protocol.Standing {
+	version := s.node.view.Map().Version
+	return protocol.Standing{Map: version, Ready: s.ready[p].Load(), Settled: s.settled[groupOf(p)].Load() == version}
+}
+
+func (s *standing) isReady() bool {
+	select {
+	case <-s.allReady:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *standing) isSettled(m *cluster.Map) bool {
+	for g := range s.settled {
+		if s.settled[g].Load() != m.Version {
+			return false
+		}
+	}
+	return true
+}
+
+// update records progress with a peer.
+func (s *standing) update(name string, change func(*progress)) {
+	s.mu.Lock()
+	change(s.peer(name))
+	s.mu.Unlock()
+	select {
+	case s.progressed <- struct{}{}:
+	default:
+	}
+}
+
+func (s *standing) peer(name string) *progress {
+	if s.peers[name] == nil {
+		s.peers[name] = new(progress)
+	}
+	return s.peers[name]
+}
+
+func (s *standing) run(ctx context.Context) {
+	n := s.node
+	saved, _ := loadMeta[uint64](n.store, settledKey) // without it the node only settles anew
+	for settledBefore, respread := saved, false; ; {
+		m, changed := n.view.Watch()
+		var recheck <-chan time.Time
+		if !s.isReady() {
+			recheck = time.After(peerPatience / 5)
+			behind := n.wear.behind.Load()
+			respread = respread || (behind && s.spillsRespread(ctx, m))
+			if s.markReady(m, behind, respread) {
+				s.finishCatchingUp()
+			}
+		}
+		if n.wear.behind.Load() {
+			settledBefore, saved = 0, 0
+		}
+		s.markSettled(m, settledBefore)
+		if saved != m.Version && s.isSettled(m) && saveMeta(n.store, settledKey, m.Version) == nil {
+			saved = m.Version
+		}
+		select {
+		case <-s.progressed:
+		case <-changed:
+		case <-recheck:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *standing) finishCatchingUp() {
+	if err := s.node.wear.renew(); err != nil {
+		// The next start takes the node to be behind, which errs on the safe side.
+		s.node.log.Warn("can't record that the node has caught up", "error", err)
+	}
+	s.node.log.Info("caught up", "took", time.Since(s.started))
+	close(s.allReady)
+}
+
+// markReady reports whether every partition is. Whatever the node acknowledged is
+// also on some other candidate, so one that is behind needs to hear them all.
+func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.node.wear.behind.Load() != behind {
+		return false
+	}
+	self, patient := s.node.name, time.Since(s.started) < peerPatience
+	s.knowsClaims.Store(!slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Name != self && !s.peer(n.Name).claims }))
+	all = true
+	for p := range cluster.Partition(cluster.Partitions) {
+		if s.ready[p].Load() {
+			continue
+		}
+		ready, spare := !behind || respread || m.IsHome(p, self), m.SaveCount()-1
+		for _, node := range protocol.Candidates(m, p) {
+			if peer := s.peer(node.Name); node.Name != self && !peer.copied[groupOf(p)] {
+				ready = ready && !behind && spare > 0 && (peer.failed || !patient)
+				spare--
+			}
+		}
+		s.ready[p].Store(ready)
+		all = all && ready
+	}
+	return all
+}
+
+// spillsRespread reports whether all the other nodes have repaired each other
+// since this one started. Then records that spilled to it, and which it has
+// lost, are on their homes.
+func (s *standing) spillsRespread(ctx context.Context, m *cluster.Map) bool {
+	if len(m.Nodes) == m.HomeCount() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	for _, node := range m.Nodes {
+		if node.Name == s.node.name {
+			continue
+		}
+		running := time.Since(s.started)
+		status, err := protocol.Status.Call(ctx, s.node.cluster.Wire().Peer(node.Name), protocol.None{})
+		if err != nil || status.Map != m.Version {
+			return false
+		}
+		for _, other := range m.Nodes {
+			lag, known := status.Lags[other.Name]
+			if other.Name != s.node.name && other.Name != node.Name && (!known || lag > running) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// markSettled finds the groups that have been copied from all nodes but one,
+// after those nodes had stopped saving under earlier maps.
+func (s *standing) markSettled(m *cluster.Map, before uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for g := range s.settled {
+		unheard := 0
+		for _, node := range m.Nodes {
+			if node.Name != s.node.name && s.peer(node.Name).settled[g] != m.Version {
+				unheard++
+			}
+		}
+		if unheard < m.SaveCount() || before == m.Version {
+			s.settled[g].Store(m.Version)
+		}
+	}
+}
+
+func (s *standing) report(status *protocol.NodeStatus) {
+	m := s.node.view.Map()
+	status.Map, status.Ready, status.Settled = m.Version, s.isReady(), s.isSettled(m)
+	status.Lags = map[string]time.Duration{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, node := range m.Nodes {
+		if node.Name == s.node.name {
+			continue
+		}
+		lag := time.Since(s.started)
+		if synced := s.peer(node.Name).synced; !synced.IsZero() {
+			lag = time.Since(synced)
+			status.Lags[node.Name] = lag
+		}
+		status.Lag = max(status.Lag, lag)
+		var missing uint64
+		for _, records := range s.peer(node.Name).missing {
+			missing += records
+		}
+		status.Missing = max(status.Missing, missing) // peers mostly offer the same records
+	}
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wire"
+)
+
+const (
+	surveyInterval = time.Second
+
+	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time
+	scrubRest     = 9
+	minScrubPause = time.Minute
+	maxScrubPause = 24 * time.Hour
+)
+
+// upkeep is what the survey of the node's own store has found.
+type upkeep struct {
+	surveyedMap atomic.Uint64
+	strayCount  atomic.Int64
+	handedOff   atomic.Uint64
+
+	mu      sync.Mutex
+	damaged []string // rooms, as of the last full survey
+}
+
+// survey looks for damage and for rooms that belong elsewhere.
+func (n *Node) survey(ctx context.Context) {
+	var cursor protocol.Cursor
+	var version uint64
+	var damagedBlocks int64
+	strays := strays{}
+	for ok := true; ok; ok = sleep(ctx, surveyInterval) {
+		n.vouches.forget()
+		m := n.view.Map()
+		if now := n.store.Stats().DamagedBlocks; now != damagedBlocks {
+			cursor, damagedBlocks = protocol.Cursor{}, now
+			n.rescans.Add(1)
+		}
+		if m.Version != version {
+			cursor, version = protocol.Cursor{}, m.Version
+			clear(strays)
+		}
+		// Where every node is a home to every room, no change makes a stray.
+		if cursor == (protocol.Cursor{}) || len(m.Nodes) > m.HomeCount() {
+			next, err := n.inspect(m, cursor, strays)
+			if err != nil {
+				n.log.Warn("can't survey the store", "error", err)
+				continue
+			}
+			cursor = next
+		}
+		n.handOff(ctx, m, strays)
+		n.upkeep.strayCount.Store(int64(len(strays)))
+		n.upkeep.surveyedMap.Store(m.Version)
+	}
+}
+
+// inspect adds to strays, and from the zero cursor also lists the damaged rooms.
+func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (protocol.Cursor, error) {
+	full := cursor == protocol.Cursor{}
+	var damaged []string
+	for more := true; more; more = cursor.From != "" {
+		rooms, next, err := n.changed(cursor)
+		if cursor = next; err != nil {
+			return cursor, err
+		}
+		for _, name := range rooms {
+			home := m.IsHome(cluster.PartitionOf(name), n.name)
+			if home && !full {
+				continue
+			}
+			room, err := n.store.Room(name)
+			if err != nil {
+				return cursor, err
+			}
+			if len(damageIn(name, room)) > 0 {
+				damaged = append(damaged, name)
+			}
+			if summary := summarize(name, room); !home && n.isStray(m, summary) && strays[name].Summary != summary {
+				strays[name] = stray{Summary: summary}
+			}
+		}
+	}
+	if full {
+		n.upkeep.mu.Lock()
+		defer n.upkeep.mu.Unlock()
+		n.upkeep.damaged = damaged
+	}
+	return cursor, nil
+}
+
+func damageIn(name string, room store.Room) (damage []protocol.Damage) {
+	for _, log := range room.Logs {
+		for _, run := range log.Runs {
+			for _, d := range run.Damaged {
+				damage = append(damage, protocol.Damage{Room: name, Range: source.Range{Replica: log.Replica, From: d.From, To: d.To}})
+			}
+		}
+	}
+	return damage
+}
+
+// damage lists what is still damaged in the rooms that the survey found.
+func (n *Node) damage() (damage []protocol.Damage) {
+	n.upkeep.mu.Lock()
+	damaged := n.upkeep.damaged
+	n.upkeep.mu.Unlock()
+	for _, name := range damaged {
+		if room, err := n.store.Room(name); err == nil { // the survey reports an unreadable store
+			damage = append(damage, damageIn(name, room)...)
+		}
+	}
+	return damage
+}
+
+// scrub reads all blocks over and over. The survey sees what it finds.
+func (n *Node) scrub(ctx context.Context) {
+	for pause := minScrubPause; sleep(ctx, pause); {
+		began := time.Now()
+		scrubbed, err := n.store.Scrub(ctx, scrubRate)
+		if ctx.Err() == nil && (err != nil || scrubbed.DamagedBlocks > 0) {
+			n.log.Warn("the scrubber met trouble", "damaged_blocks", scrubbed.DamagedBlocks, "error", err)
+		}
+		pause = min(max(minScrubPause, scrubRest*time.Since(began)), maxScrubPause)
+	}
+}
+
+func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (protocol.Verified, error) {
+	return Verify(ctx, n.store)
+}
+
+// Verify reads every block of a store, and lists what is damaged.
+func Verify(ctx context.Context, s *store.Store) (verified protocol.Verified, err error) {
+	scrubbed, err := s.Scrub(ctx, 0)
+	if err != nil {
+		return verified, err
+	}
+	verified.Bytes = scrubbed.Bytes
+	for name, err := range s.Rooms("") {
+		var room store.Room
+		if err == nil {
+			room, err = s.Room(name)
+		}
+		if err != nil {
+			return verified, err
+		}
+		verified.Damage = append(verified.Damage, damageIn(name, room)...)
+	}
+	return verified, nil
+}
