@@ -193,29 +193,17 @@ func (c *Client) tail(ctx context.Context, v *view) (history.Checkpoint, error) 
 	return progress.Checkpoint(log.Tip.Chain), err
 }
 
-// eachRecord visits a log's records at some positions, in order.
+// eachRecord visits a log's own records at some positions, in order.
 func (c *Client) eachRecord(ctx context.Context, v *view, replica string, positions lineage.Set, visit func(*history.Record) error) error {
-	const page = 4096
+	var ranges []source.Range
 	for _, r := range positions {
-		for next := r.From; next <= r.To; {
-			to := min(r.To, next+page-1)
-			spans, err := c.read(ctx, v, []source.Range{{Replica: replica, From: next, To: to}})
-			if err != nil {
-				return err
-			}
-			for next <= to {
-				s := &spans[slices.IndexFunc(spans, func(s history.Span) bool {
-					return s.Replica == replica && s.First() <= next && next <= s.Last()
-				})]
-				for ; next <= min(r.To, s.Last()); next++ {
-					if err := visit(&s.Records[next-s.First()]); err != nil {
-						return err
-					}
-				}
-			}
-		}
+		ranges = append(ranges, source.Range{Replica: replica, From: r.From, To: r.To})
 	}
-	return nil
+	needs, err := v.plan(ranges)
+	for i := 0; i < len(needs) && err == nil; i++ {
+		err = c.EachRecord(ctx, protocol.LogID{Room: v.room, Replica: replica}, needs[i].run, needs[i].left, visit)
+	}
+	return err
 }
 
 var errDiffers = errors.New("differs")

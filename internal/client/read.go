@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -99,16 +100,38 @@ func (c *Client) readAll(ctx context.Context, room string, needs []need) ([]hist
 	return spans, nil
 }
 
-// ReadRun returns spans that cover some positions of a run, superseded or not.
-func (c *Client) ReadRun(ctx context.Context, log protocol.LogID, run *lineage.Run, positions lineage.Set) ([]history.Span, error) {
-	spans, err := c.readAll(ctx, log.Room, []need{{log.Replica, run, positions}})
-	var mine []history.Span
-	for i := range spans {
-		if s := &spans[i]; s.Replica == log.Replica && s.Epoch == run.Epoch {
-			mine = appendTrimmed(mine, s, positions)
+// eachSpan visits spans that cover some positions of a run, each once and in order.
+func (c *Client) eachSpan(ctx context.Context, log protocol.LogID, run *lineage.Run, positions lineage.Set, visit func(*history.Span) error) error {
+	const page = 1 << 14
+	for len(positions) > 0 {
+		next := positions.Intersect(lineage.Between(0, positions[0].From+page-1))
+		spans, err := c.readAll(ctx, log.Room, []need{{log.Replica, run, next}})
+		if err != nil {
+			return err
+		}
+		spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != log.Replica || s.Epoch != run.Epoch })
+		slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+		positions = positions.Without(next)
+		for i := range spans {
+			for _, part := range appendTrimmed(nil, &spans[i], next) {
+				if err := visit(&part); err != nil {
+					return err
+				}
+			}
+			next = next.Without(lineage.Between(spans[i].First(), spans[i].Last()))
 		}
 	}
-	return mine, err
+	return nil
+}
+
+// EachRecord visits a run's records at some positions, superseded or not, in order.
+func (c *Client) EachRecord(ctx context.Context, log protocol.LogID, run *lineage.Run, positions lineage.Set, visit func(*history.Record) error) error {
+	return c.eachSpan(ctx, log, run, positions, func(s *history.Span) (err error) {
+		for i := 0; i < len(s.Records) && err == nil; i++ {
+			err = visit(&s.Records[i])
+		}
+		return err
+	})
 }
 
 // Blocks implements block.Source.
@@ -223,12 +246,15 @@ func (c *Client) settleRivals(ctx context.Context, v *view) error {
 }
 
 // sameChain reports whether a rival's records are the log's own, sent twice.
-func (c *Client) sameChain(ctx context.Context, room string, log *lineage.Log, rival lineage.Piece) (bool, error) {
+func (c *Client) sameChain(ctx context.Context, room string, log *lineage.Log, rival lineage.Piece) (same bool, err error) {
 	for _, p := range log.Pieces {
 		if p.Positions().Has(rival.To) {
-			spans, err := c.ReadRun(ctx, protocol.LogID{Room: room, Replica: log.Replica}, p.Run, lineage.Between(rival.To, rival.To))
-			return err == nil && spans[0].Chain == rival.Run.Last.Chain, err
+			id := protocol.LogID{Room: room, Replica: log.Replica}
+			err = c.eachSpan(ctx, id, p.Run, lineage.Between(rival.To, rival.To), func(s *history.Span) error {
+				same = s.Chain == rival.Run.Last.Chain
+				return nil
+			})
 		}
 	}
-	return false, nil
+	return same, err
 }

@@ -61,3 +61,17 @@ func outcomeError(o protocol.Outcome) error {
 	}
 	return nil
 }
+
+// OpenLogs lists the replicas of a room whose logs a session holds open.
+func (c *Client) OpenLogs(ctx context.Context, room string, session protocol.Session) (replicas []string, err error) {
+	v, err := c.look(ctx, room, whole)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range v.logs {
+		if run := log.Newest(); run.Session == session && !run.Closed {
+			replicas = append(replicas, log.Replica)
+		}
+	}
+	return replicas, nil
+}

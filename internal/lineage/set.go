@@ -2,8 +2,10 @@ package lineage
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -73,6 +75,14 @@ func (s Set) Size() (size uint64) {
 		size += uint64(interval.To-interval.From) + 1
 	}
 	return size
+}
+
+func (s Set) String() string {
+	parts := make([]string, len(s))
+	for i, r := range s {
+		parts[i] = fmt.Sprintf("%d-%d", r.From, r.To)
+	}
+	return strings.Join(parts, ", ")
 }
 
 // Parts returns the positions as parts of a run.

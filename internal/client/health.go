@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+// Health is the state of the whole cluster.
+type Health struct {
+	Map uint64 `json:"map"`
+	// Whole says that every node is up, and holds every copy that it should.
+	Whole bool         `json:"whole"`
+	Nodes []NodeHealth `json:"nodes"`
+}
+
+// NodeHealth is one node's part in Health.
+type NodeHealth struct {
+	Name  string        `json:"name"`
+	Addr  string        `json:"addr"`
+	Zone  string        `json:"zone,omitempty"`
+	State cluster.State `json:"state"`
+	// Problem says why the node keeps the cluster from being whole, if it does.
+	Problem string `json:"problem,omitempty"`
+	// Status is nil if the node didn't answer.
+	Status *protocol.NodeStatus `json:"status"`
+}
+
+// Health asks every node. The cluster is whole only if each has compared itself
+// with all the others within maxLag.
+func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
+	m := c.Map()
+	answers := AskEach(ctx, c, m, 2*patience, protocol.Status)
+	if ctx.Err() == nil && c.Map().Version != m.Version {
+		return c.Health(ctx, maxLag)
+	}
+	health := Health{Map: m.Version, Whole: true}
+	for i, node := range m.Nodes {
+		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State}
+		if err := answers[i].Err; err != nil {
+			h.Problem = err.Error()
+		} else {
+			h.Status = &answers[i].Reply
+			h.Problem = problem(m, node, h.Status, maxLag)
+		}
+		health.Nodes, health.Whole = append(health.Nodes, h), health.Whole && h.Problem == ""
+	}
+	return health, ctx.Err()
+}
+
+func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag time.Duration) string {
+	switch {
+	case status.Failure != "":
+		return status.Failure
+	case status.Behind:
+		return "refilling an old or empty disk, which needs all its peers"
+	case !status.Ready:
+		return "catching up"
+	case !status.Settled:
+		return "taking on the new map"
+	case len(status.Damage) > 0:
+		return "holds damaged records"
+	case status.Missing > 0:
+		return "lacks copies"
+	case status.Lag > maxLag || len(status.Lags) < len(m.Nodes)-1:
+		return "has yet to compare itself with a peer"
+	case node.State == cluster.Draining && status.Strays != 0:
+		return "handing off rooms"
+	}
+	return ""
+}
+
+// AwaitWhole returns once the cluster has every copy of all that was saved
+// before the call or, with the last Health that it saw, once ctx ends.
+func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
+	for began := time.Now(); err == nil; err = sleep(ctx, 100*time.Millisecond) {
+		health, err := c.Health(ctx, time.Since(began))
+		if err != nil {
+			return last, err
+		}
+		if last = health; health.Whole {
+			return last, nil
+		}
+	}
+	return last, err
+}
+
+// Answer is one node's reply, or why there is none.
+type Answer[Reply any] struct {
+	Reply Reply
+	Err   error
+}
+
+// AskEach returns every node's answer, in the map's order.
+func AskEach[Reply any](ctx context.Context, c *Client, m *cluster.Map, timeout time.Duration, method protocol.Method[protocol.None, Reply]) []Answer[Reply] {
+	nodes := names(m.Nodes)
+	answers := make([]Answer[Reply], len(nodes))
+	for r := range askAll(ctx, c, nodes, timeout, func(ctx context.Context, node *wire.Peer) (Answer[Reply], error) {
+		reply, err := method.Call(ctx, node, protocol.None{})
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("no answer within %v", timeout)
+		}
+		return Answer[Reply]{reply, err}, nil
+	}) {
+		answers[slices.Index(nodes, r.node)] = r.value
+	}
+	return answers
+}
