@@ -95,12 +95,12 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	addGroup(root, "Capture", []*cobra.Command{
 		newRecord(app),
 
-		// seal
+		newSeal(app),
 	})
 	addGroup(root, "Run a cluster", []*cobra.Command{
 		// up, init, node, member
 
-		// status, verify, dump
+		newStatus(app), newDump(app),
 	})
 	addGroup(root, "Try it out", []*cobra.Command{
 		// demo, sim

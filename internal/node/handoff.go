@@ -80,7 +80,7 @@ func (n *Node) receipts(ctx context.Context, m *cluster.Map, rooms []string) map
 // drop reports whether the room is gone. If it has changed, the survey's feed names it again.
 func (n *Node) drop(m *cluster.Map, received protocol.Summary) bool {
 	var now protocol.Summary
-	dropped, err := pendingDrop(received.Room, isCandidate(m, received.Room, n.name), func(room store.Room) bool {
+	dropped, err := n.store.Drop(received.Room, isCandidate(m, received.Room, n.name), func(room store.Room) bool {
 		now = summarize(received.Room, room)
 		return now == received && n.view.Map().Version == m.Version
 	})
@@ -93,6 +93,3 @@ func (n *Node) drop(m *cluster.Map, received protocol.Summary) bool {
 	}
 	return dropped || !n.isStray(m, now)
 }
-
-// pendingDrop keeps everything until the store can drop a room conditionally.
-func pendingDrop(string, bool, func(store.Room) bool) (bool, error) { return false, nil }

@@ -90,8 +90,8 @@ func (n *Node) roomsFrom(from string) (page []string, more bool, err error) {
 	return page, false, nil
 }
 
-// changed returns a page of the rooms that have changed since a cursor.
-func (n *Node) changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
+// Changed returns a page of the rooms that have changed since a cursor.
+func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
 	next = since
 	if since.From == "" {
 		rooms, now, complete := n.store.Changed(store.Cursor{Life: since.Life, Serial: since.Serial})
@@ -109,7 +109,7 @@ func (n *Node) changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 func (n *Node) inventory(_ context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
 	m := n.view.Map()
 	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
-	rooms, next, err := n.changed(since)
+	rooms, next, err := n.Changed(since)
 	if err != nil {
 		return reply, err
 	}

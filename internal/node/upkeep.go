@@ -69,7 +69,7 @@ func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (p
 	full := cursor == protocol.Cursor{}
 	var damaged []string
 	for more := true; more; more = cursor.From != "" {
-		rooms, next, err := n.changed(cursor)
+		rooms, next, err := n.Changed(cursor)
 		if cursor = next; err != nil {
 			return cursor, err
 		}
