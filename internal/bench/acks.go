@@ -32,6 +32,7 @@ type sample struct {
 type ackTimer struct {
 	start   time.Time
 	unsaved atomic.Int64 // records
+	held    atomic.Int64 // nanoseconds, summed over players that waited for unsaved to fall
 
 	mu      sync.Mutex
 	pending []sample
@@ -78,27 +79,29 @@ func (t *ackTimer) poll() time.Duration {
 	return t.pending[0].sent
 }
 
-// between waits until all that was sent before to is saved. It returns how many
-// records were saved between the two moments, and the waits of those sent between them.
-func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (saved int64, waits Spread[time.Duration], err error) {
+// between waits until all that was sent before to is saved. It returns the
+// records that were saved between the two moments, and the waits of those sent between them.
+func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture, error) {
 	for t.poll() < to {
 		if err := sleep(ctx, 20*pollEvery); err != nil {
-			return 0, waits, err
+			return Capture{}, err
 		}
 	}
 	t.mu.Lock()
 	samples := t.saved
 	t.mu.Unlock()
-	var all []time.Duration
+	c := Capture{Elapsed: to - from}
+	var waits, delays []time.Duration
 	for _, s := range samples[sort.Search(len(samples), func(i int) bool { return samples[i].saved >= from }):] {
 		if s.saved < to {
-			saved += s.records
+			c.Records += s.records
 		}
 		if s.sent >= from && s.sent < to {
-			all = append(all, s.saved-s.due)
+			waits, delays = append(waits, s.saved-s.due), append(delays, s.sent-s.due)
 		}
 	}
-	return saved, spreadOf(all), nil
+	c.Waits, c.Delays = spreadOf(waits), spreadOf(delays)
+	return c, nil
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

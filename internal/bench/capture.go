@@ -23,6 +23,8 @@ type Capture struct {
 	Elapsed time.Duration
 	Records int64
 	Waits   Spread[time.Duration]
+	Delays  Spread[time.Duration] // the part of the waits before a sender had taken the record
+	Held    time.Duration         // how long a load that ran flat out was held back
 	Used    Reading
 }
 
@@ -88,6 +90,11 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	}
 	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), len(l.sent), offered)
 	capture.print(out)
+	if traffic.Rate > 0 {
+		out.figure("of the waits, in the generator", "%s", formatTimes(capture.Delays))
+	} else {
+		out.figure("generator held back", "%.0f%% of the time; near 0, it set the rate itself", 100*capture.Held.Seconds()/capture.Elapsed.Seconds())
+	}
 	records, err := l.check(ctx, out)
 	if err != nil {
 		return nil, err

@@ -110,22 +110,22 @@ func (l *load) stop() error {
 
 // measure reports on the load for as long as during runs.
 func (l *load) measure(meter Meter, during func(context.Context) error) (Capture, error) {
-	from, before := l.timer.now(), meter.Read()
+	from, before, held := l.timer.now(), meter.Read(), l.timer.held.Load()
 	err := during(l.ctx)
-	to, used := l.timer.now(), meter.Read().since(before)
+	to, used, held := l.timer.now(), meter.Read().since(before), l.timer.held.Load()-held
 	if err != nil {
 		return Capture{}, err
 	}
-	saved, waits, err := l.timer.between(l.ctx, from, to)
-	return Capture{Elapsed: to - from, Records: saved, Waits: waits, Used: used}, err
+	c, err := l.timer.between(l.ctx, from, to)
+	c.Used, c.Held = used, time.Duration(held/int64(l.Workers))
+	return c, err
 }
 
 // narrate prints a line for each second, once what was sent in it is saved, until the load stops.
 func (l *load) narrate(w io.Writer) {
 	for at := time.Second; sleep(l.ctx, at-l.timer.now()) == nil; at += time.Second {
-		if saved, waits, err := l.timer.between(l.ctx, at-time.Second, at); err == nil && waits.Count+int(saved) > 0 {
-			fmt.Fprintf(w, "%4d s %10d saved   ack p50 / p99 / max %s\n", at/time.Second, saved, formatTimes(waits))
+		if c, err := l.timer.between(l.ctx, at-time.Second, at); err == nil && c.Waits.Count+int(c.Records) > 0 {
+			fmt.Fprintf(w, "%4d s %10d saved   ack p50 / p99 / max %s\n", at/time.Second, c.Records, formatTimes(c.Waits))
 		}
 	}
 }
-

@@ -142,7 +142,9 @@ func (p *player) await(ctx context.Context, now uint64) (err error) {
 		return sleep(ctx, early)
 	}
 	for p.flatOut && err == nil && p.timer.unsaved.Load() > maxUnsaved {
+		start := time.Now()
 		err = sleep(ctx, pollEvery)
+		p.timer.held.Add(int64(time.Since(start)))
 	}
 	return err
 }

@@ -47,7 +47,7 @@ func (t *Traffic) AddFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&t.Seed, "seed", 1, "the seed of all that is generated")
 	flags.IntVar(&t.Shard, "shard", 0, "which share of the traffic this process offers, from 0")
 	flags.IntVar(&t.Shards, "shards", 1, "how many processes share the traffic")
-	flags.IntVar(&t.Workers, "workers", max(1, runtime.GOMAXPROCS(0)/2), "goroutines that generate the traffic")
+	flags.IntVar(&t.Workers, "workers", max(1, runtime.GOMAXPROCS(0)*3/4), "goroutines that generate the traffic")
 	flags.DurationVar(&t.WarmUp, "warm-up", 5*time.Second, "how long the load runs, while logs open, before it is measured")
 	flags.DurationVar(&t.Duration, "duration", 20*time.Second, "how long the load is measured")
 }
