@@ -39,7 +39,7 @@ func Create(first *Map) (admin *Config, nodes []*Config, err error) {
 		if n.State == "" {
 			n.State = Active
 		}
-		if err := n.validate(); err != nil {
+		if err := n.Validate(); err != nil {
 			return nil, nil, err
 		}
 		node, err := authority.Issue(n.Name, RoleNode, m)

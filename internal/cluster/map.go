@@ -108,7 +108,7 @@ func (m *Map) Validate() error {
 	}
 	names, addrs := map[string]bool{}, map[string]bool{}
 	for _, n := range m.Nodes {
-		if err := n.validate(); err != nil {
+		if err := n.Validate(); err != nil {
 			return err
 		}
 		if names[n.Name] {
@@ -125,7 +125,8 @@ func (m *Map) Validate() error {
 	return nil
 }
 
-func (n Node) validate() error {
+// Validate checks what can be checked of a node by itself.
+func (n Node) Validate() error {
 	if !validName.MatchString(n.Name) || len(n.Name) > maxNameLen {
 		return fmt.Errorf("node name %q: want a letter, then letters, digits and hyphens, in lower case and at most %d", n.Name, maxNameLen)
 	}

@@ -88,7 +88,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 		newBisect(app), newShow(app), newDiff(app), newState(app),
 		newCat(app), newReplay(app), newRooms(app), newReplicas(app),
 
-		// splits
+		newSplits(app),
 
 		newExport(app),
 	})
@@ -98,7 +98,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 		newSeal(app),
 	})
 	addGroup(root, "Run a cluster", []*cobra.Command{
-		// up, init, node, member
+		newUp(app), newInit(app), newNode(app), newSweeper(app), newAdmin(app),
 
 		newStatus(app), newDump(app),
 	})

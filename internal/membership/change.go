@@ -83,7 +83,7 @@ func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (ch
 		if err := edit(chosen); err != nil {
 			return nil, false, err
 		}
-		if bytes.Equal(encode(chosen), encode(base.Next())) {
+		if same(chosen, base.Next()) {
 			return nil, false, nil
 		}
 	} else {
@@ -102,11 +102,13 @@ func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (ch
 	return chosen, ours, nil
 }
 
+func same(a, b *cluster.Map) bool { return bytes.Equal(encode(a), encode(b)) }
+
 // poll returns once a majority has granted b, with the vote among them that has the latest proposal.
 func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot) (latest vote, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	answers := askAll(ctx, p.client, base, castVote, encode(b))
+	answers := askAll(ctx, p.client, base.Nodes, castVote, encode(b))
 	granted := 0
 	var failures []error
 	for range base.Nodes {
@@ -136,19 +138,20 @@ func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot) (lates
 }
 
 type answer struct {
+	node string
 	body []byte
 	err  error
 }
 
-// askAll yields one answer for each of m's nodes.
-func askAll(ctx context.Context, client *wire.Client, m *cluster.Map, method wire.Method, request []byte) <-chan answer {
-	answers := make(chan answer, len(m.Nodes))
-	for _, node := range m.Nodes {
+// askAll yields one answer for each node.
+func askAll(ctx context.Context, client *wire.Client, nodes []cluster.Node, method wire.Method, request []byte) <-chan answer {
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
 		done := func(body []byte, err error) {
 			if errors.Is(err, context.DeadlineExceeded) {
 				err = fmt.Errorf("node %s doesn't answer", node.Name)
 			}
-			answers <- answer{body, err}
+			answers <- answer{node.Name, body, err}
 		}
 		if err := client.Peer(node.Name).Go(ctx, method, request, done); err != nil {
 			done(nil, err)
@@ -170,7 +173,7 @@ func Sync(ctx context.Context, client *wire.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	m := client.View().Map()
-	answers := askAll(ctx, client, m, ping, nil)
+	answers := askAll(ctx, client, m.Nodes, ping, nil)
 	var failures []error
 	for range m.Nodes {
 		if a := <-answers; a.err != nil {

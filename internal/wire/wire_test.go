@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/wire/wiretest"
 )
 
 var (
@@ -29,32 +30,14 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// pipes is a network in memory, on which a dial succeeds only while someone accepts.
-type pipes struct {
-	conns  chan net.Conn
-	closed chan struct{}
-	once   sync.Once
-}
-
-func (p *pipes) Addr() net.Addr { return nil }
-func (p *pipes) Close() error   { p.once.Do(func() { close(p.closed) }); return nil }
-func (p *pipes) Accept() (net.Conn, error) {
-	select {
-	case c := <-p.conns:
-		return c, nil
-	case <-p.closed:
-		return nil, net.ErrClosed
-	}
-}
-
 // rig is one node and its clients, on the fake clock of synctest.
 type rig struct {
-	t      *testing.T
-	admin  *cluster.Config
-	view   *cluster.View
-	server *Server
-	conns  chan net.Conn
-	stop   func()
+	t       *testing.T
+	admin   *cluster.Config
+	view    *cluster.View
+	server  *Server
+	network wiretest.Network
+	stop    func()
 }
 
 func withRig(t *testing.T, test func(*rig)) {
@@ -63,30 +46,20 @@ func withRig(t *testing.T, test func(*rig)) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := &rig{t: t, admin: admin, view: cluster.NewView(nodes[0]), conns: make(chan net.Conn)}
+		r := &rig{t: t, admin: admin, view: cluster.NewView(nodes[0])}
 		r.server = NewServer(r.view, nil)
 		r.server.Handle(echo, func(_ context.Context, _ *Session, b []byte) ([]byte, error) { return b, nil })
-		t.Cleanup(func() { r.stop() })
 		test(r)
 	})
 }
 
 func (r *rig) serve() {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { _ = r.server.Serve(ctx, &pipes{conns: r.conns, closed: make(chan struct{})}) })
-	r.stop = func() { cancel(); running.Wait() }
-	synctest.Wait()
+	r.stop = r.network.Serve(r.t, "a:1", r.server.Serve)
 }
 
-func (r *rig) dial(context.Context, string) (net.Conn, error) {
-	near, far := net.Pipe()
-	select {
-	case r.conns <- far:
-		return near, nil
-	case <-time.After(time.Millisecond):
-		return nil, errors.New("connection refused")
-	}
+// dial leads to node a, whatever the address.
+func (r *rig) dial(ctx context.Context, _ string) (net.Conn, error) {
+	return r.network.Dial(ctx, "a:1")
 }
 
 func (r *rig) credential(role cluster.Role) *cluster.Config {
@@ -296,5 +269,35 @@ func TestMapsSpreadAndRevoke(t *testing.T) {
 		}
 		r.want(thief.Peer("a"), echo, 1, ErrUnreachable)
 		r.want(r.client(leaked, ClientOptions{}).Peer("a"), echo, 1, ErrUnreachable)
+	})
+}
+
+// FuzzFrames has an authenticated client send any bytes. The node must go on answering others.
+func FuzzFrames(f *testing.F) {
+	f.Add(appendFrame(nil, frameRequest, echo.ID, 1, []byte("hello")))
+	f.Add(appendFrame(appendFrame(nil, frameCancel, 0, 1, nil), frameMap, 0, 0, make([]byte, 80)))
+	f.Add(appendFrame(appendFrame(nil, frameLongReply, 0, 1, []byte{0, 0, 0, 2}), framePart, 0, 1, []byte("abc")))
+	f.Add([]byte{byte(frameRequest), echo.ID, 0, 0, 0, 1, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		withRig(t, func(r *rig) {
+			var outboxes []*outbox
+			r.server.HandleOrdered(custom, func(q *Request) { outboxes = append(outboxes, q.Session.link.out) })
+			r.serve()
+			// One connection takes the bytes to the client's parser, and another to the node's.
+			var peer *Peer
+			for range 2 {
+				peer = r.peer(cluster.RoleReader)
+				_ = peer.Go(r.t.Context(), custom, nil, func([]byte, error) {})
+				synctest.Wait()
+			}
+			for _, out := range []*outbox{outboxes[0], peer.link.out} {
+				out.mu.Lock()
+				out.frames = append(out.frames, data...)
+				out.mu.Unlock()
+				signal(out.ready)
+				synctest.Wait()
+			}
+			r.want(r.peer(cluster.RoleReader), echo, 1, nil)
+		})
 	})
 }

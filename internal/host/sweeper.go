@@ -1,0 +1,56 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/clusterdir"
+	"example.com/splitpoint/internal/sweep"
+	"example.com/splitpoint/reducer"
+)
+
+// SweeperOptions configure RunSweeper.
+type SweeperOptions struct {
+	Options
+	ClusterFile string
+	Reducer     reducer.Reducer
+	Webhook     func(context.Context, sweep.Finding) error
+}
+
+// RunSweeper runs a sweeper until ctx ends. It is ready at once, whether or not a node is.
+func RunSweeper(ctx context.Context, options SweeperOptions) error {
+	nodes, err := client.Load(options.ClusterFile)
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
+	if nodes.Wire().View().Config().Role&cluster.RoleSweeper == 0 {
+		return fmt.Errorf("%s doesn't allow sweeping: use the cluster's %s", options.ClusterFile, clusterdir.SweeperFile)
+	}
+	if options.Dir != "" {
+		release, err := clusterdir.Claim(ctx, options.Dir)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+
+	sweeper := sweep.New(sweep.Options{
+		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
+		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
+			return sweep.Swept{}, errors.ErrUnsupported // until package verdict can sweep
+		},
+	})
+	metrics, err := options.startMonitor(sweeper)
+	if err != nil {
+		return err
+	}
+	defer metrics.Close()
+	options.OnReady()
+	sweeper.Run(ctx)
+	options.Log.Info("stopped")
+	return nil
+}

@@ -1,0 +1,100 @@
+// Package monitor serves a process's Prometheus metrics and health checks. They
+// hold counts and nodes' names, and nothing of any room.
+package monitor
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// DefaultAddr is any free port that only this machine can reach.
+const DefaultAddr = "127.0.0.1:0"
+
+// Subject is what is monitored.
+type Subject interface {
+	// Measure reports the current values.
+	Measure(Sample)
+	// Healthy says why the process needs an operator, and Ready why it can't yet do its whole job.
+	Healthy() error
+	Ready() error
+}
+
+// Sample takes the values of one scrape. Labels alternate names and values.
+type Sample struct{ metrics chan<- prometheus.Metric }
+
+// Gauge reports a value that may fall.
+func (s Sample) Gauge(name, help string, value float64, labels ...string) {
+	s.add(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// Flag reports a gauge that is 1 or 0.
+func (s Sample) Flag(name, help string, set bool) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	s.Gauge(name, help, value)
+}
+
+// Counter reports a value that only grows.
+func (s Sample) Counter(name, help string, value float64, labels ...string) {
+	s.add(prometheus.CounterValue, name, help, value, labels)
+}
+
+func (s Sample) add(kind prometheus.ValueType, name, help string, value float64, labels []string) {
+	pairs := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		pairs[labels[i]] = labels[i+1]
+	}
+	s.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("splitpoint_"+name, help, nil, pairs), kind, value)
+}
+
+// collector describes nothing, which makes it "unchecked": its labels may change between scrapes.
+type collector struct{ Subject }
+
+func (collector) Describe(chan<- *prometheus.Desc)           {}
+func (c collector) Collect(metrics chan<- prometheus.Metric) { c.Measure(Sample{metrics}) }
+
+// Server answers /metrics, /healthz and /readyz.
+type Server struct {
+	Addr string
+	http *http.Server
+}
+
+// Start serves at addr until Close.
+func Start(addr string, subject Subject) (*Server, error) {
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("metrics: %w", err)
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{subject}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", check(subject.Healthy))
+	mux.Handle("GET /readyz", check(func() error { return errors.Join(subject.Healthy(), subject.Ready()) }))
+
+	s := &Server{listener.Addr().String(), &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}}
+	go s.http.Serve(listener) //nolint:errcheck // it returns only on Close
+	return s, nil
+}
+
+func check(f func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := f(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+// Close stops the server.
+func (s *Server) Close() error { return s.http.Close() }

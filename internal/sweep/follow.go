@@ -1,0 +1,169 @@
+package sweep
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	// leaveTimeout bounds the farewell, which only saves the others rosterTTL.
+	leaveTimeout = 300 * time.Millisecond
+)
+
+// follower is a sweeper's dealings with one node. Sweeper.mu guards it.
+type follower struct {
+	roster heard[[]string]
+	listed uint64 // the takeover since which the node has listed all its rooms
+}
+
+func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
+
+// follow deals with one node, until ctx ends.
+func (s *Sweeper) follow(ctx context.Context, peer *wire.Peer) {
+	f := new(follower)
+	s.mu.Lock()
+	s.followers[f] = true
+	s.mu.Unlock()
+	var running sync.WaitGroup
+	running.Go(func() { s.followChanges(ctx, f, peer) })
+	s.keepCheckingIn(ctx, f, peer)
+	running.Wait()
+	s.mu.Lock()
+	delete(s.followers, f)
+	s.mu.Unlock()
+}
+
+func call[Request, Reply any](ctx context.Context, peer *wire.Peer, m protocol.Method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return m.Call(ctx, peer, request)
+}
+
+func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Peer) {
+	var (
+		life, sent uint64 // the Board's life, and the last report that it has had
+		sentUnder  *cluster.Map
+		failing    bool
+	)
+	for ok := true; ok; ok = sleep(ctx, checkInEvery) {
+		m := s.options.Cluster.Map()
+		if m != sentUnder {
+			sent, sentUnder = 0, m
+		}
+		// The status comes first, so that it claims no more than the findings show.
+		request := checkIn{Status: s.Status()}
+		var serial uint64
+		request.Findings, serial = s.findingsSince(sent, m, peer.Name())
+		reply, err := call(ctx, peer, checkInMethod, request)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.options.Log.Warn("can't check in", "node", peer.Name(), "error", err)
+		}
+		if failing = err != nil; failing {
+			sent = 0 // it may come back with an empty Board
+			continue
+		}
+		if reply.Life != life && sent > 0 {
+			serial = 0
+		}
+		life, sent = reply.Life, serial
+		s.mu.Lock()
+		f.roster = heard[[]string]{reply.Sweepers, time.Now()}
+		s.mu.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	_, _ = checkInMethod.Call(ctx, peer, checkIn{Status: s.Status(), Leaving: true})
+}
+
+// shareOut settles which partitions are ours. A sweeper counts only if most of
+// the nodes that answer us hear from it: one that reaches few can't do its share.
+func (s *Sweeper) shareOut() {
+	votes, voters := map[string]int{}, 0
+	for f := range s.followers {
+		if f.answers() {
+			voters++
+			for _, name := range f.roster.value {
+				votes[name]++
+			}
+		}
+	}
+	roster := []string{s.status.Name}
+	for name, count := range votes {
+		if name != s.status.Name && count > voters/2 {
+			roster = append(roster, name)
+		}
+	}
+	slices.Sort(roster)
+	if voters == 0 || slices.Equal(roster, s.roster) {
+		return
+	}
+	s.roster = roster
+	s.options.Log.Info("sharing the rooms", "self", s.status.Name, "sweepers", roster)
+
+	gained := false
+	for p := range cluster.Partition(cluster.Partitions) {
+		own := p.Weight(s.status.Name)
+		ours := !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
+		gained = gained || ours && !s.owned[p]
+		s.owned[p] = ours
+	}
+	if gained {
+		s.takeovers++
+	}
+	for _, r := range s.rooms {
+		s.reassign(r)
+	}
+}
+
+// followChanges reads a node's feed. After a takeover it has the node list all
+// its rooms again, since nobody knows how far the last owner had got.
+func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Peer) {
+	var (
+		cursor   protocol.Cursor
+		takeover uint64
+	)
+	for {
+		s.mu.Lock()
+		if takeover != s.takeovers {
+			takeover, cursor = s.takeovers, protocol.Cursor{}
+		}
+		pause := min(s.pace/2, time.Second)
+		s.mu.Unlock()
+
+		if takeover > 0 {
+			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
+				listing := cursor.From != "" || reply.Next.From != "" || cursor.Life != reply.Next.Life
+				s.note(reply.Rooms, listing)
+				if cursor = reply.Next; cursor.From != "" {
+					continue
+				}
+				s.mu.Lock()
+				f.listed = takeover
+				s.mu.Unlock()
+			}
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// allListed reports whether the nodes that answer have listed their rooms since the last takeover.
+func (s *Sweeper) allListed() bool {
+	listed := false
+	for f := range s.followers {
+		if f.answers() {
+			if listed = f.listed == s.takeovers; !listed {
+				break
+			}
+		}
+	}
+	return listed && s.takeovers > 0
+}

@@ -1,0 +1,173 @@
+package sweep
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// A visit costs about the same for one event as for dozens, so a room waits
+// until it has eventsPerVisit to show, or until the pace for quiet rooms is up.
+// That pace is as quick as quietVisitsPerSecond allows, within these bounds.
+const (
+	minPace              = 500 * time.Millisecond // keeps a query's unswept tail short
+	maxPace              = 20 * time.Second       // keeps a split from going unnoticed
+	eventsPerVisit       = 150
+	quietVisitsPerSecond = 200
+
+	// firstVisitGap spreads out the visits to listed rooms, most of which need nothing.
+	firstVisitGap = time.Second / 4000
+	// forgetAfter is how long an idle room is remembered.
+	forgetAfter = 2 * time.Minute
+	maxRetry    = time.Minute
+)
+
+// room is what a sweeper knows of a room. Sweeper.mu guards it.
+type room struct {
+	name      string
+	partition cluster.Partition
+
+	heardOf time.Time // when a node last named it
+	changed time.Time // when a feed last reported a change
+	unswept time.Time // since when it has needed a visit; zero if it doesn't
+	visited time.Time // when the last good visit began; zero if none since it became ours
+	rate    float64   // events a second
+
+	timer    *time.Timer // until it joins a lane
+	due      time.Time   // of timer
+	inLane   bool        // waiting there, or being visited
+	failures int         // in a row
+}
+
+func (r *room) unschedule() {
+	if r.timer != nil {
+		r.timer.Stop()
+		r.timer = nil
+	}
+}
+
+// note takes in a page of a node's feed.
+func (s *Sweeper) note(names []string, listing bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, name := range names {
+		r := s.rooms[name]
+		if r == nil {
+			r = &room{name: name, partition: cluster.PartitionOf(name)}
+			if listing && !s.owned[r.partition] {
+				continue
+			}
+			s.rooms[name] = r
+		}
+		r.heardOf = now
+		if !listing {
+			r.changed = now
+		}
+		if !s.owned[r.partition] {
+			continue
+		}
+		if r.unswept.IsZero() {
+			r.unswept = now
+		}
+		switch {
+		case r.inLane || r.failures > 0:
+		case !listing:
+			s.scheduleChanged(r, now)
+		case r.timer == nil || r.due.Sub(now) > maxPace && !r.visited.IsZero():
+			s.nextFirst = later(s.nextFirst, now).Add(firstVisitGap)
+			s.schedule(r, &s.quiet, s.nextFirst)
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// reassign follows a change of roster. Rooms that changed lately don't wait for the listing.
+func (s *Sweeper) reassign(r *room) {
+	switch {
+	case !s.owned[r.partition]:
+		r.unschedule()
+		r.unswept, r.visited, r.failures = time.Time{}, time.Time{}, 0
+		delete(s.reports, r.name)
+	case r.visited.IsZero() && r.unswept.IsZero():
+		r.unswept = time.Now()
+		// They have already waited for their last owner, and for its silence to be noticed.
+		s.schedule(r, &s.quiet, r.unswept.Add(rand.N(s.pace/2)))
+	}
+}
+
+func (s *Sweeper) scheduleChanged(r *room, now time.Time) {
+	pace, lane := s.pace, &s.quiet
+	if r.rate*maxPace.Seconds() > eventsPerVisit {
+		filled := time.Duration(eventsPerVisit / r.rate * float64(time.Second))
+		if pace = min(max(filled, minPace), pace); filled < 4*minPace {
+			lane = &s.busy
+		}
+	}
+	if r.timer != nil && r.due.Sub(now) <= pace {
+		return
+	}
+	due := r.visited.Add(pace)
+	if due.Before(now) && lane == &s.quiet {
+		due = now.Add(rand.N(pace)) // rooms that wake together must not stay in step
+	}
+	s.schedule(r, lane, due)
+}
+
+func (s *Sweeper) schedule(r *room, l *lane, due time.Time) {
+	if r.inLane {
+		return
+	}
+	r.unschedule()
+	var timer *time.Timer
+	timer = time.AfterFunc(time.Until(due), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if r.timer == timer {
+			r.timer, r.inLane = nil, true
+			l.queue = append(l.queue, r)
+			signal(l.ready)
+		}
+	})
+	r.timer, r.due = timer, due
+}
+
+// takeStock forgets idle rooms, and updates the gauges and the pace.
+func (s *Sweeper) takeStock() {
+	now := time.Now()
+	status := &s.status
+	status.Starting, status.Lag, status.Waiting, status.Failing = !s.allListed(), 0, 0, 0
+	active := 0
+	for name, r := range s.rooms {
+		if now.Sub(r.changed) < maxPace {
+			active++
+		}
+		switch {
+		case r.failures > 0:
+			status.Failing++
+		case !r.unswept.IsZero():
+			status.Waiting++
+			status.Lag = max(status.Lag, now.Sub(r.unswept))
+			status.Starting = status.Starting || r.visited.IsZero() && r.changed.IsZero()
+		case r.timer == nil && !r.inLane && now.Sub(r.heardOf) > forgetAfter:
+			delete(s.rooms, name)
+		}
+	}
+	s.pace = min(max(time.Duration(active)*time.Second/quietVisitsPerSecond, minPace), maxPace)
+
+	status.Splits = 0
+	for room, r := range s.reports {
+		if r.Kind != "" {
+			status.Splits++
+		} else if now.Sub(r.refreshed) > findingTTL {
+			delete(s.reports, room)
+		}
+	}
+}

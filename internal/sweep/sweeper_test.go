@@ -1,0 +1,167 @@
+package sweep
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// promise is the time within which a split must be listed.
+const promise = 30 * time.Second
+
+func TestSweepersShareRoomsAndTakeOver(t *testing.T) {
+	withWorld(t, func(w *world) {
+		first, _ := w.startSweeper()
+		second, crash := w.startSweeper()
+		time.Sleep(5 * time.Second)
+		rooms := roomNames(5000) // enough for the slowest pace
+		w.chatter(rooms, time.Minute)
+		shares := map[*Sweeper]int{}
+		for _, name := range rooms {
+			visits := w.room(name).visits
+			if len(visits) != 1 || visits[first]+visits[second] > 6 {
+				t.Fatalf("%s had the visits %v", name, visits)
+			}
+			for s := range visits {
+				shares[s]++
+			}
+		}
+		if min(shares[first], shares[second]) < len(rooms)*2/5 {
+			t.Fatalf("shares of %d and %d", shares[first], shares[second])
+		}
+
+		// The worst case: the sweeper and a node go just before the visits are due.
+		for _, name := range rooms[:500] {
+			w.split(name)
+		}
+		const beforeCrash = maxPace - 2*time.Second
+		w.chatter(rooms[500:], beforeCrash)
+		crash()
+		w.stop[0]()
+		w.chatter(rooms[500:], promise-beforeCrash)
+		w.wantSplits(rooms[:500]...)
+	})
+}
+
+func TestBusyRoomKeepsItsPaceBesideBacklogsAndBadReducers(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		rooms := roomNames(4500)
+		hang := make(chan struct{})
+		defer close(hang)
+		for _, name := range rooms[:50] {
+			w.write(name, 1e9)
+		}
+		for _, name := range rooms[50:100] {
+			w.change(name, func(r *counters) { r.trouble = func() { <-hang } })
+		}
+		w.change(rooms[100], func(r *counters) { r.trouble = func() { panic("bug") } })
+		w.split(rooms[101])
+		for tick := range 600 {
+			if tick%20 == 0 {
+				for _, name := range rooms {
+					w.write(name, 1)
+				}
+			}
+			w.write("busy", 60)
+			time.Sleep(100 * time.Millisecond)
+			if r := w.room("busy"); tick > 300 && r.events-r.swept > 6*60 {
+				t.Fatalf("at 600 events a second, %d are unswept", r.events-r.swept)
+			}
+		}
+		w.wantSplits(rooms[101])
+		if status := s.Status(); status.Failing != 1 || status.Lag < 50*time.Second {
+			t.Fatalf("the status hides the trouble: %+v", status)
+		}
+	})
+}
+
+func TestSplitsOutliveEveryProcessAndAreAnnouncedOnce(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.hook = errors.New("down")
+		_, crash := w.startSweeper()
+		w.split("old")
+		w.write("healthy", 10)
+		time.Sleep(promise)
+		w.mu.Lock()
+		w.hook = nil
+		w.mu.Unlock()
+		time.Sleep(maxRetry)
+		found := w.survey().Splits[0].Found
+
+		restartNodes := func() {
+			for i, stop := range w.stop {
+				stop()
+				w.startNode(i)
+			}
+		}
+		restartNodes()
+		time.Sleep(3 * time.Second)
+		w.wantSplits("old")
+
+		crash()
+		restartNodes()
+		if summary := w.survey(); len(summary.Sweepers) > 0 {
+			t.Fatalf("lists %v", summary.Sweepers)
+		}
+		w.startSweeper()
+		time.Sleep(time.Second / 2)
+		if summary := w.survey(); !summary.Sweepers[0].Starting {
+			t.Fatal("an incomplete list passes for whole")
+		}
+		time.Sleep(2 * findingTTL)
+		summary := w.survey()
+		if len(summary.Splits) != 1 || !summary.Splits[0].Found.Equal(found) || summary.Sweepers[0].Starting {
+			t.Fatalf("got %+v", summary)
+		}
+
+		// Its events expire, which no feed reports.
+		w.mu.Lock()
+		w.rooms["old"].splitAt = 0
+		hooked := w.hooked
+		w.mu.Unlock()
+		time.Sleep(refreshEvery + promise)
+		w.wantSplits()
+		if !slices.Equal(hooked, []string{"old"}) {
+			t.Fatalf("announced %q", hooked)
+		}
+	})
+}
+
+func TestWebhook(t *testing.T) {
+	posted := make(chan Finding, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/ok" {
+			http.Redirect(w, r, "/ok", http.StatusFound)
+			return
+		}
+		var f Finding
+		_ = json.NewDecoder(r.Body).Decode(&f)
+		posted <- f
+	}))
+	post := func(path string) error {
+		hook, err := Webhook(server.URL + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return hook(t.Context(), Finding{Room: `"r"`, Kind: "drift"})
+	}
+	if err := post("/ok"); err != nil || (<-posted).Room != `"r"` {
+		t.Fatal(err)
+	}
+	if post("/moved") == nil {
+		t.Error("a redirect passed for delivery")
+	}
+	server.Close()
+	if err := post("/secret"); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := Webhook("example"); err == nil {
+		t.Error("took a word for a URL")
+	}
+}

@@ -1,0 +1,177 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/reducer"
+)
+
+const (
+	// A visit that outlasts stuckAfter gives up its place in the lane, and goes
+	// on by itself: a reducer in this process can't be interrupted.
+	stuckAfter = 5 * time.Second
+	maxStuck   = 256
+	// visitTimeout is generous, since a visit that is always cut off would never get anywhere.
+	visitTimeout = 10 * time.Minute
+)
+
+// lane is a queue of rooms that are due. Sweeper.mu guards the queue.
+type lane struct {
+	workers int
+	queue   []*room
+	ready   chan struct{}
+}
+
+func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
+
+// work holds one of a lane's places, and either calls done or hands the place on.
+func (s *Sweeper) work(ctx context.Context, l *lane, done func()) {
+	for ctx.Err() == nil {
+		r, since := s.next(l)
+		if r == nil {
+			select {
+			case <-l.ready:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		var settled atomic.Bool // whichever of the visit and its watchdog comes second leaves the place to the other
+		returned := make(chan struct{})
+		watchdog := time.AfterFunc(stuckAfter, func() {
+			if !s.countStuck(1) {
+				select {
+				case <-returned:
+				case <-ctx.Done():
+				}
+			}
+			if !settled.Swap(true) {
+				go s.work(ctx, l, done)
+				<-returned
+			}
+			s.countStuck(-1)
+		})
+		s.visit(ctx, r, since)
+		watchdog.Stop()
+		replaced := settled.Swap(true)
+		close(returned)
+		if replaced {
+			return
+		}
+	}
+	done()
+}
+
+// countStuck reports whether there is room for the stuck visits.
+func (s *Sweeper) countStuck(change int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stuck += change
+	return s.stuck <= maxStuck
+}
+
+// next takes a room that is still ours, and says since when it has needed a visit.
+func (s *Sweeper) next(l *lane) (*room, time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(l.queue) > 0 {
+		r := l.queue[0]
+		if l.queue = l.queue[1:]; len(l.queue) > 0 {
+			signal(l.ready)
+		}
+		if r.inLane = s.owned[r.partition]; r.inLane {
+			return r, r.unswept
+		}
+	}
+	return nil, time.Time{}
+}
+
+func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
+	began := time.Now()
+	visiting, cancel := context.WithTimeout(ctx, visitTimeout)
+	defer cancel()
+	swept, err := s.sweep(visiting, r.name)
+	if ctx.Err() != nil {
+		return
+	}
+	if err != nil {
+		s.warnings.Do(func() { s.options.Log.Warn("can't sweep a room", "room", r.name, "error", err) })
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.status.Visits++
+	s.status.Events += uint64(swept.Events)
+	s.status.Replayed += uint64(swept.Replayed)
+	r.inLane = false
+	now := time.Now()
+	switch {
+	case !s.owned[r.partition]:
+		delete(s.reports, r.name)
+		return
+	case err != nil:
+		s.status.Failures++
+		r.failures++
+		s.schedule(r, &s.quiet, now.Add(min(minPace<<min(r.failures, 10), maxRetry)))
+		return
+	}
+
+	since := r.visited
+	if since.IsZero() {
+		since = unswept
+	}
+	// A rate falls by halves, so that one lull doesn't demote a busy room.
+	r.rate = max(float64(swept.Events)/max(began.Sub(since), minPace).Seconds(), r.rate/2)
+	r.visited, r.failures = began, 0
+	if swept.More {
+		if r.unswept.IsZero() {
+			r.unswept = began
+		}
+		s.schedule(r, &s.backlog, now)
+		return
+	}
+	r.unswept = time.Time{}
+	switch {
+	case !r.heardOf.Before(began):
+		r.unswept = began
+		s.scheduleChanged(r, now)
+	case swept.Events > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
+		s.scheduleChanged(r, now)
+	case swept.Split != nil:
+		s.schedule(r, &s.quiet, now.Add(refreshEvery))
+	}
+}
+
+func (s *Sweeper) sweep(ctx context.Context, room string) (swept Swept, err error) {
+	defer recoverAs(&err, "sweeping")
+	swept, err = s.options.Visit(ctx, room)
+	if errors.Is(err, source.ErrNoRoom) {
+		swept, err = Swept{}, nil
+	}
+	// With a backlog left, a split may just not have been found again yet.
+	if swept.Split != nil || err == nil && !swept.More {
+		err = errors.Join(err, s.record(ctx, findingOf(room, swept.Split)))
+	}
+	return swept, err
+}
+
+func recoverAs(err *error, what string) {
+	if p := recover(); p != nil {
+		*err = fmt.Errorf("%s panicked: %v", what, p)
+	}
+}
+
+// Guard makes r's panics errors, on whichever goroutine it is called.
+func Guard(r reducer.Reducer) reducer.Reducer { return guarded{r} }
+
+type guarded struct{ reducer.Reducer }
+
+func (g guarded) Apply(event reducer.Event, keys []history.Change) (err error) {
+	defer recoverAs(&err, "the reducer")
+	return g.Reducer.Apply(event, keys)
+}
