@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
-	"github.com/klauspost/compress/zstd"
 
 	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/squeeze"
 )
 
 // A section is bytes, compressed in whichever way is worth its set-up:
@@ -53,20 +53,12 @@ var (
 		}
 		return table
 	})
-	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
-		z, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxContentBytes))
-		if err != nil {
-			panic(err)
-		}
-		return z
-	})
 	huffmanTables = sync.Pool{New: func() any { return new(huff0.Scratch) }}
 )
 
 // compressor writes sections, on one goroutine.
 type compressor struct {
 	own, text *huff0.Scratch
-	zstd      *zstd.Encoder
 	out       []byte
 }
 
@@ -109,15 +101,7 @@ func (c *compressor) compress(plain []byte, isText bool) (method, []byte) {
 }
 
 func (c *compressor) byZstd(plain []byte) []byte {
-	if c.zstd == nil {
-		var err error
-		c.zstd, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true))
-		if err != nil {
-			panic(err)
-		}
-	}
-	c.out = c.zstd.EncodeAll(plain, c.out[:0])
+	c.out = squeeze.Append(c.out[:0], plain)
 	return c.out
 }
 
@@ -137,7 +121,7 @@ func (s section) expand(buffer []byte) ([]byte, error) {
 	case s.method == asIs:
 		return append(buffer[:0], s.data...), nil
 	case s.method == byZstd:
-		return zstdDecoder().DecodeAll(s.data, buffer[:0])
+		return squeeze.Expand(buffer, s.data, 2*MaxContentBytes)
 	case s.plainSize > huff0.BlockSizeMax:
 		return nil, ErrDamaged
 	}
