@@ -7,28 +7,39 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/archive"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
 )
 
 func newExport(app *App) *cobra.Command {
 	var out string
+	var since, until timeline.Bound
 	cmd := &cobra.Command{
 		Use:   "export ROOM --out FILE",
 		Short: "Write a room's history to one file",
 		Long: `Export writes a room's history and the sweeper's work to one private file, which
 any command reads with --local and no cluster. Gaps stay gaps, and a file that is
-damaged or shortened gives no verdict.`,
+damaged or shortened gives no verdict.
+
+With --since each log starts at the checkpoint before it, and what precedes that
+counts as expired.`,
 		Example: `  splitpoint export doc-42 --cluster cluster.json --out doc-42.split
+  splitpoint export doc-42 --cluster cluster.json --out night.split --since 2027-01-05T01:00:00Z
   splitpoint bisect doc-42 --local doc-42.split`,
 		Args: cobra.ExactArgs(1),
 	}
 	from := addSourceFlags(cmd)
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write, or to replace")
+	addBoundFlags(cmd, &since, &until)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if out == "" {
 			return usagef("no file to write: give --out FILE")
+		}
+		if since.Replica == until.Replica && !until.IsZero() && (since.Pos > until.Pos || since.Time.After(until.Time)) {
+			return usagef("--since is later than --until")
 		}
 		if isSameFile(out, from.local) || isSameFile(out, from.cluster) {
 			return usagef("--out %q would replace the source", out)
@@ -38,7 +49,7 @@ damaged or shortened gives no verdict.`,
 			return err
 		}
 		defer src.Close()
-		plan, err := planExport(cmd.Context(), src, args[0])
+		plan, err := planExport(cmd.Context(), src, args[0], since, until)
 		if err != nil {
 			return err
 		}
@@ -54,18 +65,31 @@ damaged or shortened gives no verdict.`,
 	return cmd
 }
 
-func planExport(ctx context.Context, src source.Source, room string) (archive.Plan, error) {
+func planExport(ctx context.Context, src source.Source, room string, since, until timeline.Bound) (archive.Plan, error) {
 	plan := archive.Plan{Room: room}
 	head, err := src.Head(ctx, room)
 	if err != nil {
-		return plan, err
+		return plan, fmt.Errorf("room %q: %w", room, err)
 	}
 	var replicas []string
 	for _, log := range head.Logs {
 		replicas = append(replicas, log.Replica)
 	}
-	plan.Head, err = src.FreshHead(ctx, room, replicas)
-	return plan, err
+	if plan.Head, err = src.FreshHead(ctx, room, replicas); err != nil {
+		return plan, err
+	}
+	for _, log := range timeline.At(ctx, src, room, plan.Head).Logs {
+		from, to, err := log.Extent(since, until)
+		if err != nil {
+			return plan, err
+		}
+		// A log that ends with the range may lack the range's end, unless the bound names that very position.
+		if to == log.End && (until.Replica != log.Replica || until.Pos != to) {
+			to = history.MaxPos
+		}
+		plan.Ranges = append(plan.Ranges, source.Range{Replica: log.Replica, From: from, To: to})
+	}
+	return plan, nil
 }
 
 func (app *App) printExport(path string, summary archive.Summary) {
