@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,39 +19,31 @@ import (
 
 // Cluster is a running splitpoint cluster as a Target.
 type Cluster struct {
-	File   string // its cluster.json
-	Source source.Source
-	// Spools is a folder for the recorders' spools. Without one they stay in
-	// memory, and leave the disk to the nodes.
-	Spools string
-
-	copies  int
-	senders int
+	Recorders recorder.Options
+	Source    source.Source
+	copies    int
 }
 
-// NewCluster reads the cluster's file.
-func NewCluster(file string, src source.Source, spools string) (*Cluster, error) {
-	config, err := cluster.Load(file)
+// NewCluster reads the cluster file that the options name.
+func NewCluster(options recorder.Options, src source.Source) (*Cluster, error) {
+	config, err := cluster.Load(options.Cluster)
 	if err != nil {
 		return nil, err
 	}
 	m := cluster.NewView(config).Map()
-	return &Cluster{File: file, Source: src, Spools: spools, copies: len(m.Homes(0))}, nil
+	options.WaitWhenFull = true // an overload then shows as waits, and no record is left unchecked
+	return &Cluster{Recorders: options, Source: src, copies: len(m.Homes(0))}, nil
 }
 
 // Meter watches those of the cluster's processes whose folders lie beside its file.
-func (c *Cluster) Meter() Meter { return Meter{Dir: filepath.Dir(c.File)} }
+func (c *Cluster) Meter() Meter { return Meter{Dir: filepath.Dir(c.Recorders.Cluster)} }
 
 // Copies implements Target.
 func (c *Cluster) Copies() int { return c.copies }
 
-// NewSender opens a recorder that waits, instead of recording a gap, when it is full.
+// NewSender opens a recorder.
 func (c *Cluster) NewSender() (Sender, error) {
-	options := recorder.Options{Cluster: c.File, WaitWhenFull: true}
-	if c.senders++; c.Spools != "" {
-		options.Spool = filepath.Join(c.Spools, strconv.Itoa(os.Getpid())+"-"+strconv.Itoa(c.senders))
-	}
-	r, err := recorder.Open(options)
+	r, err := recorder.Open(c.Recorders)
 	return recorderSender{r}, err
 }
 

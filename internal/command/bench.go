@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/internal/bench"
 	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/recorder"
 )
 
 func newBench(app *App) *cobra.Command {
@@ -34,7 +35,7 @@ against what was planted and every record is read back: a miss fails the run.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		suite.Room.Seed = suite.Traffic.Seed
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster, running *launch.Cluster) error {
-			debugger, err := benchDebugger(&sourceFlags{cluster: cluster.File}, nil)
+			debugger, err := benchDebugger(&sourceFlags{cluster: running.File}, nil)
 			if err != nil {
 				return err
 			}
@@ -61,10 +62,10 @@ func benchDebugger(from *sourceFlags, flags []string) (bench.Debugger, error) {
 	return bench.Debugger{Program: program, Flags: append(from.args(), flags...)}, err
 }
 
-// benchSetup is the cluster that a benchmark starts, and its recorders' spools.
+// benchSetup is the cluster that a benchmark starts, and its recorders.
 type benchSetup struct {
 	launch.Options
-	spools string
+	recorders recorder.Options
 }
 
 func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
@@ -74,12 +75,13 @@ func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
 	flags.IntVar(&s.Copies, "copies", 0, "copies that it keeps (default 3)")
 	flags.IntVar(&s.Sweepers, "sweepers", 1, "its sweepers")
 	flags.DurationVar(&s.Retention, "retention", 0, "how long it keeps records (default 168h)")
-	addSpoolsFlag(cmd, &s.spools)
+	addBenchRecorderFlags(cmd, &s.recorders)
 	return s
 }
 
-func addSpoolsFlag(cmd *cobra.Command, spools *string) {
-	cmd.Flags().StringVar(spools, "spools", "", "keep the recorders' spools in `DIR` (default: in memory, which leaves the disk to the nodes)")
+func addBenchRecorderFlags(cmd *cobra.Command, options *recorder.Options) {
+	cmd.Flags().StringVar(&options.Spool, "spools", "", "make the recorders' temporary spools in `DIR` (default $TMPDIR)")
+	cmd.Flags().DurationVar(&options.FlushInterval, "flush", recorder.DefaultFlushInterval, "how long a recorder's records gather before they are sent")
 }
 
 // withNewCluster runs a benchmark on a cluster that exists only meanwhile.
@@ -94,22 +96,21 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 		return err
 	}
 	defer running.Stop()
-	return withBenchCluster(ctx, running.File, s.spools, func(cluster *bench.Cluster) error { return run(cluster, running) })
+	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error { return run(cluster, running) })
 }
 
-func withBenchCluster(ctx context.Context, file, spools string, run func(*bench.Cluster) error) error {
+func withBenchCluster(ctx context.Context, file string, options recorder.Options, run func(*bench.Cluster) error) error {
 	src, err := openCluster(ctx, file)
 	if err != nil {
 		return err
 	}
 	defer src.Close()
-	if spools != "" {
-		if spools, err = os.MkdirTemp(spools, "splitpoint-spools-"); err != nil {
-			return err
-		}
-		defer os.RemoveAll(spools)
+	if options.Spool, err = os.MkdirTemp(options.Spool, "splitpoint-spools-"); err != nil {
+		return err
 	}
-	cluster, err := bench.NewCluster(file, src, spools)
+	defer os.RemoveAll(options.Spool)
+	options.Cluster = file
+	cluster, err := bench.NewCluster(options, src)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func newBenchLoad(app *App) *cobra.Command {
 			return err
 		}
 		if *file != "" {
-			return withBenchCluster(cmd.Context(), *file, setup.spools, run)
+			return withBenchCluster(cmd.Context(), *file, setup.recorders, run)
 		}
 		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster, _ *launch.Cluster) error { return run(cluster) })
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/bench"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/recorder"
 )
 
 func newBenchRoom(app *App) *cobra.Command {
@@ -22,21 +23,21 @@ func newBenchRoom(app *App) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	var (
-		room   bench.BigRoom
-		spools string
-		flags  = cmd.Flags()
-		file   = flags.String("cluster", "", "the `FILE` that describes a running cluster")
-		path   = flags.String("truth", "", "a new `FILE` for what was planted, which appears once the history is saved")
+		room      bench.BigRoom
+		recorders recorder.Options
+		flags     = cmd.Flags()
+		file      = flags.String("cluster", "", "the `FILE` that describes a running cluster")
+		path      = flags.String("truth", "", "a new `FILE` for what was planted, which appears once the history is saved")
 	)
 	addBigRoomFlags(cmd, &room, "replicas")
-	addSpoolsFlag(cmd, &spools)
+	addBenchRecorderFlags(cmd, &recorders)
 	flags.Uint64Var(&room.Seed, "seed", 1, "the seed of all that is generated")
 	flags.DurationVar(&room.Live, "live", 0, "go on in real time for so long afterwards")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if room.Name = args[0]; *file == "" || *path == "" {
 			return usagef("give --cluster and --truth")
 		}
-		return withBenchCluster(cmd.Context(), *file, spools, func(cluster *bench.Cluster) error {
+		return withBenchCluster(cmd.Context(), *file, recorders, func(cluster *bench.Cluster) error {
 			// The file is made first, so that a bad path doesn't waste a long run.
 			partial, err := os.OpenFile(*path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 			if err != nil {
