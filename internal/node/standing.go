@@ -185,7 +185,7 @@ func (s *standing) spillsRespread(ctx context.Context, m *cluster.Map) bool {
 		}
 		for _, other := range m.Nodes {
 			lag, known := status.Lags[other.Name]
-			if other.Name != s.node.name && other.Name != node.Name && (!known || lag > running) {
+			if other.Name != s.node.name && other.Name != node.Name && (!known || lag >= running) {
 				return false
 			}
 		}

@@ -85,6 +85,9 @@ func openWear(fs disk.FS, dir string, s *store.Store, log *slog.Logger) (*wear, 
 	if err == nil || errors.Is(err, io.EOF) {
 		err = w.learn(decodeWear(content[:size]))
 	}
+	if err == nil && s.Stats().DamagedBlocks > 0 { // recovery met writes that it couldn't read
+		err = w.fallBehind()
+	}
 	if err != nil {
 		return nil, errors.Join(err, w.file.Close())
 	}
@@ -98,10 +101,17 @@ func (w *wear) learn(shown protocol.Wear) error {
 	if w.most.Less(shown) {
 		w.most = shown
 	}
-	if w.caughtUp || !w.atStart.Less(shown) || w.behind.Swap(true) {
+	if w.caughtUp || !w.atStart.Less(shown) {
 		return nil
 	}
-	w.log.Warn("the disk is old or empty: catching up from all peers before answering")
+	return w.fallBehind()
+}
+
+func (w *wear) fallBehind() error {
+	if w.behind.Swap(true) {
+		return nil
+	}
+	w.log.Warn("the disk is old, empty or damaged: catching up from all peers before answering")
 	// With no generation the node is found behind again, should it restart meanwhile.
 	w.generation = 0
 	return errors.Join(saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0))

@@ -1,0 +1,248 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+)
+
+func TestANodeFetchesWhatItMissed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.cut("recorder", "n0")
+		r.save(rec, "r", 11, 20, "x")
+		r.awaitWhole()
+		if got := r.holds("n0", "r"); got != 20 {
+			r.Errorf("the node holds %d records", got)
+		}
+	})
+}
+
+// Each way of losing a disk, after which the node must not vote while the only
+// other holder of a log's newest run is down.
+func TestALostDiskCatchesUpBeforeItVotes(t *testing.T) {
+	losses := map[string]func(now, before *vfs.MemFS) *vfs.MemFS{
+		"emptied data":  func(now, _ *vfs.MemFS) *vfs.MemFS { check(now.RemoveAll("data")); return now },
+		"a new machine": func(_, _ *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
+		"an old image":  func(_, before *vfs.MemFS) *vfs.MemFS { return before },
+	}
+	for what, lose := range losses {
+		t.Run(what, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.record("r", 1, 10, "x")
+				r.awaitWhole()
+				before := r.hosts["n0"].fs.CrashClone(vfs.CrashCloneCfg{})
+				r.record("other", 1, 10, "x")
+				r.awaitWhole()
+
+				r.cut("n2", "*")
+				r.record("r", 11, 20, "y")
+				mark := source.Mark{Key: "k", Version: 3, Value: []byte("v")}
+				check(r.reader.PutMarks(r.soon(), "r", []source.Mark{mark}))
+				time.Sleep(20 * time.Second) // the connections that held records up are gone
+				r.kill("n0")
+				r.heal()
+				r.cut("n1", "*")
+				r.hosts["n0"].fs = lose(r.hosts["n0"].fs, before)
+				for range 2 {
+					r.kill("n0")
+					r.start("n0")
+					if r.readyWithin(5*time.Second, "n0") {
+						r.Fatal("ready without the only peer that has the records")
+					}
+					r.expect("r", "unavailable")
+				}
+
+				r.heal()
+				r.awaitReady("n0")
+				r.kill("n1")
+				r.expect("r", "x1-10 y11-20 closed")
+				r.expect("other", "x1-10 closed")
+				if got := must(r.hosts["n0"].node.Store().Mark("r", "k")); got.Version != mark.Version {
+					r.Errorf("the mark came back as %+v", got)
+				}
+				r.kill("n0")
+				r.start("n0")
+				r.awaitReady("n0") // its disk is its own again
+			})
+		})
+	}
+}
+
+func TestASpareNodeThatLostASpillWaitsForTheHomesToHaveIt(t *testing.T) {
+	withCluster(t, 5, func(r *rig) {
+		order, rec := r.order("r"), r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.cut("recorder", order[:3]...)
+		r.cut(order[3], order[:3]...)
+		r.cut(order[4], order[:3]...)
+		r.save(rec, "r", 11, 20, "x")
+		crash(rec)
+		time.Sleep(20 * time.Second)
+		r.kill(order[3])
+		r.hosts[order[3]].fs = vfs.NewCrashableMem()
+		r.heal()
+		r.cut(order[4], order[:3]...)
+		r.start(order[3])
+		if r.readyWithin(5*time.Second, order[3]) {
+			r.Fatal("ready while one node has the only copy")
+		}
+		r.heal()
+		r.awaitReady(order[3])
+		r.kill(order[4])
+		r.expect("r", "x1-20 silent")
+	})
+}
+
+func TestTheClusterComesUpAfterAPowerLossWithANodeGone(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.cut("n0", "*")
+		r.record("r", 1, 40, "x")
+		r.kill(r.names()...)
+		r.heal()
+		r.start("n0", "n1")
+		r.awaitReady("n0", "n1")
+		r.record("r", 41, 50, "y")
+		r.expect("r", "x1-40 y41-50 closed")
+	})
+}
+
+// rot flips a byte in the middle of each of a node's block files.
+func (r *rig) rot(name string) {
+	h := r.hosts[name]
+	check(h.node.Store().Flush(r.soon()))
+	for _, file := range must(h.fs.List("data/blocks")) {
+		f := must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
+		if content := must(io.ReadAll(f)); len(content) > 0 {
+			must(f.WriteAt([]byte{^content[len(content)/2]}, int64(len(content)/2)))
+		}
+		check(errors.Join(f.Sync(), f.Close()))
+	}
+}
+
+func TestRotIsMendedOrNamed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 100, "x")
+		r.awaitWhole()
+		r.rot("n0")
+		r.rot("n1")
+		r.expect("r", "x1-100 closed")
+		time.Sleep(2 * time.Minute) // nobody need ask
+		for _, name := range r.names() {
+			if v := must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{})); len(v.Damage) > 0 || r.holds(name, "r") != 100 {
+				r.Errorf("%s has not mended: %+v", name, v)
+			}
+		}
+	})
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 100, "x")
+		r.awaitWhole()
+		for _, name := range r.names() {
+			r.rot(name)
+		}
+		_, err := r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 1, To: 100}})
+		want := []source.Missing{{Range: source.Range{Replica: "a", From: 1, To: 100}, Reason: source.Chain}}
+		if missing := new(source.MissingError); !errors.As(err, &missing) || !slices.Equal(missing.Missing, want) {
+			r.Errorf("reading gave %v", err)
+		}
+		r.record("r", 101, 110, "y")
+		r.expect("r", "chain1-100 y101-110 closed")
+	})
+}
+
+func TestExpiredIsNotLost(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 40, "x")
+		time.Sleep(90 * time.Minute)
+		r.record("r", 41, 50, "y")
+		before := r.describe(r.reader, "r")
+		if !strings.HasPrefix(before, "expired1-") || !strings.HasSuffix(before, " y41-50 closed") {
+			r.Fatalf("the room is %q", before)
+		}
+		for _, name := range r.names() {
+			r.kill(name)
+			r.hosts[name].fs = vfs.NewCrashableMem()
+			r.start(name)
+			r.awaitReady(name)
+		}
+		r.expect("r", before)
+		expired := must(r.reader.Head(r.soon(), "r")).Logs[0].Expired
+		if at := must(r.reader.Checkpoint(r.soon(), "r", "a", expired)); at.Pos != expired {
+			r.Errorf("the checkpoint at %d is %+v", expired, at)
+		}
+	})
+}
+
+// change issues the next map, and tells only the reader.
+func (r *rig) change(edit func(*cluster.Map)) {
+	next := r.reader.Map().Next()
+	edit(next)
+	check(r.admin.Authority.Sign(next))
+	check(r.reader.Wire().View().Adopt(next.Signed()))
+}
+
+func TestRoomsMoveWithTheMap(t *testing.T) {
+	const rooms = 30
+	withCluster(t, 8, func(r *rig) {
+		rec, stale := r.recorder("recorder"), r.client(r.admin)
+		round := func(n int) {
+			r.Helper()
+			for i := range rooms {
+				give(rec, fmt.Sprint("room ", i), 10*n-9, 10*n, "x")
+			}
+			check(rec.Flush(r.soon()))
+			for i := range rooms {
+				r.expect(fmt.Sprint("room ", i), fmt.Sprintf("x1-%d live", 10*n))
+			}
+		}
+		round(1)
+		// The nodes can't repair each other, so nothing moves, and one is down besides.
+		for _, name := range r.names() {
+			r.cut(name, slices.DeleteFunc(r.names(), func(other string) bool { return other == name })...)
+		}
+		r.change(func(m *cluster.Map) {
+			for i := range 4 {
+				m.Nodes[i].State = cluster.Draining
+			}
+		})
+		r.kill("n7")
+		round(2)
+
+		r.start("n7")
+		r.heal()
+		r.awaitWhole()
+		for i := range rooms {
+			room := fmt.Sprint("room ", i)
+			for place, name := range r.order(room) {
+				if got := r.holds(name, room); (place < 3) != (got == 20) || (place >= 3 && got != 0) {
+					r.Errorf("%s, at place %d for %s, holds %d records", name, place, room, got)
+				}
+			}
+		}
+		r.change(func(m *cluster.Map) { m.Nodes = m.Nodes[4:] })
+		round(3)
+		r.kill("n0", "n1", "n2", "n3", "n4")
+		if got := r.describe(stale, "room 0"); got != "x1-30 live" {
+			r.Errorf("a reader with the first map finds %q", got)
+		}
+		listed := 0
+		for _, err := range r.reader.Rooms(r.soon()) {
+			check(err)
+			listed++
+		}
+		if listed != rooms {
+			r.Errorf("%d rooms are listed", listed)
+		}
+	})
+}

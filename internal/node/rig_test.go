@@ -1,0 +1,383 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/node"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/recorder"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// rig is a cluster of real nodes on a fake clock, network and disks.
+type rig struct {
+	*testing.T
+	admin  *cluster.Config
+	reader *client.Client
+
+	mu      sync.Mutex
+	hosts   map[string]*host
+	blocked map[[2]string]bool // from, to; "*" is anyone
+	mended  chan struct{}
+}
+
+// host is one node's machine.
+type host struct {
+	config *cluster.Config
+	fs     *vfs.MemFS
+	node   *node.Node // nil while down
+	conns  chan net.Conn
+	down   <-chan struct{}
+	stop   func()
+}
+
+func name(i int) string { return fmt.Sprint("n", i) }
+
+func withCluster(t *testing.T, size int, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &cluster.Map{Retention: time.Hour}
+		for i := range size {
+			m.Nodes = append(m.Nodes, cluster.Node{Name: name(i), Addr: name(i) + ":1"})
+		}
+		admin, configs, err := cluster.Create(m)
+		check(err)
+		r := &rig{T: t, admin: admin, hosts: map[string]*host{}, blocked: map[[2]string]bool{}, mended: make(chan struct{})}
+		for _, config := range configs {
+			r.hosts[config.Name] = &host{config: config, fs: vfs.NewCrashableMem()}
+		}
+		t.Cleanup(func() {
+			r.heal()
+			for name := range r.hosts {
+				r.kill(name)
+			}
+		})
+		r.start(r.names()...)
+		r.awaitReady(r.names()...)
+		r.reader = r.client(admin)
+		test(r)
+	})
+}
+
+func (r *rig) names() (names []string) {
+	for i := range len(r.hosts) {
+		names = append(names, name(i))
+	}
+	return names
+}
+
+// order returns the nodes as a room prefers them.
+func (r *rig) order(room string) (names []string) {
+	for _, n := range r.reader.Map().Order(cluster.PartitionOf(room)) {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func (r *rig) client(config *cluster.Config) *client.Client {
+	c := client.New(wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: r.dialer("reader")}))
+	r.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func (r *rig) start(names ...string) {
+	for _, name := range names {
+		h := r.hosts[name]
+		view := cluster.NewView(h.config)
+		n := must(node.Open(node.Options{View: view, Dir: "data", FS: h.fs, Dial: r.dialer(name), Memory: 8 << 20}))
+		server := wire.NewServer(view, nil)
+		n.Register(server)
+		ctx, cancel := context.WithCancel(context.Background())
+		var serving sync.WaitGroup
+		r.mu.Lock()
+		h.node, h.conns, h.down = n, make(chan net.Conn), ctx.Done()
+		l := listener{h.conns, h.down}
+		r.mu.Unlock()
+		serving.Go(func() { _ = server.Serve(ctx, l) })
+		h.stop = func() {
+			cancel()
+			serving.Wait()
+			h.fs, h.config = h.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 0}), h.config.WithMap(view.Map())
+			_ = n.Close()
+		}
+	}
+}
+
+// kill cuts the nodes' power.
+func (r *rig) kill(names ...string) {
+	for _, name := range names {
+		if h := r.hosts[name]; h.node != nil {
+			h.stop()
+			h.node = nil
+		}
+	}
+}
+
+func (r *rig) readyWithin(limit time.Duration, name string) bool {
+	select {
+	case <-r.hosts[name].node.Ready():
+		return true
+	case <-time.After(limit):
+		return false
+	}
+}
+
+func (r *rig) awaitReady(names ...string) {
+	r.Helper()
+	for _, name := range names {
+		if !r.readyWithin(30*time.Second, name) {
+			r.Fatalf("%s is not ready: %+v", name, r.hosts[name].node.Status())
+		}
+	}
+}
+
+func (r *rig) awaitWhole() {
+	r.Helper()
+	if health, err := r.reader.AwaitWhole(r.soon()); err != nil {
+		r.Fatalf("the cluster is not whole: %+v", health)
+	}
+}
+
+// cut holds up all traffic between a party and some others, as a pause or a partition does.
+func (r *rig) cut(party string, others ...string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range others {
+		r.blocked[[2]string{party, other}], r.blocked[[2]string{other, party}] = true, true
+	}
+}
+
+func (r *rig) heal() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.blocked)
+	close(r.mended)
+	r.mended = make(chan struct{})
+}
+
+// pass waits until the link is open, and reports false if the connection closes first.
+func (r *rig) pass(a, b string, closed <-chan struct{}) bool {
+	for {
+		r.mu.Lock()
+		blocked, mended := r.blocked[[2]string{a, b}] || r.blocked[[2]string{a, "*"}] || r.blocked[[2]string{"*", b}], r.mended
+		r.mu.Unlock()
+		if !blocked {
+			return true
+		}
+		select {
+		case <-mended:
+		case <-closed:
+			return false
+		}
+	}
+}
+
+func (r *rig) dialer(from string) wire.Dialer {
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		to := strings.TrimSuffix(addr, ":1")
+		r.mu.Lock()
+		conns, down := r.hosts[to].conns, r.hosts[to].down
+		r.mu.Unlock()
+		if conns == nil {
+			return nil, errors.New("connection refused")
+		}
+		near, far := net.Pipe()
+		select {
+		case conns <- far:
+			return &link{Conn: near, rig: r, from: from, to: to, closed: make(chan struct{})}, nil
+		case <-down:
+			return nil, errors.New("connection refused")
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// link is the dialling end of a connection, which loses what a cut holds up for too long.
+type link struct {
+	net.Conn
+	rig      *rig
+	from, to string
+	closed   chan struct{}
+	once     sync.Once
+}
+
+func (l *link) Read(b []byte) (int, error) {
+	n, err := l.Conn.Read(b)
+	if err == nil && !l.rig.pass(l.from, l.to, l.closed) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (l *link) Write(b []byte) (int, error) {
+	if !l.rig.pass(l.from, l.to, l.closed) {
+		return 0, net.ErrClosed
+	}
+	return l.Conn.Write(b)
+}
+
+func (l *link) Close() error {
+	l.once.Do(func() { close(l.closed) })
+	return l.Conn.Close()
+}
+
+type listener struct {
+	conns <-chan net.Conn
+	down  <-chan struct{}
+}
+
+func (l listener) Addr() net.Addr { return nil }
+func (l listener) Close() error   { return nil }
+func (l listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.down:
+		return nil, net.ErrClosed
+	}
+}
+
+// soon bounds a wait, which would otherwise spin on the fake clock for ever.
+func (r *rig) soon() context.Context {
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	r.Cleanup(cancel)
+	return ctx
+}
+
+func (r *rig) recorder(name string) *recorder.Recorder {
+	config := must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
+	rec := must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), CheckpointInterval: 16}))
+	r.Cleanup(func() { crash(rec) })
+	return rec
+}
+
+func crash(rec *recorder.Recorder) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = rec.Stop(ctx)
+}
+
+// give appends events to replica a's log. Their payload is the writer's letter.
+func give(rec *recorder.Recorder, room string, from, to int, letter string) {
+	log := must(rec.Log(room, "a"))
+	for n := from; n <= to; n++ {
+		check(log.Append(&recorder.Event{
+			Pos: history.Pos(n), ID: history.ID{Origin: "a", Seq: uint64(n)}, Payload: fmt.Appendf(nil, "%q", letter),
+			Changes: []history.Change{{Key: "k", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}},
+		}))
+	}
+}
+
+func (r *rig) save(rec *recorder.Recorder, room string, from, to int, letter string) {
+	r.Helper()
+	give(rec, room, from, to, letter)
+	if err := rec.Flush(r.soon()); err != nil {
+		r.Fatal(err)
+	}
+}
+
+// record saves events with a recorder of their own, and closes the log.
+func (r *rig) record(room string, from, to int, letter string) {
+	r.Helper()
+	rec := r.recorder("recorder")
+	give(rec, room, from, to, letter)
+	if err := rec.Close(r.soon()); err != nil {
+		r.Fatal(err)
+	}
+}
+
+var tails = map[source.Tail]string{source.Silent: "silent", source.Live: "live", source.Closed: "closed", source.Sealed: "sealed", source.Unreachable: "unreachable"}
+
+// describe reads all of replica a's log, checks its chain, and sums it up as in
+// "x1-10 gap11-19 y20-30 closed".
+func (r *rig) describe(c *client.Client, room string) string {
+	r.Helper()
+	head, err := c.Head(r.soon(), room)
+	if errors.Is(err, source.ErrUnavailable) {
+		return "unavailable"
+	} else if err != nil {
+		return err.Error()
+	}
+	log := head.Logs[0]
+	labels := make([]string, log.End+1)
+	for _, m := range append(log.Missing, source.Missing{Range: source.Range{From: 1, To: log.Expired}, Reason: source.Expired}) {
+		for pos := m.From; pos <= m.To; pos++ {
+			labels[pos] = string(m.Reason)
+		}
+	}
+	chain, linked := history.ChainStart(room, "a"), log.Expired == 0
+	var chainer history.Chainer
+	for pos := history.Pos(1); pos <= log.End; pos++ {
+		if labels[pos] != "" {
+			linked = linked && slices.Contains([]string{"x", "y", "gap"}, labels[pos])
+			continue
+		}
+		spans, err := c.Read(r.soon(), room, []source.Range{{Replica: "a", From: pos, To: pos}})
+		if err != nil {
+			return err.Error()
+		}
+		s := spans[slices.IndexFunc(spans, func(s history.Span) bool { return s.First() <= pos && pos <= s.Last() })]
+		for i := pos; i <= min(s.Last(), log.End); i++ {
+			record := &s.Records[i-s.First()]
+			labels[i], chain = strings.Trim(string(record.Payload), `"`), chainer.NextRecord(chain, record)
+		}
+	}
+	if linked && log.End > 0 && chain != log.Chain {
+		r.Errorf("room %s: the records that were read don't give the head's chain hash", room)
+	}
+	var words []string
+	for from, pos := 1, 1; pos < len(labels); pos++ {
+		if pos+1 == len(labels) || labels[pos+1] != labels[pos] {
+			words, from = append(words, fmt.Sprintf("%s%d-%d", labels[pos], from, pos)), pos+1
+		}
+	}
+	return strings.Join(append(words, tails[log.Tail]), " ")
+}
+
+func (r *rig) expect(room, want string) {
+	r.Helper()
+	if got := r.describe(r.reader, room); got != want {
+		r.Fatalf("room %s is %q, want %q", room, got, want)
+	}
+}
+
+// holds counts the records of a room that a node can serve by itself.
+func (r *rig) holds(name, room string) (records int) {
+	for _, log := range must(r.hosts[name].node.Store().Room(room)).Logs {
+		for _, run := range log.Runs {
+			for _, e := range run.Extents {
+				records += int(e.To - e.From + 1)
+			}
+			for _, d := range run.Damaged {
+				records -= int(d.To - d.From + 1)
+			}
+		}
+	}
+	return records
+}
