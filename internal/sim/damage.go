@@ -111,7 +111,7 @@ func (r *replica) applyAmiss(s *step) {
 			hurt = differing(actual[i].After, proper[i].After)
 		}
 		if split := s.firing.split; hurt != 0 {
-			split.Keys, split.wounds = append(split.Keys, c.key), split.wounds+1
+			split.Keys, split.wounds = append(split.Keys, c.key()), split.wounds+1
 			d.open, d.wrong = append(d.open, wound{split, hurt}), d.wrong|hurt
 			if split.Effect = s.action != drift; !split.Effect {
 				d.unseen = append(d.unseen, split)
@@ -132,8 +132,8 @@ func (r *replica) misbehave(s *step) {
 	}
 	payload := r.record.Payload
 	if f.Kind != Duplicate {
-		corrupt := writer{config: r.config, zipf: r.writer.zipf}
-		corrupt.write(&s.event, cmp.Or(f.Amount, 1))
+		corrupt := new(writer)
+		corrupt.write(r.config, r.zipf, &s.event, cmp.Or(f.Amount, 1))
 		payload = corrupt.payload
 	}
 	if r.reduce(payload, r.record.Changes); f.Kind == Content {

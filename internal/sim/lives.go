@@ -12,7 +12,7 @@ import (
 type snapshot struct {
 	view
 	ready chan struct{}
-	cells map[string]*cell
+	state state
 	cut   *history.Cut
 }
 
@@ -60,22 +60,23 @@ func (s *script) save(r int) *snapshot {
 }
 
 func (r *replica) save(to *snapshot) {
-	to.cells, to.cut = make(map[string]*cell, len(r.cells)), r.cut.Clone()
-	for key, c := range r.cells {
-		to.cells[key] = &cell{key: key, value: slices.Clone(c.value), damage: c.damage.clone()}
-	}
+	to.state, to.cut = r.state.clone(), r.cut.Clone()
 	close(to.ready)
 }
 
 // restore replaces the state. Splits stay open on the keys that are still wrong.
 func (r *replica) restore(s *step) {
 	<-s.snapshot.ready
-	old := r.cells
-	r.cells, r.cut = s.snapshot.cells, s.snapshot.cut
-	for key, was := range old {
-		if c := r.cells[key]; c != nil && c.damage != nil && was.damage != nil {
+	old := r.state
+	r.state, r.cut = s.snapshot.state, s.snapshot.cut
+	for was := range old.all() {
+		if was.damage == nil {
+			continue
+		}
+		r.state.reserve(1)
+		if c := r.state.cell([]byte(was.key())); c.damage != nil {
 			c.touched, c.damage.open, c.damage.unseen = was.touched, was.damage.open, was.damage.unseen
-		} else if was.damage != nil {
+		} else {
 			was.damage.settle(0, Healing{Clock: s.cut, Pos: s.pos})
 		}
 	}
@@ -86,13 +87,13 @@ func (r *replica) restore(s *step) {
 func (r *replica) describe(s *step, kind history.Kind) *history.Extra {
 	extra := &history.Extra{Listed: r.config.Listed}
 	r.begin(s, kind).Extra = extra
-	for key, c := range r.cells {
-		extra.State = extra.State.Add(history.KeyHash(key, c.value))
+	for c := range r.state.all() {
+		extra.State = extra.State.Add(history.KeyHash(c.key(), c.value()))
 		if c.damage != nil {
 			c.damage.expose(c.touched, s.pos, s.cut, r.index)
 		}
-		if extra.Listed && len(c.value) > 0 {
-			r.record.Changes = append(r.record.Changes, history.Change{Key: key, After: c.value})
+		if extra.Listed && len(c.value()) > 0 {
+			r.record.Changes = append(r.record.Changes, history.Change{Key: c.key(), After: c.value()})
 		}
 	}
 	slices.SortFunc(r.record.Changes, byKey)

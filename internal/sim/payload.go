@@ -18,7 +18,6 @@ const (
 // writer spells events' payloads.
 type writer struct {
 	config  *Config
-	zipf    *zipf
 	payload []byte
 	keys    [][]byte // those that the payload names, perhaps twice
 	names   []byte
@@ -26,7 +25,8 @@ type writer struct {
 
 // write spells an event's payload. A non-zero wrongBy gives a corrupt version of
 // it, with other texts and with counts that are off by so much.
-func (w *writer) write(e *event, wrongBy int64) {
+func (w *writer) write(config *Config, zipf *zipf, e *event, wrongBy int64) {
+	w.config = config
 	w.payload, w.keys, w.names = reuse(w.payload), w.keys[:0], w.names[:0]
 	r := random(mix(w.config.Seed, uint64(e.number)))
 	op := operation{rank: int(e.key), ts: e.clock.size(), wrongBy: wrongBy}
@@ -40,7 +40,7 @@ func (w *writer) write(e *event, wrongBy int64) {
 	w.payload = append(w.payload, `{"op":"batch","ops":[`...)
 	for range 2 + r.below(3) {
 		w.operation(&r, op)
-		w.payload, op.rank = append(w.payload, ','), w.zipf.draw(&r)
+		w.payload, op.rank = append(w.payload, ','), zipf.draw(&r)
 	}
 	w.payload = append(w.payload[:len(w.payload)-1], "]}"...)
 }

@@ -36,23 +36,22 @@ const (
 	restore
 )
 
-// cell is one key of a replica's state.
-type cell struct {
-	key     string
-	value   []byte
-	touched history.Pos
-	damage  *damage // nil while the value is what it should be
-}
-
 // replica holds a state, and turns steps into records.
 type replica struct {
 	index  int
 	config *Config
+	zipf   *zipf
 	truth  *Truth
 	start  int64
-	cells  map[string]*cell
+	state  state
 	cut    *history.Cut // kept only if a restore may need it
+	*scratch
+	_ [64]byte // keeps two replicas out of one cache line
+}
 
+// scratch is what a replica needs only during a step. All the replicas on one
+// goroutine share one, which then stays in the cache.
+type scratch struct {
 	writer  writer
 	record  history.Record
 	touched []*cell // in the order of record.Changes
@@ -60,7 +59,8 @@ type replica struct {
 }
 
 // do carries out a step, and emits its record if it has one.
-func (r *replica) do(s *step, emit Emit) error {
+func (r *replica) do(s *step, scratch *scratch, emit Emit) error {
+	r.scratch = scratch
 	switch s.action {
 	case save:
 		r.save(s.snapshot)
@@ -98,7 +98,7 @@ func (r *replica) begin(s *step, kind history.Kind) *history.Record {
 // read fills the record with the event and the values that it finds.
 func (r *replica) read(s *step) {
 	record := r.begin(s, history.Event)
-	r.writer.write(&s.event, 0)
+	r.writer.write(r.config, r.zipf, &s.event, 0)
 	record.ID, record.Payload = r.id(s.event.dot), r.writer.payload
 	for _, parent := range s.event.parents {
 		if parent.seq > 0 {
@@ -108,14 +108,11 @@ func (r *replica) read(s *step) {
 	slices.SortFunc(record.Parents, history.ID.Compare)
 	slices.SortFunc(r.writer.keys, bytes.Compare)
 	r.touched, r.values = r.touched[:0], reuse(r.values)
+	r.state.reserve(len(r.writer.keys))
 	for _, key := range slices.CompactFunc(r.writer.keys, bytes.Equal) {
-		c := r.cells[string(key)]
-		if c == nil {
-			c = &cell{key: string(key)}
-			r.cells[c.key] = c
-		}
+		c := r.state.cell(key)
 		r.touched = append(r.touched, c)
-		record.Changes = append(record.Changes, history.Change{Key: c.key, Before: c.value, After: c.value})
+		record.Changes = append(record.Changes, history.Change{Key: c.key(), Before: c.value(), After: c.value()})
 	}
 }
 
@@ -133,11 +130,8 @@ func (r *replica) reduce(payload []byte, keys []history.Change) {
 // commit makes the record's outcome the state.
 func (r *replica) commit(s *step) {
 	for i, c := range r.touched {
-		after := r.record.Changes[i].After
-		if cap(c.value) > 4*len(after)+256 {
-			c.value = nil
-		}
-		c.value, c.touched = append(c.value[:0], after...), cmp.Or(s.pos, c.touched)
+		c.set(r.record.Changes[i].After)
+		c.touched = cmp.Or(s.pos, c.touched)
 	}
 	if r.cut != nil && s.pos > 0 {
 		origins := r.cut.Origins()

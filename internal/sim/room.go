@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,7 @@ func NewRoom(config Config) (*Room, error) {
 	for i := range room.replicas {
 		room.replicas[i] = replica{
 			index: i, config: c, truth: room.truth, start: c.Start.UnixNano(),
-			cells: map[string]*cell{}, writer: writer{config: c, zipf: &room.network.zipf},
+			zipf: &room.network.zipf,
 		}
 		if len(c.Lives) > 0 {
 			room.replicas[i].cut = history.NewCut(new(history.Origins))
@@ -57,8 +58,8 @@ func (room *Room) Truth() *Truth {
 	for r := range room.replicas {
 		t.Ends = append(t.Ends, room.network.peers[r].pos)
 	}
-	for key, c := range room.replicas[0].cells {
-		t.StateBytes += int64(len(key) + len(c.value))
+	for c := range room.replicas[0].state.all() {
+		t.StateBytes += int64(len(c.text))
 	}
 	return t
 }
@@ -86,12 +87,23 @@ func (room *Room) Run(ctx context.Context, emit Emit) error {
 	return nil
 }
 
+// workbench is the memory that driving a room needs only meanwhile.
+type workbench struct {
+	scratch
+	steps []step
+	_     [64]byte // keeps two goroutines' out of one cache line
+}
+
+var workbenches = sync.Pool{New: func() any { return new(workbench) }}
+
 // doOwn does the replica's share of steps. After an error it goes on in
 // silence, since another replica may be waiting for its snapshot.
 func (r *replica) doOwn(steps []step, emit Emit) (failure error) {
+	w := workbenches.Get().(*workbench)
+	defer workbenches.Put(w)
 	for i := range steps {
 		if steps[i].replica == r.index {
-			if err := r.do(&steps[i], emit); err != nil {
+			if err := r.do(&steps[i], &w.scratch, emit); err != nil {
 				failure, emit = err, func(int, *history.Record) error { return nil }
 			}
 		}
@@ -108,10 +120,15 @@ func (room *Room) Next() (at time.Duration, ok bool) {
 // Advance does all that is due up to a moment, on the caller's goroutine.
 func (room *Room) Advance(to time.Duration, emit Emit) error {
 	const batch = 64
-	n := room.network
+	n, w := room.network, workbenches.Get().(*workbench)
+	n.steps = w.steps[:0]
+	defer func() {
+		w.steps, n.steps = n.steps, nil
+		workbenches.Put(w)
+	}()
 	for n.advance(to, batch); len(n.steps) > 0; n.advance(to, batch) {
 		for i := range n.steps {
-			if err := room.replicas[n.steps[i].replica].do(&n.steps[i], emit); err != nil {
+			if err := room.replicas[n.steps[i].replica].do(&n.steps[i], &w.scratch, emit); err != nil {
 				return err
 			}
 		}
