@@ -103,7 +103,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 		newStatus(app), newDump(app),
 	})
 	addGroup(root, "Try it out", []*cobra.Command{
-		// demo, sim
+		newDemo(app), newSim(app),
 
 		newBench(app),
 	})

@@ -223,3 +223,6 @@ func setOf(replicas ...int) (set replicaSet) {
 func (s replicaSet) has(replica int) bool { return s&(1<<replica) != 0 }
 
 var replicaNames = []string{"a", "b", "c", "d", "e"}
+
+// ReplicaNumber returns the number of the replica with a name, or -1.
+func ReplicaNumber(name string) int { return slices.Index(replicaNames, name) }

@@ -237,7 +237,7 @@ func (n *network) redeliver(r int, e *event) {
 func (n *network) repeat(r int, again repeat) {
 	pos := n.record(step{replica: r, action: reapply, event: again.event, firing: again.firing})
 	if split := again.firing.split; split != nil {
-		split.Original, split.Positions[r] = split.Positions[r], pos
+		split.Original, split.Positions[r], split.RepeatCut = split.Positions[r], pos, n.peers[r].clock
 	}
 }
 

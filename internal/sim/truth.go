@@ -48,6 +48,7 @@ type Split struct {
 	WithClock     Clock           `json:"with_clock,omitzero"`
 	Between       *[2]history.Pos `json:"between,omitempty"`
 	Original      history.Pos     `json:"original,omitempty"`
+	RepeatCut     Clock           `json:"repeat_cut,omitzero"` // what a duplicate's replica held by then
 
 	wounds int
 }
@@ -84,8 +85,8 @@ type Expected struct {
 func (t *Truth) Expect(r Range) (want Expected) {
 	for _, s := range t.Splits {
 		switch {
-		case !t.divides(s, r.Replicas) || r.Until != nil && !s.within(r.Until.Cut):
-		case r.Since != nil && s.within(r.Since.Before):
+		case !t.divides(s, r.Replicas) || r.Until != nil && !s.within(r.Until.Cut, r.Until.Replica, r.Until.Pos):
+		case r.Since != nil && s.within(r.Since.Before, r.Since.Replica, r.Since.Pos-1):
 			want.Earlier = want.Earlier || !s.HealedAt(r.Since.Before)
 		default:
 			if !slices.ContainsFunc(want.Earliest, s.follows) {
@@ -102,7 +103,13 @@ func (t *Truth) Expect(r Range) (want Expected) {
 // HealedAt reports whether the split's damage is gone at a cut.
 func (s *Split) HealedAt(cut Clock) bool { return s.Healed != nil && cut.Covers(s.Healed.Clock) }
 
-func (s *Split) within(cut Clock) bool { return cut.Covers(s.Clock) && cut.Covers(s.WithClock) }
+// within reports whether the split has happened by a replica's cut at a position.
+func (s *Split) within(cut Clock, replica string, pos history.Pos) bool {
+	if s.Kind == Duplicate && s.Replica == replica {
+		return s.Positions[ReplicaNumber(replica)] <= pos
+	}
+	return cut.Covers(s.Clock) && cut.Covers(s.WithClock) && cut.Covers(s.RepeatCut)
+}
 
 // follows reports whether other's culprit is an ancestor of s's, whichever event of an order split stands for it.
 func (s *Split) follows(other *Split) bool {
