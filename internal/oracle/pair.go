@@ -1,0 +1,209 @@
+package oracle
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// pair is two replicas' runs, compared over the events that both have.
+type pair struct {
+	sides     [2]*side
+	base, end *cut // the range is end without base
+	keys      []string
+	matches   map[string][]match
+}
+
+// cut is a set of events that both sides have, and the steps that go with them.
+type cut struct {
+	events events
+	bound  *bound // nil at the logs' ends
+	// Each side's steps before firstOut are all in the cut, and those after lastIn all outside it.
+	firstOut, lastIn [2]int
+}
+
+// match is a moment at which both sides have applied the same events to a key.
+type match struct {
+	taken  [2]int // how many of each side's touches lie before it
+	values [2]string
+	known  bool
+}
+
+func newPair(g graph, a, b *run, since, until *bound) *pair {
+	p := &pair{sides: [2]*side{newSide(g, a, b), newSide(g, b, a)}, matches: map[string][]match{}}
+	p.base, p.end = p.cutAt(since), p.cutAt(until)
+	p.keys = slices.Concat(slices.Collect(maps.Keys(p.sides[0].keys)), slices.Collect(maps.Keys(p.sides[1].keys)))
+	slices.Sort(p.keys)
+	p.keys = slices.Compact(p.keys)
+	for _, key := range p.keys {
+		p.matches[key] = p.findMatches(key)
+	}
+	return p
+}
+
+func (p *pair) final() bool { return p.sides[0].last && p.sides[1].last }
+
+func (p *pair) cutAt(b *bound) *cut {
+	c := &cut{events: events{}, bound: b}
+	for id := range p.sides[0].event {
+		if p.sides[1].event[id] != nil && (b == nil || b.events[id]) {
+			c.events[id] = true
+		}
+	}
+	for i, side := range p.sides {
+		c.firstOut[i], c.lastIn[i] = len(side.steps), -1
+		for _, s := range side.steps {
+			if s.what == applying && c.events[s.ID] {
+				c.lastIn[i] = s.index
+			} else if s.what == applying {
+				c.firstOut[i] = min(c.firstOut[i], s.index)
+			}
+		}
+	}
+	return c
+}
+
+// holds says whether a step of one side belongs to the cut.
+func (c *cut) holds(side int, s *step) answer {
+	switch {
+	case c.bound != nil && c.bound.replica == "", s.Kind == history.Event && !c.events[s.ID]:
+		return no
+	case s.what == skipping && c.bound != nil && !c.bound.events[s.witness]:
+		return maybe // by the bound the replica is only behind
+	case !s.floats:
+		return yes
+	case c.bound != nil && c.bound.replica == s.replica && s.Pos > c.bound.pos:
+		return no
+	case s.index < c.firstOut[side] && (s.index < c.lastIn[side] || c.bound == nil || c.bound.replica == s.replica):
+		return yes
+	case s.index > c.firstOut[side] && s.index > c.lastIn[side] && c.bound != nil && c.bound.replica != s.replica:
+		return no
+	}
+	return maybe
+}
+
+func (p *pair) inRange(side int, s *step) answer {
+	return min(p.end.holds(side, s), p.base.holds(side, s).not())
+}
+
+// valueAt returns a key's value had one side applied just the cut's events, in
+// its own order. What a bug would have done from another input is unknown.
+func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) {
+	for _, t := range p.sides[side].keys[key] {
+		switch held := c.holds(side, t.step); {
+		case held == no:
+		case held == maybe && (t.faulty() || t.what == skipping):
+			return "", false
+		case t.before == value:
+			value = t.after
+		case t.what == skipping:
+		case t.faulty():
+			return "", false
+		default:
+			value = t.replay(value)
+		}
+	}
+	return value, true
+}
+
+func (p *pair) matchAt(c *cut, key string) match {
+	a, knownA := p.valueAt(c, 0, key)
+	b, knownB := p.valueAt(c, 1, key)
+	return match{[2]int{len(p.sides[0].keys[key]), len(p.sides[1].keys[key])}, [2]string{a, b}, knownA && knownB}
+}
+
+// findMatches lists a key's matches: the empty state, those that both sides
+// really passed through, and the end of the range.
+func (p *pair) findMatches(key string) []match {
+	matches := []match{{known: true}}
+	var at match
+	unpaired := events{}
+	for {
+		for side := range p.sides {
+			touches := p.sides[side].keys[key]
+			for {
+				if at.taken[side] == len(touches) || p.end.holds(side, touches[at.taken[side]].step) != yes {
+					return append(matches, p.matchAt(p.end, key))
+				}
+				t := touches[at.taken[side]]
+				at.taken[side], at.values[side] = at.taken[side]+1, t.after
+				if t.what == applying || t.what == skipping {
+					if unpaired[t.ID] = !unpaired[t.ID]; !unpaired[t.ID] {
+						delete(unpaired, t.ID)
+					}
+					break
+				}
+			}
+		}
+		if at.known = len(unpaired) == 0; at.known {
+			matches = append(matches, at)
+		}
+	}
+}
+
+// burst returns each side's touches between a key's match i and the one before.
+func (p *pair) burst(key string, i int) (touches [2][]*touch) {
+	for side := range touches {
+		for _, t := range p.sides[side].keys[key][p.matches[key][i-1].taken[side]:p.matches[key][i].taken[side]] {
+			if p.end.holds(side, t.step) != no {
+				touches[side] = append(touches[side], t)
+			}
+		}
+	}
+	return touches
+}
+
+// matchAfter returns the index of the first match after a touch.
+func (p *pair) matchAfter(side int, t *touch) int {
+	place := slices.Index(p.sides[side].keys[t.key], t)
+	return slices.IndexFunc(p.matches[t.key], func(m match) bool { return m.taken[side] > place })
+}
+
+func (m match) differs() answer {
+	if !m.known {
+		return maybe
+	}
+	return answerOf(m.values[0] != m.values[1])
+}
+
+func (p *pair) differAt(c *cut) (differ answer) {
+	for _, key := range p.keys {
+		differ = max(differ, p.matchAt(c, key).differs())
+	}
+	for i, side := range p.sides {
+		for _, s := range side.steps {
+			if s.what == hiding && c.holds(i, s) != no {
+				differ = max(differ, maybe)
+			}
+		}
+	}
+	return differ
+}
+
+// differedInRange reports whether some key differs at a match that holds all the
+// base. Repeats and drifts are left out: two replicas can be wrong alike in
+// them, and yet at different moments.
+func (p *pair) differedInRange() bool {
+	for _, key := range p.keys {
+		matches := p.matches[key]
+		if p.bothMeddle(key) {
+			continue
+		}
+		for i := len(matches) - 1; i > 0; i-- {
+			if matches[i].differs() == yes {
+				return true
+			}
+			burst := p.burst(key, i)
+			if slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] }) {
+				break
+			}
+		}
+	}
+	return false
+}
+
+func (p *pair) bothMeddle(key string) bool {
+	meddles := func(t *touch) bool { return t.faulty() && (t.what == repeating || t.what == drifting) }
+	return slices.ContainsFunc(p.sides[0].keys[key], meddles) && slices.ContainsFunc(p.sides[1].keys[key], meddles)
+}
