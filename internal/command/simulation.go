@@ -57,7 +57,7 @@ func (s *simulation) print(ctx context.Context, w io.Writer) error {
 	out := bufio.NewWriterSize(w, 64<<10)
 	tracks := make([]sim.Track, len(s.rooms))
 	for i, room := range s.rooms {
-		if _, err := out.Write(lines.AppendMembers(out.AvailableBuffer(), room.Name(), room.Replicas())); err != nil {
+		if _, err := out.Write(lines.AppendMembers(out.AvailableBuffer(), room.Name(), room.Replicas()[0], room.Replicas())); err != nil {
 			return err
 		}
 		tracks[i] = sim.Track{Room: room, Emit: func(replica int, r *history.Record) error {
