@@ -10,7 +10,7 @@ import (
 	"example.com/splitpoint/internal/spool"
 )
 
-// readBytes is how much is copied out of the spool at a time, while Append waits.
+// readBytes is how much is copied out of the spool at a time: little enough to stay in the cache.
 const readBytes = 32 << 10
 
 // batch turns spooled entries into runs, for one shipment. It has at most one
@@ -52,7 +52,7 @@ func newBatch() *batch {
 func (b *batch) scan(w *writer, take func(pos history.Pos, e *entry) bool) {
 	for more := true; more; {
 		var next uint64
-		b.read, next = w.log.read(b.read[:0], w.unread)
+		b.read, next = w.log.read(b.read, w.unread)
 		for raw, after := range spool.Entries(b.read) {
 			e := readEntry(raw)
 			if !take(w.position(e.number), &e) {
@@ -87,10 +87,10 @@ func (b *batch) decode(pos history.Pos, e *entry) (content []byte, err error) {
 	return b.bytes[start:], checkShape(r, len(b.bytes)-start)
 }
 
-// add chains a log's next new records into a run of about maxBytes at most. It
-// stops before a jump, and before a position that was given already.
+// add makes a log's next new records a run of about maxBytes at most, all but
+// its chain. It stops before a jump, and before a position that was given already.
 func (b *batch) add(w *writer, maxBytes int) (added bool) {
-	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch, Prev: w.chain}
+	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
 	first, start := len(b.contents), len(b.bytes)
 	interval := w.log.recorder.options.CheckpointInterval
 	b.scan(w, func(pos history.Pos, e *entry) bool {
@@ -107,10 +107,9 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 		if !begun {
 			run.First, run.Gap = pos, uint64(pos-w.progress.Pos-1)
 		}
-		w.chain = b.chainer.Next(w.chain, pos, content)
 		_, _ = w.progress.Advance(&b.record) // it fails only on a cut, which decode has read
 		if w.progress.CheckpointDue(&b.record, interval) {
-			run.Checkpoints = append(run.Checkpoints, w.progress.Checkpoint(w.chain))
+			run.Checkpoints = append(run.Checkpoints, w.progress.Checkpoint(history.ChainHash{}))
 		}
 		b.contents, b.times = append(b.contents, content), append(b.times, b.record.Time)
 		return true
@@ -119,10 +118,28 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 		return false
 	}
 	w.wrote = true
-	run.Chain, run.Contents, run.Times = w.chain, b.contents[first:], b.times[first:]
+	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs = append(b.runs, run)
 	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: len(b.bytes) - start})
 	return true
+}
+
+// chain fills in the runs' chain hashes. It is apart from add so that it can run
+// on another goroutine.
+func (b *batch) chain() {
+	for i := range b.runs {
+		run, w := &b.runs[i], b.receipts[i].writer
+		checkpoints := run.Checkpoints
+		run.Prev, run.Chain = w.chain, w.chain
+		for j, content := range run.Contents {
+			pos := run.First + history.Pos(j)
+			run.Chain = b.chainer.Next(run.Chain, pos, content)
+			if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
+				checkpoints[0].Chain, checkpoints = run.Chain, checkpoints[1:]
+			}
+		}
+		w.chain = run.Chain
+	}
 }
 
 // repeats digests a log's next entries, for as long as they are at consecutive

@@ -95,7 +95,7 @@ func (l *Log) AppendRecord(r *history.Record) error { return l.append(r, 0, true
 // number, that comes back in an Error about the record.
 func (l *Log) AppendTagged(r *history.Record, tag uint64) error { return l.append(r, tag, true) }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 1024)) }}
 
 func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
 	var stamp int64

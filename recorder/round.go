@@ -88,6 +88,7 @@ func (r *round) ship() {
 	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
 	p.reportFlaws(b.flaws)
 	p.running.Go(func() {
+		b.chain()
 		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
 			p.post(func() { p.landed(b, outcomes) })
 		})

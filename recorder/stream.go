@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/uplink"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// streamBytes is shared by the runs that all streams are making at one time.
-	streamBytes = 32 << 20
+	streamBytes = 16 << 20
 	maxRunBytes = 8 << 20
 	// streamTurn is how many runs or comparisons a stream makes before other
 	// logs get a chance at its place.
@@ -39,69 +40,80 @@ func (p *pump) startStream(w *writer) bool {
 	return true
 }
 
-// stream works on one log. It makes the next run while the last is on its way.
+// stream works on one log, as a pipeline: while one run is being saved, the
+// next is chained and compressed, and the one after that is read.
 type stream struct {
-	pump     *pump
-	writer   *writer
-	runBytes int
-	saving   chan error // the outcome of the run that is on its way, if any
+	pump                     *pump
+	writer                   *writer
+	runBytes                 int
+	oldest, previous, latest *flight
+}
+
+// flight is a run that the stream has handed on.
+type flight struct {
+	chained, over chan struct{}
+	err           error // its own, or an earlier run's
+}
+
+// wait returns once the run and those before it are saved, or one has failed.
+func (f *flight) wait() error {
+	if f == nil {
+		return nil
+	}
+	<-f.over
+	return f.err
 }
 
 func (s *stream) run() *Error {
 	w := s.writer
 	for range streamTurn {
-		var failure *Error
-		if w.repeats {
-			failure = s.compare()
-		} else {
-			failure = s.ship()
-		}
-		if failure != nil {
+		if !w.repeats {
+			s.ship()
+		} else if s.latest.wait() != nil {
+			break
+		} else if failure := s.compare(); failure != nil {
 			return failure
 		}
-		if s.pump.ctx.Err() != nil || (!w.repeats && w.log.backlog(w.unread) < streamBacklog) {
+		if s.oldest.wait() != nil || (!w.repeats && w.log.backlog(w.unread) < streamBacklog) {
 			break
 		}
 	}
-	return s.wait()
-}
-
-// wait returns once nothing is on its way.
-func (s *stream) wait() *Error {
-	saving := s.saving
-	if s.saving = nil; saving != nil {
-		if err := <-saving; err != nil {
-			return s.writer.errorAt(0, 0, err)
-		}
+	if err := s.latest.wait(); err != nil {
+		return w.errorAt(0, 0, err)
 	}
 	return nil
 }
 
-func (s *stream) ship() *Error {
-	p, b := s.pump, newBatch()
-	added := b.add(s.writer, s.runBytes)
+func (s *stream) ship() {
+	p, w, b := s.pump, s.writer, newBatch()
+	b.bytes = slices.Grow(b.bytes, min(int(w.log.backlog(w.unread)), s.runBytes)+readBytes)
+	added := b.add(w, s.runBytes)
 	if flaws := b.flaws; flaws != nil {
 		p.post(func() { p.reportFlaws(flaws) })
 	}
 	if !added {
-		return nil
+		return
 	}
-	shipment := p.link.Prepare(b.runs)
-	if failure := s.wait(); failure != nil {
-		return failure
-	}
-	saving := make(chan error, 1)
-	s.saving = saving
+	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
+	s.oldest, s.previous, s.latest = s.previous, before, f
 	p.running.Go(func() {
+		defer close(f.over)
+		defer batches.Put(b)
+		if before != nil {
+			<-before.chained
+		}
+		b.chain()
+		close(f.chained)
+		shipment := p.link.Prepare(b.runs)
+		if f.err = before.wait(); f.err != nil {
+			return
+		}
 		var refusal error
 		err := shipment.Save(p.ctx, func(outcomes []uplink.Outcome) { refusal = outcomes[0].Err })
-		if err = cmp.Or(err, refusal); err == nil {
+		if f.err = cmp.Or(err, refusal); f.err == nil {
 			s.acknowledge(b.receipts[0])
 		}
-		batches.Put(b)
-		saving <- err
 	})
-	return nil
 }
 
 func (s *stream) acknowledge(r receipt) {
@@ -113,9 +125,6 @@ func (s *stream) acknowledge(r receipt) {
 
 // compare checks positions that were given again against what is saved.
 func (s *stream) compare() *Error {
-	if failure := s.wait(); failure != nil {
-		return failure
-	}
 	w, b := s.writer, newBatch()
 	defer batches.Put(b)
 	request, tags := b.repeats(w)

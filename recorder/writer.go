@@ -61,10 +61,12 @@ func (l *Log) look() news {
 	return news{l.intake, l.queue.Start(), l.queue.End()}
 }
 
-func (l *Log) read(dst []byte, offset uint64) ([]byte, uint64) {
+// read copies entries out of the spool, without making Append wait.
+func (l *Log) read(buffer []byte, offset uint64) ([]byte, uint64) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.queue.Read(dst, offset, readBytes)
+	view := l.queue.From(offset)
+	l.mu.Unlock()
+	return view.Read(buffer, readBytes)
 }
 
 // backlog is the size of the entries from an offset on.

@@ -29,13 +29,32 @@ func (e *Error) Error() string { return fmt.Sprintf("%s at byte %d", e.Cause, e.
 // overlap dst's spare room. On an error it returns dst as it was.
 func Append(dst, src []byte) ([]byte, error) {
 	p := parser{src: src, out: dst}
-	if p.value(0) {
-		if p.peek(); p.at == len(src) {
-			return p.out, nil
-		}
-		p.fail("text after the JSON value")
+	if !p.value(0) || !p.end() {
+		return dst, p.err
 	}
-	return dst, p.err
+	return p.out, nil
+}
+
+// Fields calls visit with each unescaped name of the object in src, and its
+// canonical value. That is quicker than Append and then Members, but the names
+// come in src's order, and repeats among them are the caller's to refuse. They
+// and their values lie in buffer, which Fields returns for another call.
+func Fields(buffer, src []byte, visit func(name, value []byte)) ([]byte, error) {
+	p := parser{src: src, out: buffer[:0]}
+	if !p.take('{') {
+		p.want("an object")
+	}
+	for more := p.err == nil && p.peek() != '}'; more; more = p.take(',') {
+		m, ok := p.member(1)
+		if !ok {
+			break
+		}
+		visit(Text(p.out[m.start:m.colon]), p.out[m.colon+1:m.end:m.end])
+	}
+	if p.err == nil && p.closeObject() {
+		p.end()
+	}
+	return p.out, p.err
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
@@ -83,6 +102,11 @@ func (p *parser) peek() byte {
 		}
 	}
 	return 0
+}
+
+func (p *parser) end() bool {
+	p.peek()
+	return p.at == len(p.src) || p.fail("text after the JSON value")
 }
 
 // take copies the next byte if it is c.
@@ -138,27 +162,31 @@ func (p *parser) object(depth int) bool {
 	}
 	members, sorted := make([]member, 0, 10), true
 	for more := true; more; more = p.take(',') {
-		m := member{start: len(p.out)}
-		if p.peek() != '"' {
-			return p.want("a name in double quotes")
-		}
-		if !p.text() {
+		m, ok := p.member(depth)
+		if !ok {
 			return false
 		}
-		if m.colon = len(p.out); !p.take(':') {
-			return p.want("':'")
-		}
-		if !p.value(depth) {
-			return false
-		}
-		m.end = len(p.out)
 		sorted = sorted && (len(members) == 0 || p.compare(members[len(members)-1], m) < 0)
 		members = append(members, m)
 	}
-	if !sorted && !p.reorder(members) {
-		return false
+	return (sorted || p.reorder(members)) && p.closeObject()
+}
+
+func (p *parser) closeObject() bool { return p.take('}') || p.want("',' or '}'") }
+
+func (p *parser) member(depth int) (m member, ok bool) {
+	if m.start = len(p.out); p.peek() != '"' {
+		return m, p.want("a name in double quotes")
 	}
-	return p.take('}') || p.want("',' or '}'")
+	if !p.text() {
+		return m, false
+	}
+	if m.colon = len(p.out); !p.take(':') {
+		return m, p.want("':'")
+	}
+	ok = p.value(depth)
+	m.end = len(p.out)
+	return m, ok
 }
 
 // compare orders members by name. Escapes matter only where the names part.

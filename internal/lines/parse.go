@@ -3,6 +3,7 @@
 package lines
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,53 +31,61 @@ type fields struct {
 	time, reducer, ownHash, members, restore, check, whole  []byte
 }
 
-func (f *fields) read(object []byte) {
-	for name, value := range canon.Members(object) {
-		switch string(name) { // other names are the writer's own business
-		case "room":
-			f.room = value
-		case "replica":
-			f.replica = value
-		case "pos":
-			f.pos = value
-		case "id":
-			f.id = value
-		case "parents":
-			f.parents = value
-		case "payload":
-			f.payload = value
-		case "before":
-			f.before = value
-		case "after":
-			f.after = value
-		case "time":
-			f.time = value
-		case "reducer":
-			f.reducer = value
-		case "own_hash":
-			f.ownHash = value
-		case "members":
-			f.members = value
-		case "restore":
-			f.restore = value
-		case "check":
-			f.check = value
-		case "whole":
-			f.whole = value
-		}
+// named returns where a member belongs, or nil for one that is the writer's own business.
+func (f *fields) named(name []byte) *[]byte {
+	switch string(name) {
+	case "room":
+		return &f.room
+	case "replica":
+		return &f.replica
+	case "pos":
+		return &f.pos
+	case "id":
+		return &f.id
+	case "parents":
+		return &f.parents
+	case "payload":
+		return &f.payload
+	case "before":
+		return &f.before
+	case "after":
+		return &f.after
+	case "time":
+		return &f.time
+	case "reducer":
+		return &f.reducer
+	case "own_hash":
+		return &f.ownHash
+	case "members":
+		return &f.members
+	case "restore":
+		return &f.restore
+	case "check":
+		return &f.check
+	case "whole":
+		return &f.whole
 	}
+	return nil
+}
+
+func (p *Parser) split(text []byte, f *fields) (err error) {
+	var repeat error
+	p.canonical, err = canon.Fields(p.canonical, text, func(name, value []byte) {
+		if field := f.named(name); field != nil && *field != nil {
+			repeat = fmt.Errorf("%q occurs twice", name)
+		} else if field != nil {
+			*field = value
+		}
+	})
+	return cmp.Or(err, repeat)
 }
 
 // Parse parses one line. The result, strings included, is valid until the next call.
 func (p *Parser) Parse(text []byte) (_ *Line, err error) {
-	if p.canonical, err = canon.Append(p.canonical[:0], text); err != nil {
+	var f fields
+	if err := p.split(text, &f); err != nil {
 		return nil, err
 	}
-	if !canon.IsObject(p.canonical) {
-		return nil, errors.New("a history line must be a JSON object")
-	}
-	var f fields
-	f.read(p.canonical)
 	line := &p.line
 	*line = Line{Record: history.Record{Parents: line.Record.Parents[:0], Changes: line.Record.Changes[:0]}}
 	if line.Room, err = parseName("room", f.room); err != nil {

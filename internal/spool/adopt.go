@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -62,6 +63,9 @@ func open(path, destination string) (_ *Spool, err error) {
 	info, err := os.Stat(path) // by name: its owner may have deleted it before letting go
 	if err != nil {
 		return nil, err
+	}
+	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || int(stat.Uid) != os.Geteuid() {
+		return nil, errors.New("it belongs to another user")
 	}
 	got, want := make([]byte, pageBytes), header(destination)
 	if _, err := io.ReadFull(file, got); err != nil || !bytes.HasPrefix(got, want[:len(magic)+4]) {

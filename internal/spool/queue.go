@@ -64,20 +64,34 @@ func (q *Queue) End() uint64 { return q.body.end }
 // Append copies an entry into the queue, or fails with ErrFull.
 func (q *Queue) Append(entry []byte) error { return q.body.appendFrame(entry) }
 
-// Read appends whole entries to dst, in the form that Entries takes, starting
-// at an offset and stopping once it has passed about bytes. It returns the
-// offset after them.
-func (q *Queue) Read(dst []byte, offset uint64, bytes int) (_ []byte, next uint64) {
-	offset = max(offset, q.Start())
-	if next = q.End(); next-offset > uint64(bytes) {
-		for next = offset; next-offset < uint64(bytes); {
-			next = q.body.frameEnd(next)
-		}
-	}
-	return q.body.read(dst, offset, next), next
+// View is a queue's entries from some offset on. It may be read while the queue
+// is in use, so long as those entries are not released.
+type View struct {
+	body stream
+	from uint64
 }
 
-// Entries yields each entry that Queue.Read appended, with the number of bytes
+// From returns a view of the entries from an offset on, or from Start if that is later.
+func (q *Queue) From(offset uint64) View { return View{q.body, max(offset, q.Start())} }
+
+// Read copies the view's first entries into buffer, in the form that Entries
+// takes, until it has passed about bytes. It returns the offset after them.
+func (v View) Read(buffer []byte, bytes int) (read []byte, next uint64) {
+	// Looking for a frame's end in the copy saves a cache miss for each frame.
+	next = min(v.body.end, v.from+uint64(bytes))
+	read = v.body.read(buffer[:0], v.from, next)
+	end := 0
+	for end+frameHeader <= len(read) {
+		end += frameHeader + int(binary.LittleEndian.Uint32(read[end:]))
+	}
+	last := v.from + uint64(end)
+	if end < len(read) {
+		last = v.body.frameEnd(last)
+	}
+	return v.body.read(read, next, last), last
+}
+
+// Entries yields each entry that View.Read returned, with the number of bytes
 // that follow it. So the offset after an entry is Read's, less that number.
 func Entries(read []byte) iter.Seq2[[]byte, uint64] {
 	return func(yield func([]byte, uint64) bool) {

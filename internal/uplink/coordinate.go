@@ -3,7 +3,6 @@ package uplink
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -45,11 +44,14 @@ func answersFor[T any](l *Link, logs int, answers []T, err error, outcome func(*
 			outcome(&answers[i]).Retry = err.Error()
 		}
 	}
-	if i := slices.IndexFunc(answers, func(a T) bool { return outcome(&a).Retry != "" }); i >= 0 {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.trouble = errors.New(outcome(&answers[i]).Retry)
-		l.turn++ // this coordinator may be the one that is cut off from the rest
+	for i := range answers {
+		if why := outcome(&answers[i]).Retry; why != "" {
+			l.mu.Lock()
+			l.trouble = errors.New(why)
+			l.turn++ // this coordinator may be the one that is cut off from the rest
+			l.mu.Unlock()
+			break
+		}
 	}
 	return answers
 }

@@ -1,0 +1,138 @@
+package lines
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"example.com/splitpoint/history"
+)
+
+const (
+	start = `{"room":"r/1","replica":"b","pos":7,`
+	event = start + `"id":"a:4","parents":["a:3","b:2"],"payload":{"key":"likes","n":1,"op":"add"},"before":{"likes":{"count":5},"x":null},"after":{"likes":{"count":6},"x":null}}`
+)
+
+// canonical holds one line of each form, as Append writes it.
+var canonical = []string{
+	event,
+	start + `"id":"a:b:\"é:1","parents":[],"payload":null,"before":{},"after":{},"time":"2026-01-02T03:04:05.000000006Z","reducer":"v2","own_hash":"h"}`,
+	start + `"id":"a:1","parents":[],"payload":"AAE=","whole":{"before":"h1","after":"h2","state":{"text":""}}}`,
+	start + `"restore":{"cut":{"a":10,"b":2},"state":{"k":1}}}`,
+	start + `"restore":{"cut":{"a":10},"except":[["a:1","a:1"],["a:4","a:6"]],"hash":"000102030405060708090a0b0c0d0e0f"}}`,
+	start + `"check":{"state":{}},"own_hash":"h"}`,
+	`{"room":"r","replica":"a","members":["a","b"]}`,
+}
+
+func format(line *Line, state *history.StateHash) string {
+	if line.Members != nil {
+		return string(AppendMembers(nil, line.Room, line.Replica, line.Members))
+	}
+	return string(Append(nil, line.Room, line.Replica, &line.Record, state))
+}
+
+func readAll(in io.Reader) (text string, err error) {
+	for reader := NewReader(in); ; {
+		line, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return text, nil
+		} else if err != nil {
+			return text, err
+		}
+		text += format(line, nil)
+	}
+}
+
+func TestOrdinaryFileHabits(t *testing.T) {
+	want := strings.Join(canonical, "\n") + "\n"
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(want)
+	for name, text := range map[string]string{
+		"plain": want, "UTF-16": utf16,
+		"CRLF":            strings.ReplaceAll(want, "\n", "\r\n"),
+		"marks":           "\ufeff" + strings.ReplaceAll(want, "\n", "\n\ufeff"),
+		"blank lines":     "\n" + strings.ReplaceAll(want, "\n", "\n \t\r\n\n"),
+		"no last newline": strings.TrimSpace(want),
+	} {
+		if got, err := readAll(iotest.OneByteReader(strings.NewReader(text))); err != nil || got != want {
+			t.Errorf("%s: got %s, %v", name, got, err)
+		}
+	}
+}
+
+func TestSpellingNeverMatters(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"after": {"x":null,"likes":{"count":6.0}}, "before":{"likes":{"count":5e0},"\u0078":null}, "payload":{"op":"add","key":"likes","n":1},` +
+			`"parents":["b:2","a:3","b:2"],"id":"a:4","pos":7.0,"replica":"b","room":"r\/1","reducer":"kv","time":null,"hash":"ignored"}`: event,
+		start + `"check":{"state":{"gone":null}},"time":"2016-12-31 23:59:60+01:00"}`: start + `"check":{"state":{}},"time":"2016-12-31T22:59:59Z"}`,
+		start + `"restore":{"cut":{"a":0},"state":{}},"time":"9999-01-01t00:00:00z"}`: start + `"restore":{"cut":{},"state":{}},"time":"2262-04-11T23:47:16.854775807Z"}`,
+	} {
+		if got, err := readAll(strings.NewReader(text)); err != nil || got != want+"\n" {
+			t.Errorf("got %s, %v; want %s", got, err, want)
+		}
+	}
+}
+
+func TestErrorsNameTheLineAndTheCause(t *testing.T) {
+	for _, c := range [][3]string{
+		{event, `[1]`, "want an object"},
+		{`null}}`, `null}`, "ends early"},
+		{`"room":"r/1",`, ``, `"room" is missing`},
+		{`"b","pos"`, `"","pos"`, `"replica" has ""`},
+		{`"pos":7`, `"pos":0`, `"pos" has 0`},
+		{`"pos":7`, `"pos":"7"`, `"pos" has "7"`},
+		{`"pos":7`, `"pos":7,"pos":8`, `"pos" occurs twice`},
+		{`"a:4"`, `"a4"`, `"id" has "a4"`},
+		{`"b:2"`, `"b:0"`, `"parents" has "b:0"`},
+		{`["a:3","b:2"]`, `"a:3"`, `"parents" has "a:3"`},
+		{`"payload"`, `"paylod"`, `"payload" is missing`},
+		{`"before"`, `"befor"`, `"before" is missing`},
+		{`5},"x":null`, `5}`, `"before" lacks the key "x"`},
+		{`6},"x":null`, `6}`, `"after" lacks the key "x"`},
+		{`"id"`, `"time":"noon","id"`, `"time" has "noon"`},
+		{`"id"`, `"check":{},"id"`, "only one of"},
+		{`"id"`, `"whole":{},"id"`, "takes the place of"},
+		{`"id":"a:4"`, `"check":{}`, `either "state" or "hash"`},
+		{`"id":"a:4"`, `"restore":{"state":{}}`, `"restore.cut" is missing`},
+		{`"id":"a:4"`, `"members":[]`, `"members" has []`},
+		{`"add"`, `"` + strings.Repeat("x", MaxBytes) + `"`, "limit of 32 MiB"},
+	} {
+		text, err := readAll(strings.NewReader(event + "\n\n" + strings.Replace(event, c[0], c[1], 1) + "\n" + event))
+		if text != event+"\n" || err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("got %v, want %s on line 3", err, c[2])
+		}
+	}
+}
+
+// FuzzParse checks that what `cat` prints for any line records the same content.
+func FuzzParse(f *testing.F) {
+	for _, line := range canonical {
+		f.Add([]byte(line))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		line, err := new(Parser).Parse(text)
+		if err != nil || line.Members != nil {
+			return
+		}
+		content, printed := line.Record.AppendContent(nil), format(line, new(history.StateHash))
+		again, err := new(Parser).Parse([]byte(printed))
+		if err != nil || !slices.Equal(again.Record.AppendContent(nil), content) || new(history.Record).ReadContent(content) != nil {
+			t.Fatalf("%s doesn't read back: %v", printed, err)
+		}
+	})
+}
+
+func BenchmarkParse(b *testing.B) {
+	text := []byte(`{"room":"r1","replica":"b","pos":7,"id":"a:4","parents":["a:3","b:2"],"payload":{"op":"add","key":"likes","n":1},"before":{"likes":{"count":5}},"after":{"likes":{"count":6}}}`)
+	var parser Parser
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := parser.Parse(text); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

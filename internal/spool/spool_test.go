@@ -1,0 +1,131 @@
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// contents returns a queue's entries, and the offset after each.
+func contents(q *Queue) (entries [][]byte, ends []uint64) {
+	for offset := q.Start(); offset < q.End(); {
+		var read []byte
+		read, offset = q.From(offset).Read(nil, 700)
+		for entry, after := range Entries(read) {
+			entries, ends = append(entries, entry), append(ends, offset-after)
+		}
+	}
+	return entries, ends
+}
+
+// TestQueuesOutliveTheirProcess compares adopted queues with plain slices,
+// after enough appends, releases and removals that every page has been reused.
+func TestQueuesOutliveTheirProcess(t *testing.T) {
+	for seed := range uint64(20) {
+		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		s := must(Create(dir, "here", 1<<20))
+		var queues []*Queue
+		entries, labels := map[*Queue][][]byte{}, map[*Queue]string{}
+		for step := range 3000 {
+			if len(queues) < 5 {
+				label := strings.Repeat(fmt.Sprint(step), 1+random.IntN(300))
+				q := must(s.NewQueue([]byte(label)))
+				q.SetWord(Words-1, uint64(len(label)))
+				queues, labels[q] = append(queues, q), label
+			}
+			i := random.IntN(len(queues))
+			switch q, choice := queues[i], random.IntN(100); {
+			case choice == 0:
+				q.Remove()
+				queues = slices.Delete(queues, i, i+1)
+			case choice < 15 && len(entries[q]) > 0:
+				_, ends := contents(q)
+				n := random.IntN(len(ends))
+				q.Release(ends[n])
+				entries[q] = entries[q][n+1:]
+			default:
+				entry := bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(12)))
+				entries[q] = append(entries[q], must(entry, q.Append(entry)))
+			}
+		}
+		if len(must(Adopt(dir, "here"))) > 0 || s.Close() != nil || len(must(Adopt(dir, "elsewhere"))) > 0 {
+			t.Fatal("adopted a spool that is in use, or is for another destination")
+		}
+		orphan := must(Adopt(dir, "here"))[0]
+		if len(orphan.Queues) != len(queues) {
+			t.Fatalf("seed %d: %d queues, want %d", seed, len(orphan.Queues), len(queues))
+		}
+		for i, q := range orphan.Queues {
+			got, _ := contents(q)
+			if want := queues[i]; string(q.Label()) != labels[want] || q.Word(Words-1) != uint64(len(labels[want])) || !slices.EqualFunc(got, entries[want], bytes.Equal) {
+				t.Errorf("seed %d: queue %d differs", seed, i)
+			}
+			q.Remove()
+		}
+		if orphan.Close() != nil || len(must(os.ReadDir(dir))) > 0 {
+			t.Error("a spool with no queues was not deleted")
+		}
+	}
+}
+
+func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
+	s := must(Create(t.TempDir(), "here", 1<<20))
+	defer s.Close()
+	hot, quiet := must(s.NewQueue([]byte("hot"))), must(s.NewQueue([]byte("quiet")))
+	entry := make([]byte, 100)
+	for hot.Append(entry) == nil {
+	}
+	if held := s.Bytes(); held < 7<<17 || !errors.Is(hot.Append(entry), ErrFull) || quiet.Append(entry) != nil {
+		t.Errorf("the hot queue holds %d bytes", held)
+	}
+	hot.Release(hot.End())
+	if quiet.Release(quiet.End()); s.Bytes() != 0 {
+		t.Errorf("empty queues hold %d bytes", s.Bytes())
+	}
+}
+
+// FuzzAdopt damages a spool as a power cut might. Whatever survives must be
+// entries that were appended, in order and with none missing between them.
+func FuzzAdopt(f *testing.F) {
+	s := must(Create(f.TempDir(), "here", 1<<20))
+	q := must(s.NewQueue([]byte("label")))
+	entry := func(n int) []byte { return bytes.Repeat([]byte{byte(n)}, 100) }
+	for n := range 30 {
+		must(0, q.Append(entry(n)))
+	}
+	whole := bytes.Clone(s.memory[:12*pageBytes])
+	must(0, s.Close())
+	f.Add(uint16(1500), []byte{1})
+	f.Add(uint16(pageBytes+pageHeader), []byte{255, 255, 255, 255, 255, 255, 255, 255})
+	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
+		dir, damaged := t.TempDir(), bytes.Clone(whole)
+		copy(damaged[int(at)%len(damaged):], damage)
+		must(0, os.WriteFile(dir+"/a"+suffix, damaged, 0o600))
+		orphans, _ := Adopt(dir, "here")
+		for _, orphan := range orphans {
+			for _, q := range orphan.Queues {
+				got, _ := contents(q)
+				for i := range got {
+					if !bytes.Equal(got[i], entry(int(got[0][0])+i)) {
+						t.Errorf("entry %d is %v", i, got[i])
+					}
+				}
+				q.Release(q.End())
+				q.Remove()
+			}
+			must(0, orphan.Close())
+		}
+	})
+}
