@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/folder"
 	"example.com/splitpoint/internal/lines"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/uplink"
@@ -45,15 +46,9 @@ record may continue the logs, and first sends what a killed one left in the spoo
 	flags.Uint32Var(&spoolMiB, "spool-mib", recorder.DefaultSpoolBytes>>20, "stop reading while the spool holds this many `MiB`")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", recorder.DefaultFlushInterval, "the least `TIME` between batches")
 	flags.Uint64Var(&options.CheckpointInterval, "checkpoint-interval", history.DefaultInterval, "the least `NUMBER` of positions between checkpoints")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		options.Cluster, options.SpoolBytes = from.cluster, int64(spoolMiB)<<20
-		if from.local != "" {
-			options.Spool = cmp.Or(options.Spool, filepath.Join(from.local, "spool"))
-			if options.Destination, err = openFolderDestination(from.local); err != nil {
-				return err
-			}
-		}
-		return app.record(cmd.Context(), options)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		options.SpoolBytes = int64(spoolMiB) << 20
+		return recordTo(cmd.Context(), from, options, app.record)
 	}
 	return cmd
 }
@@ -162,4 +157,20 @@ func (app *App) warnWhileStuck(rec *recorder.Recorder, acks *ackPrinter) (stop f
 	return func() { close(done); running.Wait() }
 }
 
-func openFolderDestination(string) (uplink.Destination, error) { return nil, errors.ErrUnsupported }
+// recordTo runs record with options that name the destination. It gives up if
+// a folder fails, since no other node could take its place.
+func recordTo(ctx context.Context, to *sourceFlags, options recorder.Options, record func(context.Context, recorder.Options) error) error {
+	if options.Cluster = to.cluster; to.local == "" {
+		return record(ctx, options)
+	}
+	writer, err := folder.OpenWriter(ctx, to.local)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(writer.Failed(), cancel)()
+	options.Spool, options.Destination = cmp.Or(options.Spool, filepath.Join(to.local, "spool")), uplink.Single(writer.ID(), writer)
+	err = record(ctx, options)
+	return cmp.Or(context.Cause(writer.Failed()), err)
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lines"
@@ -72,14 +71,11 @@ func (s *simulation) print(ctx context.Context, w io.Writer) error {
 }
 
 // record sends the rooms through a recorder, and closes their logs only if they are complete.
-func (s *simulation) record(ctx context.Context, to *sourceFlags, spool string) (err error) {
-	options := recorder.Options{Cluster: to.cluster, Spool: spool, WaitWhenFull: true}
-	if to.local != "" {
-		options.Spool = filepath.Join(to.local, "spool")
-		if options.Destination, err = openFolderDestination(to.local); err != nil {
-			return err
-		}
-	}
+func (s *simulation) record(ctx context.Context, to *sourceFlags, spool string) error {
+	return recordTo(ctx, to, recorder.Options{Spool: spool, WaitWhenFull: true}, s.recordWith)
+}
+
+func (s *simulation) recordWith(ctx context.Context, options recorder.Options) error {
 	rec, err := recorder.Open(options)
 	if err != nil {
 		return err

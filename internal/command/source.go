@@ -2,13 +2,13 @@ package command
 
 import (
 	"context"
-	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/archive"
 	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/folder"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -86,18 +86,13 @@ func openSource(ctx context.Context, from *sourceFlags) (openedSource, error) {
 		return nil, err
 	}
 	if info.IsDir() {
-		return openFolder(from.local)
+		return folder.Open(from.local)
 	}
 	return openFile(ctx, from.local)
 }
 
 func openCluster(_ context.Context, path string) (openedSource, error) {
 	return client.Load(path)
-}
-
-// openFolder opens a folder that `record --local` wrote, or a node's data.
-func openFolder(_ string) (openedSource, error) {
-	return nil, errors.ErrUnsupported
 }
 
 // openFile opens an export or a case.
