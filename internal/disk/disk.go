@@ -7,6 +7,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,14 +26,28 @@ type private struct{ vfs.FS }
 
 func (p private) MkdirAll(dir string, _ os.FileMode) error { return p.FS.MkdirAll(dir, 0o700) }
 
-// Create narrows the file's mode while it is still empty, inside a private folder.
 func (p private) Create(name string, category vfs.DiskWriteCategory) (File, error) {
 	file, err := p.FS.Create(name, category)
+	return narrow(name, file, err)
+}
+
+func (p private) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (File, error) {
+	file, err := p.FS.OpenReadWrite(name, category, options...)
+	return narrow(name, file, err)
+}
+
+func (p private) Lock(name string) (io.Closer, error) {
+	lock, err := p.FS.Lock(name)
+	return narrow(name, lock, err)
+}
+
+// narrow makes a file private while it is still empty.
+func narrow[F io.Closer](name string, file F, err error) (none F, _ error) {
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	if err := os.Chmod(name, 0o600); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return none, errors.Join(err, file.Close())
 	}
 	return file, nil
 }

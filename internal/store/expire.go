@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,10 +14,23 @@ import (
 	"example.com/splitpoint/internal/block"
 )
 
+const (
+	defaultRetention = 7 * 24 * time.Hour
+	// periods is how many files' worth of time retention is cut into.
+	periods = 64
+)
+
+// SetRetention changes how long records are kept, also for those already held.
+func (s *Store) SetRetention(retention time.Duration) {
+	retention = cmp.Or(retention, defaultRetention)
+	s.retention.Store(int64(retention))
+	s.shelf.period.Store(max(int64(retention/periods/time.Second), 1))
+}
+
 // expireOld frees the block files that are past retention. Each run that they
 // hold is first cut at a checkpoint, its floor, which stays in the index.
 func (s *Store) expireOld() error {
-	cutoff := s.options.Now().Add(-s.options.Retention).Unix()
+	cutoff := s.options.Now().Add(-time.Duration(s.retention.Load())).Unix()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > cutoff || f.size > f.durable })
 	if len(old) == 0 {
 		return nil
@@ -139,7 +154,7 @@ func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
 	}
 	err = s.index.entries(id, 0, walk{}, func(e entry) bool {
 		if e.To <= last.Pos {
-			spent = append(spent, appendPos(runPrefix(entryKeys, id), e.To))
+			spent = append(spent, e.key(id))
 		}
 		return e.To < last.Pos
 	})

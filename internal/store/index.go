@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/history"
@@ -22,7 +21,7 @@ import (
 // numbers are 8 bytes, big-endian.
 const (
 	roomKeys  = 'r' // room: its runs (room.go)
-	entryKeys = 'e' // room, replica, epoch, last position: an entry
+	entryKeys = 'e' // room, replica, epoch, last position, latest second: an entry (entry.go)
 	floorKeys = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 	markKeys  = 'm' // room, key: version, value
 	fileKeys  = 'f' // a block file's name: its durable size, and how much of it is known to be bad
@@ -225,72 +224,4 @@ func runPrefix(kind byte, id RunID) []byte {
 
 func appendPos(key []byte, pos history.Pos) []byte {
 	return binary.BigEndian.AppendUint64(key, uint64(pos))
-}
-
-// entry says which block holds a stretch of a run. A run's entries never overlap.
-type entry struct {
-	Stretch
-	at         location
-	checkpoint history.Pos // the first in the stretch, or zero
-	latest     uint64      // secondOf its latest record
-}
-
-// secondOf is a time's whole second, counted so that all times are positive and keep their order.
-func secondOf(nanoseconds int64) uint64 { return (uint64(nanoseconds) ^ 1<<63) / 1e9 }
-
-func (e *entry) put(batch *pebble.Batch, id RunID) {
-	var checkpoint history.Pos
-	if e.checkpoint > 0 {
-		checkpoint = e.To + 1 - e.checkpoint
-	}
-	value := e.at.append(field.Uints(make([]byte, 0, 48), e.latest, uint64(e.To-e.From), uint64(checkpoint)))
-	_ = batch.Set(appendPos(runPrefix(entryKeys, id), e.To), value, nil)
-}
-
-func readEntry(to history.Pos, value []byte) entry {
-	in := field.NewReader(value)
-	e := entry{latest: in.Uint(), Stretch: Stretch{From: to - history.Pos(in.Uint()), To: to}}
-	if distance := history.Pos(in.Uint()); distance > 0 {
-		e.checkpoint = to + 1 - distance
-	}
-	e.at = readLocation(&in)
-	return e
-}
-
-// entries visits a run's entries that end at pos or later, or, backward, those that end before it.
-func (x index) entries(id RunID, pos history.Pos, w walk, visit func(entry) bool) error {
-	w.prefix, w.start = runPrefix(entryKeys, id), appendPos(nil, pos)
-	return x.walk(w, func(key, value []byte) bool {
-		return visit(readEntry(history.Pos(binary.BigEndian.Uint64(key)), value))
-	})
-}
-
-// Pebble keeps the range of entries' times for each of its blocks and tables,
-// which lets a search by time skip them although clocks may have stepped back.
-const timesProperty = "splitpoint.times"
-
-type entryTimes struct{}
-
-func collectTimes() pebble.BlockPropertyCollector {
-	return sstable.NewBlockIntervalCollector(timesProperty, entryTimes{}, nil)
-}
-
-func (entryTimes) MapPointKey(key pebble.InternalKey, value []byte) (sstable.BlockInterval, error) {
-	if key.UserKey[0] != entryKeys {
-		return sstable.BlockInterval{}, nil
-	}
-	if kind := key.Kind(); kind != pebble.InternalKeyKindSet && kind != pebble.InternalKeyKindSetWithDelete {
-		return everyTime, nil // a deletion that was skipped would bring its entry back
-	}
-	latest, _ := binary.Uvarint(value)
-	return sstable.BlockInterval{Lower: latest, Upper: latest + 1}, nil
-}
-
-func (entryTimes) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) { return everyTime, nil }
-
-var everyTime = sstable.BlockInterval{Upper: 1 << 62}
-
-// notBefore skips entries whose records are all before the given second, where it cheaply can.
-func notBefore(second uint64) pebble.BlockPropertyFilter {
-	return sstable.NewBlockIntervalFilter(timesProperty, second, everyTime.Upper, nil)
 }

@@ -27,9 +27,6 @@ const (
 // condemnedFile, while it exists, says that the index is to be built again.
 const condemnedFile = "index-is-damaged"
 
-// periods is how many files' worth of time retention is cut into.
-const periods = 64
-
 func open(options Options) (_ *Store, err error) {
 	s := &Store{options: options, backlog: newBacklog(options), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1}}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
@@ -57,9 +54,10 @@ func open(options Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.opened.Store(true)
-	if s.shelf, err = openShelf(options.FS, s.path(blockDir), options.Retention/periods, s.index); err != nil {
+	if s.shelf, err = openShelf(options.FS, s.path(blockDir), s.index); err != nil {
 		return nil, err
 	}
+	s.SetRetention(options.Retention)
 	if err := s.checkVersion(); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
@@ -81,7 +80,7 @@ func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (dam
 			}
 			in := field.NewReader(key)
 			id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
-			e := readEntry(history.Pos(binary.BigEndian.Uint64(in.Rest())), value)
+			e := readEntry(in.Rest(), value)
 			if _, suspect := suspects[e.at.file]; suspect {
 				if _, err = s.shelf.get(e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
 					lost[e.at], err = true, s.lose(id, e)
@@ -103,8 +102,8 @@ func (s *Store) lose(id RunID, e entry) error {
 		return err
 	}
 	defer r.mu.Unlock()
-	key := appendPos(runPrefix(entryKeys, id), e.To)
-	if value, err := s.index.get(key); value == nil || readEntry(e.To, value) != e {
+	key := e.key(id)
+	if value, err := s.index.get(key); value == nil || readEntry(key[len(key)-16:], value) != e {
 		return err // it has expired or been mended meanwhile
 	}
 	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)

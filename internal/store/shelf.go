@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,7 +55,7 @@ func readLocation(in *field.Reader) location {
 type shelf struct {
 	fs     disk.FS
 	dir    string
-	period int64 // in seconds
+	period atomic.Int64 // in seconds
 	index  index
 
 	syncing turn // held while files are synced, closed or removed
@@ -75,9 +76,9 @@ type blockFile struct {
 	idle    int   // syncs since its last write
 }
 
-func openShelf(fs disk.FS, dir string, period time.Duration, x index) (*shelf, error) {
+func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 	sh := &shelf{
-		fs: fs, dir: dir, period: max(int64(period/time.Second), 1), index: x, syncing: newTurn(),
+		fs: fs, dir: dir, index: x, syncing: newTurn(),
 		files: map[fileID]*blockFile{}, writing: map[int64]*blockFile{},
 	}
 	if err := disk.MakeDir(fs, dir); err != nil {
@@ -109,7 +110,8 @@ func (sh *shelf) path(id fileID) string { return sh.fs.PathJoin(sh.dir, id.Strin
 
 // put writes a frame from frame.Begin, which is durable after the next sync.
 func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
-	period := (max(arrived.Unix(), 0)/sh.period + 1) * sh.period
+	length := sh.period.Load()
+	period := (max(arrived.Unix(), 0)/length + 1) * length
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	f := sh.writing[period]

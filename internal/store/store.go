@@ -55,7 +55,8 @@ const (
 	blockDir = "blocks"
 	indexDir = "index"
 
-	evictEvery = 30 * time.Second
+	expireEvery = 5 * time.Second
+	evictEvery  = 30 * time.Second
 )
 
 // Store is safe for concurrent use.
@@ -68,6 +69,7 @@ type Store struct {
 	feed    feed
 	shards  [256]shard
 
+	retention atomic.Int64
 	trimming  turn
 	trimmed   uint64
 	unflushed atomic.Bool // the index has writes that the log doesn't
@@ -90,7 +92,7 @@ type Store struct {
 
 // Open recovers a store, or creates one.
 func Open(options Options) (*Store, error) {
-	options.Retention, options.Memory = cmp.Or(options.Retention, 7*24*time.Hour), cmp.Or(options.Memory, 1<<30)
+	options.Retention, options.Memory = cmp.Or(options.Retention, defaultRetention), cmp.Or(options.Memory, 1<<30)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.FS == nil {
 		options.FS = disk.OS()
@@ -111,7 +113,7 @@ func Open(options Options) (*Store, error) {
 	s.checkSpace()
 	s.every(trimEvery, func() { _ = s.trim(); s.checkSpace() })
 	s.every(evictEvery, s.evict)
-	s.every(min(time.Duration(s.shelf.period)*time.Second, time.Minute), func() {
+	s.every(expireEvery, func() {
 		if err := s.expireOld(); err != nil && s.closing.Err() == nil {
 			s.options.Logger.Error("retention failed, and will be tried again", "error", err)
 		}
