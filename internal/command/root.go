@@ -100,7 +100,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 	addGroup(root, "Run a cluster", []*cobra.Command{
 		newUp(app), newInit(app), newNode(app), newSweeper(app), newAdmin(app),
 
-		newStatus(app), newDump(app),
+		newStatus(app), newVerify(app), newDump(app),
 	})
 	addGroup(root, "Try it out", []*cobra.Command{
 		newDemo(app), newSim(app),

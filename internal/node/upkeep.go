@@ -134,12 +134,13 @@ func (n *Node) scrub(ctx context.Context) {
 	}
 }
 
-func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (protocol.Verified, error) {
-	return Verify(ctx, n.store)
-}
-
-// Verify reads every block of a store, and lists what is damaged.
-func Verify(ctx context.Context, s *store.Store) (verified protocol.Verified, err error) {
+// verify reads every block, and lists what is damaged. It first has the newest
+// records put in blocks, so that nothing rests on the write-ahead log unread.
+func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (verified protocol.Verified, err error) {
+	s := n.store
+	if err := s.Flush(ctx); err != nil {
+		return verified, err
+	}
 	scrubbed, err := s.Scrub(ctx, 0)
 	if err != nil {
 		return verified, err
