@@ -191,8 +191,8 @@ func main() {
 		events int
 		harsh  bool
 	}{
-		{"quiet", quiet, 10, false}, {"quiet", quiet, 25, false}, {"quiet", quiet, 50, false}, {"busy", busy, 1024, false}, {"busy", busy, 8192, false},
-		{"quiet, harsh", quiet, 10, true}, {"quiet, harsh", quiet, 25, true}, {"busy, harsh", busy, 8192, true}, {"mixed", mixed, 8192, false},
+		{"quiet", quiet, 10, false}, {"quiet", quiet, 25, false}, {"quiet", quiet, 50, false}, {"busy", busy, 2048, false}, {"busy", busy, 8192, false},
+		{"quiet, harsh", quiet, 10, true}, {"quiet, harsh", quiet, 25, true}, {"busy, harsh", busy, 2048, true}, {"mixed", mixed, 2048, false},
 	} {
 		blocks := blocksOf(w.config, w.events, w.harsh)
 		fmt.Printf("\n| %s, %d events |", w.name, w.events)

@@ -25,7 +25,7 @@ func workloads() []workload {
 	mixed.Sizes, mixed.Batches = sim.Mixed, 0.1
 	return []workload{
 		{"quiet", quiet, 10, 1000}, {"quiet", quiet, 25, 400}, {"quiet", quiet, 50, 200}, {"quiet", quiet, 250, 40},
-		{"busy", busy, 1024, 32}, {"busy", busy, 8192, 4}, {"big", big, 8192, 8}, {"mixed", mixed, 8192, 4},
+		{"busy", busy, 2048, 16}, {"busy", busy, 8192, 4}, {"big", big, 2048, 32}, {"mixed", mixed, 2048, 16},
 	}
 }
 
