@@ -45,6 +45,7 @@ type replica struct {
 	start  int64
 	state  state
 	cut    *history.Cut // kept only if a restore may need it
+	warmed byte         // keeps the compiler from dropping warm's loads
 	*scratch
 	_ [64]byte // keeps two replicas out of one cache line
 }

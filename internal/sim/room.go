@@ -101,7 +101,11 @@ var workbenches = sync.Pool{New: func() any { return new(workbench) }}
 func (r *replica) doOwn(steps []step, emit Emit) (failure error) {
 	w := workbenches.Get().(*workbench)
 	defer workbenches.Put(w)
+	const ahead = 96
 	for i := range steps {
+		if i%ahead == 0 {
+			r.warm(steps[i:min(i+ahead, len(steps))])
+		}
 		if steps[i].replica == r.index {
 			if err := r.do(&steps[i], &w.scratch, emit); err != nil {
 				failure, emit = err, func(int, *history.Record) error { return nil }

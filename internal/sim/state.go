@@ -44,7 +44,7 @@ func (s *state) reserve(n int) {
 	for 4*(s.used+n) > 3*len(s.slots) {
 		grown := state{slots: make([]cell, max(8, 2*len(s.slots))), used: s.used}
 		for c := range s.all() {
-			*grown.slot(c.hash, "") = *c
+			*grown.slot(c.hash, func(*cell) bool { return false }) = *c
 		}
 		*s = grown
 	}
@@ -54,7 +54,7 @@ func (s *state) reserve(n int) {
 func (s *state) cell(key []byte) *cell {
 	const usualValue = 72
 	hash := uint32(xxh3.Hash(key))
-	c := s.slot(hash, unsafe.String(&key[0], len(key)))
+	c := s.slot(hash, func(c *cell) bool { return c.key() == string(key) })
 	if c.keySize == 0 {
 		*c = cell{text: append(make([]byte, 0, len(key)+usualValue), key...), keySize: uint32(len(key)), hash: hash}
 		s.used++
@@ -63,9 +63,9 @@ func (s *state) cell(key []byte) *cell {
 }
 
 // slot returns the cell that holds a key, or the free one where it belongs.
-func (s *state) slot(hash uint32, key string) *cell {
+func (s *state) slot(hash uint32, same func(*cell) bool) *cell {
 	for i := int(hash); ; i++ {
-		if c := &s.slots[i&(len(s.slots)-1)]; c.keySize == 0 || key != "" && c.hash == hash && c.key() == key {
+		if c := &s.slots[i&(len(s.slots)-1)]; c.keySize == 0 || c.hash == hash && same(c) {
 			return c
 		}
 	}
@@ -88,4 +88,24 @@ func (s *state) clone() state {
 		c.text, c.touched, c.damage = slices.Clone(c.text), 0, c.damage.clone()
 	}
 	return clone
+}
+
+// warm loads the keys that some steps will need. Here the cache misses overlap,
+// where the steps would wait for them one by one.
+func (r *replica) warm(steps []step) {
+	slots, name := r.state.slots, make([]byte, 0, 16)
+	places := make([]int, 0, 128)
+	for i := range steps {
+		if steps[i].replica == r.index && len(slots) > 0 {
+			places = append(places, int(uint32(xxh3.Hash(appendKey(name, int(steps[i].event.key))))))
+		}
+	}
+	for _, place := range places {
+		r.warmed += byte(slots[place&(len(slots)-1)].hash + slots[(place+1)&(len(slots)-1)].hash)
+	}
+	for _, place := range places {
+		if c := r.state.slot(uint32(place), func(*cell) bool { return true }); c.keySize > 0 {
+			r.warmed += c.text[0] + c.text[len(c.text)-1]
+		}
+	}
 }
