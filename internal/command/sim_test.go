@@ -59,17 +59,17 @@ func TestSimPlantsWhatBisectFinds(t *testing.T) {
 
 func TestSimRefusesWrongCalls(t *testing.T) {
 	for call, want := range map[string]string{
-		"--plant skipped":                  "WHAT@EVENT",
-		"--plant typo@5":                   "not a kind of fault",
-		"--plant skipped@5000":             "no event 5000",
-		"--plant skipped@5,on=z":           "no such replica",
-		"--plant skipped@5,colour=red":     `no option "colour"`,
-		"--plant skipped@5,heal=soon":      "not a number",
-		"--plant partition@5,for=ever":     "invalid duration",
-		"--replicas 6":                     "1 to 5 replicas",
-		"--rooms 0":                        "--rooms from 1",
-		"--rate -1":                        "positive",
-		"--cluster= --events 1":            "no source",
+		"--plant skipped":                   "WHAT@EVENT",
+		"--plant typo@5":                    "not a kind of fault",
+		"--plant skipped@5000":              "no event 5000",
+		"--plant skipped@5,on=z":            "no such replica",
+		"--plant skipped@5,colour=red":      `no option "colour"`,
+		"--plant skipped@5,heal=soon":       "not a number",
+		"--plant partition@5,for=ever":      "invalid duration",
+		"--replicas 6":                      "1 to 5 replicas",
+		"--rooms 0":                         "--rooms from 1",
+		"--rate -1":                         "positive",
+		"--cluster= --events 1":             "no source",
 		"--rooms 50 --plant misapplied@999": "no event 999",
 	} {
 		if code, stdout, stderr := runWithKV(t, "", append([]string{"sim"}, strings.Fields(call)...)...); code != 2 || stdout != "" || !strings.Contains(stderr, want) {

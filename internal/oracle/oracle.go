@@ -265,7 +265,7 @@ func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
 		if replica == c.Replica && c.Kind != verdict.Skipped {
 			applied = nil
 			for _, s := range views {
-				applied = append(applied, s.entry.Pos)
+				applied = append(applied, s.Pos)
 			}
 		} else if c.Kind == verdict.Drift {
 			continue

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/canon"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -56,6 +57,27 @@ func TestRejections(t *testing.T) {
 			t.Errorf("%s on %q: got %v, want a rejection", c[0], c[1], err)
 		}
 	}
+}
+
+// FuzzApply checks that any JSON is rejected or gives canonical JSON, and that the input stays as it was.
+func FuzzApply(f *testing.F) {
+	f.Add("a", `{"key":"k","op":"set","ts":5,"value":[1]}`, `{"count":2,"id":"b:9","ts":5,"value":"old"}`)
+	f.Add("\"", `{"op":"batch","ops":[{"key":"k","n":1,"op":"add"},{"key":"k","op":"del","ts":1e30}]}`, `{"x":1}`)
+	f.Fuzz(func(t *testing.T, origin, payload, before string) {
+		event := reducer.Event{ID: history.ID{Origin: origin, Seq: 1}}
+		value, err := canon.Value([]byte(before))
+		if event.Payload, _ = canon.Value([]byte(payload)); err != nil || event.Payload == nil {
+			return
+		}
+		given := string(event.Payload) + string(value)
+		keys := []history.Change{{Key: "k", Before: value, After: value}}
+		if err := (kv.Reducer{}).Apply(event, keys); err != nil && !errors.Is(err, reducer.ErrRejected) {
+			t.Fatal(err)
+		}
+		if again, _ := canon.Value(keys[0].After); string(again) != string(keys[0].After) || given != string(event.Payload)+string(value) {
+			t.Fatalf("the outcome %s is not canonical, or the input changed", keys[0].After)
+		}
+	})
 }
 
 func BenchmarkSet(b *testing.B) {
