@@ -122,6 +122,9 @@ func (s *Span) Last() Pos { return s.Records[len(s.Records)-1].Pos }
 
 // ChainAt computes the chain hash after the span's record at pos.
 func (s *Span) ChainAt(pos Pos) ChainHash {
+	if pos == s.Last() {
+		return s.Chain
+	}
 	var chainer Chainer
 	chain := s.Prev
 	for i := range s.Records[:pos+1-s.First()] {

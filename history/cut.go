@@ -156,7 +156,10 @@ func (c *Cut) Without(other *Cut) *Cut {
 }
 
 // Contains reports whether every event of other is in c.
-func (c *Cut) Contains(other *Cut) bool { return c.Intersect(other).Size() == other.Size() }
+func (c *Cut) Contains(other *Cut) bool { return other.CountOutside(c) == 0 }
+
+// CountOutside counts the events in c that are not in other.
+func (c *Cut) CountOutside(other *Cut) uint64 { return c.Size() - c.Intersect(other).Size() }
 
 func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a, b bool) bool) *Cut {
 	out := &Cut{origins: c.origins, top: make([]uint64, max(len(c.top), len(other.top)))}

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -129,4 +130,13 @@ func (r *Record) Changed() bool {
 		}
 	}
 	return false
+}
+
+// Change returns the record's change to a key, or nil if it doesn't touch it.
+func (r *Record) Change(key string) *Change {
+	i, found := slices.BinarySearchFunc(r.Changes, key, func(c Change, key string) int { return strings.Compare(c.Key, key) })
+	if !found {
+		return nil
+	}
+	return &r.Changes[i]
 }

@@ -129,6 +129,11 @@ func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Po
 	if err != nil {
 		return AtCut{}, err
 	}
+	return r.HashFrom(life, from, cut)
+}
+
+// HashFrom is HashAt, from a progress that lies inside the cut.
+func (r *Replayer) HashFrom(life *timeline.Life, from *history.Progress, cut *history.Cut) (AtCut, error) {
 	return r.construct(life, from, cut, AtCut{})
 }
 
@@ -138,15 +143,26 @@ func (r *Replayer) StateAt(life *timeline.Life, cut *history.Cut) (AtCut, error)
 	if err != nil {
 		return AtCut{}, err
 	}
-	at := AtCut{State: map[string][]byte{}, Complete: life.Start == timeline.Born}
+	at, err := r.StateThrough(life, life.Base)
+	if err != nil {
+		return AtCut{}, err
+	}
+	return r.construct(life, from, cut, at)
+}
+
+// StateThrough returns the values that a life's records up to pos left. It replays nothing.
+func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, error) {
+	at, first := AtCut{Pos: pos, State: map[string][]byte{}, Complete: life.Start == timeline.Born}, life.Base+1
 	if life.Start == timeline.Restored {
-		restore, err := life.Log.At(life.Base)
+		first = life.Base
+	}
+	for e, err := range life.Log.Scan(first, pos) {
 		if err != nil {
 			return AtCut{}, err
 		}
-		at.absorb(restore)
+		at.absorb(e)
 	}
-	return r.construct(life, from, cut, at)
+	return at, nil
 }
 
 func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {
@@ -156,7 +172,7 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 	}
 	at.Pos, at.Hash, at.Sure = from.Pos, from.State, !from.Blind && cut.Contains(from.Cut)
 	applied, projection := from.Cut.Clone(), r.Project()
-	lacking := cut.Intersect(last.Cut).Without(applied).Size()
+	lacking := cut.Intersect(last.Cut).CountOutside(applied)
 	for cursor := life.Log.Cursor(from.Pos+1, life.End); lacking > 0; {
 		e, err := cursor.Next()
 		if e == nil {

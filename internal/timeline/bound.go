@@ -87,7 +87,7 @@ func (life *Life) LastInside(cut *history.Cut, hint history.Pos) (history.Pos, b
 	if err != nil {
 		return 0, false, err
 	}
-	pos, lacking := progress.Pos, cut.Without(progress.Cut).Size()
+	pos, lacking := progress.Pos, cut.CountOutside(progress.Cut)
 	for cursor := life.Log.Cursor(pos+1, life.End); lacking > 0; {
 		e, err := cursor.Next()
 		if e == nil {

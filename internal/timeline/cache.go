@@ -10,10 +10,8 @@ import (
 	"example.com/splitpoint/internal/source"
 )
 
-const (
-	cacheBytes  = 640 << 20
-	recordBytes = 260 // a decoded record's cost apart from its payload
-)
+// recordBytes is a decoded record's cost apart from its payload.
+const recordBytes = 260
 
 // chunk is a range of one log that has been asked for. A log's chunks never overlap.
 type chunk struct {
@@ -145,7 +143,7 @@ func (r *Room) load(claimed []*chunk) {
 		}
 		close(c.ready)
 	}
-	for r.weight > cacheBytes && len(r.loaded) > len(claimed) {
+	for r.weight > r.CacheBytes && len(r.loaded) > len(claimed) {
 		r.loaded[0].drop()
 		r.weight -= r.loaded[0].weight
 		r.loaded[0], r.loaded = nil, r.loaded[1:]
@@ -161,12 +159,25 @@ func (c *chunk) take(spans []history.Span) {
 			for j := next - span.First(); j <= last-span.First(); j++ {
 				c.weight += recordBytes + 2*len(span.Records[j].Payload)
 			}
+			if c.replaced(span) {
+				c.err = c.log.Inconsistent(span.First(), span.Last())
+				return
+			}
 			c.spans, next = append(c.spans, span), last+1
 		}
 	}
 	if next <= c.to {
 		c.err = c.log.lost(next, c.to)
 	}
+}
+
+// replaced reports whether a span belongs to another chain than the one being
+// read, as when a new run has overwritten a tail that was never acknowledged.
+func (c *chunk) replaced(span *history.Span) bool {
+	if n := len(c.spans); n > 0 && c.spans[n-1].Last()+1 == span.First() && c.spans[n-1].Chain != span.Prev {
+		return true
+	}
+	return c.to == c.log.End && span.Last() >= c.to && span.ChainAt(c.to) != c.log.Chain
 }
 
 func (c *chunk) drop() {

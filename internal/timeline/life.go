@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/splitpoint/history"
 )
@@ -17,6 +18,7 @@ type Life struct {
 	Replaced  bool // a restore follows, so End is final
 
 	base, final func() (*history.Progress, error)
+	near        atomic.Pointer[history.Progress]
 }
 
 // Start is how a life began.
@@ -65,7 +67,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 	}
 	for _, life := range lives {
 		life.base = sync.OnceValues(life.findBase)
-		life.final = sync.OnceValues(func() (*history.Progress, error) { return l.ProgressAt(life.End) })
+		life.final = sync.OnceValues(life.findFinal)
 	}
 	return lives
 }
@@ -75,6 +77,26 @@ func (life *Life) First() (*history.Progress, error) { return life.base() }
 
 // Last returns the progress at End. The caller must not change it.
 func (life *Life) Last() (*history.Progress, error) { return life.final() }
+
+// Expect offers a progress in this life, from which Last may be cheaper than from a checkpoint.
+func (life *Life) Expect(near *history.Progress) { life.near.CompareAndSwap(nil, near) }
+
+// Unseen counts the log's missing positions before this life.
+func (life *Life) Unseen() (count uint64) {
+	for _, m := range life.Log.Missing {
+		if m.To != 0 && m.To <= life.Base {
+			count += uint64(m.To + 1 - m.From)
+		}
+	}
+	return count
+}
+
+func (life *Life) findFinal() (*history.Progress, error) {
+	if near := life.near.Load(); near != nil {
+		return life.Log.Advance(near, life.End)
+	}
+	return life.Log.ProgressAt(life.End)
+}
 
 // findBase takes care after a range that was captured and then lost: its
 // events are in the cuts of later checkpoints, so they belong in the base too.

@@ -23,6 +23,8 @@ type Room struct {
 	Members []string
 	Logs    []*Log // in order of replica
 	Origins *history.Origins
+	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
+	CacheBytes int
 
 	ctx context.Context
 	src source.Source
@@ -61,7 +63,7 @@ func Open(ctx context.Context, src source.Source, name string) (*Room, error) {
 
 // At returns the room as a head describes it.
 func At(ctx context.Context, src source.Source, name string, head source.Head) *Room {
-	room := &Room{Name: name, Members: head.Members, Origins: &history.Origins{}, ctx: ctx, src: src}
+	room := &Room{Name: name, Members: head.Members, Origins: &history.Origins{}, CacheBytes: 768 << 20, ctx: ctx, src: src}
 	for _, log := range head.Logs {
 		room.Logs = append(room.Logs, &Log{Log: log, Room: room})
 	}
@@ -109,6 +111,17 @@ func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
 	if pos == l.End && len(l.Lacks(pos, pos)) == 0 {
 		return l.Chain, nil
 	}
+	// Whoever asks is about to read on from here, so one read serves both.
+	if pos < l.End && len(l.Lacks(pos+1, pos+1)) == 0 {
+		l.prefetch(pos+1, pos+firstRead, false)
+		if c, err := l.chunkAt(pos+1, pos+1); err == nil {
+			for _, span := range c.spans {
+				if span.First()-1 <= pos && pos <= span.Last() {
+					return span.ChainAt(pos), nil
+				}
+			}
+		}
+	}
 	c, err := l.chunkAt(pos, pos)
 	if err != nil {
 		return history.ChainHash{}, err
@@ -121,6 +134,11 @@ func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
 	return history.ChainHash{}, l.lost(pos, pos)
 }
 
-func (l *Log) lost(from, to history.Pos) error {
-	return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: source.Gap}}}
+// Inconsistent is the error for records that don't bear out the log's checkpoints or its head.
+func (l *Log) Inconsistent(from, to history.Pos) error { return l.missing(from, to, source.Chain) }
+
+func (l *Log) lost(from, to history.Pos) error { return l.missing(from, to, source.Gap) }
+
+func (l *Log) missing(from, to history.Pos, reason source.Reason) error {
+	return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: reason}}}
 }

@@ -103,6 +103,8 @@ type Culprit struct {
 	Cause         string                 `json:"cause,omitempty"`          // drift: "restore" or "check", where one of these exposed it
 
 	Evidence Evidence `json:"evidence"`
+	// Proof tells Prove where to look. Its form is private.
+	Proof json.RawMessage `json:"proof,omitempty"`
 }
 
 // Evidence is what the proof of a culprit saw.

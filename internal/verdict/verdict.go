@@ -1,10 +1,38 @@
 // Package verdict answers the one question: where did a room's replicas first split?
+//
+// Most splits heal: a later write erases the wrong value. "The hashes differ
+// here" is therefore not monotone, and no search can rule out an earlier split
+// without one look at every event. The sweeper takes that look as data lands
+// (sweep.go), and a query does the rest:
+//
+//  1. Prove the range whole, from the room's head, or refuse (extent.go).
+//  2. For each pair of replicas, take the sweeper's findings, and examine what
+//     lies past them (thread.go, and package examine). With no sweeper that is
+//     the whole history: slower, and the same answer.
+//  3. Pick the finding that no other precedes (choose.go).
+//  4. Prove it again from the logs, and try the reducer on events around it (prove.go).
+//
+// Bisecting the checkpoints finds a split that lasts without the sweeper. It
+// gives an early lead on an unswept room, and checks the sweeper's word before
+// any "agree" (bisect.go).
+//
+// Say a applies x, y, z and b applies y, x, z, and b gets x wrong. No prefix
+// short of the end matches, and z may hide the damage. But x's two records
+// disagree, so both are replayed, b's fails, and the culprit is x.
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
 
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/reducer"
@@ -20,12 +48,194 @@ type Query struct {
 	Quick        bool                    // bisect only: find a lasting split, not the earliest
 	Window       uint64                  // events between constructed cuts; zero is the default
 	Progress     func(done, total int64) // optional; called from any goroutine
+	Lead         func(*Culprit)          // optional; told what bisection found while a long examination runs
 }
 
 // Bound is one end of a range: a replica's position, a time, or nothing.
 type Bound = timeline.Bound
 
+// inquiry is one query at work.
+type inquiry struct {
+	Query
+	ctx      context.Context
+	src      source.Source
+	replayer *replay.Replayer
+	prover   *replay.Replayer // remembers nothing, so that a proof really replays
+	examined atomic.Int64
+
+	book    *marks.Book
+	extent  *extent
+	threads []*thread
+	places  map[placeKey]history.Pos
+	report  *Report
+}
+
+// refusal is an error that ends in a report.
+type refusal struct {
+	reason  source.Reason
+	detail  string
+	missing []source.Missing
+}
+
+func (r *refusal) Error() string { return r.detail }
+
 // Bisect gives the verdict. A refusal is a report, not an error.
-func Bisect(_ context.Context, _ source.Source, _ Query) (*Report, error) {
-	return nil, errors.ErrUnsupported
+func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	in := newInquiry(ctx, src, q)
+	return in.conclude(in.run)
+}
+
+func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
+	q.Window, q.Replicas = cmp.Or(q.Window, examine.DefaultWindow), slices.Compact(slices.Sorted(slices.Values(q.Replicas)))
+	in := &inquiry{Query: q, ctx: ctx, src: src, replayer: replay.New(q.Reducer, 1<<16), prover: replay.New(q.Reducer, 0)}
+	in.report, in.book = &Report{Replicas: q.Replicas}, in.emptyBook()
+	return in
+}
+
+func (in *inquiry) emptyBook() *marks.Book {
+	return marks.New(in.src, in.Room, in.Reducer.Name(), history.Pos(in.Window))
+}
+
+// conclude runs an inquiry, and turns whatever is missing into a refusal.
+func (in *inquiry) conclude(run func() error) (*Report, error) {
+	bytesBefore := in.src.BytesRead()
+	err := run()
+	var lacking *source.MissingError
+	var refused *refusal
+	switch {
+	case errors.As(err, &refused):
+	case errors.As(err, &lacking):
+		refused = refuse(lacking.Missing)
+	case errors.Is(err, source.ErrUnavailable):
+		refused = &refusal{reason: source.Unavailable, detail: err.Error()}
+		for _, replica := range in.report.Replicas {
+			refused.missing = append(refused.missing, source.Missing{Range: source.Range{Replica: replica, From: 1}, Reason: source.Unavailable})
+		}
+	case err != nil:
+		return nil, err
+	}
+	r := in.report
+	if refused != nil {
+		r.Outcome, r.Reason, r.Detail, r.Culprit, r.Lasting = Refused, refused.reason, refused.detail, nil, nil
+		for _, m := range refused.missing {
+			r.Missing = append(r.Missing, Missing{Replica: m.Replica, From: m.From, Reason: m.Reason})
+			if m.To != 0 {
+				r.Missing[len(r.Missing)-1].To = &m.To
+			}
+		}
+	}
+	r.Room, r.Replicas, r.Reducer = in.Room, append([]string{}, r.Replicas...), in.Reducer.Name()
+	r.Replayed, r.BytesRead, r.Examined = in.replayer.Calls()+in.prover.Calls(), in.src.BytesRead()-bytesBefore, in.examined.Load()
+	return r, nil
+}
+
+// refuse names the gravest reason among what is missing.
+func refuse(missing []source.Missing) *refusal {
+	gravity := []source.Reason{source.Chain, source.Gap, source.Expired, source.Unavailable, source.Unflushed}
+	r := &refusal{reason: source.Chain, detail: "the history is damaged", missing: missing}
+	if len(missing) > 0 {
+		gravest := slices.MinFunc(missing, func(x, y source.Missing) int {
+			return cmp.Compare(slices.Index(gravity, x.Reason), slices.Index(gravity, y.Reason))
+		})
+		r.reason, r.detail = gravest.Reason, gravest.String()
+	}
+	return r
+}
+
+func (in *inquiry) run() error {
+	// The book is read first, so that the head covers all that the book does.
+	if !in.Exhaustive && !in.Quick {
+		if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer.Name(), history.Pos(in.Window)); err == nil {
+			in.book = book
+		}
+	}
+	head, err := in.src.Head(in.ctx, in.Room)
+	if err != nil {
+		return fmt.Errorf("room %q: %w", in.Room, err)
+	}
+	if err := in.measure(head); err != nil {
+		return err
+	}
+	// A split needs no wait for the flush. But examining a tail twice costs more
+	// than the wait, so go ahead only where the sweeper has found something.
+	live := in.extent.live
+	if len(live) > 0 && len(in.extent.missing) == 0 && in.promising() {
+		if err := in.judge(); err != nil || in.report.Outcome == Split {
+			return err
+		}
+	}
+	if len(live) == 0 {
+		return in.judge()
+	}
+	if len(in.extent.missing) > 0 && !in.extent.awaited {
+		return refuse(in.extent.missing)
+	}
+	if head, err = in.src.FreshHead(in.ctx, in.Room, live); err != nil {
+		return err
+	}
+	if err := in.measure(head); err != nil {
+		return err
+	}
+	return in.judge()
+}
+
+func (in *inquiry) measure(head source.Head) (err error) {
+	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query)
+	if err == nil {
+		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
+	}
+	return err
+}
+
+// promising reports whether the book holds findings for the compared replicas,
+// and doesn't run ahead of the head, as it may by a record not yet acknowledged.
+func (in *inquiry) promising() bool {
+	for _, log := range in.extent.logs {
+		if in.book.Anchors[log.Replica].Pos > log.End {
+			return false
+		}
+	}
+	return slices.ContainsFunc(in.book.Stretches, func(s *marks.Stretch) bool {
+		return len(s.Pages) > 0 && slices.Contains(in.extent.replicas, s.Replicas[0]) && slices.Contains(in.extent.replicas, s.Replicas[1])
+	})
+}
+
+// judge gives the verdict on the measured range, without the marks if they fail it.
+func (in *inquiry) judge() error {
+	if len(in.extent.missing) > 0 {
+		return refuse(in.extent.missing)
+	}
+	if len(in.extent.logs) < 2 {
+		return fmt.Errorf("room %q: a verdict compares two replicas or more, and there is only %q", in.Room, in.extent.replicas)
+	}
+	if in.Quick {
+		return in.judgeQuickly()
+	}
+	err := in.judgeFully()
+	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
+		in.report.Notes = []string{err.Error() + ", so the history was examined afresh"}
+		in.book, in.report.Background, in.report.Probes = in.emptyBook(), Background{}, nil
+		err = in.judgeFully()
+	}
+	return err
+}
+
+func (in *inquiry) judgeFully() error {
+	if err := in.weave(); err != nil {
+		return err
+	}
+	stopLead := in.seekLead()
+	err := in.eachThread(func(t *thread) error { return t.examine(false) })
+	if stopLead(err != nil); err != nil {
+		return err
+	}
+	if err := in.checkGaps(); err != nil {
+		return err
+	}
+	if err := in.decide(); err != nil || in.report.Outcome == Split {
+		return err
+	}
+	return in.confirmAgreement()
 }

@@ -1,0 +1,109 @@
+package examine
+
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
+)
+
+// Probe is both sides' state hashes at one constructed cut.
+type Probe struct {
+	Cut    *history.Cut
+	Hashes [2]history.StateHash
+	Sure   bool
+}
+
+// Differs reports whether the probe shows a difference, or can't rule one out.
+func (p Probe) Differs() bool { return !p.Sure || p.Hashes[0] != p.Hashes[1] }
+
+// End returns the cut at which the stretch ends: the events in range that both sides have.
+func (s *Stretch) End() (*history.Cut, error) {
+	var last [2]*history.Progress
+	err := bothSides(func(side int) (err error) {
+		last[side], err = s.Lives[side].Last()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	cut := last[0].Cut.Intersect(last[1].Cut)
+	if s.Limit != nil {
+		cut = cut.Intersect(s.Limit)
+	}
+	return cut, nil
+}
+
+// ProbeEnd compares the sides at the end of the stretch, working from a place near it if one is given.
+func (s *Stretch) ProbeEnd(near *Place) (Probe, error) {
+	cut, err := s.End()
+	if err != nil {
+		return Probe{}, err
+	}
+	return s.probe(cut, near)
+}
+
+func (s *Stretch) probe(cut *history.Cut, near *Place) (Probe, error) {
+	var at [2]replay.AtCut
+	err := bothSides(func(side int) (err error) {
+		if life := s.Lives[side]; near != nil {
+			at[side], err = s.Replayer.HashFrom(life, near.Progress[side], cut)
+		} else {
+			at[side], err = s.Replayer.HashAt(life, cut, min(life.End, s.Stop[side]))
+		}
+		return err
+	})
+	return Probe{Cut: cut, Hashes: [2]history.StateHash{at[0].Hash, at[1].Hash}, Sure: at[0].Sure && at[1].Sure}, err
+}
+
+// Bisect narrows a stretch whose sides are equal at from, and differ at end, to
+// about one window. It returns that window's first place and last cut, and the
+// probes that it made. A difference that comes and goes is not monotone, so
+// this finds a split that lasts for a time, and not always the earliest.
+func (s *Stretch) Bisect(from Place, end Probe) (Place, *history.Cut, []Probe, error) {
+	var probes []Probe
+	unequal, unequalPos := end.Cut, min(s.Lives[0].End, s.Stop[0])
+	for high := unequalPos; high > from.From[0]+s.Window; {
+		middle := from.From[0] + (high-from.From[0])/2
+		place, found, err := s.boundaryAfter(middle, unequal)
+		if err != nil {
+			return Place{}, nil, nil, err
+		}
+		if high = middle; !found || place.From[0] >= unequalPos {
+			continue // a partition, or the end: step around it
+		}
+		probe, err := s.probe(place.Progress[0].Cut.Union(place.Progress[1].Cut), &place)
+		if err != nil {
+			return Place{}, nil, nil, err
+		}
+		if probes = append(probes, probe); probe.Differs() {
+			unequal, unequalPos = probe.Cut, place.From[0]
+		} else {
+			from, high = place, unequalPos
+		}
+	}
+	return from, unequal, probes, nil
+}
+
+// boundaryAfter finds the first boundary past a position on side 0, and inside a cut. It replays nothing.
+func (s *Stretch) boundaryAfter(pos history.Pos, within *history.Cut) (Place, bool, error) {
+	start := Place{Opening: true}
+	var err error
+	if start.Progress[0], err = s.Lives[0].Log.ProgressAt(pos); err != nil || !within.Contains(start.Progress[0].Cut) {
+		return Place{}, false, err
+	}
+	if start.Progress[1], err = s.Lives[1].Seek(pos, func(c *history.Cut) bool { return !start.Progress[0].Cut.Filled().Contains(c) }); err != nil {
+		return Place{}, false, err
+	}
+	start.From = [2]history.Pos{pos, start.Progress[1].Pos}
+	limited := *s
+	limited.Limit = within.Filled()
+	a, err := newAligner(&limited, start)
+	if err != nil {
+		return Place{}, false, err
+	}
+	w, err := a.next()
+	if err != nil || w.Final {
+		return Place{}, false, err
+	}
+	place, err := s.PlaceAt(start, w.To)
+	return place, true, err
+}

@@ -1,0 +1,197 @@
+package examine
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// doubt is a key that the sides held unequal when a window first touched it.
+// Unless a known split did that, the cause lies back where it was last touched.
+// Remembering that for every key would cost memory in every room, for a rare
+// event, so it is looked up when needed.
+type doubt struct {
+	key    string
+	mask   Mask
+	values [2][]byte
+	trails [2]trail
+
+	finding *Finding
+	second  bool // the key was damaged already
+}
+
+// trail is one side's walk back through a key's touches.
+type trail struct {
+	w     *window
+	side  int
+	touch int32
+
+	pos   history.Pos // of the earliest touch so far
+	found []byte      // the value before it
+	drift *Finding    // the finding, should that be where it drifted
+	end   trailEnd
+}
+
+type trailEnd uint8
+
+const (
+	unbroken trailEnd = iota // an event left what the next one found
+	broken
+	untouched // the life began with the key as it was found
+)
+
+// raise files a doubt under a finding whose kind and place Resolve settles.
+func (l *Ledger) raise(d *doubt) error {
+	for side := range d.trails {
+		t := &d.trails[side]
+		var err error
+		if t.drift, err = t.w.driftAt(side, t.touch); err != nil {
+			return err
+		}
+		t.w, t.found, d.values[side] = nil, bytes.Clone(t.found), bytes.Clone(d.values[side])
+	}
+	f := *d.trails[0].drift
+	f.Kind, d.finding, d.second = Unexplained, &f, l.owned(d.key) != 0
+	l.Add(&f)
+	l.wound(&f, d.key, d.mask&^l.owned(d.key))
+	d.key, l.doubts = f.Keys[0], append(l.doubts, d)
+	return nil
+}
+
+// Resolve settles the doubts raised so far, with one backward scan of each side.
+func (l *Ledger) Resolve() error {
+	if len(l.doubts) == 0 {
+		return nil
+	}
+	if err := bothSides(l.trace); err != nil {
+		return err
+	}
+	for _, d := range l.doubts {
+		f := d.finding
+		switch side := slices.IndexFunc(d.trails[:], func(t trail) bool { return t.end == broken }); {
+		case side >= 0:
+			drift := d.trails[side].drift
+			drift.Keys, drift.Damage, drift.HealedBy = f.Keys, f.Damage, f.HealedBy
+			*f = *drift
+			l.merge(f)
+		case d.trails[0].end == untouched || d.trails[1].end == untouched:
+			if l.opening == nil {
+				opening, err := l.stretch.newOpening()
+				if err != nil {
+					return err
+				}
+				opening.Clock = f.Clock
+				l.Add(opening)
+			}
+			var share history.StateHash
+			if l.opening.Skew != share {
+				share = share.Replace(d.key, d.values[0], d.values[1])
+			}
+			l.fold(f, l.opening, share)
+		case d.second:
+			f.Standing = Void // the known damage spread where it couldn't be seen
+		}
+	}
+	l.doubts = nil
+	return nil
+}
+
+func (l *Ledger) trace(side int) error {
+	life := l.stretch.Lives[side]
+	waiting := slices.SortedFunc(slices.Values(l.doubts), func(x, y *doubt) int {
+		return cmp.Compare(y.trails[side].pos, x.trails[side].pos)
+	})
+	active := map[string][]*doubt{}
+	for len(waiting) > 0 {
+		for e, err := range life.Log.Backward(life.Base+1, waiting[0].trails[side].pos) {
+			if err != nil {
+				return err
+			}
+			for i := range e.Changes {
+				if key := e.Changes[i].Key; e.Kind == history.Event && active[key] != nil {
+					if active[key] = slices.DeleteFunc(active[key], func(d *doubt) bool { return d.trails[side].follow(e, &e.Changes[i]) }); len(active[key]) == 0 {
+						delete(active, key)
+					}
+				}
+			}
+			for ; len(waiting) > 0 && waiting[0].trails[side].pos >= e.Pos; waiting = waiting[1:] {
+				active[waiting[0].key] = append(active[waiting[0].key], waiting[0])
+			}
+			if len(active) == 0 {
+				break
+			}
+		}
+	}
+	for _, doubts := range active {
+		for _, d := range doubts {
+			if t := &d.trails[side]; life.Start != timeline.Born {
+				t.end = untouched
+			} else if len(t.found) > 0 {
+				t.breakAt(0, d.key, nil)
+			}
+		}
+	}
+	return nil
+}
+
+// follow takes the key's previous touch, and reports whether the trail ends
+// there. It goes on past one that changed nothing, such as a harmless repeat,
+// which the other side has no record to compare with.
+func (t *trail) follow(e *timeline.Entry, c *history.Change) bool {
+	if !bytes.Equal(c.After, t.found) {
+		t.breakAt(e.Pos, c.Key, c.After)
+		return true
+	}
+	if !bytes.Equal(c.Before, c.After) {
+		return true
+	}
+	t.pos = e.Pos
+	return false
+}
+
+func (t *trail) breakAt(since history.Pos, key string, left []byte) {
+	t.end, t.drift.Since, t.drift.At[t.side] = broken, since, t.pos
+	t.drift.Witness = []Witness{{Key: key, Value: bytes.Clone(left)}, {Key: key, Value: t.found}}
+}
+
+// merge folds a key's drift into the whole-state check that had already caught it.
+func (l *Ledger) merge(f *Finding) {
+	if f.Kind != Drift || f.Skew != (history.StateHash{}) {
+		return
+	}
+	for _, check := range l.skewed {
+		if at := check.At[f.Side]; check.Kind == Drift && check.Side == f.Side && f.Since < at && at < f.At[f.Side] {
+			check.Since = max(check.Since, f.Since)
+			l.fold(f, check, history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value))
+			return
+		}
+	}
+}
+
+// fold hands one finding's damage to another, of which it is a part.
+func (l *Ledger) fold(part, whole *Finding, share history.StateHash) {
+	if !slices.Contains(whole.Keys, part.Keys[0]) && len(whole.Keys) < maxNamedKeys {
+		whole.Keys = append(whole.Keys, part.Keys[0])
+		slices.Sort(whole.Keys)
+	}
+	for _, d := range part.Damage {
+		d.Share, share = share, history.StateHash{}
+		if d.Until == Never {
+			w := l.keys[d.Key]
+			w.owners = slices.DeleteFunc(w.owners, func(f *Finding) bool { return f == part })
+			if open := whole.openDamage(d.Key); open != nil {
+				open.Mask, open.Ever, open.Share = open.Mask|d.Mask, open.Ever|d.Ever, open.Share.Add(d.Share)
+				continue
+			}
+			w.owners = append(w.owners, whole)
+		} else {
+			whole.HealedBy = part.HealedBy
+		}
+		whole.Damage = append(whole.Damage, d)
+	}
+	part.Standing, part.Damage = Void, nil
+	l.changed(whole)
+}

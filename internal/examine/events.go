@@ -1,0 +1,254 @@
+package examine
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
+)
+
+const maxAlikeNotes = 4
+
+// examineEvents looks at each event by itself.
+func (w *window) examineEvents() error {
+	for side := range w.items {
+		for i := range w.items[side] {
+			it, r := &w.items[side][i], ref{side, int32(i)}
+			var err error
+			switch {
+			case it.place != inside:
+			case it.role == shared && side == 0:
+				w.Events++
+				err = w.compareRecords(r, ref{1, it.mate})
+			case it.role == check:
+				err = w.examineCheck(r)
+			case it.role != shared && it.Changed():
+				err = w.blameExtra(r)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *window) compareRecords(refs ...ref) error {
+	a, b := w.item(refs[0]), w.item(refs[1])
+	sameKeys, sameBefore, sameAfter := compareChanges(a.Changes, b.Changes)
+	a.otherKeys, b.otherKeys = !sameKeys, !sameKeys
+	if !sameKeys || !bytes.Equal(a.Payload, b.Payload) {
+		if blamed, err := w.compareContent(refs[0], refs[1]); blamed || err != nil {
+			return err
+		}
+	} else if sameBefore && sameAfter && !w.Exhaustive {
+		return nil
+	}
+
+	var verdicts [2]replay.Verdict
+	var expected [2][]replay.Value
+	for side, r := range refs {
+		var err error
+		if verdicts[side], expected[side], err = w.Replayer.Check(w.item(r).Entry); err != nil {
+			return err
+		}
+	}
+	if verdicts == [2]replay.Verdict{replay.Wrong, replay.Wrong} && len(w.Alike) < maxAlikeNotes && (sameAfter || !sameBefore) {
+		w.Alike = append(w.Alike, a.ID)
+	}
+	if sameKeys && sameBefore && sameAfter {
+		return nil
+	}
+	for side, r := range refs {
+		if verdicts[side] != replay.Wrong {
+			continue
+		}
+		f, err := w.found(Misapplied, r)
+		if err != nil {
+			return err
+		}
+		var damage []cause
+		for i, c := range w.item(r).Changes {
+			if mask := differ(expected[side][i], replay.Value{Seen: c.After}); mask != 0 {
+				damage = append(damage, cause{key: c.Key, mask: mask})
+			}
+		}
+		// Both wrong from different values may be one bug, which splits nothing.
+		w.note(f, r, verdicts[1-side] != replay.Right && (!sameKeys || !sameBefore), damage)
+	}
+	return nil
+}
+
+func compareChanges(a, b []history.Change) (sameKeys, sameBefore, sameAfter bool) {
+	if len(a) != len(b) {
+		return false, false, false
+	}
+	sameBefore, sameAfter = true, true
+	for i := range a {
+		if a[i].Key != b[i].Key {
+			return false, false, false
+		}
+		sameBefore = sameBefore && bytes.Equal(a[i].Before, b[i].Before)
+		sameAfter = sameAfter && bytes.Equal(a[i].After, b[i].After)
+	}
+	return true, sameBefore, sameAfter
+}
+
+// differ is difference for replayed values. Nothing can be said of unsure ones.
+func differ(a, b replay.Value) Mask {
+	switch {
+	case a.Status == replay.Unsure || b.Status == replay.Unsure:
+		return 0
+	case a.Status != b.Status:
+		return everything
+	}
+	return difference(a.Seen, b.Seen)
+}
+
+// compareContent blames an event that has two payloads, if their effects differ.
+func (w *window) compareContent(a, b ref) (blamed bool, err error) {
+	entries := [2]*timeline.Entry{w.item(a).Entry, w.item(b).Entry}
+	if !entries[0].Changed() && !entries[1].Changed() {
+		return false, nil
+	}
+	outcomes, err := Contrast(w.Replayer, entries)
+	if len(outcomes) == 0 {
+		return false, err
+	}
+	f, err := w.found(Content, a)
+	if err != nil {
+		return false, err
+	}
+	var damage [2][]cause
+	for _, o := range outcomes {
+		side := 1
+		if entries[0].Change(o.Key) != nil {
+			side = 0
+		}
+		damage[side] = append(damage[side], cause{key: o.Key, mask: differ(o.Values[0], o.Values[1])})
+	}
+	w.note(f, a, false, damage[0])
+	w.note(f, b, false, damage[1])
+	return true, nil
+}
+
+// Outcome is one key on which two replays from the same state differ.
+type Outcome struct {
+	Key    string
+	Before replay.Value
+	Values [2]replay.Value
+}
+
+// Contrast applies an event's two payloads to the state that side 0 applied it
+// to, or failing that to side 1's, and returns the keys on which they differ.
+func Contrast(replayer *replay.Replayer, entries [2]*timeline.Entry) ([]Outcome, error) {
+	for side := range 2 {
+		state := map[string]replay.Value{}
+		for _, e := range []*timeline.Entry{entries[1-side], entries[side]} {
+			for i, c := range e.Changes {
+				state[c.Key] = replay.BeforeKey(e, i)
+			}
+		}
+		outcomes, err := Diverge(replayer, state, entries[:1], entries[1:])
+		if len(outcomes) > 0 || err != nil {
+			return outcomes, err
+		}
+	}
+	return nil, nil
+}
+
+// Diverge replays two lists of events from one state, and returns the keys on which they end unequal.
+func Diverge(replayer *replay.Replayer, state map[string]replay.Value, lists ...[]*timeline.Entry) ([]Outcome, error) {
+	all := make([]Outcome, 0, len(state))
+	index := map[string]int{}
+	for key, value := range state {
+		index[key], all = len(all), append(all, Outcome{Key: key, Before: value, Values: [2]replay.Value{value, value}})
+	}
+	for side, list := range lists {
+		for _, e := range list {
+			values := make([]replay.Value, len(e.Changes))
+			for i, c := range e.Changes {
+				values[i] = all[index[c.Key]].Values[side]
+			}
+			values, err := replayer.Apply(e, values)
+			if err != nil {
+				return nil, err
+			}
+			for i, c := range e.Changes {
+				all[index[c.Key]].Values[side] = values[i]
+			}
+		}
+	}
+	all = slices.DeleteFunc(all, func(o Outcome) bool { return differ(o.Values[0], o.Values[1]) == 0 })
+	slices.SortFunc(all, func(x, y Outcome) int { return bytes.Compare([]byte(x.Key), []byte(y.Key)) })
+	return all, nil
+}
+
+// blameExtra blames an application that changed one side and has no match on the other.
+func (w *window) blameExtra(r ref) error {
+	it, kind := w.item(r), Skipped
+	if it.role == repeat {
+		kind = Duplicate
+	}
+	f, err := w.found(kind, r)
+	if err != nil {
+		return err
+	}
+	if kind == Skipped {
+		f.Side = 1 - r.side
+	} else if f.Since, _, err = w.Lives[r.side].Locate(it.ID, it.Pos, false); err != nil {
+		return err
+	}
+	var damage []cause
+	for _, c := range it.Changes {
+		if mask := difference(c.Before, c.After); mask != 0 {
+			damage = append(damage, cause{key: c.Key, mask: mask})
+		}
+	}
+	w.note(f, r, false, damage)
+	return nil
+}
+
+// examineCheck compares a replica's word on its whole state with its own log.
+func (w *window) examineCheck(r ref) error {
+	it, life := w.item(r), w.Lives[r.side]
+	if it.Kind != history.Check {
+		return life.Log.Inconsistent(it.Pos, it.Pos) // a restore that the head didn't list
+	}
+	progress, err := life.Log.ProgressAt(it.Pos - 1)
+	if err != nil || progress.Blind || progress.State == it.Extra.State {
+		return err
+	}
+	expected, err := w.Replayer.StateThrough(life, it.Pos-1)
+	if err != nil {
+		return err
+	}
+	if expected.Complete {
+		progress.State = hashOf(expected.State) // free of any drift that an event has found already
+	}
+	f, err := w.found(Drift, r)
+	if f.Skew = it.Extra.State.Sub(progress.State); err != nil || f.Skew == (history.StateHash{}) {
+		return err
+	}
+	if it.Extra.Listed {
+		actual := replay.AtCut{State: map[string][]byte{}, Complete: true}
+		for _, c := range it.Changes {
+			actual.State[c.Key] = c.After
+		}
+		f.Keys, f.Witness = unequalKeys(expected, actual)
+	}
+	f.Since = life.Base
+	for e, err := range life.Log.Backward(life.Base+1, it.Pos-1) {
+		if err != nil {
+			return err
+		}
+		if e.Kind == history.Check || len(f.Keys) > 0 && e.Change(f.Keys[0]) != nil {
+			f.Since = e.Pos
+			break
+		}
+	}
+	w.Findings = append(w.Findings, f)
+	return nil
+}

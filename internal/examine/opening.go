@@ -1,0 +1,161 @@
+package examine
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// Bounds returns the cut at which the stretch begins, the events in it that
+// both sides have, and whether one side never reaches that cut.
+func (s *Stretch) Bounds() (start, common *history.Cut, adrift bool, err error) {
+	var first, last [2]*history.Progress
+	err = bothSides(func(side int) (err error) {
+		if first[side], err = s.Lives[side].First(); err == nil {
+			last[side], err = s.Lives[side].Last()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, false, err
+	}
+	start, common = first[0].Cut.Union(first[1].Cut), last[0].Cut.Intersect(last[1].Cut)
+	for side := range 2 {
+		// A side with a gap may have any event without having shown it.
+		adrift = adrift || !first[side].Blind && !last[side].Cut.Filled().Contains(start)
+	}
+	if s.Limit != nil {
+		common, adrift = common.Intersect(s.Limit), adrift || !s.Limit.Contains(start)
+	}
+	return start, common.Without(start), adrift, nil
+}
+
+// Begin returns the stretch's first place, and a finding if the sides already differ there.
+func (s *Stretch) Begin() (Place, *Finding, error) {
+	start, _, adrift, err := s.Bounds()
+	if err != nil {
+		return Place{}, nil, err
+	}
+	place := Place{Opening: true, Adrift: adrift}
+	var at [2]replay.AtCut
+	for side, life := range s.Lives {
+		if place.Progress[side], err = life.First(); err != nil {
+			return Place{}, nil, err
+		}
+		if start.Size() > 0 {
+			hint := history.Pos(start.Size()-place.Progress[side].Cut.Size()) + life.Base
+			if place.Progress[side], err = life.Seek(hint, func(c *history.Cut) bool { return !start.Contains(c) }); err != nil {
+				return Place{}, nil, err
+			}
+			if !adrift && !s.afterGap() {
+				if at[side], err = s.Replayer.HashAt(life, start, hint); err != nil {
+					return Place{}, nil, err
+				}
+			}
+		} else {
+			at[side] = replay.AtCut{Hash: place.Progress[side].State, Sure: !place.Progress[side].Blind}
+		}
+		place.From[side] = place.Progress[side].Pos
+	}
+	if s.afterGap() {
+		place.Start = start
+	}
+	if !at[0].Sure || !at[1].Sure || at[0].Hash == at[1].Hash {
+		return place, nil, nil
+	}
+	opening, err := s.newOpening()
+	if err != nil {
+		return Place{}, nil, err
+	}
+	opening.Skew = at[1].Hash.Sub(at[0].Hash)
+	if s.Lives[opening.Side].Start == timeline.Restored {
+		err = s.nameOpening(opening, start)
+	}
+	if opening.Standing == Void {
+		opening = nil
+	}
+	return place, opening, err
+}
+
+func (s *Stretch) afterGap() bool {
+	return s.Lives[0].Start == timeline.AfterGap || s.Lives[1].Start == timeline.AfterGap
+}
+
+// newOpening puts a difference at the start down to the side that began last,
+// or to a gap, behind which anything may have happened.
+func (s *Stretch) newOpening() (*Finding, error) {
+	var sizes [2]uint64
+	for side, life := range s.Lives {
+		first, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		switch life.Start {
+		case timeline.AfterGap:
+			sizes[side] = history.MaxPos
+		case timeline.Restored, timeline.AfterExpiry:
+			sizes[side] = first.Cut.Size() + 1
+		case timeline.Born:
+		}
+	}
+	f := &Finding{Kind: Opening, At: [2]history.Pos{s.Lives[0].Base, s.Lives[1].Base}, Rank: Rank{Pos: s.Lives[0].Base}}
+	if sizes[1] >= sizes[0] {
+		f.Side = 1
+	}
+	return f, nil
+}
+
+// nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.
+func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
+	var at [2]replay.AtCut
+	err := bothSides(func(side int) (err error) {
+		at[side], err = s.Replayer.StateAt(s.Lives[side], start)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	f.Rank.Pos = at[0].Pos + 1
+	f.Keys, f.Witness = unequalKeys(at[1-f.Side], at[f.Side])
+	if at[0].Complete && at[1].Complete {
+		// A running hash keeps a trace of drift that has since been overwritten. The values don't.
+		if f.Skew = hashOf(at[1].State).Sub(hashOf(at[0].State)); len(f.Keys) == 0 {
+			f.Standing = Void
+		}
+	}
+	return nil
+}
+
+// maxNamedKeys bounds a finding where a whole state is wrong.
+const maxNamedKeys = 64
+
+// unequalKeys lists the keys that two states are known to differ in, with the expected values.
+func unequalKeys(expected, actual replay.AtCut) (keys []string, values []Witness) {
+	all := maps.Clone(expected.State)
+	maps.Copy(all, actual.State)
+	for key := range all {
+		want, wantKnown := expected.State[key]
+		got, gotKnown := actual.State[key]
+		if (wantKnown || expected.Complete) && (gotKnown || actual.Complete) && !bytes.Equal(want, got) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Clone(keys[:min(len(keys), maxNamedKeys)])
+	for _, key := range keys {
+		values = append(values, Witness{Key: key, Value: expected.State[key]})
+	}
+	return keys, values
+}
+
+func hashOf(state map[string][]byte) history.StateHash {
+	var sum history.StateHash
+	for key, value := range state {
+		sum = sum.Add(history.KeyHash(key, value))
+	}
+	return sum
+}

@@ -1,0 +1,222 @@
+package examine
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
+)
+
+// window is the events between two constructed cuts, and the work on them.
+type window struct {
+	*Stretch
+	*Result
+	items     [2][]item
+	lastNew   [2]history.ID // the last new event before items
+	adrift    bool
+	irregular bool // side 0's order is not a causal one, or lacks events
+
+	index       map[history.Dot]int32 // side 0's events
+	notes       map[ref][]cause
+	entry, exit [2]*replay.Projection
+	keys        []string
+	touches     [2][]touch // by key, then by position
+	firstTouch  [2][]int32 // for each key, and one more
+	slots       []slot
+	ranks       map[history.Dot]Rank
+}
+
+// ref names one item of a window.
+type ref struct {
+	side  int
+	index int32
+}
+
+// cause is a finding's damage to one key. A suspect is an event that both sides
+// got wrong: it is to blame only for a difference that nothing else explains.
+type cause struct {
+	*Finding
+	key     string
+	mask    Mask
+	suspect bool
+}
+
+func (w *window) item(r ref) *item { return &w.items[r.side][r.index] }
+
+func (w *window) examine() error {
+	w.join()
+	if err := w.examineEvents(); err != nil {
+		return err
+	}
+	if err := w.project(); err != nil {
+		return err
+	}
+	w.sortTouches()
+	for key := range w.keys {
+		if err := w.divide(int32(key)); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(w.slots, func(s slot) bool { return s.amiss() }) {
+		if err := w.explain(); err != nil {
+			return err
+		}
+	}
+	w.report()
+	return nil
+}
+
+// join pairs the two records of each shared event.
+func (w *window) join() {
+	w.index = make(map[history.Dot]int32, len(w.items[0]))
+	for i := range w.items[0] {
+		if it := &w.items[0][i]; it.role < repeat {
+			w.index[it.Dot] = int32(i)
+		}
+	}
+	for j := range w.items[1] {
+		if it := &w.items[1][j]; it.role == shared && it.place == inside {
+			it.mate = w.index[it.Dot]
+			w.items[0][it.mate].mate = int32(j)
+		}
+	}
+}
+
+// project constructs each side's values at the window's two cuts.
+func (w *window) project() (err error) {
+	for side := range w.items {
+		if w.entry[side], err = w.projectSide(side, func(p place) bool { return p == before }); err != nil {
+			return err
+		}
+		if w.exit[side], err = w.projectSide(side, func(p place) bool { return p != after }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *window) projectSide(side int, keep func(place) bool) (*replay.Projection, error) {
+	projection, items := w.Replayer.Project(), w.items[side]
+	if w.adrift {
+		return projection, nil
+	}
+	for i := range lastIndex(items, func(it *item) bool { return keep(it.place) }) + 1 {
+		it := &items[i]
+		switch {
+		case !keep(it.place):
+			projection.LeaveOut(it.Entry)
+		case len(projection.Keys) > 0:
+			if err := projection.Keep(it.Entry); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return projection, nil
+}
+
+// found starts a finding about an item, placed and ranked by it.
+func (w *window) found(kind Kind, r ref) (*Finding, error) {
+	it := w.item(r)
+	f := &Finding{Kind: kind, Side: r.side, ID: it.ID, Clock: w.From.Clock()}
+	f.At[r.side] = it.Pos
+	if it.role == shared && it.place == inside {
+		f.At[1-r.side] = w.items[1-r.side][it.mate].Pos
+	}
+	if it.role >= repeat {
+		f.After = w.lastNew[r.side]
+		if j := lastIndex(w.items[r.side][:r.index], func(it *item) bool { return it.role < repeat }); j >= 0 {
+			f.After = w.items[r.side][j].ID
+		}
+	}
+	if kind == Drift || kind == Unexplained {
+		f.Rank = w.rankBefore(r)
+		return f, nil
+	}
+	var err error
+	f.Rank, err = w.rank(it)
+	return f, err
+}
+
+// note ties a finding to the keys that it left different, as pairs of values.
+func (w *window) note(f *Finding, r ref, suspect bool, damage []cause) {
+	if w.notes == nil {
+		w.notes = map[ref][]cause{}
+	}
+	for _, c := range damage {
+		c.Finding, c.suspect = f, suspect
+		f.Keys, w.notes[r] = append(f.Keys, c.key), append(w.notes[r], c)
+	}
+	slices.Sort(f.Keys)
+	f.Keys, w.item(r).noted = slices.Compact(f.Keys), true
+	if !suspect && !slices.Contains(w.Findings[max(len(w.Findings), 1)-1:], f) {
+		w.Findings = append(w.Findings, f)
+	}
+}
+
+// rank places an event in the stretch's causal order.
+func (w *window) rank(it *item) (Rank, error) {
+	if w.irregular {
+		if w.ranks == nil {
+			w.sortCausally()
+		}
+		if rank, known := w.ranks[it.Dot]; known {
+			return rank, nil
+		}
+	} else if i, known := w.index[it.Dot]; known {
+		return Rank{Pos: w.items[0][i].Pos, Sub: inTurn}, nil
+	}
+	pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
+	if !found {
+		pos = w.From.From[0] + 1
+	}
+	if it.role == lone {
+		return Rank{Pos: pos, Sub: 1}, err
+	}
+	return Rank{Pos: pos, Sub: inTurn}, err
+}
+
+// rankBefore places something that happened just before an item.
+func (w *window) rankBefore(r ref) Rank {
+	if r.side == 0 {
+		return Rank{Pos: w.item(r).Pos}
+	}
+	for _, it := range w.items[1][r.index:] {
+		if it.role == shared && it.place == inside {
+			return Rank{Pos: w.items[0][it.mate].Pos}
+		}
+	}
+	return Rank{Pos: w.From.From[0] + history.Pos(len(w.items[0])) + 1}
+}
+
+// sortCausally ranks the window's events by a depth-first walk of their parents.
+func (w *window) sortCausally() {
+	unranked := map[history.Dot]*item{}
+	for side := range w.items {
+		for i := range w.items[side] {
+			if it := &w.items[side][i]; it.role == lone || side == 0 && it.role < repeat {
+				unranked[it.Dot] = it
+			}
+		}
+	}
+	w.ranks = make(map[history.Dot]Rank, len(unranked))
+	var next Rank
+	var visit func(dot history.Dot) bool
+	visit = func(dot history.Dot) bool {
+		it := unranked[dot]
+		if it == nil {
+			return false
+		}
+		delete(unranked, dot)
+		for parent := range causes(it.Entry) {
+			visit(parent)
+		}
+		next.Sub++
+		w.ranks[dot] = next
+		return true
+	}
+	for _, it := range w.items[0] {
+		if next = (Rank{Pos: it.Pos}); visit(it.Dot) {
+			w.ranks[it.Dot] = Rank{Pos: it.Pos, Sub: inTurn}
+		}
+	}
+}

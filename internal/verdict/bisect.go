@@ -1,0 +1,128 @@
+package verdict
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+)
+
+// leadWorkload is the size of examination that is worth a bisection beside it.
+const leadWorkload = 1 << 20
+
+// judgeQuickly names a split that lasts, by bisection alone. Where the hashes
+// at the end agree or can't be compared, only the full examination can tell.
+func (in *inquiry) judgeQuickly() error {
+	found, err := in.bisect()
+	if found || err != nil {
+		return err
+	}
+	return in.judgeFully()
+}
+
+// bisect reports whether it found a split, and puts it in the report if so.
+func (in *inquiry) bisect() (bool, error) {
+	if err := in.weave(); err != nil {
+		return false, err
+	}
+	for _, t := range in.threads {
+		if !t.last() {
+			continue
+		}
+		ledger := examine.NewLedger(&t.Stretch)
+		if empty, err := t.begin(ledger); err != nil {
+			return false, err
+		} else if empty || t.from.Adrift || t.from.Start != nil || len(ledger.Found) > 0 {
+			continue
+		}
+		end, err := t.ProbeEnd(nil)
+		if err != nil {
+			return false, err
+		}
+		if in.noteProbes(t, end); !end.Differs() {
+			continue
+		}
+		from, last, probes, err := t.Bisect(t.from, end)
+		if err != nil {
+			return false, err
+		}
+		in.noteProbes(t, probes...)
+		t.Limit = last.Filled()
+		if _, err = t.Examine(in.ctx, from, ledger.Absorb); err == nil {
+			err = ledger.Resolve()
+		}
+		if err != nil {
+			return false, err
+		}
+		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
+		found := slices.DeleteFunc(ledger.Found, func(f *examine.Finding) bool {
+			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || !t.inRange(f)
+		})
+		if len(found) > 0 {
+			in.threads = []*thread{t}
+			in.report.Outcome, in.report.Quick = Split, true
+			in.report.Culprit, err = in.name(&lead{slices.MinFunc(found, (*examine.Finding).Compare), t})
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func (in *inquiry) noteProbes(t *thread, probes ...examine.Probe) {
+	for _, p := range probes {
+		if p.Sure {
+			in.report.Probes = append(in.report.Probes, Probe{Replicas: [2]string{t.logs[0].Replica, t.logs[1].Replica}, Events: p.Cut.Size(), Hashes: p.Hashes})
+		}
+	}
+}
+
+// seekLead bisects beside a long examination, for someone who is waiting.
+// The function that it returns waits for it, or abandons it.
+func (in *inquiry) seekLead() (finish func(abandon bool)) {
+	if in.workload() < leadWorkload || in.Lead == nil {
+		return func(bool) {}
+	}
+	ctx, stop := context.WithCancel(in.ctx)
+	scout := newInquiry(ctx, in.src, in.Query)
+	scout.extent, scout.replayer, scout.prover = in.extent, in.replayer, in.prover
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if found, err := scout.bisect(); found && err == nil {
+			in.Lead(scout.report.Culprit)
+		}
+	}()
+	return func(abandon bool) {
+		if abandon {
+			stop()
+		}
+		<-done
+		stop()
+		in.report.Probes = scout.report.Probes
+	}
+}
+
+// confirmAgreement checks the sweeper's word against the replicas' own state
+// hashes, which would show any lasting split that it had missed.
+func (in *inquiry) confirmAgreement() error {
+	for _, t := range in.threads {
+		swept := t.upTo > 0
+		if !t.last() || t.empty || t.from.Adrift || t.start != nil || t.logs[0] != in.extent.logs[0] || len(t.fresh) > 0 || swept && len(t.saved.Pages) > 0 {
+			continue
+		}
+		near := &t.from
+		if t.Lives[0].End-t.from.From[0] > leadWorkload/64 {
+			near = nil
+		}
+		end, err := t.ProbeEnd(near)
+		if err != nil {
+			return err
+		}
+		if in.noteProbes(t, end); end.Sure && end.Differs() && swept {
+			return fmt.Errorf("%w: they show no split, but the state hashes differ", marks.ErrUnusable)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,304 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// lead is a finding with the thread that it is from.
+type lead struct {
+	*examine.Finding
+	thread *thread
+}
+
+func (l *lead) life() *timeline.Life { return l.thread.Lives[l.Side] }
+
+// decide turns the threads' findings into the report.
+func (in *inquiry) decide() error {
+	in.report.Outcome = Agree
+	for _, t := range in.threads {
+		if t.upTo > 0 {
+			in.report.Background = Background{Examined: in.report.Background.Examined + t.saved.Examined, Replayed: in.book.Replayed}
+		}
+	}
+	if len(in.threads) > 0 && in.extent.since == nil && slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
+		if err := in.refuseOlder(source.Expired, "where retention begins"); err != nil {
+			return err
+		}
+	}
+	culprit, err := in.firstSplit(false)
+	if err != nil {
+		return err
+	}
+	if culprit == nil {
+		in.noteAlike()
+		if in.Since.IsZero() {
+			return nil
+		}
+		return in.refuseOlder(source.Earlier, "at --since")
+	}
+	in.report.Outcome = Split
+	if in.report.Culprit, err = in.name(culprit); err != nil || !in.report.Culprit.Healed {
+		return err
+	}
+	lasting, err := in.firstSplit(true)
+	if lasting == nil {
+		return err
+	}
+	in.report.Lasting, err = in.name(lasting)
+	if refused, is := err.(*refusal); is { //nolint:errorlint // never wrapped
+		in.report.Notes, err = append(in.report.Notes, "the replicas still differ, but "+refused.detail), nil
+	}
+	return err
+}
+
+func (l *log) beginsAtExpiry() bool { return l.Expired > 0 && l.first <= l.Expired+1 }
+
+// firstSplit finds the earliest split in the range, or the earliest whose damage lasts.
+func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
+	passed := map[*thread][]*examine.Finding{}
+	standing := examine.Firm
+	for {
+		first, err := in.earliest(filter{
+			page: func(t *thread, p marks.Page) bool { return p.Last >= t.rangeFrom && (!lasting || p.Healed >= t.upTo) },
+			finding: func(t *thread, f *examine.Finding) bool {
+				mustLast := lasting || standing == examine.Twinned
+				return f.Standing == standing && t.inRange(f) && !(mustLast && f.Healed()) &&
+					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
+			},
+		})
+		if err != nil || first == nil && standing == examine.Twinned {
+			return nil, err
+		}
+		if first == nil {
+			standing = examine.Twinned // the same mistake on both sides counts only if it left them different
+			continue
+		}
+		pass, err := in.inherited(first)
+		if err == nil && !pass && (lasting || standing == examine.Twinned) {
+			pass, err = in.healed(first)
+		}
+		if err != nil || !pass {
+			return first, err
+		}
+		passed[first.thread] = append(passed[first.thread], first.Finding)
+	}
+}
+
+// inRange reports whether a finding is past --since and retention. Those past --until are never made.
+func (t *thread) inRange(f *examine.Finding) bool {
+	x, placed, after := t.in.extent, false, false
+	if f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored {
+		return false
+	}
+	for side, l := range t.logs {
+		oldest := slices.Min([]history.Pos{cmp.Or(f.At[side], history.MaxPos), cmp.Or(f.WithAt[side], history.MaxPos)})
+		if f.Kind == examine.Drift && side == f.Side {
+			oldest = f.Since
+		}
+		own := side == f.Side || f.Kind != examine.Opening && f.Kind != examine.Drift
+		if own && l.Expired > 0 && oldest <= l.Expired {
+			return false
+		}
+		if own && l.first > 0 && f.At[side] > 0 {
+			placed, after = true, after || max(f.At[side], f.WithAt[side]) >= l.first
+		}
+	}
+	outside := func(id history.ID) bool { return id.Seq > 0 && !x.since.Has(x.room.Origins.Dot(id)) }
+	switch {
+	case placed:
+		return after
+	case x.since == nil:
+		return true
+	case f.Kind == examine.Opening:
+		base, err := t.Lives[f.Side].First()
+		return err != nil || base.Cut.Size() >= x.since.Size()
+	case f.After.Seq > 0:
+		return outside(f.After)
+	}
+	return outside(f.ID) || outside(f.With)
+}
+
+// refuseOlder refuses if a split from before the range had not healed where the range begins.
+func (in *inquiry) refuseOlder(reason source.Reason, where string) error {
+	for _, t := range in.threads {
+		older, err := t.find(filter{
+			page: func(t *thread, p marks.Page) bool {
+				return p.Healed >= t.rangeFrom && (t.rangeFrom == 0 || p.First <= t.rangeFrom)
+			},
+			finding: func(t *thread, f *examine.Finding) bool {
+				return f.Standing == examine.Firm && !t.inRange(f) && t.reachesRange(f)
+			},
+		}, 0)
+		if err != nil {
+			return err
+		}
+		if len(older) > 0 {
+			return &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q already differed %s, on keys %q",
+				t.logs[0].Replica, t.logs[1].Replica, where, older[0].Keys)}
+		}
+	}
+	return nil
+}
+
+// reachesRange reports whether a finding's damage was still there where the range begins.
+func (t *thread) reachesRange(f *examine.Finding) bool {
+	start, err := t.rangeStart()
+	if err != nil {
+		return true
+	}
+	if f.Healed() {
+		return f.HealedBy.Seq > 0 && !start.Has(start.Origins().Dot(f.HealedBy)) && !t.endsBeforeRange()
+	}
+	return !t.endsBeforeRange() || t.carriedOn(true)
+}
+
+// rangeStart is the cut at which the range begins, for this pair.
+func (t *thread) rangeStart() (*history.Cut, error) {
+	if t.rangeCut != nil || t.in.extent.since != nil {
+		return cmp.Or(t.in.extent.since, t.rangeCut), nil
+	}
+	var cuts [2]*history.Cut
+	for side, l := range t.logs {
+		progress, err := l.ProgressAt(max(l.first, l.Expired+1) - 1)
+		if err != nil {
+			return nil, err
+		}
+		cuts[side] = progress.Cut
+	}
+	if t.rangeCut = cuts[0].Intersect(cuts[1]); t.logs[0].beginsAtExpiry() || t.logs[1].beginsAtExpiry() {
+		t.rangeCut = cuts[0].Union(cuts[1])
+	}
+	return t.rangeCut, nil
+}
+
+func (t *thread) endsBeforeRange() bool {
+	for side, life := range t.Lives {
+		if t.turns[side] == len(t.logs[side].lives)-1 {
+			continue
+		}
+		last, err := life.Last()
+		if since := t.in.extent.since; life.End+1 < t.logs[side].first || err == nil && since != nil && since.Contains(last.Cut) {
+			return true
+		}
+	}
+	return false
+}
+
+// carriedOn reports whether the pair's later lives begin with a difference, so
+// that damage which this thread ends with has outlived a restore or a gap.
+// It must last to the end, or else only to the start of the range.
+func (t *thread) carriedOn(toRange bool) bool {
+	for _, later := range t.in.threads {
+		if later == t || later.logs != t.logs || later.turns[0] < t.turns[0] || later.turns[1] < t.turns[1] ||
+			later.empty || later.from.Adrift || later.start != nil {
+			continue
+		}
+		opening, err := later.find(filter{
+			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo || toRange },
+			finding: func(t *thread, f *examine.Finding) bool {
+				return f.Kind == examine.Opening && (!f.Healed() || toRange && t.reachesRange(f))
+			},
+		}, 0)
+		if err == nil && len(opening) == 0 {
+			return false
+		}
+		if toRange && !later.endsBeforeRange() {
+			break
+		}
+	}
+	return true
+}
+
+// inherited reports whether a lead is a restore that only shows damage done
+// earlier, to the restored replica or to the one that it is compared with.
+func (in *inquiry) inherited(l *lead) (bool, error) {
+	if l.Kind != examine.Opening {
+		return false, nil
+	}
+	other := l.thread.logs[1-l.Side]
+	for _, t := range in.threads {
+		if t == l.thread || !slices.Contains(t.logs[:], other) {
+			continue
+		}
+		found, err := t.find(filter{
+			page: func(*thread, marks.Page) bool { return true },
+			finding: func(t *thread, f *examine.Finding) bool {
+				sameKey := slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(l.Keys, key) })
+				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
+				return f.Standing == examine.Firm && blamed && (sameKey || !f.Healed()) && t.Lives[f.Side] != l.life()
+			},
+		}, 0)
+		if err != nil {
+			return false, err
+		}
+		if len(found) > 0 {
+			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// twins returns a lead and the findings of the same split between other pairs.
+// It searches only the pages in hand, since those around this rank were read to choose the lead.
+func (in *inquiry) twins(l *lead) []*lead {
+	twins := []*lead{l}
+	mutual := l.Kind == examine.Order || l.Kind == examine.Content
+	for _, t := range in.threads {
+		same := func(f *examine.Finding) bool {
+			sameEvents := f.ID == l.ID && f.With == l.With || mutual && f.ID == l.With && f.With == l.ID
+			samePlace := mutual || t.logs[f.Side] == l.thread.logs[l.Side] && f.At[f.Side] == l.At[l.Side]
+			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace
+		}
+		for _, findings := range append(slices.Collect(maps.Values(t.pages)), t.fresh) {
+			if i := slices.IndexFunc(findings, same); i >= 0 && t != l.thread {
+				twins = append(twins, &lead{findings[i], t})
+				break
+			}
+		}
+	}
+	return twins
+}
+
+// healed reports whether a split's damage is gone between every pair, apart
+// from one that ends before the event that healed it.
+func (in *inquiry) healed(l *lead) (bool, error) {
+	twins := in.twins(l)
+	for _, twin := range twins {
+		if twin.Healed() || !twin.thread.carriedOn(false) {
+			continue
+		}
+		end, err := twin.thread.End()
+		if err != nil {
+			return false, err
+		}
+		healedLater := func(other *lead) bool {
+			return other.Healed() && other.HealedBy.Seq > 0 && !end.Has(end.Origins().Dot(other.HealedBy))
+		}
+		if !slices.ContainsFunc(twins, healedLater) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func (in *inquiry) noteAlike() {
+	for _, t := range in.threads {
+		if len(t.alike) > 0 {
+			in.report.Notes = append(in.report.Notes, fmt.Sprintf(
+				"replicas %q and %q agree on event %q, but the reducer gives something else: both are wrong alike, or it isn't their reducer",
+				t.logs[0].Replica, t.logs[1].Replica, t.alike[0]))
+			return
+		}
+	}
+}

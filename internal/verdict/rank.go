@@ -1,0 +1,169 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// Splits are ranked by where the first replica, in order of name, applied their
+// events; failing that by the second, and so on. No replica applies an event
+// before its ancestors, so the first split in this order has no other among its
+// ancestors. And the order depends on the logs alone.
+
+// placeKey names an event in one life.
+type placeKey struct {
+	id   history.ID
+	life *timeline.Life
+}
+
+// earliest returns the first finding of any thread that passes a filter.
+func (in *inquiry) earliest(want filter) (*lead, error) {
+	firsts := make([][]*examine.Finding, len(in.threads))
+	err := in.eachThread(func(t *thread) (err error) {
+		firsts[slices.Index(in.threads, t)], err = t.find(want, 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var best *lead
+	for i, t := range in.threads {
+		if in.remember(t, firsts[i]); best == nil && len(firsts[i]) > 0 {
+			best = &lead{firsts[i][0], t}
+		}
+	}
+	// Anything that comes before the best so far, in any thread's order, may be its ancestor.
+	for improved := best != nil; improved; {
+		improved = false
+		for i, t := range in.threads {
+			if len(firsts[i]) == 0 {
+				continue
+			}
+			through, err := in.place(best, t.Lives[0])
+			if err != nil {
+				return nil, err
+			}
+			rivals := firsts[i]
+			if first := rivals[0].Rank.Pos; through < first {
+				continue
+			} else if through > first && through < history.MaxPos {
+				if rivals, err = t.find(want, through); err != nil {
+					return nil, err
+				}
+			}
+			for _, f := range rivals {
+				order, err := in.compare(&lead{f, t}, best)
+				if err != nil {
+					return nil, err
+				}
+				if order < 0 {
+					best, improved = &lead{f, t}, true
+					break
+				}
+			}
+		}
+	}
+	return best, nil
+}
+
+// remember saves looking up the positions that findings already give.
+func (in *inquiry) remember(t *thread, findings []*examine.Finding) {
+	for _, f := range findings {
+		for side, life := range t.Lives {
+			if f.After.Seq == 0 && f.ID.Seq > 0 && f.At[side] > life.Base && f.Kind != examine.Duplicate && f.Kind != examine.Drift {
+				in.places[placeKey{f.ID, life}] = f.At[side]
+			}
+			if f.WithAt[side] > life.Base {
+				in.places[placeKey{f.With, life}] = f.WithAt[side]
+			}
+		}
+	}
+}
+
+func (in *inquiry) compare(x, y *lead) (int, error) {
+	sameEvent := x.ID.Seq > 0 && x.ID == y.ID && x.Kind != examine.Drift && y.Kind != examine.Drift
+	for _, l := range in.extent.logs {
+		for _, life := range l.lives {
+			if sameEvent {
+				break
+			}
+			if x.thread.Lives[0] == life && y.thread.Lives[0] == life && x.Rank != y.Rank && (x.thread == y.thread || x.Rank.Pos != y.Rank.Pos) {
+				return x.Rank.Compare(y.Rank), nil
+			}
+			here, err := in.place(x, life)
+			if err != nil {
+				return 0, err
+			}
+			there, err := in.place(y, life)
+			if here != there || err != nil {
+				return cmp.Compare(here, there), err
+			}
+		}
+	}
+	return cmp.Or(cmp.Compare(x.Kind, y.Kind), x.ID.Compare(y.ID), cmp.Compare(x.life().Log.Replica, y.life().Log.Replica),
+		cmp.Compare(slices.Index(in.threads, x.thread), slices.Index(in.threads, y.thread)), x.Compare(y.Finding)), nil
+}
+
+// place is where a lead falls in a life, or history.MaxPos if the life never comes to it.
+func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
+	if life == l.thread.Lives[0] {
+		return l.Rank.Pos, nil
+	}
+	if l.Kind == examine.Opening {
+		start, _, _, err := l.thread.Bounds()
+		if err != nil {
+			return 0, err
+		}
+		pos, found, err := life.LastInside(start, l.Rank.Pos)
+		if !found {
+			return history.MaxPos, err
+		}
+		return pos + 1, err
+	}
+	id, offset := l.ID, history.Pos(0)
+	if l.Kind != examine.Duplicate && (l.After.Seq > 0 || id.Seq == 0) {
+		id, offset = l.After, 1
+	}
+	if id.Seq == 0 {
+		return life.Base, nil
+	}
+	if pos, known := in.places[placeKey{id, life}]; known {
+		return pos + offset, nil
+	}
+	pos, found, err := life.Locate(id, l.Rank.Pos, true)
+	if !found {
+		return history.MaxPos, err
+	}
+	return pos + offset, nil
+}
+
+// positions says where each replica first applied an event, given where the lead's own pair did.
+func (in *inquiry) positions(l *lead, id history.ID, at [2]history.Pos) (map[string]history.Pos, error) {
+	positions := map[string]history.Pos{}
+	for _, log := range in.extent.logs {
+		if side := slices.Index(l.thread.logs[:], log); side >= 0 && (at[side] > 0 || l.Kind == examine.Skipped) {
+			if at[side] > l.thread.Lives[side].Base {
+				positions[log.Replica] = at[side]
+			}
+			continue
+		}
+		for _, life := range log.lives {
+			pos, found := in.places[placeKey{id, life}]
+			if !found {
+				var err error
+				if pos, found, err = life.Locate(id, l.Rank.Pos, false); err != nil {
+					return nil, err
+				}
+			}
+			if found && pos > life.Base {
+				positions[log.Replica] = pos
+				break
+			}
+		}
+	}
+	return positions, nil
+}

@@ -1,0 +1,304 @@
+package verdict
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
+	"example.com/splitpoint/reducer"
+)
+
+const (
+	// sweepSlice bounds one call, so that a backlog is saved as it goes and starves no other room.
+	sweepSlice = 4 * time.Second
+	// rejudgeAfter is how stale the listed split of a live room may get.
+	rejudgeAfter = 10 * time.Second
+	// keptPages is how many pages of unhealed findings are worth keeping in memory between visits.
+	keptPages = 8
+)
+
+var errSliceOver = errors.New("the slice is over")
+
+// Sweeper examines rooms as their data lands, and stores its work as marks.
+// It is safe for concurrent use on different rooms.
+type Sweeper struct {
+	Window uint64 // as in Query
+
+	src     source.Source
+	writer  source.MarkWriter
+	reducer reducer.Reducer
+	kept    sync.Map // of room to *keptRoom
+}
+
+// keptRoom is the unhealed findings of a room that has very many, as of one version of its book.
+type keptRoom struct {
+	version uint64
+	tallies map[uint64]*tally // by generation
+}
+
+// Swept is what one call of Sweep did.
+type Swept struct {
+	Split              *Culprit // the room's earliest so far
+	Behind             bool     // there is more to do already
+	Examined, Replayed int64
+}
+
+// NewSweeper returns a sweeper that reads from src and stores its work through writer.
+func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
+	return &Sweeper{src: src, writer: writer, reducer: r}
+}
+
+// visit is one call of Sweep.
+type visit struct {
+	*inquiry
+	deadline time.Time
+	live     bool
+
+	mu      sync.Mutex // guards the book, and what follows
+	tallies map[uint64]*tally
+	moved   bool
+	stirred bool // something was seen that may change the earliest split
+	behind  bool
+}
+
+// Sweep advances one room's marks.
+func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	v := &visit{inquiry: newInquiry(ctx, s.src, Query{Room: room, Reducer: s.reducer, Window: s.Window}), deadline: time.Now().Add(sweepSlice)}
+	if err := v.open(); err != nil {
+		return Swept{}, err
+	}
+	if kept, ok := s.kept.LoadAndDelete(room); ok && kept.(*keptRoom).version == v.book.Version {
+		v.tallies = kept.(*keptRoom).tallies
+	}
+	if err := v.eachThread(v.advance); err != nil {
+		return Swept{}, err
+	}
+	err := v.anchor()
+	if err == nil && v.moved {
+		v.book.Replayed += v.replayer.Calls()
+		err = v.book.Save(ctx, s.writer)
+	}
+	if err == nil && (v.stirred && (v.book.Split == nil || !v.live || time.Since(time.UnixMilli(v.book.Judged)) > rejudgeAfter)) {
+		if err = v.list(); err == nil {
+			err = v.book.Save(ctx, s.writer)
+		}
+	}
+	if err != nil {
+		return Swept{}, err
+	}
+	for generation, t := range v.tallies {
+		if len(t.pages) < keptPages {
+			delete(v.tallies, generation)
+		}
+	}
+	if len(v.tallies) > 0 {
+		s.kept.Store(room, &keptRoom{v.book.Version, v.tallies})
+	}
+	swept := Swept{Behind: v.behind, Examined: v.examined.Load(), Replayed: v.replayer.Calls() + v.prover.Calls()}
+	if v.book.Split != nil {
+		err = json.Unmarshal(v.book.Split, &swept.Split)
+	}
+	return swept, err
+}
+
+// open reads the book and the head. Gaps and silence don't stop a sweep: it examines what there is.
+func (v *visit) open() (err error) {
+	if v.book, err = marks.Load(v.ctx, v.src, v.Room, v.Reducer.Name(), history.Pos(v.Window)); err != nil {
+		return err
+	}
+	room, err := timeline.Open(v.ctx, v.src, v.Room)
+	if err != nil {
+		return err
+	}
+	var unswept history.Pos
+	for _, l := range room.Logs {
+		anchor := v.book.Anchors[l.Replica].Pos
+		// Work must not be thrown away over a record that is only out of reach for now.
+		if i := slices.IndexFunc(l.Missing, func(m source.Missing) bool { return m.Reason == source.Unavailable }); i >= 0 {
+			return &source.MissingError{Missing: l.Missing[i : i+1]}
+		}
+		if anchor > l.End && l.Tail != source.Closed && l.Tail != source.Sealed {
+			return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: l.End + 1, To: anchor}, Reason: source.Unflushed}}}
+		}
+		v.live, unswept = v.live || l.Tail == source.Live, max(unswept, l.End-min(anchor, l.End))
+	}
+	if v.extent, err = measure(room, v.Query); err != nil {
+		return err
+	}
+	v.replayer, v.tallies = replay.New(v.Reducer, int(min(4*unswept+64, 1<<16))), map[uint64]*tally{}
+	if err := v.weave(); err != nil {
+		return err
+	}
+	v.book.Discard(func(s *marks.Stretch) bool {
+		return !slices.ContainsFunc(v.threads, func(t *thread) bool { return t.saved == s })
+	})
+	return nil
+}
+
+// advance sweeps one thread, from the start if its marks fail it.
+func (v *visit) advance(t *thread) error {
+	err := v.advanceFromMarks(t)
+	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
+		v.locked(func() { v.book.Discard(func(s *marks.Stretch) bool { return s == t.saved }) })
+		t.saved = nil
+		err = v.advanceFromMarks(t)
+	}
+	return err
+}
+
+func (v *visit) locked(do func()) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	do()
+}
+
+func (v *visit) advanceFromMarks(t *thread) error {
+	if t.saved != nil && t.saved.Done {
+		return nil
+	}
+	tally, err := v.tallyFor(t)
+	if err != nil {
+		return err
+	}
+	var passed []examine.Boundary
+	var events int64
+	at, whole, stirred := t.from.Boundary, t.empty, false
+	if !t.empty {
+		t.SkipRagged = v.live
+		held := false // results past the first that can't be kept are only looked at
+		t.from.Start, err = t.Examine(v.ctx, t.from, func(r *examine.Result) error {
+			v.examined.Add(int64(r.Events))
+			stirred = stirred || !r.Calm()
+			if r.Final && !held && r.Settled {
+				var err error
+				if whole, err = t.finished(); err != nil {
+					return err
+				}
+			}
+			if held = held || !r.Settled || r.Ragged && !whole; held {
+				return nil
+			}
+			if at, events = r.To, events+int64(r.Events); !r.Final {
+				passed = append(passed, at)
+			}
+			if err := tally.ledger.Absorb(r); err != nil || r.Final || time.Now().Before(v.deadline) {
+				return err
+			}
+			return errSliceOver
+		})
+	} else if whole, err = t.finished(); err != nil || !whole {
+		return err
+	}
+	behind := errors.Is(err, errSliceOver)
+	if err != nil && !behind {
+		return err
+	}
+	moved := at.From != t.from.From || whole
+	if moved && !t.empty {
+		if t.from, err = t.PlaceAt(t.from, at); err == nil {
+			err = tally.ledger.Resolve()
+		}
+		if err != nil {
+			return err
+		}
+	}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.stirred, v.behind, v.moved = v.stirred || stirred || len(tally.ledger.Found) > 0, v.behind || behind, v.moved || moved
+	if !moved {
+		return nil
+	}
+	if t.saved == nil {
+		t.saved = v.book.Begin([2]string{t.logs[0].Replica, t.logs[1].Replica}, [2]history.Pos{t.Lives[0].Base, t.Lives[1].Base})
+	}
+	if t.saved.Done, t.saved.Empty, t.saved.Examined = whole, t.empty, t.saved.Examined+events; t.empty {
+		return nil
+	}
+	t.saved.SetPlace(t.from)
+	for _, boundary := range passed {
+		if err := v.book.Pass(t.saved, boundary); err != nil {
+			return err
+		}
+	}
+	v.tallies[t.saved.Generation] = tally
+	return tally.file(v.ctx, v.book, t.saved)
+}
+
+// finished reports whether no later record can add to the thread.
+func (t *thread) finished() (bool, error) {
+	if !t.Lives[0].Replaced && !t.Lives[1].Replaced {
+		return false, nil
+	}
+	ended := 0
+	if !t.Lives[0].Replaced {
+		ended = 1
+	}
+	last, err := t.Lives[ended].Last()
+	if err != nil || t.Lives[1-ended].Replaced {
+		return err == nil, err
+	}
+	other, err := t.Lives[1-ended].Last()
+	return err == nil && other.Cut.Contains(last.Cut), err
+}
+
+// anchor ties the book to each log, as far as any stretch has read it.
+func (v *visit) anchor() error {
+	for _, t := range v.threads {
+		for side, l := range t.logs {
+			if t.saved == nil {
+				continue
+			}
+			pos := max(t.saved.At[side], t.saved.At[2*side])
+			if pos <= v.book.Anchors[l.Replica].Pos || len(l.Lacks(pos, pos)) > 0 {
+				continue
+			}
+			chain, err := l.ChainAt(pos)
+			if err != nil {
+				return err
+			}
+			v.book.Anchors[l.Replica] = marks.Anchor{Pos: pos, Chain: chain}
+		}
+	}
+	return nil
+}
+
+// list works out the room's earliest split, just as a query would.
+func (v *visit) list() error {
+	err := v.eachThread(func(t *thread) error {
+		if t.SkipRagged = false; !v.behind {
+			return t.examine(false)
+		}
+		_, _, err := t.prepare(false)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	v.book.Split, v.book.Judged = nil, time.Now().UnixMilli()
+	first, err := v.firstSplit(false)
+	if first == nil {
+		return err
+	}
+	culprit, err := v.name(first)
+	var refused *refusal
+	if errors.As(err, &refused) {
+		return nil // most likely a room with another reducer
+	} else if err != nil {
+		return err
+	}
+	culprit.Evidence, culprit.Proof = Evidence{Pair: culprit.Evidence.Pair}, nil // the book is read by every query
+	v.book.Split, err = json.Marshal(culprit)
+	return err
+}
