@@ -22,7 +22,10 @@ const (
 	connectTimeout = 5 * time.Second
 )
 
-var errRevoked = errors.New("the other end's credential is revoked")
+var (
+	errRevoked     = errors.New("the other end's credential is revoked")
+	errSelfRevoked = fmt.Errorf("%w: this credential is revoked", ErrDenied)
+)
 
 // link is what the two ends of a connection have in common.
 type link struct {
@@ -32,6 +35,7 @@ type link struct {
 	fail context.CancelCauseFunc
 
 	// Set by handshake.
+	raw    *gatheringConn
 	conn   *tls.Conn
 	remote cluster.Identity
 
@@ -57,7 +61,8 @@ func tlsConfig(view *cluster.View) *tls.Config {
 func (l *link) handshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	// Closing the TLS connection instead would write a farewell, which can block.
 	context.AfterFunc(l.ctx, func() { raw.Close() })
-	l.conn = wrap(raw, config)
+	l.raw = &gatheringConn{Conn: raw}
+	l.conn = wrap(l.raw, config)
 	ctx, cancel := context.WithTimeout(l.ctx, connectTimeout)
 	defer cancel()
 	if err := l.conn.HandshakeContext(ctx); err != nil {
@@ -76,6 +81,15 @@ func (l *link) checkRevoked(m *cluster.Map) error {
 		return errRevoked
 	}
 	return nil
+}
+
+// explainRevocation sends the map that revokes the other end's credential. It
+// then waits for that end to hang up, since closing first could reset the map away.
+func (l *link) explainRevocation() {
+	_ = l.conn.SetDeadline(time.Now().Add(time.Second))
+	if _, err := l.conn.Write(appendFrame(nil, frameMap, 0, 0, l.view.Map().Signed())); err == nil {
+		_, _ = io.Copy(io.Discard, l.conn)
+	}
 }
 
 // run moves frames until the link fails. receive must consume each frame's body.
@@ -102,18 +116,22 @@ func (l *link) writeFrames() error {
 		spare = frames
 		// The map is read after the frames are taken, so it is at least as new as any of them.
 		m, replaced := l.view.Watch()
+		var revoked error
 		if m != sent {
+			if revoked = l.checkRevoked(m); revoked != nil {
+				frames = nil
+			}
 			frames = append(appendFrame(nil, frameMap, 0, 0, m.Signed()), frames...)
 			sent = m
 		}
 		if len(frames) > 0 {
-			if _, err := l.conn.Write(frames); err != nil {
+			if err := l.raw.writeThrough(l.conn, frames); err != nil {
 				return err
 			}
 			idle = false
 		}
-		if err := l.checkRevoked(m); err != nil {
-			return err
+		if revoked != nil {
+			return revoked
 		}
 		select {
 		case <-l.out.ready:
@@ -148,6 +166,9 @@ func (l *link) readFrames(receive func(header) error) error {
 			var signed []byte
 			if signed, err = l.readBody(h); err == nil {
 				err = l.view.Adopt(signed)
+			}
+			if slices.Contains(l.view.Map().Revoked, l.view.Config().ID) {
+				err = errSelfRevoked
 			}
 		default:
 			err = receive(h)

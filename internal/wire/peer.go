@@ -136,6 +136,9 @@ func (c *call) finish(reply []byte, err error) {
 }
 
 func (p *Peer) unreachable(cause error) error {
+	if errors.Is(cause, errSelfRevoked) {
+		return cause
+	}
 	return fmt.Errorf("node %s is %w: %v", p.name, ErrUnreachable, cause) //nolint:errorlint // a dial's timeout must not pass for the caller's
 }
 

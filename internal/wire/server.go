@@ -90,6 +90,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) serve(ctx context.Context, raw net.Conn, running *sync.WaitGroup) {
 	l := newLink(ctx, s.view)
 	if err := l.handshake(raw, tls.Server, s.tls); err != nil {
+		if errors.Is(err, errRevoked) {
+			l.explainRevocation()
+		}
 		l.fail(err)
 		// A debugger hangs up on the nodes that it turned out not to need.
 		if ctx.Err() == nil && !hungUp(err) {

@@ -267,8 +267,8 @@ func TestMapsSpreadAndRevoke(t *testing.T) {
 				r.t.Errorf("the %s has map %d", name, view.Map().Version)
 			}
 		}
-		r.want(thief.Peer("a"), echo, 1, ErrUnreachable)
-		r.want(r.client(leaked, ClientOptions{}).Peer("a"), echo, 1, ErrUnreachable)
+		r.want(thief.Peer("a"), echo, 1, ErrDenied)
+		r.want(r.client(leaked, ClientOptions{}).Peer("a"), echo, 1, ErrDenied)
 	})
 }
 

@@ -1,0 +1,62 @@
+package wire
+
+import (
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+)
+
+// tlsRecordLen is the most that one TLS record carries.
+const tlsRecordLen = 16 << 10
+
+// gatheringConn lies under TLS, which makes a system call for each record. It
+// gathers a long write's records, and makes one for all of them.
+type gatheringConn struct {
+	net.Conn
+
+	mu       sync.Mutex // TLS also writes while it reads, to send alerts
+	gathered *[]byte    // nil unless gathering
+}
+
+var gatherBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (c *gatheringConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	if c.gathered == nil {
+		c.mu.Unlock()
+		return c.Conn.Write(b)
+	}
+	defer c.mu.Unlock()
+	*c.gathered = append(*c.gathered, b...)
+	return len(b), nil
+}
+
+func (c *gatheringConn) gatherInto(buffer *[]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gathered = buffer
+}
+
+// writeThrough writes data to over, the TLS connection on top of c.
+func (c *gatheringConn) writeThrough(over *tls.Conn, data []byte) error {
+	if len(data) <= tlsRecordLen {
+		_, err := over.Write(data)
+		return err
+	}
+	buffer := gatherBuffers.Get().(*[]byte)
+	defer gatherBuffers.Put(buffer)
+	for chunk := range slices.Chunk(data, 2*partLen) {
+		*buffer = (*buffer)[:0]
+		c.gatherInto(buffer)
+		_, err := over.Write(chunk)
+		c.gatherInto(nil)
+		if err == nil {
+			_, err = c.Conn.Write(*buffer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
