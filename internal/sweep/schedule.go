@@ -1,8 +1,9 @@
 package sweep
 
 import (
-	"math/rand/v2"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/cluster"
 )
@@ -38,6 +39,7 @@ type room struct {
 	due      time.Time   // of timer
 	inLane   bool        // waiting there, or being visited
 	failures int         // in a row
+	slices   int         // visits in a row that left a backlog
 }
 
 func (r *room) unschedule() {
@@ -98,27 +100,36 @@ func (s *Sweeper) reassign(r *room) {
 		delete(s.reports, r.name)
 	case r.visited.IsZero() && r.unswept.IsZero():
 		r.unswept = time.Now()
-		// They have already waited for their last owner, and for its silence to be noticed.
-		s.schedule(r, &s.quiet, r.unswept.Add(rand.N(s.pace/2)))
+		// If its turn came while its last owner's silence went unnoticed, that is at once.
+		s.schedule(r, &s.quiet, r.turnAfter(r.unswept.Add(-2*rosterTTL), s.pace))
 	}
 }
 
 func (s *Sweeper) scheduleChanged(r *room, now time.Time) {
-	pace, lane := s.pace, &s.quiet
-	if r.rate*maxPace.Seconds() > eventsPerVisit {
-		filled := time.Duration(eventsPerVisit / r.rate * float64(time.Second))
-		if pace = min(max(filled, minPace), pace); filled < 4*minPace {
-			lane = &s.busy
+	own, lane := paceNear(eventsPerVisit/r.rate), &s.quiet
+	if own <= 2*minPace {
+		lane = &s.busy
+	}
+	if pace := min(own, s.pace); r.timer == nil || r.due.Sub(now) > pace {
+		s.schedule(r, lane, r.turnAfter(now, pace))
+	}
+}
+
+// paceNear rounds down to one of a few paces, so that a room's turns stay put while rates wander.
+func paceNear(seconds float64) time.Duration {
+	for _, pace := range []time.Duration{maxPace, 10 * time.Second, 5 * time.Second, 2 * time.Second, time.Second} {
+		if seconds >= pace.Seconds() {
+			return pace
 		}
 	}
-	if r.timer != nil && r.due.Sub(now) <= pace {
-		return
-	}
-	due := r.visited.Add(pace)
-	if due.Before(now) && lane == &s.quiet {
-		due = now.Add(rand.N(pace)) // rooms that wake together must not stay in step
-	}
-	s.schedule(r, lane, due)
+	return minPace
+}
+
+// turnAfter returns the room's next turn. Turns are a pace apart, at an offset
+// that its name decides, so rooms that wake together aren't visited in waves.
+func (r *room) turnAfter(t time.Time, pace time.Duration) time.Time {
+	phase := (uint64(t.UnixNano()) + xxh3.HashString(r.name)>>1) % uint64(pace)
+	return t.Add(pace - time.Duration(phase))
 }
 
 func (s *Sweeper) schedule(r *room, l *lane, due time.Time) {
@@ -160,7 +171,7 @@ func (s *Sweeper) takeStock() {
 			delete(s.rooms, name)
 		}
 	}
-	s.pace = min(max(time.Duration(active)*time.Second/quietVisitsPerSecond, minPace), maxPace)
+	s.pace = paceNear(float64(active) / quietVisitsPerSecond)
 
 	status.Splits = 0
 	for room, r := range s.reports {

@@ -35,7 +35,16 @@ func TestSweepersShareRoomsAndTakeOver(t *testing.T) {
 			t.Fatalf("shares of %d and %d", shares[first], shares[second])
 		}
 
-		// The worst case: the sweeper and a node go just before the visits are due.
+		// Visits don't come in waves.
+		for range 10 {
+			before := first.Status().Visits
+			w.chatter(rooms, 2*time.Second)
+			if visits := first.Status().Visits - before; visits > uint64(shares[first])/5 {
+				t.Fatalf("%d visits in two seconds", visits)
+			}
+		}
+
+		// The worst case: the sweeper and a node go just before the last visits are due.
 		for _, name := range rooms[:500] {
 			w.split(name)
 		}

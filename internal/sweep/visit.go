@@ -17,6 +17,8 @@ const (
 	// on by itself: a reducer in this process can't be interrupted.
 	stuckAfter = 5 * time.Second
 	maxStuck   = 256
+	// shortBacklog is in visits.
+	shortBacklog = 4
 	// visitTimeout is generous, since a visit that is always cut off would never get anywhere.
 	visitTimeout = 10 * time.Minute
 )
@@ -132,10 +134,15 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		if r.unswept.IsZero() {
 			r.unswept = began
 		}
-		s.schedule(r, &s.backlog, now)
+		// A short backlog is cleared at once. Queued behind long ones, a busy room might never catch up.
+		lane := &s.quiet
+		if r.slices++; r.slices > shortBacklog {
+			lane = &s.backlog
+		}
+		s.schedule(r, lane, now)
 		return
 	}
-	r.unswept = time.Time{}
+	r.unswept, r.slices = time.Time{}, 0
 	switch {
 	case !r.heardOf.Before(began):
 		r.unswept = began
