@@ -55,6 +55,9 @@ that dies: 'splitpoint node --dir DIR/node-2' does. Logs are in DIR/*/log.`,
 
 		ctx := cmd.Context()
 		c, err := launch.Start(ctx, options)
+		if ctx.Err() != nil && err != nil {
+			return nil //nolint:nilerr // a stop that comes early is as clean as any
+		}
 		if err != nil {
 			return err
 		}

@@ -107,7 +107,6 @@ func (r *runningNode) watch(ctx context.Context, options Options) {
 		select {
 		case <-ready:
 			ready = nil
-			options.Log.Info("caught up")
 			options.OnReady()
 		case <-replaced:
 			options.Log.Info("has a new map", "map", r.view.Map().Version)

@@ -2,13 +2,13 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
 	"example.com/splitpoint/internal/sweep"
+	"example.com/splitpoint/internal/verdict"
 	"example.com/splitpoint/reducer"
 )
 
@@ -38,10 +38,12 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 		defer release()
 	}
 
+	examiner := verdict.NewSweeper(nodes, nodes, sweep.Guard(options.Reducer))
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
 		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
-			return sweep.Swept{}, errors.ErrUnsupported // until package verdict can sweep
+			swept, err := examiner.Sweep(ctx, room)
+			return sweep.Swept{Split: swept.Split, Events: swept.Examined, Replayed: swept.Replayed, More: swept.Behind}, err
 		},
 	})
 	metrics, err := options.startMonitor(sweeper)

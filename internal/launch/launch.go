@@ -4,6 +4,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,7 +95,16 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 		sweeper.args = append(sweeper.args, options.SweeperArgs...)
 		c.Sweepers = append(c.Sweepers, sweeper)
 	}
-	return c, c.startAll(ctx, isNew)
+	failures := c.startAll(ctx, c.Nodes)
+	if slices.Contains(failures, nil) {
+		if failures = append(failures, c.startAll(ctx, c.Sweepers)...); !isNew {
+			failures = nil
+		}
+	}
+	if err := cmp.Or(ctx.Err(), errors.Join(failures...)); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func create(options Options) error {
@@ -148,21 +158,15 @@ func (c *Cluster) process(name string, args ...string) *Process {
 // Processes returns the nodes, then the sweepers.
 func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Sweepers) }
 
-func (c *Cluster) startAll(ctx context.Context, isNew bool) error {
-	processes := c.Processes()
+// startAll returns an error or nil for each process.
+func (c *Cluster) startAll(ctx context.Context, processes []*Process) []error {
 	failures := make([]error, len(processes))
 	var starting sync.WaitGroup
 	for i, p := range processes {
 		starting.Go(func() { failures[i] = c.start(ctx, p) })
 	}
 	starting.Wait()
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	if isNew || !slices.Contains(failures[:len(c.Nodes)], nil) {
-		return errors.Join(failures...)
-	}
-	return nil
+	return failures
 }
 
 func (c *Cluster) start(ctx context.Context, p *Process) error {

@@ -50,7 +50,7 @@ func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reas
 }
 
 // Settle returns the newest map once every room lies where that map puts it, and
-// nowhere else. It calls waiting whenever the reasons for the wait change.
+// draining nodes hold none. It calls waiting whenever the reasons for the wait change.
 func Settle(ctx context.Context, client *wire.Client, waiting func(reasons []string)) (*cluster.Map, error) {
 	var told []string
 	for {
@@ -89,14 +89,15 @@ func unsettled(ctx context.Context, client *wire.Client, m *cluster.Map) (reason
 		if a.err == nil {
 			a.err = protocol.Decode(a.body, &status)
 		}
-		switch {
+		node, _ := m.Node(a.node)
+		switch draining := node.State == cluster.Draining; {
 		case a.err != nil:
 			reasons = append(reasons, a.err.Error())
 		case status.Map != m.Version:
 			reasons = append(reasons, fmt.Sprintf("node %s has map %d, not %d", a.node, status.Map, m.Version))
 		case !status.Ready || !status.Settled:
 			reasons = append(reasons, fmt.Sprintf("node %s is still fetching its rooms", a.node))
-		case status.Strays != 0:
+		case status.Strays != 0 && draining: // elsewhere strays come and go, as recorders spill past slow homes
 			reasons = append(reasons, fmt.Sprintf("node %s is still handing rooms off", a.node))
 		}
 	}
