@@ -2,8 +2,12 @@ package verdict_test
 
 import (
 	"context"
+	"fmt"
 
+	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/source/memory"
+	"example.com/splitpoint/internal/verdict"
+	"example.com/splitpoint/reducer/kv"
 )
 
 // sweeping is how much of the sweeper's work a query finds.
@@ -22,11 +26,39 @@ func (s sweeping) String() string {
 	return [...]string{"unswept", "swept", "following", "behind", "forgetful"}[s]
 }
 
-func (t *trial) capture(ctx context.Context, source *memory.Source, how sweeping) error {
-	for replica, log := range t.logs {
-		if err := source.Append(room, replica, log...); err != nil {
-			return err
+// capture puts the logs in a source, and sweeps them on the way.
+func (t *trial) capture(ctx context.Context, src *memory.Source, how sweeping) error {
+	rounds := 1
+	if how > swept {
+		rounds = 2 + t.IntN(4)
+	}
+	sweeper, sent := verdict.NewSweeper(src, src, kv.Reducer{}), map[string]int{}
+	for round := 1; round <= rounds; round++ {
+		for _, replica := range t.replicas() {
+			log := t.logs[replica]
+			end, tail := len(log), source.Closed
+			if round < rounds { // the replicas' captures are never level
+				end, tail = max(sent[replica], len(log)*(round-1)/rounds+t.IntN(len(log)/rounds+1)), source.Live
+			}
+			if end == sent[replica] && end == 0 {
+				continue
+			}
+			if err := src.Append(room, replica, log[sent[replica]:end]...); err != nil {
+				return err
+			}
+			sent[replica] = end
+			src.SetTail(room, replica, tail)
 		}
+		for more := how != unswept && len(sent) > 0 && (how != behind || round < rounds); more; {
+			progress, err := sweeper.Sweep(ctx, room)
+			if err != nil {
+				return fmt.Errorf("sweep: %w", err)
+			}
+			more = progress.Behind
+		}
+	}
+	if how == forgetful {
+		src.DropMarks(room, func(source.Mark) bool { return t.IntN(3) == 0 })
 	}
 	return nil
 }
