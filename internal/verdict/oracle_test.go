@@ -75,7 +75,7 @@ func (t *trial) replicas() []string { return slices.Sorted(maps.Keys(t.logs)) }
 
 func bisect(ctx context.Context, t *trial, s setup) (*verdict.Report, error) {
 	source := &memory.Source{Interval: s.Interval, SpanSize: s.SpanSize}
-	if err := t.capture(ctx, source, s.Sweeping); err != nil {
+	if err := t.capture(ctx, source, s.Sweeping, s.Window); err != nil {
 		return nil, err
 	}
 	return verdict.Bisect(ctx, source, verdict.Query{

@@ -121,7 +121,7 @@ func TestRangesAndRefusals(t *testing.T) {
 				for i, replica := range truth.Replicas {
 					captured.logs[replica] = s.logs[i]
 				}
-				if err := captured.capture(t.Context(), src, how); err != nil {
+				if err := captured.capture(t.Context(), src, how, s.query.Window); err != nil {
 					t.Fatal(err)
 				}
 				s.after(src)

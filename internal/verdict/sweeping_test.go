@@ -27,12 +27,13 @@ func (s sweeping) String() string {
 }
 
 // capture puts the logs in a source, and sweeps them on the way.
-func (t *trial) capture(ctx context.Context, src *memory.Source, how sweeping) error {
+func (t *trial) capture(ctx context.Context, src *memory.Source, how sweeping, window uint64) error {
 	rounds := 1
 	if how > swept {
 		rounds = 2 + t.IntN(4)
 	}
 	sweeper, sent := verdict.NewSweeper(src, src, kv.Reducer{}), map[string]int{}
+	sweeper.Window = window
 	for round := 1; round <= rounds; round++ {
 		for _, replica := range t.replicas() {
 			log := t.logs[replica]
