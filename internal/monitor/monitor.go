@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,7 +63,7 @@ type collector struct{ Subject }
 func (collector) Describe(chan<- *prometheus.Desc)           {}
 func (c collector) Collect(metrics chan<- prometheus.Metric) { c.Measure(Sample{metrics}) }
 
-// Server answers /metrics, /healthz and /readyz.
+// Server answers /metrics, /healthz, /readyz and /debug/pprof/.
 type Server struct {
 	Addr string
 	http *http.Server
@@ -80,6 +81,9 @@ func Start(addr string, subject Subject) (*Server, error) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", check(subject.Healthy))
 	mux.Handle("GET /readyz", check(func() error { return errors.Join(subject.Healthy(), subject.Ready()) }))
+	// Profiles hold stacks and counts. The command line, which may hold a secret, is left out.
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 
 	s := &Server{listener.Addr().String(), &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}}
 	go s.http.Serve(listener) //nolint:errcheck // it returns only on Close

@@ -15,7 +15,7 @@ import (
 const (
 	// A visit that outlasts stuckAfter gives up its place in the lane, and goes
 	// on by itself: a reducer in this process can't be interrupted.
-	stuckAfter = 5 * time.Second
+	stuckAfter = 10 * time.Second
 	maxStuck   = 256
 	// shortBacklog is in visits.
 	shortBacklog = 4
