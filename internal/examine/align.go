@@ -177,13 +177,14 @@ func (a *aligner) read(i int) error {
 
 // readTrailing takes in the repeats and checks that follow the last event.
 func (a *aligner) readTrailing(i int) error {
-	for me := &a.sides[i]; ; {
+	for me := &a.sides[i]; a.Limit == nil || len(me.beyond) == 0; {
 		e, err := me.cursor.Next()
 		if e == nil || e.Kind == history.Event && !me.cut.Has(e.Dot) || a.Limit != nil && e.Pos > a.Stop[i] {
 			return err
 		}
 		a.enqueue(i, e)
 	}
+	return nil
 }
 
 func (a *aligner) enqueue(i int, e *timeline.Entry) {

@@ -211,12 +211,9 @@ func (w *window) blameExtra(r ref) error {
 	return nil
 }
 
-// examineCheck compares a replica's word on its whole state with its own log.
+// examineCheck compares a replica's word on its whole state, in a check or a restart, with its own log.
 func (w *window) examineCheck(r ref) error {
 	it, life := w.item(r), w.Lives[r.side]
-	if it.Kind != history.Check {
-		return life.Log.Inconsistent(it.Pos, it.Pos) // a restore that the head didn't list
-	}
 	progress, err := life.Log.ProgressAt(it.Pos - 1)
 	if err != nil || progress.Blind || progress.State == it.Extra.State {
 		return err
@@ -244,7 +241,7 @@ func (w *window) examineCheck(r ref) error {
 		if err != nil {
 			return err
 		}
-		if e.Kind == history.Check || len(f.Keys) > 0 && e.Change(f.Keys[0]) != nil {
+		if e.Kind != history.Event || len(f.Keys) > 0 && e.Change(f.Keys[0]) != nil {
 			f.Since = e.Pos
 			break
 		}

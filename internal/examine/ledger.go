@@ -92,7 +92,9 @@ func (l *Ledger) Add(f *Finding) {
 	if l.Found = append(l.Found, f); f.Kind == Opening {
 		l.opening = f
 	}
-	l.watch(f)
+	if f.Skew != (history.StateHash{}) {
+		l.watch(f)
+	}
 }
 
 // watch indexes a finding, and pairs it with the same mistake on the other side.
@@ -156,8 +158,11 @@ func (l *Ledger) take(s step) error {
 	}
 	l.narrow(s.key, s.survives, by)
 	for _, c := range s.causes {
-		if !c.suspect {
-			l.wound(c.Finding, s.key, c.mask)
+		if c.suspect {
+			continue
+		}
+		if l.wound(c.Finding, s.key, c.mask); len(c.Damage) == 1 && c.Kind == Duplicate {
+			l.watch(c.Finding)
 		}
 	}
 	var heirs []*Finding

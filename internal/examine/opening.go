@@ -97,8 +97,14 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		switch life.Start {
 		case timeline.AfterGap:
 			sizes[side] = history.MaxPos
-		case timeline.Restored, timeline.AfterExpiry:
+		case timeline.AfterExpiry:
 			sizes[side] = first.Cut.Size() + 1
+		case timeline.Restored:
+			if faithful, err := s.faithful(life, first); err != nil {
+				return nil, err
+			} else if sizes[side] = 1; !faithful {
+				sizes[side] = first.Cut.Size() + 2
+			}
 		case timeline.Born:
 		}
 	}
@@ -107,6 +113,19 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		f.Side = 1
 	}
 	return f, nil
+}
+
+// faithful reports whether a life began by rolling back to a state that its replica really had.
+func (s *Stretch) faithful(life *timeline.Life, first *history.Progress) (bool, error) {
+	if life.Previous == nil {
+		return false, nil
+	}
+	last, err := life.Previous.Last()
+	if err != nil || !last.Cut.Contains(first.Cut) {
+		return false, err
+	}
+	had, err := s.Replayer.HashAt(life.Previous, first.Cut, life.Base)
+	return had.Sure && had.Hash == first.State, err
 }
 
 // nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.

@@ -49,7 +49,9 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (f *fixture) logs() []*timeline.Log { return must(timeline.Open(f.t.Context(), f.src, "room")).Logs }
+func (f *fixture) logs() []*timeline.Log {
+	return must(timeline.Open(f.t.Context(), f.src, "room")).Logs
+}
 
 func replayer() *replay.Replayer { return replay.New(kv.Reducer{}, 0) }
 

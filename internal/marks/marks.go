@@ -53,9 +53,10 @@ type Book struct {
 
 // Anchor ties the book to a log's contents, as far as any stretch has read it.
 type Anchor struct {
-	_     struct{} `cbor:",toarray"`
-	Pos   history.Pos
-	Chain history.ChainHash
+	_        struct{} `cbor:",toarray"`
+	Pos      history.Pos
+	Chain    history.ChainHash
+	Restarts map[history.Pos]bool // timeline.Log.Restarts, as far as Pos
 }
 
 // Ref names one stored entry.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/splitpoint/history"
 )
 
@@ -15,7 +17,8 @@ type Life struct {
 	Log       *Log
 	Base, End history.Pos // its records are those after Base, through End
 	Start     Start
-	Replaced  bool // a restore follows, so End is final
+	Previous  *Life // nil for the first
+	Replaced  bool  // a restore follows, so End is final
 
 	base, final func() (*history.Progress, error)
 	near        atomic.Pointer[history.Progress]
@@ -32,6 +35,34 @@ const (
 	AfterExpiry              // where retention begins
 )
 
+// FindRestarts fills in Restarts, reading the log only for restores that known doesn't cover.
+func (l *Log) FindRestarts(known map[history.Pos]bool) error {
+	same := make([]bool, len(l.Restores))
+	var group errgroup.Group
+	group.SetLimit(16)
+	for i, pos := range l.Restores {
+		var given bool
+		if same[i], given = known[pos]; given || len(l.Lacks(pos, pos)) > 0 {
+			continue
+		}
+		group.Go(func() error {
+			before, err := l.ProgressAt(pos - 1)
+			if err != nil {
+				return err
+			}
+			after, err := l.Advance(before, pos)
+			same[i] = err == nil && !before.Blind && before.Cut.Contains(after.Cut) && after.Cut.Contains(before.Cut)
+			return err
+		})
+	}
+	err := group.Wait()
+	l.Restarts = make(map[history.Pos]bool, len(same))
+	for i, pos := range l.Restores {
+		l.Restarts[pos] = same[i]
+	}
+	return err
+}
+
 // Lives splits the log, as far as end, into lives.
 func (l *Log) Lives(end history.Pos) []*Life {
 	type edge struct {
@@ -43,7 +74,9 @@ func (l *Log) Lives(end history.Pos) []*Life {
 		edges = append(edges, edge{m.From, cmp.Or(m.To, l.End), AfterGap})
 	}
 	for _, pos := range l.Restores {
-		edges = append(edges, edge{pos, pos, Restored})
+		if !l.Restarts[pos] {
+			edges = append(edges, edge{pos, pos, Restored})
+		}
 	}
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(x.from, y.from) })
 
@@ -65,7 +98,10 @@ func (l *Log) Lives(end history.Pos) []*Life {
 	if life.End = end; life.Base <= end {
 		lives = append(lives, life)
 	}
-	for _, life := range lives {
+	for i, life := range lives {
+		if i > 0 {
+			life.Previous = lives[i-1]
+		}
 		life.base = sync.OnceValues(life.findBase)
 		life.final = sync.OnceValues(life.findFinal)
 	}

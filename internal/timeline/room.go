@@ -39,6 +39,9 @@ type Room struct {
 type Log struct {
 	source.Log
 	Room *Room
+	// Restarts says of each restore whether it left the cut as it was. Such a one
+	// begins no new life, and its state can be checked against the log before it.
+	Restarts map[history.Pos]bool
 
 	chunks      []*chunk // by position, under Room.mu
 	checkpoints sync.Map // of history.Pos to func() (history.Checkpoint, error)

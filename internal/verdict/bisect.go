@@ -24,9 +24,7 @@ func (in *inquiry) judgeQuickly() error {
 
 // bisect reports whether it found a split, and puts it in the report if so.
 func (in *inquiry) bisect() (bool, error) {
-	if err := in.weave(); err != nil {
-		return false, err
-	}
+	in.weave()
 	for _, t := range in.threads {
 		if !t.last() {
 			continue

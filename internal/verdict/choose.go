@@ -120,9 +120,16 @@ func (t *thread) inRange(f *examine.Finding) bool {
 		return true
 	case f.Kind == examine.Opening:
 		base, err := t.Lives[f.Side].First()
+		t.failure = cmp.Or(t.failure, err)
 		return err != nil || base.Cut.Size() >= x.since.Size()
-	case f.After.Seq > 0:
-		return outside(f.After)
+	case f.After.Seq > 0 || f.ID.Seq == 0: // a repeat or a check, which is in no cut
+		if t.outside[f.Side] == 0 {
+			pos, found, err := t.Lives[f.Side].FirstOutside(x.since, t.in.Since.Pos)
+			if t.outside[f.Side], t.failure = pos, cmp.Or(t.failure, err); !found {
+				t.outside[f.Side] = history.MaxPos
+			}
+		}
+		return f.At[f.Side] > t.outside[f.Side]
 	}
 	return outside(f.ID) || outside(f.With)
 }
@@ -152,7 +159,7 @@ func (in *inquiry) refuseOlder(reason source.Reason, where string) error {
 // reachesRange reports whether a finding's damage was still there where the range begins.
 func (t *thread) reachesRange(f *examine.Finding) bool {
 	start, err := t.rangeStart()
-	if err != nil {
+	if t.failure = cmp.Or(t.failure, err); err != nil {
 		return true
 	}
 	if f.Healed() {
@@ -208,7 +215,7 @@ func (t *thread) carriedOn(toRange bool) bool {
 				return f.Kind == examine.Opening && (!f.Healed() || toRange && t.reachesRange(f))
 			},
 		}, 0)
-		if err == nil && len(opening) == 0 {
+		if t.failure = cmp.Or(t.failure, err); len(opening) == 0 {
 			return false
 		}
 		if toRange && !later.endsBeforeRange() {
@@ -276,6 +283,9 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 	twins := in.twins(l)
 	for _, twin := range twins {
 		if twin.Healed() || !twin.thread.carriedOn(false) {
+			if twin.thread.failure != nil {
+				return false, twin.thread.failure
+			}
 			continue
 		}
 		end, err := twin.thread.End()

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
@@ -38,7 +39,7 @@ type log struct {
 	lives []*timeline.Life
 }
 
-func measure(room *timeline.Room, q Query) (*extent, error) {
+func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 	x := &extent{room: room, replicas: q.Replicas}
 	if len(x.replicas) == 0 {
 		x.replicas = slices.Clone(room.Members)
@@ -69,6 +70,7 @@ func measure(room *timeline.Room, q Query) (*extent, error) {
 		}
 	}
 	var cuts errgroup.Group
+	cuts.Go(func() error { return x.checkAnchors(book) })
 	if q.Until.Replica != "" {
 		cuts.Go(func() (err error) {
 			until, _, err = x.cutAt(q.Until.Replica, q.Until.Pos)
@@ -93,6 +95,37 @@ func measure(room *timeline.Room, q Query) (*extent, error) {
 	}
 	slices.SortStableFunc(x.missing, func(a, b source.Missing) int { return cmp.Compare(a.Replica, b.Replica) })
 	return x, nil
+}
+
+// checkAnchors discards work that rests on other records than the logs hold now.
+func (x *extent) checkAnchors(book *marks.Book) error {
+	holds := make([]bool, len(x.logs))
+	var checks errgroup.Group
+	for i, l := range x.logs {
+		anchor := book.Anchors[l.Replica]
+		checks.Go(func() error {
+			if holds[i] = anchor.Pos == 0; anchor.Pos > 0 && anchor.Pos <= l.End && len(l.Lacks(anchor.Pos, anchor.Pos)) == 0 {
+				chain, err := l.ChainAt(anchor.Pos)
+				if holds[i] = chain == anchor.Chain; err != nil {
+					return err
+				}
+			}
+			if !holds[i] {
+				anchor.Restarts = nil
+			}
+			return l.FindRestarts(anchor.Restarts)
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	for i, l := range x.logs {
+		if !holds[i] {
+			delete(book.Anchors, l.Replica)
+			book.Discard(func(s *marks.Stretch) bool { return slices.Contains(s.Replicas[:], l.Replica) })
+		}
+	}
+	return nil
 }
 
 func (x *extent) lack(replica string, from, to history.Pos, reason source.Reason) {

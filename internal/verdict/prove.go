@@ -280,7 +280,10 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 	c.Between, c.Positions[log.Replica] = &[2]history.Pos{f.Since, at}, at
 	if found.Kind != history.Event {
 		if c.Cause = "check"; found.Kind == history.Restore {
-			c.Cause, c.Between[0] = "restore", at-1
+			c.Cause = "restore"
+		}
+		if f.Kind == examine.Opening {
+			c.Between[0] = at - 1
 		}
 		var values []Value
 		for _, expected := range f.Witness {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -133,13 +134,11 @@ func (v *visit) open() (err error) {
 		}
 		v.live, unswept = v.live || l.Tail == source.Live, max(unswept, l.End-min(anchor, l.End))
 	}
-	if v.extent, err = measure(room, v.Query); err != nil {
+	if v.extent, err = measure(room, v.Query, v.book); err != nil {
 		return err
 	}
 	v.replayer, v.tallies = replay.New(v.Reducer, int(min(4*unswept+64, 1<<16))), map[uint64]*tally{}
-	if err := v.weave(); err != nil {
-		return err
-	}
+	v.weave()
 	v.book.Discard(func(s *marks.Stretch) bool {
 		return !slices.ContainsFunc(v.threads, func(t *thread) bool { return t.saved == s })
 	})
@@ -268,7 +267,9 @@ func (v *visit) anchor() error {
 			if err != nil {
 				return err
 			}
-			v.book.Anchors[l.Replica] = marks.Anchor{Pos: pos, Chain: chain}
+			restarts := maps.Clone(l.Restarts)
+			maps.DeleteFunc(restarts, func(at history.Pos, _ bool) bool { return at > pos })
+			v.book.Anchors[l.Replica] = marks.Anchor{Pos: pos, Chain: chain, Restarts: restarts}
 		}
 	}
 	return nil

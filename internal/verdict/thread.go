@@ -32,6 +32,8 @@ type thread struct {
 	upTo      examine.Clock // the sweeper's findings count if they are from before this
 	rangeFrom examine.Clock // windows before this lie wholly before the range
 	rangeCut  *history.Cut
+	outside   [2]history.Pos // where each side first leaves the events before the range
+	failure   error          // of a read that a filter made
 	pages     map[int][]*examine.Finding
 	fresh     []*examine.Finding
 	partial   bool
@@ -41,11 +43,8 @@ type thread struct {
 }
 
 // weave makes a thread for each pair of lives, and matches the book's stretches to them.
-func (in *inquiry) weave() error {
+func (in *inquiry) weave() {
 	in.threads, in.places = nil, map[placeKey]history.Pos{}
-	if err := in.checkAnchors(); err != nil {
-		return err
-	}
 	for i, a := range in.extent.logs {
 		for _, b := range in.extent.logs[i+1:] {
 			limit := cmp.Or(a.limit, b.limit)
@@ -67,34 +66,6 @@ func (in *inquiry) weave() error {
 			}
 		}
 	}
-	return nil
-}
-
-// checkAnchors discards work that rests on other records than the logs hold now.
-func (in *inquiry) checkAnchors() error {
-	holds := make([]bool, len(in.extent.logs))
-	var checks errgroup.Group
-	for i, l := range in.extent.logs {
-		anchor := in.book.Anchors[l.Replica]
-		if holds[i] = anchor.Pos == 0; anchor.Pos == 0 || anchor.Pos > l.End || len(l.Lacks(anchor.Pos, anchor.Pos)) > 0 {
-			continue
-		}
-		checks.Go(func() error {
-			chain, err := l.ChainAt(anchor.Pos)
-			holds[i] = chain == anchor.Chain
-			return err
-		})
-	}
-	if err := checks.Wait(); err != nil {
-		return err
-	}
-	for i, l := range in.extent.logs {
-		if !holds[i] {
-			delete(in.book.Anchors, l.Replica)
-			in.book.Discard(func(s *marks.Stretch) bool { return slices.Contains(s.Replicas[:], l.Replica) })
-		}
-	}
-	return nil
 }
 
 // continues reports whether saved work is this thread's. Retention may have moved a life's base since.
@@ -347,7 +318,7 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 		return nil, errPartial
 	}
 	slices.SortFunc(found, (*examine.Finding).Compare)
-	return found, nil
+	return found, t.failure
 }
 
 // find is earliest, reading more of the sweeper's findings if that is what it takes.

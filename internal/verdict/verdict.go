@@ -155,6 +155,12 @@ func (in *inquiry) run() error {
 	if err != nil {
 		return fmt.Errorf("room %q: %w", in.Room, err)
 	}
+	// The sweeper may have read a record that only one node had, and the head not.
+	if ahead := in.sweptPast(head); len(ahead) > 0 {
+		if head, err = in.src.FreshHead(in.ctx, in.Room, ahead); err != nil {
+			return err
+		}
+	}
 	if err := in.measure(head); err != nil {
 		return err
 	}
@@ -182,21 +188,24 @@ func (in *inquiry) run() error {
 }
 
 func (in *inquiry) measure(head source.Head) (err error) {
-	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query)
+	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book)
 	if err == nil {
 		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
 	}
 	return err
 }
 
-// promising reports whether the book holds findings for the compared replicas,
-// and doesn't run ahead of the head, as it may by a record not yet acknowledged.
-func (in *inquiry) promising() bool {
-	for _, log := range in.extent.logs {
-		if in.book.Anchors[log.Replica].Pos > log.End {
-			return false
+func (in *inquiry) sweptPast(head source.Head) (replicas []string) {
+	for _, log := range head.Logs {
+		if log.Tail == source.Live && in.book.Anchors[log.Replica].Pos > log.End {
+			replicas = append(replicas, log.Replica)
 		}
 	}
+	return replicas
+}
+
+// promising reports whether the book holds findings for the compared replicas.
+func (in *inquiry) promising() bool {
 	return slices.ContainsFunc(in.book.Stretches, func(s *marks.Stretch) bool {
 		return len(s.Pages) > 0 && slices.Contains(in.extent.replicas, s.Replicas[0]) && slices.Contains(in.extent.replicas, s.Replicas[1])
 	})
@@ -223,9 +232,7 @@ func (in *inquiry) judge() error {
 }
 
 func (in *inquiry) judgeFully() error {
-	if err := in.weave(); err != nil {
-		return err
-	}
+	in.weave()
 	stopLead := in.seekLead()
 	err := in.eachThread(func(t *thread) error { return t.examine(false) })
 	if stopLead(err != nil); err != nil {
