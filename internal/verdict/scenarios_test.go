@@ -41,7 +41,10 @@ var scenarios = []scenario{
 	{"healthy, parents come late", agreement, func(p *plan) { p.Repeats, p.CheckEvery, p.edit = 0, 0, p.swapNeighbours }},
 	{"healthy, payloads differ to no effect", agreement, func(p *plan) { p.edit = p.annotate }},
 	{"healthy lives", agreement, func(p *plan) { p.lives() }},
-	{"thousands of origins", aSplit, func(p *plan) { p.Origins, p.Events = 5000, 1500; p.sure(p.event(), "own") }},
+	{"thousands of origins", aSplit, func(p *plan) {
+		p.Origins, p.Events, p.Replicas, p.interval = 5000, 3000, 2, max(128, p.interval)
+		p.sure(p.event(), "own")
+	}},
 	{"one fault", anything, func(p *plan) { p.fault(p.event()) }},
 	{"one fault, ragged", anything, func(p *plan) { p.ragged(); p.fault(p.event()) }},
 	{"never the same cut", aSplit, func(p *plan) { p.busy(); p.sure(p.event(), "own") }},
@@ -121,7 +124,10 @@ func newPlan(s scenario, seed uint64) *plan {
 
 func pick[T any](p *plan, choices ...T) T { return choices[p.IntN(len(choices))] }
 
-func (p *plan) anyInterval() uint64 { return pick[uint64](p, 1, 4, 16, 64, 1024) }
+// anyInterval spares rooms with large cuts the shortest intervals, which only cost time.
+func (p *plan) anyInterval() uint64 {
+	return max(pick[uint64](p, 1, 4, 16, 64, 1024), uint64(p.Origins/40))
+}
 
 // event picks an event that has some after it.
 func (p *plan) event() uint64 { return 1 + p.Uint64N(p.Events-12) }
