@@ -102,7 +102,7 @@ func describeRecord(t *testing.T, src source.Source, replica string, pos history
 	for _, span := range spans {
 		if span.Replica == replica && span.First() <= pos && pos <= span.Last() {
 			r := span.Records[pos-span.First()]
-			return fmt.Sprint(r.AppendContent(nil), r.Time, span.ChainAt(pos), must(src.Checkpoint(t.Context(), room, replica, pos)))
+			return fmt.Sprint(string(r.AppendContent(nil)), r.Time, span.ChainAt(pos), must(src.Checkpoint(t.Context(), room, replica, pos)))
 		}
 	}
 	return fmt.Sprint(missing(err))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -96,14 +97,12 @@ func (f frames) assess(ctx context.Context, m *manifest) (*source.MissingError, 
 			return nil, err
 		}
 	}
-	lost := map[string]runs{}
+	lost := map[string]lineage.Set{}
 	for _, l := range m.Logs {
 		lost[l.Replica] = l.held()
 	}
 	shortened, err := f.salvage(ctx, func(e block.Extent) {
-		rest := lost[e.Replica]
-		rest.take(run{e.First, e.Last})
-		lost[e.Replica] = rest
+		lost[e.Replica] = lost[e.Replica].Without(lineage.Between(e.First, e.Last))
 	})
 	if err != nil {
 		return nil, err
@@ -114,7 +113,7 @@ func (f frames) assess(ctx context.Context, m *manifest) (*source.MissingError, 
 	var missing, missingBefore []source.Missing
 	for _, l := range m.Logs {
 		for _, r := range lost[l.Replica] {
-			missing = append(missing, l.missing(r.from, r.to, reason))
+			missing = append(missing, l.missing(r.From, r.To, reason))
 		}
 		missingBefore = append(missingBefore, l.log().Missing...)
 	}

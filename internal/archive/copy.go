@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -40,15 +41,24 @@ type copier struct {
 type logCopy struct {
 	*logEntry
 	start  history.ChainHash
-	wanted runs // what no fetcher has claimed yet
+	wanted lineage.Set // what no fetcher has claimed yet
 	pieces []piece
+}
+
+// take removes positions from those wanted, and returns what that removed.
+func (l *logCopy) take(positions lineage.Set) lineage.Set {
+	taken := positions.Intersect(l.wanted)
+	if len(taken) > 0 {
+		l.wanted = l.wanted.Without(taken)
+	}
+	return taken
 }
 
 func newCopier(out *writer, src source.Source, m *manifest, progress func(done, total int64)) *copier {
 	c := &copier{out: out, src: src, room: m.Room, progress: progress}
 	for _, l := range m.Logs {
 		c.logs = append(c.logs, &logCopy{logEntry: l, start: history.ChainStart(m.Room, l.Replica), wanted: l.held()})
-		c.total += l.held().size()
+		c.total += int64(l.held().Size())
 	}
 	return c
 }
@@ -61,9 +71,9 @@ func (c *copier) copyAll(ctx context.Context) error {
 	for _, l := range c.logs {
 		group, groupCtx := errgroup.WithContext(ctx)
 		group.SetLimit(fetchers)
-		for _, r := range slices.Clone(l.wanted) {
-			for from := r.from; from <= r.to && groupCtx.Err() == nil; from += share {
-				group.Go(func() error { return c.copyShare(groupCtx, l, run{from, min(from+share-1, r.to)}, fetch) })
+		for _, r := range l.wanted {
+			for from := r.From; from <= r.To && groupCtx.Err() == nil; from += share {
+				group.Go(func() error { return c.copyShare(groupCtx, l, lineage.Between(from, min(from+share-1, r.To)), fetch) })
 			}
 		}
 		if err := group.Wait(); err != nil {
@@ -73,16 +83,16 @@ func (c *copier) copyAll(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (c *copier) copyShare(ctx context.Context, l *logCopy, share run, fetch func(context.Context, source.Range) error) error {
+func (c *copier) copyShare(ctx context.Context, l *logCopy, share lineage.Set, fetch func(context.Context, source.Range) error) error {
 	for left := c.wanted(l, share); len(left) > 0; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		r := source.Range{Replica: l.Replica, From: left[0].from, To: left[0].to}
+		r := source.Range{Replica: l.Replica, From: left[0].From, To: left[0].To}
 		err := fetch(ctx, r)
 		if lack := new(source.MissingError); errors.As(err, &lack) && c.giveUp(lack.Missing) {
 			err = nil
-		} else if err == nil && c.wanted(l, share).size() == left.size() {
+		} else if err == nil && c.wanted(l, share).Size() == left.Size() {
 			err = fmt.Errorf("the source returned none of positions %d-%d of replica %q", r.From, r.To, r.Replica)
 		}
 		if err != nil {
@@ -110,8 +120,8 @@ func (c *copier) fetchBlocks(ctx context.Context, r source.Range) error {
 func (c *copier) fetchRecords(ctx context.Context, r source.Range) error {
 	var ranges []source.Range
 	for _, l := range c.logs {
-		for _, part := range c.wanted(l, run{r.From, r.To}) {
-			ranges = append(ranges, source.Range{Replica: l.Replica, From: part.from, To: part.to})
+		for _, part := range c.wanted(l, lineage.Between(r.From, r.To)) {
+			ranges = append(ranges, source.Range{Replica: l.Replica, From: part.From, To: part.To})
 		}
 	}
 	spans, err := c.src.Read(ctx, c.room, ranges)
@@ -120,7 +130,7 @@ func (c *copier) fetchRecords(ctx context.Context, r source.Range) error {
 	}
 	var parts []history.Span
 	for _, span := range spans {
-		parts = appendParts(parts, span, c.claim(span.Replica, run{span.First(), span.Last()}))
+		parts = appendParts(parts, &span, c.claim(&span))
 	}
 	return c.addSpans(parts)
 }
@@ -147,7 +157,7 @@ func (c *copier) addBlock(encoded []byte) error {
 	}
 	var parts []history.Span
 	for i, span := range spans {
-		parts = appendParts(parts, span, claims[i])
+		parts = appendParts(parts, &span, claims[i])
 	}
 	return c.addSpans(parts)
 }
@@ -198,27 +208,27 @@ func (c *copier) store(encoded []byte, b *block.Block) error {
 	return nil
 }
 
-func (c *copier) wanted(l *logCopy, r run) runs {
+func (c *copier) wanted(l *logCopy, among lineage.Set) lineage.Set {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return l.wanted.within(r)
+	return among.Intersect(l.wanted)
 }
 
-// claim returns the parts of r that the caller must now store.
-func (c *copier) claim(replica string, r run) runs {
+// claim returns the parts of a span that the caller must now store.
+func (c *copier) claim(span *history.Span) lineage.Set {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.log(replica).wanted.take(r)
+	return c.log(span.Replica).take(lineage.Between(span.First(), span.Last()))
 }
 
 // claimBlock claims under one lock, so that two fetchers never halve a block between them.
-func (c *copier) claimBlock(b *block.Block) (claims []runs, all, none bool) {
+func (c *copier) claimBlock(b *block.Block) (claims []lineage.Set, all, none bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	all, none = true, true
 	for _, e := range b.Extents {
-		claim := c.log(e.Replica).wanted.take(run{e.First, e.Last})
-		claims, all, none = append(claims, claim), all && claim.size() == int64(e.Len()), none && len(claim) == 0
+		claim := c.log(e.Replica).take(lineage.Between(e.First, e.Last))
+		claims, all, none = append(claims, claim), all && claim.Size() == uint64(e.Len()), none && len(claim) == 0
 	}
 	return claims, all, none
 }
@@ -232,13 +242,13 @@ func (c *copier) giveUp(missing []source.Missing) bool {
 		if m.Reason == source.Unavailable {
 			return false
 		}
-		l, lost := c.log(m.Replica), run{m.From, m.To}.closed()
-		for _, r := range l.wanted.take(lost) {
-			l.Missing = append(l.Missing, hole{r.from, r.to, m.Reason})
-			c.total -= r.size()
+		l, lost := c.log(m.Replica), lostPositions(m.From, m.To)
+		for _, r := range l.take(lost) {
+			l.Missing = append(l.Missing, hole{r.From, r.To, m.Reason})
+			c.total -= int64(r.To-r.From) + 1
 		}
 		// Another fetcher may have noted it first.
-		known = known || slices.ContainsFunc(l.Missing, func(h hole) bool { return h.From <= lost.to && lost.from <= h.To })
+		known = known || slices.ContainsFunc(l.Missing, func(h hole) bool { return len(lost.Intersect(lineage.Between(h.From, h.To))) > 0 })
 	}
 	return known
 }
@@ -251,36 +261,4 @@ func (c *copier) log(replica string) *logCopy {
 		}
 	}
 	return &logCopy{logEntry: new(logEntry)}
-}
-
-// appendParts appends the given parts of a span.
-func appendParts(spans []history.Span, span history.Span, parts runs) []history.Span {
-	for _, r := range parts {
-		part := span
-		if r.from > span.First() {
-			part.Gap, part.Prev, part.Records = 0, span.ChainAt(r.from-1), span.Records[r.from-span.First():]
-		}
-		if r.to < span.Last() {
-			part.Chain, part.Records = part.ChainAt(r.to), part.Records[:r.size()]
-		}
-		part.Checkpoints = slices.DeleteFunc(slices.Clone(span.Checkpoints), func(c history.Checkpoint) bool { return c.Pos < r.from || c.Pos > r.to })
-		spans = append(spans, part)
-	}
-	return spans
-}
-
-// halve splits two or more records into two lots, keeping each replica in both where it can.
-func halve(spans []history.Span) (early, late []history.Span) {
-	for _, span := range spans {
-		if len(span.Records) == 1 && len(early) > len(late) {
-			late = append(late, span)
-			continue
-		}
-		middle := span.First() + (span.Last()-span.First())/2
-		early = appendParts(early, span, runs{{span.First(), middle}})
-		if middle < span.Last() {
-			late = appendParts(late, span, runs{{middle + 1, span.Last()}})
-		}
-	}
-	return early, late
 }

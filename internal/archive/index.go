@@ -99,10 +99,10 @@ func (f *File) entries(l *logEntry, page indexPage) ([]indexEntry, error) {
 	return entries, l.refusal(page, err)
 }
 
-// overlapping returns the entries, or pages, that reach into r.
-func overlapping(entries []indexEntry, r run) []indexEntry {
-	first, _ := slices.BinarySearchFunc(entries, r.from, func(e indexEntry, pos history.Pos) int { return cmp.Compare(e.Last, pos) })
+// overlapping returns the entries, or pages, that reach into an inclusive range.
+func overlapping(entries []indexEntry, from, to history.Pos) []indexEntry {
+	first, _ := slices.BinarySearchFunc(entries, from, func(e indexEntry, pos history.Pos) int { return cmp.Compare(e.Last, pos) })
 	entries = entries[first:]
-	end, _ := slices.BinarySearchFunc(entries, r.to+1, func(e indexEntry, pos history.Pos) int { return cmp.Compare(e.First, pos) })
+	end, _ := slices.BinarySearchFunc(entries, min(to, history.MaxPos)+1, func(e indexEntry, pos history.Pos) int { return cmp.Compare(e.First, pos) })
 	return entries[:end]
 }

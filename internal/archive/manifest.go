@@ -1,11 +1,13 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -70,15 +72,17 @@ func (l *logEntry) missing(from, to history.Pos, reason source.Reason) source.Mi
 }
 
 // held returns the positions that the log should have records for.
-func (l *logEntry) held() runs {
-	var held runs
-	if l.Expired < l.End {
-		held = runs{{l.Expired + 1, l.End}}
-	}
+func (l *logEntry) held() lineage.Set {
+	held := lineage.Between(l.Expired+1, l.End)
 	for _, h := range l.Missing {
-		held.take(run{h.From, h.To}.closed())
+		held = held.Without(lostPositions(h.From, h.To))
 	}
 	return held
+}
+
+// lostPositions is a missing range as a set. It has no end if to is zero.
+func lostPositions(from, to history.Pos) lineage.Set {
+	return lineage.Between(from, cmp.Or(to, history.MaxPos))
 }
 
 func (m *manifest) head() source.Head {

@@ -8,6 +8,9 @@ import (
 	"sort"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -26,14 +29,14 @@ type storedMark struct {
 	Value   []byte `json:"value"`
 }
 
-func writeMarks(w *writer, marks []source.Mark) ([]markPage, error) {
-	marks = slices.DeleteFunc(slices.Clone(marks), func(m source.Mark) bool { return len(m.Value) == 0 })
-	slices.SortFunc(marks, func(a, b source.Mark) int { return strings.Compare(a.Key, b.Key) })
+func writeMarks(w *writer, all []source.Mark) ([]markPage, error) {
+	rest := slices.DeleteFunc(slices.Clone(all), func(m source.Mark) bool { return len(m.Value) == 0 })
+	slices.SortFunc(rest, func(a, b source.Mark) int { return strings.Compare(a.Key, b.Key) })
 	var pages []markPage
-	for len(marks) > 0 {
+	for len(rest) > 0 {
 		var stored []storedMark
-		for size := 0; len(marks) > 0 && size < markPageBytes; marks = marks[1:] {
-			m := marks[0]
+		for size := 0; len(rest) > 0 && size < markPageBytes; rest = rest[1:] {
+			m := rest[0]
 			stored, size = append(stored, storedMark{[]byte(m.Key), m.Version, m.Value}), size+len(m.Key)+len(m.Value)
 		}
 		body, err := json.Marshal(stored)
@@ -73,4 +76,37 @@ func (f *File) Mark(_ context.Context, room, key string, atLeast uint64) (source
 		}
 	}
 	return source.Mark{}, err
+}
+
+// CollectMarks fetches the sweeper's work on a room, for a Plan. Call it before
+// asking for the plan's Head, or the marks may rest on records that the file lacks.
+func CollectMarks(ctx context.Context, src source.Source, room string) ([]source.Mark, error) {
+	// The sweeper moves on, so the book must be the very one that listed the rest.
+	book := &lastMark{Source: src}
+	refs, err := marks.Keys(ctx, book, room)
+	if err != nil || len(refs) == 0 {
+		return nil, err
+	}
+	collected := make([]source.Mark, len(refs))
+	collected[0] = book.mark
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchers)
+	for i, ref := range refs[1:] {
+		group.Go(func() (err error) {
+			collected[i+1], err = src.Mark(ctx, room, ref.Key, ref.Version)
+			return err
+		})
+	}
+	return collected, group.Wait()
+}
+
+// lastMark remembers the last mark that was read through it.
+type lastMark struct {
+	source.Source
+	mark source.Mark
+}
+
+func (s *lastMark) Mark(ctx context.Context, room, key string, atLeast uint64) (_ source.Mark, err error) {
+	s.mark, err = s.Source.Mark(ctx, room, key, atLeast)
+	return s.mark, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -51,7 +52,7 @@ func (p *Plan) outline(ctx context.Context, src source.Source) (*manifest, error
 func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log, ranges []source.Range) (*logEntry, error) {
 	l := &logEntry{Replica: log.Replica, Chain: log.Chain, Time: log.Time, Tail: tailNames[log.Tail]}
 	slices.SortFunc(ranges, func(a, b source.Range) int { return cmp.Compare(a.From, b.From) })
-	var kept runs
+	var kept lineage.Set
 	keepsTail := false
 	for i, r := range ranges {
 		keepsTail = keepsTail || r.To > log.End || r.To == log.End && log.Tail == source.Closed
@@ -63,9 +64,9 @@ func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log
 				return nil, err
 			}
 		}
+		kept = kept.Union(lineage.Between(base.Pos+1, to))
 		if i > 0 && base.Pos <= l.End {
 			l.End = max(l.End, to)
-			kept[len(kept)-1].to = l.End
 			continue
 		}
 		if i == 0 {
@@ -77,7 +78,7 @@ func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log
 			encoded, _ := base.AppendBinary(nil)
 			l.Bases, l.bases = append(l.Bases, encoded), append(l.bases, base)
 		}
-		l.End, kept = to, append(kept, run{base.Pos + 1, to})
+		l.End = to
 	}
 	if !keepsTail {
 		l.Tail = tailNames[source.Excerpt]
@@ -87,12 +88,12 @@ func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log
 			l.Missing = append(l.Missing, hole{m.From, 0, m.Reason})
 			continue
 		}
-		for _, r := range kept.within(run{m.From, m.To}.closed()) {
-			l.Missing = append(l.Missing, hole{r.from, r.to, m.Reason})
+		for _, r := range kept.Intersect(lostPositions(m.From, m.To)) {
+			l.Missing = append(l.Missing, hole{r.From, r.To, m.Reason})
 		}
 	}
 	for _, pos := range log.Restores {
-		if len(kept.within(run{pos, pos})) > 0 {
+		if kept.Has(pos) {
 			l.Restores = append(l.Restores, pos)
 		}
 	}

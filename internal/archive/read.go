@@ -72,7 +72,7 @@ func (f *File) Checkpoint(_ context.Context, room, replica string, pos history.P
 			base = c
 		}
 	}
-	page, found := lastWithCheckpoint(l.Pages, run{base.Pos + 1, pos})
+	page, found := lastWithCheckpoint(l.Pages, base.Pos+1, pos)
 	if !found {
 		return base, nil
 	}
@@ -80,7 +80,7 @@ func (f *File) Checkpoint(_ context.Context, room, replica string, pos history.P
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
-	e, found := lastWithCheckpoint(entries, run{base.Pos + 1, pos})
+	e, found := lastWithCheckpoint(entries, base.Pos+1, pos)
 	if !found {
 		return base, nil
 	}
@@ -88,11 +88,10 @@ func (f *File) Checkpoint(_ context.Context, room, replica string, pos history.P
 	return c, l.refusal(e, err)
 }
 
-// lastWithCheckpoint returns the last entry that reaches into r and has a checkpoint at or before r's end.
-func lastWithCheckpoint(entries []indexEntry, r run) (indexEntry, bool) {
-	r.to = min(r.to, history.MaxPos)
-	for _, e := range slices.Backward(overlapping(entries, r)) {
-		if e.Checkpoint != 0 && e.Checkpoint <= r.to {
+// lastWithCheckpoint returns the last entry that reaches into a range and has a checkpoint no later than its end.
+func lastWithCheckpoint(entries []indexEntry, from, to history.Pos) (indexEntry, bool) {
+	for _, e := range slices.Backward(overlapping(entries, from, to)) {
+		if e.Checkpoint != 0 && e.Checkpoint <= to {
 			return e, true
 		}
 	}
@@ -178,12 +177,12 @@ func (f *File) walk(ctx context.Context, room string, r source.Range, visit func
 	if err != nil || r.From > r.To {
 		return err
 	}
-	for _, page := range overlapping(l.Pages, run{r.From, r.To}) {
+	for _, page := range overlapping(l.Pages, r.From, r.To) {
 		entries, err := f.entries(l, page)
 		if err != nil {
 			return err
 		}
-		for _, e := range overlapping(entries, run{r.From, r.To}) {
+		for _, e := range overlapping(entries, r.From, r.To) {
 			if err := ctx.Err(); err != nil {
 				return err
 			}

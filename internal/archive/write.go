@@ -100,7 +100,7 @@ func (w *writer) writeAll(ctx context.Context, src source.Source, m *manifest, p
 		if err := l.finish(w); err != nil {
 			return 0, err
 		}
-		records += l.held().size()
+		records += int64(l.held().Size())
 	}
 	if m.Marks, err = writeMarks(w, plan.Marks); err != nil {
 		return 0, err

@@ -71,6 +71,9 @@ func planExport(ctx context.Context, src source.Source, room string, since, unti
 	if err != nil {
 		return plan, fmt.Errorf("room %q: %w", room, err)
 	}
+	if plan.Marks, err = archive.CollectMarks(ctx, src, room); err != nil {
+		return plan, err
+	}
 	var replicas []string
 	for _, log := range head.Logs {
 		replicas = append(replicas, log.Replica)
