@@ -10,8 +10,12 @@ import (
 	"example.com/splitpoint/internal/spool"
 )
 
-// readBytes is how much is copied out of the spool at a time: little enough to stay in the cache.
-const readBytes = 32 << 10
+const (
+	// readBytes is how much is copied out of the spool at a time: little enough to stay in the cache.
+	readBytes = 32 << 10
+	// checkpointBytes is about the size of a checkpoint without its cut.
+	checkpointBytes = 40
+)
 
 // batch turns spooled entries into runs, for one shipment. It has at most one
 // run for each log, and keeps its memory from one use to the next.
@@ -91,11 +95,11 @@ func (b *batch) decode(pos history.Pos, e *entry) (content []byte, err error) {
 // its chain. It stops before a jump, and before a position that was given already.
 func (b *batch) add(w *writer, maxBytes int) (added bool) {
 	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
-	first, start := len(b.contents), len(b.bytes)
+	first, size := len(b.contents), 0
 	interval := w.log.recorder.options.CheckpointInterval
 	b.scan(w, func(pos history.Pos, e *entry) bool {
 		begun := len(b.contents) > first
-		if pos <= w.progress.Pos || (begun && (pos != w.progress.Pos+1 || len(b.bytes)-start >= maxBytes)) {
+		if pos <= w.progress.Pos || (begun && (pos != w.progress.Pos+1 || size >= maxBytes)) {
 			w.repeats = pos <= w.progress.Pos
 			return false
 		}
@@ -109,8 +113,10 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 		}
 		_, _ = w.progress.Advance(&b.record) // it fails only on a cut, which decode has read
 		if w.progress.CheckpointDue(&b.record, interval) {
-			run.Checkpoints = append(run.Checkpoints, w.progress.Checkpoint(history.ChainHash{}))
+			checkpoint := w.progress.Checkpoint(history.ChainHash{})
+			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+checkpointBytes+len(checkpoint.Cut)
 		}
+		size += len(content)
 		b.contents, b.times = append(b.contents, content), append(b.times, b.record.Time)
 		return true
 	})
@@ -120,7 +126,7 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs = append(b.runs, run)
-	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: len(b.bytes) - start})
+	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: size})
 	return true
 }
 

@@ -18,8 +18,7 @@ import (
 // An entry's position is its number plus the run's offset. Its stamp is in Unix
 // milliseconds, and its content is as history.Record.AppendContent writes it.
 const (
-	wordLast    = iota // the highest number accepted
-	wordCovered        // the highest number that is saved or declared lost
+	wordLost    = iota // the highest number whose record was not kept, until that is declared
 	wordCounted        // 1 if numbers count the run's records
 	wordOffset         // 1 plus the offset of counted numbers, or 0 until that is known
 	wordEpoch          // the epoch that was granted, or 0

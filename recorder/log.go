@@ -25,24 +25,26 @@ const (
 // Log is one replica's history of one room. It is safe for concurrent use, but
 // its records must be appended in the order in which they were applied.
 type Log struct {
+	// What Append touches comes first: among many logs, its cost is cache misses.
 	recorder *Recorder
-	id       protocol.LogID
-	saved    atomic.Uint64
-	writer   writer // the pump's
-
-	mu sync.Mutex
+	mu       sync.Mutex   // guards the fields down to lost
+	queue    *spool.Queue // nil once the pump has finished with the log
+	err      error        // why the log takes no more records
+	dirty    bool         // the pump has been told of news, and has not yet looked
 	intake
-	queue *spool.Queue // nil once the pump has finished with the log
-	dirty bool         // the pump has been told of news, and has not yet looked
-	err   error        // why the log takes no more records
+	lost uint64 // as wordLost
+
+	id     protocol.LogID
+	saved  atomic.Uint64
+	writer writer // the pump's
 }
 
 // intake is what the host has given a log.
 type intake struct {
 	last    uint64 // the highest number accepted, whether its record was kept or lost
 	counted bool   // numbers count this run's records; otherwise they are positions
-	members []string
 	ending  ending
+	members []string
 }
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
@@ -149,11 +151,17 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 	}
 	if err != nil {
 		l.recorder.lost.Add(1)
+		l.noteLost(max(l.lost, number))
 	}
 	l.last = max(l.last, number)
-	l.queue.SetWord(wordLast, l.last)
 	l.touch()
 	return err
+}
+
+// noteLost needs l.mu.
+func (l *Log) noteLost(number uint64) {
+	l.lost = number
+	l.queue.SetWord(wordLost, number)
 }
 
 // touch tells the pump that the log has news. It needs l.mu.
@@ -187,7 +195,7 @@ func (l *Log) announce(members []string) error {
 // Close says that the replica applies no more events here. It doesn't wait: the
 // log is closed once its records are saved, which Recorder.Flush waits for.
 func (l *Log) Close() error {
-	l.recorder.forget(l)
+	defer l.recorder.forget(l)
 	return l.end(closed)
 }
 

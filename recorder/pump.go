@@ -195,7 +195,7 @@ func (p *pump) fail(w *writer, err *Error) {
 	p.recorder.forget(l)
 	l.mu.Lock()
 	l.err, l.intake = err, intake{ending: left}
-	l.queue.SetWord(wordLast, 0)
+	l.noteLost(0)
 	l.queue.SetWord(wordClosed, 0)
 	end := l.queue.End()
 	l.mu.Unlock()

@@ -36,7 +36,7 @@ import (
 // Defaults of Options.
 const (
 	DefaultSpoolBytes    = 1 << 30
-	DefaultFlushInterval = 50 * time.Millisecond
+	DefaultFlushInterval = 75 * time.Millisecond
 )
 
 // Options configure a Recorder. Only Cluster is required.

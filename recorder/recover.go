@@ -49,17 +49,17 @@ func (p *pump) recover() {
 }
 
 // revive returns a dead recorder's run, or nil if that left nothing undone.
-func (p *pump) revive(q *spool.Queue) *writer {
-	if q.Start() == q.End() && q.Word(wordLast) <= q.Word(wordCovered) && q.Word(wordClosed) == 0 {
+func (p *pump) revive(q spool.Leftover) *writer {
+	if q.Start() == q.End() && q.Word(wordLost) == 0 && q.Word(wordClosed) == 0 {
 		q.Remove()
 		return nil
 	}
-	id, members := readLabel(q.Label())
-	l := newLog(p.recorder, id, q)
-	// The last entry may have been written, and its number not yet noted.
-	l.intake = intake{last: max(q.Word(wordLast), 1), counted: q.Word(wordCounted) == 1, members: members, ending: left}
-	if q.Start() == q.End() {
-		l.last = q.Word(wordLast)
+	id, members := readLabel(q.Label)
+	l := newLog(p.recorder, id, q.Queue)
+	l.lost = q.Word(wordLost)
+	l.intake = intake{last: l.lost, counted: q.Word(wordCounted) == 1, members: members, ending: left}
+	if q.Newest != nil {
+		l.last = max(l.last, readEntry(q.Newest).number)
 	}
 	if q.Word(wordClosed) == 1 {
 		l.ending = closed

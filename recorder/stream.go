@@ -11,7 +11,7 @@ import (
 const (
 	// streamBytes is shared by the runs that all streams are making at one time.
 	streamBytes = 16 << 20
-	maxRunBytes = 8 << 20
+	maxRunBytes = 6 << 20 // even of the smallest records, fewer than pack.MaxRecords
 	// streamTurn is how many runs or comparisons a stream makes before other
 	// logs get a chance at its place.
 	streamTurn = 64

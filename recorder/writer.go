@@ -126,8 +126,8 @@ func (w *writer) cover(pos history.Pos, offset uint64) {
 	defer l.mu.Unlock()
 	l.queue.Release(offset)
 	w.end, w.released = max(w.end, pos), l.queue.Start()
-	if w.placed {
-		l.queue.SetWord(wordCovered, uint64(w.end)-min(w.offset, uint64(w.end)))
+	if l.lost > 0 && w.placed && w.position(l.lost) <= w.end {
+		l.noteLost(0)
 	}
 }
 

@@ -20,7 +20,14 @@ import (
 // first. They can be read, released and removed, but take no new entries.
 type Orphan struct {
 	*Spool
-	Queues []*Queue
+	Queues []Leftover
+}
+
+// Leftover is an orphan's queue.
+type Leftover struct {
+	*Queue
+	Label  []byte
+	Newest []byte // its last entry, if it has any
 }
 
 // Adopt opens the spools in dir that are for the destination and have no owner,
@@ -79,7 +86,7 @@ func open(path, destination string) (_ *Spool, err error) {
 }
 
 // recover finds the queues from their pages' headers.
-func (s *Spool) recover() (queues []*Queue) {
+func (s *Spool) recover() (queues []Leftover) {
 	type place struct{ stream, index uint64 }
 	places := map[place]uint32{}
 	var ids []uint64
@@ -99,12 +106,13 @@ func (s *Spool) recover() (queues []*Queue) {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		q := s.queue(id)
-		if q.label = gather(&q.head, wordBytes); q.label == nil {
+		q := Leftover{Queue: s.queue(id)}
+		if q.Label = gather(&q.head, wordBytes); q.Label == nil {
 			continue // its owner died while making it
 		}
-		if q.words = q.head.at(0)[:wordBytes]; q.Start() < 1<<62 {
-			gather(&q.body, q.Start())
+		q.words = q.head.at(0)[:wordBytes]
+		if q.start = binary.LittleEndian.Uint64(q.words); q.start < 1<<62 {
+			q.Newest = gather(&q.body, q.Start())
 			queues = append(queues, q)
 		}
 	}

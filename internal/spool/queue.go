@@ -13,9 +13,10 @@ const wordBytes = 8 * (1 + Words)
 // Queue is a sequence of entries, with a label and a few numbers. One queue is
 // not safe for concurrent use, but different queues of a spool are independent.
 type Queue struct {
-	head, body stream
-	words      []byte
-	label      []byte // only after Adopt
+	body  stream
+	start uint64 // as in words, which are seldom in the cache
+	head  stream
+	words []byte
 }
 
 // NewQueue starts an empty queue. It fails only if the disk is full.
@@ -46,9 +47,6 @@ func (s *Spool) count(queues int) {
 // SetLabel replaces the label.
 func (q *Queue) SetLabel(label []byte) error { return q.head.appendFrame(label) }
 
-// Label returns the label that an adopted queue was left with.
-func (q *Queue) Label() []byte { return q.label }
-
 // Word returns one of the user's numbers, which start at zero.
 func (q *Queue) Word(i int) uint64 { return binary.LittleEndian.Uint64(q.words[8+8*i:]) }
 
@@ -56,7 +54,7 @@ func (q *Queue) Word(i int) uint64 { return binary.LittleEndian.Uint64(q.words[8
 func (q *Queue) SetWord(i int, n uint64) { binary.LittleEndian.PutUint64(q.words[8+8*i:], n) }
 
 // Start is the offset of the oldest entry.
-func (q *Queue) Start() uint64 { return binary.LittleEndian.Uint64(q.words) }
+func (q *Queue) Start() uint64 { return q.start }
 
 // End is the offset after the newest entry.
 func (q *Queue) End() uint64 { return q.body.end }
@@ -115,6 +113,7 @@ func (q *Queue) Release(offset uint64) {
 		offset = q.body.capacity()
 		q.body.end = offset
 	}
+	q.start = offset
 	binary.LittleEndian.PutUint64(q.words, offset)
 	q.body.spool.shrink(&q.body, int(offset/pagePayload-q.body.first))
 }

@@ -68,8 +68,8 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 			t.Fatalf("seed %d: %d queues, want %d", seed, len(orphan.Queues), len(queues))
 		}
 		for i, q := range orphan.Queues {
-			got, _ := contents(q)
-			if want := queues[i]; string(q.Label()) != labels[want] || q.Word(Words-1) != uint64(len(labels[want])) || !slices.EqualFunc(got, entries[want], bytes.Equal) {
+			got, _ := contents(q.Queue)
+			if want := queues[i]; string(q.Label) != labels[want] || q.Word(Words-1) != uint64(len(labels[want])) || !slices.EqualFunc(got, entries[want], bytes.Equal) {
 				t.Errorf("seed %d: queue %d differs", seed, i)
 			}
 			q.Remove()
@@ -116,7 +116,7 @@ func FuzzAdopt(f *testing.F) {
 		orphans, _ := Adopt(dir, "here")
 		for _, orphan := range orphans {
 			for _, q := range orphan.Queues {
-				got, _ := contents(q)
+				got, _ := contents(q.Queue)
 				for i := range got {
 					if !bytes.Equal(got[i], entry(int(got[0][0])+i)) {
 						t.Errorf("entry %d is %v", i, got[i])

@@ -88,7 +88,7 @@ func (s *Shipment) plan() map[string][]place {
 			if state == unsent && h.takesPacks(now) {
 				plan[node], state = append(plan[node], place{run, i}), sent
 			}
-			if state == synced || (state == sent && !h.stalled(now)) {
+			if state == synced || (state == sent && !s.link.stalled(h, now)) {
 				likely++
 			}
 		}
@@ -165,9 +165,9 @@ func (s *Shipment) send(node string, places []place, answers chan<- answer, over
 	}
 	l, body, a := s.link, s.pack(places), answer{m: s.m, places: places}
 	l.mu.Lock()
-	h := l.health(node)
+	h, sentAt := l.health(node), time.Now()
 	if h.owedBytes == 0 {
-		h.heardAt = time.Now()
+		h.heardAt = sentAt
 	}
 	h.owedBytes += len(body)
 	l.mu.Unlock()
@@ -176,6 +176,7 @@ func (s *Shipment) send(node string, places []place, answers chan<- answer, over
 		l.mu.Lock()
 		if h.owedBytes -= len(body); a.err == nil {
 			h.heardAt = time.Now()
+			l.latency += (h.heardAt.Sub(sentAt) - l.latency) / 8
 		} else {
 			h.failedAt = time.Now()
 		}

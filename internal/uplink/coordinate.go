@@ -99,7 +99,7 @@ func (l *Link) coordinators(room string) []cluster.Node {
 	var good, doubtful []cluster.Node
 	for i := range candidates {
 		node := candidates[(i+l.turn)%len(candidates)]
-		if h := l.health(node.Name); h.answering && !h.stalled(time.Now()) {
+		if h := l.health(node.Name); h.answering && !l.stalled(h, time.Now()) {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)

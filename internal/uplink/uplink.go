@@ -68,8 +68,9 @@ func (s singleNode) Call(ctx context.Context, _ string, method wire.Method, body
 const (
 	// RetryDelay is the pause before a call that failed is made again.
 	RetryDelay = 50 * time.Millisecond
-	// A node that owes answers and has given none for stallTime is not counted on.
-	stallTime = time.Second
+	// A node that owes answers and has given none for a while is not counted on.
+	// The while grows when all nodes are slow: more copies would only add load.
+	minStall, maxStall = time.Second, 4 * time.Second
 	// maxOwedBytes bounds the packs that a slow node has not answered. It
 	// misses the packs beyond that, and repair brings them.
 	maxOwedBytes = 32 << 20
@@ -85,7 +86,8 @@ type Link struct {
 	mu      sync.Mutex
 	nodes   map[string]*health
 	trouble error
-	turn    int // moves on whenever a coordinator can't finish
+	latency time.Duration // a running mean, of packs
+	turn    int           // moves on whenever a coordinator can't finish
 }
 
 // health is what recent calls say about a node.
@@ -96,8 +98,9 @@ type health struct {
 	answering bool // its last call of any kind succeeded in time
 }
 
-func (h *health) stalled(now time.Time) bool {
-	return h.owedBytes > 0 && now.Sub(h.heardAt) > stallTime
+// stalled needs l.mu.
+func (l *Link) stalled(h *health, now time.Time) bool {
+	return h.owedBytes > 0 && now.Sub(h.heardAt) > min(max(3*l.latency, minStall), maxStall)
 }
 
 func (h *health) takesPacks(now time.Time) bool {
@@ -120,7 +123,7 @@ func (l *Link) Trouble() error {
 // Linger gives nodes a moment to take the last copies of packs that are saved
 // already, which spares them a repair.
 func (l *Link) Linger(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stallTime/2)
+	ctx, cancel := context.WithTimeout(ctx, minStall/2)
 	defer cancel()
 	for l.owed() && Sleep(ctx, time.Millisecond) {
 	}
@@ -130,7 +133,7 @@ func (l *Link) owed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range l.nodes {
-		if h.owedBytes > 0 && h.answering && !h.stalled(time.Now()) {
+		if h.owedBytes > 0 && h.answering && !l.stalled(h, time.Now()) {
 			return true
 		}
 	}
