@@ -67,26 +67,44 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 
 // Open fences the logs' earlier writers, and finds where each log stands.
 func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protocol.OpenReply, error) {
-	claims := make([]protocol.LogClaim, len(request.Logs))
-	for i, o := range request.Logs {
-		claims[i] = protocol.LogClaim{Log: o.Log, Claim: protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members}}
-	}
-	results, err := c.putClaims(ctx, claims, whole, majority)
-	if err != nil {
-		return protocol.OpenReply{}, err
-	}
-	if err := c.noteUnfenced(ctx, claims, results); err != nil {
-		return protocol.OpenReply{}, err
-	}
-	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(claims))}
+	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
 	readers.SetLimit(tailReaders)
+	for i, o := range request.Logs {
+		if o.Meek {
+			readers.Go(func() error {
+				reply.Logs[i].Outcome = c.yieldToLive(ctx, request.Session, o.Log)
+				return ctx.Err()
+			})
+		}
+	}
+	if err := readers.Wait(); err != nil {
+		return reply, err
+	}
+	var claims []protocol.LogClaim
+	var answers []*protocol.Opened
+	for i, o := range request.Logs {
+		if reply.Logs[i].Outcome.Done() {
+			claim := protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members}
+			claims, answers = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim}), append(answers, &reply.Logs[i])
+		}
+	}
+	results, err := c.putClaims(ctx, claims, whole, majority)
+	if err == nil {
+		err = c.noteUnfenced(ctx, claims, results)
+	}
+	if err != nil {
+		return reply, err
+	}
 	for i, r := range results {
-		opened := &reply.Logs[i]
+		opened := answers[i]
 		if opened.Outcome = r.Outcome; !r.Done() {
 			continue
 		}
 		log := r.view.logs[0]
+		if before := len(log.Runs) - 2; before >= 0 {
+			opened.Closed = log.Runs[before].Closed && !log.Runs[before].Sealed
+		}
 		if opened.Base, opened.End = log.Tip, log.End; log.Tip.Pos == 0 {
 			continue
 		}
@@ -101,6 +119,22 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 		})
 	}
 	return reply, readers.Wait()
+}
+
+// yieldToLive is Done unless another session holds the log and is alive.
+func (c *Client) yieldToLive(ctx context.Context, session protocol.Session, id protocol.LogID) protocol.Outcome {
+	v, err := c.look(ctx, id.Room, whole)
+	if errors.Is(err, source.ErrNoRoom) {
+		return protocol.Outcome{}
+	} else if err != nil {
+		return protocol.Outcome{Retry: err.Error()}
+	}
+	if log := lineage.Find(v.logs, id.Replica); log != nil {
+		if run := log.Newest(); run.Session != session && !run.Closed && v.live[run.Session] {
+			return protocol.Outcome{Later: run.Epoch}
+		}
+	}
+	return protocol.Outcome{}
 }
 
 // noteUnfenced records which runs begin while an earlier writer might still save.

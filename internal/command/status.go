@@ -13,8 +13,8 @@ import (
 	"example.com/splitpoint/internal/render"
 )
 
-// statusMaxLag is twice the longest pause between two rounds of repair.
-const statusMaxLag = 30 * time.Second
+// statusMaxLag allows for two slow rounds of repair, and the pause between them.
+const statusMaxLag = time.Minute
 
 func newStatus(app *App) *cobra.Command {
 	var wait, asJSON bool

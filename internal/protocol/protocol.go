@@ -23,7 +23,7 @@
 //     a call is harmless. If the answer is Later, try NextEpoch(Later).
 //  3. If the Tail is not empty, Declare it as the run's Base before appending,
 //     and before reporting any position as saved. A run has one Base for ever.
-//  4. Positions up to the Base that are given again go to Compare, not Append.
+//  4. Saved positions that are given again go to Compare, not Append.
 //  5. Append each pack to the room's homes, and to further candidates while
 //     fewer than two homes answer. Send a node a span only if each earlier
 //     record of the run is saved, or that node has acknowledged it. So a hole

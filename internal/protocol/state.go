@@ -29,8 +29,8 @@ func (c Claim) Merge(other Claim) Claim {
 	if slices.Compare(other.Session[:], c.Session[:]) > 0 {
 		c.Session = other.Session
 	}
-	if slices.Compare(other.Members, c.Members) > 0 {
-		c.Members = other.Members
+	if len(other.Members) > 0 {
+		c.Members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Members, other.Members))))
 	}
 	// A run that is opened again finds its own records, which are no base for it.
 	if other.Base.Epoch < c.Epoch && other.Base.Pos > c.Base.Pos {

@@ -58,6 +58,8 @@ type Opening struct {
 	Log     LogID
 	Epoch   uint64
 	Members []string // the room's replicas, if the recorder knows them
+	// Meek asks for Later, at any epoch, if another session holds the log and is alive.
+	Meek bool
 }
 
 // OpenReply answers for each log, in order.
@@ -86,6 +88,8 @@ type Opened struct {
 	// End is Tail.Pos, or more if the positions between were declared lost. The
 	// next span's Gap counts from Tail.Pos all the same.
 	End history.Pos
+	// Closed says that the run before this one was closed by its own writer.
+	Closed bool
 }
 
 // Base is the record after which a run begins.
@@ -121,8 +125,8 @@ func DigestOf(content []byte) Digest {
 	return Digest(sum[:16])
 }
 
-// CompareRequest asks whether records at consecutive positions, none of them
-// past the run's Base, are those that were saved.
+// CompareRequest asks whether records at consecutive positions, all of them
+// saved already, are those that were saved.
 type CompareRequest struct {
 	Log     LogID
 	From    history.Pos
