@@ -191,16 +191,24 @@ func (p *pair) differedInRange() bool {
 			continue
 		}
 		for i := len(matches) - 1; i > 0; i-- {
-			if matches[i].differs() == yes {
+			burst := p.burst(key, i)
+			if matches[i].differs() == yes && (p.allRecorded(burst) || p.final() && i == len(matches)-1) {
 				return true
 			}
-			burst := p.burst(key, i)
 			if slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] }) {
 				break
 			}
 		}
 	}
 	return false
+}
+
+// allRecorded reports whether a burst lies in the sides' own logs, with nothing from a peer's snapshot.
+func (p *pair) allRecorded(burst [2][]*touch) bool {
+	inherited := func(side int) bool {
+		return slices.ContainsFunc(burst[side], func(t *touch) bool { return !p.recorded(side, t.step) })
+	}
+	return len(burst[0]) > 0 && !inherited(0) && !inherited(1)
 }
 
 func (p *pair) bothMeddle(key string) bool {

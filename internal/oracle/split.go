@@ -226,10 +226,8 @@ func (p *pair) orderDuties() (duties [][]*split) {
 			}
 			before, burst := p.matches[key][i-1], p.burst(key, i)
 			anew := equalIn(differingFields(after.values[0], after.values[1]), before.values[0], before.values[1])
-			outside := func(side int) bool {
-				return slices.ContainsFunc(burst[side], func(t *touch) bool { return p.base.events[t.ID] || !p.recorded(side, t.step) })
-			}
-			if anew && p.faults(key, i) == 0 && !outside(0) && !outside(1) {
+			early := slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] })
+			if anew && !early && p.faults(key, i) == 0 && p.allRecorded(burst) {
 				if splits := p.orderSplits(key, i); len(splits) > 0 {
 					duties = append(duties, splits)
 				}
@@ -275,7 +273,7 @@ func (s *split) healed() answer {
 			})
 		}
 		switch {
-		case equal || !stays && !masked:
+		case !stays && !masked, equal && p.end.holds(s.side, s.step) == yes:
 		case erased || !end.known || p.end.holds(s.side, s.step) != yes:
 			healed = min(healed, maybe)
 		default:
