@@ -75,7 +75,7 @@ func (r *round) open(w *writer, n *news) bool {
 		w.epoch = protocol.NextEpoch(0)
 	}
 	session := bit(w.unvouched())
-	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members}
+	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && w.next == nil}
 	return r.openings[session].add(r.pump, w, opening, func() { r.sendOpenings(session) })
 }
 
@@ -123,7 +123,7 @@ func (w *writer) begin(opened *protocol.Opened) (err error) {
 	}
 	w.log.remember(wordEpoch, w.epoch)
 	w.meek = false
-	w.base, w.chain, w.end = opened.Base, opened.Tail.Chain, opened.End
+	w.base, w.chain, w.end, w.wasClosed = opened.Base, opened.Tail.Chain, opened.End, opened.Closed
 	if w.phase = unbased; opened.Tail.Pos == 0 {
 		w.phase, w.chain = writing, history.ChainStart(w.log.id.Room, w.log.id.Replica)
 	}

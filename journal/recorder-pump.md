@@ -1,0 +1,68 @@
+# From the spool to the nodes
+
+## The problem
+
+One recorder has to serve 750 logs that each get a record every few hundred milliseconds, and also one
+log that gets a million a second. A node may be sent a record only once the log's earlier ones are
+saved, so that a hole on a node is always of saved records. Figures are from a shared 32-core machine
+at a load average of 15 to 80.
+
+## Rounds for the many, streams for the few
+
+A goroutine for each busy log would read best, but in a round most logs have one record, and a
+`record` process may hold 300,000 logs. So one goroutine takes the logs that have news through their next
+step, in rounds, and packs them together. A log with a backlog of 256 KiB, or with repeats to compare,
+gets a stream: a goroutine of its own, so that it delays nobody.
+
+A stream has one run on the wire at a time, which keeps the rule above trivially true. Throughput then
+comes from large runs (up to 6 MiB), and from overlapping the rest:
+
+| One hot log, against a node that answers at once | Canonical records/s | Raw events/s |
+| --- | --- | --- |
+| Read, chain and compress on one goroutine | 800,000 | 460,000 |
+| Chaining and compression as a second stage | 1,280,000 | 740,000 |
+| And the spool read without its lock | 1,860,000 | 890,000 |
+
+Raw events pay for canonical JSON in the first stage. `AppendRecord` skips that for records that are
+canonical already, which is what `record` and the load generators have.
+
+Packs are made for each node, not for each set of homes. With 50 nodes nearly every room has a
+set of its own, which would mean three calls for each log; this way a round makes at most one call a node.
+Nodes that get the same runs share one compressed pack, so three nodes cost one compression.
+
+## The flush interval
+
+`splitpoint bench load --small --rate 125000 --rooms 6000 --senders 40 --duration 5s --flush F`, one run
+each, at an early commit of the store:
+
+| Interval | Acknowledgement p50 / p99, ms | Nodes, CPU-s per million | Senders and generator |
+| --- | --- | --- | --- |
+| 25 ms | 21 / 59 | 20.9 | 17.9 |
+| 50 ms | 35 / 65 | 17.3 | 14.7 |
+| 100 ms | 62 / 116 | 15.3 | 12.5 |
+| 200 ms | 113 / 211 | 10.2 | 10.0 |
+
+We expected cost to fall with the number of packs. It falls far less, because most runs stay one record
+long and the cost is in the run. The target is a p99 of 150 ms, which 100 ms meets with little room for a
+busy disk, so the default is 75 ms. The interval is a least distance between batches and not a delay:
+after a quiet spell a record leaves at once.
+
+## Vouching
+
+A vouch is for the whole session, so an idle log costs nothing. When a node issues a token, the pump
+notes where each log with work left stands, and echoes the token once all have got there.
+
+The price is that one log which can't be saved makes all its recorder's logs `unflushed`. That errs
+towards refusal. The reverse case needed care: a log that has failed on a conflict drops its later
+records while the session goes on vouching, and would pass for a replica that is merely behind. So a failed
+log is opened once more, under a session that never vouches.
+
+## When to close
+
+Closing a log says that it is complete. `record` therefore doesn't close after a bad line or a signal,
+since the replica has applied something that wasn't captured. But "the saved one stays" should mean that
+a rejected resend changes nothing, so a run that added nothing to a closed log closes it again.
+
+For the same reason a Go log that numbers its own records leaves a gap of one position after a run that
+didn't close, unless it begins with `Restore`. Going straight on would hide a lost tail, and the lost
+events would come back as a false `skipped`.

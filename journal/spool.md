@@ -1,0 +1,70 @@
+# The recorder's spool
+
+## The problem
+
+An append may cost the applying goroutine 500 ns and no allocation, must outlive SIGKILL, and must
+never wait for the network, even to open a log. A server has 750 logs, one of which may be a thousand
+times busier than the rest. All figures here are from a shared 32-core EPYC machine at a load average
+of 15 to 80, so they are noisy and on the slow side.
+
+## A system call, or a mapping
+
+| 170-byte entry, hot cache (`experiments/spool-write`) | ns |
+| --- | --- |
+| `pwrite` for each entry | 830-860 |
+| Copy into a shared mapping, with its checksum | 31 |
+
+The call alone is over budget. Buffering in the process would be quick, but a kill loses the buffer,
+and one lost tail makes a server's rooms refuse until someone seals them. So the spool is a mapping.
+It is not fsynced: a power cut loses only what was never acknowledged, and each frame's checksum
+covers its queue and offset, so stale bytes in a reused page can't pass for an entry.
+
+The file grows by writing zeros and not by `ftruncate`, because a store into a hole on a full disk is
+a SIGBUS in someone's server. `fallocate` would do too, but is Linux only.
+
+## One log of segments, or a queue for each log
+
+The first sketch was one sequence of reusable segments. It was dropped on paper, for three reasons.
+A log that can't be sent yet (it is still being opened, or its repeats are being compared) either
+blocks those behind it or has to be buffered again in memory. One slow log pins every segment that it
+has an entry in. And a hot room's backlog stands in front of everyone else's next record.
+
+So the file is a pool of 512-byte pages, and each log is a byte stream over the pages that it holds.
+Any log can be read at any time, at its own pace, and the spool is the only buffer. Pages are reused
+from a stack, so a healthy recorder keeps touching the same few. An idle log costs one page. A log
+must leave an eighth of its own size free (dynamic thresholds, as in a switch's shared buffer), so when
+the spool fills, the gap falls on the room that filled it.
+
+## What was slow
+
+`go test ./recorder -run xx -bench Append -cpu 4`, ns on the applying goroutine for `Append`:
+
+| | One log | 750 logs |
+| --- | --- | --- |
+| First version, with a spool that only grew | 743 | 739 |
+| With the benchmark paced, so that the spool drains | 827 | 548 |
+| Reading outside the log's lock; one word fewer written | 240 | 466 |
+
+We expected the encoding and the checksum to matter. They don't; cache misses do. The reader held the
+log's lock while it walked from one frame's length to the next in lines that another core had just
+written, a miss a frame. It now takes a view under the lock, copies a block, and finds the frames in
+the copy. Append also wrote its position into the queue's head page, one more miss; the position is in
+the entry anyway, so that word is now written only when a record is lost.
+
+The budget is not met everywhere. With 40 recorders in one process, each appending 3,000 records a
+second to logs that have long left the cache, a profile of the second version put an append at about
+1.5 µs.
+
+## Recovery
+
+What a dead recorder left goes through the ordinary path: open, compare, ship. Nothing about chains
+is kept in the spool, since the same records give the same chain.
+
+The trap is fencing. Opening a log takes it from its writer, and a recovered spool must not take it
+from a live successor on another machine. Successors raise an epoch's high bits, so recovery asks for
+the dead run's epoch plus one, which succeeds only if nobody came after. A run that died before it got
+any epoch asks "meekly", and is refused while the log has a live writer. Recovered logs are opened
+under a session that never vouches, so they read as `unflushed` and not as complete.
+
+Recorders that share a folder take turns at recovery. Otherwise three restarted `record` processes
+race: one adopts all three spools, and another declares a gap over records that are about to arrive.

@@ -1,0 +1,418 @@
+package recorder_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/lines"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/recorder"
+)
+
+// world is a model cluster and a spool folder, on a fake clock.
+type world struct {
+	*testing.T
+	*model
+	spool string
+}
+
+func inWorld(t *testing.T, nodes int, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{t, newModel(nodes), t.TempDir()}
+		test(w)
+		if len(w.violations) > 0 {
+			t.Errorf("the recorder broke the protocol: %q", w.violations)
+		}
+	})
+}
+
+func (w *world) start(options recorder.Options) *recorder.Recorder {
+	w.Helper()
+	if options.Destination = w.model; options.Spool == "" {
+		options.Spool = w.spool
+	}
+	// No node may be counted twice, or before it has answered.
+	options.OnSaved = func(l *recorder.Log, pos history.Pos) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		r := w.logs[protocol.LogID{Room: l.Room(), Replica: l.Replica()}].records[pos]
+		w.require(r != nil && len(r.holders) >= 2, "%s: %d was acknowledged too soon", l.Room(), pos)
+	}
+	rec, err := recorder.Open(options)
+	w.must(err)
+	w.Cleanup(func() { crash(rec) })
+	return rec
+}
+
+func crash(rec *recorder.Recorder) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = rec.Stop(ctx)
+}
+
+func (w *world) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+// soon bounds a wait, which would otherwise spin on the fake clock for ever.
+func (w *world) soon() context.Context {
+	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+	w.Cleanup(cancel)
+	return ctx
+}
+
+func (w *world) open(rec *recorder.Recorder, room string, members ...string) *recorder.Log {
+	w.Helper()
+	log, err := rec.Log(room, "a", members...)
+	w.must(err)
+	return log
+}
+
+func event(n int) *recorder.Event {
+	return &recorder.Event{
+		Pos: history.Pos(n), ID: history.ID{Origin: "a", Seq: uint64(n)}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+		Changes: []history.Change{{Key: "k", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}},
+	}
+}
+
+func counted(n int) *recorder.Event {
+	e := event(n)
+	e.Pos = 0
+	return e
+}
+
+func (w *world) write(rec *recorder.Recorder, room string, from, to int) *recorder.Log {
+	w.Helper()
+	log := w.open(rec, room)
+	for n := from; n <= to; n++ {
+		w.must(log.Append(event(n)))
+	}
+	return log
+}
+
+func (w *world) expect(room, want string) {
+	w.Helper()
+	if got := w.summary(room); got != want {
+		w.Errorf("room %s is %q, want %q", room, got, want)
+	}
+}
+
+func TestAnIdleLogStaysLiveAndClosesCleanly(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{CheckpointInterval: 10})
+		log := w.write(rec, "r", 1, 35)
+		time.Sleep(time.Minute)
+		w.expect("r", "1-35 live")
+		w.open(rec, "r", "b", "a")
+		w.must(rec.Close(w.soon()))
+		w.expect("r", "1-35 closed")
+		if l := w.log("r"); log.Saved() != 35 || l.checkpoints != 3 || !slices.Equal(l.members, []string{"a", "b"}) {
+			w.Errorf("saved %d, with %d checkpoints and the members %q", log.Saved(), l.checkpoints, l.members)
+		}
+		if left, _ := os.ReadDir(w.spool); len(left) > 0 {
+			w.Errorf("the spool folder still holds %v", left)
+		}
+		if err := log.Append(event(36)); !errors.Is(err, recorder.ErrClosed) {
+			w.Errorf("an append after Close gave %v", err)
+		}
+	})
+}
+
+func TestRecordsAreMadeCanonical(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		log := w.open(rec, "r")
+		a1, b2 := history.ID{Origin: "a", Seq: 1}, history.ID{Origin: "b", Seq: 2}
+		values := map[string][]byte{"y": []byte("2.0"), "x": []byte(`{"b":1, "a":2}`), "z": []byte("null")}
+		hash, err := recorder.HashState(maps.All(values))
+		w.must(errors.Join(err,
+			log.Restore(&recorder.State{Cut: map[string]uint64{"b": 2, "a": 1}, Values: values}),
+			log.Append(&recorder.Event{
+				ID: history.ID{Origin: "c", Seq: 1}, Parents: []history.ID{b2, a1, b2}, Payload: []byte(` {"z":1e2,"a":null}`), Build: "kv",
+				Changes: []history.Change{{Key: "y", Before: []byte("2"), After: []byte("null")}, {Key: "w", After: []byte(`"\u0041"`)}},
+			}),
+			log.Append(&recorder.Event{
+				ID: history.ID{Origin: "c", Seq: 2}, Time: time.Unix(1, 5), Build: "v2", OwnHash: "h2",
+				Whole: &recorder.Whole{Before: "h1", After: "h2", State: []byte("[ 1 ]")},
+			}),
+			log.Check(&recorder.State{Hash: hash}),
+			rec.Close(w.soon())))
+		for i, want := range []string{
+			`"restore":{"cut":{"a":1,"b":2},"state":{"x":{"a":2,"b":1},"y":2}}}`,
+			`"id":"c:1","parents":["a:1","b:2"],"payload":{"a":null,"z":100},"before":{"w":null,"y":2},"after":{"w":"A","y":null}}`,
+			`"id":"c:2","parents":[],"payload":null,"whole":{"before":"h1","after":"h2","state":[1]},"time":"1970-01-01T00:00:01.000000005Z","reducer":"v2","own_hash":"h2"}`,
+			`"check":{"hash":"` + w.log("r").records[1].Extra.State.String() + `"}}`,
+		} {
+			// The same line, given to `record`, must be the same content.
+			saved := w.log("r").records[history.Pos(i+1)]
+			line, err := new(lines.Parser).Parse(fmt.Appendf(nil, `{"room":"r","replica":"a","pos":%d,%s`, i+1, want))
+			if w.must(err); !slices.Equal(line.Record.AppendContent(nil), saved.content) {
+				w.Errorf("got %s, want %s", lines.Append(nil, "r", "a", &saved.Record, nil), want)
+			}
+		}
+	})
+}
+
+func TestPositionsGivenAgain(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		w.write(rec, "r", 1, 10)
+		w.write(rec, "r", 4, 12)
+		w.must(w.write(rec, "r", 20, 21).Close())
+		w.write(rec, "r", 20, 22)
+		w.must(rec.Close(w.soon()))
+		w.expect("r", "1-12 20-22 closed")
+
+		other := event(7)
+		other.Payload = []byte("0")
+		for want, e := range map[error]*recorder.Event{recorder.ErrConflict: other, recorder.ErrInGap: event(15)} {
+			rec = w.start(recorder.Options{})
+			log := w.write(rec, "r", 5, 6)
+			w.must(errors.Join(log.Append(e), log.Append(event(23))))
+			var failure *recorder.Error
+			if err := rec.Close(w.soon()); !errors.Is(err, want) || !errors.As(err, &failure) || failure.Pos != e.Pos {
+				w.Errorf("got %v, want %v at %d", err, want, e.Pos)
+			}
+			w.expect("r", "1-12 20-22 closed")
+		}
+	})
+}
+
+func TestAFailedLogIsNotVouchedFor(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		other := event(2)
+		other.Payload = []byte("0")
+		log := w.write(rec, "r", 1, 3)
+		w.write(rec, "fine", 1, 3)
+		w.must(log.Append(other))
+		time.Sleep(time.Minute)
+		w.expect("r", "1-3 silent")
+		w.expect("fine", "1-3 live")
+		if err := log.Append(event(4)); !errors.Is(err, recorder.ErrConflict) {
+			w.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestBadRecordsBecomeGaps(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		log := w.open(rec, "r")
+		for n := 1; n <= 7; n++ {
+			e := counted(n)
+			switch n {
+			case 2, 7:
+				e.Payload = []byte("{")
+			case 4:
+				e.ID.Seq = 0
+			}
+			if err := log.Append(e); errors.Is(err, recorder.ErrInvalid) != (n == 4) {
+				w.Errorf("event %d gave %v", n, err)
+			}
+		}
+		if err := rec.Close(w.soon()); !errors.Is(err, recorder.ErrInvalid) || rec.Stats().Lost != 3 {
+			w.Errorf("got %v, and %d lost", err, rec.Stats().Lost)
+		}
+		w.expect("r", "1-1 3-3 5-6 end 7 closed")
+	})
+}
+
+func TestAKilledRecorderLosesNothing(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		w.write(rec, "open", 1, 100)
+		w.must(rec.Flush(w.soon()))
+		w.set(down, w.Map().Nodes...)
+		w.write(rec, "open", 101, 5000)
+		w.must(w.write(rec, "never opened", 1, 10).Close())
+		time.Sleep(time.Minute)
+		w.expect("open", "1-100 silent")
+		crash(rec)
+
+		w.set(healthy, w.Map().Nodes...)
+		rec = w.start(recorder.Options{})
+		w.must(rec.Flush(w.soon()))
+		time.Sleep(time.Second)
+		w.expect("open", "1-5000 silent")
+		w.expect("never opened", "1-10 closed")
+	})
+}
+
+func TestADeadRunNeverFencesItsSuccessor(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		w.write(rec, "opened", 1, 3)
+		w.must(rec.Flush(w.soon()))
+		w.set(down, w.Map().Nodes...)
+		w.write(rec, "opened", 4, 5)
+		w.write(rec, "unopened", 1, 5)
+		crash(rec)
+
+		w.set(healthy, w.Map().Nodes...)
+		elsewhere := w.start(recorder.Options{Spool: w.TempDir()})
+		w.write(elsewhere, "opened", 4, 8)
+		w.write(elsewhere, "unopened", 1, 8)
+		time.Sleep(time.Second)
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		for _, room := range []string{"opened", "unopened"} {
+			w.write(elsewhere, room, 9, 9)
+			w.must(elsewhere.Flush(w.soon()))
+			w.expect(room, "1-9 live")
+		}
+	})
+}
+
+func TestASupersededWriterIsTold(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		first, second := w.start(recorder.Options{}), w.start(recorder.Options{})
+		log := w.write(first, "r", 1, 3)
+		w.must(first.Flush(w.soon()))
+		w.write(second, "r", 4, 5)
+		w.must(errors.Join(second.Flush(w.soon()), log.Append(event(4))))
+		if err := first.Flush(w.soon()); !errors.Is(err, recorder.ErrFenced) || log.Saved() != 3 {
+			w.Errorf("got %v, with %d saved", err, log.Saved())
+		}
+		if err := log.Append(event(5)); !errors.Is(err, recorder.ErrFenced) {
+			w.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestCountedRunsContinueOnlyWhereThatIsSafe(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		run := func(restore bool, end func(*recorder.Recorder, context.Context) error, want string) {
+			w.Helper()
+			rec := w.start(recorder.Options{})
+			log := w.open(rec, "r")
+			if restore {
+				w.must(log.Restore(&recorder.State{}))
+			}
+			w.must(errors.Join(log.Append(counted(1)), log.Append(counted(2)), end(rec, w.soon())))
+			time.Sleep(time.Minute)
+			w.expect("r", want)
+		}
+		run(false, (*recorder.Recorder).Close, "1-2 closed")
+		run(false, (*recorder.Recorder).Stop, "1-4 silent")
+		run(true, (*recorder.Recorder).Stop, "1-7 silent")
+		run(false, (*recorder.Recorder).Close, "1-7 9-10 closed")
+	})
+}
+
+func TestAFullSpoolIsAGapEvenAtTheTail(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{SpoolBytes: 64 << 10})
+		log, kept := w.open(rec, "hot"), 0
+		for n := 1; n <= 5000; n++ {
+			if err := log.Append(event(n)); err == nil {
+				kept++
+			} else if !errors.Is(err, recorder.ErrSpoolFull) {
+				w.Fatal(err)
+			}
+		}
+		w.write(rec, "quiet", 1, 20) // the hot log has left room
+		crash(rec)
+		w.set(healthy, w.Map().Nodes...)
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		w.expect("hot", fmt.Sprintf("1-%d end 5000 silent", kept))
+		w.expect("quiet", "1-20 silent")
+	})
+}
+
+func TestWaitingForRoomLosesNothing(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{SpoolBytes: 512 << 10, WaitWhenFull: true})
+		large := event(30001)
+		large.Payload = []byte(`"` + strings.Repeat("x", 1<<20) + `"`)
+		w.must(errors.Join(w.write(rec, "r", 1, 30000).Append(large), rec.Close(w.soon())))
+		w.expect("r", "1-30001 closed")
+	})
+}
+
+func TestOneFaultyNodeCostsNoWaitAndTwoSpillOver(t *testing.T) {
+	for _, f := range []fault{down, paused} {
+		inWorld(t, 6, func(w *world) {
+			rec := w.start(recorder.Options{})
+			homes := w.Map().Homes(cluster.PartitionOf("r"))
+			for faulty, limit := range []time.Duration{time.Second, 2 * time.Millisecond, 1100 * time.Millisecond} {
+				w.set(f, homes[:faulty]...)
+				start := time.Now()
+				w.write(rec, "r", faulty+1, faulty+1)
+				if w.must(rec.Flush(w.soon())); time.Since(start) > limit {
+					w.Errorf("with %d faulty homes, saving took %v", faulty, time.Since(start))
+				}
+			}
+		})
+	}
+}
+
+// TestRandomFaults kills recorders, breaks nodes and changes the map, and then
+// wants every event that any recorder accepted.
+func TestRandomFaults(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorld(t, 5, func(w *world) {
+				random, rec := rand.New(rand.NewPCG(seed, 0)), w.start(recorder.Options{})
+				written := map[string]int{}
+				for range 150 {
+					switch nodes := w.Map().Nodes; random.IntN(12) {
+					case 0:
+						crash(rec)
+						w.mu.Lock()
+						for _, l := range w.logs { // as Open does for a tail that it finds on one node
+							if last := l.records[l.progress.Pos]; last != nil {
+								last.holders["repair"] = true
+							}
+						}
+						w.mu.Unlock()
+						rec = w.start(recorder.Options{})
+					case 1, 2, 3:
+						w.set(fault(random.IntN(4)%3), nodes[random.IntN(len(nodes))])
+					case 4:
+						w.setNodes(1+random.IntN(2), 4+random.IntN(3))
+					default:
+						room := fmt.Sprint("r", random.IntN(5))
+						from, to := max(1, written[room]+1-random.IntN(3)), written[room]+1+random.IntN(1<<random.IntN(12))
+						w.write(rec, room, from, to)
+						written[room] = to
+					}
+					time.Sleep(time.Duration(random.IntN(1<<random.IntN(18))) * time.Microsecond)
+				}
+				w.set(healthy, w.Map().Nodes...)
+				for room := range written {
+					w.open(rec, room)
+				}
+				w.must(rec.Close(w.soon()))
+				for room, last := range written {
+					w.expect(room, fmt.Sprintf("1-%d closed", last))
+				}
+			})
+		})
+	}
+}
+
+func TestAppendDoesNotAllocate(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		log, e := w.open(w.start(recorder.Options{}), "r"), counted(1)
+		e.Build = "v2"
+		synctest.Wait()
+		if allocations := testing.AllocsPerRun(10000, func() { _ = log.Append(e) }); allocations > 0 {
+			w.Errorf("%v allocations", allocations)
+		}
+	})
+}
