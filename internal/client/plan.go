@@ -62,20 +62,7 @@ func (v *view) appendSound(spans []history.Span, s *history.Span) []history.Span
 // appendTrimmed appends the stretches of a span that lie in a set.
 func appendTrimmed(spans []history.Span, s *history.Span, keep lineage.Set) []history.Span {
 	for _, r := range lineage.Between(s.First(), s.Last()).Intersect(keep) {
-		part := *s
-		if r.From > s.First() {
-			part.Gap, part.Prev = 0, s.ChainAt(r.From-1)
-		}
-		part.Records = s.Records[r.From-s.First() : r.To-s.First()+1]
-		if r.To < s.Last() {
-			part.Chain = part.ChainAt(r.To)
-		}
-		if len(part.Records) < len(s.Records) {
-			part.Checkpoints = slices.DeleteFunc(slices.Clone(s.Checkpoints), func(c history.Checkpoint) bool {
-				return c.Pos < r.From || c.Pos > r.To
-			})
-		}
-		spans = append(spans, part)
+		spans = append(spans, block.Trim(s, r.From, r.To))
 	}
 	return spans
 }

@@ -141,18 +141,20 @@ func (c *Client) Blocks(ctx context.Context, room string, r source.Range) (encod
 		if err != nil || len(needs) == 0 {
 			return err
 		}
-		blocks, _, err := c.fetch(ctx, room, needs[:1])
-		if err != nil {
-			return err
+		var blocks, more []fetched
+		first := needs[0]
+		for needs = needs[:1]; !first.covered(blocks).Has(first.left[0].From); blocks = append(blocks, more...) {
+			if more, needs, err = c.fetch(ctx, room, needs); err != nil {
+				return err
+			}
 		}
-		encoded, err = v.soundBlocks(blocks, needs[0])
+		encoded, err = v.soundBlocks(blocks, first)
 		return err
 	})
 	return encoded, err
 }
 
-// fetch gets blocks from one node, among them the first position that is
-// needed, and returns what is needed after that.
+// fetch gets some of what is needed from one node, and returns what is left.
 func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetched, []need, error) {
 	var parts []protocol.Part
 	for _, n := range needs {
@@ -170,7 +172,7 @@ func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetche
 				blocks = append(blocks, fetched{b, encoded})
 			}
 		}
-		if !first.covered(blocks).Has(first.left[0].From) {
+		if !slices.ContainsFunc(needs, func(n need) bool { return len(n.left.Intersect(n.covered(blocks))) > 0 }) {
 			return nil, errNoCopy
 		}
 		return blocks, nil

@@ -81,6 +81,11 @@ func Open(options Options) (*Node, error) {
 	if n.wear, err = openWear(options.FS, options.Dir, n.store, n.log); err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
+	if n.store.Stats().BlockBytes <= smallStore {
+		if _, err := n.store.Scrub(context.Background(), 0); err != nil {
+			n.log.Warn("can't check the store", "error", err)
+		}
+	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
 	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n)
 	n.upkeep.strayCount.Store(-1)

@@ -164,7 +164,7 @@ func TestRotIsMendedOrNamed(t *testing.T) {
 func TestExpiredIsNotLost(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("r", 1, 40, "x")
-		time.Sleep(90 * time.Minute)
+		time.Sleep(retention * 3 / 2)
 		r.record("r", 41, 50, "y")
 		before := r.describe(r.reader, "r")
 		if !strings.HasPrefix(before, "expired1-") || !strings.HasSuffix(before, " y41-50 closed") {

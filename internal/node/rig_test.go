@@ -57,11 +57,13 @@ type host struct {
 	stop   func()
 }
 
+const retention = 10 * time.Minute
+
 func name(i int) string { return fmt.Sprint("n", i) }
 
 func withCluster(t *testing.T, size int, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		m := &cluster.Map{Retention: time.Hour}
+		m := &cluster.Map{Retention: retention}
 		for i := range size {
 			m.Nodes = append(m.Nodes, cluster.Node{Name: name(i), Addr: name(i) + ":1"})
 		}

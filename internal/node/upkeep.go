@@ -16,6 +16,9 @@ import (
 const (
 	surveyInterval = time.Second
 
+	// A store of at most this many bytes is checked outright when the node starts.
+	smallStore = 256 << 20
+
 	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time
 	scrubRest     = 9
 	minScrubPause = time.Minute
@@ -48,6 +51,7 @@ func (n *Node) survey(ctx context.Context) {
 		if m.Version != version {
 			cursor, version = protocol.Cursor{}, m.Version
 			clear(strays)
+			n.store.SetRetention(m.Retention)
 		}
 		// Where every node is a home to every room, no change makes a stray.
 		if cursor == (protocol.Cursor{}) || len(m.Nodes) > m.HomeCount() {

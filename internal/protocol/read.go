@@ -53,7 +53,7 @@ type Part struct {
 	From, To history.Pos
 }
 
-// ReadReply holds blocks that cover as much of the parts, from their starts on,
+// ReadReply holds blocks that cover as much of the parts
 // as the node has and as fits in some megabytes. They may hold more.
 type ReadReply struct {
 	Blocks [][]byte
