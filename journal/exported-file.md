@@ -33,4 +33,7 @@ took 2.3 GB/s from `dd conv=fsync` at that moment. No 25 GB file was written; th
 | 1.5 GB in 11,000 blocks (`-blocks 11000`) | 1.3 GB/s | 41 ms | 0.2 ms | 62 MB |
 | 0.75 GB in 200,000 blocks (`-blocks 200000 -payload 8`) | 80,000 blocks/s | 157 ms | 3.6 ms | 212 MB |
 
+From a three-node cluster on that machine, a simulated room of 12 million records (89 MB) took 0.3–0.5 s, and no longer
+with one node paused. The verdict on the file then took 47 ms.
+
 The writer's memory grows with the number of blocks, since it sorts the index at the end. The reader's barely does.

@@ -25,7 +25,7 @@ any command reads with --local and no cluster. Gaps stay gaps, and a file that i
 damaged or shortened gives no verdict.
 
 With --since each log starts at the checkpoint before it, and what precedes that
-counts as expired.`,
+counts as expired. With --until the sweeper's work is left out.`,
 		Example: `  splitpoint export doc-42 --cluster cluster.json --out doc-42.split
   splitpoint export doc-42 --cluster cluster.json --out night.split --since 2027-01-05T01:00:00Z
   splitpoint bisect doc-42 --local doc-42.split`,
@@ -71,8 +71,11 @@ func planExport(ctx context.Context, src source.Source, room string, since, unti
 	if err != nil {
 		return plan, fmt.Errorf("room %q: %w", room, err)
 	}
-	if plan.Marks, err = archive.CollectMarks(ctx, src, room); err != nil {
-		return plan, err
+	// Marks are bound to the logs' ends, so a file that stops short has no use for them.
+	if until.IsZero() {
+		if plan.Marks, err = archive.CollectMarks(ctx, src, room); err != nil {
+			return plan, err
+		}
 	}
 	var replicas []string
 	for _, log := range head.Logs {
@@ -82,6 +85,12 @@ func planExport(ctx context.Context, src source.Source, room string, since, unti
 		return plan, err
 	}
 	for _, log := range timeline.At(ctx, src, room, plan.Head).Logs {
+		for _, bound := range []timeline.Bound{until, since} {
+			if bound.Replica == log.Replica && bound.Pos > log.End {
+				past := source.Range{Replica: log.Replica, From: log.End + 1, To: bound.Pos}
+				return plan, &source.MissingError{Missing: []source.Missing{{Range: past, Reason: source.Unflushed}}}
+			}
+		}
 		from, to, err := log.Extent(since, until)
 		if err != nil {
 			return plan, err

@@ -52,7 +52,6 @@ func TestExportKeepsItsBounds(t *testing.T) {
 	}{
 		{"", 0, 400, source.Silent, 3},
 		{"--until c:400", 0, 400, source.Excerpt, 1},
-		{"--until c:401", 0, 400, source.Silent, 3},
 		{"--until c:150", 0, 150, source.Excerpt, 0},
 		{"--since c:100 --until c:300", 96, 300, source.Excerpt, 1},
 		{"--since c:250 --until c:300", 240, 300, source.Excerpt, 3},
@@ -85,6 +84,11 @@ func TestExportRejectsWrongCalls(t *testing.T) {
 	} {
 		if code, output := runForExport(t, append([]string{"export", "--local", from}, args...)...); code != 2 {
 			t.Errorf("%q: exit %d: %s", args, code, output)
+		}
+	}
+	for _, flag := range []string{"--since", "--until"} {
+		if code, output := runForExport(t, "export", "r", "--local", from, "--out", out, flag, "c:405"); code != 3 || !strings.Contains(output, "401-405") {
+			t.Errorf("%s past the end: exit %d: %s", flag, code, output)
 		}
 	}
 	if _, err := os.Stat(out); err == nil {
