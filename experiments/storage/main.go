@@ -1,0 +1,180 @@
+// Storage loads one node's storage, with no network, from packs made ahead of
+// time. It measures internal/store and the design that lost to it, Pebble for
+// everything (lsm.go). The results are in journal/node-storage.md.
+//
+//	go run ./experiments/storage -corpus /dev/shm/peak                 # makes it
+//	GOMAXPROCS=4 go run ./experiments/storage -corpus /dev/shm/peak -dir D [-lsm]
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/store"
+)
+
+// engine is what both designs can do.
+type engine interface {
+	Append(ctx context.Context, pack []byte) ([]store.Refusal, error)
+	Close() error
+}
+
+func main() {
+	var t traffic
+	corpus := flag.String("corpus", "", "the `file` of packs; without -dir it is made")
+	flag.IntVar(&t.rooms, "rooms", 60_000, "rooms")
+	flag.IntVar(&t.replicas, "replicas", 4, "replicas in a room")
+	flag.IntVar(&t.senders, "senders", 400, "senders")
+	flag.IntVar(&t.keys, "keys", 200, "keys in a room")
+	flag.Float64Var(&t.rate, "rate", 1_250_000, "records a second")
+	flag.DurationVar(&t.length, "length", 30*time.Second, "how long the traffic lasts")
+	flag.DurationVar(&t.flush, "flush", 100*time.Millisecond, "time between a sender's packs")
+	flag.BoolVar(&t.mixed, "mixed", false, "payloads of 20-200 bytes, not about 48")
+	var r run
+	flag.StringVar(&r.dir, "dir", "", "the store's `folder`")
+	flag.BoolVar(&r.lsm, "lsm", false, "use Pebble for everything")
+	flag.Float64Var(&r.speed, "speed", 1, "how much faster than real time to send; 0 is flat out")
+	flag.IntVar(&r.inFlight, "in-flight", 1200, "packs that may await an answer")
+	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
+	flag.BoolVar(&r.restart, "restart", false, "only open the store")
+	profile := flag.String("profile", "", "write a CPU profile to `file`")
+	flag.Parse()
+
+	var err error
+	if *profile != "" {
+		var file *os.File
+		if file, err = os.Create(*profile); err == nil {
+			err = pprof.StartCPUProfile(file)
+		}
+	}
+	if err == nil && r.dir == "" {
+		err = t.generate(*corpus)
+	} else if err == nil {
+		err = r.measure(*corpus)
+	}
+	pprof.StopCPUProfile()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+type run struct {
+	dir                 string
+	lsm, crash, restart bool
+	speed               float64
+	inFlight            int
+}
+
+func (r run) open() (engine, error) {
+	if r.lsm {
+		return openLSM(r.dir)
+	}
+	return store.Open(store.Options{Dir: r.dir})
+}
+
+func (r run) measure(path string) error {
+	began := time.Now()
+	e, err := r.open()
+	if err != nil || r.restart {
+		fmt.Printf("opened in %v, with %v of CPU\n", time.Since(began), cpu())
+		return err
+	}
+	corpus, err := mapFile(path)
+	if err != nil {
+		return err
+	}
+	began, before := time.Now(), cpu()
+	records, waits, memory, err := r.load(e, field.NewReader(corpus))
+	if err != nil {
+		return err
+	}
+	took, loaded, count := time.Since(began), cpu(), float64(records)
+	slices.Sort(waits)
+	fmt.Printf("%.2fM records/s, packs %.1f B a record, answers p50 %v p99 %v, memory %d MB, CPU %.0f ns a record so far\n",
+		count/took.Seconds()/1e6, float64(len(corpus))/count, waits[len(waits)/2].Round(time.Millisecond),
+		waits[len(waits)*99/100].Round(time.Millisecond), memory>>10, float64(loaded-before)/count)
+	if r.crash {
+		return nil
+	}
+	err = e.Close()
+	fmt.Printf("closed: CPU %.0f ns a record in all, %.1f B a record at rest, of which index %.1f\n",
+		float64(cpu()-before)/count, float64(size(r.dir))/count, float64(size(filepath.Join(r.dir, "index")))/count)
+	return err
+}
+
+// load returns the peak of anonymous memory in KB, since the corpus is mapped too.
+func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Duration, memory int, failure error) {
+	var mu sync.Mutex
+	var senders sync.WaitGroup
+	slots, began, looked := make(chan struct{}, r.inFlight), time.Now(), time.Now()
+	for len(corpus.Rest()) > 0 {
+		at, count, packed := nextPack(&corpus)
+		if records += count; r.speed > 0 {
+			time.Sleep(time.Duration(float64(at)/r.speed) - time.Since(began))
+		}
+		if time.Since(looked) > 100*time.Millisecond {
+			memory, looked = max(memory, anonymousKB()), time.Now()
+		}
+		slots <- struct{}{}
+		senders.Go(func() {
+			sent := time.Now()
+			refused, err := e.Append(context.Background(), packed)
+			mu.Lock()
+			defer mu.Unlock()
+			if waits = append(waits, time.Since(sent)); failure == nil && len(refused) > 0 {
+				failure = refused[0].Err
+			} else if failure == nil {
+				failure = err
+			}
+			<-slots
+		})
+	}
+	senders.Wait()
+	return records, waits, memory, failure
+}
+
+func mapFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return syscall.Mmap(int(file.Fd()), 0, int(size(path)), syscall.PROT_READ, syscall.MAP_SHARED)
+}
+
+func cpu() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func anonymousKB() (kb int) {
+	status, _ := os.ReadFile("/proc/self/status")
+	_, _ = fmt.Sscanf(string(regexp.MustCompile(`RssAnon:.*`).Find(status)), "RssAnon: %d", &kb)
+	return kb
+}
+
+func size(path string) (bytes int64) {
+	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return err
+	})
+	return bytes
+}
