@@ -25,13 +25,13 @@ type Decoder struct {
 
 // Decode returns a pack's runs, having checked every record and chain.
 func (d *Decoder) Decode(pack []byte) ([]Run, error) {
-	runs, err := d.Open(pack)
+	runs, err := d.open(pack)
 	if err != nil {
 		return nil, err
 	}
 	seal := history.ChainHash(pack[1:])
 	for i := range runs {
-		if err := d.Complete(&runs[i]); err != nil {
+		if err := d.complete(&runs[i]); err != nil {
 			return nil, err
 		}
 		subtle.XORBytes(seal[:], seal[:], runs[i].Chain[:])
@@ -42,9 +42,8 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 	return runs, nil
 }
 
-// Open is the cheap half of Decode, for a pack that was checked before. The
-// runs lack their chains, Restores and own times until they are given to Complete.
-func (d *Decoder) Open(pack []byte) ([]Run, error) {
+// open returns runs that lack their chains, Restores and own times.
+func (d *Decoder) open(pack []byte) ([]Run, error) {
 	in := field.NewReader(pack)
 	if v := in.Byte(); v != version {
 		return nil, fmt.Errorf("%w: version %d, where this program reads %d", ErrMalformed, v, version)
@@ -100,8 +99,8 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 	return true
 }
 
-// Complete reads the records of a run from Open, and computes its chain.
-func (d *Decoder) Complete(r *Run) error {
+// complete reads the records of a run from open, and computes its chain.
+func (d *Decoder) complete(r *Run) error {
 	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
 		return ErrChain
 	}

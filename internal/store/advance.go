@@ -30,9 +30,7 @@ func CheckpointAt(start history.Checkpoint, spans []history.Span, pos history.Po
 				}
 			}
 		}
-		if progress.Pos == pos && pos == span.Last() {
-			return progress.Checkpoint(span.Chain), true, nil
-		} else if progress.Pos == pos {
+		if progress.Pos == pos {
 			return progress.Checkpoint(span.ChainAt(pos)), true, nil
 		}
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -15,8 +16,6 @@ type Refusal struct {
 	Err   error // ErrFenced or ErrConflict
 }
 
-var decoders = sync.Pool{New: func() any { return new(pack.Decoder) }}
-
 // Append stores a pack, and returns once all its runs but the refused are
 // durable and can be read. Runs may leave holes, and repeat what is held.
 // While memory is full it waits, which is how a node pushes back.
@@ -28,21 +27,18 @@ func (s *Store) Append(ctx context.Context, packed []byte) (refused []Refusal, e
 	if err := s.awaitMemory(ctx); err != nil {
 		return nil, err
 	}
-	decoder := decoders.Get().(*pack.Decoder)
-	defer decoders.Put(decoder)
-	runs, err := decoder.Decode(packed)
-	if err != nil {
-		return nil, err
-	}
-	err = s.logged(packEntry, packed, func(pin uint64) error {
-		return s.takeRuns(runs, func(r *room, i int) error {
-			if err := s.take(r, &runs[i], pin, true); err != nil {
-				refused = append(refused, Refusal{Index: i, Err: err})
-			}
-			return nil
-		})
+	// A pack is checked after its commit, so that it waits for the disk
+	// compressed and is sorted while still in the cache. Replay checks it again.
+	var invalid error
+	err = s.logged(packEntry, packed, func(pin uint64) (err error) {
+		in := intakes.Get().(*intake)
+		defer intakes.Put(in)
+		if in.runs, invalid = in.Decode(packed); invalid == nil {
+			refused, err = s.accept(in, pin, true)
+		}
+		return err
 	})
-	return refused, err
+	return refused, cmp.Or(err, invalid)
 }
 
 func (s *Store) awaitMemory(ctx context.Context) error {
@@ -53,44 +49,74 @@ func (s *Store) awaitMemory(ctx context.Context) error {
 	return s.backlog.await(ctx, s.failed, roomy)
 }
 
-// takeRuns calls take for each run, with its room locked.
-func (s *Store) takeRuns(runs []pack.Run, take func(r *room, i int) error) error {
+// intake is scratch space for one pack.
+type intake struct {
+	pack.Decoder
+	runs   []pack.Run
+	hashes []logHash
+	rest   []int
+}
+
+var intakes = sync.Pool{New: func() any { return new(intake) }}
+
+// accept makes a durable pack's runs readable.
+func (s *Store) accept(in *intake, pin uint64, heedFences bool) (refused []Refusal, err error) {
 	var records, bytes int
-	for i := range runs {
-		r, err := s.lock(runs[i].Room)
-		if err != nil {
-			return err
-		}
-		known := len(r.runs) > 0
-		if err = take(r, i); err == nil && !known {
-			err = s.index.save(r, nil) // so that Rooms lists it
-		}
-		r.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		records += len(runs[i].Contents)
-		for _, content := range runs[i].Contents {
+	in.hashes = in.hashes[:0]
+	for i := range in.runs {
+		r := &in.runs[i]
+		in.hashes, records = append(in.hashes, hashLog(r.Room, r.Replica)), records+len(r.Contents)
+		for _, content := range r.Contents {
 			bytes += len(content)
 		}
 	}
 	s.records.Add(int64(records))
 	s.backlog.arrived.Add(int64(bytes))
-	return nil
-}
-
-// take adds what is new in a decoded run to a locked room, or says why not.
-func (s *Store) take(r *room, arrived *pack.Run, pin uint64, heedFence bool) error {
-	i, found := r.find(arrived.Replica, arrived.Epoch)
-	for later := i; heedFence && later < len(r.runs) && r.runs[later].replica == arrived.Replica; later++ {
-		if r.runs[later].epoch > arrived.Epoch && r.runs[later].claim != nil {
-			return ErrFenced
+	in.rest = s.stage.offer(in.runs, in.hashes, pin, in.rest[:0])
+	for _, i := range in.rest {
+		refusal, err := s.acceptInRoom(&in.runs[i], in.hashes[i], pin, heedFences)
+		if err != nil {
+			return nil, err
+		} else if refusal != nil {
+			refused = append(refused, Refusal{Index: i, Err: refusal})
 		}
 	}
-	if !found {
-		r.run(arrived.Replica, arrived.Epoch)
+	for full := true; full && err == nil; {
+		full, err = s.drain(true)
 	}
-	run, whole := &r.runs[i], extentOfRun(arrived)
+	return refused, err
+}
+
+// acceptInRoom is the long way, for a run that can't be staged.
+func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, heedFences bool) (refusal, err error) {
+	if err := s.settle(arrived.Room); err != nil {
+		return nil, err
+	}
+	r, err := s.lock(arrived.Room)
+	if err != nil {
+		return nil, err
+	}
+	defer r.mu.Unlock()
+	known, fenced := len(r.runs) > 0, r.fenced(arrived.Replica, arrived.Epoch)
+	if fenced && heedFences {
+		return ErrFenced, nil
+	}
+	if refusal = s.take(r, arrived, pin); refusal == nil && !fenced {
+		// Not the arrived run's own end: packs may overtake each other.
+		if extents := r.run(arrived.Replica, arrived.Epoch).held.Extents; len(extents) > 0 {
+			last := &extents[len(extents)-1]
+			s.stage.changeTips(func(t tips) { t.set(h, h.tip(arrived.Epoch, last.To, &last.Chain)) })
+		}
+	}
+	if !known {
+		err = s.index.save(r, nil) // so that Rooms lists it
+	}
+	return refusal, err
+}
+
+// take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
+func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
+	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
 	if run.held.contradicts(&whole, arrived.Chains) {
 		return ErrConflict
 	}

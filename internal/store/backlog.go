@@ -37,7 +37,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory, horizon: 3 * options.Memory, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory * 3 / 4, horizon: 3 * options.Memory, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }

@@ -121,6 +121,9 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, err
 	}
 	defer s.leave()
+	if err := s.settle(name); err != nil {
+		return false, err
+	}
 	r, err := s.lock(name)
 	if err != nil {
 		return false, err

@@ -38,7 +38,7 @@ func (f *feed) note(r *room) {
 }
 
 // Changed lists the rooms that gained records, claims or damage since a
-// cursor, each once. If complete is false the cursor was too old or from
+// cursor, each once. Records that continue a log may take two seconds to show. If complete is false the cursor was too old or from
 // before a restart, and any room may have changed.
 func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete bool) {
 	f := &s.feed

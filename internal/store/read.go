@@ -25,10 +25,13 @@ func (w Want) meets(p *piece) bool {
 
 // views returns the wanted pieces of a room's drafts. A reader looks at drafts
 // first and at the index second, since records move from one to the other.
-func (s *Store) views(room string, wants ...Want) (views []view) {
+func (s *Store) views(room string, wants ...Want) (views []view, err error) {
+	if err := s.settle(room); err != nil {
+		return nil, err
+	}
 	r := s.resident(room, false)
 	if r == nil {
-		return nil
+		return nil, nil
 	}
 	defer r.mu.Unlock()
 	for _, d := range r.drafts {
@@ -37,7 +40,7 @@ func (s *Store) views(room string, wants ...Want) (views []view) {
 			views = append(views, v)
 		}
 	}
-	return views
+	return views, nil
 }
 
 // fetch reads an entry's block. If that is damaged it notes so, and returns no data.
@@ -61,7 +64,11 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 }
 
 func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
-	views, seen := s.views(room, wants...), map[location]bool{}
+	views, err := s.views(room, wants...)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[location]bool{}
 	for _, w := range wants {
 		if maxBytes <= 0 && len(blocks) > 0 {
 			break
@@ -142,7 +149,8 @@ func (h *Holding) unbroken(after, through history.Pos) bool {
 
 func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoint, err error) {
 	pos = min(pos, history.MaxPos)
-	for _, v := range s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos}) {
+	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos})
+	for _, v := range views {
 		for i := range v.pieces {
 			for _, c := range v.pieces[i].checkpoints {
 				if c.Pos <= pos && c.Pos > best.Pos {
@@ -151,8 +159,8 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			}
 		}
 	}
-	if best.Pos == pos {
-		return best, nil
+	if err != nil || best.Pos == pos {
+		return best, err
 	}
 	var filed entry
 	look := func(e entry) bool {
@@ -223,7 +231,10 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 			}
 		}
 	}
-	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
+	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
+	if err != nil {
+		return 0, err
+	}
 	walkErr := s.index.entries(id, from, walk{filter: notBefore(secondOf(sought))}, func(e entry) bool {
 		if e.From > to || e.latest < secondOf(sought) {
 			return e.From <= to

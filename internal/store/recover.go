@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/disk"
-	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/store/wal"
 )
 
@@ -28,7 +27,7 @@ const (
 const condemnedFile = "index-is-damaged"
 
 func open(options Options) (_ *Store, err error) {
-	s := &Store{options: options, backlog: newBacklog(options), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1}}
+	s := &Store{options: options, stage: newStage(options.Memory), backlog: newBacklog(options), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1}}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.closing, s.shut = context.WithCancel(context.Background())
@@ -145,23 +144,12 @@ func (s *Store) replay() error {
 
 // replayPack ignores fences: it can't tell whether a run was acknowledged just
 // before a claim, and one that wasn't is superseded like any other tail.
-func (s *Store) replayPack(packed []byte, commit uint64) error {
-	decoder := decoders.Get().(*pack.Decoder)
-	defer decoders.Put(decoder)
-	runs, err := decoder.Open(packed)
-	if err != nil {
-		return err
+func (s *Store) replayPack(packed []byte, commit uint64) (err error) {
+	in := intakes.Get().(*intake)
+	defer intakes.Put(in)
+	var invalid error
+	if in.runs, invalid = in.Decode(packed); invalid == nil { // else it was refused the first time too
+		_, err = s.accept(in, commit, false)
 	}
-	return s.takeRuns(runs, func(r *room, i int) error {
-		arrived := &runs[i]
-		var buffer [2]Stretch
-		if len(r.run(arrived.Replica, arrived.Epoch).held.lacks(buffer[:0], arrived.First, arrived.Last())) == 0 {
-			return nil
-		}
-		if err := decoder.Complete(arrived); err != nil {
-			return err
-		}
-		_ = s.take(r, arrived, commit, false) // a conflict was refused the first time too
-		return nil
-	})
+	return err
 }

@@ -19,6 +19,7 @@ import (
 
 const (
 	regroupEvery = 250 * time.Millisecond
+	stageTime    = 2 * time.Second // the longest that a run stays staged
 	trimEvery    = 2 * time.Second
 )
 
@@ -57,6 +58,13 @@ func (s *Store) regroup() {
 		case <-s.backlog.wake:
 		case <-s.stopped.Done():
 		}
+	}
+}
+
+// drainSome goes round the lanes, so that quiet ones don't wait for the stage to fill.
+func (s *Store) drainSome() {
+	for range len(s.stage.lanes) / int(stageTime/regroupEvery) {
+		_, _ = s.drain(false) // it has failed the store
 	}
 }
 
@@ -158,7 +166,8 @@ func (s *Store) file(r *room, b shelved) error {
 // trim frees the part of the write-ahead log that the index has taken in.
 func (s *Store) trim() error {
 	defer s.trimming.take()()
-	needed := s.backlog.oldestPin(s.nextCommit)
+	// Records move from calls to the stage to drafts, so that is the order to look in.
+	needed := min(s.backlog.oldestPin(s.nextCommit), s.stage.oldestPin(), s.backlog.oldestPin(s.nextCommit))
 	if needed == s.trimmed && !s.unflushed.Swap(false) {
 		return nil
 	}
@@ -182,6 +191,11 @@ func (s *Store) Flush(ctx context.Context) error {
 }
 
 func (s *Store) flush(ctx context.Context) error {
+	for lane := range s.stage.lanes {
+		if err := s.drainLane(lane); err != nil {
+			return err
+		}
+	}
 	s.backlog.sealDue(true)
 	if err := s.backlog.awaitSealed(ctx, s.failed); err != nil {
 		return err

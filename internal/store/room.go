@@ -154,6 +154,16 @@ func (r *room) run(replica string, epoch uint64) *run {
 	return &r.runs[i]
 }
 
+// fenced reports whether a later run has claimed the log.
+func (r *room) fenced(replica string, epoch uint64) bool {
+	for i, _ := r.find(replica, epoch); i < len(r.runs) && r.runs[i].replica == replica; i++ {
+		if r.runs[i].epoch > epoch && r.runs[i].claim != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Room returns what is held of a room, at a cost that doesn't grow with its history.
 func (s *Store) Room(name string) (Room, error) {
 	if err := s.enter(); err != nil {
@@ -164,6 +174,9 @@ func (s *Store) Room(name string) (Room, error) {
 }
 
 func (s *Store) summary(name string) (Room, error) {
+	if err := s.settle(name); err != nil {
+		return Room{}, err
+	}
 	if r := s.resident(name, false); r != nil {
 		defer r.mu.Unlock()
 		return summarize(r.runs), nil

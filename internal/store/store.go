@@ -1,8 +1,8 @@
 // Package store is one capture node's storage. It knows logs, runs and chains,
 // but nothing of other nodes or of what a claim says.
 //
-// A pack is checked, appended to the write-ahead log as it came, and only then
-// sorted by room into drafts, which readers see. A draft becomes a block once
+// A pack is appended to the write-ahead log as it came, checked, and then sorted
+// by room (stage.go) into drafts (draft.go), which readers see. A draft becomes a block once
 // it is full or old. The order of writes follows from three invariants:
 //
 //  1. What a call has acknowledged, or Room has shown, is in the write-ahead
@@ -65,6 +65,7 @@ type Store struct {
 	wal     *wal.Log
 	index   index
 	shelf   *shelf
+	stage   *stage
 	backlog *backlog
 	feed    feed
 	shards  [256]shard
@@ -112,6 +113,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.checkSpace()
 	s.every(trimEvery, func() { _ = s.trim(); s.checkSpace() })
+	s.every(regroupEvery, s.drainSome)
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
 		if err := s.expireOld(); err != nil && s.closing.Err() == nil {

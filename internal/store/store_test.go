@@ -165,7 +165,10 @@ func TestDeclaredGapsCannotBeFilled(t *testing.T) {
 	s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 200)
 	span := l.Span(1, 101, 110)
 	span.Gap, span.Prev = 30, l.After[70].Chain
-	span.Chain = span.ChainAt(110)
+	span.Chain = span.Prev
+	for i := range span.Records {
+		span.Chain = new(history.Chainer).NextRecord(span.Chain, &span.Records[i])
+	}
 	put(t, s, pack.FromSpan("r", &span), l.Run(1, 1, 70))
 	equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
 	equal(t, "checkpoint across the gap", must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
@@ -219,6 +222,7 @@ func TestMarksRoomsAndFeed(t *testing.T) {
 	equal(t, "deleted mark", must(s.Mark("", "gone")), source.Mark{})
 
 	put(t, s, runs[1], packtest.NewLog(names[2], "a", 1, 2).Run(1, 2, 2))
+	check(s.Flush(t.Context()))
 	changed, _, _ = s.Changed(cursor)
 	equal(t, "changed again", changed, names[2:3])
 }
