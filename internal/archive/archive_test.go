@@ -264,3 +264,18 @@ func TestLargeRecordsAreSplitAmongBlocks(t *testing.T) {
 		t.Errorf("spans have %v records, want %v", lengths, want)
 	}
 }
+
+func TestVersion1StillOpens(t *testing.T) {
+	f, src := open(t, "testdata/v1.split"), newRoom(t, 90)
+	src.Expire(room, "a", 20)
+	for _, replica := range replicas {
+		for pos := history.Pos(1); pos <= 91; pos++ {
+			if got, want := describeRecord(t, f, replica, pos), describeRecord(t, src, replica, pos); got != want {
+				t.Fatalf("%s:%d is %s, want %s", replica, pos, got, want)
+			}
+		}
+	}
+	if mark := must(f.Mark(t.Context(), room, "k", 1)); string(mark.Value) != "v" {
+		t.Errorf("the mark is %v", mark)
+	}
+}

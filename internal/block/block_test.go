@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -259,6 +260,15 @@ func TestSizeTarget(t *testing.T) {
 		}
 		if len(encoded) > 20*records {
 			t.Errorf("%v takes %d bytes for %d records", w, len(encoded), records)
+		}
+	}
+}
+
+// The files were written by version 1. Their chains prove that they still mean the same.
+func TestVersion1StillOpens(t *testing.T) {
+	for _, name := range []string{"testdata/v1-busy.block", "testdata/v1-quiet.block"} {
+		if b := must(Open(must(os.ReadFile(name)))); b.Verify() != nil || len(b.Extents) == 0 {
+			t.Errorf("%s: %v", name, b.Verify())
 		}
 	}
 }
