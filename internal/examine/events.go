@@ -71,8 +71,8 @@ func (w *window) compareRecords(refs ...ref) error {
 		}
 		var damage []cause
 		for i, c := range w.item(r).Changes {
-			if mask := differ(expected[side][i], replay.Value{Seen: c.After}); mask != 0 {
-				damage = append(damage, cause{key: c.Key, mask: mask})
+			if c := newCause(c.Key, expected[side][i], replay.Value{Seen: c.After}); c.mask != 0 {
+				damage = append(damage, c)
 			}
 		}
 		// Both wrong from different values may be one bug, which splits nothing.
@@ -203,8 +203,8 @@ func (w *window) blameExtra(r ref) error {
 	}
 	var damage []cause
 	for _, c := range it.Changes {
-		if mask := difference(c.Before, c.After); mask != 0 {
-			damage = append(damage, cause{key: c.Key, mask: mask})
+		if c := newCause(c.Key, replay.Value{Seen: c.Before}, replay.Value{Seen: c.After}); c.mask != 0 {
+			damage = append(damage, c)
 		}
 	}
 	w.note(f, r, false, damage)

@@ -165,6 +165,11 @@ func (l *Ledger) take(s step) error {
 			l.watch(c.Finding)
 		}
 	}
+	for _, c := range s.causes {
+		if c.erased && !c.suspect {
+			l.erase(c.Finding, s.key, by)
+		}
+	}
 	var heirs []*Finding
 	if s.knot != nil && s.knot.spreads {
 		s.knot.heirs = l.inherit(s)
@@ -286,7 +291,7 @@ func (l *Ledger) narrow(key string, mask Mask, by history.ID) {
 			return false
 		}
 		if l.changed(f); d.Mask&mask == 0 {
-			d.Until, f.HealedBy = l.clock, history.ID{Origin: strings.Clone(by.Origin), Seq: by.Seq}
+			l.close(f, d, by)
 		}
 		d.Mask &= mask
 		return d.Mask == 0
@@ -294,6 +299,27 @@ func (l *Ledger) narrow(key string, mask Mask, by history.ID) {
 	if len(w.owners) == 0 {
 		delete(l.keys, key)
 	}
+}
+
+// erase heals one finding's damage to a key, whatever other damage is there.
+func (l *Ledger) erase(f *Finding, key string, by history.ID) {
+	w, d := l.keys[key], f.openDamage(key)
+	if d == nil {
+		return
+	}
+	l.close(f, d, by)
+	w.owners, w.mask = slices.DeleteFunc(w.owners, func(other *Finding) bool { return other == f }), w.mask&^d.Mask
+	// The newest owners are the likeliest to share its fields, and there may be very many.
+	for i := len(w.owners) - 1; i >= 0 && d.Mask&^w.mask != 0; i-- {
+		w.mask |= w.owners[i].openDamage(key).Mask
+	}
+	if len(w.owners) == 0 {
+		delete(l.keys, key)
+	}
+}
+
+func (l *Ledger) close(f *Finding, d *Damage, by history.ID) {
+	d.Until, f.HealedBy = l.clock, history.ID{Origin: strings.Clone(by.Origin), Seq: by.Seq}
 }
 
 func (l *Ledger) changed(f *Finding) {

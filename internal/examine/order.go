@@ -14,6 +14,9 @@ import (
 // partition can tie a million events together, with thousands of unequal slots.
 const largeKnot = 2000
 
+// eraseReach bounds findErased, which is quadratic on damage that lasts.
+const eraseReach = 256
+
 // knot is slots that are tied together by events that touch several keys, so
 // that a difference in one can pass to another.
 type knot struct {
@@ -53,10 +56,39 @@ func (w *window) explain() error {
 			trial.knot = own
 			err = trial.findSurvivors()
 		}
+		for c := 0; err == nil && c < len(s.causes) && (s.start != 0 || len(s.causes) > 1 || !s.endSeen); c++ {
+			err = w.findErased(s, &s.causes[c])
+		}
 		if err != nil {
 			return err
 		}
 		s.knot.spreads = s.knot.spreads || len(s.knot.slots) > 1 && s.end&^s.start != 0 && !slices.ContainsFunc(s.causes, firm)
+	}
+	return nil
+}
+
+// findErased replays the rest of a slot with and without one fault. The slot's
+// end can't show that it was overwritten, if another fault has hit the same field.
+func (w *window) findErased(s *slot, c *cause) error {
+	if c.values == nil {
+		return nil
+	}
+	values := *c.values
+	for i := c.next; i < min(s.to[c.side], c.next+eraseReach) && !c.erased; i++ {
+		it, _ := w.touched(c.side, i)
+		if it.place == after || it.role == repeat || it.Whole() {
+			continue
+		}
+		for v := range values {
+			before, change := replay.Before(it.Entry), w.touches[c.side][i].change
+			before[change] = values[v]
+			after, err := w.Replayer.Apply(it.Entry, before)
+			if err != nil {
+				return err
+			}
+			values[v] = after[change]
+		}
+		c.erased = sure(values[0], values[1]) && bytes.Equal(values[0].Seen, values[1].Seen)
 	}
 	return nil
 }

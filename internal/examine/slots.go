@@ -207,12 +207,13 @@ func (w *window) gatherCauses(s *slot) {
 	}
 	suspected := false
 	for side := range w.items {
-		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
+		for i, t := range w.touches[side][s.from[side]:s.to[side]] {
 			if !w.items[side][t.item].noted {
 				continue
 			}
 			for _, c := range w.notes[ref{side, t.item}] {
 				if c.key == w.keys[s.key] && (!c.suspect || !suspected && (s.end != 0 || !s.endSeen)) {
+					c.side, c.next = side, s.from[side]+int32(i)+1
 					s.causes, suspected = append(s.causes, c), suspected || c.suspect
 				}
 			}
@@ -252,12 +253,12 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 				return err
 			}
 			f.Since = previous.Pos
-			mask := difference(left.After, c.Before)
-			if i == s.from[side] {
-				explained |= mask
+			drift := newCause(c.Key, replay.Value{Seen: left.After}, replay.Value{Seen: c.Before})
+			if drift.Finding, drift.side, drift.next = f, side, i; i == s.from[side] {
+				explained |= drift.mask
 			}
 			f.Witness = []Witness{{Key: c.Key, Value: bytes.Clone(left.After)}, {Key: c.Key, Value: bytes.Clone(c.Before)}}
-			s.causes, w.Findings = append(s.causes, cause{Finding: f, key: c.Key, mask: mask}), append(w.Findings, f)
+			s.causes, w.Findings = append(s.causes, drift), append(w.Findings, f)
 		}
 	}
 	if !s.first || s.start&^explained == 0 {

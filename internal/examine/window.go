@@ -39,6 +39,17 @@ type cause struct {
 	key     string
 	mask    Mask
 	suspect bool
+
+	// values is the key with and without the fault, after the touch at side and
+	// next-1. It is unset for faults that have no one place.
+	values *[2]replay.Value
+	side   int
+	next   int32
+	erased bool // the rest of its slot overwrites it
+}
+
+func newCause(key string, a, b replay.Value) cause {
+	return cause{key: key, mask: differ(a, b), values: &[2]replay.Value{a, b}}
 }
 
 func (w *window) item(r ref) *item { return &w.items[r.side][r.index] }
@@ -105,7 +116,10 @@ func (w *window) projectSide(side int, keep func(place) bool) (*replay.Projectio
 		switch {
 		case !keep(it.place):
 			projection.LeaveOut(it.Entry)
-		case len(projection.Keys) > 0:
+		case len(projection.Keys) == 0:
+		case it.role == repeat && !it.Changed():
+			projection.Pass(it.Entry)
+		default:
 			if err := projection.Keep(it.Entry); err != nil {
 				return nil, err
 			}

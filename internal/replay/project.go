@@ -40,6 +40,13 @@ func (p *Projection) LeaveOut(e *timeline.Entry) {
 	}
 }
 
+// Pass feeds a repeat that changed nothing, and so is in no cut.
+func (p *Projection) Pass(e *timeline.Entry) {
+	for i := range e.Changes {
+		p.follow(&e.Changes[i])
+	}
+}
+
 // Keep feeds an entry that is inside the cut.
 func (p *Projection) Keep(e *timeline.Entry) error {
 	if e.Kind != history.Event {
@@ -190,6 +197,8 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 			lacking, err = lacking-1, projection.Keep(e)
 		} else if e.Changed() {
 			err = projection.Keep(e)
+		} else {
+			projection.Pass(e)
 		}
 		if err != nil {
 			return AtCut{}, err

@@ -9,7 +9,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
-	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -29,8 +28,8 @@ func (in *inquiry) decide() error {
 			in.report.Background = Background{Examined: in.report.Background.Examined + t.saved.Examined, Replayed: in.book.Replayed}
 		}
 	}
-	if len(in.threads) > 0 && in.extent.since == nil && slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
-		if err := in.refuseOlder(source.Expired, "where retention begins"); err != nil {
+	if in.extent.since == nil && slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
+		if err := in.refuseExpired(); err != nil {
 			return err
 		}
 	}
@@ -43,7 +42,7 @@ func (in *inquiry) decide() error {
 		if in.Since.IsZero() {
 			return nil
 		}
-		return in.refuseOlder(source.Earlier, "at --since")
+		return in.refuseEarlier()
 	}
 	in.report.Outcome = Split
 	if in.report.Culprit, err = in.name(culprit); err != nil || !in.report.Culprit.Healed {
@@ -96,18 +95,11 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 // inRange reports whether a finding is past --since and retention. Those past --until are never made.
 func (t *thread) inRange(f *examine.Finding) bool {
 	x, placed, after := t.in.extent, false, false
-	if f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored {
+	if f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored || t.expired(f) {
 		return false
 	}
 	for side, l := range t.logs {
-		oldest := slices.Min([]history.Pos{cmp.Or(f.At[side], history.MaxPos), cmp.Or(f.WithAt[side], history.MaxPos)})
-		if f.Kind == examine.Drift && side == f.Side {
-			oldest = f.Since
-		}
 		own := side == f.Side || f.Kind != examine.Opening && f.Kind != examine.Drift
-		if own && l.Expired > 0 && oldest <= l.Expired {
-			return false
-		}
 		if own && l.first > 0 && f.At[side] > 0 {
 			placed, after = true, after || max(f.At[side], f.WithAt[side]) >= l.first
 		}
@@ -134,92 +126,22 @@ func (t *thread) inRange(f *examine.Finding) bool {
 	return outside(f.ID) || outside(f.With)
 }
 
-// refuseOlder refuses if a split from before the range had not healed where the range begins.
-func (in *inquiry) refuseOlder(reason source.Reason, where string) error {
-	for _, t := range in.threads {
-		older, err := t.find(filter{
-			page: func(t *thread, p marks.Page) bool {
-				return p.Healed >= t.rangeFrom && (t.rangeFrom == 0 || p.First <= t.rangeFrom)
-			},
-			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Standing == examine.Firm && !t.inRange(f) && t.reachesRange(f)
-			},
-		}, 0)
-		if err != nil {
-			return err
-		}
-		if len(older) > 0 {
-			return &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q already differed %s, on keys %q",
-				t.logs[0].Replica, t.logs[1].Replica, where, older[0].Keys)}
-		}
-	}
-	return nil
-}
-
-// reachesRange reports whether a finding's damage was still there where the range begins.
-func (t *thread) reachesRange(f *examine.Finding) bool {
-	start, err := t.rangeStart()
-	if t.failure = cmp.Or(t.failure, err); err != nil {
-		return true
-	}
-	if f.Healed() {
-		return f.HealedBy.Seq > 0 && !start.Has(start.Origins().Dot(f.HealedBy)) && !t.endsBeforeRange()
-	}
-	return !t.endsBeforeRange() || t.carriedOn(true)
-}
-
-// rangeStart is the cut at which the range begins, for this pair.
-func (t *thread) rangeStart() (*history.Cut, error) {
-	if t.rangeCut != nil || t.in.extent.since != nil {
-		return cmp.Or(t.in.extent.since, t.rangeCut), nil
-	}
-	var cuts [2]*history.Cut
-	for side, l := range t.logs {
-		progress, err := l.ProgressAt(max(l.first, l.Expired+1) - 1)
-		if err != nil {
-			return nil, err
-		}
-		cuts[side] = progress.Cut
-	}
-	if t.rangeCut = cuts[0].Intersect(cuts[1]); t.logs[0].beginsAtExpiry() || t.logs[1].beginsAtExpiry() {
-		t.rangeCut = cuts[0].Union(cuts[1])
-	}
-	return t.rangeCut, nil
-}
-
-func (t *thread) endsBeforeRange() bool {
-	for side, life := range t.Lives {
-		if t.turns[side] == len(t.logs[side].lives)-1 {
-			continue
-		}
-		last, err := life.Last()
-		if since := t.in.extent.since; life.End+1 < t.logs[side].first || err == nil && since != nil && since.Contains(last.Cut) {
-			return true
-		}
-	}
-	return false
-}
-
 // carriedOn reports whether the pair's later lives begin with a difference, so
 // that damage which this thread ends with has outlived a restore or a gap.
-// It must last to the end, or else only to the start of the range.
-func (t *thread) carriedOn(toRange bool) bool {
+func (t *thread) carriedOn() bool {
 	for _, later := range t.in.threads {
 		if later == t || later.logs != t.logs || later.turns[0] < t.turns[0] || later.turns[1] < t.turns[1] ||
 			later.empty || later.from.Adrift || later.start != nil {
 			continue
 		}
 		opening, err := later.find(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo || toRange },
+			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
 			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Kind == examine.Opening && (!f.Healed() || toRange && t.reachesRange(f))
+				return f.Kind == examine.Opening && !f.Healed()
 			},
 		}, 0)
 		if t.failure = cmp.Or(t.failure, err); len(opening) == 0 {
 			return false
-		}
-		if toRange && !later.endsBeforeRange() {
-			break
 		}
 	}
 	return true
@@ -282,7 +204,7 @@ func (in *inquiry) twins(l *lead) []*lead {
 func (in *inquiry) healed(l *lead) (bool, error) {
 	twins := in.twins(l)
 	for _, twin := range twins {
-		if twin.Healed() || !twin.thread.carriedOn(false) {
+		if twin.Healed() || !twin.thread.carriedOn() {
 			if twin.thread.failure != nil {
 				return false, twin.thread.failure
 			}

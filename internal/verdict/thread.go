@@ -29,9 +29,8 @@ type thread struct {
 	saved *marks.Stretch
 
 	from      examine.Place
-	upTo      examine.Clock // the sweeper's findings count if they are from before this
-	rangeFrom examine.Clock // windows before this lie wholly before the range
-	rangeCut  *history.Cut
+	upTo      examine.Clock  // the sweeper's findings count if they are from before this
+	rangeFrom examine.Clock  // windows before this lie wholly before the range
 	outside   [2]history.Pos // where each side first leaves the events before the range
 	failure   error          // of a read that a filter made
 	pages     map[int][]*examine.Finding

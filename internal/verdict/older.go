@@ -1,0 +1,130 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// refuseExpired refuses if a split from before retention had not healed where retention begins.
+func (in *inquiry) refuseExpired() error {
+	for _, t := range in.threads {
+		start := history.NewCut(in.extent.room.Origins)
+		for _, l := range t.logs {
+			progress, err := l.ProgressAt(l.Expired)
+			if err != nil {
+				return err
+			}
+			start = start.Union(progress.Cut)
+		}
+		older, err := t.find(filter{
+			page: func(t *thread, p marks.Page) bool { return p.Rank <= t.logs[0].Expired+t.logs[1].Expired },
+			finding: func(t *thread, f *examine.Finding) bool {
+				return f.Standing == examine.Firm && t.expired(f) && (f.Kind == examine.Opening || outlives(f, start))
+			},
+		}, 0)
+		if len(older) > 0 || err != nil {
+			return alreadyDiffered(t, older, err, source.Expired, "where retention begins")
+		}
+	}
+	return nil
+}
+
+// expired reports whether a finding rests on records that are past retention.
+func (t *thread) expired(f *examine.Finding) bool {
+	for side, l := range t.logs {
+		positions := []history.Pos{f.At[side], f.WithAt[side]}
+		switch {
+		case l.Expired == 0 || side != f.Side && (f.Kind == examine.Opening || f.Kind == examine.Drift):
+		case f.Kind == examine.Drift && f.Since <= l.Expired:
+			return true
+		case slices.ContainsFunc(positions, func(pos history.Pos) bool { return pos > 0 && pos <= l.Expired }):
+			return true
+		}
+	}
+	return false
+}
+
+// outlives reports whether a finding's damage was still there at a cut.
+func outlives(f *examine.Finding, cut *history.Cut) bool {
+	return !f.Healed() || f.HealedBy.Seq > 0 && !cut.Has(cut.Origins().Dot(f.HealedBy))
+}
+
+func alreadyDiffered(t *thread, older []*examine.Finding, err error, reason source.Reason, where string) error {
+	if err != nil {
+		return err
+	}
+	detail := fmt.Sprintf("replicas %q and %q already differed %s", t.logs[0].Replica, t.logs[1].Replica, where)
+	if len(older[0].Keys) > 0 {
+		detail += fmt.Sprintf(", on keys %q", older[0].Keys)
+	}
+	return &refusal{reason: reason, detail: detail}
+}
+
+// refuseEarlier refuses if the replicas differed where the range begins: if the
+// history up to there has a split that lasts, or one that can't be seen did.
+func (in *inquiry) refuseEarlier() error {
+	past, err := in.upToRange()
+	if err != nil {
+		return err
+	}
+	for _, t := range in.threads {
+		start := past.extent.logs[slices.Index(in.extent.logs, t.logs[0])].limit
+		unseen := func(t *thread, f *examine.Finding) bool {
+			hidden := f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored || t.expired(f)
+			return f.Standing == examine.Firm && hidden && outlives(f, start)
+		}
+		if t.start == nil && t.logs[0].Expired+t.logs[1].Expired == 0 {
+			continue
+		}
+		older, err := t.find(filter{page: func(t *thread, p marks.Page) bool { return p.Healed >= t.rangeFrom }, finding: unseen}, 0)
+		if len(older) > 0 || err != nil {
+			return alreadyDiffered(t, older, err, source.Earlier, "at --since")
+		}
+	}
+
+	past.weave()
+	err = past.eachThread(func(t *thread) error { return t.examine(false) })
+	in.examined.Add(past.examined.Load())
+	if err != nil {
+		return err
+	}
+	lasting, err := past.firstSplit(true)
+	if lasting == nil {
+		return err
+	}
+	if lasting.Kind != examine.Unexplained {
+		// With the wrong reducer, healthy replicas may seem to have split.
+		if _, err := past.name(lasting); err != nil {
+			return err
+		}
+	}
+	return alreadyDiffered(lasting.thread, []*examine.Finding{lasting.Finding}, nil, source.Earlier, "at --since")
+}
+
+// upToRange returns an inquiry into the history that precedes the range.
+func (in *inquiry) upToRange() (*inquiry, error) {
+	x := &extent{room: in.extent.room, replicas: in.extent.replicas}
+	for _, l := range in.extent.logs {
+		earlier := &log{Log: l.Log, stop: l.stop, limit: in.extent.since, end: l.end}
+		if l.first > 0 {
+			earlier.stop = l.first - 1
+		}
+		if earlier.limit == nil {
+			var err error
+			if earlier.limit, _, err = x.cutAt(l.Replica, earlier.stop); err != nil {
+				return nil, err
+			}
+		}
+		earlier.lives = slices.DeleteFunc(slices.Clone(l.lives), func(life *timeline.Life) bool { return life.Base > earlier.stop })
+		x.logs = append(x.logs, earlier)
+	}
+	q := in.Query
+	q.Since, q.Progress = Bound{}, nil
+	return &inquiry{Query: q, ctx: in.ctx, src: in.src, replayer: in.replayer, prover: in.prover, book: in.book, extent: x}, nil
+}
