@@ -18,12 +18,15 @@ func (w *window) examineEvents() error {
 			it, r := &w.items[side][i], ref{side, int32(i)}
 			var err error
 			switch {
+			case it.role == check:
+				// It changes no value, so it needn't wait for the window that it lies inside.
+				if it.Kind == history.Check && (side == 0 || it.Pos > w.From.Seen) && (w.Limit == nil || it.Pos <= w.Stop[side]) {
+					err = w.examineCheck(r)
+				}
 			case it.place != inside:
 			case it.role == shared && side == 0:
 				w.Events++
 				err = w.compareRecords(r, ref{1, it.mate})
-			case it.role == check:
-				err = w.examineCheck(r)
 			case it.role != shared && it.Changed():
 				err = w.blameExtra(r)
 			}
@@ -211,7 +214,7 @@ func (w *window) blameExtra(r ref) error {
 	return nil
 }
 
-// examineCheck compares a replica's word on its whole state, in a check or a restart, with its own log.
+// examineCheck compares a replica's word on its whole state with its own log.
 func (w *window) examineCheck(r ref) error {
 	it, life := w.item(r), w.Lives[r.side]
 	progress, err := life.Log.ProgressAt(it.Pos - 1)

@@ -76,7 +76,7 @@ func (w *window) findErased(s *slot, c *cause) error {
 	values := *c.values
 	for i := c.next; i < min(s.to[c.side], c.next+eraseReach) && !c.erased; i++ {
 		it, _ := w.touched(c.side, i)
-		if it.place == after || it.role == repeat || it.Whole() {
+		if it.place == after || it.role == repeat || it.role == lone && c.Kind == Skipped || it.Whole() {
 			continue
 		}
 		for v := range values {

@@ -142,12 +142,12 @@ func (w *window) found(kind Kind, r ref) (*Finding, error) {
 			f.After = w.items[r.side][j].ID
 		}
 	}
-	if kind == Drift || kind == Unexplained {
-		f.Rank = w.rankBefore(r)
-		return f, nil
-	}
 	var err error
-	f.Rank, err = w.rank(it)
+	if kind == Drift || kind == Unexplained {
+		f.Rank, err = w.rankBefore(r)
+	} else {
+		f.Rank, err = w.rank(it)
+	}
 	return f, err
 }
 
@@ -190,16 +190,22 @@ func (w *window) rank(it *item) (Rank, error) {
 }
 
 // rankBefore places something that happened just before an item.
-func (w *window) rankBefore(r ref) Rank {
+func (w *window) rankBefore(r ref) (Rank, error) {
 	if r.side == 0 {
-		return Rank{Pos: w.item(r).Pos}
+		return Rank{Pos: w.item(r).Pos}, nil
 	}
+	end := w.From.From[0] + history.Pos(len(w.items[0]))
 	for _, it := range w.items[1][r.index:] {
-		if it.role == shared && it.place == inside {
-			return Rank{Pos: w.items[0][it.mate].Pos}
+		switch {
+		case it.role == shared && it.place == inside:
+			return Rank{Pos: w.items[0][it.mate].Pos}, nil
+		case it.role == shared || it.role == prior:
+			if pos, found, err := w.Lives[0].Locate(it.ID, end, false); found || err != nil {
+				return Rank{Pos: pos}, err
+			}
 		}
 	}
-	return Rank{Pos: w.From.From[0] + history.Pos(len(w.items[0])) + 1}
+	return Rank{Pos: end + 1}, nil
 }
 
 // sortCausally ranks the window's events by a depth-first walk of their parents.

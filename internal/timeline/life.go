@@ -51,7 +51,7 @@ func (l *Log) FindRestarts(known map[history.Pos]bool) error {
 				return err
 			}
 			after, err := l.Advance(before, pos)
-			same[i] = err == nil && !before.Blind && before.Cut.Contains(after.Cut) && after.Cut.Contains(before.Cut)
+			same[i] = err == nil && !before.Blind && before.State == after.State && before.Cut.Contains(after.Cut) && after.Cut.Contains(before.Cut)
 			return err
 		})
 	}

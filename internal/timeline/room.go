@@ -39,8 +39,8 @@ type Room struct {
 type Log struct {
 	source.Log
 	Room *Room
-	// Restarts says of each restore whether it left the cut as it was. Such a one
-	// begins no new life, and its state can be checked against the log before it.
+	// Restarts says of each restore whether it left the cut and the state as they
+	// were. Such a one begins no new life.
 	Restarts map[history.Pos]bool
 
 	chunks      []*chunk // by position, under Room.mu

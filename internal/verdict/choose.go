@@ -126,25 +126,31 @@ func (t *thread) inRange(f *examine.Finding) bool {
 	return outside(f.ID) || outside(f.With)
 }
 
-// carriedOn reports whether the pair's later lives begin with a difference, so
-// that damage which this thread ends with has outlived a restore or a gap.
-func (t *thread) carriedOn() bool {
+// carriedOn reports whether damage that a thread ends with has outlived its
+// restores and gaps: in the pair's own later lives, or in a copy that another replica took.
+func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
+	own := true
 	for _, later := range t.in.threads {
-		if later == t || later.logs != t.logs || later.turns[0] < t.turns[0] || later.turns[1] < t.turns[1] ||
-			later.empty || later.from.Adrift || later.start != nil {
+		samePair := later.logs == t.logs && later.turns[0] >= t.turns[0] && later.turns[1] >= t.turns[1]
+		if later == t || later.empty || later.from.Adrift || later.start != nil || !samePair && (t.last() || !later.last()) {
 			continue
 		}
 		opening, err := later.find(filter{
 			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
-			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Kind == examine.Opening && !f.Healed()
+			finding: func(_ *thread, other *examine.Finding) bool {
+				return other.Kind == examine.Opening && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)
-		if t.failure = cmp.Or(t.failure, err); len(opening) == 0 {
-			return false
+		if err != nil || len(opening) > 0 && !samePair {
+			return true, err
 		}
+		own = own && (!samePair || len(opening) > 0)
 	}
-	return true
+	return own, nil
+}
+
+func shareKey(f, other *examine.Finding) bool {
+	return slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(other.Keys, key) })
 }
 
 // inherited reports whether a lead is a restore that only shows damage done
@@ -161,9 +167,8 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 		found, err := t.find(filter{
 			page: func(*thread, marks.Page) bool { return true },
 			finding: func(t *thread, f *examine.Finding) bool {
-				sameKey := slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(l.Keys, key) })
 				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
-				return f.Standing == examine.Firm && blamed && (sameKey || !f.Healed()) && t.Lives[f.Side] != l.life()
+				return f.Standing == examine.Firm && blamed && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
 			},
 		}, 0)
 		if err != nil {
@@ -204,10 +209,12 @@ func (in *inquiry) twins(l *lead) []*lead {
 func (in *inquiry) healed(l *lead) (bool, error) {
 	twins := in.twins(l)
 	for _, twin := range twins {
-		if twin.Healed() || !twin.thread.carriedOn() {
-			if twin.thread.failure != nil {
-				return false, twin.thread.failure
-			}
+		if twin.Healed() {
+			continue
+		}
+		if carried, err := twin.thread.carriedOn(twin.Finding); err != nil {
+			return false, err
+		} else if !carried {
 			continue
 		}
 		end, err := twin.thread.End()
