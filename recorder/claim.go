@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"crypto/rand"
 	"slices"
 	"time"
 
@@ -70,20 +69,23 @@ func (p *pump) resumeLater(writers []*writer) {
 // unvouched reports whether the run must not count as alive.
 func (w *writer) unvouched() bool { return w.recovered || w.disowned }
 
+// awaited reports whether a live run waits for this one, and so will take the
+// log from any other writer whatever this one does.
+func (w *writer) awaited() bool {
+	return w.next != nil && (!w.next.recovered || w.next.awaited())
+}
+
 func (r *round) open(w *writer, n *news) bool {
 	if w.epoch == 0 {
 		w.epoch = protocol.NextEpoch(0)
 	}
 	session := bit(w.unvouched())
-	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && w.next == nil}
+	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && !w.awaited()}
 	return r.openings[session].add(r.pump, w, opening, func() { r.sendOpenings(session) })
 }
 
 func (r *round) sendOpenings(unvouched uint64) {
-	p, session := r.pump, r.session
-	if unvouched == 1 {
-		rand.Read(session[:])
-	}
+	p, session := r.pump, r.sessions[unvouched]
 	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []protocol.Opened {
 		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
 	}, p.opened)

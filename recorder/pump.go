@@ -21,7 +21,7 @@ import (
 type pump struct {
 	recorder *Recorder
 	link     *uplink.Link
-	session  protocol.Session
+	sessions [2]protocol.Session // ours, and one that never vouches
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -48,14 +48,15 @@ func newPump(r *Recorder) *pump {
 		first: map[protocol.LogID]*writer{}, unsettled: map[*writer]struct{}{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	rand.Read(p.session[:])
+	rand.Read(p.sessions[0][:])
+	rand.Read(p.sessions[1][:])
 	return p
 }
 
 func (p *pump) start() {
 	p.running.Go(p.run)
 	p.running.Go(func() {
-		p.link.Vouch(p.ctx, p.session, func(ctx context.Context) error { return p.settle(ctx, false) })
+		p.link.Vouch(p.ctx, p.sessions[0], func(ctx context.Context) error { return p.settle(ctx, false) })
 	})
 }
 

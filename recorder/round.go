@@ -19,7 +19,7 @@ const (
 type round struct {
 	*pump
 	batch        *batch
-	openings     [2]calls[protocol.Opening] // for our session, and for one that never vouches
+	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[protocol.Declaration]
 	shipped      bool
 }
