@@ -110,6 +110,7 @@ func (p *plan) faults() {
 		case kind == sim.Order: // it may set a apart from b, so it lasts only until near the end
 			f.Heal = p.events/100*97 - f.Event
 		case round%3 == 1:
+			f.Add = kind == sim.Content // a set may lose on both replicas, and then either verdict is right
 		case kind == sim.Drift: // it shows only when its key is next touched
 			f.Key, f.Add = "k4", true
 		default:
@@ -126,7 +127,7 @@ func (p *plan) faultsOn(key string) {
 		kind := kinds[i%len(kinds)]
 		p.Faults = append(p.Faults, sim.Fault{
 			Kind: kind, Event: p.depth(i, roomFaults), Replicas: []int{2 + p.random.IntN(p.Replicas-2)},
-			Key: key, Add: kind == sim.Duplicate || i/len(kinds)%2 == 1,
+			Key: key, Add: kind == sim.Duplicate || kind == sim.Content || i/len(kinds)%2 == 1,
 		})
 	}
 }

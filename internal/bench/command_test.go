@@ -1,0 +1,52 @@
+package bench_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// The benchmarks start nodes and debuggers from their own program, so the test binary stands in for it.
+const asProgram = "SPLITPOINT_BENCH_TEST_PROGRAM"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		splitpoint.Main(kv.Reducer{})
+	}
+	os.Exit(m.Run())
+}
+
+// runBench runs a benchmark on a temporary cluster, and expects it to pass, print some phrases and leave nothing behind.
+func runBench(t *testing.T, args []string, phrases ...string) {
+	t.Helper()
+	dir := t.TempDir()
+	small := []string{"--rooms", "20", "--senders", "4", "--rate", "2000", "--warm-up", "0s", "--duration", "300ms", "--dir", dir, "--spools", dir}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], slices.Concat([]string{"bench"}, args, small)...)
+	cmd.Env = append(os.Environ(), asProgram+"=1")
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	for _, phrase := range phrases {
+		if !strings.Contains(string(output), phrase) {
+			t.Errorf("%q is missing from\n%s", phrase, output)
+		}
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "*")); len(left) > 0 {
+		t.Errorf("left behind %v", left)
+	}
+}
+
+func TestSuite(t *testing.T) {
+	runBench(t, []string{"--events", "20000", "--queries", "10"}, "10 cold queries, 0 wrong", "all as sent")
+}
+
+func TestFailures(t *testing.T) {
+	runBench(t, []string{"failures"}, "paused", "refill when idle", "all as sent")
+}
