@@ -31,7 +31,7 @@ const (
 
 // shapes turn a healthy room into a benchmark's.
 var shapes = map[string]func(*plan){
-	"healthy": func(p *plan) { p.partitions() },
+	"healthy": func(p *plan) { p.partitions(); p.harmlessRepeat() },
 	"faults":  func(p *plan) { p.partitions(); p.faults() },
 	"fast":    func(p *plan) { p.Rate = 20_000; p.faults() },
 	"hot-key": func(p *plan) { p.Keys = 1; p.faultsOn("k0") },
@@ -110,7 +110,7 @@ func (p *plan) faults() {
 		case kind == sim.Order: // it may set a apart from b, so it lasts only until near the end
 			f.Heal = p.events/100*97 - f.Event
 		case round%3 == 1:
-			f.Add = kind == sim.Content // a set may lose on both replicas, and then either verdict is right
+			f.Add = needsAdd(kind)
 		case kind == sim.Drift: // it shows only when its key is next touched
 			f.Key, f.Add = "k4", true
 		default:
@@ -120,6 +120,17 @@ func (p *plan) faults() {
 	}
 }
 
+// needsAdd reports whether a kind of fault is sure to count only if its event is
+// an add. A set may lose to a concurrent one, and then either verdict is right.
+func needsAdd(kind sim.Kind) bool {
+	return kind == sim.Duplicate || kind == sim.Content || kind == sim.Skipped
+}
+
+// harmlessRepeat is no split, but the truth has places for bounds only in a room with a fault.
+func (p *plan) harmlessRepeat() {
+	p.Faults = []sim.Fault{{Kind: sim.Duplicate, Event: p.events / 2, Replicas: []int{0}, Key: "repeated"}}
+}
+
 // faultsOn plants, on one key, the kinds whose truth is exact there.
 func (p *plan) faultsOn(key string) {
 	kinds := []sim.Kind{sim.Misapplied, sim.Duplicate, sim.Skipped, sim.Content, sim.Drift}
@@ -127,7 +138,7 @@ func (p *plan) faultsOn(key string) {
 		kind := kinds[i%len(kinds)]
 		p.Faults = append(p.Faults, sim.Fault{
 			Kind: kind, Event: p.depth(i, roomFaults), Replicas: []int{2 + p.random.IntN(p.Replicas-2)},
-			Key: key, Add: kind == sim.Duplicate || kind == sim.Content || i/len(kinds)%2 == 1,
+			Key: key, Add: needsAdd(kind) || i/len(kinds)%2 == 1,
 		})
 	}
 }
