@@ -22,6 +22,8 @@ const (
 	// A draft that has reached either of these takes no more.
 	draftRecords = 32 << 10
 	draftBytes   = 8 << 20
+	// waypointEvery is in positions of one replica.
+	waypointEvery = 32
 )
 
 func windowOf(pos history.Pos) uint64 { return uint64(pos-1) / windowPositions }
@@ -49,6 +51,7 @@ type draft struct {
 	events    int
 	bytes     int // of content and cuts
 	cuts      int
+	waypoints int
 	counted   int64 // what the backlog was last told of its size
 	pin       uint64
 	sealed    bool
@@ -64,24 +67,56 @@ type piece struct {
 	from        history.Pos
 	gap         uint64
 	checkpoints []history.Checkpoint
+	start       place
+	waypoints   []waypoint
+}
+
+// place is where in a draft's data to start reading.
+type place struct {
+	offset int
+	stamp  int64 // of the record before
+}
+
+// waypoint is a later start for a piece. The sweeper keeps asking for a draft's
+// newest records, and would otherwise be sent all the others again each time.
+type waypoint struct {
+	from  history.Pos
+	prev  history.ChainHash
+	start place
+}
+
+// startNear drops records before pos, as far as a waypoint allows.
+func (p *piece) startNear(pos history.Pos) {
+	for _, w := range slices.Backward(p.waypoints) {
+		if w.from <= pos {
+			p.from, p.prev, p.start, p.gap = w.from, w.prev, w.start, 0
+			for len(p.checkpoints) > 0 && p.checkpoints[0].Pos < p.from {
+				p.checkpoints = p.checkpoints[1:]
+			}
+			return
+		}
+	}
 }
 
 func (d *draft) size() int64 {
-	return int64(cap(d.data) + 8*len(d.models) + d.cuts + cap(d.pieces)*int(unsafe.Sizeof(piece{})) + int(unsafe.Sizeof(*d)))
+	return int64(cap(d.data) + 8*len(d.models) + d.cuts + d.waypoints*int(unsafe.Sizeof(waypoint{})) + cap(d.pieces)*int(unsafe.Sizeof(piece{})) + int(unsafe.Sizeof(*d)))
 }
 
 func (d *draft) full() bool { return d.records >= draftRecords || d.bytes >= draftBytes }
 
 // add copies a decoded run. Replica is its name, in memory that lasts.
 func (d *draft) add(replica string, r *pack.Run) {
-	i := len(d.pieces) - 1
+	i, here := len(d.pieces)-1, place{len(d.data), d.stamp}
 	for i >= 0 && (d.pieces[i].to+1 != r.First || d.pieces[i].epoch != r.Epoch || d.pieces[i].replica != replica) {
 		i--
 	}
 	if i < 0 {
-		i, d.pieces = len(d.pieces), append(d.pieces, piece{replica: replica, epoch: r.Epoch, from: r.First, gap: r.Gap, prev: r.Prev})
+		i, d.pieces = len(d.pieces), append(d.pieces, piece{replica: replica, epoch: r.Epoch, from: r.First, gap: r.Gap, prev: r.Prev, start: here})
 	}
 	p := &d.pieces[i]
+	if r.First > p.from && (r.First-1)/waypointEvery != r.Last()/waypointEvery {
+		p.waypoints, d.waypoints = append(p.waypoints, waypoint{r.First, r.Prev, here}), d.waypoints+1
+	}
 	p.to, p.chain = r.Last(), r.Chain
 	for _, c := range r.Checkpoints {
 		p.checkpoints, d.cuts, d.bytes = append(p.checkpoints, c), d.cuts+len(c.Cut), d.bytes+len(c.Cut)
@@ -179,11 +214,14 @@ type expander struct {
 
 // expand returns spans that are valid until the next call.
 func (x *expander) expand(v view) ([]history.Span, error) {
-	total := 0
+	total, start := 0, place{offset: len(v.data)}
 	x.next = x.next[:0]
 	for i := range v.pieces {
 		if x.next = append(x.next, total); v.pieces[i].to > 0 {
 			total += int(v.pieces[i].to + 1 - v.pieces[i].from)
+			if v.pieces[i].start.offset < start.offset {
+				start = v.pieces[i].start
+			}
 		}
 	}
 	x.records, x.spans, x.contents = slices.Grow(x.records[:0], total)[:total], x.spans[:0], x.contents[:0]
@@ -199,8 +237,9 @@ func (x *expander) expand(v view) ([]history.Span, error) {
 			})
 		}
 	}
-	var stamp int64
-	for in := field.NewReader(v.data); len(in.Rest()) > 0; {
+	stamp := start.stamp
+	for in := field.NewReader(v.data[start.offset:]); len(in.Rest()) > 0; {
+		begins := len(v.data) - len(in.Rest())
 		i := in.Uint()
 		stamp += in.Int()
 		var shared []byte
@@ -209,7 +248,7 @@ func (x *expander) expand(v view) ([]history.Span, error) {
 			shared = textAt(v.data, offset-back)[:in.Uint()]
 		}
 		content := in.Bytes()
-		if v.pieces[i].to == 0 {
+		if v.pieces[i].to == 0 || begins < v.pieces[i].start.offset {
 			continue
 		}
 		if len(content) == 0 {

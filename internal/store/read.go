@@ -93,6 +93,15 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 		if maxBytes <= 0 && len(blocks) > 0 {
 			break
 		}
+		for i := range v.pieces {
+			first := v.pieces[i].to
+			for _, w := range wants {
+				if w.meets(&v.pieces[i]) {
+					first = min(first, w.From)
+				}
+			}
+			v.pieces[i].startNear(first)
+		}
 		data, err := encode(nil, room, v)
 		if err != nil {
 			return nil, err
