@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime/debug"
 
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
@@ -38,6 +40,11 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 		defer release()
 	}
 
+	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(3 << 30)
+	}
 	examiner := verdict.NewSweeper(nodes, nodes, sweep.Guard(options.Reducer))
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,

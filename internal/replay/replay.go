@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -42,7 +43,7 @@ const (
 type Replayer struct {
 	reducer reducer.Reducer
 	calls   atomic.Int64
-	memo    []atomic.Pointer[outcome]
+	memo    func() []atomic.Pointer[outcome] // made on first use: most of the sweeper's replayers are never used
 	states  stateCache
 }
 
@@ -55,7 +56,9 @@ type outcome struct {
 
 // New returns a replayer that remembers about memoSize replays.
 func New(r reducer.Reducer, memoSize int) *Replayer {
-	return &Replayer{reducer: r, memo: make([]atomic.Pointer[outcome], memoSize)}
+	return &Replayer{reducer: r, memo: sync.OnceValue(func() []atomic.Pointer[outcome] {
+		return make([]atomic.Pointer[outcome], memoSize)
+	})}
 }
 
 // Calls counts the reducer calls so far.
@@ -116,11 +119,12 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 	if e.Whole() {
 		return r.applyWhole(e, before[0])
 	}
-	if len(r.memo) == 0 {
+	memo := r.memo()
+	if len(memo) == 0 {
 		return r.applyKeyed(e, before)
 	}
 	input := digest(e, before)
-	slot := &r.memo[input.Lo%uint64(len(r.memo))]
+	slot := &memo[input.Lo%uint64(len(memo))]
 	if known := slot.Load(); known != nil && known.input == input {
 		return known.after, nil
 	}

@@ -17,7 +17,7 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Counter("sweeper_new_splits_total", "Splits that it was the first to find.", float64(status.NewSplits))
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
 	m.Counter("sweeper_failures_total", "Visits that failed.", float64(status.Failures))
-	m.Counter("sweeper_events_total", "Events examined.", float64(status.Events))
+	m.Counter("sweeper_events_total", "Events examined, once for each pair of replicas.", float64(status.Events))
 	m.Counter("sweeper_replayed_total", "Calls of the reducer.", float64(status.Replayed))
 	m.Counter("sweeper_webhook_failures_total", "Failed calls of the webhook.", float64(status.WebhookFailures))
 }

@@ -14,7 +14,7 @@ import (
 const (
 	minPace              = 500 * time.Millisecond // keeps a query's unswept tail short
 	maxPace              = 20 * time.Second       // keeps a split from going unnoticed
-	eventsPerVisit       = 150
+	eventsPerVisit       = 600                    // counted once for each pair of replicas
 	quietVisitsPerSecond = 200
 
 	// firstVisitGap spreads out the visits to listed rooms, most of which need nothing.

@@ -28,7 +28,7 @@ type Cluster interface {
 // Swept is the outcome of a visit.
 type Swept struct {
 	Split            *verdict.Culprit // the room's earliest so far
-	Events, Replayed int64            // in this visit
+	Events, Replayed int64            // in this visit; an event counts once for each pair of replicas
 	More             bool             // a backlog is left
 }
 

@@ -77,9 +77,9 @@ func TestBusyRoomKeepsItsPaceBesideBacklogsAndBadReducers(t *testing.T) {
 					w.write(name, 1)
 				}
 			}
-			w.write("busy", 60)
+			w.write("busy", 3*60) // three pairs of replicas
 			time.Sleep(100 * time.Millisecond)
-			if r := w.room("busy"); tick > 300 && r.events-r.swept > 6*60 {
+			if r := w.room("busy"); tick > 300 && r.events-r.swept > 6*3*60 {
 				t.Fatalf("at 600 events a second, %d are unswept", r.events-r.swept)
 			}
 		}

@@ -43,7 +43,7 @@ type counters struct {
 	trouble               func() // runs in each visit
 }
 
-const slice = 4000 // events in a visit
+const slice = 12000 // events in a visit
 
 func withWorld(t *testing.T, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {

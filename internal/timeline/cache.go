@@ -71,6 +71,21 @@ func (l *Log) prefetch(from, to history.Pos, together bool) {
 	}
 }
 
+// Preload starts one read of what follows a position on each of some logs.
+func (r *Room) Preload(after map[*Log]history.Pos) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var claimed []*chunk
+	for _, l := range r.Logs {
+		if pos, wanted := after[l]; wanted {
+			claimed = append(claimed, l.claim(pos+1, pos+firstRead)...)
+		}
+	}
+	if len(claimed) > 0 {
+		go r.load(claimed)
+	}
+}
+
 func (l *Log) search(pos history.Pos) int {
 	return sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to >= pos })
 }

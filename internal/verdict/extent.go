@@ -99,6 +99,16 @@ func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 
 // checkAnchors discards work that rests on other records than the logs hold now.
 func (x *extent) checkAnchors(book *marks.Book) error {
+	// The examination goes on from just before the anchors, so one read serves it and every check.
+	const straddle = 4
+	after := map[*timeline.Log]history.Pos{}
+	for _, l := range x.logs {
+		if pos := book.Anchors[l.Replica].Pos; pos > 0 && pos < l.End {
+			after[l.Log] = pos - min(pos, straddle)
+		}
+	}
+	x.room.Preload(after)
+
 	holds := make([]bool, len(x.logs))
 	var checks errgroup.Group
 	for i, l := range x.logs {
