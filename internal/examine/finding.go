@@ -62,8 +62,9 @@ const (
 	Firm Standing = iota
 	// Tentative ones count once the sides are seen to differ.
 	Tentative
-	// Twinned ones were matched by the same mistake on the other side.
-	Twinned
+	// Faint ones count only if they last and nothing else is found: a mistake that
+	// the other side made too, or a difference that only a constructed cut shows.
+	Faint
 	// Void ones were merged into another, or came to nothing.
 	Void
 )

@@ -114,7 +114,7 @@ func (l *Ledger) watch(f *Finding) {
 		l.twins[mine] = append(l.twins[mine], f)
 		return
 	}
-	if f.Standing = Twinned; skewed {
+	if f.Standing = Faint; skewed {
 		f.Standing = Void
 	}
 	waiting[0].Standing, l.twins[theirs] = f.Standing, waiting[1:]
@@ -194,7 +194,9 @@ func (l *Ledger) take(s step) error {
 		if err != nil {
 			return err
 		}
-		f.Keys = []string{s.key}
+		if f.Keys = []string{s.key}; s.open {
+			f.Standing = Faint
+		}
 		l.Add(f)
 		l.wound(f, s.key, fresh)
 	case fresh != 0:

@@ -52,6 +52,9 @@ func (w *window) explain() error {
 			trial.knot = s.knot
 			err = trial.findOrder()
 		}
+		if err == nil && s.open && s.end != 0 {
+			err = w.findMaskedSkips(s)
+		}
 		if err == nil && s.start != 0 && len(s.causes) > 0 && len(own.items[0]) > 0 {
 			trial.knot = own
 			err = trial.findSurvivors()
@@ -63,6 +66,39 @@ func (w *window) explain() error {
 			return err
 		}
 		s.knot.spreads = s.knot.spreads || len(s.knot.slots) > 1 && s.end&^s.start != 0 && !slices.ContainsFunc(s.causes, firm)
+	}
+	return nil
+}
+
+// findMaskedSkips blames a skipped event that changed nothing where it was
+// applied only because of a write from outside the range.
+func (w *window) findMaskedSkips(s *slot) error {
+	for side := 0; side < 2 && w.Final; side++ {
+		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
+			it := &w.items[side][t.item]
+			if it.role != lone || it.place != inside || it.Changed() || it.Whole() {
+				continue
+			}
+			before := replay.Before(it.Entry)
+			before[t.change] = s.ends[1-side]
+			after, err := w.Replayer.Apply(it.Entry, before)
+			if err != nil {
+				return err
+			}
+			mask := differ(before[t.change], after[t.change]) & s.end
+			if mask == 0 {
+				continue
+			}
+			f, err := w.found(Skipped, ref{side, t.item})
+			if err != nil {
+				return err
+			}
+			f.Side, f.Keys = 1-side, []string{w.keys[s.key]}
+			for i, value := range before {
+				f.Witness = append(f.Witness, Witness{Key: it.Changes[i].Key, Value: bytes.Clone(value.Seen)})
+			}
+			s.causes, w.Findings = append(s.causes, cause{Finding: f, key: f.Keys[0], mask: mask}), append(w.Findings, f)
+		}
 	}
 	return nil
 }
@@ -182,13 +218,7 @@ func (t *trial) orders(side int) (earlier, own, all []ref) {
 }
 
 func (t *trial) atEntry(side int) func(int32) replay.Value {
-	return func(slot int32) replay.Value {
-		s := &t.slots[slot]
-		if s.to[side] == s.from[side] {
-			return s.values[1-side]
-		}
-		return s.values[side]
-	}
+	return func(slot int32) replay.Value { return t.slots[slot].values[side] }
 }
 
 // findOrder compares the sides' orders of the window's own events. It also
@@ -208,7 +238,7 @@ func (t *trial) findOrder() error {
 			if s := &t.slots[slot]; s.to[side] > s.from[side] {
 				return t.valueBefore(side, s.from[side])
 			}
-			return t.slots[slot].values[1-side]
+			return t.slots[slot].values[side]
 		}
 		if err := t.reconcile(slices.Concat(earlier, own), all); err != nil {
 			return err

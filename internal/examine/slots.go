@@ -17,12 +17,14 @@ type slot struct {
 	key      int32
 	from, to [2]int32 // in window.touches
 	first    bool     // it is the key's first in the window
+	open     bool     // a side's value at its end is constructed
 	mixed    bool     // the sides applied its events in different orders
 
 	startSeen, endSeen bool // whether both sides' values are known there
 	start, end         Mask
 	survives           Mask            // what the slot's events, rightly applied, leave of start
 	values             [2]replay.Value // at its start
+	ends               [2]replay.Value
 	causes             []cause
 	doubt              *doubt
 	knot               *knot
@@ -148,9 +150,15 @@ func (w *window) divide(key int32) error {
 				s.values[side] = w.valueBefore(side, s.from[side])
 			}
 			if _, c := w.touched(side, t.next-1); t.next > t.stop {
-				t.value = t.exit.Value
+				t.value, s.open = t.exit.Value, true
 			} else {
 				t.value = replay.Value{Seen: c.After}
+			}
+		}
+		s.ends = [2]replay.Value{tracks[0].value, tracks[1].value}
+		for side := range tracks {
+			if !tracks[side].known { // it never touches the key here, so take it as equal
+				s.values[side], s.ends[side] = s.values[1-side], s.values[1-side]
 			}
 		}
 		if known := tracks[0].known && tracks[1].known && !w.adrift; known {

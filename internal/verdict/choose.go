@@ -69,20 +69,20 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 		first, err := in.earliest(filter{
 			page: func(t *thread, p marks.Page) bool { return p.Last >= t.rangeFrom && (!lasting || p.Healed >= t.upTo) },
 			finding: func(t *thread, f *examine.Finding) bool {
-				mustLast := lasting || standing == examine.Twinned
+				mustLast := lasting || standing == examine.Faint
 				return f.Standing == standing && t.inRange(f) && !(mustLast && f.Healed()) &&
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
 		})
-		if err != nil || first == nil && standing == examine.Twinned {
+		if err != nil || first == nil && standing == examine.Faint {
 			return nil, err
 		}
 		if first == nil {
-			standing = examine.Twinned // the same mistake on both sides counts only if it left them different
+			standing = examine.Faint
 			continue
 		}
 		pass, err := in.inherited(first)
-		if err == nil && !pass && (lasting || standing == examine.Twinned) {
+		if err == nil && !pass && (lasting || standing == examine.Faint) {
 			pass, err = in.healed(first)
 		}
 		if err != nil || !pass {

@@ -132,6 +132,9 @@ func (in *inquiry) prove(logs [2]*timeline.Log, f *examine.Finding) (*Culprit, e
 		case Drift:
 			return showDrift(logs[f.Side], f, c)
 		}
+		if len(f.Witness) > 0 && entries[1-f.Side] != nil {
+			return in.showWitness(f, "the event changes nothing", []*timeline.Entry{entries[1-f.Side]}, nil)
+		}
 		return showExtra(logs, f, entries, c)
 	}
 	if c.Evidence.Values, err = show(); err != nil {
@@ -218,19 +221,24 @@ func (in *inquiry) showOrder(logs [2]*timeline.Log, f *examine.Finding, entries 
 	if c.With, c.Evidence.WithPayload = &f.With, pair[1].Payload; f.At[0] > f.WithAt[0] {
 		slices.Reverse(pair)
 	}
+	return in.showWitness(f, "the two events commute", pair, []*timeline.Entry{pair[1], pair[0]})
+}
+
+// showWitness replays two lists of events from the finding's state. The first holds all the events.
+func (in *inquiry) showWitness(f *examine.Finding, ifEqual string, first, second []*timeline.Entry) ([]Value, error) {
 	state := map[string]replay.Value{}
 	for _, w := range f.Witness {
-		if state[w.Key] = (replay.Value{Seen: w.Value}); pair[0].Whole() {
+		if state[w.Key] = (replay.Value{Seen: w.Value}); first[0].Whole() {
 			state[w.Key] = replay.WholeValue(w.Value, w.State)
 		}
 	}
-	for _, change := range slices.Concat(pair[0].Changes, pair[1].Changes) {
-		if _, given := state[change.Key]; !given {
+	for _, e := range first {
+		if slices.ContainsFunc(e.Changes, func(c history.Change) bool { _, given := state[c.Key]; return !given }) {
 			return nil, errUnproved
 		}
 	}
-	outcomes, err := examine.Diverge(in.prover, state, pair, []*timeline.Entry{pair[1], pair[0]})
-	return showOutcomes(outcomes, err, "the two events commute")
+	outcomes, err := examine.Diverge(in.prover, state, first, second)
+	return showOutcomes(outcomes, err, ifEqual)
 }
 
 func showOutcomes(outcomes []examine.Outcome, err error, ifNone string) ([]Value, error) {

@@ -107,7 +107,9 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 	switch {
 	case errors.As(err, &refused):
 	case errors.As(err, &lacking):
-		refused = refuse(lacking.Missing)
+		if refused = refuse(lacking.Missing); err != error(lacking) { //nolint:errorlint // a wrapper has more to say
+			refused.detail = err.Error()
+		}
 	case errors.Is(err, source.ErrUnavailable):
 		refused = &refusal{reason: source.Unavailable, detail: err.Error()}
 		for _, replica := range in.report.Replicas {
