@@ -149,7 +149,7 @@ func (b *bisectCall) addExtras(ctx context.Context, src source.Source, v *render
 	if len(v.Missing) == 0 && len(b.hashes) == 0 && !wantsScene {
 		return nil
 	}
-	room, err := timeline.Open(ctx, src, v.Room)
+	room, err := inspect.Open(ctx, src, v.Room)
 	if v.Outcome == verdict.Refused && (errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)) {
 		return nil // the refusal has said so
 	} else if err != nil {

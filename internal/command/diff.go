@@ -37,7 +37,7 @@ difference. It exits 1 if any key differs.`,
 			if err == nil && len(found) > 0 {
 				err = exitSplit
 			} else if err == nil {
-				fmt.Fprintln(app.Stderr, "no key differs")
+				fmt.Fprintln(app.Stderr, sameKeys(points[0], points[1], states.query))
 			}
 			return cmp.Or(app.buffered(func(out *bufio.Writer) error {
 				for _, d := range found {
@@ -50,6 +50,17 @@ difference. It exits 1 if any key differs.`,
 		})
 	}
 	return cmd
+}
+
+func sameKeys(x, y *inspect.Point, q inspect.StateQuery) string {
+	switch {
+	case len(q.Keys) > 0:
+		return "none of those keys differs"
+	case x.Sure && y.Sure && x.Hash != y.Hash:
+		return "no recorded key differs, but the hashes do: a state has changed outside the reducer, which bisect reports as drift"
+	default:
+		return "no key differs"
+	}
 }
 
 func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSON bool) error {

@@ -26,7 +26,7 @@ func (from *sourceFlags) withRoom(ctx context.Context, name string, work func(*t
 	defer src.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // ends the reading ahead
-	room, err := timeline.Open(ctx, src, name)
+	room, err := inspect.Open(ctx, src, name)
 	if err != nil {
 		return err
 	}

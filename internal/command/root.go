@@ -27,6 +27,9 @@ type App struct {
 
 func (app *App) program() string { return cmp.Or(app.Program, "splitpoint") }
 
+// The help lists commands in the order in which they are needed.
+func init() { cobra.EnableCommandSorting = false }
+
 // exitStatus ends a command that has already said all that it has to say.
 type exitStatus int
 

@@ -101,7 +101,7 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 
 // nextStride lengthens the reads for as long as the records are small.
 func nextStride(stride history.Pos, read []*timeline.Entry) history.Pos {
-	const mostBytes, recordBytes = 32 << 20, 256
+	const mostBytes, recordBytes = 16 << 20, 256
 	size := 0
 	for _, e := range read {
 		size += recordBytes + 2*len(e.Payload)

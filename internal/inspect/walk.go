@@ -6,12 +6,22 @@ package inspect
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
+
+// Open opens a room for one goroutine, which has no use for the large cache that a verdict wants.
+func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
+	room, err := timeline.Open(ctx, src, name)
+	if err == nil {
+		room.CacheBytes = 96 << 20
+	}
+	return room, err
+}
 
 // Visit takes a record and the state hash after it.
 type Visit func(e *timeline.Entry, state history.StateHash) error
