@@ -1,24 +1,19 @@
 package command
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/internal/inspect"
+	"example.com/splitpoint/internal/casefile"
 	"example.com/splitpoint/internal/render"
-	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/source"
-	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/internal/verdict"
 	"example.com/splitpoint/reducer"
 )
@@ -32,6 +27,7 @@ type bisectCall struct {
 	hashes   []string
 	around   time.Time
 	json     bool
+	checkFix bool
 	htmlPath string
 	casePath string
 }
@@ -53,7 +49,7 @@ Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
 
   # For the ticket, and then to check the fix
   splitpoint bisect doc-42 --html report.html --case doc-42.case
-  splitpoint bisect --local doc-42.case --reducer-cmd ./mended-reducer`,
+  splitpoint bisect --local doc-42.case --check-fix --reducer-cmd ./mended-reducer`,
 	}
 	b := &bisectCall{app: app, from: addSourceFlags(cmd), reducers: addReducerFlags(cmd, app)}
 	addBoundFlags(cmd, &b.query.Since, &b.query.Until)
@@ -65,6 +61,7 @@ Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
 	flags.TimeVar(&b.around, "around", time.Time{}, []string{time.RFC3339}, "the rough `TIME` of the hashes, which makes finding them quicker")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to `FILE`, as one self-contained page")
 	flags.StringVar(&b.casePath, "case", "", "also write a small `FILE` from which --local proves the culprit again")
+	flags.BoolVar(&b.checkFix, "check-fix", false, "with a case: exit 0 if this reducer would not have split the room, and otherwise 1")
 	cmd.MarkFlagsMutuallyExclusive("exhaustive", "quick")
 	completeNames(cmd, b.from, math.MaxInt)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -125,72 +122,32 @@ func (b *bisectCall) run(ctx context.Context, args []string) error {
 		err = v.Text(b.app.Stdout)
 	}
 	// The verdict stands even if what was asked for beside it has failed.
-	if err = errors.Join(err, extrasFailed, b.writePage(v), b.writeCase(ctx, src, v)); err != nil {
+	if err = errors.Join(err, extrasFailed, b.writePage(v)); err != nil {
 		return errors.New(err.Error()) // so that no cause passes for a refusal
+	}
+	if b.checkFix && v.Case != nil {
+		return fixStatus(v.Case)
 	}
 	return map[verdict.Outcome]exitStatus{verdict.Agree: exitOK, verdict.Split: exitSplit, verdict.Refused: exitRefused}[v.Outcome]
 }
 
 func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string) (*render.Verdict, error) {
-	if len(args) == 0 {
+	switch c, err := casefile.From(src); {
+	case c != nil:
+		return b.recheck(ctx, c, args)
+	case err != nil && (len(args) == 0 || !errors.As(err, new(*source.MissingError))): // given a room, Bisect words the refusal
+		return nil, err
+	case len(args) == 0:
 		return nil, usagef("name a room; 'rooms' lists them")
+	case b.checkFix && err == nil:
+		return nil, usagef("--check-fix takes a case, which --case writes")
 	}
 	bar := b.app.startProgress("examining")
 	defer bar.Stop()
 	b.query.Room, b.query.Replicas, b.query.Progress = args[0], args[1:], bar.Update
+	b.query.Lead = func(c *verdict.Culprit) {
+		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
+	}
 	report, err := verdict.Bisect(ctx, src, b.query)
 	return &render.Verdict{Report: report}, err
 }
-
-// addExtras adds what takes a second look at the room. A plain verdict needs none.
-func (b *bisectCall) addExtras(ctx context.Context, src source.Source, v *render.Verdict) error {
-	v.Next = b.stepsAfter(v.Report)
-	wantsScene := b.htmlPath != "" && v.Culprit != nil
-	if len(v.Missing) == 0 && len(b.hashes) == 0 && !wantsScene {
-		return nil
-	}
-	room, err := inspect.Open(ctx, src, v.Room)
-	if v.Outcome == verdict.Refused && (errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)) {
-		return nil // the refusal has said so
-	} else if err != nil {
-		return err
-	}
-	logs := slices.DeleteFunc(slices.Clone(room.Logs), func(log *timeline.Log) bool { return !slices.Contains(v.Replicas, log.Replica) })
-	if len(v.Missing) > 0 {
-		v.Next = append(b.stepsAround(logs, v.Report), v.Next...)
-	}
-	r := replay.New(b.query.Reducer, 0)
-	defer func() { v.Replayed += r.Calls() }()
-	if wantsScene {
-		if v.Scene, err = inspect.Stage(logs, v.Culprit, r); err != nil {
-			return fmt.Errorf("drawing the lanes: %w", err)
-		}
-	}
-	if len(b.hashes) == 0 {
-		return nil
-	}
-	bar := b.app.startProgress("finding the hashes")
-	defer bar.Stop()
-	v.Alert, err = inspect.Explain(logs, inspect.AlertQuery{Hashes: [2]string(b.hashes), Around: b.around, Replayer: r, Progress: bar.Update})
-	if err == nil && v.Alert.Meaning == inspect.NotFound && v.Outcome == verdict.Agree {
-		err = errors.New("the replicas agree, but the reported hashes are not theirs: check the room and the hashes")
-	}
-	return err
-}
-
-func (b *bisectCall) writePage(v *render.Verdict) error {
-	if b.htmlPath == "" {
-		return nil
-	}
-	var page bytes.Buffer
-	if err := v.HTML(&page); err != nil {
-		return err
-	}
-	err := renameio.WriteFile(b.htmlPath, page.Bytes(), 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(b.htmlPath)))
-	if err == nil {
-		fmt.Fprintf(b.app.Stderr, "wrote %s\n", render.Name(b.htmlPath))
-	}
-	return err
-}
-
-func (b *bisectCall) writeCase(context.Context, source.Source, *render.Verdict) error { return nil }

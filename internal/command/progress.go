@@ -1,6 +1,7 @@
 package command
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -67,6 +68,16 @@ func (p *progress) Update(done, total int64) {
 	}
 	// The library stops drawing a bar that has once been full. A bar that can't be drawn fails no work.
 	_ = p.bar.Set(min(int(steps*float64(done)/float64(total)), steps-1))
+}
+
+// Print writes a line in the bar's place. The bar comes back with the next Update.
+func (p *progress) Print(w io.Writer, line string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.bar != nil {
+		_ = p.bar.Clear()
+	}
+	fmt.Fprintln(w, line)
 }
 
 // Stop erases the bar. It may be called again.

@@ -58,10 +58,14 @@ func (app *App) Run(ctx context.Context, args []string) int {
 	if errors.As(err, new(usageError)) {
 		fmt.Fprintf(app.Stderr, "Usage: %s\nSee '%s --help'.\n", cmd.UseLine(), cmd.CommandPath())
 	}
-	if errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) {
+	if isRefusal(err) {
 		return int(exitRefused)
 	}
 	return int(exitError)
+}
+
+func isRefusal(err error) bool {
+	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)
 }
 
 func newRoot(app *App) *cobra.Command {

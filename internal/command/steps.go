@@ -38,11 +38,11 @@ func (b *bisectCall) bisectStep(why string, replicas []string, r inspect.Range) 
 }
 
 // stepsAfter suggests what follows from the report alone.
-func (b *bisectCall) stepsAfter(report *verdict.Report) (steps []render.Step) {
+func (b *bisectCall) stepsAfter(report *render.Verdict) (steps []render.Step) {
 	if c := report.Culprit; c != nil && c.ID != nil {
 		steps = append(steps, b.step("the event on every replica", "show", []string{report.Room, c.ID.String()}))
 	}
-	if c := cmp.Or(report.Lasting, report.Culprit); c != nil && !c.Healed && !slices.Contains(c.Evidence.Pair[:], "") && c.Evidence.Pair[0] != c.Evidence.Pair[1] {
+	if c := cmp.Or(report.Lasting, report.Culprit); c != nil && !c.Healed && report.Case == nil {
 		var flags []string
 		if !b.query.Until.IsZero() {
 			flags = []string{"--at", (*boundFlag)(&b.query.Until).String()}
@@ -63,9 +63,9 @@ func (b *bisectCall) stepsAround(logs []*timeline.Log, report *verdict.Report) (
 	asked, whole := inspect.Range{Since: b.query.Since, Until: b.query.Until}, slices.Clone(report.Replicas)
 	var missing []source.Missing
 	for _, m := range report.Missing {
-		lacks := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From}}
-		if m.To != nil && m.Reason != source.Unflushed {
-			lacks.To = *m.To
+		lacks := render.Unpack(m)
+		if m.Reason == source.Unflushed {
+			lacks.To = 0 // nothing is saved after it
 		}
 		missing = append(missing, lacks)
 		whole = slices.DeleteFunc(whole, func(replica string) bool { return replica == m.Replica })

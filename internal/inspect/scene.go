@@ -103,6 +103,16 @@ func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene
 	return scene, nil
 }
 
+// Landmarks lists, for each replica that got as far as a culprit, the positions that matter to it.
+func Landmarks(logs []*timeline.Log, c *verdict.Culprit) (map[string][]history.Pos, error) {
+	casts, err := castAll(logs, c)
+	landmarks := map[string][]history.Pos{}
+	for _, cast := range casts {
+		landmarks[cast.log.Replica] = slices.Sorted(maps.Keys(cast.roles))
+	}
+	return landmarks, err
+}
+
 func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error) {
 	// A drift has no event, so the other replicas are shown at the one that found it.
 	id := c.ID
@@ -195,7 +205,7 @@ func (k cast) lane(c *verdict.Culprit, edge history.Pos) (Lane, error) {
 		}
 	}
 	if edge > 0 {
-		show(edge, 1, 0)
+		show(edge, 2, 0)
 	}
 	for pos := range maps.Clone(shown) {
 		if shown[pos+2] { // a mark for one record left out would take as much room as the record

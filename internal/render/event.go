@@ -47,7 +47,7 @@ func Event(w io.Writer, event *inspect.Event) error {
 			fmt.Fprintf(out, "  key %s\n    before\t%s\n    after\t%s\n", Name(key.Key), before, after)
 			if o.Replayed && !bytes.Equal(key.After, key.Replayed) {
 				_, replayed := Contrast(key.After, key.Replayed, TextWidth)
-				fmt.Fprintf(out, "    BUT THE REDUCER GIVES\t%s\n", replayed)
+				fmt.Fprintf(out, "    expected\t%s\t<- the reducer gives another outcome\n", replayed)
 			}
 		}
 		fmt.Fprintf(out, "  state hash %s\n", o.Hash)

@@ -123,23 +123,24 @@ func (d *drawing) parentArrows(row []box) {
 	}
 }
 
+// sameEvents joins the events of the split across two lanes. Joining every event made a thicket.
 func (d *drawing) sameEvents(upper, lower []box) {
-	link := func(from, to box) {
-		class := "same"
-		if role := to.stop.Role; role == inspect.Other {
-			class = "same other"
-		} else if role != inspect.Bystander {
-			class = "same culprit"
-		}
-		d.Lines = append(d.Lines, shape{Class: class, Path: fmt.Sprintf("M%d %dL%d %d", from.X, from.Y+halfBox, to.X, to.Y-halfBox)})
-	}
 	for _, from := range upper {
 		for _, to := range lower {
-			if from.stop != nil && to.stop != nil && to.stop.Kind == history.Event && from.stop.ID == to.stop.ID {
-				link(from, to)
+			if !from.plays() || !to.plays() || from.stop.ID != to.stop.ID {
+				continue
 			}
+			class := "same culprit"
+			if to.stop.Role == inspect.Other {
+				class = "same other"
+			}
+			d.Lines = append(d.Lines, shape{Class: class, Path: fmt.Sprintf("M%d %dL%d %d", from.X, from.Y+halfBox, to.X, to.Y-halfBox)})
 		}
 	}
+}
+
+func (b box) plays() bool {
+	return b.stop != nil && b.stop.Kind == history.Event && (b.stop.Role != inspect.Bystander || b.stop.Focus)
 }
 
 // cut draws a line through the lanes, just before each one's first event outside the matching cut.

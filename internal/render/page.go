@@ -121,7 +121,7 @@ func probes(all []verdict.Probe) []probe {
 	rows := make([]probe, len(all))
 	for i, p := range all {
 		rows[i] = probe{
-			Pair: Names(p.Replicas[:]), Events: humanize.Comma(int64(p.Events)), Result: "differ",
+			Pair: shorten(p.Replicas[0], 16) + ", " + shorten(p.Replicas[1], 16), Events: humanize.Comma(int64(p.Events)), Result: "differ",
 			Hashes: fmt.Sprintf("%.8s %.8s", p.Hashes[0], p.Hashes[1]), Left: 100 * float64(p.Events) / float64(largest),
 		}
 		if p.Hashes[0] == p.Hashes[1] {

@@ -17,6 +17,7 @@ type split struct {
 	Headline, Meaning string
 	Facts             []fact
 	Expected, Actual  side
+	Even              bool // neither side is the right one
 	Values            []contrast
 	MoreValues        int
 }
@@ -62,7 +63,7 @@ func describe(c *verdict.Culprit, width int) split {
 		add("payload", Value(second, width), true)
 	}
 	if c.With != nil {
-		add("with", eventName(c.With), true)
+		add("with event", eventName(c.With), true)
 		add("applied on", positions(c.WithPositions), false)
 		if evidence.WithPayload != nil {
 			add("payload", Value(evidence.WithPayload, width), true)
@@ -87,6 +88,9 @@ func describe(c *verdict.Culprit, width int) split {
 	return s
 }
 
+// Headline says in a few words what a culprit did.
+func Headline(c *verdict.Culprit) string { return explain(c).Headline }
+
 // explain says what a kind of split means, and what its two columns of values are.
 func explain(c *verdict.Culprit) split {
 	event, replica := eventName(c.ID), Name(c.Replica)
@@ -107,6 +111,7 @@ func explain(c *verdict.Culprit) split {
 				Name(first), Name(second)),
 			Expected: side{"on " + Name(first), order(c, first)},
 			Actual:   side{"on " + Name(second), order(c, second)},
+			Even:     true,
 		}
 	case verdict.Content:
 		return split{
@@ -114,6 +119,7 @@ func explain(c *verdict.Culprit) split {
 			Meaning:  "One id stands for two payloads, and they don't have the same effect.",
 			Expected: side{"on " + Name(first), "what its payload gives"},
 			Actual:   side{"on " + Name(second), "what its payload gives"},
+			Even:     true,
 		}
 	case verdict.Duplicate:
 		return split{

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/casefile"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
@@ -17,9 +19,12 @@ import (
 // Verdict is all that bisect has to say. Its JSON is the report's, with more fields.
 type Verdict struct {
 	*verdict.Report
-	Alert *inspect.Alert `json:"alert,omitempty"`
-	Next  []Step         `json:"next,omitempty"`
-	Scene *inspect.Scene `json:"-"` // for the page
+	Alert *inspect.Alert    `json:"alert,omitempty"`
+	Case  *casefile.Recheck `json:"case,omitempty"`
+	Next  []Step            `json:"next,omitempty"`
+
+	Scene    *inspect.Scene `json:"-"` // for the page
+	TriesFix bool           `json:"-"` // the reader wants to know what Case says of the reducer
 }
 
 // story is a verdict in words, for the text and the page alike. Captured text
@@ -61,9 +66,29 @@ func (v *Verdict) story(width int) story {
 		s.Lead = append(s.Lead, "The reported hashes: "+strings.ToLower(lines[0][:1])+lines[0][1:])
 		s.add("The reported hashes", lines[1:]...)
 	}
+	if v.Case != nil {
+		v.tellCase(&s)
+	}
 	s.add("Notes", v.Notes...)
 	s.add("Work", work(v.Report)...)
 	return s
+}
+
+func (v *Verdict) tellCase(s *story) {
+	if v.Outcome == verdict.Agree {
+		s.Headline = "with this reducer, the case's events are no split"
+	}
+	switch {
+	case !v.TriesFix:
+	case v.Case.Fixed == nil:
+		s.Lead = append(s.Lead, "A fix can't be tested: "+v.Case.Fix+".")
+	case *v.Case.Fixed:
+		s.Lead = append(s.Lead, "The fix works: "+v.Case.Fix+".")
+	default:
+		s.Lead = append(s.Lead, "This is no fix: "+v.Case.Fix+".")
+	}
+	s.add("Rechecked from this case", v.Case.Rechecked...)
+	s.add("Taken from the original query", v.Case.Taken...)
 }
 
 func (s *story) add(title string, lines ...string) {
@@ -89,11 +114,11 @@ var reasons = map[source.Reason]string{
 
 func refusal(report *verdict.Report) (headline string, lead []string) {
 	for _, m := range report.Missing {
-		lead = append(lead, Lacks(m))
+		lead = append(lead, fmt.Sprintf("%s (%s)", Lacks(m), cmp.Or(m.Reason, report.Reason)))
 	}
 	switch {
 	case len(lead) == 1:
-		headline, lead = lead[0], nil
+		headline, lead = Lacks(report.Missing[0]), nil
 	case len(lead) > 1:
 		headline = Count(len(lead), "range") + " are missing"
 	case report.Reason == source.Reducer:
@@ -104,10 +129,23 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 		headline = "the history can't be read whole"
 	}
 	lead = append(lead, reasons[report.Reason])
-	if report.Detail != "" {
+	if report.Detail != "" && !repeatsRange(report) {
 		lead = append(lead, "In detail: "+Line(report.Detail))
 	}
 	return fmt.Sprintf("%s (%s)", headline, report.Reason), lead
+}
+
+func repeatsRange(report *verdict.Report) bool {
+	return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return Unpack(m).String() == report.Detail })
+}
+
+// Unpack turns a report's missing range back into the source's.
+func Unpack(m verdict.Missing) source.Missing {
+	unpacked := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From}, Reason: m.Reason}
+	if m.To != nil {
+		unpacked.To = *m.To
+	}
+	return unpacked
 }
 
 // Lacks names a missing range.
@@ -137,9 +175,15 @@ func work(report *verdict.Report) []string {
 	if len(extents) > 0 {
 		lines = append(lines, "The range is positions "+list(extents)+".")
 	}
-	lines = append(lines, fmt.Sprintf("This query took %s, examined %s, replayed %s with %s, and read %s.",
-		Count(len(report.Probes), "probe"), Count(report.Examined, "event"), humanize.Comma(report.Replayed),
-		Name(report.Reducer), humanize.Bytes(uint64(report.BytesRead))))
+	var did []string
+	if len(report.Probes) > 0 {
+		did = append(did, "made "+Count(len(report.Probes), "probe"))
+	}
+	if report.Examined > 0 {
+		did = append(did, "compared "+Count(report.Examined, "event"))
+	}
+	did = append(did, "replayed "+Count(report.Replayed, "event"), "read "+humanize.Bytes(uint64(report.BytesRead)))
+	lines = append(lines, fmt.Sprintf("This query %s. Its reducer was %s.", list(did), Name(report.Reducer)))
 	if swept := report.Background; swept.Examined > 0 {
 		lines = append(lines, fmt.Sprintf("Before it, the sweeper had examined %s and replayed %s.",
 			Count(swept.Examined, "event"), humanize.Comma(swept.Replayed)))
