@@ -61,7 +61,8 @@ func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenRepl
 	reply.Logs = make([]protocol.Opened, len(request.Logs))
 	for i, opening := range request.Logs {
 		l, opened := w.log(opening.Log), &reply.Logs[i]
-		if l.claim.Epoch > opening.Epoch {
+		living := l.claim.Epoch > 0 && !l.claim.Closed && l.claim.Session == w.status.Session && l.claim.Session != request.Session
+		if l.claim.Epoch > opening.Epoch || (opening.Meek && living) {
 			opened.Outcome.Later = l.claim.Epoch
 			continue
 		}
@@ -70,6 +71,7 @@ func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenRepl
 			return reply, err
 		}
 		opened.Base, opened.End = protocol.Base{Pos: l.tip(), Chain: l.chain}, l.end()
+		opened.Closed = l.claim.Closed
 		items = appendClaim(items, opening.Log, protocol.Claim{Epoch: opening.Epoch, Session: request.Session, Members: opening.Members})
 	}
 	return reply, w.commit(nil, items)

@@ -124,8 +124,8 @@ func (l *log) addClaim(claim protocol.Claim) {
 	if claim.Epoch > l.claim.Epoch {
 		l.claim = protocol.Claim{}
 	}
-	if l.claim = l.claim.Merge(claim); len(claim.Members) > 0 {
-		members = claim.Members
+	if l.claim = l.claim.Merge(claim); len(l.claim.Members) > 0 {
+		members = l.claim.Members
 	}
 	l.claim.Members, l.declared = members, max(l.declared, claim.End)
 }

@@ -68,12 +68,12 @@ func (s status) write(file *os.File) error {
 func readStatus(dir string) (s status, err error) {
 	// A read may meet a write half done.
 	for try := range 4 {
-		time.Sleep(time.Duration(try) * 5 * time.Millisecond)
+		time.Sleep(time.Duration(try) * time.Millisecond)
 		var payload []byte
 		if payload, err = readFrame(filepath.Join(dir, statusFile), 0, binary.Size(s)); err == nil {
 			_, err = binary.Decode(payload, binary.LittleEndian, &s)
 		}
-		if !errors.Is(err, frame.ErrDamaged) {
+		if !errors.Is(err, frame.ErrDamaged) || (try > 0 && !hasWriter(dir)) {
 			break
 		}
 	}

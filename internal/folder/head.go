@@ -44,6 +44,9 @@ func Open(dir string) (*Folder, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
+	if info, err := os.Stat(filepath.Join(dir, blocksFile)); err == nil && info.IsDir() {
+		return nil, fmt.Errorf("%s: %w; a capture node's data is read through its cluster", dir, ErrNotCapture)
+	}
 	if unused(dir) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrNotCapture)
 	}

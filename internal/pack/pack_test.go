@@ -1,0 +1,96 @@
+package pack_test
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/pack/packtest"
+	"example.com/splitpoint/internal/squeeze"
+)
+
+var logs = []*packtest.Log{packtest.NewLog("r", "a", 1, 5000), packtest.NewLog("", "b/é", 2, 2)}
+
+func TestRoundTrip(t *testing.T) {
+	var builder pack.Builder
+	var decoder pack.Decoder
+	for _, from := range []history.Pos{1, 4999, 450} {
+		sent := []pack.Run{logs[0].Run(7, from, 5000), logs[1].Run(1<<63, 2, 2)}
+		builder.Add(&sent[0])
+		builder.Add(&sent[1])
+		runs, err := decoder.Decode(builder.Finish(nil))
+		if err != nil || len(runs) != len(sent) {
+			t.Fatal(len(runs), err)
+		}
+		for i, run := range runs {
+			part := run.Slice((run.First+run.Last())/2, run.Last())
+			for _, r := range []pack.Run{run, part} {
+				span, err := r.Span()
+				if err = errors.Join(err, logs[i].Check(&span)); err != nil || r.Room != sent[i].Room || r.Epoch != sent[i].Epoch {
+					t.Fatal(r.Room, r.Epoch, err)
+				}
+				if want := logs[i].Span(0, r.First, r.Last()).Checkpoints; !reflect.DeepEqual(span.Checkpoints, want) {
+					t.Fatalf("checkpoints %v, want %v", span.Checkpoints, want)
+				}
+			}
+		}
+	}
+}
+
+func TestBadRunsAreRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*pack.Run)
+		want  error
+	}{
+		"other content":      {func(r *pack.Run) { r.Contents[0] = r.Contents[1] }, pack.ErrChain},
+		"other room":         {func(r *pack.Run) { r.Room = "q" }, pack.ErrChain},
+		"wrong end":          {func(r *pack.Run) { r.Chain[0]++ }, pack.ErrChain},
+		"wrong checkpoint":   {func(r *pack.Run) { r.Checkpoints[0].Chain[0]++ }, pack.ErrChain},
+		"checkpoint outside": {func(r *pack.Run) { r.Checkpoints[0].Pos = 71 }, pack.ErrMalformed},
+		"no record":          {func(r *pack.Run) { r.Contents = nil }, pack.ErrMalformed},
+		"not a record":       {func(r *pack.Run) { r.Contents[0] = []byte{0} }, pack.ErrMalformed},
+		"gap before 1":       {func(r *pack.Run) { r.Gap = 1 }, pack.ErrMalformed},
+		"past the last":      {func(r *pack.Run) { r.First = history.MaxPos }, pack.ErrMalformed},
+		"long name":          {func(r *pack.Run) { r.Replica = strings.Repeat("x", history.MaxNameBytes+1) }, pack.ErrMalformed},
+	} {
+		run := logs[0].Run(1, 1, 70)
+		c.spoil(&run)
+		if _, err := new(pack.Decoder).Decode(packtest.Pack(run)); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+func TestNoFlippedOrMissingByteChangesARun(t *testing.T) {
+	packed := packtest.Pack(logs[0].Run(1, 60, 66))
+	want, _ := new(pack.Decoder).Decode(packed)
+	for at := range packed {
+		flipped := slices.Clone(packed)
+		flipped[at] ^= 1
+		for _, spoiled := range [][]byte{flipped, packed[:at]} {
+			if runs, err := new(pack.Decoder).Decode(spoiled); err == nil && !reflect.DeepEqual(runs, want) {
+				t.Fatalf("damage at byte %d went unnoticed", at)
+			}
+		}
+	}
+}
+
+// FuzzBody gets past the compressor's checksum, which would stop nearly all of a fuzzer's input.
+func FuzzBody(f *testing.F) {
+	const headBytes = 1 + 16 + 1 + 16
+	packed := packtest.Pack(logs[0].Run(1, 63, 65))
+	body, _ := squeeze.Expand(nil, packed[headBytes:], pack.MaxBytes)
+	f.Add(packed[:headBytes], body)
+	f.Fuzz(func(t *testing.T, head, body []byte) {
+		runs, _ := new(pack.Decoder).Decode(squeeze.Append(slices.Clip(head), body))
+		for _, run := range runs {
+			if _, err := run.Span(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
