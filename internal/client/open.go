@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,15 +71,7 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
 	readers.SetLimit(tailReaders)
-	for i, o := range request.Logs {
-		if o.Meek {
-			readers.Go(func() error {
-				reply.Logs[i].Outcome = c.yieldToLive(ctx, request.Session, o.Log)
-				return ctx.Err()
-			})
-		}
-	}
-	if err := readers.Wait(); err != nil {
+	if err := c.yieldToLive(ctx, request, reply.Logs); err != nil {
 		return reply, err
 	}
 	var claims []protocol.LogClaim
@@ -121,20 +114,36 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	return reply, readers.Wait()
 }
 
-// yieldToLive is Done unless another session holds the log and is alive.
-func (c *Client) yieldToLive(ctx context.Context, session protocol.Session, id protocol.LogID) protocol.Outcome {
-	v, err := c.look(ctx, id.Room, whole)
-	if errors.Is(err, source.ErrNoRoom) {
-		return protocol.Outcome{}
-	} else if err != nil {
-		return protocol.Outcome{Retry: err.Error()}
-	}
-	if log := lineage.Find(v.logs, id.Replica); log != nil {
-		if run := log.Newest(); run.Session != session && !run.Closed && v.live[run.Session] {
-			return protocol.Outcome{Later: run.Epoch}
+// yieldToLive turns away the meek openings of logs whose recorders answer a poke.
+func (c *Client) yieldToLive(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) error {
+	var lookers errgroup.Group
+	lookers.SetLimit(tailReaders)
+	var pokes sync.Map // of session to func() bool
+	for i, o := range request.Logs {
+		if !o.Meek {
+			continue
 		}
+		lookers.Go(func() error {
+			v, err := c.look(ctx, o.Log.Room, whole)
+			if err != nil {
+				if !errors.Is(err, source.ErrNoRoom) {
+					answers[i].Outcome.Retry = err.Error()
+				}
+				return ctx.Err()
+			}
+			log := lineage.Find(v.logs, o.Log.Replica)
+			if log == nil || log.Newest().Closed || log.Newest().Session == request.Session {
+				return nil
+			}
+			run := log.Newest()
+			alive, _ := pokes.LoadOrStore(run.Session, sync.OnceValue(func() bool { return c.poke(ctx, v.room, run.Session) }))
+			if run.Epoch > o.Epoch || alive.(func() bool)() {
+				answers[i].Outcome.Later = run.Epoch
+			}
+			return ctx.Err()
+		})
 	}
-	return protocol.Outcome{}
+	return lookers.Wait()
 }
 
 // noteUnfenced records which runs begin while an earlier writer might still save.
@@ -238,39 +247,4 @@ func (c *Client) eachRecord(ctx context.Context, v *view, replica string, positi
 		err = c.EachRecord(ctx, protocol.LogID{Room: v.room, Replica: replica}, needs[i].run, needs[i].left, visit)
 	}
 	return err
-}
-
-var errDiffers = errors.New("differs")
-
-// Compare checks records that were given again against those that are saved.
-func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
-	v, err := c.look(ctx, request.Log.Room, whole)
-	if err != nil {
-		return protocol.CompareReply{}, err
-	}
-	log := lineage.Find(v.logs, request.Log.Replica)
-	if log == nil {
-		return protocol.CompareReply{}, fmt.Errorf("no log of replica %q", request.Log.Replica)
-	}
-	from, to := max(request.From, log.Expired+1), request.From+history.Pos(len(request.Digests))-1
-	reply := protocol.CompareReply{Same: len(request.Digests)}
-	for _, m := range log.Missing(v.level == everyone) {
-		if m.Reason != source.Unavailable && m.To >= from && m.From <= to {
-			to = max(m.From, from) - 1
-			reply = protocol.CompareReply{Same: int(to + 1 - request.From), InGap: true}
-		}
-	}
-	var content []byte
-	err = c.eachRecord(ctx, v, log.Replica, lineage.Between(from, to), func(r *history.Record) error {
-		index := int(r.Pos - request.From)
-		if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != request.Digests[index] {
-			reply = protocol.CompareReply{Same: index}
-			return errDiffers
-		}
-		return nil
-	})
-	if errors.Is(err, errDiffers) {
-		err = nil
-	}
-	return reply, err
 }

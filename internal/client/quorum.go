@@ -95,7 +95,7 @@ func (t *tally) err() error {
 // poll is one question about several rooms, put to each one's candidates.
 type poll struct {
 	rooms []string
-	// want ends the poll at once, and accept ends it after some patience.
+	// The poll ends on reaching want, which sinks toward accept as it loses patience.
 	want, accept level
 	writes       bool // the question changes the nodes, so enough of them must take it
 	// ask gets one node's answer about the rooms with the given indexes.
@@ -123,7 +123,8 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(parent, quorumTimeout)
 	defer cancel()
-	tallies, results, pending := make([]tally, len(p.rooms)), make(chan result[batch], len(m.Nodes)*(len(m.Nodes)+1)), 0
+	mostCalls := len(m.Nodes) * min(len(p.rooms), 1+len(m.Nodes)) // each first answer may widen the poll
+	tallies, results, pending := make([]tally, len(p.rooms)), make(chan result[batch], mostCalls), 0
 	unsent := map[string][]int{}
 	include := func(i, nodes int) {
 		t := &tallies[i]
@@ -141,7 +142,13 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 			return t.level < l || (p.writes && len(t.answers) < m.SaveCount())
 		})
 	}
-	impatient := time.NewTimer(patience)
+	wait := func(goal level) time.Duration {
+		if goal == everyone {
+			return patience // all that it adds is to tell lost from unavailable
+		}
+		return 3 * patience
+	}
+	impatient := time.NewTimer(wait(p.want))
 	defer impatient.Stop()
 	for goal := p.want; !reached(goal) && c.Map().Version == m.Version; {
 		for node, indexes := range unsent {
@@ -154,7 +161,9 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 		}
 		select {
 		case <-impatient.C:
-			goal = p.accept
+			if goal = max(goal-1, p.accept); goal > p.accept {
+				impatient.Reset(wait(goal))
+			}
 		case r := <-results:
 			pending--
 			for k, i := range r.value.indexes {

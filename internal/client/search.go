@@ -16,6 +16,11 @@ import (
 
 // Checkpoint implements source.Source.
 func (c *Client) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (found history.Checkpoint, err error) {
+	if v, remembered := c.views.Peek(room); remembered {
+		if log := lineage.Find(v.logs, replica); log == nil || log.End < pos {
+			c.views.Remove(room)
+		}
+	}
 	err = c.withView(ctx, room, func(v *view) error {
 		found, err = c.checkpoint(ctx, v, replica, pos)
 		return err
@@ -48,6 +53,7 @@ func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos hi
 
 // SeekTime implements source.Source.
 func (c *Client) SeekTime(ctx context.Context, room, replica string, t time.Time) (first history.Pos, err error) {
+	c.views.Remove(room)                   // the answer may depend on the newest records
 	nanos := int64(t.Sub(time.Unix(0, 0))) // unlike UnixNano, Sub saturates
 	err = c.withView(ctx, room, func(v *view) error {
 		log := lineage.Find(v.logs, replica)

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -70,7 +71,9 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			if failures++; failures == 1 && !errors.Is(err, errMapChanged) {
 				n.log.Info("can't repair from a peer for now", "peer", peer.Name(), "error", err)
 			}
-			n.standing.update(peer.Name(), func(p *progress) { p.failed = true })
+			// A node with no room for what it missed can still answer for what it has.
+			excused := errors.Is(err, store.ErrFull) && !n.wear.behind.Load()
+			n.standing.update(peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
 			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
 		}
 		select {
@@ -96,6 +99,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.wear.learn(shown); err != nil {
 		return err
 	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.witnessed = true })
 	began := time.Now()
 	if err := r.compare(ctx); err != nil {
 		return err

@@ -246,3 +246,26 @@ func TestRoomsMoveWithTheMap(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoNodesJoinAtOnce(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.change(func(m *cluster.Map) {
+			for _, name := range []string{"n3", "n4"} {
+				config := must(r.admin.Authority.Issue(name, cluster.RoleNode, r.admin.Map))
+				m.Nodes = append(m.Nodes, cluster.Node{Name: name, Addr: name + ":1", State: cluster.Active, Credential: config.ID})
+				r.mu.Lock()
+				r.hosts[name] = &host{config: config, fs: vfs.NewCrashableMem()}
+				r.mu.Unlock()
+			}
+		})
+		for _, name := range []string{"n3", "n4"} {
+			r.hosts[name].config = r.hosts[name].config.WithMap(r.reader.Map())
+			r.start(name)
+		}
+		r.expect("r", "x1-10 closed")
+		r.kill("n0")
+		r.record("r", 11, 20, "y")
+		r.expect("r", "x1-10 y11-20 closed")
+	})
+}

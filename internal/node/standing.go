@@ -32,8 +32,11 @@ type standing struct {
 	ready       [cluster.Partitions]atomic.Bool
 	settled     [groups]atomic.Uint64 // the version of the map under which each is
 	knowsClaims atomic.Bool           // of all peers
-	allReady    chan struct{}
-	progressed  chan struct{}
+	// newcomer says that the node has joined with no past. It has lost nothing, so
+	// it may vote while it fills, which can take hours.
+	newcomer   atomic.Bool
+	allReady   chan struct{}
+	progressed chan struct{}
 
 	mu    sync.Mutex
 	peers map[string]*progress
@@ -41,12 +44,14 @@ type standing struct {
 
 // progress is how far the node has followed one peer since it started.
 type progress struct {
-	failed  bool // a round has
-	claims  bool
-	missing [groups]uint64 // the records that a round has yet to copy
-	copied  [groups]bool
-	settled [groups]uint64 // the map under which each was copied, from a peer that wasn't behind
-	synced  time.Time      // the node holds all that the peer had then; zero before the first round
+	failed    bool // a round has
+	excused   bool // the last one failed for lack of space
+	witnessed bool
+	claims    bool
+	missing   [groups]uint64 // the records that a round has yet to copy
+	copied    [groups]bool
+	settled   [groups]uint64 // the map under which each was copied, from a peer that wasn't behind
+	synced    time.Time      // the node holds all that the peer had then; zero before the first round
 }
 
 func newStanding(n *Node) *standing {
@@ -58,7 +63,7 @@ func newStanding(n *Node) *standing {
 
 func (s *standing) in(p cluster.Partition) protocol.Standing {
 	version := s.node.view.Map().Version
-	return protocol.Standing{Map: version, Ready: s.ready[p].Load(), Settled: s.settled[groupOf(p)].Load() == version}
+	return protocol.Standing{Map: version, Ready: s.newcomer.Load() || s.ready[p].Load(), Settled: s.settled[groupOf(p)].Load() == version}
 }
 
 func (s *standing) isReady() bool {
@@ -97,6 +102,12 @@ func (s *standing) peer(name string) *progress {
 	return s.peers[name]
 }
 
+func (s *standing) allPeers(m *cluster.Map, have func(*progress) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Name != s.node.name && !have(s.peer(n.Name)) })
+}
+
 func (s *standing) run(ctx context.Context) {
 	n := s.node
 	saved, _ := loadMeta[uint64](n.store, settledKey) // without it the node only settles anew
@@ -105,6 +116,10 @@ func (s *standing) run(ctx context.Context) {
 		var recheck <-chan time.Time
 		if !s.isReady() {
 			recheck = time.After(peerPatience / 5)
+			if !s.newcomer.Load() && s.allPeers(m, func(p *progress) bool { return p.witnessed }) && n.wear.unused() {
+				s.newcomer.Store(n.wear.renew() == nil)
+			}
+			s.knowsClaims.Store(s.allPeers(m, func(p *progress) bool { return p.claims }))
 			behind := n.wear.behind.Load()
 			respread = respread || (behind && s.spillsRespread(ctx, m))
 			if s.markReady(m, behind, respread) {
@@ -146,7 +161,6 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 		return false
 	}
 	self, patient := s.node.name, time.Since(s.started) < peerPatience
-	s.knowsClaims.Store(!slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Name != self && !s.peer(n.Name).claims }))
 	all = true
 	for p := range cluster.Partition(cluster.Partitions) {
 		if s.ready[p].Load() {
@@ -154,7 +168,7 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 		}
 		ready, spare := !behind || respread || m.IsHome(p, self), m.SaveCount()-1
 		for _, node := range protocol.Candidates(m, p) {
-			if peer := s.peer(node.Name); node.Name != self && !peer.copied[groupOf(p)] {
+			if peer := s.peer(node.Name); node.Name != self && !peer.copied[groupOf(p)] && (behind || !peer.excused) {
 				ready = ready && !behind && spare > 0 && (peer.failed || !patient)
 				spare--
 			}

@@ -117,6 +117,13 @@ func (w *wear) fallBehind() error {
 	return errors.Join(saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0))
 }
 
+// unused reports whether no witness so far knows of an earlier life of the node.
+func (w *wear) unused() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.atStart == protocol.Wear{} && !w.behind.Load()
+}
+
 // shown is what to tell a peer. Until the node has caught up that is nothing
 // new, so that the peer's answer can be compared with the disk as it was found.
 func (w *wear) shown() protocol.Wear {
