@@ -17,6 +17,9 @@ const (
 	eventsPerVisit       = 600                    // counted once for each pair of replicas
 	quietVisitsPerSecond = 200
 
+	// Turns fall on a beat, so that visits share system calls and wake-ups, here and on the nodes.
+	beat = 100 * time.Millisecond
+
 	// firstVisitGap spreads out the visits to listed rooms, most of which need nothing.
 	firstVisitGap = time.Second / 4000
 	// forgetAfter is how long an idle room is remembered.
@@ -128,7 +131,8 @@ func paceNear(seconds float64) time.Duration {
 // turnAfter returns the room's next turn. Turns are a pace apart, at an offset
 // that its name decides, so rooms that wake together aren't visited in waves.
 func (r *room) turnAfter(t time.Time, pace time.Duration) time.Time {
-	phase := (uint64(t.UnixNano()) + xxh3.HashString(r.name)>>1) % uint64(pace)
+	offset := xxh3.HashString(r.name) % uint64(maxPace/beat) * uint64(beat)
+	phase := (uint64(t.UnixNano()) + offset) % uint64(pace)
 	return t.Add(pace - time.Duration(phase))
 }
 
