@@ -79,8 +79,9 @@ func (a *Alert) compare(room *timeline.Room, r *replay.Replayer) error {
 			return err
 		}
 	}
-	shared, either := at[0].Cut.Intersect(at[1].Cut), at[0].Cut.Union(at[1].Cut)
-	a.Hashes[0].Ahead, a.Hashes[1].Ahead = at[0].Cut.Size()-shared.Size(), at[1].Cut.Size()-shared.Size()
+	x, y := at[0].Cut.Filled(), at[1].Cut.Filled() // to have skipped an event is not to be behind
+	shared, either := x.Intersect(y), x.Union(y)
+	a.Hashes[0].Ahead, a.Hashes[1].Ahead = x.Size()-shared.Size(), y.Size()-shared.Size()
 	switch {
 	case at[0].Blind || at[1].Blind:
 		a.Meaning = Incomparable
@@ -104,7 +105,7 @@ func (a *Alert) compare(room *timeline.Room, r *replay.Replayer) error {
 		if err != nil {
 			return err
 		}
-		either = either.Intersect(last.Cut)
+		either = either.Intersect(last.Cut.Filled())
 	}
 	on, err := bringAll(logs[:], ends, either, r)
 	if errors.As(err, new(unreachableError)) {

@@ -20,6 +20,7 @@ type Point struct {
 }
 
 // Match brings logs to the largest cut that they all hold and that lies within a bound.
+// An event that one has skipped is in the cut if its descendants are, or the skip wouldn't show.
 func Match(logs []*timeline.Log, within timeline.Bound, r *replay.Replayer) ([]*Point, error) {
 	var cut *history.Cut
 	narrow := func(log *timeline.Log, pos history.Pos) error {
@@ -28,9 +29,9 @@ func Match(logs []*timeline.Log, within timeline.Bound, r *replay.Replayer) ([]*
 			return err
 		}
 		if cut == nil {
-			cut = progress.Cut
+			cut = progress.Cut.Filled()
 		}
-		cut = cut.Intersect(progress.Cut)
+		cut = cut.Intersect(progress.Cut.Filled())
 		return nil
 	}
 	if within.Replica != "" {
@@ -95,7 +96,7 @@ func bring(log *timeline.Log, end history.Pos, cut *history.Cut, r *replay.Repla
 		if err != nil {
 			return nil, err
 		}
-		if !cut.Contains(first.Cut) || !last.Cut.Contains(cut) {
+		if !cut.Contains(first.Cut) || !last.Cut.Filled().Contains(cut) {
 			continue
 		}
 		p := &Point{Events: cut.Size(), life: life, replayer: r}

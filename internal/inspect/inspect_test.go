@@ -144,25 +144,47 @@ func TestStateSaysWhenKeysAreUnknown(t *testing.T) {
 	}
 }
 
+// lasting is a fault halfway through the room that no later event heals.
+func lasting(kind sim.Kind) sim.Fault {
+	if kind == sim.Order {
+		return sim.Fault{Kind: kind, Event: 1500, Key: "own"}
+	}
+	return sim.Fault{Kind: kind, Event: 1500, Replicas: []int{1}, Key: "k4", Add: true}
+}
+
 func TestDiffShowsOnlyTheDamage(t *testing.T) {
-	f := simulate(t, sim.Config{Repeats: 0.02, Faults: []sim.Fault{{Kind: sim.Misapplied, Event: 1500, Replicas: []int{1}, Key: "k4", Add: true}}})
-	logs := f.logs()
-	for pos := history.Pos(50); pos <= logs[2].End; pos += 211 {
-		var want []string
-		if pos > 1600 {
-			want = []string{"k4"}
-		} else if pos > 1400 {
-			continue
+	for _, kind := range sim.Kinds {
+		fault := lasting(kind)
+		f := simulate(t, sim.Config{Replicas: 2, Repeats: 0.02, Faults: []sim.Fault{fault}})
+		logs := f.logs()
+		for pos := history.Pos(50); pos <= logs[0].End; pos += 211 {
+			var want []string
+			if pos > 1700 {
+				want = []string{fault.Key}
+			} else if pos > 1400 {
+				continue
+			}
+			points := must(Match(logs, timeline.Bound{Replica: "a", Pos: pos}, replayer()))
+			for _, quick := range []bool{false, true} {
+				var got []string
+				for _, d := range must(Diff(points[0], points[1], StateQuery{Quick: quick})) {
+					got = append(got, d.Key)
+				}
+				if !slices.Equal(got, want) {
+					t.Errorf("%s, at a:%d, quick %v: got %v, want %v", kind, pos, quick, got, want)
+				}
+			}
 		}
-		points := must(Match(logs[:2], timeline.Bound{Replica: "c", Pos: pos}, replayer()))
-		for _, quick := range []bool{false, true} {
-			var got []string
-			for _, d := range must(Diff(points[0], points[1], StateQuery{Quick: quick})) {
-				got = append(got, d.Key)
-			}
-			if !slices.Equal(got, want) {
-				t.Errorf("at c:%d, quick %v: got %v, want %v", pos, quick, got, want)
-			}
+	}
+}
+
+func TestNoKindOfSplitPassesForLag(t *testing.T) {
+	for _, kind := range sim.Kinds {
+		fault := lasting(kind)
+		f := simulate(t, sim.Config{Replicas: 2, Faults: []sim.Fault{fault}})
+		hashes := [2]string{"a=" + f.hashes(0)[2600].String(), "b=" + f.hashes(1)[2500].String()}
+		if alert := must(Explain(f.logs(), AlertQuery{Hashes: hashes, Replayer: replayer()})); alert.Meaning != Diverged {
+			t.Errorf("%s: got %+v", kind, alert)
 		}
 	}
 }

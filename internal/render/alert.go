@@ -22,7 +22,7 @@ func explainAlert(alert *inspect.Alert) []string {
 		lines = append(lines, fmt.Sprintf("They differ only because each was behind the other: %s lacked %s, and %s lacked %d. With the same events, the two match.",
 			Name(x.Replica), Count(y.Ahead, "event"), Name(y.Replica), x.Ahead))
 	case alert.Meaning == inspect.Diverged && y.Ahead == 0:
-		lines = append(lines, "The difference is real: both replicas had applied the same events.")
+		lines = append(lines, "The difference is real: neither replica was behind.")
 	case alert.Meaning == inspect.Diverged:
 		lines = append(lines, "The difference is real: the replicas held different events, but they differ with the same ones too.")
 	case alert.Meaning == inspect.Same:

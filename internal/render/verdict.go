@@ -173,7 +173,7 @@ func work(report *verdict.Report) []string {
 		}
 	}
 	if len(extents) > 0 {
-		lines = append(lines, "The range is positions "+list(extents)+".")
+		lines = append(lines, "The logs hold positions "+list(extents)+".")
 	}
 	var did []string
 	if len(report.Probes) > 0 {
