@@ -56,7 +56,7 @@ Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&b.json, "json", false, "print the report as one line of JSON")
 	flags.BoolVar(&b.query.Exhaustive, "exhaustive", false, "cross-check: ignore the sweeper's work and replay every event")
-	flags.BoolVar(&b.query.Quick, "quick", false, "only bisect: finds a split that lasts, which may not be the earliest")
+	flags.BoolVar(&b.query.Quick, "quick", false, "stop at a lasting split that bisection finds, which may not be the earliest")
 	flags.StringArrayVar(&b.hashes, "hash", nil, "explain a reported `[REPLICA=]HASH`, ours or the product's own; give two")
 	flags.TimeVar(&b.around, "around", time.Time{}, []string{time.RFC3339}, "the rough `TIME` of the hashes, which makes finding them quicker")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to `FILE`, as one self-contained page")
@@ -144,7 +144,7 @@ func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string
 	}
 	bar := b.app.startProgress("examining")
 	defer bar.Stop()
-	b.query.Room, b.query.Replicas, b.query.Progress = args[0], args[1:], bar.Update
+	b.query.Room, b.query.Replicas, b.query.Probes, b.query.Progress = args[0], args[1:], b.htmlPath != "", bar.Update
 	b.query.Lead = func(c *verdict.Culprit) {
 		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
 	}

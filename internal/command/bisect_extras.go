@@ -57,30 +57,14 @@ func (b *bisectCall) lookAgain(ctx context.Context, src source.Source, v *render
 		v.Next = append(b.stepsAround(logs, v.Report), v.Next...)
 	}
 	if b.htmlPath != "" && v.Culprit != nil {
-		err = b.addPicture(ctx, src, logs, v)
+		if v.Scene, err = inspect.Stage(logs, v.Culprit, replay.New(b.query.Reducer, 0)); err != nil {
+			err = fmt.Errorf("drawing the lanes: %w", err)
+		}
 	}
 	if len(b.hashes) > 0 {
 		err = errors.Join(err, b.addAlert(logs, v))
 	}
 	return err
-}
-
-func (b *bisectCall) addPicture(ctx context.Context, src source.Source, logs []*timeline.Log, v *render.Verdict) (err error) {
-	if v.Scene, err = inspect.Stage(logs, v.Culprit, replay.New(b.query.Reducer, 0)); err != nil {
-		return fmt.Errorf("drawing the lanes: %w", err)
-	}
-	if len(v.Probes) > 0 || v.Case != nil {
-		return nil
-	}
-	// The verdict needed no bisection, but its probes are evidence that a reader can follow.
-	query := b.query
-	query.Quick, query.Exhaustive, query.Progress, query.Lead = true, false, nil, nil
-	quick, err := verdict.Bisect(ctx, src, query)
-	if err != nil {
-		return fmt.Errorf("probing for the page: %w", err)
-	}
-	v.Probes = quick.Probes
-	return nil
 }
 
 func (b *bisectCall) addAlert(logs []*timeline.Log, v *render.Verdict) (err error) {

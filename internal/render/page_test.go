@@ -56,13 +56,10 @@ func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost .
 	for _, r := range lost {
 		src.Lose(room, r, source.Gap)
 	}
-	report, err := verdict.Bisect(t.Context(), &src, verdict.Query{Room: room, Reducer: kv.Reducer{}})
+	report, err := verdict.Bisect(t.Context(), &src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Probes: true})
 	check(t, err)
 	v := &render.Verdict{Report: report, Next: []render.Step{{Why: "what is saved of each replica", Command: render.Command("splitpoint", "replicas", room)}}}
 	if report.Culprit != nil {
-		quick, err := verdict.Bisect(t.Context(), &src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Quick: true})
-		check(t, err)
-		report.Probes = quick.Probes
 		opened, err := timeline.Open(t.Context(), &src, room)
 		check(t, err)
 		v.Scene, err = inspect.Stage(opened.Logs, report.Culprit, replay.New(kv.Reducer{}, 0))

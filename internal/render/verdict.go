@@ -59,7 +59,7 @@ func (v *Verdict) story(width int) story {
 		s.Headline, s.Lead = refusal(v.Report)
 	}
 	if v.Quick {
-		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split, or one that healed, has not been ruled out.")
+		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split has not been ruled out.")
 	}
 	if v.Alert != nil {
 		lines := explainAlert(v.Alert)

@@ -79,7 +79,8 @@ func (in *inquiry) noteProbes(t *thread, probes ...examine.Probe) {
 // seekLead bisects beside a long examination, for someone who is waiting.
 // The function that it returns waits for it, or abandons it.
 func (in *inquiry) seekLead() (finish func(abandon bool)) {
-	if in.workload() < leadWorkload || in.Lead == nil {
+	awaited := in.Lead != nil && in.workload() >= leadWorkload
+	if !awaited && !in.Probes {
 		return func(bool) {}
 	}
 	ctx, stop := context.WithCancel(in.ctx)
@@ -88,7 +89,7 @@ func (in *inquiry) seekLead() (finish func(abandon bool)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if found, err := scout.bisect(); found && err == nil {
+		if found, err := scout.bisect(); found && err == nil && awaited {
 			in.Lead(scout.report.Culprit)
 		}
 	}()

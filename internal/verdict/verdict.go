@@ -46,6 +46,7 @@ type Query struct {
 	Reducer      reducer.Reducer
 	Exhaustive   bool                    // ignore the sweeper's work, and replay every event
 	Quick        bool                    // bisect only: find a lasting split, not the earliest
+	Probes       bool                    // bisect even where the verdict needs no bisection, for Report.Probes
 	Window       uint64                  // events between constructed cuts; zero is the default
 	Progress     func(done, total int64) // optional; called from any goroutine
 	Lead         func(*Culprit)          // optional; told what bisection found while a long examination runs
