@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,7 @@ import (
 var (
 	roomsFlag = flag.Uint64("rooms", 12, "rooms for each scenario")
 	firstFlag = flag.Uint64("first", 1, "the first room's seed")
+	stuckFlag = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
 	keepFlag  = flag.String("keep", "", "a folder for the history lines of rooms that fail")
 )
 
@@ -210,7 +212,7 @@ func eachRoom(t *testing.T, check func(*trial, scenario) error) {
 				group.Go(func() error {
 					trial, err := newTrial(s, seed)
 					if err == nil && len(trial.logs) > 1 {
-						err = check(trial, s)
+						err = unlessStuck(func() error { return check(trial, s) })
 					}
 					if err != nil && failures.Add(1) <= enough {
 						t.Errorf("%v\nfaults: %+v\nlives: %+v\nrepeat: go test ./internal/verdict -run '^%s$/^%s$' -first %d -rooms 1",
@@ -224,6 +226,18 @@ func eachRoom(t *testing.T, check func(*trial, scenario) error) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// unlessStuck turns an endless loop into a failure that names its room.
+func unlessStuck(check func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- check() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(*stuckFlag):
+		return fmt.Errorf("no verdict after %v", *stuckFlag)
 	}
 }
 
