@@ -37,7 +37,9 @@ func TestAChangedRecordIsFound(t *testing.T) {
 	for i := range records {
 		records[i] = history.Record{Pos: history.Pos(i + 1), ID: history.ID{Origin: "a", Seq: uint64(i + 1)}, Payload: []byte("1")}
 	}
-	src.Append("r", "a", records...)
+	if err := src.Append("r", "a", records...); err != nil {
+		t.Fatal(err)
+	}
 	if sound, flaws, err := Room(t.Context(), &src, "r"); sound != end || len(flaws) > 0 || err != nil {
 		t.Fatalf("a sound room: %d records, %v, %v", sound, flaws, err)
 	}
