@@ -3,14 +3,18 @@ package wire
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
 	// maxQueued is where an outbox counts as full. It is checked before a
 	// message is added, so that one message of any size can always be sent.
 	maxQueued = 64 << 20
+	// stallLimit is how long a full outbox may go without a write finishing.
+	stallLimit = time.Minute
 	// keptBuffer bounds what an idle connection holds on to: a node has thousands.
 	keptBuffer = 4 << 10
 )
@@ -120,6 +124,8 @@ func (o *outbox) awaitRoom(ctx context.Context) error {
 	for o.full() {
 		select {
 		case <-o.drained:
+		case <-time.After(stallLimit):
+			return errors.New("the other end has stopped reading")
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

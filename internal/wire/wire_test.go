@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -228,6 +229,28 @@ func TestPausedNodeNeverBlocksTheCaller(t *testing.T) {
 			if err := <-failed; !errors.Is(err, ErrUnreachable) {
 				r.t.Fatal(err)
 			}
+		}
+	})
+}
+
+func TestClientThatStopsReadingIsDropped(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var answered atomic.Int32
+		r.server.HandleOrdered(custom, func(q *Request) {
+			answered.Add(1)
+			_ = q.Session.Notify(custom, nil)
+			q.Reply(make([]byte, maxQueued*3/4), nil)
+		})
+		r.serve()
+		stuck := make(chan struct{})
+		defer close(stuck)
+		peer := r.client(r.admin, ClientOptions{OnNotice: func(*Peer, uint8, []byte) { <-stuck }}).Peer("a")
+		for range 10 {
+			_ = peer.Go(r.t.Context(), custom, nil, func([]byte, error) {})
+		}
+		time.Sleep(2 * stallLimit)
+		if sessions := r.server.Stats().Sessions; sessions != 0 || answered.Load() != 2 {
+			r.t.Fatalf("%d sessions are open, and %d calls were answered", sessions, answered.Load())
 		}
 	})
 }
