@@ -9,6 +9,7 @@
 //	    node.json   its credential, and the newest map that it has seen
 //	    vote.json   its part in choosing the next map
 //	    data/       what it has captured
+//	    data.wear   by which it notices that data/ was emptied or rolled back
 //	    pid, lock   of the process that runs it
 //	    metrics     the address of that process's metrics
 package clusterdir
@@ -23,6 +24,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/disk"
 )
 
 // The names in a cluster's folder, and in a node's.
@@ -66,7 +68,7 @@ func Create(dir string, first *cluster.Map) error {
 	if err := checkUnused(dir); err != nil {
 		return err
 	}
-	if err := makeDir(dir); err != nil {
+	if err := disk.MakeDir(disk.OS(), dir); err != nil {
 		return err
 	}
 	for _, node := range nodes {
@@ -102,7 +104,7 @@ func checkUnused(dir string) error {
 
 // SaveNode writes a node's credential and map into its folder, which it makes if need be.
 func SaveNode(nodeDir string, config *cluster.Config) error {
-	if err := makeDir(nodeDir); err != nil {
+	if err := disk.MakeDir(disk.OS(), nodeDir); err != nil {
 		return err
 	}
 	return WriteFile(filepath.Join(nodeDir, NodeFile), config.Marshal())
@@ -147,21 +149,5 @@ func WriteFile(path string, data []byte) error {
 	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
-	return syncDir(dir)
-}
-
-func makeDir(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return syncDir(filepath.Join(dir, ".."))
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer d.Close()
-	return d.Sync()
+	return disk.SyncDir(disk.OS(), dir)
 }

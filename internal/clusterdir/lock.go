@@ -33,7 +33,12 @@ func Claim(ctx context.Context, dir string) (release func(), err error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	release = func() { lock.Close() }
-	if err := WriteFile(filepath.Join(dir, PidFile), fmt.Appendln(nil, os.Getpid())); err != nil {
+	path, pid := filepath.Join(dir, PidFile), fmt.Appendln(nil, os.Getpid())
+	if err = WriteFile(path, pid); err != nil {
+		// This reuses the old file's space. A node on a full disk must start, to serve and to expire records.
+		err = os.WriteFile(path, pid, 0o600)
+	}
+	if err != nil {
 		release()
 		return nil, err
 	}
