@@ -1,0 +1,56 @@
+# Sharing and pacing the sweep
+
+The sweep must list a split within 30 s in any of 60,000 rooms, keep a busy room's unswept tail short, and cost little. This entry is about the service around one room's examination.
+All figures are from a shared 32-core VM at a load average of 35 to 75, which inflates CPU times. Trust the ratios.
+
+## Who sweeps what
+
+Sweepers are not in the cluster map: they come and go with every deploy of the reducer, and a map change needs an admin. Leases would need a leader.
+Doing a room twice is harmless, so nothing needs agreeing. Each sweeper checks in with every node, and takes its rendezvous share among those that most nodes hear from.
+
+Every sweeper reads every node's whole feed of changed rooms. Filtering on the node would scale further, but a sweeper that takes over then knows at once which rooms were active.
+With tens of sweepers and 600,000 rooms this is the first thing to change.
+
+`splits` must not visit 60,000 rooms. A durable index of splits would need its own repair. Instead the nodes keep the sweepers' findings in memory, and the marks remain the only durable copy.
+The price is that after a restart of everything the list fills over some seconds, and says so.
+
+| Three nodes and two sweepers on six cores | |
+| --- | --- |
+| 100 splits recorded just after 60,000 healthy rooms, until all are listed | 22 s |
+| 100 more, and one sweeper killed at that moment | 9 s |
+| 60,000 rooms split at once, one sweeper | 52 s |
+| `splits` with 100 to list, and with 60,200 | 15 ms, 0.7 s |
+
+## Pacing: two wrong first versions
+
+"Visit a room one pace after its last visit" kept rooms that woke together in step for ever, so the nodes would have had every visit in one burst each 20 s. Each room now has a fixed offset, from its name.
+
+Rooms with a backlog share two workers. In the test on a fake clock, a busy room that started a few seconds behind joined that queue behind 50 huge ones, and fell further behind for good. A room now gets four visits in a row before it is moved there.
+
+## Cost
+
+`bench load --rooms 6000 --rate 100000 --senders 40 --small`, a tenth of the target load with the same traffic in each room:
+
+| | Sweeper's cores | Visits a second | Each node's cores |
+| --- | --- | --- | --- |
+| First run | 4.8 | 1,220 | 1.4 |
+| After the fixes below | 1.7 | 470 | 1.2 |
+
+- The pace counted an event once for each pair of replicas, so rooms looked six times as busy as they were.
+- A read of a room's newest records returned all that the node still had in memory for it, and each replica was a read of its own. Decoding was a fifth of the profile, and hashing to the wanted position another 5%.
+- Each visit allocated a 512 KB replay memo that it then replaced, and the collector ran all the time on a small heap.
+- 8% of visits failed on a false broken chain, a bug in trimming a live log's newest span. Running the sweeper under load was the first thing to read logs while they grew.
+
+What remained had no peak, but much of it was the scheduler. So I ran four builds side by side on one cluster, each with a quarter of 9,000 rooms, at 460 pairs of records a visit:
+
+| | CPU a visit |
+| --- | --- |
+| Turns at any instant | 4.4 ms |
+| **Turns on a 100 ms beat** | **2.5 ms** |
+| ... and a visit's pairs examined in turn, on one goroutine | 2.3 ms |
+| ... and `GOMAXPROCS=2` | 1.7 ms |
+
+Waking idle cores cost more than the work. The beat is kept. The third row wasn't worth a second code path, and the fourth would slow a backlog, but it says that several small sweepers are cheaper than one on a large machine.
+
+**The aim of a third of the nodes' CPU is not shown to be met.** In a room of four events a second a visit covers 80 events, and its fixed cost is large: seven calls to nodes, their CBOR, and the marks of six pairs.
+The next steps would be to ask for many rooms' heads and marks in one call, and to confirm all replicas in one pass where they agree, instead of pair by pair.
