@@ -225,6 +225,11 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 	if !slices.ContainsFunc(views, func(s *split) bool { return s.hasKeys(c.Keys) }) {
 		return nil, fmt.Errorf("has the keys %q, not %q", views[0].keys(), c.Keys)
 	}
+	for _, key := range c.Keys {
+		if !slices.ContainsFunc(views, func(s *split) bool { return s.what == hiding || slices.Contains(s.keys(), key) }) {
+			return nil, fmt.Errorf("has nothing to do with the key %q", key)
+		}
+	}
 	if healed := r.healed(views); !healed.allows(c.Healed) {
 		return nil, fmt.Errorf("has healed: %v, not %v", healed, c.Healed)
 	}

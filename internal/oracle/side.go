@@ -25,11 +25,12 @@ type step struct {
 type happening int
 
 const (
-	applying  happening = iota // an event, for the first time
-	repeating                  // an event, again
-	skipping                   // where the event should have been applied at the latest; entry is the other side's
-	drifting                   // one key, just before the entry that found it
-	hiding                     // a check or restore shows that some key changed, but not which
+	applying   happening = iota // an event, for the first time
+	repeating                   // an event, again
+	skipping                    // where the event should have been applied at the latest; entry is the other side's
+	drifting                    // one key, just before the entry that found it
+	hiding                      // a check or restore shows that some key changed, but not which
+	inheriting                  // a restore brings in damage from a peer
 )
 
 // touch is what a step did to one key. Values are JSON, and "" is absent.

@@ -48,6 +48,34 @@ func (p *pair) splits() (splits []*split) {
 				}
 			}
 		}
+		splits = append(splits, p.inheritedDamage(i)...)
+	}
+	return splits
+}
+
+// inheritedDamage lists the restores that brought in a peer's snapshot in which
+// a key differs from the other side's. They are the first sign of it in this
+// log, and so may stand for a culprit that the compared logs don't show.
+func (p *pair) inheritedDamage(side int) (splits []*split) {
+	own := p.sides[side]
+	for i, e := range own.entries {
+		if e.Kind != history.Restore || e.replica != own.replica || i == 0 || own.entries[i-1].replica == own.replica {
+			continue
+		}
+		snapshot := &bound{events: events{}, replica: e.replica, pos: e.Pos}
+		for _, inherited := range own.entries[:i] {
+			snapshot.events[inherited.ID] = true
+		}
+		s := &split{step: &step{entry: e, what: inheriting}, pair: p, side: side, kind: verdict.Drift, real: maybe}
+		at := p.cutAt(snapshot)
+		for _, key := range p.keys {
+			if p.matchAt(at, key).differs() != no {
+				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
+			}
+		}
+		if len(s.wounds) > 0 {
+			splits = append(splits, s)
+		}
 	}
 	return splits
 }
@@ -252,6 +280,10 @@ func (p *pair) erased(w wound, by match) bool {
 // damaged has been overwritten or has been equal at a match.
 func (s *split) healed() answer {
 	p := s.pair
+	if s.what == inheriting {
+		stillDiffer := func(key string) bool { return p.matchAt(p.end, key).differs() != no }
+		return max(maybe, answerOf(!slices.ContainsFunc(s.keys(), stillDiffer)))
+	}
 	if s.what == hiding {
 		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
 	}
@@ -298,7 +330,7 @@ func (s *split) hasKeys(keys []string) bool {
 	case verdict.Misapplied, verdict.Duplicate:
 		return slices.Equal(keys, own)
 	case verdict.Drift:
-		return s.what == hiding || slices.Contains(keys, own[0])
+		return s.what == hiding || s.what == inheriting || slices.Contains(keys, own[0])
 	}
 	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool { return !slices.Contains(own, key) })
 }
@@ -345,8 +377,8 @@ func (s *split) pasts(g graph) (pasts []events) {
 	past, sure := events{}, 0
 	entries := s.pair.sides[s.side].entries
 	for i, e := range entries[:slices.Index(entries, s.entry)] {
-		if e.Kind != history.Event {
-			sure = i
+		if e.Kind != history.Event || s.what == inheriting {
+			sure = i + 1
 		}
 	}
 	for _, e := range entries[:sure] {
