@@ -3,6 +3,8 @@ package history
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"example.com/splitpoint/internal/field"
 )
 
 // DefaultInterval is the least distance between a log's checkpoints.
@@ -26,15 +28,15 @@ func (c *Checkpoint) AppendBinary(b []byte) ([]byte, error) {
 	if c.Blind {
 		blind = 1
 	}
-	return appendText(append(b, blind), c.Cut), nil
+	return field.Text(append(b, blind), c.Cut), nil
 }
 
 // UnmarshalBinary reads what AppendBinary wrote.
 func (c *Checkpoint) UnmarshalBinary(encoded []byte) error {
-	in := reader{rest: encoded}
-	c.Pos = Pos(in.uvarint())
-	copy(c.Chain[:], in.take(uint64(len(c.Chain))))
-	c.State, c.Blind, c.Cut = in.state(), in.byte() != 0, append([]byte(nil), in.text()...)
+	in := newReader(encoded)
+	c.Pos = Pos(in.Uint())
+	c.Chain = in.Hash()
+	c.State, c.Blind, c.Cut = in.state(), in.Byte() != 0, append([]byte(nil), in.text()...)
 	return in.finish()
 }
 

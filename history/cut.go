@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"example.com/splitpoint/internal/field"
 )
 
 // Cut is a set of events: those that a replica has applied. For each origin it
@@ -214,7 +216,7 @@ func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
 	slices.SortFunc(entries, func(x, y entry) int { return strings.Compare(x.Origin, y.Origin) })
 	b = binary.AppendUvarint(b, uint64(len(entries)))
 	for _, e := range entries {
-		b = appendText(b, e.Origin)
+		b = field.Text(b, e.Origin)
 	}
 	for _, e := range entries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Seq), uint64(len(e.holes)))
@@ -235,25 +237,25 @@ func (c *Cut) Bytes() []byte {
 
 // ReadCut decodes a cut. No bytes are the empty cut.
 func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
-	c, in := NewCut(origins), reader{rest: encoded}
+	c, in := NewCut(origins), newReader(encoded)
 	if len(encoded) == 0 {
 		return c, nil
 	}
-	names := make([]string, in.count())
+	names := make([]string, in.Count())
 	for i := range names {
-		if names[i] = in.string(); i > 0 && names[i] <= names[i-1] {
+		if names[i] = in.View(); i > 0 && names[i] <= names[i-1] {
 			return nil, ErrMalformed
 		}
 	}
 	for _, name := range names {
-		top := origins.Dot(ID{Origin: name, Seq: in.uvarint()})
+		top := origins.Dot(ID{Origin: name, Seq: in.Uint()})
 		if top.Seq > MaxPos {
 			return nil, ErrMalformed
 		}
 		c.setTop(top)
 		next := uint64(1)
-		for n := in.count(); n > 0; n-- {
-			skip, extent := in.uvarint(), in.uvarint()
+		for n := in.Count(); n > 0; n-- {
+			skip, extent := in.Uint(), in.Uint()
 			if skip > MaxPos || extent > MaxPos || next+skip+extent > top.Seq {
 				return nil, ErrMalformed
 			}

@@ -8,6 +8,8 @@ import (
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/field"
 )
 
 // StateHash is the sum, modulo 2^128, of KeyHash over a replica's keys. The
@@ -72,7 +74,7 @@ type ChainHash [16]byte
 
 // ChainStart is the chain hash before a log's first record.
 func ChainStart(room, replica string) ChainHash {
-	sum := sha256.Sum256(appendText(appendText([]byte("splitpoint chain 1"), room), replica))
+	sum := sha256.Sum256(field.Text(field.Text([]byte("splitpoint chain 1"), room), replica))
 	return ChainHash(sum[:16])
 }
 

@@ -22,34 +22,34 @@ func Text[T string | []byte](b []byte, text T) []byte {
 
 // Reader yields zeros after its first failure, so callers check once, at the end.
 type Reader struct {
-	rest   []byte
+	input  []byte
+	at     int // moving an index costs less than moving a slice, which the collector must hear of
 	failed bool
 }
 
 // NewReader reads b.
-func NewReader(b []byte) Reader { return Reader{rest: b} }
+func NewReader(b []byte) Reader { return Reader{input: b} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.input, r.at, r.failed = nil, 0, true }
 
 // Failed reports whether the input was malformed or too short.
 func (r *Reader) Failed() bool { return r.failed }
 
 // Done reports whether all the input was read, with no failure.
-func (r *Reader) Done() bool { return !r.failed && len(r.rest) == 0 }
+func (r *Reader) Done() bool { return !r.failed && r.at == len(r.input) }
 
 // Rest returns what is unread, without consuming it.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.input[r.at:] }
 
 // Take reads n bytes, which alias the input.
 func (r *Reader) Take(n int) []byte {
-	if uint(n) > uint(len(r.rest)) {
+	if uint(n) > uint(len(r.input)-r.at) {
 		r.Fail()
 		return nil
 	}
-	taken := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return taken
+	r.at += n
+	return r.input[r.at-n : r.at : r.at]
 }
 
 // Byte reads one byte.
@@ -68,12 +68,16 @@ func (r *Reader) Hash() (h [16]byte) {
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
-	n, size := binary.Uvarint(r.rest)
+	if r.at < len(r.input) && r.input[r.at] < 0x80 {
+		r.at++
+		return uint64(r.input[r.at-1])
+	}
+	n, size := binary.Uvarint(r.Rest())
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return n
 }
 
@@ -86,7 +90,7 @@ func (r *Reader) Int() int64 {
 // Count reads the length of a list whose items take a byte or more each.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(len(r.input)-r.at) {
 		r.Fail()
 		return 0
 	}
@@ -94,7 +98,15 @@ func (r *Reader) Count() int {
 }
 
 // Bytes reads what Text wrote, aliasing the input.
-func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	if r.at < len(r.input) {
+		if start, n := r.at+1, int(r.input[r.at]); n < 0x80 && start+n <= len(r.input) {
+			r.at = start + n
+			return r.input[start:r.at:r.at]
+		}
+	}
+	return r.Take(r.Count())
+}
 
 // Text reads what Text wrote, as a copy.
 func (r *Reader) Text() string { return string(r.Bytes()) }
