@@ -31,11 +31,7 @@ func (s *Store) Append(ctx context.Context, packed []byte) (refused []Refusal, e
 	// compressed and is sorted while still in the cache. Replay checks it again.
 	var invalid error
 	err = s.logged(packEntry, packed, func(pin uint64) (err error) {
-		in := intakes.Get().(*intake)
-		defer intakes.Put(in)
-		if in.runs, invalid = in.Decode(packed); invalid == nil {
-			refused, err = s.accept(in, pin, true)
-		}
+		refused, invalid, err = s.admit(packed, pin, false)
 		return err
 	})
 	return refused, cmp.Or(err, invalid)
@@ -59,8 +55,16 @@ type intake struct {
 
 var intakes = sync.Pool{New: func() any { return new(intake) }}
 
-// accept makes a durable pack's runs readable.
-func (s *Store) accept(in *intake, pin uint64, heedFences bool) (refused []Refusal, err error) {
+// admit checks a durable pack, and makes its runs readable.
+func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refusal, invalid, err error) {
+	// A commit wakes hundreds of calls. Those that wait here take no memory, and
+	// aren't ahead of a reader in the scheduler's queue.
+	defer s.admitting.take()()
+	in := intakes.Get().(*intake)
+	defer intakes.Put(in)
+	if in.runs, invalid = in.Decode(packed); invalid != nil {
+		return nil, invalid, nil
+	}
 	var records, bytes int
 	in.hashes = in.hashes[:0]
 	for i := range in.runs {
@@ -72,11 +76,11 @@ func (s *Store) accept(in *intake, pin uint64, heedFences bool) (refused []Refus
 	}
 	s.records.Add(int64(records))
 	s.backlog.arrived.Add(int64(bytes))
-	in.rest = s.stage.offer(in.runs, in.hashes, pin, in.rest[:0])
+	in.rest = s.stage.offer(in.runs, in.hashes, pin, replayed, in.rest[:0])
 	for _, i := range in.rest {
-		refusal, err := s.acceptInRoom(&in.runs[i], in.hashes[i], pin, heedFences)
+		refusal, err := s.acceptInRoom(&in.runs[i], in.hashes[i], pin, replayed)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if refusal != nil {
 			refused = append(refused, Refusal{Index: i, Err: refusal})
 		}
@@ -84,11 +88,11 @@ func (s *Store) accept(in *intake, pin uint64, heedFences bool) (refused []Refus
 	for full := true; full && err == nil; {
 		full, err = s.drain(true)
 	}
-	return refused, err
+	return refused, nil, err
 }
 
 // acceptInRoom is the long way, for a run that can't be staged.
-func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, heedFences bool) (refusal, err error) {
+func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, replayed bool) (refusal, err error) {
 	if err := s.settle(arrived.Room); err != nil {
 		return nil, err
 	}
@@ -97,8 +101,8 @@ func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, heedFence
 		return nil, err
 	}
 	defer r.mu.Unlock()
-	known, fenced := len(r.runs) > 0, r.fenced(arrived.Replica, arrived.Epoch)
-	if fenced && heedFences {
+	fenced := r.fenced(arrived.Replica, arrived.Epoch)
+	if fenced && !replayed {
 		return ErrFenced, nil
 	}
 	if refusal = s.take(r, arrived, pin); refusal == nil && !fenced {
@@ -108,14 +112,14 @@ func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, heedFence
 			s.stage.changeTips(func(t tips) { t.set(h, h.tip(arrived.Epoch, last.To, &last.Chain)) })
 		}
 	}
-	if !known {
-		err = s.index.save(r, nil) // so that Rooms lists it
-	}
-	return refusal, err
+	return refusal, nil
 }
 
 // take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
 func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
+	if len(r.runs) == 0 { // so that Rooms lists it
+		defer func() { _ = s.fail(s.index.save(r, nil)) }()
+	}
 	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
 	if run.held.contradicts(&whole, arrived.Chains) {
 		return ErrConflict

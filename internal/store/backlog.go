@@ -20,6 +20,7 @@ type backlog struct {
 	maxAge  time.Duration // how long that takes if no record arrives
 	began   time.Time
 
+	running atomic.Bool // not while the log is replayed: a quick start comes first
 	bytes   atomic.Int64
 	arrived atomic.Int64
 	wake    chan struct{} // tells the regrouper to look
@@ -37,7 +38,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory * 3 / 4, horizon: 3 * options.Memory, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory * 3 / 4, horizon: options.Memory * 5 / 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -118,7 +119,7 @@ func (b *backlog) seal(d *draft) {
 func (b *backlog) sealDue(all bool) {
 	for now := b.clock(); ; {
 		b.mu.Lock()
-		if len(b.waiting) == 0 || (!all && b.waiting[0].at > now && b.bytes.Load()-b.leaving <= b.limit/2) {
+		if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit/2) {
 			b.mu.Unlock()
 			return
 		}

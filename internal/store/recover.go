@@ -27,7 +27,10 @@ const (
 const condemnedFile = "index-is-damaged"
 
 func open(options Options) (_ *Store, err error) {
-	s := &Store{options: options, stage: newStage(options.Memory), backlog: newBacklog(options), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1}}
+	s := &Store{
+		options: options, stage: newStage(options.Memory), backlog: newBacklog(options),
+		admitting: make(turn, runtime.GOMAXPROCS(0)), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
+	}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.closing, s.shut = context.WithCancel(context.Background())
@@ -120,13 +123,19 @@ func (s *Store) replay() error {
 	}
 	s.trimmed, _ = binary.Uvarint(encoded)
 	var packs errgroup.Group
-	packs.SetLimit(runtime.GOMAXPROCS(0))
+	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
 	var lost uint64
 	s.wal, lost, err = wal.Open(s.options.FS, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
 		switch kind {
 		case packEntry:
 			packed := bytes.Clone(entry)
-			packs.Go(func() error { return s.replayPack(packed, commit) })
+			packs.Go(func() error {
+				// An invalid pack was refused the first time too. Fences are ignored: a
+				// run may have been acknowledged just before its claim came, and one
+				// that wasn't is superseded like any other tail.
+				_, _, err := s.admit(packed, commit, true)
+				return err
+			})
 			return s.awaitMemory(s.closing)
 		case claimEntry:
 			return s.applyClaims(entry)
@@ -139,17 +148,6 @@ func (s *Store) replay() error {
 		s.options.Logger.Error("acknowledged writes are damaged in the write-ahead log, and must come from other nodes", "commits", lost)
 		s.damagedBlocks.Add(int64(lost))
 	}
+	defer s.backlog.running.Store(true)
 	return errors.Join(err, packs.Wait())
-}
-
-// replayPack ignores fences: it can't tell whether a run was acknowledged just
-// before a claim, and one that wasn't is superseded like any other tail.
-func (s *Store) replayPack(packed []byte, commit uint64) (err error) {
-	in := intakes.Get().(*intake)
-	defer intakes.Put(in)
-	var invalid error
-	if in.runs, invalid = in.Decode(packed); invalid == nil { // else it was refused the first time too
-		_, err = s.accept(in, commit, false)
-	}
-	return err
 }

@@ -20,7 +20,7 @@ import (
 const (
 	regroupEvery = 250 * time.Millisecond
 	stageTime    = 2 * time.Second // the longest that a run stays staged
-	trimEvery    = 2 * time.Second
+	trimEvery    = time.Second
 )
 
 // shelved is a block that has been written, and what the index needs to know of it.
@@ -58,13 +58,6 @@ func (s *Store) regroup() {
 		case <-s.backlog.wake:
 		case <-s.stopped.Done():
 		}
-	}
-}
-
-// drainSome goes round the lanes, so that quiet ones don't wait for the stage to fill.
-func (s *Store) drainSome() {
-	for range len(s.stage.lanes) / int(stageTime/regroupEvery) {
-		_, _ = s.drain(false) // it has failed the store
 	}
 }
 
@@ -191,10 +184,8 @@ func (s *Store) Flush(ctx context.Context) error {
 }
 
 func (s *Store) flush(ctx context.Context) error {
-	for lane := range s.stage.lanes {
-		if err := s.drainLane(lane); err != nil {
-			return err
-		}
+	if err := s.drainAll(); err != nil {
+		return err
 	}
 	s.backlog.sealDue(true)
 	if err := s.backlog.awaitSealed(ctx, s.failed); err != nil {

@@ -276,8 +276,8 @@ func (sh *shelf) close() (err error) {
 	return err
 }
 
-// turn is a lock that may be held across a wait for the disk. Unlike a mutex,
-// it lets testing/synctest's clock run on meanwhile.
+// turn is a lock that may be held across a wait for the disk. It admits as many as its
+// capacity, and unlike a mutex it lets testing/synctest's clock run on meanwhile.
 type turn chan struct{}
 
 func newTurn() turn { return make(turn, 1) }

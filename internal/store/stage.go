@@ -3,8 +3,11 @@ package store
 import (
 	"encoding/binary"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -75,7 +78,8 @@ func stagedSize(r *pack.Run) int {
 }
 
 // offer stages the runs that it can, and appends the others' indexes to rest.
-func (st *stage) offer(runs []pack.Run, hashes []logHash, pin uint64, rest []int) []int {
+// Runs that were accepted before need not continue a tip.
+func (st *stage) offer(runs []pack.Run, hashes []logHash, pin uint64, accepted bool, rest []int) []int {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for _, h := range hashes { // these misses overlap, where the loop below would take them in turn
@@ -85,7 +89,7 @@ func (st *stage) offer(runs []pack.Run, hashes []logHash, pin uint64, rest []int
 		r := &runs[i]
 		size := stagedSize(r)
 		plain := size <= stagedRunBytes && r.Gap == 0 && len(r.Checkpoints)+len(r.Restores) == 0
-		if plain && st.tips.advance(h, h.tip(r.Epoch, r.First-1, &r.Prev), h.tip(r.Epoch, r.Last(), &r.Chain)) {
+		if plain && (accepted || st.tips.advance(h, h.tip(r.Epoch, r.First-1, &r.Prev), h.tip(r.Epoch, r.Last(), &r.Chain))) {
 			st.put(&st.lanes[h.lane()], h, r, size, pin)
 		} else {
 			rest = append(rest, i)
@@ -167,6 +171,22 @@ func (s *Store) drain(onlyIfFull bool) (bool, error) {
 	st.next = (i + 1) % len(st.lanes)
 	st.mu.Unlock()
 	return true, s.drainLane(i)
+}
+
+// drainSome goes round the lanes, so that quiet ones don't wait for the stage to fill.
+func (s *Store) drainSome() {
+	for range len(s.stage.lanes) / int(stageTime/regroupEvery) {
+		_, _ = s.drain(false) // it has failed the store
+	}
+}
+
+func (s *Store) drainAll() error {
+	var drainers errgroup.Group
+	drainers.SetLimit(runtime.GOMAXPROCS(0))
+	for lane := range s.stage.lanes {
+		drainers.Go(func() error { return s.drainLane(lane) })
+	}
+	return drainers.Wait()
 }
 
 func (s *Store) drainLane(i int) error {

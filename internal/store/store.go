@@ -71,6 +71,7 @@ type Store struct {
 	shards  [256]shard
 
 	retention atomic.Int64
+	admitting turn
 	trimming  turn
 	trimmed   uint64
 	unflushed atomic.Bool // the index has writes that the log doesn't

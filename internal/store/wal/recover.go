@@ -17,7 +17,7 @@ type Replay func(commit uint64, kind byte, entry []byte) error
 // Open replays the commits from the given number on, and returns the log,
 // ready for more. Lost counts the acknowledged commits that it couldn't read.
 func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint64, err error) {
-	l = &Log{fs: fs, dir: dir, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	l = &Log{fs: fs, dir: dir, spare: make(chan []byte, 3), wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	if err := l.listFiles(); err != nil {
 		return nil, 0, err
 	}

@@ -42,9 +42,9 @@ type Log struct {
 
 	mu     sync.Mutex
 	queue  []*group // waiting to be written; the last takes more entries
-	spare  []byte
 	err    error
 	files  []file
+	spare  chan []byte // frames that are written, for use again
 	wake   chan struct{}
 	closed chan struct{}
 
@@ -94,8 +94,12 @@ func (l *Log) commit(add func(*group)) error {
 		return l.err
 	}
 	if len(l.queue) == 0 || len(l.queue[len(l.queue)-1].frame) >= groupBytes {
-		l.queue = append(l.queue, &group{frame: frame.Begin(l.spare[:0]), done: make(chan struct{})})
-		l.spare = nil
+		g := &group{done: make(chan struct{})}
+		select {
+		case g.frame = <-l.spare:
+		default:
+		}
+		g.frame, l.queue = frame.Begin(g.frame[:0]), append(l.queue, g)
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -118,10 +122,14 @@ func (l *Log) writeGroups() {
 				failure = l.write(g)
 			}
 			l.mu.Lock()
-			if l.spare = g.frame; l.err == nil {
+			if l.err == nil {
 				l.err = failure
 			}
 			l.mu.Unlock()
+			select {
+			case l.spare <- g.frame:
+			default:
+			}
 			g.err = failure
 			close(g.done)
 			if g.entries > 1 && len(g.frame) < groupBytes {
