@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -66,8 +65,21 @@ func (p *pump) resumeLater(writers []*writer) {
 	})
 }
 
+// silence is the session of every run that must not count as alive. Nobody vouches
+// for it, so a meek run that finds it there needn't wait to learn that.
+var silence = protocol.Session{15: 1}
+
 // unvouched reports whether the run must not count as alive.
 func (w *writer) unvouched() bool { return w.recovered || w.disowned }
+
+// follow spares a run the guessing, when the run before it was granted the log.
+func (w *writer) follow(before *writer) {
+	if w.recovered {
+		w.epoch = max(w.epoch, before.epoch+1)
+	} else {
+		w.epoch = protocol.NextEpoch(before.epoch)
+	}
+}
 
 // awaited reports whether a live run waits for this one, and so will take the
 // log from any other writer whatever this one does.
@@ -85,7 +97,10 @@ func (r *round) open(w *writer, n *news) bool {
 }
 
 func (r *round) sendOpenings(unvouched uint64) {
-	p, session := r.pump, r.sessions[unvouched]
+	p, session := r.pump, r.session
+	if unvouched == 1 {
+		session = silence
+	}
 	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []protocol.Opened {
 		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
 	}, p.opened)
@@ -95,8 +110,7 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	switch later := answer.Outcome.Later; {
 	case later != 0 && w.phase == unopened && w.outbids(later):
 		w.epoch = protocol.NextEpoch(later)
-	case later != 0 && w.meek && time.Now().Before(p.recovery.meekUntil):
-		return true
+	case later != 0 && asked.Meek && w.awaited(): // since it asked
 	case later != 0:
 		p.fail(w, w.errorAt(0, 0, ErrFenced))
 		return false

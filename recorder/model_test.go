@@ -25,6 +25,7 @@ type model struct {
 	serial uint64
 	// vouched is when the newest token that each session has echoed was issued.
 	vouched    map[protocol.Session]time.Time
+	polling    map[protocol.Session]int
 	issued     map[uint64]time.Time
 	violations []string
 }
@@ -59,7 +60,7 @@ type modelRecord struct {
 func newModel(nodes int) *model {
 	c := &model{
 		faults: map[string]fault{}, logs: map[protocol.LogID]*modelLog{},
-		vouched: map[protocol.Session]time.Time{}, issued: map[uint64]time.Time{},
+		vouched: map[protocol.Session]time.Time{}, issued: map[uint64]time.Time{}, polling: map[protocol.Session]int{},
 	}
 	c.setNodes(1, nodes)
 	return c
@@ -95,7 +96,7 @@ func (c *model) Map() *cluster.Map {
 func (c *model) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	delay := time.Millisecond
 	if method == protocol.Vouch.Method {
-		c.echo(node, body)
+		defer c.poll(node, body)()
 		delay = 200 * time.Millisecond
 	}
 	for {
@@ -136,12 +137,19 @@ func answer[Request, Reply any](body []byte, handle func(Request) Reply) ([]byte
 	return protocol.Encode(handle(request)), err
 }
 
-func (c *model) echo(node string, body []byte) {
+// poll takes in a vouch, and counts its session as present until the call is over.
+func (c *model) poll(node string, body []byte) (over func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var request protocol.VouchRequest
 	if protocol.Decode(body, &request) == nil && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
 		c.vouched[request.Session] = c.issued[request.Echo.Serial]
+	}
+	c.polling[request.Session]++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.polling[request.Session]--
 	}
 }
 
@@ -163,7 +171,7 @@ func (c *model) open(request protocol.OpenRequest) (reply protocol.OpenReply) {
 			l = &modelLog{records: map[history.Pos]*modelRecord{}, progress: progress}
 			l.chain, c.logs[opening.Log] = history.ChainStart(opening.Log.Room, opening.Log.Replica), l
 		}
-		if opening.Epoch < l.epoch || (opening.Meek && c.live(l)) {
+		if opening.Epoch < l.epoch || (opening.Meek && !l.closed && c.polling[l.session] > 0) {
 			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: l.epoch}})
 			continue
 		}

@@ -21,7 +21,7 @@ import (
 type pump struct {
 	recorder *Recorder
 	link     *uplink.Link
-	sessions [2]protocol.Session // ours, and one that never vouches
+	session  protocol.Session
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -48,15 +48,14 @@ func newPump(r *Recorder) *pump {
 		first: map[protocol.LogID]*writer{}, unsettled: map[*writer]struct{}{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	rand.Read(p.sessions[0][:])
-	rand.Read(p.sessions[1][:])
+	rand.Read(p.session[:])
 	return p
 }
 
 func (p *pump) start() {
 	p.running.Go(p.run)
 	p.running.Go(func() {
-		p.link.Vouch(p.ctx, p.sessions[0], func(ctx context.Context) error { return p.settle(ctx, false) })
+		p.link.Vouch(p.ctx, p.session, func(ctx context.Context) error { return p.settle(ctx, false) })
 	})
 }
 
@@ -105,7 +104,9 @@ func (p *pump) run() {
 				pause.Reset(p.recorder.options.FlushInterval)
 			}
 		}
-		p.passBarriers()
+		if p.passBarriers(); p.hurry { // the round itself has freed a run
+			p.wake()
+		}
 	}
 }
 
@@ -175,6 +176,9 @@ func (p *pump) finish(w *writer) {
 	l.queue.Remove()
 	l.queue, l.dirty = nil, true
 	l.mu.Unlock()
+	if w.next != nil && w.phase != unopened {
+		w.next.follow(w)
+	}
 	w.phase, w.progress = finished, nil
 	delete(p.unsettled, w)
 	if delete(p.first, l.id); w.next != nil {

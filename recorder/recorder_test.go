@@ -3,6 +3,7 @@ package recorder_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -361,11 +362,14 @@ func TestOneFaultyNodeCostsNoWaitAndTwoSpillOver(t *testing.T) {
 	}
 }
 
+var schedules = flag.Uint64("schedules", 40, "how many seeds TestRandomFaults tries")
+
 // TestRandomFaults kills recorders, breaks nodes and changes the map, and then
 // wants every event that any recorder accepted.
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range *schedules {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			inWorld(t, 5, func(w *world) {
 				random, rec := rand.New(rand.NewPCG(seed, 0)), w.start(recorder.Options{})
 				written := map[string]int{}

@@ -11,7 +11,7 @@ import (
 // turnPatience is how long a recorder waits for another on the same spool
 // folder to send what the dead have left. Going first could declare a gap over
 // records that are about to arrive.
-const turnPatience = 5 * time.Second
+const turnPatience = 30 * time.Second
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Their logs go the same way as any other: opened, compared, shipped.
@@ -19,8 +19,6 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
-	// Until meekUntil, a run that is still live may be one that died just before.
-	meekUntil time.Time
 }
 
 // recover runs before anything else, so that recovered runs are first in line.
@@ -32,19 +30,26 @@ func (p *pump) recover() {
 			break
 		}
 	}
-	r.meekUntil = time.Now().Add(15 * time.Second)
 	var err error
 	if r.orphans, err = spool.Adopt(options.Spool, options.Destination.ID()); err != nil {
 		p.report(&Error{Recovered: true, Err: err})
 	}
+	var meek []*writer
 	for _, orphan := range r.orphans {
 		for _, queue := range orphan.Queues {
-			if w := p.revive(queue); w != nil {
-				r.left++
-				p.admit(w)
+			w := p.revive(queue)
+			if w == nil {
+				continue
 			}
+			// Asking meekly is slow, and needless if our host is about to open the log.
+			if w.meek && p.first[w.log.id] == nil {
+				w.busy, meek = true, append(meek, w)
+			}
+			r.left++
+			p.admit(w)
 		}
 	}
+	p.resumeLater(meek)
 	p.endRecovery()
 }
 

@@ -108,6 +108,7 @@ func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
 		if w := receipt.writer; outcome.Err != nil {
 			p.fail(w, w.errorAt(0, 0, outcome.Err))
 		} else {
+			p.hurry = p.hurry || w.next != nil
 			p.acknowledge(receipt)
 			p.resume(w)
 		}

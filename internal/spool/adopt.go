@@ -10,8 +10,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,22 +37,49 @@ type Leftover struct {
 func Adopt(dir, destination string) ([]Orphan, error) {
 	files, err := os.ReadDir(dir)
 	var orphans []Orphan
+	deadline := time.Now().Add(dyingTime)
 	for _, file := range files {
-		if !strings.HasSuffix(file.Name(), suffix) {
+		path, extension := filepath.Join(dir, file.Name()), filepath.Ext(file.Name())
+		if extension != suffix && extension != orphanSuffix {
+			removeIfStillborn(path)
 			continue
 		}
-		path := filepath.Join(dir, file.Name())
-		switch s, openErr := open(path, destination); {
+		s, openErr := open(path, destination)
+		for ; extension == orphanSuffix && errors.Is(openErr, errInUse) && time.Now().Before(deadline); s, openErr = open(path, destination) {
+			time.Sleep(time.Millisecond)
+		}
+		switch {
 		case openErr == nil:
+			if renamed := strings.TrimSuffix(path, extension) + orphanSuffix; os.Rename(path, renamed) == nil {
+				s.path = renamed
+			}
 			orphans = append(orphans, Orphan{s, s.recover()})
-		case !errors.Is(openErr, errNotOurs) && !errors.Is(openErr, fs.ErrNotExist):
+		case !errors.Is(openErr, errInUse) && !errors.Is(openErr, errElsewhere) && !errors.Is(openErr, fs.ErrNotExist):
 			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, openErr))
 		}
 	}
 	return orphans, err
 }
 
-var errNotOurs = errors.New("in use, or for another destination")
+// dyingTime is how long to wait for an orphan that another process has adopted.
+// If that one was killed, it may let go of its Turn before its files.
+const dyingTime = time.Second
+
+var (
+	errInUse     = errors.New("it is in use")
+	errElsewhere = errors.New("it is for another destination")
+)
+
+// removeIfStillborn deletes what a process left that was killed inside Create.
+func removeIfStillborn(path string) {
+	number, ours := strings.CutPrefix(filepath.Base(path), unbornPrefix)
+	if _, err := strconv.ParseUint(number, 10, 64); !ours || err != nil {
+		return
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() && info.Size() <= pageBytes && time.Since(info.ModTime()) > time.Hour {
+		_ = os.Remove(path)
+	}
+}
 
 func open(path, destination string) (_ *Spool, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -63,7 +92,7 @@ func open(path, destination string) (_ *Spool, err error) {
 		}
 	}()
 	if err := tryLock(file); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, errNotOurs
+		return nil, errInUse
 	} else if err != nil {
 		return nil, err
 	}
@@ -79,7 +108,7 @@ func open(path, destination string) (_ *Spool, err error) {
 		return nil, fmt.Errorf("not a spool of version %d", version)
 	}
 	if !bytes.Equal(got, want) {
-		return nil, errNotOurs
+		return nil, errElsewhere
 	}
 	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes)}
 	return s, s.mapFile(info.Size())

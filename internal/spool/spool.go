@@ -23,8 +23,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,7 +33,11 @@ import (
 const (
 	magic   = "splitpoint spool"
 	version = 1
-	suffix  = ".spool"
+
+	// A file's name says how far it has come.
+	unbornPrefix = "new-spool-"
+	suffix       = ".spool"
+	orphanSuffix = ".orphan"
 
 	pageBytes   = 512
 	pageHeader  = 16
@@ -68,12 +73,11 @@ func Create(dir, destination string, limitBytes int64) (*Spool, error) {
 		return nil, err
 	}
 	// It gets its real name only once it is locked, or it would pass for an orphan.
-	file, err := os.CreateTemp(dir, "new-")
+	file, err := os.CreateTemp(dir, unbornPrefix)
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("%016x-%s%s", time.Now().UnixNano(), rand.Text()[:8], suffix) // sorts by age
-	s := &Spool{path: filepath.Join(dir, name), file: file, limit: int(limitBytes / pageBytes), pages: 1}
+	s := &Spool{path: filepath.Join(dir, nextName(dir)), file: file, limit: int(limitBytes / pageBytes), pages: 1}
 	if _, err = file.Write(header(destination)); err == nil {
 		err = errors.Join(tryLock(file), os.Rename(file.Name(), s.path), s.mapFile(limitBytes+slackBytes))
 	}
@@ -82,6 +86,20 @@ func Create(dir, destination string, limitBytes int64) (*Spool, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// nextName sorts after every spool in dir, whatever the clock does: a log's
+// runs must be recovered in the order in which they were written.
+func nextName(dir string) string {
+	files, _ := os.ReadDir(dir)
+	var last uint64
+	for _, file := range files {
+		serial, _, _ := strings.Cut(file.Name(), "-")
+		if n, err := strconv.ParseUint(serial, 16, 63); err == nil {
+			last = max(last, n)
+		}
+	}
+	return fmt.Sprintf("%016x-%s%s", last+1, rand.Text()[:8], suffix)
 }
 
 func header(destination string) []byte {

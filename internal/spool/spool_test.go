@@ -80,6 +80,21 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 	}
 }
 
+func TestOrphansComeOldestFirst(t *testing.T) {
+	dir := t.TempDir()
+	for n := range 20 {
+		s := must(Create(dir, "here", 1<<20))
+		must(s.NewQueue([]byte{byte(n)}))
+		must(0, s.Close())
+	}
+	for n, orphan := range must(Adopt(dir, "here")) {
+		if got := orphan.Queues[0].Label[0]; int(got) != n {
+			t.Errorf("spool %d came in place %d", got, n)
+		}
+		must(0, orphan.Close())
+	}
+}
+
 func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
 	s := must(Create(t.TempDir(), "here", 1<<20))
 	defer s.Close()

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -57,49 +58,61 @@ func answersFor[T any](l *Link, logs int, answers []T, err error, outcome func(*
 }
 
 // coordinate has some node make a call on our behalf. It asks another too
-// whenever those asked so far have failed or are slow, given the work asked of them.
+// whenever those asked so far have failed or are slow, given the work asked of
+// them, and gives up once all have failed.
 func coordinate[Request, Reply any](ctx context.Context, l *Link, method protocol.Method[Request, Reply], room string, work int, request Request) (Reply, error) {
 	type result struct {
+		node  string
 		reply Reply
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, nodes := protocol.Encode(request), l.coordinators(room)
+	body, results := protocol.Encode(request), make(chan result)
 	patience := 150*time.Millisecond + time.Duration(work)*time.Millisecond/4
-	results := make(chan result, len(nodes))
+	waiting, failed := map[string]bool{}, map[string]bool{}
 	var last result
-	for waiting := 0; (len(nodes) > 0 || waiting > 0) && ctx.Err() == nil; patience *= 2 {
-		var slow <-chan time.Time
+	for {
+		nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })
 		if len(nodes) > 0 {
-			node := nodes[0].Name
+			waiting[nodes[0]] = true
 			l.running.Go(func() {
-				var r result
-				r.err = l.call(ctx, node, method.Method, body, &r.reply)
-				results <- r
+				r := result{node: nodes[0]}
+				r.err = l.call(ctx, r.node, method.Method, body, &r.reply)
+				select {
+				case results <- r:
+				case <-ctx.Done():
+				}
 			})
-			nodes, waiting, slow = nodes[1:], waiting+1, time.After(patience)
+		} else if len(waiting) == 0 {
+			return last.reply, last.err
 		}
 		select {
 		case last = <-results:
-			if waiting--; last.err == nil {
+			if last.err == nil {
 				return last.reply, nil
 			}
-		case <-slow:
+			delete(waiting, last.node)
+			failed[last.node] = true
+		case <-time.After(patience * time.Duration(len(waiting))):
+			if len(nodes) == 0 {
+				clear(failed) // they may be back before a paused one is
+			}
+		case <-ctx.Done():
+			return last.reply, ctx.Err()
 		}
 	}
-	return last.reply, errors.Join(last.err, ctx.Err())
 }
 
 // coordinators returns the room's candidates, those that have been answering first.
-func (l *Link) coordinators(room string) []cluster.Node {
+func (l *Link) coordinators(room string) []string {
 	candidates := protocol.Candidates(l.to.Map(), cluster.PartitionOf(room))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var good, doubtful []cluster.Node
+	var good, doubtful []string
 	for i := range candidates {
-		node := candidates[(i+l.turn)%len(candidates)]
-		if h := l.health(node.Name); h.answering && !l.stalled(h, time.Now()) {
+		node := candidates[(i+l.turn)%len(candidates)].Name
+		if h := l.health(node); h.answering && !l.stalled(h, time.Now()) {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)
