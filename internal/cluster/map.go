@@ -120,7 +120,7 @@ func (m *Map) Validate() error {
 		names[n.Name], addrs[n.Addr] = true, true
 	}
 	if m.HomeCount() < m.SaveCount() {
-		return fmt.Errorf("at least %d nodes must stay active", m.SaveCount())
+		return fmt.Errorf("at least %d of the nodes must stay active", m.SaveCount())
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/sweep"
+	"example.com/splitpoint/reducer"
 )
 
 func newUp(app *App) *cobra.Command {
@@ -48,6 +49,10 @@ that dies: 'splitpoint node --dir DIR/node-2' does. Logs are in DIR/*/log.`,
 				return usageError{err}
 			}
 			options.Env = []string{envWebhook + "=" + webhook}
+		}
+		// This starts no process. It reports wrong flags here, instead of in the sweepers' logs.
+		if err := reducers.with(cmd.Context(), func(reducer.Reducer) error { return nil }); err != nil {
+			return err
 		}
 		options.Copies, options.Retention, options.SweeperArgs = settings.copies, settings.retention, reducers.args()
 		options.Log = slog.New(slog.NewTextHandler(app.Stderr, nil))

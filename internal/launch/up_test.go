@@ -33,6 +33,7 @@ func TestUpAndNodeKeepTheContract(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "a [cluster]")
 	file := filepath.Join(dir, "cluster.json")
 	node := func(i int) string { return filepath.Join(dir, "node-"+strconv.Itoa(i)) }
+	wantText(t, run(t, 2, "", "up", "--dir", dir, "--build-cmd", "nope"), "want BUILD=COMMAND")
 	up := serve(t, "up", "--dir", dir, "--nodes", "3")
 	run(t, 0, events("r", "a", 20), "record", "--cluster", file)
 
