@@ -68,7 +68,7 @@ func (s *Store) Import(blocks []Block) error {
 func (s *Store) needs(b *block.Block) (bool, error) {
 	held, err := s.summary(b.Room)
 	for _, span := range b.Extents {
-		if h := held.holding(RunID{b.Room, span.Replica, span.Epoch}); len(h.lacks(nil, span.First, span.Last)) > 0 {
+		if h := held.run(RunID{b.Room, span.Replica, span.Epoch}); len(h.lacks(nil, span.First, span.Last)) > 0 {
 			return true, err
 		}
 	}

@@ -81,7 +81,7 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
 	w := floorFinder{store: s, held: held, decoded: map[string][]history.Span{}}
 	floors := map[RunID][]history.Checkpoint{}
 	for id, end := range ends {
-		h := held.holding(id)
+		h := held.run(id)
 		if h.extentAt(end) == nil {
 			continue
 		}
@@ -97,7 +97,7 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
 			floor, ok, err := w.at(id, pos)
 			if err == nil && !ok {
 				// The rest turns up as damage once its file is gone, until a peer's floor is adopted.
-				floor, err = s.lastCheckpoint(id, pos)
+				floor, _, err = s.lastCheckpoint(id, pos)
 			}
 			if err != nil {
 				return err
@@ -193,7 +193,7 @@ type floorFinder struct {
 
 // at returns the checkpoint after a run's record, unless a hole is in the way.
 func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bool, err error) {
-	start, err := w.store.lastCheckpoint(id, pos)
+	start, _, err := w.store.lastCheckpoint(id, pos)
 	if err != nil || start.Pos == pos {
 		return start, err == nil, err
 	}
@@ -221,7 +221,7 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 
 // base returns the checkpoint that a run begins from.
 func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
-	extents := w.held.holding(id).Extents
+	extents := w.held.run(id).Extents
 	if len(extents) == 0 {
 		return history.Checkpoint{}, false, nil
 	}

@@ -40,13 +40,13 @@ var errIndex = errors.New("the index is damaged")
 type index struct{ db *pebble.DB }
 
 func (s *Store) openIndex() error {
-	cache := pebble.NewCache(s.options.Memory / 16)
+	cache := pebble.NewCache(s.options.Memory / 5) // memtables count against it
 	defer cache.Unref()
 	options := &pebble.Options{
 		FS: patientFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
-		MemTableSize: uint64(max(s.options.Memory/32, 1<<18)), MemTableStopWritesThreshold: 16, L0StopWritesThreshold: 1000,
+		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
 		L0CompactionThreshold:   8,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{collectTimes},
 		EventListener: &pebble.EventListener{

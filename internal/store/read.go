@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
@@ -68,8 +67,9 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 	if err != nil {
 		return nil, err
 	}
-	seen := map[location]bool{}
-	for _, w := range wants {
+	seen, left := map[location]bool{}, slices.Clone(wants)
+	for i := range left {
+		w := left[i]
 		if maxBytes <= 0 && len(blocks) > 0 {
 			break
 		}
@@ -81,6 +81,7 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 				var b Block
 				if b, err = s.fetch(w.run(room), e); b.Data != nil {
 					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
+					err = passOver(left[i+1:], b.Data)
 				}
 			}
 			return err == nil && e.To < w.To && (maxBytes > 0 || len(blocks) == 0)
@@ -111,6 +112,26 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 	return blocks, nil
 }
 
+// passOver moves wants past what a block holds of their starts. Replicas share
+// blocks, so mostly the index is asked about only one of them.
+func passOver(wants []Want, data []byte) error {
+	if len(wants) == 0 {
+		return nil
+	}
+	opened, err := block.Open(data)
+	if err != nil {
+		return err
+	}
+	for _, span := range opened.Extents {
+		for i := range wants {
+			if w := &wants[i]; span.First <= w.From && w.From <= span.Last && span.Epoch == w.Epoch && span.Replica == w.Replica {
+				w.From = span.Last + 1
+			}
+		}
+	}
+	return nil
+}
+
 // inViews reports whether drafts hold all of a want, which saves a look at the index.
 func inViews(views []view, w Want) bool {
 	for _, v := range views {
@@ -121,167 +142,4 @@ func inViews(views []view, w Want) bool {
 		}
 	}
 	return w.From > w.To
-}
-
-// Checkpoint returns the run's last checkpoint at or before pos, with nothing
-// missing between them, or the zero Checkpoint if there is none here.
-func (s *Store) Checkpoint(id RunID, pos history.Pos) (history.Checkpoint, error) {
-	if err := s.enter(); err != nil {
-		return history.Checkpoint{}, err
-	}
-	defer s.leave()
-	found, err := s.lastCheckpoint(id, pos)
-	if err != nil || found.Pos == pos || found.Pos == 0 {
-		return found, err
-	}
-	held, err := s.summary(id.Room)
-	if h := held.holding(id); !h.unbroken(found.Pos, pos) {
-		return history.Checkpoint{}, err
-	}
-	return found, err
-}
-
-// unbroken reports whether the positions after one and up to another, as far
-// as the run is held, are all sound records or declared gaps.
-func (h *Holding) unbroken(after, through history.Pos) bool {
-	if len(h.Extents) > 0 {
-		through = min(through, h.Extents[len(h.Extents)-1].To)
-	}
-	for _, part := range h.lacks(nil, after+1, through) {
-		i := h.reaching(part.From)
-		if i < len(h.Extents) && (part.To >= h.Extents[i].From || part.From <= h.Extents[i].after()) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoint, err error) {
-	pos = min(pos, history.MaxPos)
-	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos})
-	for _, v := range views {
-		for i := range v.pieces {
-			for _, c := range v.pieces[i].checkpoints {
-				if c.Pos <= pos && c.Pos > best.Pos {
-					best = c
-				}
-			}
-		}
-	}
-	if err != nil || best.Pos == pos {
-		return best, err
-	}
-	var filed entry
-	look := func(e entry) bool {
-		if e.To > best.Pos && e.checkpoint > 0 && e.checkpoint <= pos {
-			filed = e
-		}
-		return filed.To == 0 && e.To > best.Pos
-	}
-	err = s.index.entries(id, pos, walk{}, func(e entry) bool { look(e); return false })
-	if err == nil && filed.To == 0 {
-		err = s.index.entries(id, pos, walk{backward: true}, look)
-	}
-	if err == nil && filed.To > 0 {
-		var c history.Checkpoint
-		if c, err = s.checkpointIn(id, filed, min(pos, filed.To)); c.Pos > best.Pos {
-			best = c
-		}
-	}
-	if err != nil || best.Pos == pos {
-		return best, err
-	}
-	floor, err := s.index.floor(id, pos)
-	if floor.Pos > best.Pos {
-		best = floor
-	}
-	return best, err
-}
-
-func (s *Store) checkpointIn(id RunID, e entry, pos history.Pos) (history.Checkpoint, error) {
-	b, err := s.fetch(id, e)
-	if b.Data == nil {
-		return history.Checkpoint{}, err
-	}
-	opened, err := block.Open(b.Data)
-	if err != nil {
-		return history.Checkpoint{}, err
-	}
-	for i, span := range opened.Extents {
-		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.First <= e.From && e.To <= span.Last {
-			if after, _ := slices.BinarySearch(span.Checkpoints, pos+1); after > 0 {
-				return opened.Checkpoint(i, span.Checkpoints[after-1])
-			}
-		}
-	}
-	return history.Checkpoint{}, errIndex
-}
-
-// SeekTime returns the run's first soundly held position in from..to whose
-// time is t or later, or zero.
-func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found history.Pos, err error) {
-	if err := s.enter(); err != nil {
-		return 0, err
-	}
-	defer s.leave()
-	sought := t.UnixNano()
-	if !time.Unix(0, sought).Equal(t) { // it is before or after any time that a record can have
-		if sought = -1 << 63; t.After(time.Unix(0, 0)) {
-			return 0, nil
-		}
-	}
-	search := func(spans []history.Span) {
-		for _, span := range spans {
-			for i := range span.Records {
-				r := &span.Records[i]
-				if r.Time >= sought && r.Pos >= from && r.Pos <= to && span.Epoch == id.Epoch && span.Replica == id.Replica {
-					found, to = r.Pos, r.Pos-1
-				}
-			}
-		}
-	}
-	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
-	if err != nil {
-		return 0, err
-	}
-	walkErr := s.index.entries(id, from, walk{filter: notBefore(secondOf(sought))}, func(e entry) bool {
-		if e.From > to || e.latest < secondOf(sought) {
-			return e.From <= to
-		}
-		var b Block
-		var spans []history.Span
-		if b, err = s.fetch(id, e); b.Data != nil {
-			spans, err = spansReaching(b.Data, id, sought)
-		}
-		search(spans)
-		return err == nil
-	})
-	if err = errors.Join(err, walkErr); err != nil {
-		return 0, err
-	}
-	var x expander
-	for _, v := range views {
-		if slices.ContainsFunc(v.pieces, func(p piece) bool { return p.to > 0 && p.from <= to }) {
-			spans, err := x.expand(v)
-			if err != nil {
-				return 0, err
-			}
-			search(spans)
-		}
-	}
-	return found, nil
-}
-
-// spansReaching decodes a block, unless its header shows all the run's records to be before a time.
-func spansReaching(data []byte, id RunID, nanoseconds int64) ([]history.Span, error) {
-	opened, err := block.Open(data)
-	if err != nil {
-		return nil, err
-	}
-	for _, span := range opened.Extents {
-		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.MaxTime >= nanoseconds {
-			return opened.Spans()
-		}
-	}
-	return nil, nil
 }

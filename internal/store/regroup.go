@@ -20,7 +20,6 @@ import (
 const (
 	regroupEvery = 250 * time.Millisecond
 	stageTime    = 2 * time.Second // the longest that a run stays staged
-	trimEvery    = time.Second
 )
 
 // shelved is a block that has been written, and what the index needs to know of it.
@@ -145,6 +144,9 @@ func (s *Store) file(r *room, b shelved) error {
 				}
 				e.put(batch, RunID{r.name, span.Replica, span.Epoch})
 			}
+			for _, pos := range span.Checkpoints {
+				run.checkpointed = max(run.checkpointed, pos)
+			}
 			run.filed.add(extent)
 			run.held.add(extent)
 			if span.First <= run.filed.Expired && span.Last > run.filed.Expired {
@@ -154,6 +156,14 @@ func (s *Store) file(r *room, b shelved) error {
 			}
 		}
 	})
+}
+
+// trimIfDue waits for a sixth of the backlog's horizon, since each trim adds a table to the index.
+func (s *Store) trimIfDue() {
+	if now := s.backlog.clock(); now >= s.trimDue {
+		s.trimDue = now + s.backlog.horizon/6
+		_ = s.trim() // it has failed the store
+	}
 }
 
 // trim frees the part of the write-ahead log that the index has taken in.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
 )
 
@@ -28,6 +29,8 @@ type Run struct {
 	Epoch uint64
 	Claim []byte // nil if only records have arrived
 	Holding
+
+	checkpointed history.Pos
 }
 
 // RunID names a run.
@@ -54,6 +57,8 @@ type run struct {
 	claim   []byte
 	held    Holding // all that is durable
 	filed   Holding // the part that is in blocks, as the index has it
+	// checkpointed is the last checkpoint in any block, which spares most searches for one.
+	checkpointed history.Pos
 }
 
 type shard struct {
@@ -192,7 +197,7 @@ func summarize(runs []run) (summary Room) {
 			summary.Logs = append(summary.Logs, Log{Replica: r.replica})
 		}
 		log := &summary.Logs[len(summary.Logs)-1]
-		log.Runs = append(log.Runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: r.held.clone()})
+		log.Runs = append(log.Runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: r.held.clone(), checkpointed: r.checkpointed})
 	}
 	return summary
 }
@@ -207,14 +212,14 @@ func (r Room) runs(replica string) []Run {
 	return nil
 }
 
-// holding returns what is held of one run.
-func (r Room) holding(id RunID) Holding {
+// run returns one run, or the zero Run.
+func (r Room) run(id RunID) Run {
 	for _, run := range r.runs(id.Replica) {
 		if run.Epoch == id.Epoch {
-			return run.Holding
+			return run
 		}
 	}
-	return Holding{}
+	return Run{}
 }
 
 // Rooms lists the rooms from the given name on, in order.
@@ -227,18 +232,18 @@ func (s *Store) Rooms(from string) iter.Seq2[string, error] {
 	}
 }
 
-// appendRuns writes a room's entry in the index: for each run its replica, epoch, claim and holding.
+// appendRuns writes a room's entry in the index: for each run its replica, epoch, last checkpoint, claim and holding.
 func appendRuns(b []byte, runs []run) []byte {
 	for i := range runs {
 		r := &runs[i]
-		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch), r.claim))
+		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch, uint64(r.checkpointed)), r.claim))
 	}
 	return b
 }
 
 func readRuns(encoded []byte) (runs []run, err error) {
 	for in := field.NewReader(encoded); !in.Done(); {
-		r := run{replica: in.Text(), epoch: in.Uint(), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
+		r := run{replica: in.Text(), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
 		if in.Failed() {
 			return nil, fmt.Errorf("a room's entry: %w", errIndex)
 		}

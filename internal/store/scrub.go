@@ -127,7 +127,7 @@ func (s *Store) mendFrom(at location, data []byte) error {
 	}
 	held, err := s.summary(opened.Room)
 	mends := func(span block.Extent) bool {
-		return slices.ContainsFunc(held.holding(RunID{opened.Room, span.Replica, span.Epoch}).Damaged,
+		return slices.ContainsFunc(held.run(RunID{opened.Room, span.Replica, span.Epoch}).Damaged,
 			func(d Stretch) bool { return d.From <= span.Last && d.To >= span.First })
 	}
 	if err != nil || !slices.ContainsFunc(opened.Extents, mends) {

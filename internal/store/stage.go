@@ -58,7 +58,7 @@ type lane struct {
 }
 
 func newStage(memory int64) *stage {
-	st := &stage{limit: int(max(memory/4/chunkBytes, 1)), tips: make(tips, max(memory>>13, 1))}
+	st := &stage{limit: int(max(memory/6/chunkBytes, 1)), tips: make(tips, max(memory>>13, 1))}
 	for i := range st.lanes {
 		st.lanes[i].pin, st.lanes[i].moving = noPin, noPin
 	}

@@ -73,6 +73,7 @@ type Store struct {
 	retention atomic.Int64
 	admitting turn
 	trimming  turn
+	trimDue   int64
 	trimmed   uint64
 	unflushed atomic.Bool // the index has writes that the log doesn't
 
@@ -113,7 +114,8 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the store in %s: %w", options.Dir, err)
 	}
 	s.checkSpace()
-	s.every(trimEvery, func() { _ = s.trim(); s.checkSpace() })
+	s.every(regroupEvery, s.trimIfDue)
+	s.every(time.Second, s.checkSpace)
 	s.every(regroupEvery, s.drainSome)
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {

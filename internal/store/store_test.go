@@ -53,7 +53,7 @@ func put(t *testing.T, s *Store, runs ...pack.Run) {
 func idOf(l *packtest.Log, epoch uint64) RunID { return RunID{l.Room, l.Replica, epoch} }
 
 func holdingOf(s *Store, l *packtest.Log, epoch uint64) Holding {
-	return must(s.Room(l.Room)).holding(idOf(l, epoch))
+	return must(s.Room(l.Room)).run(idOf(l, epoch)).Holding
 }
 
 func everything(s *Store, l *packtest.Log, epoch uint64) []Block {
