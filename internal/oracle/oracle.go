@@ -145,6 +145,37 @@ func (r *Ruling) Check(report *verdict.Report) error {
 	return nil
 }
 
+// CheckPartial is Check for a query that can't know the earliest split, since it
+// only bisects or the room's start has expired. It must still name no false
+// culprit, and not agree while the replicas differ.
+func (r *Ruling) CheckPartial(report *verdict.Report) error {
+	switch {
+	case report.Outcome == verdict.Split:
+		if _, err := r.recognize(report.Culprit); err != nil {
+			return fmt.Errorf("the culprit %w", err)
+		}
+	case report.Outcome == verdict.Agree && r.differAtEnd == yes:
+		return errors.New("it agrees, though the replicas differ at the end")
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || len(r.splits) == 0 && !r.hasOrderSplit()):
+		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
+	}
+	return nil
+}
+
+// hasOrderSplit reports whether there is any split of order, however faint.
+func (r *Ruling) hasOrderSplit() bool {
+	for _, p := range r.pairs {
+		for _, key := range p.keys {
+			for i := 1; i < len(p.matches[key]); i++ {
+				if len(p.orderSplits(key, i)) > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 func (r *Ruling) checkGaps(report *verdict.Report) error {
 	var named []source.Range
 	for _, m := range report.Missing {

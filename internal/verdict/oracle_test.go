@@ -53,6 +53,8 @@ type setup struct {
 	SpanSize     int
 	Window       uint64
 	Exhaustive   bool
+	Quick        bool
+	Expired      map[string]history.Pos // about where retention begins
 	Sweeping     sweeping
 }
 
@@ -80,8 +82,11 @@ func bisect(ctx context.Context, t *trial, s setup) (*verdict.Report, error) {
 	if err := t.capture(ctx, source, s.Sweeping, s.Window); err != nil {
 		return nil, err
 	}
+	for replica, pos := range s.Expired {
+		source.Expire(room, replica, pos)
+	}
 	return verdict.Bisect(ctx, source, verdict.Query{
-		Room: room, Replicas: s.Replicas, Since: s.Since, Until: s.Until, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: s.Exhaustive,
+		Room: room, Replicas: s.Replicas, Since: s.Since, Until: s.Until, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: s.Exhaustive, Quick: s.Quick,
 	})
 }
 
@@ -90,7 +95,9 @@ func bisect(ctx context.Context, t *trial, s setup) (*verdict.Report, error) {
 func (t *trial) examine(ctx context.Context, debug debugger, want expectation) error {
 	ask := func(s setup, ruling *oracle.Ruling) (*verdict.Report, error) {
 		report, err := debug(ctx, t, s)
-		if err == nil {
+		if err == nil && (s.Quick || s.Expired != nil) {
+			err = ruling.CheckPartial(report)
+		} else if err == nil {
 			err = ruling.Check(report)
 		}
 		if err != nil {
@@ -126,7 +133,23 @@ func (t *trial) examine(ctx context.Context, debug debugger, want expectation) e
 			return err
 		}
 	}
-	return nil
+	if report.Reason != "" {
+		return nil
+	}
+	_, err = ask(t.circumstances(t.partial()), ruling)
+	return err
+}
+
+// partial is a query that sees only part of the truth: by bisection alone, or after retention.
+func (t *trial) partial() setup {
+	if t.IntN(3) == 0 {
+		return setup{Quick: true}
+	}
+	s, share := setup{Expired: map[string]history.Pos{}}, t.Float64()*0.7
+	for _, replica := range t.replicas() {
+		s.Expired[replica] = history.Pos((share + t.Float64()*0.1) * float64(len(t.logs[replica])))
+	}
+	return s
 }
 
 func (t *trial) circumstances(s setup) setup {
@@ -171,8 +194,8 @@ func (t *trial) narrowed() (s setup) {
 }
 
 func (s setup) String() string {
-	return fmt.Sprintf("replicas %v, since %s:%d, until %s:%d, interval %d, span size %d, window %d, exhaustive %v, %v",
-		s.Replicas, s.Since.Replica, s.Since.Pos, s.Until.Replica, s.Until.Pos, s.Interval, s.SpanSize, s.Window, s.Exhaustive, s.Sweeping)
+	return fmt.Sprintf("replicas %v, since %s:%d, until %s:%d, interval %d, span size %d, window %d, exhaustive %v, quick %v, expired %v, %v",
+		s.Replicas, s.Since.Replica, s.Since.Pos, s.Until.Replica, s.Until.Pos, s.Interval, s.SpanSize, s.Window, s.Exhaustive, s.Quick, s.Expired, s.Sweeping)
 }
 
 // gist is the part of a report that no circumstance may change.

@@ -1,9 +1,7 @@
 package verdict_test
 
 import (
-	"bytes"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -103,6 +101,10 @@ var scenarios = []scenario{
 		}
 	}},
 	{"a fault among lives", anything, func(p *plan) { p.lives(); p.fault(p.event()) }},
+	{"healthy, in any order at all", agreement, func(p *plan) { p.rewrite(p.jumble) }},
+	{"healthy, other parents under one id", agreement, func(p *plan) { p.edit = p.forgetParents }},
+	{"content names another key", anything, func(p *plan) { p.rewrite(p.misdirect) }},
+	{"a run of skipped events", anything, func(p *plan) { p.rewrite(p.skipRun) }},
 	{"gaps", anything, func(p *plan) { p.fault(p.event()); p.edit = p.cutGaps }},
 }
 
@@ -196,37 +198,4 @@ func (p *plan) allWrong(event uint64) *sim.Fault {
 		f.Key, f.Add = "k0", true
 	}
 	return f
-}
-
-// swapNeighbours swaps events that share no key, whether or not one is the other's parent.
-func (p *plan) swapNeighbours(logs [][]history.Record) {
-	for range p.Events / 2 {
-		log := pick(p, logs...)
-		i := p.IntN(len(log) - 1)
-		a, b := &log[i], &log[i+1]
-		if !slices.ContainsFunc(a.Changes, func(x history.Change) bool {
-			return slices.ContainsFunc(b.Changes, func(y history.Change) bool { return x.Key == y.Key })
-		}) {
-			*a, *b = *b, *a
-			a.Pos, b.Pos = b.Pos, a.Pos
-		}
-	}
-}
-
-// annotate gives some events, on one replica, a member that kv ignores.
-func (p *plan) annotate(logs [][]history.Record) {
-	for range 5 {
-		r := &logs[0][p.IntN(len(logs[0]))]
-		if r.Kind == history.Event && !bytes.HasPrefix(r.Payload, []byte(`{"a"`)) {
-			r.Payload = append([]byte(`{"a":1,`), r.Payload[1:]...)
-		}
-	}
-}
-
-func (p *plan) cutGaps(logs [][]history.Record) {
-	for range 1 + p.IntN(3) {
-		i := p.IntN(len(logs))
-		from := p.IntN(len(logs[i]) - 6)
-		logs[i] = slices.Delete(logs[i], from, from+1+p.IntN(5))
-	}
 }
