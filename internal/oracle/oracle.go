@@ -24,6 +24,7 @@ type Case struct {
 	Logs         map[string][]history.Record
 	Replicas     []string // all, if empty
 	Since, Until verdict.Bound
+	Expired      map[string]history.Pos // for CheckPartial: a report need not know positions up to these
 }
 
 // answer is no, maybe or yes, so that min is "and" and max is "or".
@@ -306,7 +307,8 @@ func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
 		} else if c.Kind == verdict.Drift {
 			continue
 		}
-		if pos, named := c.Positions[replica]; named != (len(applied) > 0) || named && !slices.Contains(applied, pos) {
+		pos, named := c.Positions[replica]
+		if named && !slices.Contains(applied, pos) || !named && len(applied) > 0 && applied[0] > r.Expired[replica] {
 			return fmt.Errorf("is at %v on replica %s, not at %d", applied, replica, pos)
 		}
 	}

@@ -136,7 +136,9 @@ func (t *trial) examine(ctx context.Context, debug debugger, want expectation) e
 	if report.Reason != "" {
 		return nil
 	}
-	_, err = ask(t.circumstances(t.partial()), ruling)
+	s := t.circumstances(t.partial())
+	ruling.Expired = s.Expired
+	_, err = ask(s, ruling)
 	return err
 }
 
