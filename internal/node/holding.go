@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -14,6 +15,9 @@ import (
 // mergeClaims is store.Options.MergeClaims. Both values were encoded by a node,
 // and the store keeps checksums, so they decode.
 func mergeClaims(old, update []byte) []byte {
+	if old == nil || bytes.Equal(old, update) {
+		return bytes.Clone(update)
+	}
 	var merged protocol.Claim
 	for _, encoded := range [][]byte{old, update} {
 		var claim protocol.Claim

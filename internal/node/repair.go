@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,9 +26,9 @@ const (
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 
-	roomsPerCall = 512
-	copyWorkers  = 4
-	peerTimeout  = time.Minute // for one call to a peer whose disk may hang
+	roomsPerCall  = 512
+	urgentWorkers = 8
+	peerTimeout   = time.Minute // for one call to a peer whose disk may hang
 )
 
 var errMapChanged = errors.New("the map has changed")
@@ -108,6 +109,11 @@ func (r *round) run(ctx context.Context) error {
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
 		sleep(ctx, inFlight)
+		for g := range groups {
+			if r.parts[g], err = r.copier.stillLacking(r.parts[g]); err != nil {
+				return err
+			}
+		}
 	}
 	if err := r.copy(ctx); err != nil {
 		return err
@@ -118,6 +124,7 @@ func (r *round) run(ctx context.Context) error {
 
 // compare saves the claims that the node lacks, and lists the records.
 func (r *round) compare(ctx context.Context) error {
+	var offered [groups][]protocol.Summary
 	for more := true; more; more = r.cursor.From != "" {
 		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
 		if err != nil {
@@ -127,23 +134,53 @@ func (r *round) compare(ctx context.Context) error {
 			return errMapChanged
 		}
 		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
-		var differing []string
-		for _, theirs := range reply.Rooms {
-			mine, err := r.summary(theirs.Room)
-			if err != nil {
-				return err
-			}
-			if theirs.Claims != mine.Claims || (theirs.Records != mine.Records && theirs.Records != 0 && r.isHome(theirs.Room)) {
-				differing = append(differing, theirs.Room)
-			}
-		}
-		for rooms := range slices.Chunk(differing, roomsPerCall) {
-			if err := r.compareRooms(ctx, rooms); err != nil {
-				return err
-			}
+		for _, summary := range reply.Rooms {
+			g := groupOf(cluster.PartitionOf(summary.Room))
+			offered[g] = append(offered[g], summary)
 		}
 	}
-	return nil
+	return r.eachGroup(func(g int) error {
+		differing, err := r.differing(offered[g])
+		for rooms := range slices.Chunk(differing, roomsPerCall) {
+			if err == nil {
+				err = r.compareRooms(ctx, g, rooms)
+			}
+		}
+		return err
+	})
+}
+
+// eachGroup works on several groups at once only if the round is urgent.
+func (r *round) eachGroup(work func(g int) error) error {
+	var workers errgroup.Group
+	if workers.SetLimit(1); r.urgent {
+		workers.SetLimit(urgentWorkers)
+	}
+	var failed atomic.Bool
+	for g := 0; g < groups && !failed.Load(); g++ {
+		workers.Go(func() error {
+			err := errMapChanged
+			if r.view.Map().Version == r.m.Version {
+				err = work(g)
+			}
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+	}
+	return workers.Wait()
+}
+
+func (r *round) differing(offered []protocol.Summary) (rooms []string, err error) {
+	for _, theirs := range offered {
+		mine, err := r.summary(theirs.Room)
+		if err != nil {
+			return nil, err
+		}
+		if theirs.Claims != mine.Claims || (theirs.Records != mine.Records && theirs.Records != 0 && r.isHome(theirs.Room)) {
+			rooms = append(rooms, theirs.Room)
+		}
+	}
+	return rooms, nil
 }
 
 func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
@@ -156,7 +193,7 @@ func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.
 	return reply.Rooms, err
 }
 
-func (r *round) compareRooms(ctx context.Context, rooms []string) error {
+func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
 	theirs, err := holdings(ctx, r.peer, rooms)
 	if err != nil {
 		return err
@@ -171,7 +208,6 @@ func (r *round) compareRooms(ctx context.Context, rooms []string) error {
 		if claims = append(claims, lacks.claims...); !r.isHome(room) {
 			continue
 		}
-		g := groupOf(cluster.PartitionOf(room))
 		r.rooms[g], r.parts[g] = append(r.rooms[g], room), append(r.parts[g], lacks.parts...)
 		for _, expired := range lacks.expiries {
 			if err := r.adoptExpiry(ctx, expired); err != nil {
@@ -220,39 +256,28 @@ func (r *round) adoptExpiry(ctx context.Context, expired protocol.Part) error {
 
 // copy fetches the records, and reports each group as soon as it has them.
 func (r *round) copy(ctx context.Context) error {
-	var workers errgroup.Group
-	workers.SetLimit(copyWorkers)
-	var missing [groups]uint64
-	for g := range groups {
-		var err error
-		if r.parts[g], err = r.copier.stillLacking(r.parts[g]); err != nil {
+	r.standing.update(r.peer.Name(), func(p *progress) {
+		for g, parts := range r.parts {
+			p.missing[g] = 0
+			for _, part := range parts {
+				p.missing[g] += uint64(part.To-part.From) + 1
+			}
+		}
+	})
+	return r.eachGroup(func(g int) error {
+		if err := r.copier.copyGroup(ctx, r.peer, g, r.parts[g]); err != nil {
 			return err
 		}
-		for _, p := range r.parts[g] {
-			missing[g] += uint64(p.To-p.From) + 1
+		if r.urgent {
+			r.copyMarks(ctx, r.rooms[g])
 		}
-	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.missing = missing })
-	for g := range groups {
-		workers.Go(func() error {
-			if r.view.Map().Version != r.m.Version {
-				return errMapChanged
+		r.standing.update(r.peer.Name(), func(p *progress) {
+			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
+				p.settled[g] = r.m.Version
 			}
-			if err := r.copier.copyGroup(ctx, r.peer, g, r.parts[g]); err != nil {
-				return err
-			}
-			if r.urgent {
-				r.copyMarks(ctx, r.rooms[g])
-			}
-			r.standing.update(r.peer.Name(), func(p *progress) {
-				if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
-					p.settled[g] = r.m.Version
-				}
-			})
-			return nil
 		})
-	}
-	return workers.Wait()
+		return nil
+	})
 }
 
 // copyMarks does its best: marks can be recomputed, so repair goes on without them.

@@ -16,7 +16,8 @@ import (
 const (
 	surveyInterval = time.Second
 
-	// A store of at most this many bytes is checked outright when the node starts.
+	// A store of at most this many bytes is checked outright when the node starts,
+	// and refilled with no rests.
 	smallStore = 256 << 20
 
 	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time
