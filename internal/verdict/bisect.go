@@ -15,7 +15,7 @@ const leadWorkload = 1 << 20
 // judgeQuickly names a split that lasts, by bisection alone. Where the hashes
 // at the end agree or can't be compared, only the full examination can tell.
 func (in *inquiry) judgeQuickly() error {
-	found, err := in.bisect()
+	found, err := in.bisect(true)
 	if found || err != nil {
 		return err
 	}
@@ -23,7 +23,8 @@ func (in *inquiry) judgeQuickly() error {
 }
 
 // bisect reports whether it found a split, and puts it in the report if so.
-func (in *inquiry) bisect() (bool, error) {
+// Unless name is set, it only makes the probes.
+func (in *inquiry) bisect(name bool) (bool, error) {
 	in.weave()
 	for _, t := range in.threads {
 		if !t.last() {
@@ -46,7 +47,9 @@ func (in *inquiry) bisect() (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		in.noteProbes(t, probes...)
+		if in.noteProbes(t, probes...); !name {
+			return false, nil
+		}
 		t.Limit = last.Filled()
 		if _, err = t.Examine(in.ctx, from, ledger.Absorb); err == nil {
 			err = ledger.Resolve()
@@ -89,7 +92,7 @@ func (in *inquiry) seekLead() (finish func(abandon bool)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if found, err := scout.bisect(); found && err == nil && awaited {
+		if found, err := scout.bisect(awaited); found && err == nil {
 			in.Lead(scout.report.Culprit)
 		}
 	}()
