@@ -38,7 +38,8 @@ func (s *Stretch) ProbeEnd(near *Place) (Probe, error) {
 	if err != nil {
 		return Probe{}, err
 	}
-	return s.probe(cut, near)
+	// Left out, a skipped event would hide its split, and have the other side read everything after it.
+	return s.probe(cut.Filled(), near)
 }
 
 func (s *Stretch) probe(cut *history.Cut, near *Place) (Probe, error) {

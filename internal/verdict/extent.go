@@ -169,6 +169,17 @@ func (x *extent) checkBound(b Bound) (usable bool, err error) {
 	return true, nil
 }
 
+// silent lists the logs that the range reaches past, and whose recorders have not been heard from.
+func (x *extent) silent() (replicas []string) {
+	for _, l := range x.room.Logs {
+		unflushed := func(m source.Missing) bool { return m.Replica == l.Replica && m.Reason == source.Unflushed }
+		if l.Tail == source.Silent && slices.ContainsFunc(x.missing, unflushed) {
+			replicas = append(replicas, l.Replica)
+		}
+	}
+	return replicas
+}
+
 func tailReason(tail source.Tail) source.Reason {
 	if tail == source.Unreachable {
 		return source.Unavailable

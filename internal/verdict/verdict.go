@@ -167,6 +167,10 @@ func (in *inquiry) run() error {
 	if err := in.measure(head); err != nil {
 		return err
 	}
+	// Head waits for no recorder, so one that has only just connected looks silent.
+	if silent := in.extent.silent(); len(silent) > 0 {
+		return in.judgeFresh(slices.Compact(slices.Sorted(slices.Values(append(silent, in.extent.replicas...)))))
+	}
 	// A split needs no wait for the flush. But examining a tail twice costs more
 	// than the wait, so go ahead only where the sweeper has found something.
 	live := in.extent.live
@@ -181,7 +185,13 @@ func (in *inquiry) run() error {
 	if len(in.extent.missing) > 0 && !in.extent.awaited {
 		return refuse(in.extent.missing)
 	}
-	if head, err = in.src.FreshHead(in.ctx, in.Room, live); err != nil {
+	return in.judgeFresh(live)
+}
+
+// judgeFresh gives the verdict once capture has passed this moment for some replicas.
+func (in *inquiry) judgeFresh(replicas []string) error {
+	head, err := in.src.FreshHead(in.ctx, in.Room, replicas)
+	if err != nil {
 		return err
 	}
 	if err := in.measure(head); err != nil {
