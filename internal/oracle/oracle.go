@@ -199,7 +199,7 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 		return fmt.Errorf("the culprit is not the earliest: %v comes before it", earlier)
 	}
 	if report.Lasting == nil {
-		if report.Culprit.Healed && r.differAtEnd == yes && r.differedAtSince == no {
+		if report.Culprit.Healed && r.stillDiffer() && r.differedAtSince == no {
 			return errors.New("it names no lasting split, though the culprit healed and the replicas differ at the end")
 		}
 		return nil
@@ -211,6 +211,21 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 		return errors.New("the lasting split has healed")
 	}
 	return nil
+}
+
+// stillDiffer reports whether damage is left at the end, other than between two
+// replicas that stop short of where it heals between others.
+func (r *Ruling) stillDiffer() bool {
+	for _, p := range r.pairs {
+		outrun := func(other *pair) bool { return other.final() && !p.end.events.holds(other.end.events) }
+		if p.final() && p.differAt(p.end) == yes && !slices.ContainsFunc(r.pairs, outrun) {
+			return true
+		}
+	}
+	return r.differAtEnd == yes && slices.ContainsFunc(r.splits, func(s *split) bool {
+		views := slices.DeleteFunc(slices.Clone(r.splits), func(other *split) bool { return other.Record != s.Record && other.rank() != s.rank() })
+		return s.real == yes && r.healed(views) == no
+	})
 }
 
 // earlierThan returns a split that must be reported rather than s, or nil.
