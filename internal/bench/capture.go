@@ -71,7 +71,7 @@ func Watch(ctx context.Context, out Output, meter Meter, duration time.Duration)
 // Load offers traffic to a target, prints what was saved and what that cost,
 // and then reads everything back. It returns the rooms, busiest first.
 func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter Meter) ([]string, error) {
-	storedBefore, err := meter.Stored()
+	storedBefore, err := meter.storedAtRest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -99,12 +99,12 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	if err != nil {
 		return nil, err
 	}
-	return l.rooms, printStored(out, meter, storedBefore, records*uint64(traffic.Shards), target.Copies())
+	return l.rooms, printStored(ctx, out, meter, storedBefore, records*uint64(traffic.Shards), target.Copies())
 }
 
-// printStored prints how much the nodes' folders have grown, journals and indexes included.
-func printStored(out Output, meter Meter, before int64, records uint64, copies int) error {
-	after, err := meter.Stored()
+// printStored prints how much the nodes' folders have grown, indexes included.
+func printStored(ctx context.Context, out Output, meter Meter, before int64, records uint64, copies int) error {
+	after, err := meter.storedAtRest(ctx)
 	if err == nil && after > 0 {
 		out.figure("stored", "%.1f bytes a record a copy, %s MB in %d copies",
 			float64(after-before)/float64(records)/float64(copies), megabytes(after-before), copies)

@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/recorder"
 )
@@ -21,6 +22,7 @@ import (
 type Cluster struct {
 	Recorders recorder.Options
 	Source    source.Source
+	Nodes     []*launch.Process // if the benchmark started them
 	copies    int
 }
 
@@ -36,7 +38,7 @@ func NewCluster(options recorder.Options, src source.Source) (*Cluster, error) {
 }
 
 // Meter watches those of the cluster's processes whose folders lie beside its file.
-func (c *Cluster) Meter() Meter { return Meter{Dir: filepath.Dir(c.Recorders.Cluster)} }
+func (c *Cluster) Meter() Meter { return Meter{Dir: filepath.Dir(c.Recorders.Cluster), Nodes: c.Nodes} }
 
 // Copies implements Target.
 func (c *Cluster) Copies() int { return c.copies }

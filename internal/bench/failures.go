@@ -19,7 +19,8 @@ type stage struct {
 
 // Failures kills, pauses and empties a node under load. It prints the waits for
 // acknowledgements in each stage and how fast the node comes back, and reads everything back.
-func Failures(ctx context.Context, out Output, traffic Traffic, cluster *Cluster, node *launch.Process) error {
+func Failures(ctx context.Context, out Output, traffic Traffic, cluster *Cluster) error {
+	node := cluster.Nodes[0]
 	l, err := startLoad(ctx, traffic, cluster, out.Narration)
 	if err != nil {
 		return err

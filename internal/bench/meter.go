@@ -1,15 +1,19 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"example.com/splitpoint/internal/launch"
 )
 
 // Usage is what the operating system says that a group of processes has used.
@@ -29,7 +33,11 @@ func (u Usage) since(earlier Usage) Usage {
 
 // Meter watches the processes of a cluster's folder that run on this machine.
 // Each has a subfolder with its `pid`. It needs Linux's /proc, and reads zero without it.
-type Meter struct{ Dir string }
+type Meter struct {
+	Dir string
+	// Nodes are the cluster's processes, if the benchmark started them and so may stop them.
+	Nodes []*launch.Process
+}
 
 // Reading is the usage of a cluster's parts, and of this process, which offers the load.
 type Reading struct{ Nodes, Sweepers, Senders Usage }
@@ -54,6 +62,24 @@ func (m Meter) Stored() (int64, error) {
 		total += size
 	}
 	return total, nil
+}
+
+// storedAtRest is Stored while the nodes are stopped, where that is allowed.
+// A running node's write-ahead log would outweigh a short run's records.
+func (m Meter) storedAtRest(ctx context.Context) (int64, error) {
+	var stopping sync.WaitGroup
+	for _, node := range m.Nodes {
+		stopping.Go(node.Stop)
+	}
+	stopping.Wait()
+	stored, err := m.Stored()
+	for _, node := range m.Nodes {
+		err = errors.Join(err, node.Start())
+	}
+	for _, node := range m.Nodes {
+		err = errors.Join(err, node.WaitReady(ctx))
+	}
+	return stored, err
 }
 
 func (m Meter) folders(prefix string) []string {

@@ -43,7 +43,7 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	}
 
 	meter := cluster.Meter()
-	storedBefore, err := meter.Stored()
+	storedBefore, err := meter.storedAtRest(ctx)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, 
 	out.heading("Room %s (%s): %d events on %d replicas, a state of %s MB, %d faults",
 		big.Name, big.Shape, big.Events, big.Replicas, megabytes(truth.StateBytes), len(truth.Splits))
 	capture.print(out)
-	if err := errors.Join(printStored(out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(&truth)); err != nil {
+	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(&truth)); err != nil {
 		return err
 	}
 	return r.runLive(ctx)

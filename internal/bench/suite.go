@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/sim"
 )
 
@@ -22,15 +21,16 @@ type Suite struct {
 }
 
 // Run runs the suite on a new cluster. Missed queries don't stop it, but fail it.
-func (s Suite) Run(ctx context.Context, out Output, cluster *Cluster, debugger Debugger, node *launch.Process) error {
+func (s Suite) Run(ctx context.Context, out Output, cluster *Cluster, debugger Debugger) error {
 	if err := s.Traffic.validate(); err != nil {
 		return err
 	}
 	var truth *sim.Truth
+	start := time.Now()
 	if err := RecordRoom(ctx, out, s.Room, cluster, func(t *sim.Truth) error { truth = t; return nil }); err != nil {
 		return err
 	}
-	if err := awaitSweepers(ctx, out, cluster.Meter()); err != nil {
+	if err := awaitSweepers(ctx, out, cluster.Meter(), 5*time.Since(start)); err != nil {
 		return err
 	}
 	asker := newAsker(truth, s.Room.Seed)
@@ -41,12 +41,12 @@ func (s Suite) Run(ctx context.Context, out Output, cluster *Cluster, debugger D
 	}
 	missed = errors.Join(missed, debugger.examine(ctx, out, "Verdicts on small rooms", healthyQuestions(rooms, 1+s.Queries/10)))
 	if s.Busy > 0 {
-		err = s.askWhileBusy(ctx, out, cluster, debugger, asker, node)
+		err = s.askWhileBusy(ctx, out, cluster, debugger, asker)
 	}
 	return errors.Join(missed, err)
 }
 
-func (s Suite) askWhileBusy(ctx context.Context, out Output, cluster *Cluster, debugger Debugger, asker *asker, node *launch.Process) error {
+func (s Suite) askWhileBusy(ctx context.Context, out Output, cluster *Cluster, debugger Debugger, asker *asker) error {
 	s.Traffic.Rate = s.Busy
 	l, err := startLoad(ctx, s.Traffic, cluster, out.Narration)
 	if err != nil {
@@ -63,8 +63,8 @@ func (s Suite) askWhileBusy(ctx context.Context, out Output, cluster *Cluster, d
 	}
 	err = runStages(out, l, cluster.Meter(), 0, []stage{
 		ask("every node up", func() {}),
-		ask("one node paused", node.Pause),
-		ask("one node dead", node.Kill),
+		ask("one node paused", cluster.Nodes[0].Pause),
+		ask("one node dead", cluster.Nodes[0].Kill),
 	})
 	if err = cmp.Or(l.stop(), err); err == nil {
 		_, err = l.check(ctx, out)
@@ -72,8 +72,8 @@ func (s Suite) askWhileBusy(ctx context.Context, out Output, cluster *Cluster, d
 	return errors.Join(missed, err)
 }
 
-// awaitSweepers waits until the sweepers fall idle, and prints how long that took.
-func awaitSweepers(ctx context.Context, out Output, meter Meter) error {
+// awaitSweepers waits until the sweepers fall idle, up to a limit, and prints how long that took.
+func awaitSweepers(ctx context.Context, out Output, meter Meter, limit time.Duration) error {
 	const (
 		look = 2 * time.Second
 		idle = look / 20 // of CPU
@@ -86,6 +86,10 @@ func awaitSweepers(ctx context.Context, out Output, meter Meter) error {
 		now := meter.Read()
 		if now.since(before).Sweepers.CPU < idle {
 			out.figure("sweepers done", "%.0f s later, %.1f CPU-s in all", lag.Seconds(), now.Sweepers.CPU.Seconds())
+			break
+		}
+		if lag > limit {
+			out.figure("sweepers still busy", "%.0f s later, %.1f CPU-s so far", lag.Seconds(), now.Sweepers.CPU.Seconds())
 			break
 		}
 		before = now

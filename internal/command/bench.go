@@ -34,12 +34,12 @@ against what was planted and every record is read back: a miss fails the run.`,
 	flags.Float64Var(&suite.Busy, "busy", 0, "ask again under so many records a second, with every node up, one paused and one dead")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		suite.Room.Seed = suite.Traffic.Seed
-		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster, running *launch.Cluster) error {
-			debugger, err := benchDebugger(&sourceFlags{cluster: running.File}, nil)
+		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
+			debugger, err := benchDebugger(&sourceFlags{cluster: cluster.Recorders.Cluster}, nil)
 			if err != nil {
 				return err
 			}
-			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger, running.Nodes[0])
+			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
 		})
 	}
 	cmd.AddCommand(newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchFailures(app), newBenchWatch(app))
@@ -85,7 +85,7 @@ func addBenchRecorderFlags(cmd *cobra.Command, options *recorder.Options) {
 }
 
 // withNewCluster runs a benchmark on a cluster that exists only meanwhile.
-func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster, *launch.Cluster) error) (err error) {
+func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster) error) (err error) {
 	options := s.Options
 	if options.Dir, err = os.MkdirTemp(s.Dir, "splitpoint-bench-"); err != nil {
 		return err
@@ -96,7 +96,10 @@ func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster
 		return err
 	}
 	defer running.Stop()
-	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error { return run(cluster, running) })
+	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error {
+		cluster.Nodes = running.Nodes
+		return run(cluster)
+	})
 }
 
 func withBenchCluster(ctx context.Context, file string, options recorder.Options, run func(*bench.Cluster) error) error {
@@ -141,7 +144,7 @@ func newBenchLoad(app *App) *cobra.Command {
 		if *file != "" {
 			return withBenchCluster(cmd.Context(), *file, setup.recorders, run)
 		}
-		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster, _ *launch.Cluster) error { return run(cluster) })
+		return setup.withNewCluster(cmd.Context(), run)
 	}
 	return cmd
 }
@@ -161,8 +164,8 @@ func newBenchFailures(app *App) *cobra.Command {
 		if traffic.Rate == 0 || setup.Nodes < 3 {
 			return usagef("give a --rate, and at least three nodes")
 		}
-		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster, running *launch.Cluster) error {
-			return bench.Failures(cmd.Context(), app.benchOutput(), traffic, cluster, running.Nodes[0])
+		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
+			return bench.Failures(cmd.Context(), app.benchOutput(), traffic, cluster)
 		})
 	}
 	return cmd
