@@ -87,7 +87,7 @@ func (l *Ledger) Resolve() error {
 				l.Add(opening)
 			}
 			var share history.StateHash
-			if l.opening.Skew != share {
+			if l.opening.Residue() != share {
 				share = share.Replace(d.key, d.values[0], d.values[1])
 			}
 			l.fold(f, l.opening, share)
@@ -163,11 +163,18 @@ func (l *Ledger) merge(f *Finding) {
 		return
 	}
 	for _, check := range l.skewed {
-		if at := check.At[f.Side]; check.Kind == Drift && check.Side == f.Side && f.Since < at && at < f.At[f.Side] {
-			check.Since = max(check.Since, f.Since)
-			l.fold(f, check, history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value))
-			return
+		at, share := check.At[f.Side], history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value)
+		if check.Kind != Drift || check.Side != f.Side || at < f.Since || at > f.At[f.Side] {
+			continue
 		}
+		if slices.ContainsFunc(check.Witness, func(w Witness) bool { return w.Key == f.Keys[0] }) {
+			share = history.StateHash{} // the check listed its state, and has counted this key
+		} else if share != check.Residue() {
+			continue // it may have drifted after the check
+		}
+		check.Since = max(check.Since, f.Since)
+		l.fold(f, check, share)
+		return
 	}
 }
 

@@ -237,7 +237,16 @@ func (w *window) examineCheck(r ref) error {
 		for _, c := range it.Changes {
 			actual.State[c.Key] = c.After
 		}
-		f.Keys, f.Witness = unequalKeys(expected, actual)
+		f.nameKeys([2]replay.AtCut{expected, actual}, 0, f.Clock)
+	}
+	for i := range f.Damage {
+		// A later touch in this window finds the drift too, and its slot says whether it heals.
+		touches := func(later item) bool {
+			return later.role != check && later.place != after && later.Change(f.Damage[i].Key) != nil
+		}
+		if slices.ContainsFunc(w.items[r.side][r.index:], touches) {
+			f.Damage[i].Until = f.Clock
+		}
 	}
 	f.Since = life.Base
 	for e, err := range life.Log.Backward(life.Base+1, it.Pos-1) {

@@ -22,6 +22,7 @@ type Finding struct {
 	ID history.ID     `json:",omitzero"`
 	At [2]history.Pos // where each side applied ID; for a repeat or a check, where that is
 	// After is the last new event before a repeat or a check, which places it in the cuts.
+	// For a skip that no record of that side mentions, it is a descendant that one does.
 	After  history.ID     `json:",omitzero"`
 	With   history.ID     `json:",omitzero"` // Order: the other event
 	WithAt [2]history.Pos `json:",omitzero"`
@@ -87,6 +88,22 @@ func (r Rank) Compare(other Rank) int {
 func (f *Finding) Compare(other *Finding) int {
 	return cmp.Or(f.Rank.Compare(other.Rank), cmp.Compare(f.Kind, other.Kind), cmp.Compare(f.Side, other.Side),
 		cmp.Compare(f.At[f.Side], other.At[other.Side]), f.With.Compare(other.With), slices.Compare(f.Keys, other.Keys))
+}
+
+// Oldest is the first position on each side that the finding rests on, or history.MaxPos.
+func (f *Finding) Oldest() [2]history.Pos {
+	oldest := [2]history.Pos{history.MaxPos, history.MaxPos}
+	switch f.Kind {
+	case Opening:
+		oldest[f.Side] = max(f.At[f.Side], 1)
+	case Drift:
+		oldest[f.Side] = max(f.Since, 1)
+	default:
+		for side := range oldest {
+			oldest[side] = min(cmp.Or(f.At[side], history.MaxPos), cmp.Or(f.WithAt[side], history.MaxPos))
+		}
+	}
+	return oldest
 }
 
 // Witness is one key of a state.

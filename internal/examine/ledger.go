@@ -69,12 +69,16 @@ func (l *Ledger) Adopt(f *Finding) {
 	if f.Healed() {
 		return
 	}
+	l.ownAll(f)
+	l.watch(f)
+}
+
+func (l *Ledger) ownAll(f *Finding) {
 	for _, d := range f.Damage {
 		if d.Until == Never {
 			l.own(f, d.Key, d.Mask)
 		}
 	}
-	l.watch(f)
 }
 
 // Add takes on a new finding.
@@ -91,6 +95,7 @@ func (l *Ledger) Add(f *Finding) {
 	}
 	if l.Found = append(l.Found, f); f.Kind == Opening {
 		l.opening = f
+		l.ownAll(f)
 	}
 	if f.Skew != (history.StateHash{}) {
 		l.watch(f)
@@ -138,6 +143,11 @@ func (l *Ledger) Absorb(r *Result) error {
 	for _, s := range r.steps {
 		if err := l.take(s); err != nil {
 			return err
+		}
+	}
+	for _, f := range r.Findings {
+		if f.Skew != (history.StateHash{}) && f.Standing == Firm {
+			l.ownAll(f) // only now, since the window may have seen its keys equal before the check
 		}
 	}
 	for _, f := range r.Findings {

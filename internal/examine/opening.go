@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
@@ -139,12 +140,20 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 		return err
 	}
 	f.Rank.Pos = at[0].Pos + 1
-	f.Keys, f.Witness = unequalKeys(at[1-f.Side], at[f.Side])
-	if at[0].Complete && at[1].Complete {
-		// A running hash keeps a trace of drift that has since been overwritten. The values don't.
-		if f.Skew = hashOf(at[1].State).Sub(hashOf(at[0].State)); len(f.Keys) == 0 {
-			f.Standing = Void
+	// A running hash keeps a trace of drift that has since been overwritten. The values don't.
+	var hashes [2]history.StateHash
+	for side := range at {
+		if hashes[side] = at[side].Hash; at[side].Complete {
+			hashes[side] = hashOf(at[side].State)
 		}
+	}
+	f.Skew = hashes[1].Sub(hashes[0])
+	f.nameKeys(at, 1-f.Side, 0)
+	if len(at[0].Doubtful)+len(at[1].Doubtful) > 0 {
+		f.Skew = f.Skew.Sub(f.Residue()) // the rest may be no more than those keys
+	}
+	if f.Skew == (history.StateHash{}) {
+		f.Standing = Void
 	}
 	return nil
 }
@@ -152,23 +161,28 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 // maxNamedKeys bounds a finding where a whole state is wrong.
 const maxNamedKeys = 64
 
-// unequalKeys lists the keys that two states are known to differ in, with the expected values.
-func unequalKeys(expected, actual replay.AtCut) (keys []string, values []Witness) {
-	all := maps.Clone(expected.State)
-	maps.Copy(all, actual.State)
+// nameKeys gives a finding whose Skew is the second state's hash less the
+// first's the keys that they are known to differ in, as damage.
+func (f *Finding) nameKeys(states [2]replay.AtCut, expected int, from Clock) {
+	all := maps.Clone(states[0].State)
+	maps.Copy(all, states[1].State)
 	for key := range all {
-		want, wantKnown := expected.State[key]
-		got, gotKnown := actual.State[key]
-		if (wantKnown || expected.Complete) && (gotKnown || actual.Complete) && !bytes.Equal(want, got) {
-			keys = append(keys, key)
+		sure := func(at replay.AtCut) bool {
+			_, known := at.State[key]
+			return (known || at.Complete) && !at.Doubtful[key]
+		}
+		if sure(states[0]) && sure(states[1]) && !bytes.Equal(states[0].State[key], states[1].State[key]) {
+			f.Keys = append(f.Keys, key)
 		}
 	}
-	slices.Sort(keys)
-	keys = slices.Clone(keys[:min(len(keys), maxNamedKeys)])
-	for _, key := range keys {
-		values = append(values, Witness{Key: key, Value: expected.State[key]})
+	slices.Sort(f.Keys)
+	f.Keys = slices.Clone(f.Keys[:min(len(f.Keys), maxNamedKeys)])
+	for _, key := range f.Keys {
+		a, b := states[0].State[key], states[1].State[key]
+		mask, share := difference(a, b), history.StateHash{}.Replace(key, a, b)
+		f.Witness = append(f.Witness, Witness{Key: key, Value: states[expected].State[key]})
+		f.Damage = append(f.Damage, Damage{Key: strings.Clone(key), Mask: mask, Ever: mask, From: from, Until: Never, Share: share})
 	}
-	return keys, values
 }
 
 func hashOf(state map[string][]byte) history.StateHash {

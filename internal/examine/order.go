@@ -240,8 +240,9 @@ func (t *trial) findOrder() error {
 			}
 			return t.slots[slot].values[side]
 		}
-		if err := t.reconcile(slices.Concat(earlier, own), all); err != nil {
-			return err
+		causes := len(t.slots[t.target].causes)
+		if err := t.reconcile(slices.Concat(earlier, own), all); err != nil || len(t.slots[t.target].causes) > causes {
+			return err // an earlier event had the last word, which may hide how the window's own were ordered
 		}
 	}
 	// Where one event names other keys on each side, a side may have events that the other lacks.

@@ -136,6 +136,9 @@ func (w *window) found(kind Kind, r ref) (*Finding, error) {
 	if it.role == shared && it.place == inside {
 		f.At[1-r.side] = w.items[1-r.side][it.mate].Pos
 	}
+	if it.via != nil && kind == Skipped {
+		f.After = *it.via
+	}
 	if it.role >= repeat {
 		f.After = w.lastNew[r.side]
 		if j := lastIndex(w.items[r.side][:r.index], func(it *item) bool { return it.role < repeat }); j >= 0 {

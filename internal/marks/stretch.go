@@ -55,9 +55,10 @@ type Page struct {
 	Version     uint64
 	Number      int // among the entries of its version
 	Count       int
-	Rank        history.Pos   // the lowest of its findings'
-	First, Last examine.Clock // the windows that found them
-	Healed      examine.Clock // when the last of them healed, or examine.Never
+	Rank        history.Pos    // the lowest of its findings'
+	Oldest      [2]history.Pos // the lowest of its findings'
+	First, Last examine.Clock  // the windows that found them
+	Healed      examine.Clock  // when the last of them healed, or examine.Never
 }
 
 func (p Page) ref() Ref { return Ref{fmt.Sprintf("f/%x/%x", p.Version, p.Number), p.Version} }
@@ -143,7 +144,7 @@ func (b *Book) Pass(s *Stretch, at examine.Boundary) error {
 func (b *Book) BoundaryBefore(ctx context.Context, s *Stretch, within [2]history.Pos) (examine.Boundary, bool, error) {
 	find := func(list []Boundary) (examine.Boundary, bool) {
 		for _, at := range slices.Backward(list) {
-			if at[0] <= within[0] && at[1] <= within[1] {
+			if at[0] <= within[0] && at[2] <= within[1] {
 				return at.Boundary(), true
 			}
 		}
@@ -170,7 +171,11 @@ func (b *Book) BoundaryBefore(ctx context.Context, s *Stretch, within [2]history
 func (b *Book) Write(s *Stretch, i int, findings []*examine.Finding) error {
 	version := b.next()
 	page := Page{Version: version, Number: len(b.pending), Count: len(findings), Rank: history.MaxPos, First: examine.Never}
+	page.Oldest = [2]history.Pos{history.MaxPos, history.MaxPos}
 	for _, f := range findings {
+		for side, pos := range f.Oldest() {
+			page.Oldest[side] = min(page.Oldest[side], pos)
+		}
 		page.Rank, page.Healed = min(page.Rank, f.Rank.Pos), max(page.Healed, f.HealedAt())
 		page.First, page.Last = min(page.First, f.Clock), max(page.Last, f.Clock)
 	}

@@ -127,6 +127,8 @@ type AtCut struct {
 	// keys that the life neither began with nor touched are unknown, not absent.
 	State    map[string][]byte
 	Complete bool
+	// Doubtful lists keys of State that can't be placed: they drifted, or were misapplied, next to the cut.
+	Doubtful map[string]bool
 }
 
 // HashAt constructs a life's state hash at a cut, from the nearest checkpoint.
@@ -159,7 +161,7 @@ func (r *Replayer) StateAt(life *timeline.Life, cut *history.Cut) (AtCut, error)
 
 // StateThrough returns the values that a life's records up to pos left. It replays nothing.
 func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, error) {
-	at, first := AtCut{Pos: pos, State: map[string][]byte{}, Complete: life.Start == timeline.Born}, life.Base+1
+	at, first := AtCut{Pos: pos, State: map[string][]byte{}, Doubtful: map[string]bool{}, Complete: life.Start == timeline.Born}, life.Base+1
 	if life.Start == timeline.Restored {
 		first = life.Base
 	}
@@ -187,6 +189,9 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 			return at, err
 		}
 		at.Pos, at.Hash = e.Pos, at.Hash.After(e.Record)
+		if len(projection.Keys) > 0 || e.Kind == history.Event && !cut.Has(e.Dot) {
+			at.doubt(e)
+		}
 		at.absorb(e)
 		if e.Kind != history.Event {
 			continue
@@ -208,10 +213,21 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 	for key, p := range at.Keys {
 		at.Hash, at.Sure = at.Hash.Replace(key, p.recorded, p.Seen), at.Sure && p.Status == Sure && !p.drifted
 		if at.State != nil {
-			at.State[key] = p.Seen
+			if at.State[key] = p.Seen; p.Status != Sure || p.drifted {
+				at.Doubtful[key] = true
+			}
 		}
 	}
 	return at, nil
+}
+
+// doubt notes the keys that an entry doesn't find as they were left.
+func (at *AtCut) doubt(e *timeline.Entry) {
+	for i := 0; at.State != nil && e.Kind == history.Event && i < len(e.Changes); i++ {
+		if left, known := at.State[e.Changes[i].Key]; (known || at.Complete) && !bytes.Equal(left, e.Changes[i].Before) {
+			at.Doubtful[e.Changes[i].Key] = true
+		}
+	}
 }
 
 // absorb copies what it keeps, so that the state doesn't pin the blocks it was read from.

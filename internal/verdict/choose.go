@@ -114,6 +114,8 @@ func (t *thread) inRange(f *examine.Finding) bool {
 		base, err := t.Lives[f.Side].First()
 		t.failure = cmp.Or(t.failure, err)
 		return err != nil || base.Cut.Size() >= x.since.Size()
+	case f.Kind == examine.Skipped:
+		return outside(f.ID) && (f.After.Seq == 0 || outside(f.After))
 	case f.After.Seq > 0 || f.ID.Seq == 0: // a repeat or a check, which is in no cut
 		if t.outside[f.Side] == 0 {
 			pos, found, err := t.Lives[f.Side].FirstOutside(x.since, t.in.Since.Pos)
@@ -194,41 +196,72 @@ func (in *inquiry) twins(l *lead) []*lead {
 			samePlace := mutual || t.logs[f.Side] == l.thread.logs[l.Side] && f.At[f.Side] == l.At[l.Side]
 			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace
 		}
-		for _, findings := range append(slices.Collect(maps.Values(t.pages)), t.fresh) {
-			if i := slices.IndexFunc(findings, same); i >= 0 && t != l.thread {
-				twins = append(twins, &lead{findings[i], t})
-				break
-			}
+		if f := t.inHand(same); f != nil && t != l.thread {
+			twins = append(twins, &lead{f, t})
 		}
 	}
 	return twins
 }
 
-// healed reports whether a split's damage is gone between every pair, apart
-// from one that ends before the event that healed it.
+// healed reports whether a split's damage is gone between every pair of replicas.
 func (in *inquiry) healed(l *lead) (bool, error) {
 	twins := in.twins(l)
+	if l.Kind == examine.Order {
+		kin, err := in.orderKin(l)
+		if err != nil {
+			return false, err
+		}
+		twins = append(twins, kin...)
+	}
 	for _, twin := range twins {
 		if twin.Healed() {
 			continue
 		}
-		if carried, err := twin.thread.carriedOn(twin.Finding); err != nil {
+		if carried, err := twin.thread.carriedOn(twin.Finding); carried || err != nil {
 			return false, err
-		} else if !carried {
-			continue
-		}
-		end, err := twin.thread.End()
-		if err != nil {
-			return false, err
-		}
-		healedLater := func(other *lead) bool {
-			return other.Healed() && other.HealedBy.Seq > 0 && !end.Has(end.Origins().Dot(other.HealedBy))
-		}
-		if !slices.ContainsFunc(twins, healedLater) {
-			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// orderKin finds unhealed order splits that share an event with a lead, between
+// other replicas that applied the lead's two events in different orders. Where
+// many events fail to commute, each pair of replicas may name another partner.
+func (in *inquiry) orderKin(l *lead) ([]*lead, error) {
+	var kin []*lead
+	for _, t := range in.threads {
+		f := t.inHand(func(f *examine.Finding) bool {
+			sharesEvent := f.ID == l.ID || f.ID == l.With || f.With == l.ID || f.With == l.With
+			return f.Kind == examine.Order && f.Standing == examine.Firm && sharesEvent && shareKey(f, l.Finding) && !f.Healed()
+		})
+		if f == nil || t == l.thread {
+			continue
+		}
+		var inOrder [2]bool
+		applied := true
+		for side, life := range t.Lives {
+			first, hasFirst, err := life.Locate(l.ID, f.At[side], false)
+			second, hasSecond, secondErr := life.Locate(l.With, f.At[side], false)
+			if err = cmp.Or(err, secondErr); err != nil {
+				return nil, err
+			}
+			inOrder[side], applied = first < second, applied && hasFirst && hasSecond
+		}
+		if applied && inOrder[0] != inOrder[1] {
+			kin = append(kin, &lead{f, t})
+		}
+	}
+	return kin, nil
+}
+
+// inHand searches the findings that have been read or made.
+func (t *thread) inHand(match func(*examine.Finding) bool) *examine.Finding {
+	for _, findings := range append(slices.Collect(maps.Values(t.pages)), t.fresh) {
+		if i := slices.IndexFunc(findings, match); i >= 0 {
+			return findings[i]
+		}
+	}
+	return nil
 }
 
 func (in *inquiry) noteAlike() {

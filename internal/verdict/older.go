@@ -23,9 +23,11 @@ func (in *inquiry) refuseExpired() error {
 			start = start.Union(progress.Cut)
 		}
 		older, err := t.find(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Rank <= t.logs[0].Expired+t.logs[1].Expired },
+			page: func(t *thread, p marks.Page) bool {
+				return p.Healed >= t.rangeFrom && (p.Oldest[0] <= t.logs[0].Expired || p.Oldest[1] <= t.logs[1].Expired)
+			},
 			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Standing == examine.Firm && t.expired(f) && (f.Kind == examine.Opening || outlives(f, start))
+				return f.Standing == examine.Firm && t.expired(f) && outlives(f, start)
 			},
 		}, 0)
 		if len(older) > 0 || err != nil {
@@ -37,17 +39,8 @@ func (in *inquiry) refuseExpired() error {
 
 // expired reports whether a finding rests on records that are past retention.
 func (t *thread) expired(f *examine.Finding) bool {
-	for side, l := range t.logs {
-		positions := []history.Pos{f.At[side], f.WithAt[side]}
-		switch {
-		case l.Expired == 0 || side != f.Side && (f.Kind == examine.Opening || f.Kind == examine.Drift):
-		case f.Kind == examine.Drift && f.Since <= l.Expired:
-			return true
-		case slices.ContainsFunc(positions, func(pos history.Pos) bool { return pos > 0 && pos <= l.Expired }):
-			return true
-		}
-	}
-	return false
+	oldest := f.Oldest()
+	return oldest[0] <= t.logs[0].Expired || oldest[1] <= t.logs[1].Expired
 }
 
 // outlives reports whether a finding's damage was still there at a cut.

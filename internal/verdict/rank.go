@@ -37,6 +37,8 @@ func (in *inquiry) earliest(want filter) (*lead, error) {
 		}
 	}
 	// Anything that comes before the best so far, in any thread's order, may be its ancestor.
+	// A skipped event ranks differently on different replicas, which can make the order circular.
+	beaten := map[*examine.Finding]bool{}
 	for improved := best != nil; improved; {
 		improved = false
 		for i, t := range in.threads {
@@ -60,7 +62,8 @@ func (in *inquiry) earliest(want filter) (*lead, error) {
 				if err != nil {
 					return nil, err
 				}
-				if order < 0 {
+				if order < 0 && !beaten[f] {
+					beaten[best.Finding] = true
 					best, improved = &lead{f, t}, true
 					break
 				}
@@ -126,7 +129,9 @@ func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
 	}
 	id, offset := l.ID, history.Pos(0)
 	if l.Kind != examine.Duplicate && (l.After.Seq > 0 || id.Seq == 0) {
-		id, offset = l.After, 1
+		if id = l.After; l.Kind != examine.Skipped {
+			offset = 1
+		}
 	}
 	if id.Seq == 0 {
 		return life.Base, nil

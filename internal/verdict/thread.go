@@ -152,14 +152,9 @@ func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err err
 		return ledger, done, err
 	}
 
-	if cut := t.in.extent.since; len(t.saved.Pages) > eagerPages && (cut != nil || t.logs[0].first > 0) {
-		within := [2]history.Pos{cmp.Or(t.logs[0].first, history.MaxPos) - 1, cmp.Or(t.logs[1].first, history.MaxPos) - 1}
-		at, found, err := t.boundaryInside(cut, within)
-		if err != nil {
+	if len(t.saved.Pages) > eagerPages {
+		if err := t.findRangeStart(); err != nil {
 			return nil, false, err
-		}
-		if found {
-			t.rangeFrom = at.Clock()
 		}
 	}
 	var unhealed []int
@@ -183,6 +178,25 @@ func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err err
 		}
 	}
 	return ledger, done, nil
+}
+
+// findRangeStart works out which windows lie wholly before --since or retention.
+func (t *thread) findRangeStart() error {
+	var within [2]history.Pos
+	for side, l := range t.logs {
+		if within[side] = max(l.first, l.Expired+1) - 1; l.first == 0 && t.in.extent.since != nil {
+			within[side] = history.MaxPos
+		}
+	}
+	at, found, err := t.boundaryInside(t.in.extent.since, within)
+	if found && err == nil && at.From[0] > 0 {
+		// One more, since a window may find a drift at an event of the next.
+		at, found, err = t.boundaryInside(nil, [2]history.Pos{at.From[0] - 1, history.MaxPos})
+	}
+	if found {
+		t.rangeFrom = at.Clock()
+	}
+	return err
 }
 
 func (t *thread) begin(ledger *examine.Ledger) (empty bool, err error) {
