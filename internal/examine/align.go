@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -315,7 +316,7 @@ func (a *aligner) assumeAbsent(i int) {
 	life := a.Lives[i]
 	// The side's own position may trail, as side 1 is read only as far as needed.
 	pos := max(a.sides[i].pos, a.at.From[i]+history.Pos(len(a.sides[1-i].queue)))
-	a.unsettled = a.unsettled || !life.Replaced && life.End < pos+settleDistance
+	a.unsettled = a.unsettled || !life.Replaced && life.Log.Tail == source.Live && life.End < pos+settleDistance
 }
 
 // emit closes a window at side 0's position, or at the intersection if it is final.

@@ -55,11 +55,23 @@ func (l *Ledger) raise(d *doubt) error {
 	}
 	f := *d.trails[0].drift
 	f.Kind, d.finding, d.second = Unexplained, &f, l.owned(d.key) != 0
+	if f.Rank.Compare(d.trails[1].drift.Rank) > 0 {
+		f.Rank = d.trails[1].drift.Rank
+	}
 	l.Add(&f)
-	l.wound(&f, d.key, d.mask&^l.owned(d.key))
+	l.wound(&f, d.key, cmp.Or(d.mask&^l.owned(d.key), d.mask))
 	d.key, l.doubts = f.Keys[0], append(l.doubts, d)
 	return nil
 }
+
+// Urgent reports whether a doubt concerns a key that was thought equal. The
+// others can wait until their findings, Unexplained for now, are looked at.
+func (l *Ledger) Urgent() bool {
+	return slices.ContainsFunc(l.doubts, func(d *doubt) bool { return !d.second })
+}
+
+// Doubtful reports whether Resolve has work to do.
+func (l *Ledger) Doubtful() bool { return len(l.doubts) > 0 }
 
 // Resolve settles the doubts raised so far, with one backward scan of each side.
 func (l *Ledger) Resolve() error {
@@ -77,6 +89,8 @@ func (l *Ledger) Resolve() error {
 			drift.Keys, drift.Damage, drift.HealedBy = f.Keys, f.Damage, f.HealedBy
 			*f = *drift
 			l.merge(f)
+		case d.second:
+			l.dismiss(f) // the known damage changed where it couldn't be seen
 		case d.trails[0].end == untouched || d.trails[1].end == untouched:
 			if l.opening == nil {
 				opening, err := l.stretch.newOpening()
@@ -91,12 +105,24 @@ func (l *Ledger) Resolve() error {
 				share = share.Replace(d.key, d.values[0], d.values[1])
 			}
 			l.fold(f, l.opening, share)
-		case d.second:
-			f.Standing = Void // the known damage spread where it couldn't be seen
 		}
 	}
 	l.doubts = nil
 	return nil
+}
+
+// dismiss voids a finding, and leaves its keys to their other owners.
+func (l *Ledger) dismiss(f *Finding) {
+	for _, d := range f.Damage {
+		if w := l.keys[d.Key]; d.Until == Never && len(w.owners) > 1 {
+			w.owners = slices.DeleteFunc(w.owners, func(other *Finding) bool { return other == f })
+			heir := w.owners[len(w.owners)-1]
+			kept := heir.openDamage(d.Key)
+			kept.Left, kept.LeftAt = w.left, w.leftAt
+			l.changed(heir)
+		}
+	}
+	f.Standing = Void
 }
 
 func (l *Ledger) trace(side int) error {

@@ -125,6 +125,10 @@ type Damage struct {
 	Mask, Ever  Mask              // what differs still, and all that ever did
 	From, Until Clock             // the windows in which it began and ended
 	Share       history.StateHash `json:",omitzero"` // how much of Skew it accounts for
+	// Left digests both sides' values as the window LeftAt left them. A key that
+	// already differs shows further drift only by no longer being so.
+	Left   uint64 `json:",omitzero"`
+	LeftAt Clock  `json:",omitzero"`
 }
 
 // Residue is the part of Skew that no known key accounts for.
@@ -160,6 +164,9 @@ func (f *Finding) Rewind(to Clock) {
 	for i := range f.Damage {
 		if d := &f.Damage[i]; d.Until >= to {
 			d.Mask, d.Until = d.Ever, Never
+		}
+		if d := &f.Damage[i]; d.LeftAt >= to {
+			d.Left, d.LeftAt = 0, 0
 		}
 	}
 }

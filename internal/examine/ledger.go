@@ -4,7 +4,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
 )
 
 // step is a slot that is amiss, or that follows one.
@@ -44,6 +47,8 @@ type wound struct {
 	mask      Mask // of all its owners
 	owners    []*Finding
 	tentative bool
+	left      uint64 // see Damage.Left
+	leftAt    Clock
 }
 
 // twin describes a mistake that both sides can make alike, though not at the same cut.
@@ -77,6 +82,9 @@ func (l *Ledger) ownAll(f *Finding) {
 	for _, d := range f.Damage {
 		if d.Until == Never {
 			l.own(f, d.Key, d.Mask)
+			if w := l.keys[d.Key]; d.LeftAt > w.leftAt {
+				w.left, w.leftAt = d.Left, d.LeftAt
+			}
 		}
 	}
 }
@@ -126,9 +134,6 @@ func (l *Ledger) watch(f *Finding) {
 	l.changed(waiting[0])
 }
 
-// Doubtful reports whether Resolve has work to do.
-func (l *Ledger) Doubtful() bool { return len(l.doubts) > 0 }
-
 // Absorb takes the next window's result.
 func (l *Ledger) Absorb(r *Result) error {
 	l.clock = r.From.Clock()
@@ -161,7 +166,7 @@ func (l *Ledger) take(s step) error {
 	if s.startSeen {
 		l.observe(s.key, s.start, by)
 	}
-	if s.doubt != nil && s.doubt.mask&^l.owned(s.key) != 0 {
+	if s.doubt != nil && (s.doubt.mask&^l.owned(s.key) != 0 || l.keys[s.key].left != digest(s.values)) {
 		if err := l.raise(s.doubt); err != nil {
 			return err
 		}
@@ -217,7 +222,18 @@ func (l *Ledger) take(s step) error {
 	if s.endSeen {
 		l.observe(s.key, s.end, by)
 	}
+	if w := l.keys[s.key]; w != nil && s.endSeen && w.left != digest(s.ends) {
+		newest := w.owners[len(w.owners)-1]
+		w.left, w.leftAt = digest(s.ends), l.clock
+		d := newest.openDamage(s.key)
+		d.Left, d.LeftAt = w.left, w.leftAt
+		l.changed(newest)
+	}
 	return nil
+}
+
+func digest(values [2]replay.Value) uint64 {
+	return xxh3.HashSeed(values[0].Seen, xxh3.Hash(values[1].Seen))
 }
 
 // inherit lists the findings whose damage may have passed through a knot to one of its keys.

@@ -35,6 +35,7 @@ type thread struct {
 	failure   error          // of a read that a filter made
 	pages     map[int][]*examine.Finding
 	fresh     []*examine.Finding
+	ledger    *examine.Ledger
 	partial   bool
 	empty     bool
 	start     *history.Cut
@@ -113,10 +114,10 @@ func (t *thread) examine(eager bool) error {
 		}
 		return ledger.Absorb(r)
 	})
-	if err == nil && !t.partial {
+	if err == nil && !t.partial && ledger.Urgent() {
 		err = ledger.Resolve()
 	}
-	t.fresh = ledger.Found
+	t.fresh, t.ledger = ledger.Found, ledger
 	return err
 }
 
@@ -293,7 +294,7 @@ type filter struct {
 // position, in order. If the position is zero it stops at the first rank found.
 func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding, error) {
 	var found []*examine.Finding
-	narrowing := through == 0
+	asked, narrowing := through, through == 0
 	through = cmp.Or(through, history.MaxPos)
 	consider := func(findings []*examine.Finding) {
 		for _, f := range findings {
@@ -329,6 +330,15 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 	found = slices.DeleteFunc(found, func(f *examine.Finding) bool { return f.Rank.Pos > through })
 	if t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
 		return nil, errPartial
+	}
+	if t.ledger != nil && !t.partial && t.ledger.Doubtful() && slices.ContainsFunc(t.fresh, func(f *examine.Finding) bool {
+		return f.Kind == examine.Unexplained && f.Rank.Pos <= through
+	}) {
+		if err := t.ledger.Resolve(); err != nil {
+			return nil, err
+		}
+		t.fresh = t.ledger.Found
+		return t.earliest(want, asked)
 	}
 	slices.SortFunc(found, (*examine.Finding).Compare)
 	return found, t.failure
