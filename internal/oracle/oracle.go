@@ -146,37 +146,6 @@ func (r *Ruling) Check(report *verdict.Report) error {
 	return nil
 }
 
-// CheckPartial is Check for a query that can't know the earliest split, since it
-// only bisects or the room's start has expired. It must still name no false
-// culprit, and not agree while the replicas differ.
-func (r *Ruling) CheckPartial(report *verdict.Report) error {
-	switch {
-	case report.Outcome == verdict.Split:
-		if _, err := r.recognize(report.Culprit); err != nil {
-			return fmt.Errorf("the culprit %w", err)
-		}
-	case report.Outcome == verdict.Agree && r.differAtEnd == yes:
-		return errors.New("it agrees, though the replicas differ at the end")
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || len(r.splits) == 0 && !r.hasOrderSplit()):
-		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
-	}
-	return nil
-}
-
-// hasOrderSplit reports whether there is any split of order, however faint.
-func (r *Ruling) hasOrderSplit() bool {
-	for _, p := range r.pairs {
-		for _, key := range p.keys {
-			for i := 1; i < len(p.matches[key]); i++ {
-				if len(p.orderSplits(key, i)) > 0 {
-					return true
-				}
-			}
-		}
-	}
-	return false
-}
-
 func (r *Ruling) checkGaps(report *verdict.Report) error {
 	var named []source.Range
 	for _, m := range report.Missing {
@@ -248,6 +217,8 @@ func (r *Ruling) earlierThan(s *split) (earlier *split) {
 	return earlier
 }
 
+var errHealed = errors.New("has healed")
+
 // recognize finds the split that a report describes, and checks the description.
 func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 	if c == nil || (c.ID == nil) != (c.Kind == verdict.Drift) || (c.With != nil) != (c.Kind == verdict.Order) {
@@ -278,7 +249,7 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 		}
 	}
 	if healed := r.healed(views); !healed.allows(c.Healed) {
-		return nil, fmt.Errorf("has healed: %v, not %v", healed, c.Healed)
+		return nil, fmt.Errorf("%w: %v, not %v", errHealed, healed, c.Healed)
 	}
 	return views[0], r.checkPositions(c, views)
 }

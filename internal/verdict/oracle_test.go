@@ -54,7 +54,7 @@ type setup struct {
 	Window       uint64
 	Exhaustive   bool
 	Quick        bool
-	Expired      map[string]history.Pos // about where retention begins
+	Expired      map[string]history.Pos // where retention begins; a query rounds it down to checkpoints
 	Sweeping     sweeping
 }
 
@@ -83,7 +83,7 @@ func bisect(ctx context.Context, t *trial, s setup) (*verdict.Report, error) {
 		return nil, err
 	}
 	for replica, pos := range s.Expired {
-		source.Expire(room, replica, pos)
+		s.Expired[replica] = source.Expire(room, replica, pos)
 	}
 	return verdict.Bisect(ctx, source, verdict.Query{
 		Room: room, Replicas: s.Replicas, Since: s.Since, Until: s.Until, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: s.Exhaustive, Quick: s.Quick,

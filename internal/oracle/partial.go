@@ -1,0 +1,59 @@
+package oracle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/verdict"
+)
+
+// CheckPartial is Check for a query that can't know the earliest split, since it
+// only bisects or the room's start has expired. It must still name no false
+// culprit, and not agree while the replicas differ.
+func (r *Ruling) CheckPartial(report *verdict.Report) error {
+	comparable := slices.DeleteFunc(slices.Clone(r.pairs), func(p *pair) bool { return !p.final() || !r.retained(p) })
+	differ := slices.ContainsFunc(comparable, func(p *pair) bool { return p.differAt(p.end) == yes })
+	switch {
+	case report.Outcome == verdict.Split:
+		_, err := r.recognize(report.Culprit)
+		if report.Quick && errors.Is(err, errHealed) { // bisection doesn't follow the damage to the end
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the culprit %w", err)
+		}
+	case report.Outcome == verdict.Agree && (differ || len(comparable) == 0 && r.differAtEnd == yes):
+		return errors.New("it agrees, though the replicas differ at the end")
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || len(comparable) > 0 && len(r.splits) == 0 && !r.hasOrderSplit()):
+		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
+	}
+	return nil
+}
+
+// retained reports whether a pair's last cut holds all that has expired, and so can still be constructed.
+func (r *Ruling) retained(p *pair) bool {
+	for _, side := range p.sides {
+		for _, s := range side.steps {
+			expired := s.Pos <= r.Expired[s.replica] && s.replica == side.replica || !p.recorded(slices.Index(p.sides[:], side), s)
+			if s.what == applying && expired && r.Expired != nil && !p.end.events[s.ID] {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hasOrderSplit reports whether there is any split of order, however faint.
+func (r *Ruling) hasOrderSplit() bool {
+	for _, p := range r.pairs {
+		for _, key := range p.keys {
+			for i := 1; i < len(p.matches[key]); i++ {
+				if len(p.orderSplits(key, i)) > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
