@@ -168,7 +168,7 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 		return fmt.Errorf("the culprit is not the earliest: %v comes before it", earlier)
 	}
 	if report.Lasting == nil {
-		if report.Culprit.Healed && r.stillDiffer() && r.differedAtSince == no {
+		if report.Culprit.Healed && r.differAtEnd == yes && r.differedAtSince == no {
 			return errors.New("it names no lasting split, though the culprit healed and the replicas differ at the end")
 		}
 		return nil
@@ -180,21 +180,6 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 		return errors.New("the lasting split has healed")
 	}
 	return nil
-}
-
-// stillDiffer reports whether damage is left at the end, other than between two
-// replicas that stop short of where it heals between others.
-func (r *Ruling) stillDiffer() bool {
-	for _, p := range r.pairs {
-		outrun := func(other *pair) bool { return other.final() && !p.end.events.holds(other.end.events) }
-		if p.final() && p.differAt(p.end) == yes && !slices.ContainsFunc(r.pairs, outrun) {
-			return true
-		}
-	}
-	return r.differAtEnd == yes && slices.ContainsFunc(r.splits, func(s *split) bool {
-		views := slices.DeleteFunc(slices.Clone(r.splits), func(other *split) bool { return other.Record != s.Record && other.rank() != s.rank() })
-		return s.real == yes && r.healed(views) == no
-	})
 }
 
 // earlierThan returns a split that must be reported rather than s, or nil.
@@ -254,8 +239,7 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 	return views[0], r.checkPositions(c, views)
 }
 
-// healed joins the pairs' opinions. Damage that any two replicas still show is
-// there, unless those two stop short of others between which it has healed.
+// healed joins the pairs' opinions. Damage that any two replicas still show is there.
 func (r *Ruling) healed(views []*split) answer {
 	views = slices.DeleteFunc(slices.Clone(views), func(s *split) bool { return !s.pair.final() })
 	if len(views) == 0 { // a restore did away with the run that had it
@@ -263,13 +247,7 @@ func (r *Ruling) healed(views []*split) answer {
 	}
 	healed := yes
 	for _, s := range views {
-		opinion := s.healed()
-		if opinion == no && slices.ContainsFunc(views, func(other *split) bool {
-			return other.healed() != no && !s.pair.end.events.holds(other.pair.end.events)
-		}) {
-			opinion = maybe
-		}
-		healed = min(healed, opinion)
+		healed = min(healed, s.healed())
 	}
 	return healed
 }
