@@ -1,0 +1,52 @@
+# Repair, and when a node may vote
+
+Figures are from three node processes on one shared 32-core VM and one disk, at a load average of 30 to 60, which inflates times. Trust the ratios.
+
+## Comparing nodes that never agree
+
+Under load, two nodes always differ at the tails, so a Merkle tree over partitions would differ at every leaf. Instead a node reads each peer's feed of changed rooms, with two digests a room.
+It asks for details only where a digest differs, and looks again after 250 ms before it copies, since most differences are packs on their way. In the runs below it copied 0 bytes.
+
+| 100,000 records/s in 60,000 rooms, one node, 20 s | CPU for repair, both sides | All its CPU | Ack p99 |
+| --- | --- | --- | --- |
+| A round every 0.5 s | 12.8 s | 27.6 s | 146 ms |
+| **Resting 30 times as long as comparing took, up to 15 s** | 3.5 s | 15.7 s | 98 ms |
+
+(`splitpoint bench load --rate 100000 --rooms 60000 --senders 40`, with `restShare` at 0 and at 30.) The cost follows the number of rooms that change, not the records.
+The price is that a third copy which a busy node missed can take half a minute to appear. The record is on two nodes meanwhile. An idle cluster still compares twice a second.
+
+Having the recorder say whom it skipped would be cheaper, but a killed recorder says nothing, so this loop would be needed anyway.
+
+## Refilling
+
+Blocks are copied as they are, the next read overlapping the last import.
+
+| Emptied node, until `ready` | Time |
+| --- | --- |
+| 106 MB in 6,000 rooms, idle; and 97 MB under 50,000 records/s | 1.8 s both |
+| 803 MB in one room | 3.9 s: 206 MB/s, where `dd` with fsync wrote 288 MB/s |
+| 100 MB in 60,000 rooms, comparing one chunk after another | 9.7, 11.1 and 14.1 s |
+| The same, comparing eight groups at once | 5.7 to 6.1 s |
+
+I had expected bytes to matter. With 240,000 logs of a dozen records the time goes to claims and the index: 15 to 20 s of CPU, half of it before the first block is copied. That row misses the 5 s target on this machine.
+Dropping the rests between imports for a small store gained nothing (6.0 and 6.1 s), so they stay.
+
+## An old disk looks like a restart
+
+A record acknowledged by A and B is safe from A's amnesia only if A hears from B before it votes. But if every restart needed every peer, a cluster with a dead node could never come back from a power cut.
+So a node has to know whether it has forgotten anything.
+
+| Witness | Misses |
+| --- | --- |
+| An identity file in the data | Any old copy |
+| A count of boots | A copy taken while the node ran |
+| The peers, told the commit count each round | The last round |
+| A file beside the data, written before each acknowledgement | The loss of the whole machine |
+
+The last two together leave only a whole machine rolled back by less than a round. The file costs one unsynced 25-byte write for each commit.
+A bare count isn't enough either: a disk that was emptied counts from zero, and a copy from before would then look newer. Hence the generation.
+
+Two cases came up only on rereading the quorum rule:
+
+- A spare that lost a spilled record copies nothing, being no home, and so would be ready at once while one node held the only copy. It now waits until the others have repaired each other.
+- Two nodes added to three are two non-voters of five, for as long as they fill. A node that no peer has ever seen has forgotten nothing, so it votes at once. Readers still need one home that has finished.
