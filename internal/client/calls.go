@@ -25,14 +25,15 @@ type result[T any] struct {
 	err   error
 }
 
+// start asks one node. The call ends with ctx or the client, and results must have room for it.
 func start[T any](ctx context.Context, c *Client, node string, ask call[T], results chan<- result[T]) {
-	c.calls.Go(func() {
+	go func() {
 		value, err := ask(ctx, c.wire.Peer(node))
 		if err != nil {
 			err = fmt.Errorf("%s: %w", node, err)
 		}
 		results <- result[T]{node, value, err}
-	})
+	}()
 }
 
 // askAll asks the nodes at once, and yields their answers as they come. Those

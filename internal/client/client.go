@@ -5,7 +5,6 @@ package client
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -25,10 +24,6 @@ type Client struct {
 	wire  *wire.Client
 	views *lru.Cache[string, *view]
 	pace  pace
-
-	ctx    context.Context // ends at Close
-	cancel context.CancelFunc
-	calls  sync.WaitGroup
 }
 
 var (
@@ -41,7 +36,6 @@ var (
 func New(connections *wire.Client) *Client {
 	c := &Client{wire: connections}
 	c.views, _ = lru.New[string, *view](rememberedRooms) // fails only for a size below one
-	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
@@ -55,12 +49,7 @@ func Load(path string) (*Client, error) {
 }
 
 // Close ends the calls in progress.
-func (c *Client) Close() error {
-	c.cancel()
-	err := c.wire.Close()
-	c.calls.Wait()
-	return err
-}
+func (c *Client) Close() error { return c.wire.Close() }
 
 // Wire returns the connections, for calls that this package doesn't make.
 func (c *Client) Wire() *wire.Client { return c.wire }

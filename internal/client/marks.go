@@ -45,7 +45,7 @@ func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark)
 	request := protocol.Encode(protocol.RoomMarks{Room: room, Marks: marks})
 	results := make(chan error, len(homes))
 	for _, home := range homes {
-		if err := c.wire.Peer(home).Go(c.ctx, protocol.PutMarks.Method, request, func(_ []byte, err error) { results <- err }); err != nil {
+		if err := c.wire.Peer(home).Go(context.WithoutCancel(ctx), protocol.PutMarks.Method, request, func(_ []byte, err error) { results <- err }); err != nil {
 			results <- err
 		}
 	}

@@ -170,15 +170,21 @@ func TestVouches(t *testing.T) {
 	})
 }
 
+// leaveUnacknowledgedTail crashes a writer whose last records reached only n0,
+// and keeps that node from the next writer until the rig heals.
+func (r *rig) leaveUnacknowledgedTail(room string, saved, sent int) {
+	first := r.recorder("first")
+	r.save(first, room, 1, saved, "x")
+	r.cut("n0", "n1", "n2", "recorder")
+	r.cut("first", "n1", "n2")
+	give(first, room, saved+1, sent, "x")
+	time.Sleep(time.Second)
+	crash(first)
+}
+
 func TestAnUnacknowledgedTailIsSupersededAndKept(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		first := r.recorder("first")
-		r.save(first, "r", 1, 10, "x")
-		r.cut("n0", "n1", "n2", "recorder")
-		r.cut("first", "n1", "n2")
-		give(first, "r", 11, 15, "x")
-		time.Sleep(time.Second)
-		crash(first)
+		r.leaveUnacknowledgedTail("r", 10, 15)
 		r.record("r", 11, 12, "y")
 		r.heal()
 		r.awaitWhole()

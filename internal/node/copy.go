@@ -125,9 +125,6 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 }
 
 func (c *copier) importGently(ctx context.Context, blocks []store.Block) error {
-	if c.node.store.Stats().BlockBytes <= smallStore { // over in a moment, and bound by the index
-		return c.node.store.Import(blocks)
-	}
 	if err := c.disk.Acquire(ctx, 1); err != nil {
 		return err
 	}

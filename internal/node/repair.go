@@ -199,6 +199,7 @@ func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
 		return err
 	}
 	var claims []protocol.LogClaim
+	var expiries []protocol.Part
 	for i, room := range rooms {
 		mine, err := r.holding(room, nil)
 		if err != nil {
@@ -209,13 +210,14 @@ func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
 			continue
 		}
 		r.rooms[g], r.parts[g] = append(r.rooms[g], room), append(r.parts[g], lacks.parts...)
-		for _, expired := range lacks.expiries {
-			if err := r.adoptExpiry(ctx, expired); err != nil {
-				return err
-			}
-		}
+		expiries = append(expiries, lacks.expiries...)
 	}
-	return r.saveClaims(claims)
+	// Claims go first: the store keeps a run's older checkpoints only for later runs that it knows.
+	err = r.saveClaims(claims)
+	for i := 0; i < len(expiries) && err == nil; i++ {
+		err = r.adoptExpiry(ctx, expiries[i])
+	}
+	return err
 }
 
 // lack is what one holding has and another doesn't.
@@ -238,6 +240,11 @@ func lacking(room string, here, there protocol.Holding) (l lack) {
 			held := lineage.Readable(mine)
 			// A peer's clock may be wrong, so its word never expires records that are here.
 			if theirs.Expired > mine.Expired && (len(held) == 0 || held[0].From > theirs.Expired) {
+				for _, later := range log.Runs[i+1:] { // readers need a checkpoint where each one begins
+					if base := later.Claim.Base; base.Epoch == epoch && base.Pos > mine.Expired && base.Pos < theirs.Expired {
+						l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: base.Pos})
+					}
+				}
 				l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: theirs.Expired})
 			}
 			l.parts = append(l.parts, lineage.Readable(theirs).Without(held).Without(lineage.Between(0, mine.Expired)).Parts(id, epoch)...)

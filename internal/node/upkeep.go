@@ -16,8 +16,7 @@ import (
 const (
 	surveyInterval = time.Second
 
-	// A store of at most this many bytes is checked outright when the node starts,
-	// and refilled with no rests.
+	// A store of at most this many bytes is checked outright when the node starts.
 	smallStore = 256 << 20
 
 	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time

@@ -98,7 +98,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, node *wire.Peer, reque
 func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.Context, *wire.Session, Request) (Reply, error)) {
 	server.Handle(m.Method, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
 		var request Request
-		if err := Decode(body, &request); err != nil {
+		if err := decode(requestDecoder, body, &request); err != nil {
 			return nil, err
 		}
 		reply, err := answer(ctx, from, request)
@@ -115,9 +115,21 @@ type None struct{}
 // ErrMalformed reports bytes that are not a message of this Version.
 var ErrMalformed = errors.New("malformed message")
 
-// The decoder checks lengths against the bytes at hand before it allocates,
-// and the transport bounds those. The options are constant and valid.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 22, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+// A decoder checks lengths against the bytes at hand before it allocates, and
+// the transport bounds those. A node takes only short lists, since an item of
+// one byte can take a hundred in memory.
+var (
+	decoder        = newDecoder(1 << 22)
+	requestDecoder = newDecoder(2 * MaxDigests)
+)
+
+func newDecoder(maxItems int) cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: maxItems, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
 
 // Encode returns a message's bytes.
 func Encode(message any) []byte {
@@ -129,7 +141,9 @@ func Encode(message any) []byte {
 }
 
 // Decode reads what Encode wrote. The message doesn't alias body.
-func Decode(body []byte, message any) error {
+func Decode(body []byte, message any) error { return decode(decoder, body, message) }
+
+func decode(decoder cbor.DecMode, body []byte, message any) error {
 	if len(body) == 0 || body[0] != Version {
 		return fmt.Errorf("%w: not of version %d", ErrMalformed, Version)
 	}
