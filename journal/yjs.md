@@ -10,11 +10,17 @@ Times are for the `friendsforever` text near its end, about 21,000 characters. "
 | --- | --- | --- | --- |
 | The visible content | 0.08 ms, growing with the document | No | 0 |
 | The saved bytes | 0.43 ms, growing with the document | Yes | 0 with one GC setting, 200 with two |
-| A sum of terms, kept up from transactions (chosen) | Follows the transaction; 37 ms from scratch | Yes | 0 |
+| A sum of terms, kept up from transactions (chosen) | Follows the transaction; 7 ms from scratch | Yes | 0 |
 
-With the sum, recording `friendsforever` on two replicas took 0.19 ms a line in all: Yjs's own work, the hash, the snapshots and the JSON. On a document this small the saved bytes would have done. The sum was chosen because its cost doesn't grow, and because a server with GC off can be compared with a client that has it on.
+With the sum, recording `friendsforever` on two replicas took 0.05 ms a line in all: Yjs's own work, the hash, the snapshots and the JSON. On a document this small the saved bytes would have done. The sum was chosen because its cost doesn't grow, and because a server with GC off can be compared with a client that has it on.
 
 Tombstones have no terms. The ids below each client's clock that aren't live are exactly the tombstones, so a term for each clock covers them. A term that held a tombstone's place would go stale, because GC turns the children of a deleted type into placeless structs without listing them in any delete set.
+
+## The cost that mattered was the load
+
+The first terms were SHA-256 cut to 128 bits and summed as big integers: 37 ms from scratch, and 0.19 ms a recorded line. That looked harmless, since the reducer keeps its last document and a replay "mostly goes on from the last answer". It doesn't. The debugger examines many windows at once over a pool of reducer processes, and in 3,000 logged requests not one continued from the answer before it. A cache of 16 documents would have served about one in eight. So every replay paid for a hash from scratch, against 1.2 ms for Yjs to load the document, and the end-to-end tests took 168 s with the whole trace.
+
+Terms are now 52-bit numbers from integer mixing, with SHA-256 only for keys and values that aren't text. The hash guards against accidents, not attackers, so that is enough. What remains is the protocol: the whole document crosses a pipe twice for each event. Sending a run of events with one state would remove that.
 
 ## A mismatch that was real
 

@@ -14,7 +14,7 @@ export type Answer = { after: { "*": string; hash: string } } | { rejected: stri
 /** Replays events for the debugger. */
 export class Reducer {
   readonly #library: Library;
-  /** A replay mostly goes on from the last answer, which then needn't be loaded again. */
+  /** A replay that goes on from the last answer needn't load it again. */
   #last: { state: string; document: Document } | undefined;
 
   constructor(library: Library) {

@@ -1,20 +1,20 @@
-import { hash } from "node:crypto";
 import * as Y from "yjs";
-
-const termOf = (...parts: unknown[]): bigint => BigInt("0x" + hash("sha256", JSON.stringify(parts)).slice(0, 32));
+import { toText } from "./document.js";
+import { add, subtract, termOf, termOfText } from "./terms.js";
 
 /**
  * A document's hash, at a cost that follows each transaction's size.
  *
  * It sums one term for each live element (a character, a value, a format mark)
  * and one for each client's clock. The tombstones are exactly the ids below
- * the clocks that aren't live, so they are covered without being visited.
+ * the clocks that aren't live, so they need no terms.
  * Nothing depends on how Yjs has split or merged its items, or on garbage collection.
  */
 export class YjsHash {
   readonly #doc: Y.Doc;
-  readonly #clients = new Map<number, { clock: number; terms: Map<number, bigint> }>();
-  #sum = 0n;
+  readonly #clients = new Map<number, { clock: number; terms: number[] }>();
+  readonly #places = new WeakMap<object, number>();
+  #sum = 0;
 
   constructor(doc: Y.Doc) {
     this.#doc = doc;
@@ -22,7 +22,7 @@ export class YjsHash {
   }
 
   toString(): string {
-    return BigInt.asUintN(128, this.#sum).toString(16).padStart(32, "0");
+    return this.#sum.toString(16).padStart(13, "0");
   }
 
   /** Takes in all new elements, and what the transactions deleted. */
@@ -31,7 +31,7 @@ export class YjsHash {
       const known = this.#client(client);
       const clock = Y.getState(this.#doc.store, client);
       if (clock === known.clock) continue;
-      this.#sum += termOf(client, clock) - (known.clock > 0 ? termOf(client, known.clock) : 0n);
+      this.#sum = subtract(add(this.#sum, termOf(client, clock)), known.clock > 0 ? termOf(client, known.clock) : 0);
       this.#refreshAround(client, known.clock, clock);
       known.clock = clock;
     }
@@ -60,38 +60,45 @@ export class YjsHash {
 
   #refresh(struct: Y.Item | Y.GC, from: number, to: number): void {
     const { terms } = this.#client(struct.id.client);
+    const place = struct instanceof Y.Item && !struct.deleted ? this.#place(struct) : undefined;
     for (let clock = from; clock < to; clock++) {
-      this.#sum -= terms.get(clock) ?? 0n;
-      if (struct instanceof Y.Item && !struct.deleted) {
-        const term = elementTerm(struct, clock - struct.id.clock);
-        terms.set(clock, term);
-        this.#sum += term;
-      } else {
-        terms.delete(clock);
-      }
+      const old = terms[clock] ?? 0;
+      const term = place === undefined ? 0 : elementTerm(struct as Y.Item, place, clock - struct.id.clock);
+      terms[clock] = term;
+      this.#sum = subtract(add(this.#sum, term), old);
     }
   }
 
-  #client(client: number): { clock: number; terms: Map<number, bigint> } {
+  /** Stands for the type that holds an item, and for its key there. */
+  #place(item: Y.Item): number {
+    const parent = item.parent as Y.AbstractType<unknown>;
+    let place = this.#places.get(parent);
+    if (place === undefined) {
+      place = parent._item ? termOf(parent._item.id.client, parent._item.id.clock) : termOfText(Y.findRootTypeKey(parent));
+      this.#places.set(parent, place);
+    }
+    return item.parentSub === null ? place : termOf(place, termOfText(item.parentSub));
+  }
+
+  #client(client: number): { clock: number; terms: number[] } {
     let known = this.#clients.get(client);
-    if (!known) this.#clients.set(client, (known = { clock: 0, terms: new Map() }));
+    if (!known) this.#clients.set(client, (known = { clock: 0, terms: [] }));
     return known;
   }
 }
 
 /** Covers an element's id, place and content. Its left neighbour may be a tombstone. */
-function elementTerm(item: Y.Item, offset: number): bigint {
+function elementTerm(item: Y.Item, place: number, offset: number): number {
   const { client, clock } = item.id;
   const left = offset > 0 ? Y.createID(client, clock + offset - 1) : item.left?.lastId;
-  const parent = item.parent as Y.AbstractType<unknown>;
-  const place = parent._item?.id ?? Y.findRootTypeKey(parent);
-  return termOf(client, clock + offset, place, item.parentSub, left, item.content.getRef(), contentAt(item, offset));
+  const content = contentAt(item, offset);
+  return termOf(client, clock + offset, place, left?.client ?? 0, left ? left.clock + 1 : 0, item.content.getRef(), content);
 }
 
-function contentAt({ content }: Y.Item, offset: number): string {
-  if (content instanceof Y.ContentString) return content.str.charAt(offset);
+function contentAt({ content }: Y.Item, offset: number): number {
+  if (content instanceof Y.ContentString) return content.str.charCodeAt(offset);
   const encoder = new Y.UpdateEncoderV1();
   if (content instanceof Y.ContentAny || content instanceof Y.ContentJSON) encoder.writeAny(content.arr[offset]);
   else content.write(encoder, 0); // the other kinds hold one element
-  return Buffer.from(encoder.toUint8Array()).toString("base64");
+  return termOfText(toText(encoder.toUint8Array()));
 }

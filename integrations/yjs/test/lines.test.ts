@@ -2,7 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Recorder, Reducer, yjs, type Sink } from "../src/index.js";
-import { editConcurrently, join, settle, shareClientID, type Member } from "./rooms.js";
+import { add, termOf } from "../src/terms.js";
+import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
 
 interface Line {
   replica: string;
@@ -54,6 +55,12 @@ test("healthy replicas end on one hash, and replay to every recorded one", () =>
       assertReplays(lines.of(replica));
     }
   }
+});
+
+test("friendsforever ends on one hash", { skip: skipTrace }, () => {
+  const lines = new Lines();
+  typeFriendsForever(lines, "room");
+  assert.equal(lines.lastHash("a"), lines.lastHash("b"));
 });
 
 test("the cleanup that Yjs writes after concurrent formatting is an event", () => {
@@ -119,4 +126,14 @@ test("a recorder that can't start says so, and doesn't close cleanly", async () 
   const recorder = new Recorder([], { program: "./no-such-program", onError: (error) => errors.push(error) });
   await assert.rejects(recorder.close(), /ENOENT/);
   assert.equal(errors.length, 1);
+});
+
+test("terms of similar elements differ, and so do their sums when two characters swap", () => {
+  const seen = new Set<number>();
+  for (let clock = 0; clock < 1000; clock++) {
+    for (let code = 1; code <= 100; code++) {
+      seen.add(add(termOf(7, clock, 0), termOf(7, clock + 1, code))).add(add(termOf(7, clock, code), termOf(7, clock + 1, 0)));
+    }
+  }
+  assert.equal(seen.size, 200_000);
 });

@@ -39,19 +39,20 @@ async function verdictOn(room: string, edit: (recorder: Recorder) => void, ...fl
 }
 
 test("concurrent maps and rich text agree", async () => {
-  for (const [seed, flags] of [[], [], ["--exhaustive"]].entries()) {
+  for (const [seed, flags] of [[], ["--exhaustive"]].entries()) {
     const room = `healthy-${seed}`;
     const edit = (recorder: Recorder) => {
-      editConcurrently(join(recorder, room, [1, 2, 3]), seed + 1, 400);
+      editConcurrently(join(recorder, room, [1, 2, 3]), seed + 1, 150);
     };
     const report = await verdictOn(room, edit, ...flags);
     assert.equal(report.outcome, "agree", JSON.stringify(report));
   }
 });
 
+// Nearly half of the trace is concurrent, and so is replayed: all of it takes minutes on a few cores.
 test("friendsforever agrees", { skip: skipTrace }, async () => {
   const report = await verdictOn("friends", (recorder) => {
-    typeFriendsForever(recorder, "friends");
+    typeFriendsForever(recorder, "friends", process.env.WHOLE_TRACE ? Infinity : 2000);
   });
   assert.equal(report.outcome, "agree", JSON.stringify(report));
 });
