@@ -68,3 +68,24 @@ under a session that never vouches, so they read as `unflushed` and not as compl
 
 Recorders that share a folder take turns at recovery. Otherwise three restarted `record` processes
 race: one adopts all three spools, and another declares a gap over records that are about to arrive.
+
+## What the fault tests found
+
+`TestRandomFaults` passed its first 40 seeds and failed 2 of 700 (`-schedules`). A script that kills
+three `record` processes about 400 times in 25 s, while nodes are killed and paused, found the rest.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| A gap over records that were in a spool | Spools were ordered by the clock | By a serial number taken from the folder |
+| A live `record` was fenced | "Alive" meant a recent vouch, which a new process lacks and a killed one still has | The node pokes the writer |
+| A 2 s stall, or a hang | A run that was freed during a round waited for the next wake-up | The pump wakes itself |
+| A killed process's spool was passed over, and later superseded | Its lock outlived it | The mapping has a descriptor of its own |
+
+We blamed the last one on late calls from dead recorders, and then on the order in which a dying process
+drops its locks. But `flock` belongs to the open file, a mapping keeps that open, and this kernel tears
+memory down after `wait` has returned: the file was still locked after 492 of 492 kills, and after 0 of
+559 once the mapping had its own descriptor.
+
+One race remains. A call to open a log that waits in a paused node's socket, from a recorder that is
+killed before it gets an answer elsewhere, can land later with a higher epoch than its successor's. The
+successor then reports `ErrFenced`. Nothing that was acknowledged is affected.

@@ -110,8 +110,16 @@ func header(destination string) []byte {
 
 func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
-func (s *Spool) mapFile(size int64) (err error) {
-	s.memory, err = unix.Mmap(int(s.file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+// mapFile opens the file anew. A mapping of the locked descriptor would keep
+// the lock until a killed process's memory is torn down, which can be after its
+// successor has started.
+func (s *Spool) mapFile(size int64) error {
+	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	s.memory, err = unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return os.NewSyscallError("mmap", err)
 }
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -92,6 +94,23 @@ func TestOrphansComeOldestFirst(t *testing.T) {
 			t.Errorf("spool %d came in place %d", got, n)
 		}
 		must(0, orphan.Close())
+	}
+}
+
+func TestAKilledProcessLetsGoAtOnce(t *testing.T) {
+	const folderVariable = "SPLITPOINT_TEST_SPOOL_IN"
+	if dir := os.Getenv(folderVariable); dir != "" {
+		q := must(must(Create(dir, "here", 1<<30)).NewQueue([]byte("label")))
+		must(0, q.Append([]byte("last words")))
+		must(0, syscall.Kill(os.Getpid(), syscall.SIGKILL))
+		select {}
+	}
+	dir, child := t.TempDir(), exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), folderVariable+"="+dir)
+	killed := child.Run()
+	orphans := must(Adopt(dir, "here"))
+	if len(orphans) != 1 || string(orphans[0].Queues[0].Newest) != "last words" || orphans[0].Close() != nil {
+		t.Errorf("after %v, adopted %v", killed, orphans)
 	}
 }
 
