@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -141,4 +142,10 @@ func (m Missing) String() string {
 // MissingError names what a read lacked.
 type MissingError struct{ Missing []Missing }
 
-func (e *MissingError) Error() string { return fmt.Sprint(e.Missing) }
+func (e *MissingError) Error() string {
+	ranges := make([]string, len(e.Missing))
+	for i, m := range e.Missing {
+		ranges[i] = m.String()
+	}
+	return strings.Join(ranges, "; ")
+}
