@@ -8,7 +8,7 @@ The first plan was to record every answer that the source gave during the proof,
 
 An export starts each range at a stored checkpoint, at least 1,024 records apart, and records can be 1 MB. So the case gives the writer a computed checkpoint at the exact position. It tries 256, 32, 4 and then 0 neighbours until the file fits, and drops the report's payloads and values, which the records give again. A reducer that can't be split by key also needs its last snapshot. Only that, or the culprit's own records, can take a case past the limit.
 
-The file is renamed into place only after the culprit has been proved from it. That check, the page and `show` were run once on every query of 1,520 rooms from the oracle's scenarios, with no failure.
+The file is renamed into place only after the culprit has been proved from it. That check, the page and `show` were run once on the reports of 1,520 rooms from the oracle's scenarios, and none of the three failed.
 
 | `bench room`, with a healed culprit and a lasting one | 10,000 events | 1M | 10M |
 | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ Figures are from `splitpoint bench room` (three replicas; the state is 31 MB at 
 
 A forward scan always reads the whole log. A backward one keeps the first value that it meets for each key, and the state hash is a sum over keys, so it knows when it has them all.
 
-I expected that to make `state` quick. With a million Zipf keys it doesn't: some key is nearly as old as the room, and after a drift the sum never matches. It pays for `--key`, which stops at that key's last write, and for rooms with few keys.
+I expected that to make `state` quick. With Zipf keys it doesn't: some key is nearly as old as the room, and after a drift the sum never matches. It pays for `--key`, which stops at that key's last write, and for rooms with few keys.
 
 `diff --quick` stops sooner, once the differences found add up to the difference in the hashes. It is not the default, because a drift that only no-op events have touched is in neither hash.
 
@@ -28,7 +28,7 @@ I expected that to make `state` quick. With a million Zipf keys it doesn't: some
 
 At 1.2M events, before the room's first drift, `diff --quick` took 0.09 s against 1.9 s. In a profile of `state`, 48% is decoding blocks, which hold all three replicas, and 24% is the collector. A source that decoded one replica would be the next gain.
 
-With the verdict's 640 MB cache, `cat` held 846 MB on 1M events and `diff` 3.9 GB on 10M. A 96 MB cache and three reads ahead gave 213 MB and 1.2 GB; `cat` was no slower, and `diff` took 17 s against 13 s. What still grows is the state.
+With the verdict's 640 MB cache, `cat` held 846 MB on 1M events and `diff` 3.9 GB on 10M. A 96 MB cache and two reads ahead gave 213 MB and 1.2 GB; `cat` was no slower, and `diff` took 17 s against 13 s. What still grows is the state.
 
 ## The matching cut
 
