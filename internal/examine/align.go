@@ -19,9 +19,8 @@ type item struct {
 	place place
 	// otherKeys: the two sides' records of this event name different keys.
 	otherKeys bool
-	noted     bool        // it has findings or is a suspect
-	mate      int32       // a shared event's index on the other side
-	via       *history.ID // for a skipped event that the other side never heard of, a descendant that it did
+	noted     bool  // it has findings or is a suspect
+	mate      int32 // a shared event's index on the other side
 }
 
 // role is what a record is to the stretch.
@@ -300,13 +299,13 @@ func (a *aligner) skip(i int, e *timeline.Entry) {
 	me := &a.sides[i]
 	a.irregular = true
 	a.assumeAbsent(1 - i)
-	for via, stack := e.ID, []*timeline.Entry{e}; len(stack) > 0 && len(me.beyond) > 0; {
+	for stack := []*timeline.Entry{e}; len(stack) > 0 && len(me.beyond) > 0; {
 		e, stack = stack[len(stack)-1], stack[:len(stack)-1]
 		for parent := range causes(e) {
 			if pos, waiting := me.beyond[parent]; waiting && !a.sides[1-i].final.Has(parent) {
 				delete(me.beyond, parent)
 				it := &me.queue[pos-a.at.From[i]-1]
-				it.role, it.via, stack = lone, &via, append(stack, it.Entry)
+				it.role, stack = lone, append(stack, it.Entry)
 			}
 		}
 	}

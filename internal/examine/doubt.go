@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/timeline"
@@ -81,6 +82,9 @@ func (l *Ledger) Resolve() error {
 	if err := bothSides(l.trace); err != nil {
 		return err
 	}
+	if err := l.clearRestores(); err != nil {
+		return err
+	}
 	for _, d := range l.doubts {
 		f := d.finding
 		switch side := slices.IndexFunc(d.trails[:], func(t trail) bool { return t.end == broken }); {
@@ -123,6 +127,29 @@ func (l *Ledger) dismiss(f *Finding) {
 		}
 	}
 	f.Standing = Void
+}
+
+// clearRestores turns a trail that runs back to a restore into a drift since
+// then, if the restore's state hash was right and the other side's trail is sound.
+func (l *Ledger) clearRestores() error {
+	begin := sync.OnceValues(func() (Place, error) {
+		place, _, err := l.stretch.Begin()
+		return place, err
+	})
+	for _, d := range l.doubts {
+		for side, life := range l.stretch.Lives {
+			if t := &d.trails[side]; t.end == untouched && d.trails[1-side].end == unbroken && life.Start == timeline.Restored && !d.second {
+				place, err := begin()
+				if err != nil {
+					return err
+				}
+				if place.even {
+					t.breakAt(life.Base, d.key, d.values[1-side])
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) trace(side int) error {

@@ -130,7 +130,7 @@ func (w *window) compareContent(a, b ref) (blamed bool, err error) {
 		if entries[0].Change(o.Key) != nil {
 			side = 0
 		}
-		damage[side] = append(damage[side], cause{key: o.Key, mask: differ(o.Values[0], o.Values[1])})
+		damage[side] = append(damage[side], newCause(o.Key, o.Values[0], o.Values[1]))
 	}
 	w.note(f, a, false, damage[0])
 	w.note(f, b, false, damage[1])
@@ -227,6 +227,8 @@ func (w *window) examineCheck(r ref) error {
 	}
 	if expected.Complete {
 		progress.State = hashOf(expected.State) // free of any drift that an event has found already
+	} else if progress.State.Add(expected.Drift) == it.Extra.State {
+		return nil
 	}
 	f, err := w.found(Drift, r)
 	if f.Skew = it.Extra.State.Sub(progress.State); err != nil || f.Skew == (history.StateHash{}) {

@@ -22,7 +22,6 @@ type Finding struct {
 	ID history.ID     `json:",omitzero"`
 	At [2]history.Pos // where each side applied ID; for a repeat or a check, where that is
 	// After is the last new event before a repeat or a check, which places it in the cuts.
-	// For a skip that no record of that side mentions, it is a descendant that one does.
 	After  history.ID     `json:",omitzero"`
 	With   history.ID     `json:",omitzero"` // Order: the other event
 	WithAt [2]history.Pos `json:",omitzero"`

@@ -65,7 +65,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 	if s.afterGap() {
 		place.Start = start
 	}
-	if !at[0].Sure || !at[1].Sure || at[0].Hash == at[1].Hash {
+	if place.even = at[0].Sure && at[1].Sure && at[0].Hash == at[1].Hash; place.even || !at[0].Sure || !at[1].Sure {
 		return place, nil, nil
 	}
 	opening, err := s.newOpening()
@@ -143,7 +143,7 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 	// A running hash keeps a trace of drift that has since been overwritten. The values don't.
 	var hashes [2]history.StateHash
 	for side := range at {
-		if hashes[side] = at[side].Hash; at[side].Complete {
+		if hashes[side] = at[side].Hash.Add(at[side].Drift); at[side].Complete {
 			hashes[side] = hashOf(at[side].State)
 		}
 	}

@@ -33,6 +33,11 @@ func (w *window) explain() error {
 	pairs := map[[2]ref]*Finding{}
 	for i := range w.slots {
 		s := &w.slots[i]
+		for c := 0; w.adrift && c < len(s.causes); c++ {
+			if err := w.findErased(s, &s.causes[c]); err != nil {
+				return err
+			}
+		}
 		if w.adrift || s.endSeen && s.end == 0 {
 			continue
 		}
@@ -109,8 +114,11 @@ func (w *window) findErased(s *slot, c *cause) error {
 	if c.values == nil {
 		return nil
 	}
-	values := *c.values
-	for i := c.next; i < min(s.to[c.side], c.next+eraseReach) && !c.erased; i++ {
+	values, end := *c.values, s.to[c.side]
+	if w.adrift { // no later slot will show the sides equal
+		end = w.firstTouch[c.side][s.key+1]
+	}
+	for i := c.next; i < min(end, c.next+eraseReach) && !c.erased; i++ {
 		it, _ := w.touched(c.side, i)
 		if it.place == after || it.role == repeat || it.role == lone && c.Kind == Skipped || it.Whole() {
 			continue

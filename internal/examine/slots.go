@@ -256,17 +256,18 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 				continue
 			}
 			previous, left := w.touched(side, i-1)
-			f, err := w.driftAt(side, i)
+			mask, err := w.blameDrift(s, side, i, previous.Pos, left.After)
 			if err != nil {
 				return err
 			}
-			f.Since = previous.Pos
-			drift := newCause(c.Key, replay.Value{Seen: left.After}, replay.Value{Seen: c.Before})
-			if drift.Finding, drift.side, drift.next = f, side, i; i == s.from[side] {
-				explained |= drift.mask
+			if i == s.from[side] {
+				explained |= mask
 			}
-			f.Witness = []Witness{{Key: c.Key, Value: bytes.Clone(left.After)}, {Key: c.Key, Value: bytes.Clone(c.Before)}}
-			s.causes, w.Findings = append(s.causes, drift), append(w.Findings, f)
+		}
+		if s.first && !tracks[1-side].known {
+			if err := w.checkRepeat(s, side); err != nil {
+				return err
+			}
 		}
 	}
 	if !s.first || s.start&^explained == 0 {
@@ -277,6 +278,42 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 		// A window's own first touch, since those up to the slot have been compared already.
 		it, c := w.touched(side, t.begin)
 		s.doubt.trails[side] = trail{w: w, side: side, touch: t.begin, pos: it.Pos, found: c.Before}
+	}
+	return nil
+}
+
+// blameDrift notes that a touch didn't find what was left at an earlier position.
+func (w *window) blameDrift(s *slot, side int, t int32, since history.Pos, left []byte) (Mask, error) {
+	f, err := w.driftAt(side, t)
+	if err != nil {
+		return 0, err
+	}
+	_, c := w.touched(side, t)
+	drift := newCause(c.Key, replay.Value{Seen: left}, replay.Value{Seen: c.Before})
+	drift.Finding, drift.side, drift.next = f, side, t
+	f.Since, f.Witness = since, []Witness{{Key: c.Key, Value: bytes.Clone(left)}, {Key: c.Key, Value: bytes.Clone(c.Before)}}
+	s.causes, w.Findings = append(s.causes, drift), append(w.Findings, f)
+	return drift.mask, nil
+}
+
+// checkRepeat looks back from a repeat that is its key's first touch, where the
+// other side has no value to compare with. It need go no further than the original.
+func (w *window) checkRepeat(s *slot, side int) error {
+	t, life := s.from[side], w.Lives[side]
+	it, found := w.touched(side, t)
+	if it.role != repeat || it.place != inside || t != w.firstTouch[side][s.key] {
+		return nil
+	}
+	for e, err := range life.Log.Backward(life.Base+1, it.Pos-1) {
+		if err != nil {
+			return err
+		}
+		if left := e.Change(found.Key); left != nil && e.Kind == history.Event {
+			if !bytes.Equal(left.After, found.Before) {
+				_, err = w.blameDrift(s, side, t, e.Pos, left.After)
+			}
+			return err
+		}
 	}
 	return nil
 }

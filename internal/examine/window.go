@@ -136,9 +136,6 @@ func (w *window) found(kind Kind, r ref) (*Finding, error) {
 	if it.role == shared && it.place == inside {
 		f.At[1-r.side] = w.items[1-r.side][it.mate].Pos
 	}
-	if it.via != nil && kind == Skipped {
-		f.After = *it.via
-	}
 	if it.role >= repeat {
 		f.After = w.lastNew[r.side]
 		if j := lastIndex(w.items[r.side][:r.index], func(it *item) bool { return it.role < repeat }); j >= 0 {
@@ -194,6 +191,9 @@ func (w *window) rank(it *item) (Rank, error) {
 
 // rankBefore places something that happened just before an item.
 func (w *window) rankBefore(r ref) (Rank, error) {
+	if it := w.item(r); it.role <= lone && it.place == inside {
+		return w.rank(it) // after any ancestor that was moved up, and the kinds' order puts it before the event
+	}
 	if r.side == 0 {
 		return Rank{Pos: w.item(r).Pos}, nil
 	}

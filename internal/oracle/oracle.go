@@ -184,9 +184,9 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 
 // earlierThan returns a split that must be reported rather than s, or nil.
 func (r *Ruling) earlierThan(s *split) (earlier *split) {
-	for _, past := range s.pasts(r.graph) {
+	for way, past := range s.pasts(r.graph) {
 		precedes := func(other *split) bool {
-			if other.kind == verdict.Drift && s.kind != verdict.Drift && slices.Contains(s.events, other.rank()) {
+			if other.kind == verdict.Drift && s.kind != verdict.Drift && s.events[way] == other.rank() {
 				return true
 			}
 			return len(other.events) > 0 && !slices.ContainsFunc(other.events, func(id history.ID) bool { return !past[id] })
@@ -225,7 +225,8 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 	if len(views) == 0 {
 		return nil, fmt.Errorf("is no split in the range; there are %v", r.splits[:min(8, len(r.splits))])
 	}
-	if !slices.ContainsFunc(views, func(s *split) bool { return s.hasKeys(c.Keys) }) {
+	unknowable := len(c.Keys) == 0 && r.Expired[c.Replica] > 0 && views[0].Kind != history.Event // what a check should have listed
+	if !unknowable && !slices.ContainsFunc(views, func(s *split) bool { return s.hasKeys(c.Keys) }) {
 		return nil, fmt.Errorf("has the keys %q, not %q", views[0].keys(), c.Keys)
 	}
 	for _, key := range c.Keys {
@@ -247,9 +248,28 @@ func (r *Ruling) healed(views []*split) answer {
 	}
 	healed := yes
 	for _, s := range views {
-		healed = min(healed, s.healed())
+		if healed = min(healed, s.healed()); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
+			healed = maybe
+		}
 	}
 	return healed
+}
+
+// hasLastingKin reports whether one of an order split's events, with another
+// partner, leaves the same key different. The event's damage is then still there.
+func (r *Ruling) hasLastingKin(s *split) bool {
+	for _, p := range r.pairs {
+		for _, key := range s.keys() {
+			for _, t := range p.sides[0].keys[key] {
+				for _, id := range s.events {
+					if kin := p.orderSplit(id, t.ID); kin != nil && p.final() && kin.healed() != yes {
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
@@ -268,7 +288,7 @@ func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
 			for _, s := range views {
 				applied = append(applied, s.Pos)
 			}
-		} else if c.Kind == verdict.Drift {
+		} else if _, named := c.Positions[replica]; c.Kind == verdict.Drift || replica == c.Replica && !named { // a rollback may undo a skip
 			continue
 		}
 		pos, named := c.Positions[replica]

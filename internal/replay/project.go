@@ -129,6 +129,8 @@ type AtCut struct {
 	Complete bool
 	// Doubtful lists keys of State that can't be placed: they drifted, or were misapplied, next to the cut.
 	Doubtful map[string]bool
+	// Drift is what the running hash has missed since the last check, because events found keys changed.
+	Drift history.StateHash
 }
 
 // HashAt constructs a life's state hash at a cut, from the nearest checkpoint.
@@ -188,14 +190,13 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 			at.Sure = false
 			return at, err
 		}
-		at.Pos, at.Hash = e.Pos, at.Hash.After(e.Record)
-		if len(projection.Keys) > 0 || e.Kind == history.Event && !cut.Has(e.Dot) {
+		if at.Pos = e.Pos; e.Kind != history.Event {
+			continue // a check may show a drift that came after the cut
+		}
+		if at.Hash = at.Hash.After(e.Record); len(projection.Keys) > 0 || !cut.Has(e.Dot) {
 			at.doubt(e)
 		}
 		at.absorb(e)
-		if e.Kind != history.Event {
-			continue
-		}
 		if !cut.Has(e.Dot) {
 			projection.LeaveOut(e)
 		} else if applied.Add(e.Dot) {
@@ -223,7 +224,7 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 
 // doubt notes the keys that an entry doesn't find as they were left.
 func (at *AtCut) doubt(e *timeline.Entry) {
-	for i := 0; at.State != nil && e.Kind == history.Event && i < len(e.Changes); i++ {
+	for i := 0; at.State != nil && i < len(e.Changes); i++ {
 		if left, known := at.State[e.Changes[i].Key]; (known || at.Complete) && !bytes.Equal(left, e.Changes[i].Before) {
 			at.Doubtful[e.Changes[i].Key] = true
 		}
@@ -239,8 +240,14 @@ func (at *AtCut) absorb(e *timeline.Entry) {
 		clear(at.State)
 		at.Complete = true
 	}
+	if e.Kind != history.Event {
+		at.Drift = history.StateHash{}
+	}
 	for _, c := range e.Changes {
 		value, known := at.State[c.Key]
+		if (known || at.Complete) && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
+			at.Drift = at.Drift.Replace(c.Key, value, c.Before)
+		}
 		if !known || !bytes.Equal(value, c.After) {
 			at.State[strings.Clone(c.Key)] = append(value[:0], c.After...)
 		}

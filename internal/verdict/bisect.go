@@ -59,7 +59,7 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 		}
 		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
 		found := slices.DeleteFunc(ledger.Found, func(f *examine.Finding) bool {
-			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || !t.inRange(f)
+			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
 		})
 		if len(found) > 0 {
 			in.threads = []*thread{t}

@@ -40,7 +40,7 @@ func (in *inquiry) decide() error {
 	if culprit == nil {
 		in.noteAlike()
 		if in.Since.IsZero() {
-			return nil
+			return in.refuseUnseen()
 		}
 		return in.refuseEarlier()
 	}
@@ -115,7 +115,9 @@ func (t *thread) inRange(f *examine.Finding) bool {
 		t.failure = cmp.Or(t.failure, err)
 		return err != nil || base.Cut.Size() >= x.since.Size()
 	case f.Kind == examine.Skipped:
-		return outside(f.ID) && (f.After.Seq == 0 || outside(f.After))
+		implied, err := t.impliedBySince(f)
+		t.failure = cmp.Or(t.failure, err)
+		return !implied
 	case f.After.Seq > 0 || f.ID.Seq == 0: // a repeat or a check, which is in no cut
 		if t.outside[f.Side] == 0 {
 			pos, found, err := t.Lives[f.Side].FirstOutside(x.since, t.in.Since.Pos)
@@ -126,6 +128,38 @@ func (t *thread) inRange(f *examine.Finding) bool {
 		return f.At[f.Side] > t.outside[f.Side]
 	}
 	return outside(f.ID) || outside(f.With)
+}
+
+// impliedBySince reports whether a skipped event, or a descendant, comes before
+// the range. A cut shows only the skips that its own events name as parents.
+func (t *thread) impliedBySince(f *examine.Finding) (bool, error) {
+	since, side := t.in.extent.since, 1-f.Side
+	life, dot := t.Lives[side], since.Origins().Dot(f.ID)
+	if since.Has(dot) {
+		return true, nil
+	}
+	if t.sinceEnds[side] == 0 {
+		last, err := life.Last()
+		if err == nil {
+			t.sinceEnds[side], _, err = life.LastInside(since.Intersect(last.Cut), t.in.Since.Pos)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	descendants := map[history.Dot]bool{dot: true}
+	for e, err := range life.Log.Scan(f.At[side]+1, t.sinceEnds[side]) {
+		if err != nil {
+			return false, err
+		}
+		previous := history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}
+		if e.Kind == history.Event && (descendants[previous] || slices.ContainsFunc(e.ParentDots, func(d history.Dot) bool { return descendants[d] })) {
+			if descendants[e.Dot] = true; since.Has(e.Dot) {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // carriedOn reports whether damage that a thread ends with has outlived its
@@ -162,6 +196,10 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 		return false, nil
 	}
 	other := l.thread.logs[1-l.Side]
+	start, _, _, err := l.thread.Bounds()
+	if err != nil {
+		return false, err
+	}
 	for _, t := range in.threads {
 		if t == l.thread || !slices.Contains(t.logs[:], other) {
 			continue
@@ -177,6 +215,13 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 			return false, err
 		}
 		if len(found) > 0 {
+			// A replica that lags may meet an event of the snapshot long after the restore.
+			if id := found[0].ID; id.Seq > 0 && found[0].After.Seq == 0 && start.Has(start.Origins().Dot(id)) {
+				return true, nil
+			}
+			if side := found[0].Side; t.logs[side] == l.thread.logs[l.Side] && t.turns[side] < l.thread.turns[l.Side] {
+				return true, nil
+			}
 			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
 				return err == nil, err
 			}

@@ -37,6 +37,28 @@ func (in *inquiry) refuseExpired() error {
 	return nil
 }
 
+// refuseUnseen refuses where retention has hidden a split. No cut may be
+// constructible where it begins, and the damaged key may never be touched again.
+func (in *inquiry) refuseUnseen() error {
+	if !slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
+		return nil
+	}
+	compared := false
+	for _, t := range in.threads {
+		if !t.last() || t.empty || t.from.Adrift {
+			continue
+		}
+		end, err := t.ProbeEnd(nil)
+		if compared = true; err != nil || end.Sure && end.Differs() {
+			return alreadyDiffered(t, []*examine.Finding{{}}, err, source.Expired, "where retention begins")
+		}
+	}
+	if !compared {
+		return &refusal{reason: source.Expired, detail: "every cut at which two replicas could be compared is past retention"}
+	}
+	return nil
+}
+
 // expired reports whether a finding rests on records that are past retention.
 func (t *thread) expired(f *examine.Finding) bool {
 	oldest := f.Oldest()

@@ -40,6 +40,8 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 		reason := source.Reducer
 		if l.thread.start != nil {
 			reason = source.Earlier // the cause may lie in the gap
+		} else if logs[0].Expired+logs[1].Expired > 0 {
+			reason = source.Expired
 		}
 		return nil, &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
@@ -307,10 +309,14 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 	}
 	if f.Since > 0 {
 		previous, err := log.At(f.Since)
-		if err != nil || previous.Change(f.Keys[0]) == nil {
+		switch {
+		case err == nil && previous.Kind == history.Restore && len(f.Witness) > 0:
+			left = f.Witness[0].Value // the other replica's: the restore gives only a hash
+		case err != nil || previous.Change(f.Keys[0]) == nil:
 			return nil, errors.Join(err, unless(err, "the earlier record doesn't touch the key"))
+		default:
+			left = previous.Change(f.Keys[0]).After
 		}
-		left = previous.Change(f.Keys[0]).After
 	}
 	if actual := found.Change(f.Keys[0]).Before; !bytes.Equal(left, actual) {
 		return []Value{newValue(f.Keys[0], left, left, actual)}, nil

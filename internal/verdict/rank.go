@@ -107,8 +107,17 @@ func (in *inquiry) compare(x, y *lead) (int, error) {
 			}
 		}
 	}
-	return cmp.Or(cmp.Compare(x.Kind, y.Kind), x.ID.Compare(y.ID), cmp.Compare(x.life().Log.Replica, y.life().Log.Replica),
+	return cmp.Or(cmp.Compare(x.Kind, y.Kind), x.ID.Compare(y.ID), cmp.Compare(x.secondHand(), y.secondHand()), cmp.Compare(x.life().Log.Replica, y.life().Log.Replica),
 		cmp.Compare(slices.Index(in.threads, x.thread), slices.Index(in.threads, y.thread)), x.Compare(y.Finding)), nil
+}
+
+// secondHand is 1 for a skip that came in a snapshot, which ranks after the same skip where it happened.
+func (l *lead) secondHand() int {
+	base, err := l.life().First() // the examination has read it
+	if err == nil && l.Kind == examine.Skipped && base.Cut.Reaches(base.Cut.Origins().Dot(l.ID)) {
+		return 1
+	}
+	return 0
 }
 
 // place is where a lead falls in a life, or history.MaxPos if the life never comes to it.

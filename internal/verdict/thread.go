@@ -32,6 +32,7 @@ type thread struct {
 	upTo      examine.Clock  // the sweeper's findings count if they are from before this
 	rangeFrom examine.Clock  // windows before this lie wholly before the range
 	outside   [2]history.Pos // where each side first leaves the events before the range
+	sinceEnds [2]history.Pos // and where it has had the last of them
 	failure   error          // of a read that a filter made
 	pages     map[int][]*examine.Finding
 	fresh     []*examine.Finding
