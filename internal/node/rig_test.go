@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -62,6 +63,9 @@ const retention = 10 * time.Minute
 func name(i int) string { return fmt.Sprint("n", i) }
 
 func withCluster(t *testing.T, size int, test func(*rig)) {
+	// Two collections empty Pebble's pools, whose channels can't leave the last bubble.
+	runtime.GC()
+	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		m := &cluster.Map{Retention: retention}
 		for i := range size {
