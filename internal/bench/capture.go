@@ -71,6 +71,9 @@ func Watch(ctx context.Context, out Output, meter Meter, duration time.Duration)
 // Load offers traffic to a target, prints what was saved and what that cost,
 // and then reads everything back. It returns the rooms, busiest first.
 func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter Meter) ([]string, error) {
+	if traffic.Shards > 1 {
+		meter = Meter{} // the nodes' cost isn't this shard's alone
+	}
 	storedBefore, err := meter.storedAtRest(ctx)
 	if err != nil {
 		return nil, err
@@ -99,7 +102,7 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	if err != nil {
 		return nil, err
 	}
-	return l.rooms, printStored(ctx, out, meter, storedBefore, records*uint64(traffic.Shards), target.Copies())
+	return l.rooms, printStored(ctx, out, meter, storedBefore, records, target.Copies())
 }
 
 // printStored prints how much the nodes' folders have grown, indexes included.

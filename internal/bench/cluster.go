@@ -23,6 +23,7 @@ type Cluster struct {
 	Recorders recorder.Options
 	Source    source.Source
 	Nodes     []*launch.Process // if the benchmark started them
+	dir       string
 	copies    int
 }
 
@@ -34,11 +35,16 @@ func NewCluster(options recorder.Options, src source.Source) (*Cluster, error) {
 	}
 	m := cluster.NewView(config).Map()
 	options.WaitWhenFull = true // an overload then shows as waits, and no record is left unchecked
-	return &Cluster{Recorders: options, Source: src, copies: len(m.Homes(0))}, nil
+	c := &Cluster{Recorders: options, Source: src, copies: len(m.Homes(0))}
+	// What only some of the nodes use would understate the cost of a record.
+	if local := (Meter{Dir: filepath.Dir(options.Cluster)}); len(local.pids("node")) == len(m.Nodes) {
+		c.dir = local.Dir
+	}
+	return c, nil
 }
 
-// Meter watches those of the cluster's processes whose folders lie beside its file.
-func (c *Cluster) Meter() Meter { return Meter{Dir: filepath.Dir(c.Recorders.Cluster), Nodes: c.Nodes} }
+// Meter watches the cluster's processes, if all its nodes' folders lie beside its file.
+func (c *Cluster) Meter() Meter { return Meter{Dir: c.dir, Nodes: c.Nodes} }
 
 // Copies implements Target.
 func (c *Cluster) Copies() int { return c.copies }
