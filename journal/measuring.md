@@ -36,6 +36,6 @@ The first 100 checked verdicts had five misses, and three were the benchmark's f
 - Twice, a planted `content` fault was a write that lost to a concurrent one on both replicas. The debugger may report that or not. Such faults, and skipped events on shared keys, are now planted on adds, which always count.
 - Once, `--since` fell between a duplicate's original and its repeat. Bounds now avoid such places, and the gap between an `order` split's two events. A bound is given as a time only where no split begins or heals nearby, since a time stands for another cut on each replica.
 
-The other two were a second `drift` on a key that already differed, which the debugger then passed over. Those questions stay.
+The other two were a second `drift` on a key that already differed, which the debugger then passed over. Those questions stayed, and the debugger was fixed.
 
 Edge cases of bounds belong to the tests against the oracle. The benchmark's job is to catch a fast wrong answer.

@@ -20,7 +20,7 @@ Tombstones have no terms. The ids below each client's clock that aren't live are
 
 The first terms were SHA-256 cut to 128 bits and summed as big integers: 37 ms from scratch, and 0.19 ms a recorded line. That looked harmless, since the reducer keeps its last document and a replay "mostly goes on from the last answer". It doesn't. The debugger examines many windows at once over a pool of reducer processes, and in 3,000 logged requests not one continued from the answer before it. A cache of 16 documents would have served about one in eight. So every replay paid for a hash from scratch, against 1.2 ms for Yjs to load the document, and the end-to-end tests took 168 s with the whole trace.
 
-Terms are now 52-bit numbers from integer mixing, with SHA-256 only for keys and values that aren't text. The hash guards against accidents, not attackers, so that is enough. What remains is the protocol: the whole document crosses a pipe twice for each event. Sending a run of events with one state would remove that.
+Terms are now 52-bit numbers from integer mixing, with SHA-256 only for keys and values that aren't text. The hash guards against accidents, not attackers, so that is enough. Recording the whole trace and getting its verdict then took 81 s, on a machine at twice its capacity. What remains is the protocol: the whole document crosses a pipe twice for each event. Sending a run of events with one state would remove that.
 
 ## A mismatch that was real
 
