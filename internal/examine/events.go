@@ -51,10 +51,9 @@ func (w *window) compareRecords(refs ...ref) error {
 	}
 
 	var verdicts [2]replay.Verdict
-	var expected [2][]replay.Value
 	for side, r := range refs {
 		var err error
-		if verdicts[side], expected[side], err = w.Replayer.Check(w.item(r).Entry); err != nil {
+		if verdicts[side], err = w.Replayer.Verify(w.item(r).Entry); err != nil {
 			return err
 		}
 	}
@@ -72,9 +71,13 @@ func (w *window) compareRecords(refs ...ref) error {
 		if err != nil {
 			return err
 		}
+		_, expected, err := w.Replayer.Check(w.item(r).Entry)
+		if err != nil {
+			return err
+		}
 		var damage []cause
 		for i, c := range w.item(r).Changes {
-			if c := newCause(c.Key, expected[side][i], replay.Value{Seen: c.After}); c.mask != 0 {
+			if c := newCause(c.Key, expected[i], replay.Value{Seen: c.After}); c.mask != 0 {
 				damage = append(damage, c)
 			}
 		}

@@ -43,7 +43,7 @@ import (
 const DefaultWindow = 512
 
 // recordsInFlight bounds memory, except that one long partition is one window.
-const recordsInFlight = 1 << 19
+const recordsInFlight = 1 << 17
 
 // ErrStale says that a replica has applied an event which it was taken to have
 // skipped, so that work done up to the starting boundary is void.
@@ -53,6 +53,7 @@ var ErrStale = errors.New("a skipped event was applied after all")
 type Stretch struct {
 	Lives      [2]*timeline.Life
 	Replayer   *replay.Replayer
+	Pace       *Pace
 	Window     history.Pos
 	Exhaustive bool // replay confirmed events too
 	SkipRagged bool // leave a ragged window that follows others to a later run
@@ -136,8 +137,10 @@ func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) er
 	jobs := make(chan job, 64*runtime.GOMAXPROCS(0))
 	group.Go(func() error {
 		defer close(jobs)
+		defer s.Pace.leave(s)
 		for w, err := w, error(nil); ; {
 			next := job{w.Result, min(int64(len(w.items[0])+len(w.items[1])), recordsInFlight), make(chan error, 1)}
+			s.Pace.advance(s, len(w.items[0]))
 			if err := room.Acquire(ctx, next.weight); err != nil {
 				return err
 			}

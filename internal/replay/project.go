@@ -89,7 +89,7 @@ func (p *Projection) outcome(e *timeline.Entry, before []Value) ([]Value, error)
 		return nil, nil
 	}
 	// The reducer stands in for the replica only on events that the replica got right.
-	if verdict, _, err := p.replayer.Check(e); verdict != Right {
+	if verdict, err := p.replayer.Verify(e); verdict != Right {
 		return failed(len(before), Unsure), err
 	}
 	for i := range e.Changes {

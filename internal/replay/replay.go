@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -98,6 +99,39 @@ func (r *Replayer) Check(e *timeline.Entry) (Verdict, []Value, error) {
 	}
 	return Right, after, nil
 }
+
+// Verify is Check without the values. It replays a record that reproduces only once.
+func (r *Replayer) Verify(e *timeline.Entry) (Verdict, error) {
+	if e.Reproduced.Load() {
+		return Right, nil
+	}
+	verdict, err := r.verify(e)
+	if verdict == Right {
+		e.Reproduced.Store(true)
+	}
+	return verdict, err
+}
+
+func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
+	// On a long run, a look in the memo costs more than the replays that it saves.
+	if !e.Whole() && r.calls.Load() > longRun {
+		keys := make([]history.Change, len(e.Changes))
+		for i, c := range e.Changes {
+			keys[i] = history.Change{Key: c.Key, Before: c.Before, After: c.Before}
+		}
+		understood, err := r.call(e, keys)
+		if err != nil {
+			return Unknown, err
+		}
+		if understood && slices.EqualFunc(keys, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }) {
+			return Right, nil
+		}
+	}
+	verdict, _, err := r.Check(e)
+	return verdict, err
+}
+
+const longRun = 1 << 16
 
 // Verdict is whether a replay reproduces its record.
 type Verdict uint8

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"unsafe"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
@@ -204,30 +205,40 @@ func (c *chunk) numberEntries() {
 	if c.err != nil {
 		return
 	}
-	// A private memo keeps parallel loads off the shared table's lock.
-	origins, numbers := c.log.Room.Origins, map[string]uint32{}
+	// Records from one block share their origins' bytes, so an address finds most
+	// of them, and keeps parallel loads off the shared table's lock.
+	memo := originMemos.Get().(*originMemo)
+	defer originMemos.Put(memo)
+	origins := c.log.Room.Origins
 	dot := func(id history.ID) history.Dot {
-		number, known := numbers[id.Origin]
-		if !known {
-			number = origins.Dot(id).Origin
-			numbers[id.Origin] = number
+		slot := &memo[uint64(uintptr(unsafe.Pointer(unsafe.StringData(id.Origin))))*0x9e3779b97f4a7c15>>(64-originMemoBits)]
+		if slot.origins != origins || slot.name != id.Origin {
+			slot.origins, slot.name, slot.number = origins, id.Origin, origins.Dot(id).Origin
 		}
-		return history.Dot{Origin: number, Seq: id.Seq}
+		return history.Dot{Origin: slot.number, Seq: id.Seq}
 	}
-	c.entries = make([]Entry, 0, c.to+1-c.from)
-	parents := make([]history.Dot, 0, 2*cap(c.entries))
+	c.entries = make([]Entry, c.to+1-c.from)
+	parents, next := make([]history.Dot, 0, 2*len(c.entries)), c.from
 	for _, span := range c.spans {
-		next := c.from + history.Pos(len(c.entries))
-		for i := next - span.First(); i <= min(span.Last(), c.to)-span.First(); i++ {
-			e := Entry{Record: &span.Records[i], Log: c.log}
-			if e.Kind == history.Event {
+		for ; next <= min(span.Last(), c.to); next++ {
+			e := &c.entries[next-c.from]
+			if e.Record, e.Log = &span.Records[next-span.First()], c.log; e.Kind == history.Event {
 				first := len(parents)
 				for _, parent := range e.Parents {
 					parents = append(parents, dot(parent))
 				}
 				e.Dot, e.ParentDots = dot(e.ID), parents[first:len(parents):len(parents)]
 			}
-			c.entries = append(c.entries, e)
 		}
 	}
 }
+
+const originMemoBits = 12
+
+type originMemo [1 << originMemoBits]struct {
+	origins *history.Origins
+	name    string
+	number  uint32
+}
+
+var originMemos = sync.Pool{New: func() any { return new(originMemo) }}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
@@ -53,6 +54,8 @@ type Entry struct {
 	Log        *Log
 	Dot        history.Dot
 	ParentDots []history.Dot
+	// Reproduced is for package replay to note that the reducer gives this record.
+	Reproduced atomic.Bool
 }
 
 // Open reads the room's head.

@@ -48,7 +48,7 @@ func (c *Cursor) refill() error {
 	if err := c.log.Room.ctx.Err(); err != nil {
 		return err
 	}
-	ahead := min(4*(c.next-c.first), c.step*history.Pos(min(runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(4*readBytes))))
+	ahead := min(4*(c.next-c.first), c.step*history.Pos(min(runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(8*readBytes))))
 	for c.asked < min(c.next+ahead, c.end) {
 		to := min(c.asked+c.step, c.end)
 		if c.step == longRead {

@@ -46,6 +46,7 @@ type thread struct {
 // weave makes a thread for each pair of lives, and matches the book's stretches to them.
 func (in *inquiry) weave() {
 	in.threads, in.places = nil, map[placeKey]history.Pos{}
+	pace := &examine.Pace{}
 	for i, a := range in.extent.logs {
 		for _, b := range in.extent.logs[i+1:] {
 			limit := cmp.Or(a.limit, b.limit)
@@ -56,7 +57,7 @@ func (in *inquiry) weave() {
 			for turnA, lifeA := range a.lives {
 				for turnB, lifeB := range b.lives {
 					t := &thread{in: in, logs: [2]*log{a, b}, turns: [2]int{turnA, turnB}, Stretch: examine.Stretch{
-						Lives: [2]*timeline.Life{lifeA, lifeB}, Replayer: in.replayer, Window: history.Pos(in.Window),
+						Lives: [2]*timeline.Life{lifeA, lifeB}, Replayer: in.replayer, Pace: pace, Window: history.Pos(in.Window),
 						Exhaustive: in.Exhaustive, Limit: limit, Stop: [2]history.Pos{a.stop, b.stop},
 					}}
 					if i := slices.IndexFunc(saved, t.continues); i >= 0 {
