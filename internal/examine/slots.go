@@ -76,7 +76,7 @@ func (w *window) sortTouches() {
 		}
 		w.firstTouch[side] = next
 	}
-	w.slots = make([]slot, 0, len(w.touches[0]))
+	w.quiet = make([]sighting, 0, len(w.keys))
 }
 
 func (w *window) touched(side int, t int32) (*item, *history.Change) {
@@ -169,9 +169,34 @@ func (w *window) divide(key int32) error {
 		if err := w.findDrift(&s, &tracks); err != nil {
 			return err
 		}
-		w.slots = append(w.slots, s)
+		if w.worthKeeping(&s) {
+			w.slots = append(w.slots, s)
+		}
+		if first && !s.amiss() {
+			w.quiet = append(w.quiet, sighting{key: w.keys[key], by: w.item(w.lastItem(&s)).Record})
+		}
 	}
 	return nil
+}
+
+// worthKeeping reports whether a slot is amiss, follows one that is, or may be tied to one.
+func (w *window) worthKeeping(s *slot) bool {
+	if s.amiss() || w.followsAmiss(s, len(w.slots)) {
+		return true
+	}
+	for side := range w.touches {
+		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
+			if len(w.items[side][t.item].Changes) > 1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// followsAmiss looks at the slot before the i-th.
+func (w *window) followsAmiss(s *slot, i int) bool {
+	return i > 0 && w.slots[i-1].key == s.key && w.slots[i-1].amiss()
 }
 
 func sure(a, b replay.Value) bool { return a.Status == replay.Sure && b.Status == replay.Sure }
@@ -337,27 +362,18 @@ func (w *window) driftAt(side int, t int32) (*Finding, error) {
 
 // report turns the slots into steps for the ledger, in side 0's order.
 func (w *window) report() {
-	w.quiet = make([]sighting, 0, len(w.keys))
-	for rest := w.slots; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && !rest[n].first {
-			n++
+	var pos history.Pos
+	for i := range w.slots {
+		s := &w.slots[i]
+		by := w.lastItem(s)
+		if s.to[0] > s.from[0] {
+			pos = w.item(by).Pos
+		} else if i == 0 || w.slots[i-1].key != s.key {
+			pos = 0
 		}
-		var pos history.Pos
-		for i := range rest[:n] {
-			s := &rest[i]
-			by := w.lastItem(s)
-			if s.to[0] > s.from[0] {
-				pos = w.item(by).Pos
-			}
-			switch {
-			case s.amiss() || i > 0 && rest[i-1].amiss():
-				w.steps = append(w.steps, step{slot: s, key: w.keys[s.key], pos: pos, w: w, by: by})
-			case i == 0:
-				w.quiet = append(w.quiet, sighting{key: w.keys[s.key], by: w.item(by).Record})
-			}
+		if s.amiss() || w.followsAmiss(s, i) {
+			w.steps = append(w.steps, step{slot: s, key: w.keys[s.key], pos: pos, w: w, by: by})
 		}
-		rest = rest[n:]
 	}
 	slices.SortStableFunc(w.steps, func(x, y step) int { return int(x.pos) - int(y.pos) })
 }

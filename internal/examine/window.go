@@ -68,7 +68,7 @@ func (w *window) examine() error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(w.slots, func(s slot) bool { return s.amiss() }) {
+	if slices.ContainsFunc(w.slots, func(s slot) bool { return s.start != 0 || s.end != 0 || len(s.causes) > 0 || !s.endSeen && s.mixed }) {
 		if err := w.explain(); err != nil {
 			return err
 		}
