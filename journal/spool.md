@@ -71,8 +71,9 @@ race: one adopts all three spools, and another declares a gap over records that 
 
 ## What the fault tests found
 
-`TestRandomFaults` passed its first 40 seeds and failed 2 of 700 (`-schedules`). A script that kills
-three `record` processes about 400 times in 25 s, while nodes are killed and paused, found the rest.
+`TestRandomFaults` passed its first 40 seeds, and found the first and third faults below with more
+(`-schedules 1500`). The others took real processes: a script that kills three `record` processes 150 to
+400 times in 25 s, while nodes are killed and paused.
 
 | Fault | Cause | Now |
 | --- | --- | --- |
@@ -88,4 +89,5 @@ memory down after `wait` has returned: the file was still locked after 492 of 49
 
 One race remains. A call to open a log that waits in a paused node's socket, from a recorder that is
 killed before it gets an answer elsewhere, can land later with a higher epoch than its successor's. The
-successor then reports `ErrFenced`. Nothing that was acknowledged is affected.
+successor then reports `ErrFenced`. Nothing that was acknowledged is affected. A recorder now opens
+logs only through a node that has just answered it, if any has, so the pause must begin within that moment.

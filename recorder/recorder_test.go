@@ -420,3 +420,19 @@ func TestAppendDoesNotAllocate(t *testing.T) {
 		}
 	})
 }
+
+// TestASpoolOfVersion1 pins the format: testdata/v1.spool must never be written again.
+func TestASpoolOfVersion1(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		frozen, err := os.ReadFile("testdata/v1.spool")
+		w.must(errors.Join(err, os.WriteFile(w.spool+"/v1.spool", frozen, 0o600)))
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		w.expect("given", "1-10 20-21 closed")
+		w.expect("counted", "1-2 end 3 silent")
+		got := string(lines.Append(nil, "given", "a", &w.log("given").records[21].Record, nil))
+		want := `{"room":"given","replica":"a","pos":21,"id":"a:21","parents":[],"payload":{"key":"k","n":1,"op":"add"},"before":{"k":20},"after":{"k":21}}` + "\n"
+		if members := w.log("counted").members; got != want || !slices.Equal(members, []string{"a", "b"}) {
+			w.Errorf("got %s and the members %q", got, members)
+		}
+	})
+}

@@ -71,6 +71,13 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	body, results := protocol.Encode(request), make(chan result)
 	patience := 150*time.Millisecond + time.Duration(work)*time.Millisecond/4
 	waiting, failed := map[string]bool{}, map[string]bool{}
+	// The first vouches show who is awake. A call that lay in a paused node's
+	// socket could take effect after we are dead, and fence our successor.
+	select {
+	case <-l.heard:
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
 	var last result
 	for {
 		nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })

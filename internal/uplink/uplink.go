@@ -82,6 +82,8 @@ type Link struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	heard   chan struct{} // closed by the first answer of any node
+	hear    func()
 
 	mu      sync.Mutex
 	nodes   map[string]*health
@@ -110,7 +112,8 @@ func (h *health) takesPacks(now time.Time) bool {
 // New returns a link, which owns the destination.
 func New(to Destination) *Link {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Link{to: to, ctx: ctx, stop: stop, nodes: map[string]*health{}}
+	heard := make(chan struct{})
+	return &Link{to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
 }
 
 // Trouble returns why a call last failed, or nil if a pack was saved since.
@@ -165,6 +168,9 @@ func (l *Link) call(ctx context.Context, node string, method wire.Method, reques
 	defer l.mu.Unlock()
 	if l.health(node).answering = err == nil; err != nil && ctx.Err() == nil {
 		l.trouble = err
+	}
+	if err == nil {
+		l.hear()
 	}
 	return err
 }
