@@ -1,0 +1,121 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/internal/launch"
+)
+
+// The promises hold on real processes under signals, and the judge notices when the log says otherwise.
+func TestPromisesHoldWhileNodesFail(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir := t.TempDir()
+	program, log := filepath.Join(dir, "splitpoint"), filepath.Join(dir, "log.gz")
+	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/splitpoint").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	c, err := launch.Start(t.Context(), launch.Options{Dir: filepath.Join(dir, "cluster"), Sweepers: 1, Program: []string{program}})
+	check(err)
+	defer c.Stop()
+
+	enough, done := make(chan time.Time), make(chan error, 1)
+	o := options{program: program, cluster: c.File, seed: 1, every: 400 * time.Millisecond, cutOff: 3 * time.Second, rounds: 20}
+	go func() { done <- run(t.Context(), o, enough, log) }()
+	const stretch = 1500 * time.Millisecond
+	time.Sleep(stretch)
+	c.Nodes[0].Kill()
+	time.Sleep(stretch)
+	check(c.Nodes[0].Restart(t.Context()))
+	c.Nodes[1].Pause()
+	time.Sleep(2 * stretch)
+	c.Nodes[1].Resume()
+	c.Nodes[2].Kill()
+	check(os.RemoveAll(filepath.Join(c.Nodes[2].Dir, "data")))
+	check(c.Nodes[2].Restart(t.Context()))
+	c.Nodes[1].Kill() // so that the reading back needs the refilled node
+	time.Sleep(stretch)
+	close(enough)
+	check(<-done)
+
+	var summary bytes.Buffer
+	err = judgeFiles(&summary, log, "")
+	t.Log("\n", &summary)
+	check(err)
+	for name, forgery := range forgeries {
+		t.Run("the judge notices "+name, func(t *testing.T) {
+			entries, err := readLog(log)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i := range entries {
+				forgery.forge(&entries[i])
+			}
+			if findings := judge(entries, phases{{}}); !slices.ContainsFunc(findings, func(f finding) bool { return f.kind == forgery.want }) {
+				t.Errorf("no finding %q among %v", forgery.want, findings)
+			}
+		})
+	}
+}
+
+var forgeries = map[string]struct {
+	want  string
+	forge func(*entry)
+}{
+	"a lost tail":       {lost, rows("cat", func(r []row) []row { return r[:len(r)-1] })},
+	"a lost record":     {lost, rows("cat", func(r []row) []row { return slices.Delete(r, 1, 2) })},
+	"other content":     {altered, rows("cat", func(r []row) []row { r[1].Content++; return r })},
+	"another hash":      {hashChanged, rows("replay", func(r []row) []row { r[1].Hash = r[0].Hash + "0"; return r })},
+	"a false culprit":   {wrongVerdict, verdicts("split", func(a *answer) { a.Report.Culprit.ID = "a:1" })},
+	"a false split":     {wrongVerdict, verdicts("agree", func(a *answer) { a.Exit, a.Report = 1, &report{Outcome: "split", Culprit: &culprit{}} })},
+	"a missed split":    {partial, verdicts("split", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
+	"an ignored gap":    {partial, verdicts("refused", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},
+	"a wrong range":     {falseRange, verdicts("refused", func(a *answer) { a.Report.Missing[0].From-- })},
+	"a needless no":     {needless, verdicts("agree", func(a *answer) { a.Exit, a.Report = 3, &report{Outcome: "refused", Reason: "unavailable"} })},
+	"no reading back":   {failure, func(e *entry) { e.Answer = nil }},
+	"no acknowledgment": {late, func(e *entry) { e.Saved = 0 }},
+	"slow capture": {late, func(e *entry) {
+		if e.Saved > 0 {
+			e.At = e.At.Add(maxLag + time.Second)
+		}
+	}},
+}
+
+func rows(command string, change func([]row) []row) func(*entry) {
+	return func(e *entry) {
+		if a := e.Answer; a != nil && a.Command == command && len(a.Rows) > 2 {
+			a.Rows = change(a.Rows)
+		}
+	}
+}
+
+func verdicts(outcome string, change func(*answer)) func(*entry) {
+	return func(e *entry) {
+		if a := e.Answer; a != nil && a.Report != nil && a.Report.Outcome == outcome {
+			change(a)
+		}
+	}
+}
+
+func FuzzPhases(f *testing.F) {
+	f.Add("10.5 kill\n20 outage of all\n30 calm\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		all, err := parsePhases(text)
+		if err != nil {
+			return
+		}
+		if d := all.outage(time.Unix(15, 0), time.Unix(25, 0)); d < 0 || d > 10*time.Second {
+			t.Errorf("%v of outage in 10 s", d)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+)
+
+// maxLag is how far capture may lag, by the fifth promise.
+const maxLag = 10 * time.Second
+
+// The ways to break a promise.
+const (
+	lost         = "acknowledged, but not there"
+	altered      = "not what was sent"
+	hashChanged  = "another hash"
+	wrongVerdict = "wrong verdict"
+	partial      = "answered from partial data"
+	falseRange   = "untrue refusal"
+	needless     = "no answer for a whole history"
+	late         = "acknowledged late or never"
+	failure      = "recorder or check failed"
+)
+
+// story is what happened to one log.
+type story struct {
+	lines     map[uint64]line
+	sent      steps
+	saved     steps
+	firstHash map[uint64]string // where the generator knows no hash
+	readBack  bool
+}
+
+// steps is a position that grows with time.
+type steps []step
+
+type step struct {
+	at  time.Time
+	pos uint64
+}
+
+func (s *steps) add(at time.Time, pos uint64) {
+	if len(*s) == 0 || pos > (*s)[len(*s)-1].pos {
+		*s = append(*s, step{at, pos})
+	}
+}
+
+// by returns the position that was reached before t.
+func (s steps) by(t time.Time) uint64 {
+	if i := sort.Search(len(s), func(i int) bool { return !s[i].at.Before(t) }); i > 0 {
+		return s[i-1].pos
+	}
+	return 0
+}
+
+type roomStory struct {
+	truth
+	logs map[string]*story
+}
+
+func (r *roomStory) log(replica string) *story {
+	if r.logs[replica] == nil {
+		r.logs[replica] = &story{lines: map[uint64]line{}, firstHash: map[uint64]string{}}
+	}
+	return r.logs[replica]
+}
+
+// given is how much of a log its recorder surely had before t. A line in a pipe may be unread.
+func (r *roomStory) given(replica string, t time.Time) uint64 {
+	if r.Writer == live || r.Writer == cutOff {
+		return r.log(replica).sent.by(t)
+	}
+	return r.log(replica).saved.by(t)
+}
+
+// begun says whether every log had an acknowledgement before t.
+func (r *roomStory) begun(t time.Time) bool {
+	for _, log := range r.logs {
+		if log.saved.by(t) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// shown says whether the recorders had all that shows the fault before t.
+func (r *roomStory) shown(t time.Time) bool {
+	for replica, pos := range r.Shows {
+		if r.given(replica, t) < pos {
+			return false
+		}
+	}
+	return r.Shows != nil
+}
+
+// finding is a broken promise.
+type finding struct {
+	kind string
+	at   time.Time
+	text string
+}
+
+// judge holds a log against the promises. It adds its figures to the phases.
+func judge(entries []entry, phases phases) (findings []finding) {
+	rooms := map[string]*roomStory{}
+	for _, e := range entries {
+		switch r := rooms[e.Room]; {
+		case e.Truth != nil:
+			rooms[e.Room] = &roomStory{*e.Truth, map[string]*story{}}
+		case e.Failure != "":
+			findings = append(findings, finding{failure, e.At, e.Room + " " + e.Failure})
+		case r == nil:
+			return []finding{{failure, e.At, "the log has no truth for room " + e.Room}}
+		case e.Sent != nil:
+			r.log(e.Replica).lines[e.Sent.Pos] = *e.Sent
+			r.log(e.Replica).sent.add(e.At, e.Sent.Pos)
+		case e.Saved > 0:
+			r.log(e.Replica).saved.add(e.At, e.Saved)
+		}
+	}
+	if len(rooms) == 0 {
+		findings = append(findings, finding{kind: failure, text: "the log has no rooms"})
+	}
+	for _, e := range entries {
+		if a := e.Answer; a != nil {
+			q := question{answer: a, room: rooms[e.Room], replica: e.Replica, ended: e.At, outage: phases.outage(a.Began, e.At) > 0}
+			phases.at(a.Began).count(a, e.At.Sub(a.Began))
+			if kind, why := q.judge(); kind != "" {
+				call := fmt.Sprintf("%s %s %s (%s, until %d, %v)", a.Command, e.Room, e.Replica, q.room.Writer, a.Until, e.At.Sub(a.Began).Round(time.Millisecond))
+				findings = append(findings, finding{kind, a.Began, call + ": " + strings.TrimSpace(why)})
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(rooms)) {
+		for replica, log := range rooms[name].logs {
+			if !log.readBack {
+				findings = append(findings, finding{kind: failure, text: name + " " + replica + " was never read back"})
+			}
+			if at, why := log.judgeWaits(rooms[name].Writer, phases); why != "" {
+				findings = append(findings, finding{late, at, name + " " + replica + ": " + why})
+			}
+		}
+	}
+	return findings
+}
+
+// judgeWaits returns the first line that waited too long. Time in an outage doesn't count.
+func (s *story) judgeWaits(writer string, phases phases) (at time.Time, why string) {
+	saved := s.saved
+	for _, sent := range s.sent {
+		for len(saved) > 0 && saved[0].pos < sent.pos {
+			saved = saved[1:]
+		}
+		if len(saved) == 0 {
+			return sent.at, fmt.Sprintf("position %d was never acknowledged", sent.pos)
+		}
+		if writer == cutOff {
+			continue
+		}
+		wait := saved[0].at.Sub(sent.at)
+		if p := phases.at(sent.at); writer == live && sent.pos > 5 {
+			p.waits = append(p.waits, wait)
+		} else {
+			p.openings = append(p.openings, wait)
+		}
+		if why == "" && wait-phases.outage(sent.at, saved[0].at) > maxLag {
+			at, why = sent.at, fmt.Sprintf("position %d waited %v", sent.pos, wait)
+		}
+	}
+	return at, why
+}

@@ -1,0 +1,193 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/recorder"
+)
+
+func (p *probe) write(ctx context.Context, r *room) error {
+	if r.truth.Writer == live || r.truth.Writer == cutOff {
+		return p.writeLive(ctx, r)
+	}
+	spool, err := os.MkdirTemp(p.spools, "")
+	if err != nil {
+		return err
+	}
+	lines := slices.Concat(r.rounds...)
+	if r.truth.Writer == resumed {
+		if err := p.pipe(ctx, spool, lines[:len(lines)/2], func(saved map[string]uint64) bool { return len(saved) > 0 }); err != nil {
+			return err
+		}
+	}
+	if r.truth.Writer != silent {
+		return p.pipe(ctx, spool, lines, nil)
+	}
+	last := r.rounds[len(r.rounds)-1]
+	return p.pipe(ctx, spool, lines, func(saved map[string]uint64) bool {
+		return !slices.ContainsFunc(last, func(l line) bool { return saved[l.Replica] < l.Pos })
+	})
+}
+
+// pipe sends lines through `splitpoint record`. With killWhen, it leaves the
+// input open, and kills the process once that says so.
+func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen func(saved map[string]uint64) bool) error {
+	ctx, kill := context.WithTimeout(ctx, patience)
+	defer kill()
+	cmd := exec.CommandContext(ctx, p.program, "record", "--cluster", p.cluster, "--spool", spool)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	var feeding sync.WaitGroup
+	defer feeding.Wait()
+	feeding.Go(func() {
+		for _, l := range lines {
+			p.log.add(entry{Room: l.Room, Replica: l.Replica, Sent: &l})
+			if _, err := stdin.Write(append(encode(l), '\n')); err != nil {
+				return // Wait tells why
+			}
+		}
+		if killWhen == nil {
+			stdin.Close()
+		}
+	})
+	saved, killed := map[string]uint64{}, false
+	for acks := bufio.NewScanner(stdout); acks.Scan(); {
+		var ack entry
+		p.failed(lines[0].Room, json.Unmarshal(acks.Bytes(), &ack))
+		p.log.add(ack)
+		if saved[ack.Replica] = ack.Saved; killWhen != nil && killWhen(saved) {
+			killed = true
+			kill()
+		}
+	}
+	if err := cmd.Wait(); err != nil && !killed {
+		return fmt.Errorf("record: %w: %s", err, &stderr)
+	}
+	return nil
+}
+
+// writeLive appends a round at a time, and asks for a verdict the moment that
+// the fault is in the recorders' hands: `agree` could then come only from partial data.
+func (p *probe) writeLive(ctx context.Context, r *room) error {
+	var network cable
+	logs := map[string]*recorder.Log{}
+	for _, replica := range r.replicas {
+		server := p.recorders[replica]
+		var err error
+		if replica == r.faulty && r.truth.Writer == cutOff {
+			if server, err = p.openRecorder(network.dial); err != nil {
+				return err
+			}
+			defer p.closeRecorder(ctx, server)
+		}
+		if logs[replica], err = server.Log(r.name, replica, r.replicas...); err != nil {
+			return err
+		}
+		defer func() { p.failed(r.name, logs[replica].Close()) }()
+	}
+	for round, lines := range r.rounds {
+		if round == r.planted && r.truth.Writer == cutOff {
+			network.Lock()
+			p.working.Go(func() {
+				p.pause(p.cutOff)
+				network.Unlock()
+			})
+		}
+		for _, l := range lines {
+			if err := appendLine(logs[l.Replica], l); err != nil {
+				return err
+			}
+			p.log.add(entry{Room: l.Room, Replica: l.Replica, Sent: &l})
+		}
+		if round == r.planted || round == r.planted+1 {
+			p.working.Go(func() { p.ask(ctx, r.name, "", answer{Command: "bisect"}) })
+		}
+		// A room that has begun gets its fault whole, or not at all.
+		if !p.pause(roundTime) && round != r.planted {
+			break
+		}
+	}
+	return nil
+}
+
+func appendLine(log *recorder.Log, l line) (err error) {
+	key := l.Payload.Key
+	e := recorder.Event{
+		Pos:     history.Pos(l.Pos),
+		Parents: make([]history.ID, len(l.Parents)),
+		Payload: encode(l.Payload),
+		Changes: []history.Change{{Key: key, Before: encode(l.Before[key]), After: encode(l.After[key])}},
+	}
+	if e.ID, err = history.ParseID(l.ID); err != nil {
+		return err
+	}
+	for i, parent := range l.Parents {
+		if e.Parents[i], err = history.ParseID(parent); err != nil {
+			return err
+		}
+	}
+	return log.Append(&e)
+}
+
+func (p *probe) openRecorder(dial func(context.Context, string, string) (net.Conn, error)) (*recorder.Recorder, error) {
+	spool, err := os.MkdirTemp(p.spools, "")
+	if err != nil {
+		return nil, err
+	}
+	return recorder.Open(recorder.Options{
+		Cluster: p.cluster, Spool: spool, Dial: dial,
+		OnError: func(err error) { p.failed("", err) },
+		OnSaved: func(log *recorder.Log, pos history.Pos) {
+			p.log.add(entry{Room: log.Room(), Replica: log.Replica(), Saved: uint64(pos)})
+		},
+	})
+}
+
+func (p *probe) closeRecorder(ctx context.Context, r *recorder.Recorder) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p.failed("", r.Close(ctx))
+}
+
+// cable is a recorder's network. Nothing is sent while it is locked.
+type cable struct{ sync.RWMutex }
+
+func (c *cable) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return cableConn{conn, c}, nil
+}
+
+type cableConn struct {
+	net.Conn
+	cable *cable
+}
+
+func (c cableConn) Write(b []byte) (int, error) {
+	c.cable.RLock()
+	defer c.cable.RUnlock()
+	return c.Conn.Write(b)
+}
