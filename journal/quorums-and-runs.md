@@ -41,6 +41,19 @@ The recorder picks the epoch, though. If the coordinator did, one that woke from
 
 The price is that a restart's first guess is often too low, and takes a second round. One `record` of 100,000 logs took 4.4 s when they were new and 12.5 s to continue them. A server has 750.
 
+## What a reader pays
+
+`SPLITPOINT_CLUSTER=... go test ./internal/client -bench Cold` makes a new client for each sample, so the head includes three TLS handshakes, which are most of it. The read is of every replica's newest 1,024 records.
+
+| p50 / p99 in ms, at a load average of 66 | Head | Mark | Read |
+| --- | --- | --- | --- |
+| Idle cluster, a small room | 6 / 20 | 0.7 / 6 | 0.9 / 6 |
+| 100,000 records/s in 20,000 rooms, sweepers on | 13 / 50 | 3 / 21 | 3 / 35 |
+| The same with a node paused | 16 / 76 | 4 / 62 | 3 / 35 |
+
+A sweeper's visit is about 16 messages: a head, a mark and a put to each home, and three or four each of checkpoints and reads. At 950 visits a second the read handlers took 0.17 of a core on each node, before the transport's share, in a flat profile.
+Asking two homes and hedging to the third would save two of the 16, and put a timer in the way of every query with a paused node. I left it.
+
 ## The codec
 
 Messages are CBOR, from a library. A head of four logs with two runs each takes 18 µs to encode and decode (`go test ./internal/protocol -bench Head`), beside the 55 to 85 µs that any message costs a node.

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+)
+
+// lack is what one holding has and another doesn't.
+type lack struct {
+	claims   []protocol.LogClaim
+	parts    []protocol.Part
+	expiries []protocol.Part // what has expired there, and never came here
+}
+
+// lacking says what repair would copy from there to here.
+func lacking(room string, here, there protocol.Holding) (l lack) {
+	for _, log := range there.Logs {
+		id := protocol.LogID{Room: room, Replica: log.Replica}
+		for i := range log.Runs {
+			theirs := &log.Runs[i]
+			epoch := theirs.Claim.Epoch
+			mine := findRun(here, log.Replica, epoch)
+			if !mine.Claim.Includes(theirs.Claim) {
+				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
+			}
+			held := lineage.Readable(mine)
+			// A peer's clock may be wrong, so its word never expires records that are here.
+			if theirs.Expired > mine.Expired && (len(held) == 0 || held[0].From > theirs.Expired) {
+				for _, later := range log.Runs[i+1:] { // readers need a checkpoint where each one begins
+					if base := later.Claim.Base; base.Epoch == epoch && base.Pos > mine.Expired && base.Pos < theirs.Expired {
+						l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: base.Pos})
+					}
+				}
+				l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: theirs.Expired})
+			}
+			l.parts = append(l.parts, lineage.Readable(theirs).Without(held).Without(lineage.Between(0, mine.Expired)).Parts(id, epoch)...)
+		}
+	}
+	return l
+}
