@@ -48,6 +48,7 @@ func main() {
 	flag.IntVar(&r.inFlight, "in-flight", 1200, "packs that may await an answer")
 	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
 	flag.BoolVar(&r.restart, "restart", false, "only open the store")
+	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
 	profile := flag.String("profile", "", "write a CPU profile to `file`")
 	flag.Parse()
 
@@ -58,9 +59,13 @@ func main() {
 			err = pprof.StartCPUProfile(file)
 		}
 	}
-	if err == nil && r.dir == "" {
+	switch {
+	case err != nil:
+	case *codecs:
+		err = compareCodecs(*corpus)
+	case r.dir == "":
 		err = t.generate(*corpus)
-	} else if err == nil {
+	default:
 		err = r.measure(*corpus)
 	}
 	pprof.StopCPUProfile()
