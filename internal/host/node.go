@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -52,6 +53,10 @@ func RunNode(ctx context.Context, options NodeOptions) (err error) {
 	voter, err := openVoter(options.Dir, view)
 	if err != nil {
 		return err
+	}
+	// A node's heap is mostly records, with few pointers, so collecting it sooner costs little.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(60)
 	}
 	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
 	if err != nil {

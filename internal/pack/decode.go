@@ -12,7 +12,7 @@ import (
 )
 
 // Decoder opens packs. The zero value is ready. What it returns, names and
-// cuts included, is valid only until its next use.
+// cuts included, is valid only until its next use, and may alias the pack.
 type Decoder struct {
 	body     []byte
 	runs     []Run
@@ -54,11 +54,11 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	if in.Failed() || count > MaxRecords {
 		return nil, ErrMalformed
 	}
-	body, err := squeeze.Expand(d.body, in.Rest(), MaxBytes)
+	body, err := d.expand(in.Rest())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	d.body, d.contents, d.times, d.chains = body, d.contents[:0], d.times[:0], d.chains[:0]
+	d.contents, d.times, d.chains = d.contents[:0], d.times[:0], d.chains[:0]
 	d.runs = slices.Grow(d.runs[:0], count)[:count]
 	contents := field.NewReader(body)
 	heads := field.NewReader(contents.Bytes())
@@ -73,6 +73,14 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 		return nil, ErrMalformed
 	}
 	return d.runs, nil
+}
+
+func (d *Decoder) expand(body []byte) (_ []byte, err error) {
+	if len(body) > 0 && len(body) <= MaxBytes && body[0] == plain {
+		return body[1:], nil
+	}
+	d.body, err = squeeze.Expand(d.body, body, MaxBytes)
+	return d.body, err
 }
 
 func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) bool {

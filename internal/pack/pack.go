@@ -10,7 +10,7 @@
 //	seal      16 bytes: the XOR of every run's closing chain hash
 //	runs      varint
 //	prev      16 bytes a run, outside the compressor, which could only lose on them
-//	body      one zstd frame, holding:
+//	body      one zstd frame, or a zero byte and then as it is:
 //	  size      varint, of heads
 //	  heads     for each run: room, replica, epoch, first, gap, records, checkpoints,
 //	            then each record's size and its stamp's distance from the one
@@ -31,6 +31,7 @@ import (
 
 const (
 	version = 1
+	plain   = 0 // no zstd frame starts with it
 
 	// MaxBytes bounds a pack, compressed or not. It leaves room for the largest
 	// record and a checkpoint as large. Senders do well to stop at a few megabytes.
@@ -161,11 +162,18 @@ func (b *Builder) Records() int { return b.records }
 func (b *Builder) Size() int { return len(b.prevs) + len(b.heads) + len(b.contents) }
 
 // Finish appends the pack to dst, and empties the builder.
-func (b *Builder) Finish(dst []byte) []byte {
+func (b *Builder) Finish(dst []byte) []byte { return b.finish(dst, squeeze.Append) }
+
+// FinishPlain is Finish without compression, for a pack that stays in the process.
+func (b *Builder) FinishPlain(dst []byte) []byte {
+	return b.finish(dst, func(dst, body []byte) []byte { return append(append(dst, plain), body...) })
+}
+
+func (b *Builder) finish(dst []byte, appendBody func(dst, body []byte) []byte) []byte {
 	dst = append(append(dst, version), b.seal[:]...)
 	dst = append(binary.AppendUvarint(dst, uint64(b.Runs())), b.prevs...)
 	b.body = append(field.Text(b.body[:0], b.heads), b.contents...)
-	dst = squeeze.Append(dst, b.body)
+	dst = appendBody(dst, b.body)
 	*b = Builder{prevs: b.prevs[:0], heads: b.heads[:0], contents: b.contents[:0], body: b.body}
 	return dst
 }

@@ -18,11 +18,11 @@ var logs = []*packtest.Log{packtest.NewLog("r", "a", 1, 5000), packtest.NewLog("
 func TestRoundTrip(t *testing.T) {
 	var builder pack.Builder
 	var decoder pack.Decoder
-	for _, from := range []history.Pos{1, 4999, 450} {
+	for from, finish := range map[history.Pos]func([]byte) []byte{1: builder.Finish, 4999: builder.Finish, 450: builder.FinishPlain} {
 		sent := []pack.Run{logs[0].Run(7, from, 5000), logs[1].Run(1<<63, 2, 2)}
 		builder.Add(&sent[0])
 		builder.Add(&sent[1])
-		runs, err := decoder.Decode(builder.Finish(nil))
+		runs, err := decoder.Decode(finish(nil))
 		if err != nil || len(runs) != len(sent) {
 			t.Fatal(len(runs), err)
 		}

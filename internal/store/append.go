@@ -162,6 +162,9 @@ func (s *Store) draft(r *room, replica string, part *pack.Run, pin uint64) {
 	}
 	if d == nil {
 		d = &draft{room: r, low: window, high: window, pin: pin}
+		if len(part.Contents) >= smallDraft/8 { // a hot room's drafts are all alike, and growing them holds up its other writers
+			d.data, d.models = make([]byte, 0, r.lastDraft.bytes*9/8), make([]uint64, r.lastDraft.models)
+		}
 		r.drafts = append(r.drafts, d)
 		s.backlog.enlist(d)
 	} else if pin < d.pin {

@@ -38,7 +38,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory * 3 / 4, horizon: options.Memory * 5 / 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory / 2, horizon: options.Memory * 5 / 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -108,6 +108,7 @@ func (b *backlog) seal(d *draft) {
 	if d.sealed {
 		return
 	}
+	d.room.lastDraft.bytes, d.room.lastDraft.models = len(d.data), len(d.models)
 	d.sealed, d.models = true, nil
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -148,8 +147,7 @@ func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
 	defer r.mu.Unlock()
 	last, run := floors[len(floors)-1], r.run(id.Replica, id.Epoch)
 	var spent [][]byte
-	// The floor that is replaced stays if a later run may begin from it.
-	if i, _ := r.find(id.Replica, id.Epoch); last.Pos > run.filed.Expired && (i+1 == len(r.runs) || r.runs[i+1].replica != id.Replica) {
+	if last.Pos > run.filed.Expired && !r.beginsAfter(id, run.filed.Expired) {
 		spent = append(spent, appendPos(runPrefix(floorKeys, id), run.filed.Expired))
 	}
 	err = s.index.entries(id, 0, walk{}, func(e entry) bool {
@@ -174,6 +172,13 @@ func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
 	})
 }
 
+// beginsAfter reports whether a later run of the log begins after a position.
+func (r *room) beginsAfter(id RunID, pos history.Pos) bool {
+	return slices.ContainsFunc(r.runs, func(later run) bool {
+		return later.replica == id.Replica && later.epoch > id.Epoch && len(later.held.Extents) > 0 && later.held.Extents[0].after() == pos
+	})
+}
+
 // floor returns a run's last floor at or before pos, or the zero Checkpoint.
 func (x index) floor(id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
 	walkErr := x.walk(walk{prefix: runPrefix(floorKeys, id), start: appendPos(nil, pos+1), backward: true}, func(_, value []byte) bool {
@@ -181,61 +186,4 @@ func (x index) floor(id RunID, pos history.Pos) (floor history.Checkpoint, err e
 		return false
 	})
 	return floor, errors.Join(err, walkErr)
-}
-
-// floorFinder works out checkpoints where the recorder wrote none. Without
-// them a quiet log, which has one in a thousand records, would never expire.
-type floorFinder struct {
-	store   *Store
-	held    Room
-	decoded map[string][]history.Span // by the blocks' bytes: replicas share them
-}
-
-// at returns the checkpoint after a run's record, unless a hole is in the way.
-func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bool, err error) {
-	start, _, err := w.store.lastCheckpoint(id, pos)
-	if err != nil || start.Pos == pos {
-		return start, err == nil, err
-	}
-	if start.Pos == 0 {
-		if start, ok, err = w.base(id); !ok {
-			return start, false, err
-		}
-	}
-	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, start.Pos + 1, pos}}, math.MaxInt)
-	if err != nil {
-		return start, false, err
-	}
-	var spans []history.Span
-	for _, b := range blocks {
-		if _, known := w.decoded[string(b.Data)]; !known {
-			if w.decoded[string(b.Data)], err = block.Decode(b.Data); err != nil {
-				return start, false, err
-			}
-		}
-		spans = append(spans, w.decoded[string(b.Data)]...)
-	}
-	spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != id.Replica || s.Epoch != id.Epoch })
-	return CheckpointAt(start, spans, pos)
-}
-
-// base returns the checkpoint that a run begins from.
-func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
-	extents := w.held.run(id).Extents
-	if len(extents) == 0 {
-		return history.Checkpoint{}, false, nil
-	}
-	first := &extents[0]
-	if first.after() == 0 {
-		return history.Checkpoint{}, true, nil
-	}
-	for _, earlier := range slices.Backward(w.held.runs(id.Replica)) {
-		if earlier.Epoch < id.Epoch && (earlier.extentAt(first.after()) != nil || earlier.Expired >= first.after()) {
-			base, ok, err := w.at(RunID{id.Room, id.Replica, earlier.Epoch}, first.after())
-			if err != nil || (ok && base.Chain == first.Prev) {
-				return base, ok, err
-			}
-		}
-	}
-	return history.Checkpoint{}, false, nil
 }

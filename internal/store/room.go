@@ -49,6 +49,8 @@ type room struct {
 	used   bool // since the last eviction
 	gone   bool // evicted or dropped: whoever waited for the lock must look again
 	name   string
+
+	lastDraft struct{ bytes, models int }
 }
 
 type run struct {

@@ -18,7 +18,8 @@ const (
 	laneBits   = 9
 	chunkBits  = 15
 	chunkBytes = 1 << chunkBits
-	// A larger run repays a visit to its room.
+	// A larger run repays a visit to its room. If the
+// chunks are its own it reads ahead, so that the cache misses overlap.
 	stagedRunBytes = 4 << 10
 	noPin          = math.MaxUint64
 )
@@ -155,7 +156,7 @@ func (s *Store) settle(room string) error {
 	})
 	chunks, pin := l.chunks, l.pin
 	st.mu.Unlock()
-	return s.move(m, chunks, pin)
+	return s.move(m, chunks, pin, false)
 }
 
 // drain empties the next lane in turn. With onlyIfFull it reports false, and
@@ -200,7 +201,7 @@ func (s *Store) drainLane(i int) error {
 	m.keys, *l = l.keys, lane{keys: m.keys[:0], pin: noPin, moving: pin}
 	st.inUse -= len(chunks)
 	st.mu.Unlock()
-	if err := s.move(m, chunks, pin); err != nil {
+	if err := s.move(m, chunks, pin, true); err != nil {
 		return err
 	}
 	st.mu.Lock()
@@ -218,8 +219,9 @@ type mover struct {
 
 var movers = sync.Pool{New: func() any { return new(mover) }}
 
-// move joins each log's staged runs into one, and hands that to its room.
-func (s *Store) move(m *mover, chunks [][]byte, pin uint64) (err error) {
+// move joins each log's staged runs into one, and hands that to its room. If the
+// chunks are its own it reads ahead, so that the cache misses overlap.
+func (s *Store) move(m *mover, chunks [][]byte, pin uint64, own bool) (err error) {
 	const lookAhead = 32
 	at := func(key uint64) []byte { return chunks[uint32(key)>>chunkBits][key%chunkBytes:] }
 	slices.Sort(m.keys)
@@ -241,7 +243,7 @@ func (s *Store) move(m *mover, chunks [][]byte, pin uint64) (err error) {
 		joined.Contents, joined.Times, joined.Chains = joined.Contents[:0], joined.Times[:0], joined.Chains[:0]
 	}
 	for i, key := range m.keys {
-		if i%lookAhead == 0 {
+		if own && i%lookAhead == 0 {
 			for _, key := range m.keys[i:min(i+lookAhead, len(m.keys))] {
 				for b, line := at(key), 0; line < min(len(b), 320); line += 64 {
 					m.touched += b[line]

@@ -34,7 +34,7 @@ type Options struct {
 	FS        disk.FS          // default disk.OS()
 	Now       func() time.Time // the wall clock, which only retention reads
 	Retention time.Duration    // by time of arrival; default seven days
-	Memory    int64            // the most that records not yet in blocks may take; default 1 GB
+	Memory    int64            // for records not yet in blocks, and for caches; default 1 GB
 	Logger    *slog.Logger
 	// MergeClaims joins two values of one run's claim. It must be commutative and
 	// idempotent, and change neither argument. Old is nil for the first.
