@@ -74,7 +74,7 @@ func (q question) judgeRows() (kind, why string) {
 	}
 	why = fmt.Sprintf("exit %d after position %d, with %d acknowledged: %s", q.Exit, next-1, saved, q.Stderr)
 	switch {
-	case q.Exit == 3 && !namesHole && q.outage:
+	case q.Exit == 3 && !namesHole && (q.outage || saved == 0):
 		return "", ""
 	case q.Exit == 3 && !namesHole:
 		return needless, why
