@@ -18,6 +18,7 @@ import (
 	"example.com/splitpoint/internal/clusterdir"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/node"
+	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/internal/wire"
 )
@@ -31,7 +32,18 @@ type NodeOptions struct {
 var errRemoved = errors.New("this node has been removed or replaced")
 
 // RunNode runs the node in Dir, until ctx ends or the node is removed from the cluster.
-func RunNode(ctx context.Context, options NodeOptions) (err error) {
+func RunNode(ctx context.Context, options NodeOptions) error {
+	options.OnReady = sync.OnceFunc(options.OnReady)
+	for {
+		// A store that finds its index damaged builds another as it is opened.
+		if err := runNode(ctx, options); !errors.Is(err, store.ErrIndex) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(time.Second) // should it happen again and again
+	}
+}
+
+func runNode(ctx context.Context, options NodeOptions) (err error) {
 	// Checked before the claim, which would leave files in any folder named by mistake.
 	if _, err := os.Stat(filepath.Join(options.Dir, clusterdir.NodeFile)); err != nil {
 		return fmt.Errorf("%s is no node's folder: %w", options.Dir, err)
@@ -63,7 +75,9 @@ func RunNode(ctx context.Context, options NodeOptions) (err error) {
 		return err
 	}
 	defer func() {
-		err = errors.Join(err, n.Close())
+		if err = errors.Join(err, n.Close()); errors.Is(n.Store().Err(), store.ErrIndex) {
+			err = errors.Join(err, store.ErrIndex)
+		}
 		options.Log.Info("stopped")
 	}()
 
@@ -103,7 +117,7 @@ type runningNode struct {
 
 // watch tells of readiness and of new maps, and returns once the node should stop.
 func (r *runningNode) watch(ctx context.Context, options Options) {
-	for ready := r.node.Ready(); ; {
+	for ready, failed := r.node.Ready(), r.node.Store().Failed(); ; {
 		_, replaced := r.view.Watch()
 		if _, err := findSelf(r.view); err != nil {
 			options.Log.Warn("stopping", "reason", err)
@@ -113,6 +127,10 @@ func (r *runningNode) watch(ctx context.Context, options Options) {
 		case <-ready:
 			ready = nil
 			options.OnReady()
+		case <-failed:
+			if failed = nil; errors.Is(r.node.Store().Err(), store.ErrIndex) {
+				return
+			}
 		case <-replaced:
 			options.Log.Info("has a new map", "map", r.view.Map().Version)
 		case <-ctx.Done():

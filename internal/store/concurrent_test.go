@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,7 +61,7 @@ func (s *sender) run(t *testing.T, to *Store, random *rand.Rand) {
 
 func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 	senders := []*sender{newSender("a", 30, 400), newSender("b", 30, 400), newSender("c", 30, 400)}
-	synctest.Test(t, func(t *testing.T) {
+	bubble(t, func(t *testing.T) {
 		fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(9, 9))
 		s := openOn(t, fs)
 		var sending sync.WaitGroup

@@ -86,9 +86,9 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
 		}
 		// A later run may branch off before this one's end, and then starts from there.
 		cuts := []history.Pos{end}
-		for _, later := range held.runs(id.Replica) {
-			if later.Epoch > id.Epoch && len(later.Extents) > 0 && h.extentAt(later.Extents[0].after()) != nil {
-				cuts = append(cuts, min(later.Extents[0].after(), end))
+		for _, base := range s.bases(held, id) {
+			if base < end && h.extentAt(base) != nil {
+				cuts = append(cuts, base)
 			}
 		}
 		slices.Sort(cuts)
@@ -147,7 +147,7 @@ func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
 	defer r.mu.Unlock()
 	last, run := floors[len(floors)-1], r.run(id.Replica, id.Epoch)
 	var spent [][]byte
-	if last.Pos > run.filed.Expired && !r.beginsAfter(id, run.filed.Expired) {
+	if last.Pos > run.filed.Expired && !slices.Contains(s.bases(summarize(r.runs), id), run.filed.Expired) {
 		spent = append(spent, appendPos(runPrefix(floorKeys, id), run.filed.Expired))
 	}
 	err = s.index.entries(id, 0, walk{}, func(e entry) bool {
@@ -172,11 +172,20 @@ func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
 	})
 }
 
-// beginsAfter reports whether a later run of the log begins after a position.
-func (r *room) beginsAfter(id RunID, pos history.Pos) bool {
-	return slices.ContainsFunc(r.runs, func(later run) bool {
-		return later.replica == id.Replica && later.epoch > id.Epoch && len(later.held.Extents) > 0 && later.held.Extents[0].after() == pos
-	})
+// bases returns the positions of a run after which later runs may begin, by
+// their claims or by their records.
+func (s *Store) bases(held Room, id RunID) (bases []history.Pos) {
+	for _, later := range held.runs(id.Replica) {
+		if later.Epoch > id.Epoch && len(later.Extents) > 0 {
+			bases = append(bases, later.Extents[0].after())
+		}
+		if later.Claim != nil && s.options.ClaimBase != nil {
+			if epoch, pos := s.options.ClaimBase(later.Claim); epoch == id.Epoch {
+				bases = append(bases, pos)
+			}
+		}
+	}
+	return bases
 }
 
 // floor returns a run's last floor at or before pos, or the zero Checkpoint.

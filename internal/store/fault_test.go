@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,7 +67,7 @@ func (w *workload) promised() func(*testing.T, *Store) {
 
 func TestPowerLossAtAnyWrite(t *testing.T) {
 	for seed := range uint64(4) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble(t, func(t *testing.T) {
 			w, memory := &workload{logs: workloadLogs}, vfs.NewCrashableMem()
 			type crash struct {
 				fs    disk.FS
@@ -100,7 +99,7 @@ func TestPowerLossAtAnyWrite(t *testing.T) {
 
 func TestFailingDiskAcknowledgesNothing(t *testing.T) {
 	for seed := range uint64(40) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble(t, func(t *testing.T) {
 			w, memory, random := &workload{logs: workloadLogs}, vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
 			var countdown atomic.Int64
 			countdown.Store(1 << 40)
@@ -124,7 +123,7 @@ func TestFailingDiskAcknowledgesNothing(t *testing.T) {
 }
 
 func TestFullDiskRefusesUntilSpaceIsFreed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble(t, func(t *testing.T) {
 		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 10)
 		fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1000, TotalBytes: 1 << 30})
 		s := openOn(t, fs)

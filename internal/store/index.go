@@ -33,8 +33,6 @@ const (
 	indexVersion = 1
 )
 
-var errIndex = errors.New("the index is damaged")
-
 // index is a Pebble database without a log of its own. What it loses in a
 // crash is replayed from the store's.
 type index struct{ db *pebble.DB }
@@ -58,7 +56,7 @@ func (s *Store) openIndex() error {
 	db, err := pebble.Open(s.path(indexDir), options)
 	s.index = index{db}
 	if pebble.IsCorruptionError(err) || (err != nil && lostTable(err.Error())) {
-		return fmt.Errorf("%w: %w", errIndex, err)
+		return fmt.Errorf("%w: %w", ErrIndex, err)
 	}
 	return err
 }

@@ -39,9 +39,9 @@ func open(options Options) (_ *Store, err error) {
 	}
 	defer func() {
 		if err = errors.Join(err, s.Err()); err != nil {
-			if pebble.IsCorruptionError(err) || errors.Is(err, errIndex) {
+			if pebble.IsCorruptionError(err) || errors.Is(err, ErrIndex) {
 				s.condemnIndex(err)
-				err = errors.Join(err, errIndex)
+				err = errors.Join(err, ErrIndex)
 			}
 			_ = s.release() // the first error says more
 		}
@@ -69,7 +69,7 @@ func open(options Options) (_ *Store, err error) {
 
 // condemnIndex fails the store, and has its next start build the index again from the blocks.
 func (s *Store) condemnIndex(cause error) {
-	_ = s.fail(fmt.Errorf("%w: %w", errIndex, cause))
+	_ = s.fail(fmt.Errorf("%w: %w", ErrIndex, cause))
 	if file, err := disk.Create(s.options.FS, s.path(condemnedFile)); err == nil {
 		_ = file.Close() // if it can't be made, the damage will be found again
 	}

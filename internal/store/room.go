@@ -247,7 +247,7 @@ func readRuns(encoded []byte) (runs []run, err error) {
 	for in := field.NewReader(encoded); !in.Done(); {
 		r := run{replica: in.Text(), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
 		if in.Failed() {
-			return nil, fmt.Errorf("a room's entry: %w", errIndex)
+			return nil, fmt.Errorf("a room's entry: %w", ErrIndex)
 		}
 		r.held = r.filed.clone()
 		runs = append(runs, r)

@@ -102,7 +102,7 @@ func (s *Store) checkpointIn(id RunID, e entry, pos history.Pos) (history.Checkp
 			}
 		}
 	}
-	return history.Checkpoint{}, errIndex
+	return history.Checkpoint{}, ErrIndex
 }
 
 // SeekTime returns the run's first soundly held position in from..to whose

@@ -19,7 +19,7 @@ const (
 	chunkBits  = 15
 	chunkBytes = 1 << chunkBits
 	// A larger run repays a visit to its room. If the
-// chunks are its own it reads ahead, so that the cache misses overlap.
+	// chunks are its own it reads ahead, so that the cache misses overlap.
 	stagedRunBytes = 4 << 10
 	noPin          = math.MaxUint64
 )

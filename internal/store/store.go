@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/store/wal"
 )
@@ -39,6 +40,9 @@ type Options struct {
 	// MergeClaims joins two values of one run's claim. It must be commutative and
 	// idempotent, and change neither argument. Old is nil for the first.
 	MergeClaims func(old, update []byte) []byte
+	// ClaimBase says after which record of which run a claim's own run begins.
+	// Retention keeps a checkpoint there.
+	ClaimBase func(claim []byte) (epoch uint64, pos history.Pos)
 }
 
 // Errors of a store.
@@ -47,7 +51,9 @@ var (
 	ErrConflict = errors.New("the records contradict those held")
 	ErrFull     = errors.New("the disk is full")
 	ErrFailed   = errors.New("the store takes no more writes")
-	ErrClosed   = errors.New("the store is closed")
+	// ErrIndex is a failure that opening the store again mends: it builds a new index from the blocks.
+	ErrIndex  = errors.New("the index is damaged")
+	ErrClosed = errors.New("the store is closed")
 )
 
 const (
@@ -107,7 +113,7 @@ func Open(options Options) (*Store, error) {
 		options.MergeClaims = func(_, update []byte) []byte { return update }
 	}
 	s, err := open(options)
-	if errors.Is(err, errIndex) { // it is condemned by now, and so will be rebuilt
+	if errors.Is(err, ErrIndex) { // it is condemned by now, and so will be rebuilt
 		s, err = open(options)
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -39,10 +40,27 @@ func equal(t *testing.T, what string, got, want any) {
 	}
 }
 
+// claimBase takes a claim of two bytes for an epoch and a position.
+func claimBase(claim []byte) (uint64, history.Pos) {
+	if len(claim) != 2 {
+		return 0, 0
+	}
+	return uint64(claim[0]), history.Pos(claim[1])
+}
+
 func openOn(t *testing.T, fs disk.FS) *Store {
-	s := must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour}))
+	s := must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, ClaimBase: claimBase}))
 	t.Cleanup(func() { _ = s.Close() })
 	return s
+}
+
+// bubble runs a test on a fake clock. Pebble pools a channel, which must not cross a
+// bubble's edge in either direction, and two collections empty every pool.
+func bubble(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
 }
 
 func put(t *testing.T, s *Store, runs ...pack.Run) {
@@ -104,7 +122,7 @@ func wantWhole(t *testing.T, s *Store, l *packtest.Log, epoch uint64) {
 }
 
 func TestRunsInAnyOrderReadBackWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble(t, func(t *testing.T) {
 		s, random := openOn(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
 		logs := []*packtest.Log{packtest.NewLog("r", "a", 1, 7000), packtest.NewLog("r", "b", 1, 7000), packtest.NewLog("q", "a", 2, 90)}
 		var runs []pack.Run
@@ -247,7 +265,7 @@ func TestMarksRoomsAndFeed(t *testing.T) {
 }
 
 func TestIdleRoomsLeaveMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble(t, func(t *testing.T) {
 		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 20)
 		put(t, s, l.Run(1, 1, 10))
 		time.Sleep(3 * time.Minute)
@@ -258,7 +276,7 @@ func TestIdleRoomsLeaveMemory(t *testing.T) {
 }
 
 func TestRetentionCutsAtCheckpointsAndFreesSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble(t, func(t *testing.T) {
 		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 300)
 		put(t, s, l.Run(1, 1, 100))
 		time.Sleep(30 * time.Minute)
@@ -281,5 +299,19 @@ func TestRetentionCutsAtCheckpointsAndFreesSpace(t *testing.T) {
 		equal(t, "at last", []int{int(h.Expired), len(h.Extents), len(h.Damaged)}, []int{300, 0, 0})
 		equal(t, "last floor", must(s.Checkpoint(idOf(l, 2), 300)), l.After[300])
 		equal(t, "files", len(must(s.options.FS.List("data/blocks"))), 0)
+	})
+}
+
+func TestRetentionKeepsTheBaseOfARunWithNoRecords(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 100)
+		put(t, s, l.Run(1, 1, 90))
+		time.Sleep(10 * time.Minute)
+		put(t, s, l.Run(1, 91, 100))
+		check(s.Claim([]Claim{{idOf(l, 2), []byte{1, 90}}, {idOf(l, 3), []byte{1, 95}}}))
+		time.Sleep(70 * time.Minute)
+		for _, pos := range []history.Pos{90, 95, 100} {
+			equal(t, "floor", must(s.Checkpoint(idOf(l, 1), pos)), l.After[pos])
+		}
 	})
 }

@@ -108,7 +108,11 @@ func (s *Shipment) pack(places []place) []byte {
 		for _, p := range places {
 			builder.Add(&s.runs[p.run])
 		}
-		s.packs[string(key)] = builder.Finish(make([]byte, 0, builder.Size()/3))
+		if _, inProcess := s.link.to.(singleNode); inProcess {
+			s.packs[string(key)] = builder.FinishPlain(nil)
+		} else {
+			s.packs[string(key)] = builder.Finish(make([]byte, 0, builder.Size()/3))
+		}
 		builders.Put(builder)
 	}
 	return s.packs[string(key)]
