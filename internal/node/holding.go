@@ -28,6 +28,15 @@ func mergeClaims(old, update []byte) []byte {
 	return protocol.Encode(merged)
 }
 
+// claimBase is store.Options.ClaimBase.
+func claimBase(encoded []byte) (epoch uint64, pos history.Pos) {
+	var claim protocol.Claim
+	if protocol.Decode(encoded, &claim) != nil {
+		return 0, 0
+	}
+	return claim.Base.Epoch, claim.Base.Pos
+}
+
 func runID(log protocol.LogID, epoch uint64) store.RunID {
 	return store.RunID{Room: log.Room, Replica: log.Replica, Epoch: epoch}
 }

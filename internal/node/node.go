@@ -6,7 +6,8 @@
 //	wear.go            whether the disk is the one that the node last had
 //	standing.go        for which partitions the node may vote
 //	repair.go, copy.go finding and fetching what peers have
-//	upkeep.go          handing off strays, and scrubbing
+//	handoff.go         letting go of rooms that belong elsewhere
+//	upkeep.go          looking for those, and for damage
 package node
 
 import (
@@ -73,7 +74,7 @@ func Open(options Options) (*Node, error) {
 	var err error
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
-		Retention: n.view.Map().Retention, MergeClaims: mergeClaims,
+		Retention: n.view.Map().Retention, MergeClaims: mergeClaims, ClaimBase: claimBase,
 	})
 	if err != nil {
 		return nil, err

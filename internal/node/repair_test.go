@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -163,23 +162,22 @@ func TestRotIsMendedOrNamed(t *testing.T) {
 
 func TestExpiredIsNotLost(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 40, "x")
+		r.leaveUnacknowledgedTail("r", 40, 45)
+		r.record("r", 40, 40, "x")
+		r.heal()
+		r.awaitWhole()
 		time.Sleep(retention * 3 / 2)
 		r.record("r", 41, 50, "y")
-		before := r.describe(r.reader, "r")
-		if !strings.HasPrefix(before, "expired1-") || !strings.HasSuffix(before, " y41-50 closed") {
-			r.Fatalf("the room is %q", before)
-		}
+		r.expect("r", "expired1-40 y41-50 closed")
 		for _, name := range r.names() {
 			r.kill(name)
 			r.hosts[name].fs = vfs.NewCrashableMem()
 			r.start(name)
 			r.awaitReady(name)
 		}
-		r.expect("r", before)
-		expired := must(r.reader.Head(r.soon(), "r")).Logs[0].Expired
-		if at := must(r.reader.Checkpoint(r.soon(), "r", "a", expired)); at.Pos != expired {
-			r.Errorf("the checkpoint at %d is %+v", expired, at)
+		r.expect("r", "expired1-40 y41-50 closed")
+		if at := must(r.reader.Checkpoint(r.soon(), "r", "a", 40)); at.Pos != 40 {
+			r.Errorf("the checkpoint where retention begins is %+v", at)
 		}
 	})
 }
