@@ -26,6 +26,12 @@ comes from large runs (up to 6 MiB), and from overlapping the rest:
 Raw events pay for canonical JSON in the first stage. `AppendRecord` skips that for records that are
 canonical already, which is what `record` and the load generators have.
 
+On three real nodes on the same machine, at a load average of 70 to 120, one hot log saved only 270,000
+to 640,000 records a second, and a quiet log beside it waited 60 ms at the median and 160 ms at worst. We had
+no quiet machine to tell how much of that is the load. The likely limit is that a run's transfer, its check on
+the node and its fsync don't overlap with the next run's. To lift it, nodes would have to refuse a run whose
+predecessor they lack, so that several could be on the wire.
+
 Packs are made for each node, not for each set of homes. With 50 nodes nearly every room has a
 set of its own, which would mean three calls for each log; this way a round makes at most one call a node.
 Nodes that get the same runs share one compressed pack, so three nodes cost one compression.
@@ -66,3 +72,17 @@ a rejected resend changes nothing, so a run that added nothing to a closed log c
 For the same reason a Go log that numbers its own records leaves a gap of one position after a run that
 didn't close, unless it begins with `Restore`. Going straight on would hide a lost tail, and the lost
 events would come back as a false `skipped`.
+
+## `record` on one core
+
+A million lines of 277 bytes under `taskset`, on a core whose sibling thread was busy:
+
+| To | Lines a second |
+| --- | --- |
+| A cluster, at a load average of 24 | 270,000-350,000 |
+| A cluster, at 70 to 120 | 160,000-280,000 |
+| A folder, at 35 to 120 | 115,000-200,000 |
+
+A folder misses the target of 300,000, since the same core also does a node's work. Of its time 30% is
+parsing, 24% encoding blocks, and 18% compressing a pack that is expanded again at once. A pack that may be
+left uncompressed would save that last part.
