@@ -111,7 +111,7 @@ func (in *inquiry) seekLead() (finish func(abandon bool)) {
 func (in *inquiry) confirmAgreement() error {
 	for _, t := range in.threads {
 		swept := t.upTo > 0
-		if !t.last() || t.empty || t.from.Adrift || t.start != nil || t.logs[0] != in.extent.logs[0] || len(t.fresh) > 0 || swept && len(t.saved.Pages) > 0 {
+		if !t.last() || t.empty || t.recalledTo > 0 || t.from.Adrift || t.start != nil || t.logs[0] != in.extent.logs[0] || len(t.fresh) > 0 || swept && len(t.saved.Pages) > 0 {
 			continue
 		}
 		near := &t.from

@@ -47,7 +47,7 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
 	}
 	c, err := in.prove(logs, l.Finding)
-	if errors.Is(err, errUnproved) && l.Clock < l.thread.upTo {
+	if errors.Is(err, errUnproved) && l.Clock < l.thread.swept() {
 		return nil, fmt.Errorf("%w: %w", marks.ErrUnusable, err)
 	} else if errors.Is(err, errUnproved) {
 		return nil, fmt.Errorf("event %q: the reducer isn't deterministic: %w", l.ID, err)

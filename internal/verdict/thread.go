@@ -28,19 +28,22 @@ type thread struct {
 	turns [2]int // each life's place among its log's
 	saved *marks.Stretch
 
-	from      examine.Place
-	upTo      examine.Clock  // the sweeper's findings count if they are from before this
-	rangeFrom examine.Clock  // windows before this lie wholly before the range
-	outside   [2]history.Pos // where each side first leaves the events before the range
-	sinceEnds [2]history.Pos // and where it has had the last of them
-	failure   error          // of a read that a filter made
-	pages     map[int][]*examine.Finding
-	fresh     []*examine.Finding
-	ledger    *examine.Ledger
-	partial   bool
-	empty     bool
-	start     *history.Cut
-	alike     []history.ID
+	from       examine.Place
+	upTo       examine.Clock      // the sweeper's findings count if they are from before this
+	rangeFrom  examine.Clock      // windows before this lie wholly before the range
+	outside    [2]history.Pos     // where each side first leaves the events before the range
+	sinceEnds  [2]history.Pos     // and where it has had the last of them
+	failure    error              // of a read that a filter made
+	recalledTo examine.Clock      // see recall
+	unsure     []*examine.Finding // recalled, and perhaps healed
+	exact      bool               // recall won't do
+	pages      map[int][]*examine.Finding
+	fresh      []*examine.Finding
+	ledger     *examine.Ledger
+	partial    bool
+	empty      bool
+	start      *history.Cut
+	alike      []history.ID
 }
 
 // weave makes a thread for each pair of lives, and matches the book's stretches to them.
@@ -140,7 +143,7 @@ func (in *inquiry) workload() (events int64) {
 // prepare sets where the examination starts, and returns a ledger that knows
 // the damage there. It reports whether there is nothing left to examine.
 func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err error) {
-	ledger, t.pages, t.fresh, t.partial, t.upTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0
+	ledger, t.pages, t.fresh, t.partial, t.upTo, t.recalledTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0, 0
 	if t.saved != nil && t.saved.Empty {
 		t.empty = true
 		return ledger, true, nil
@@ -238,10 +241,19 @@ func (t *thread) resume() (done bool, err error) {
 	}
 	at, found, err := t.boundaryInside(t.Limit, t.Stop)
 	if found && err == nil && at.From[0] >= t.Lives[0].Base && at.From[1] >= t.Lives[1].Base {
-		t.from, err = t.PlaceAt(t.from, at)
-		t.upTo = at.Clock()
+		// The place is worked out meanwhile, since it is nearly always needed.
+		var place examine.Place
+		var group errgroup.Group
+		near := t.from
+		group.Go(func() (err error) {
+			place, err = t.PlaceAt(near, at)
+			return err
+		})
+		done, err = t.recall(at)
+		t.upTo, err = at.Clock(), cmp.Or(err, group.Wait())
+		t.from = place
 	}
-	return false, err
+	return done, err
 }
 
 // boundaryInside finds the sweeper's last boundary within two positions and a cut, if one is given.
@@ -276,10 +288,13 @@ func (t *thread) load(pages []int) error {
 		return err
 	}
 	for n, i := range pages {
-		t.pages[i] = slices.DeleteFunc(loaded[n], func(f *examine.Finding) bool { return f.Clock >= t.upTo })
+		t.pages[i] = slices.DeleteFunc(loaded[n], func(f *examine.Finding) bool { return f.Clock >= t.swept() })
+		if t.recalledTo > 0 {
+			t.pages[i] = t.recalled(t.pages[i])
+		}
 		for _, f := range t.pages[i] {
 			if t.upTo != examine.Never {
-				f.Rewind(t.upTo)
+				f.Rewind(t.swept())
 			}
 		}
 	}
@@ -310,7 +325,7 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 	consider(t.fresh)
 	var pages []int
 	for i := 0; t.upTo > 0 && i < len(t.saved.Pages); i++ {
-		if page := t.saved.Pages[i]; page.First < t.upTo && want.page(t, page) {
+		if page := t.saved.Pages[i]; page.First < t.swept() && want.page(t, page) {
 			pages = append(pages, i)
 		}
 	}
@@ -330,7 +345,7 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 		consider(t.pages[i])
 	}
 	found = slices.DeleteFunc(found, func(f *examine.Finding) bool { return f.Rank.Pos > through })
-	if t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
+	if t.needsReplay(found) || t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
 		return nil, errPartial
 	}
 	if t.ledger != nil && !t.partial && t.ledger.Doubtful() && slices.ContainsFunc(t.fresh, func(f *examine.Finding) bool {

@@ -1,0 +1,72 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+)
+
+// recallDistance is how many events it must take to construct the range's last
+// cut before the sweeper's findings are used instead.
+const recallDistance = 4096
+
+// recall tries to do without examining the end of a range that ends in the past.
+//
+// A cut from inside a partition is dear to construct: the other side applied
+// its events only afterwards, mixed with all its own. But the sweeper has been
+// through every one of them, so the splits in the range are those of its
+// findings that lie inside the cut. All that goes unseen is an order split that
+// healed before the replicas ever held the same events for its key.
+//
+// The last boundary inside the range is given. It reports whether it will do.
+func (t *thread) recall(from examine.Boundary) (bool, error) {
+	if t.exact || t.from.Adrift || t.from.Start != nil {
+		return false, nil
+	}
+	end, err := t.End()
+	if err != nil || !t.from.Progress[0].Cut.Filled().Contains(end) {
+		return false, err
+	}
+	applied, err := t.Lives[0].Last()
+	if err != nil {
+		return false, err
+	}
+	last, found, err := t.Lives[0].LastInside(end.Intersect(applied.Cut), from.From[0])
+	if !found || last+recallDistance > t.from.From[0] {
+		return false, err
+	}
+	later, _, err := t.in.book.BoundaryBefore(t.in.ctx, t.saved, [2]history.Pos{last + recallDistance, history.MaxPos})
+	if err != nil || last < from.From[0]+recallDistance && later.From[0] >= last {
+		return false, err
+	}
+	t.recalledTo = later.Clock() + 1
+	return true, nil
+}
+
+// swept is the first window that the sweeper's findings don't speak for.
+func (t *thread) swept() examine.Clock { return max(t.upTo, t.recalledTo) }
+
+// recalled keeps the findings that lie inside the range's last cut.
+func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
+	outside := func(id history.ID) bool { return id.Seq > 0 && !t.Limit.Has(t.Limit.Origins().Dot(id)) }
+	findings = slices.DeleteFunc(findings, func(f *examine.Finding) bool {
+		return f.Clock >= t.upTo && (outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side])
+	})
+	for _, f := range findings {
+		f.Rewind(t.recalledTo)
+		for i := range f.Damage {
+			// It healed so near the cut that only replay can say on which side.
+			if d := &f.Damage[i]; d.Until >= t.upTo && d.Until < t.recalledTo {
+				d.Until, t.unsure = examine.Never, append(t.unsure, f)
+			}
+		}
+	}
+	return findings
+}
+
+// needsReplay reports whether recall can't say if one of some findings has healed.
+func (t *thread) needsReplay(findings []*examine.Finding) bool {
+	t.exact = t.exact || slices.ContainsFunc(findings, func(f *examine.Finding) bool { return slices.Contains(t.unsure, f) })
+	return t.exact && t.recalledTo > 0
+}
