@@ -3,7 +3,7 @@
 // everything (lsm.go). The results are in journal/node-storage.md.
 //
 //	go run ./experiments/storage -corpus /dev/shm/peak                 # makes it
-//	GOMAXPROCS=4 go run ./experiments/storage -corpus /dev/shm/peak -dir D [-lsm]
+//	GOGC=60 GOMAXPROCS=4 go run ./experiments/storage -corpus /dev/shm/peak -dir D [-lsm]
 package main
 
 import (
@@ -114,8 +114,8 @@ func (r run) measure(path string) error {
 		return nil
 	}
 	err = e.Close()
-	fmt.Printf("closed: CPU %.0f ns a record in all, %.1f B a record at rest, of which index %.1f\n",
-		float64(cpu()-before)/count, float64(size(r.dir))/count, float64(size(filepath.Join(r.dir, "index")))/count)
+	fmt.Printf("closed: CPU %.0f ns a record in all, %.0f B a record written, %.1f at rest, of which index %.1f\n",
+		float64(cpu()-before)/count, float64(proc("io", "wchar"))/count, float64(size(r.dir))/count, float64(size(filepath.Join(r.dir, "index")))/count)
 	return err
 }
 
@@ -130,7 +130,7 @@ func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Dura
 			time.Sleep(time.Duration(float64(at)/r.speed) - time.Since(began))
 		}
 		if time.Since(looked) > 100*time.Millisecond {
-			memory, looked = max(memory, anonymousKB()), time.Now()
+			memory, looked = max(memory, proc("status", "RssAnon")), time.Now()
 		}
 		slots <- struct{}{}
 		senders.Go(func() {
@@ -165,10 +165,11 @@ func cpu() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func anonymousKB() (kb int) {
-	status, _ := os.ReadFile("/proc/self/status")
-	_, _ = fmt.Sscanf(string(regexp.MustCompile(`RssAnon:.*`).Find(status)), "RssAnon: %d", &kb)
-	return kb
+// proc reads one of the kernel's figures on this process.
+func proc(file, name string) (figure int) {
+	text, _ := os.ReadFile("/proc/self/" + file)
+	_, _ = fmt.Sscanf(string(regexp.MustCompile(name+":.*").Find(text)), name+": %d", &figure)
+	return figure
 }
 
 func size(path string) (bytes int64) {

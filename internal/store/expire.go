@@ -36,7 +36,7 @@ func (s *Store) expireOld() error {
 	}
 	ends := map[string]map[RunID]history.Pos{}
 	for _, f := range old {
-		err := s.shelf.scan(f.id, f.durable, func(_ location, data []byte) error {
+		err := s.shelf.scan(f.id, 0, f.durable, func(_ location, data []byte) error {
 			opened, err := block.Open(data)
 			if err != nil {
 				return err

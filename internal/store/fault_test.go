@@ -223,20 +223,31 @@ func TestDamagedLogIsNotATornTail(t *testing.T) {
 }
 
 func TestIndexIsBuiltAgain(t *testing.T) {
-	l := packtest.NewLog("r", "a", 1, 3000)
-	for name, harm := range map[string]func(disk.FS){
-		"deleted":        func(fs disk.FS) { check(fs.RemoveAll("data/index")) },
-		"deleted table":  func(fs disk.FS) { check(fs.Remove(first(fs, "data/index", ".sst"))) },
-		"rotten table":   func(fs disk.FS) { rewrite(fs, "data/index", ".sst", flip(0)) },
-		"shortened file": func(fs disk.FS) { rewrite(fs, "data/index", ".sst", func(b []byte) []byte { return b[:9] }) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			fs := vfs.NewMem()
-			s := openOn(t, fs)
-			put(t, s, l.Run(1, 1, 3000))
-			check(s.Close())
-			harm(fs)
-			wantWhole(t, openOn(t, fs), l, 1)
-		})
+	l, sound := packtest.NewLog("r", "a", 1, 3000), vfs.NewCrashableMem()
+	s := openOn(t, sound)
+	check(s.SetMeta("key", []byte("value")))
+	put(t, s, l.Run(1, 1, 3000))
+	check(s.Close())
+	for _, name := range append(must(sound.List("data/index")), "") {
+		for how, change := range map[string]func([]byte) []byte{"deleted": nil, "rotten": flip(0.3), "short": func(b []byte) []byte { return b[:len(b)/2] }} {
+			fs, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}), sound.PathJoin("data/index", name)
+			if change == nil {
+				check(fs.RemoveAll(path))
+			} else if info := must(fs.Stat(path)); !info.IsDir() && info.Size() > 0 {
+				rewrite(fs, "data/index", name, change)
+			}
+			t.Run(name+"/"+how, func(t *testing.T) {
+				s := openOn(t, fs)
+				_, metaErr := s.Meta("key")
+				_, scrubErr := s.Scrub(t.Context(), 0)
+				if err := errors.Join(metaErr, scrubErr, s.Err()); errors.Is(err, ErrIndex) {
+					_ = s.Close()
+					s = openOn(t, fs)
+				} else {
+					check(err)
+				}
+				wantWhole(t, s, l, 1)
+			})
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -55,16 +56,21 @@ func (s *Store) openIndex() error {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(s.path(indexDir), options)
 	s.index = index{db}
-	if pebble.IsCorruptionError(err) || (err != nil && lostTable(err.Error())) {
+	return classify(err)
+}
+
+// classify marks Pebble's errors that mean a rotten, missing or shortened
+// file. It reports some in words only.
+func classify(err error) error {
+	if err == nil {
+		return nil
+	}
+	says := func(words string) bool { return strings.Contains(err.Error(), words) }
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		says("object size mismatch") || says("unknown to the objstorage provider") {
 		return fmt.Errorf("%w: %w", ErrIndex, err)
 	}
 	return err
-}
-
-// lostTable recognizes a missing or shortened table, which Pebble reports in words only.
-func lostTable(message string) bool {
-	return slices.ContainsFunc([]string{"object size mismatch", "unknown to the objstorage provider"},
-		func(words string) bool { return strings.Contains(message, words) })
 }
 
 // patientFS keeps Pebble, which retries a failed flush at once and for ever,
@@ -115,7 +121,7 @@ func (x index) get(key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, classify(err)
 	}
 	defer closer.Close()
 	return bytes.Clone(value), nil
@@ -172,7 +178,7 @@ func (x index) walk(w walk, visit func(key, value []byte) bool) error {
 	}
 	for more := seek(slices.Concat(w.prefix, w.start)); more && visit(it.Key()[len(w.prefix):], it.Value()); more = step() {
 	}
-	return it.Close()
+	return classify(it.Close())
 }
 
 // list is a forward walk on a caller's behalf. It reads a page at a time, so

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/disk"
@@ -39,9 +38,8 @@ func open(options Options) (_ *Store, err error) {
 	}
 	defer func() {
 		if err = errors.Join(err, s.Err()); err != nil {
-			if pebble.IsCorruptionError(err) || errors.Is(err, ErrIndex) {
+			if errors.Is(err, ErrIndex) {
 				s.condemnIndex(err)
-				err = errors.Join(err, ErrIndex)
 			}
 			_ = s.release() // the first error says more
 		}
@@ -98,20 +96,28 @@ func (s *Store) checkVersion() error {
 	} else if version != nil {
 		return fmt.Errorf("its version is %v, where this program reads %d", version, indexVersion)
 	}
+	if err := s.adoptUnknown(); err != nil {
+		return err
+	}
+	if err := s.index.set([]byte(versionKey), []byte{indexVersion}); err != nil {
+		return err
+	}
+	return s.flushIndex()
+}
+
+// adoptUnknown files the blocks that lie past what the index knows of their files.
+func (s *Store) adoptUnknown() error {
 	for _, f := range s.shelf.list() {
 		size, err := s.shelf.syncFound(f.id)
 		if err == nil {
-			err = s.shelf.scan(f.id, size, s.adopt)
+			err = s.shelf.scan(f.id, f.durable, size, s.adopt)
 		}
 		if err != nil {
 			return err
 		}
 		s.evict()
 	}
-	if err := s.index.set([]byte(versionKey), []byte{indexVersion}); err != nil {
-		return err
-	}
-	return s.flushIndex()
+	return nil
 }
 
 // replay takes in the write-ahead log from where the index ends. Packs don't
@@ -144,10 +150,13 @@ func (s *Store) replay() error {
 		}
 		return fmt.Errorf("an entry is of unknown kind %d", kind)
 	})
-	if lost > 0 {
-		s.options.Logger.Error("acknowledged writes are damaged in the write-ahead log, and must come from other nodes", "commits", lost)
-		s.damagedBlocks.Add(int64(lost))
-	}
 	defer s.backlog.running.Store(true)
-	return errors.Join(err, packs.Wait())
+	if err = errors.Join(err, packs.Wait()); err != nil || lost == 0 {
+		return err
+	}
+	s.options.Logger.Error("acknowledged writes are missing from the write-ahead log, and must come from other nodes", "commits", lost)
+	s.damagedBlocks.Add(int64(lost))
+	// It may be the index that has lost its newest part, after the log was trimmed.
+	defer s.unflushed.Store(true)
+	return s.adoptUnknown()
 }

@@ -44,7 +44,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	suspects := map[fileID]int64{}
 	for _, f := range s.shelf.list() {
 		bad := f.durable
-		err := s.shelf.scan(f.id, f.durable, func(at location, data []byte) error {
+		err := s.shelf.scan(f.id, 0, f.durable, func(at location, data []byte) error {
 			bad -= int64(frame.HeadSize + at.size)
 			result.Blocks, result.Bytes = result.Blocks+1, result.Bytes+int64(at.size)
 			if f.bad > 0 {

@@ -163,7 +163,7 @@ func (sh *shelf) sync() error {
 	return nil
 }
 
-// syncFound makes a file durable that the index doesn't know, and returns its size.
+// syncFound makes all of a file durable, and returns its size.
 func (sh *shelf) syncFound(id fileID) (int64, error) {
 	file, err := sh.fs.Open(sh.path(id))
 	if errors.Is(err, os.ErrNotExist) {
@@ -176,7 +176,7 @@ func (sh *shelf) syncFound(id fileID) (int64, error) {
 	if err = errors.Join(err, file.Sync()); err != nil {
 		return 0, err
 	}
-	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = info.Size() })
+	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = max(f.durable, info.Size()) })
 }
 
 // retire stops writes to a file, and reports whether it was open. It needs mu.
@@ -229,8 +229,8 @@ func (sh *shelf) get(at location) (Block, error) {
 	return Block{Data: found.Payload, Arrived: time.Unix(0, int64(found.Tag))}, err
 }
 
-// scan visits the sound blocks in a file's first size bytes.
-func (sh *shelf) scan(id fileID, size int64, visit func(at location, data []byte) error) error {
+// scan visits the sound blocks in a part of a file.
+func (sh *shelf) scan(id fileID, from, end int64, visit func(at location, data []byte) error) error {
 	file, err := sh.fs.Open(sh.path(id))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -238,7 +238,7 @@ func (sh *shelf) scan(id fileID, size int64, visit func(at location, data []byte
 		return err
 	}
 	defer file.Close()
-	for found, err := range frame.Scan(file, 0, size) {
+	for found, err := range frame.Scan(file, from, end) {
 		if err == nil {
 			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, found.Payload)
 		}
