@@ -129,9 +129,9 @@ func (w *window) compareContent(a, b ref) (blamed bool, err error) {
 	}
 	var damage [2][]cause
 	for _, o := range outcomes {
-		side := 1
-		if entries[0].Change(o.Key) != nil {
-			side = 0
+		side := o.side
+		if entries[side].Change(o.Key) == nil {
+			side = 1 - side
 		}
 		damage[side] = append(damage[side], newCause(o.Key, o.Values[0], o.Values[1]))
 	}
@@ -145,11 +145,14 @@ type Outcome struct {
 	Key    string
 	Before replay.Value
 	Values [2]replay.Value
+
+	side int // Contrast: whose state Before is
 }
 
-// Contrast applies an event's two payloads to the state that side 0 applied it
-// to, or failing that to side 1's, and returns the keys on which they differ.
+// Contrast applies an event's two payloads to the state that each side applied it
+// to, and returns the keys on which they differ from either.
 func Contrast(replayer *replay.Replayer, entries [2]*timeline.Entry) ([]Outcome, error) {
+	var all []Outcome
 	for side := range 2 {
 		state := map[string]replay.Value{}
 		for _, e := range []*timeline.Entry{entries[1-side], entries[side]} {
@@ -158,11 +161,16 @@ func Contrast(replayer *replay.Replayer, entries [2]*timeline.Entry) ([]Outcome,
 			}
 		}
 		outcomes, err := Diverge(replayer, state, entries[:1], entries[1:])
-		if len(outcomes) > 0 || err != nil {
-			return outcomes, err
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range outcomes {
+			if o.side = side; !slices.ContainsFunc(all, func(seen Outcome) bool { return seen.Key == o.Key }) {
+				all = append(all, o)
+			}
 		}
 	}
-	return nil, nil
+	return all, nil
 }
 
 // Diverge replays two lists of events from one state, and returns the keys on which they end unequal.

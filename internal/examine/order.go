@@ -60,7 +60,7 @@ func (w *window) explain() error {
 		if err == nil && s.open && s.end != 0 {
 			err = w.findMaskedSkips(s)
 		}
-		if err == nil && s.start != 0 && len(s.causes) > 0 && len(own.items[0]) > 0 {
+		if err == nil && s.start != 0 && (len(s.causes) > 0 || !s.endSeen) && len(own.items[0]) > 0 {
 			trial.knot = own
 			err = trial.findSurvivors()
 		}

@@ -123,11 +123,11 @@ func (w *window) newTrack(side int, key int32) track {
 	switch {
 	case t.must > t.next && t.entry != nil:
 		t.value = t.entry.Value
-	case t.next < t.limit:
-		t.value = w.valueBefore(side, t.next)
-	case t.next > t.begin:
+	case t.next > t.begin: // rather than what the next touch finds, which may have drifted since
 		_, c := w.touched(side, t.next-1)
 		t.value = replay.Value{Seen: c.After}
+	case t.next < t.limit:
+		t.value = w.valueBefore(side, t.next)
 	default:
 		t.known = false
 	}
