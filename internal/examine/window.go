@@ -198,6 +198,9 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 		return Rank{Pos: w.item(r).Pos}, nil
 	}
 	end := w.From.From[0] + history.Pos(len(w.items[0]))
+	if w.item(r).role == beyond { // any event before it may be its ancestor
+		return Rank{Pos: end + 1}, nil
+	}
 	for _, it := range w.items[1][r.index:] {
 		switch {
 		case it.role == shared && it.place == inside:

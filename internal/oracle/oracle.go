@@ -189,6 +189,9 @@ func (r *Ruling) earlierThan(s *split) (earlier *split) {
 			if other.kind == verdict.Drift && s.kind != verdict.Drift && s.events[way] == other.rank() {
 				return true
 			}
+			if other.kind == s.kind && s.kind == verdict.Skipped && other.ID == s.ID && !s.pair.recorded(s.side, s.step) {
+				return true // it came in a snapshot from where it happened
+			}
 			return len(other.events) > 0 && !slices.ContainsFunc(other.events, func(id history.ID) bool { return !past[id] })
 		}
 		i := slices.IndexFunc(r.duties, func(duty []*split) bool {
@@ -226,6 +229,7 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 		return nil, fmt.Errorf("is no split in the range; there are %v", r.splits[:min(8, len(r.splits))])
 	}
 	unknowable := len(c.Keys) == 0 && r.Expired[c.Replica] > 0 && views[0].Kind != history.Event // what a check should have listed
+	slices.SortStableFunc(views, func(x, y *split) int { return int(y.real - x.real) })
 	if !unknowable && !slices.ContainsFunc(views, func(s *split) bool { return s.hasKeys(c.Keys) }) {
 		return nil, fmt.Errorf("has the keys %q, not %q", views[0].keys(), c.Keys)
 	}

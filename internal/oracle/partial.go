@@ -15,6 +15,7 @@ import (
 func (r *Ruling) CheckPartial(report *verdict.Report) error {
 	comparable := slices.DeleteFunc(slices.Clone(r.pairs), func(p *pair) bool { return !p.final() || !r.retained(p) })
 	differ := slices.ContainsFunc(comparable, func(p *pair) bool { return p.differAt(p.end) == yes })
+	whole := !slices.ContainsFunc(r.pairs, func(p *pair) bool { return p.final() && !r.retained(p) })
 	switch {
 	case report.Outcome == verdict.Split:
 		_, err := r.recognize(report.Culprit)
@@ -25,7 +26,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		}
 	case report.Outcome == verdict.Agree && (differ || len(comparable) == 0 && r.differAtEnd == yes):
 		return errors.New("it agrees, though the replicas differ at the end")
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || len(comparable) > 0 && len(r.splits) == 0 && !r.hasOrderSplit()):
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit()):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
 	}
 	return nil

@@ -342,7 +342,7 @@ func (s *split) is(c *verdict.Culprit) bool {
 		return false
 	case s.kind == verdict.Content:
 		return *c.ID == s.ID && c.Replica == ""
-	case c.Replica != side.replica || !s.pair.recorded(s.side, s.step):
+	case c.Replica != side.replica || !s.pair.recorded(s.side, s.step) && s.kind != verdict.Skipped:
 		return false
 	case s.kind != verdict.Drift:
 		return *c.ID == s.ID

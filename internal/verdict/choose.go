@@ -195,6 +195,9 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 	if l.Kind != examine.Opening {
 		return false, nil
 	}
+	if drifted, err := in.driftedSince(l); drifted || err != nil {
+		return drifted, err
+	}
 	other := l.thread.logs[1-l.Side]
 	start, _, _, err := l.thread.Bounds()
 	if err != nil {
@@ -225,6 +228,26 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
 				return err == nil, err
 			}
+		}
+	}
+	return false, nil
+}
+
+// driftedSince reports whether a difference that was put down to a restore for
+// want of an earlier touch is a drift that another pair of lives could place.
+func (in *inquiry) driftedSince(l *lead) (bool, error) {
+	if l.Skew != (history.StateHash{}) {
+		return false, nil
+	}
+	for _, t := range in.threads {
+		found, err := t.find(filter{
+			page: func(*thread, marks.Page) bool { return true },
+			finding: func(t *thread, f *examine.Finding) bool {
+				return f.Kind == examine.Drift && f.Standing == examine.Firm && slices.Contains(l.thread.Lives[:], t.Lives[f.Side]) && shareKey(f, l.Finding)
+			},
+		}, 0)
+		if len(found) > 0 || err != nil {
+			return err == nil, err
 		}
 	}
 	return false, nil

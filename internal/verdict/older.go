@@ -45,8 +45,15 @@ func (in *inquiry) refuseUnseen() error {
 	}
 	compared := false
 	for _, t := range in.threads {
-		if !t.last() || t.empty || t.from.Adrift {
+		if !t.last() || t.empty {
 			continue
+		}
+		if t.from.Adrift {
+			if t.logs[0].Expired+t.logs[1].Expired == 0 {
+				continue
+			}
+			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"replicas %q and %q can't be compared: one lacks events that have expired on the other", t.logs[0].Replica, t.logs[1].Replica)}
 		}
 		end, err := t.ProbeEnd(nil)
 		if compared = true; err != nil || end.Sure && end.Differs() {

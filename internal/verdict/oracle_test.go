@@ -224,7 +224,7 @@ func mayBeFaint(r *verdict.Report) bool {
 
 // eachRoom runs a check on the rooms that the flags ask for, and prints a command for each failure.
 func eachRoom(t *testing.T, check func(*trial, scenario) error) {
-	const enough = 3 // failures of one scenario
+	const enough = 10 // failures to print for one scenario
 	test := t.Name()
 	for _, s := range scenarios {
 		name := strings.Trim(regexp.MustCompile(`\W+`).ReplaceAllString(s.name, "_"), "_")
@@ -233,7 +233,7 @@ func eachRoom(t *testing.T, check func(*trial, scenario) error) {
 			var failures atomic.Int32
 			var group errgroup.Group
 			group.SetLimit(4)
-			for seed := *firstFlag; seed < *firstFlag+*roomsFlag && failures.Load() < enough; seed++ {
+			for seed := *firstFlag; seed < *firstFlag+*roomsFlag; seed++ {
 				group.Go(func() error {
 					trial, err := newTrial(s, seed)
 					if err == nil && len(trial.logs) > 1 {
@@ -249,6 +249,9 @@ func eachRoom(t *testing.T, check func(*trial, scenario) error) {
 			}
 			if err := group.Wait(); err != nil {
 				t.Error(err)
+			}
+			if t.Failed() {
+				t.Logf("%d of %d rooms failed", failures.Load(), *roomsFlag)
 			}
 		})
 	}

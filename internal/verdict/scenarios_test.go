@@ -186,6 +186,9 @@ func (p *plan) fault(event uint64) *sim.Fault {
 // sure plants any fault so that it splits the room for good.
 func (p *plan) sure(event uint64, key string) *sim.Fault {
 	f := p.fault(event)
+	if f.Kind == sim.Skipped { // it shows only once a descendant is born
+		p.Events = max(p.Events, event+70)
+	}
 	if f.Key, f.Add = key, f.Add || f.Kind == sim.Duplicate; f.Kind == sim.Drift {
 		p.CheckEvery = p.Events // the only record that will look at the key
 	}
