@@ -48,11 +48,12 @@ const (
 // can run well ahead of the examination.
 type aligner struct {
 	*Stretch
-	sides  [2]side
-	at     Boundary
-	adrift bool
-	done   *history.Cut // the cut at which this run began
-	start  *history.Cut // see Place.Start
+	sides   [2]side
+	at      Boundary
+	adrift  bool
+	opening bool
+	done    *history.Cut // the cut at which this run began
+	start   *history.Cut // see Place.Start
 
 	unmatched int                      // shared events read on side 0 and not yet on side 1
 	late      map[history.Dot]struct{} // parents that side 0 has yet to apply, and will
@@ -77,7 +78,7 @@ type side struct {
 }
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
-	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
+	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}
@@ -320,7 +321,7 @@ func (a *aligner) assumeAbsent(i int) {
 
 // emit closes a window at side 0's position, or at the intersection if it is final.
 func (a *aligner) emit(final bool) *window {
-	w := &window{Stretch: a.Stretch, adrift: a.adrift, irregular: a.irregular}
+	w := &window{Stretch: a.Stretch, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
 	w.Result = &Result{From: a.at, Settled: !a.unsettled, Final: final}
 	for i := range a.sides {
 		me := &a.sides[i]
@@ -352,7 +353,7 @@ func (a *aligner) emit(final bool) *window {
 	}
 	a.at.Seen, a.clear, a.presumed = a.sides[1].pos, 0, false
 	a.irregular = slices.ContainsFunc(a.sides[1].queue, func(it item) bool { return it.role == lone })
-	w.To = a.at
+	w.To, a.opening = a.at, false
 	return w
 }
 

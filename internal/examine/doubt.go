@@ -96,13 +96,8 @@ func (l *Ledger) Resolve() error {
 		case d.second:
 			l.dismiss(f) // the known damage changed where it couldn't be seen
 		case d.trails[0].end == untouched || d.trails[1].end == untouched:
-			if l.opening == nil {
-				opening, err := l.stretch.newOpening()
-				if err != nil {
-					return err
-				}
-				opening.Clock = f.Clock
-				l.Add(opening)
+			if err := l.open(f.Clock); err != nil {
+				return err
 			}
 			var share history.StateHash
 			if l.opening.Residue() != share {
@@ -113,6 +108,19 @@ func (l *Ledger) Resolve() error {
 	}
 	l.doubts = nil
 	return nil
+}
+
+// open makes sure that there is a finding for what the sides differed in from the start.
+func (l *Ledger) open(clock Clock) error {
+	if l.opening != nil {
+		return nil
+	}
+	opening, err := l.stretch.newOpening()
+	if err == nil {
+		opening.Clock = clock
+		l.Add(opening)
+	}
+	return err
 }
 
 // dismiss voids a finding, and leaves its keys to their other owners.

@@ -204,6 +204,11 @@ func (l *Ledger) take(s step) error {
 			l.Add(c.Finding)
 		}
 		l.wound(c.Finding, s.key, c.mask|fresh)
+	case fresh != 0 && !s.startSeen && s.w.opensAtExpiry():
+		if err := l.open(l.clock); err != nil {
+			return err
+		}
+		l.wound(l.opening, s.key, fresh)
 	case fresh != 0 && len(heirs) == 0:
 		f, err := s.w.found(Unexplained, s.by)
 		if err != nil {

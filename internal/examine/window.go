@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
 )
 
 // window is the events between two constructed cuts, and the work on them.
@@ -14,6 +15,7 @@ type window struct {
 	items     [2][]item
 	lastNew   [2]history.ID // the last new event before items
 	adrift    bool
+	opening   bool // it is the stretch's first
 	irregular bool // side 0's order is not a causal one, or lacks events
 
 	index       map[history.Dot]int32 // side 0's events
@@ -53,6 +55,12 @@ func newCause(key string, a, b replay.Value) cause {
 }
 
 func (w *window) item(r ref) *item { return &w.items[r.side][r.index] }
+
+// opensAtExpiry reports whether the window's first cut has expired events on a
+// side, so that a key whose value there is unknown may have differed already.
+func (w *window) opensAtExpiry() bool {
+	return w.opening && (w.Lives[0].Start == timeline.AfterExpiry || w.Lives[1].Start == timeline.AfterExpiry)
+}
 
 func (w *window) examine() error {
 	w.join()

@@ -18,6 +18,9 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 	whole := !slices.ContainsFunc(r.pairs, func(p *pair) bool { return p.final() && !r.retained(p) })
 	switch {
 	case report.Outcome == verdict.Split:
+		if older := r.expiredDamage(); older != nil {
+			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
+		}
 		_, err := r.recognize(report.Culprit)
 		if report.Quick && errors.Is(err, errHealed) { // bisection doesn't follow the damage to the end
 			return nil
@@ -28,6 +31,18 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		return errors.New("it agrees, though the replicas differ at the end")
 	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit()):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
+	}
+	return nil
+}
+
+// expiredDamage returns a split that can't go unreported, whose record has
+// expired on the replica at fault, and whose damage lasts to the end.
+func (r *Ruling) expiredDamage() *split {
+	for _, s := range r.splits {
+		own := s.what != skipping && s.Pos <= r.Expired[s.replica]
+		if own && s.real == yes && s.pair.final() && r.retained(s.pair) && s.healed() == no {
+			return s
+		}
 	}
 	return nil
 }

@@ -249,7 +249,7 @@ func (p *pair) orderSplits(key string, burst int) (splits []*split) {
 func (p *pair) orderDuties() (duties [][]*split) {
 	for _, key := range p.keys {
 		for i, after := range p.matches[key] {
-			if after.differs() != yes {
+			if after.differs() != yes || !p.final() && i == len(p.matches[key])-1 { // a restore is not the range's end
 				continue
 			}
 			before, burst := p.matches[key][i-1], p.burst(key, i)

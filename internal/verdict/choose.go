@@ -85,6 +85,12 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 		if err == nil && !pass && (lasting || standing == examine.Faint) {
 			pass, err = in.healed(first)
 		}
+		if err == nil && !pass && standing == examine.Faint && first.Kind == examine.Duplicate {
+			// Two like mistakes in different windows cancel unseen, if nothing touches the key again.
+			var end examine.Probe
+			end, err = first.thread.ProbeEnd(nil)
+			pass = !end.Differs()
+		}
 		if err != nil || !pass {
 			return first, err
 		}
