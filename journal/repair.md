@@ -15,6 +15,8 @@ It asks for details only where a digest differs, and looks again after 250 ms be
 (`splitpoint bench load --rate 100000 --rooms 60000 --senders 40`, with `restShare` at 0 and at 30.) The cost follows the number of rooms that change, not the records.
 The price is that a third copy which a busy node missed can take half a minute to appear. The record is on two nodes meanwhile. An idle cluster still compares twice a second.
 
+That rest had a cost that I missed: on more than three nodes an emptied node waits for its peers' next rounds (see below), and the fault check measured 15 s for it, and 16 s more for `status --wait`. Whoever waits for a round now asks for it: on four nodes under 100,000 records/s, 2.6 and 3.2 s until ready (32 and 40 MB), and 2.2 and 4.0 s for the wait.
+
 Having the recorder say whom it skipped would be cheaper, but a killed recorder says nothing, so this loop would be needed anyway.
 
 ## Refilling

@@ -32,10 +32,10 @@ type NodeHealth struct {
 }
 
 // Health asks every node. The cluster is whole only if each has compared itself
-// with all the others within maxLag.
+// with all the others within maxLag, and any that hasn't is told to.
 func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
 	m := c.Map()
-	answers := AskEach(ctx, c, m, 2*patience, protocol.Status)
+	answers := AskEach(ctx, c, m, 2*patience, protocol.Hurry, maxLag)
 	if ctx.Err() == nil && c.Map().Version != m.Version {
 		return c.Health(ctx, maxLag)
 	}
@@ -97,11 +97,13 @@ type Answer[Reply any] struct {
 }
 
 // AskEach returns every node's answer, in the map's order.
-func AskEach[Reply any](ctx context.Context, c *Client, m *cluster.Map, timeout time.Duration, method protocol.Method[protocol.None, Reply]) []Answer[Reply] {
+func AskEach[Request, Reply any](
+	ctx context.Context, c *Client, m *cluster.Map, timeout time.Duration, method protocol.Method[Request, Reply], request Request,
+) []Answer[Reply] {
 	nodes := names(m.Nodes)
 	answers := make([]Answer[Reply], len(nodes))
 	for r := range askAll(ctx, c, nodes, timeout, func(ctx context.Context, node *wire.Peer) (Answer[Reply], error) {
-		reply, err := method.Call(ctx, node, protocol.None{})
+		reply, err := method.Call(ctx, node, request)
 		if err != nil && ctx.Err() != nil {
 			err = fmt.Errorf("no answer within %v", timeout)
 		}

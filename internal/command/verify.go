@@ -59,7 +59,7 @@ It exits 0 if all is sound, and 3 if anything is damaged, missing or out of reac
 
 func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool, err error) {
 	m := c.Map()
-	answers := client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify)
+	answers := client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
 	if ctx.Err() != nil {
 		return false, ctx.Err()
 	}

@@ -56,6 +56,8 @@ type Node struct {
 	upkeep   upkeep
 	// rescans counts the reasons so far to compare every room with every peer again.
 	rescans atomic.Uint64
+	// wantedSince is the latest moment, since the start, from which someone awaits a round.
+	wantedSince atomic.Int64
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -122,6 +124,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.Witness.Handle(server, n.witness)
+	protocol.Hurry.Handle(server, n.hurry)
 	protocol.Verify.Handle(server, n.verify)
 	protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) {
 		return n.Status(), nil

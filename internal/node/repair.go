@@ -58,7 +58,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 	var version, rescans uint64
 	var listed time.Time
 	for failures := 0; ctx.Err() == nil; {
-		m, changed := n.view.Watch()
+		m, began := n.view.Map(), time.Since(n.standing.started)
 		if now := n.rescans.Load(); m.Version != version || now != rescans || time.Since(listed) > fullRoundInterval {
 			cursor, version, rescans, listed = protocol.Cursor{}, m.Version, now, time.Now()
 		}
@@ -76,12 +76,21 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			n.standing.update(peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
 			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
 		}
-		select {
-		case <-time.After(pause):
-		case <-changed:
-		case <-ctx.Done():
+		// A round costs the same whoever asks, so even a hurried one waits the least pause.
+		for ; pause > 0 && sleep(ctx, min(pause, minRoundPause)); pause -= minRoundPause {
+			if n.view.Map().Version != version || time.Duration(n.wantedSince.Load()) >= began {
+				break
+			}
 		}
 	}
+}
+
+func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
+	since := int64(time.Since(n.standing.started) - max(maxLag, 0))
+	for wanted := n.wantedSince.Load(); wanted < since && !n.wantedSince.CompareAndSwap(wanted, since); {
+		wanted = n.wantedSince.Load()
+	}
+	return n.Status(), nil
 }
 
 // ask makes one call to a peer.

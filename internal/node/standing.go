@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 )
@@ -111,6 +112,7 @@ func (s *standing) allPeers(m *cluster.Map, have func(*progress) bool) bool {
 func (s *standing) run(ctx context.Context) {
 	n := s.node
 	saved, _ := loadMeta[uint64](n.store, settledKey) // without it the node only settles anew
+	var asked time.Time
 	for settledBefore, respread := saved, false; ; {
 		m, changed := n.view.Watch()
 		var recheck <-chan time.Time
@@ -121,7 +123,9 @@ func (s *standing) run(ctx context.Context) {
 			}
 			s.knowsClaims.Store(s.allPeers(m, func(p *progress) bool { return p.claims }))
 			behind := n.wear.behind.Load()
-			respread = respread || (behind && s.spillsRespread(ctx, m))
+			if behind && !respread && time.Since(asked) >= peerPatience/5 {
+				respread, asked = s.spillsRespread(ctx, m), time.Now()
+			}
 			if s.markReady(m, behind, respread) {
 				s.finishCatchingUp()
 			}
@@ -186,20 +190,17 @@ func (s *standing) spillsRespread(ctx context.Context, m *cluster.Map) bool {
 	if len(m.Nodes) == m.HomeCount() {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
-	defer cancel()
-	for _, node := range m.Nodes {
-		if node.Name == s.node.name {
+	running := time.Since(s.started)
+	for i, answer := range client.AskEach(ctx, s.node.cluster, m, peerPatience, protocol.Hurry, running) {
+		if m.Nodes[i].Name == s.node.name {
 			continue
 		}
-		running := time.Since(s.started)
-		status, err := protocol.Status.Call(ctx, s.node.cluster.Wire().Peer(node.Name), protocol.None{})
-		if err != nil || status.Map != m.Version {
+		if answer.Err != nil || answer.Reply.Map != m.Version {
 			return false
 		}
 		for _, other := range m.Nodes {
-			lag, known := status.Lags[other.Name]
-			if other.Name != s.node.name && other.Name != node.Name && (!known || lag >= running) {
+			lag, known := answer.Reply.Lags[other.Name]
+			if other.Name != s.node.name && other.Name != m.Nodes[i].Name && (!known || lag >= running) {
 				return false
 			}
 		}

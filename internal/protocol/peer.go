@@ -19,7 +19,9 @@ var (
 	// Witness has a peer note the caller's wear, and returns the most that it has seen.
 	Witness = method[Wear, Wear](44, "witness", cluster.RoleNode, 256)
 	Status  = method[None, NodeStatus](45, "status", readers, 256)
-	Verify  = method[None, Verified](46, "verify", readers, 256)
+	// Hurry is Status, and also ends the node's rest from each peer that it lags by more than is given.
+	Hurry  = method[time.Duration, NodeStatus](47, "hurry", readers, 256)
+	Verify = method[None, Verified](46, "verify", readers, 256)
 )
 
 // LogClaim is a claim with its log.
