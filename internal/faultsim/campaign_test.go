@@ -1,0 +1,99 @@
+package faultsim
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 24, "how many schedules TestSchedules runs")
+	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
+	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
+	oneSeed   = flag.Uint64("seed", 0, "the schedule that TestOne runs")
+	breakIt   = flag.String("sabotage", "", "how TestOne breaks the system")
+)
+
+// outcome is what a process reports of its schedule, after outcomeMark.
+type outcome struct {
+	Violations []violation
+	Tally      tally
+	story      []byte
+}
+
+const outcomeMark = "OUTCOME "
+
+// TestOne runs one schedule, and tells its story.
+func TestOne(t *testing.T) {
+	if *oneSeed == 0 {
+		t.Skip("it needs -seed")
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	s, spools := newSchedule(*oneSeed), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		told := &story{out: os.Stdout, verbose: testing.Verbose(), began: time.Now()}
+		told.note("%v", s)
+		tally := play(s, sabotages[*breakIt], spools, told)
+		fmt.Printf("%s%s\n", outcomeMark, must(json.Marshal(outcome{Violations: told.violations, Tally: tally})))
+		for _, v := range told.violations {
+			t.Error(v)
+		}
+	})
+}
+
+// runApart runs a schedule in a process of its own, so that a panic or a hang is one more failure.
+func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
+	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=1m", fmt.Sprint("-seed=", seed)}, flags...)
+	child := exec.CommandContext(t.Context(), os.Args[0], args...)
+	child.Env = append(os.Environ(), "GOMAXPROCS=1") // the cheapest, and the nearest to repeatable
+	var err error
+	o.story, err = child.CombinedOutput()
+	if _, rest, found := bytes.Cut(o.story, []byte("\n"+outcomeMark)); found {
+		check(json.NewDecoder(bytes.NewReader(rest)).Decode(&o))
+	}
+	if err != nil && len(o.Violations) == 0 {
+		_, trace, _ := bytes.Cut(o.story, []byte("\npanic: "))
+		o.Violations = []violation{{survival, fmt.Sprintf("%v: %.1500s", err, trace)}}
+	}
+	return o
+}
+
+func TestSchedules(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	total, failed := newTally(), 0
+	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+		workers.Go(func() error {
+			o := runApart(t, seed)
+			mu.Lock()
+			defer mu.Unlock()
+			if total.add(o.Tally); len(o.Violations) == 0 {
+				return nil
+			}
+			failed++
+			t.Errorf("seed %d: %v\nrepeat: go test ./internal/faultsim -run TestOne -v -cpu 1 -count 20 -failfast -seed %[1]d", seed, o.Violations)
+			if *keepIn == "" {
+				return nil
+			}
+			return os.WriteFile(filepath.Join(*keepIn, fmt.Sprint(seed, ".txt")), o.story, 0o600)
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Error(err)
+	}
+	t.Logf("%d schedules, %d failed: %+v", *schedules, failed, total)
+}

@@ -1,0 +1,16 @@
+// Package faultsim tests the five promises under seeded schedules of faults. It
+// holds only tests.
+//
+// A schedule runs the real nodes, recorders, sweeper and debugger on a fake
+// clock (testing/synctest), network and disks. The checkers know only what the
+// clients sent and got back, and what the disks would hold after a power cut.
+//
+//	schedule_test.go, faults_test.go  what a seed stands for
+//	network_test.go, disk_test.go     the faulty hardware
+//	node_test.go, server_test.go      the machines that run nodes and recorders
+//	ledger_test.go                    what was sent and acknowledged
+//	saved_test.go, verdict_test.go    the checkers
+//	world_test.go                     one schedule, from start to end
+//	sabotage_test.go                  broken systems, which the checkers must catch
+//	campaign_test.go                  many schedules, each in a process of its own
+package faultsim

@@ -1,0 +1,374 @@
+package faultsim
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/membership"
+	"example.com/splitpoint/internal/wire"
+)
+
+// kind is a kind of fault. Its strike returns once the fault is over.
+type kind struct {
+	name    string
+	strike  func(*spell)
+	oneNode bool   // it makes at most one node faulty
+	lossy   bool   // it takes data from that node
+	once    string // a schedule has at most one fault with this word
+}
+
+var kinds = []kind{
+	{name: "kill", oneNode: true, strike: func(s *spell) { s.until(s.host.crash(s.random.IntN(12))) }},
+	{name: "stop", oneNode: true, strike: func(s *spell) { s.until(s.host.halt(true)) }},
+	{name: "power loss", oneNode: true, strike: func(s *spell) { s.losePower(s.host) }},
+	{name: "power loss everywhere", strike: func(s *spell) { s.losePower(s.everyHost()...) }},
+	{name: "crash loop", oneNode: true, strike: (*spell).crashLoop},
+	{name: "pause", oneNode: true, strike: (*spell).pause},
+
+	{name: "cut", oneNode: true, strike: func(s *spell) { s.cutOff(s.host.name, true, true) }},
+	{name: "one-way cut", oneNode: true, strike: func(s *spell) { out := s.chance(); s.cutOff(s.host.name, out, !out) }},
+	{name: "cut of a recorder", strike: func(s *spell) { out := s.chance(); s.cutOff(s.server().name, out, !out || s.chance()) }},
+	{name: "cut of the readers", strike: func(s *spell) { s.cutOff(oneOf(s.random, readerMachine, sweeperMachine), true, true) }},
+	{name: "partition", strike: (*spell).partition},
+	{name: "reset connections", oneNode: true, strike: func(s *spell) { s.repeat(func() { s.network.reset(s.host.name) }) }},
+	{name: "slow network", oneNode: true, strike: (*spell).slowNetwork},
+
+	{name: "slow disk", oneNode: true, strike: (*spell).slowDisk},
+	{name: "nearly full disk", oneNode: true, strike: func(s *spell) { s.until(s.ail(&s.host.drive.crowded)) }},
+	{name: "full disk", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.full) }},
+	{name: "failing disk", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.badAccess) }},
+	{name: "failing fsync", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.badSyncs) }},
+	{name: "rot", oneNode: true, lossy: true, strike: (*spell).rot},
+	{name: "old disk", oneNode: true, lossy: true, strike: (*spell).oldDisk},
+	{name: "empty disk", oneNode: true, lossy: true, strike: func(s *spell) { s.until(s.swapDisk(vfs.NewCrashableMem(), s.chance())) }},
+	{name: "skewed clocks", oneNode: true, strike: (*spell).skewClocks},
+
+	{name: "recorder killed", strike: func(s *spell) { s.restartServer(s.server(), nil) }},
+	{name: "recorder loses its spool", strike: (*spell).loseSpool},
+	{name: "recorder loses power", strike: (*spell).tearSpool},
+	{name: "log moves", strike: (*spell).moveLog},
+	{name: "second writer", strike: (*spell).addTwin},
+
+	{name: "node added", oneNode: true, once: "joins", strike: (*spell).addNode},
+	{name: "node drained", oneNode: true, once: "leaves", strike: (*spell).drainNode},
+	{name: "node lost for good", oneNode: true, lossy: true, once: "leaves", strike: (*spell).loseNode},
+}
+
+// spell is a fault at work.
+type spell struct {
+	*world
+	fault
+	host   *host
+	random *rand.Rand
+}
+
+func (s *spell) chance() bool { return s.random.IntN(2) == 0 }
+
+func (s *spell) server() *server { return oneOf(s.random, s.servers...) }
+
+func (s *spell) everyHost() []*host {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.members()
+}
+
+// until lets the spell last, and then undoes it.
+func (s *spell) until(undo ...func()) {
+	time.Sleep(s.lasts)
+	for _, f := range undo {
+		f()
+	}
+}
+
+// repeat does something now and then, while the spell lasts.
+func (s *spell) repeat(f func()) {
+	for began := time.Now(); time.Since(began) <= s.lasts; time.Sleep(between(s.random, time.Millisecond, 3*time.Second)) {
+		f()
+	}
+}
+
+func (s *spell) losePower(hosts ...*host) {
+	undo := []func(){oneOf(s.random, hosts...).crash(s.random.IntN(12))}
+	for _, h := range hosts {
+		undo = append(undo, h.powerOff(oneOf(s.random, 0, 50, 100)))
+	}
+	time.Sleep(s.lasts)
+	for _, f := range undo {
+		f()
+		time.Sleep(between(s.random, 0, s.lasts/10))
+	}
+}
+
+// crashLoop strikes while the node recovers.
+func (s *spell) crashLoop() {
+	for range 3 {
+		resume := s.host.crash(s.random.IntN(40))
+		if s.chance() {
+			s.host.powerOff(50)()
+		}
+		time.Sleep(s.lasts / 3)
+		resume()
+	}
+}
+
+// pause holds up the node's network and disk. Unlike a real one, it lets its timers run.
+func (s *spell) pause() {
+	s.until(s.network.cut(isolating(s.host.name)...), s.ail(&s.host.drive.hanging))
+}
+
+// cutOff cuts a machine off from everyone, or from some.
+func (s *spell) cutOff(machine string, outward, inward bool) {
+	others := []string{anyone}
+	if s.chance() {
+		others = slices.DeleteFunc(s.machines(), func(string) bool { return s.chance() })
+	}
+	var routes []route
+	for _, other := range others {
+		if outward {
+			routes = append(routes, route{machine, other})
+		}
+		if inward {
+			routes = append(routes, route{other, machine})
+		}
+	}
+	s.note("cut %v", routes)
+	s.until(s.network.cut(routes...))
+}
+
+func (s *spell) partition() {
+	var side, rest []string
+	for _, machine := range s.machines() {
+		if s.chance() {
+			side = append(side, machine)
+		} else {
+			rest = append(rest, machine)
+		}
+	}
+	var routes []route
+	for _, a := range side {
+		for _, b := range rest {
+			routes = append(routes, route{a, b}, route{b, a})
+		}
+	}
+	s.note("%v are apart from %v", side, rest)
+	s.until(s.network.cut(routes...))
+}
+
+func (s *spell) slowNetwork() {
+	by := oneOf(s.random, 30*time.Millisecond, 300*time.Millisecond, 2*time.Second)
+	s.network.slow(s.host.name, by)
+	s.until(func() { s.network.slow(s.host.name, -by) })
+}
+
+func (s *spell) ail(ailment *int) (cure func()) {
+	s.host.drive.change(func() { *ailment++ })
+	return func() { s.host.drive.change(func() { *ailment-- }) }
+}
+
+func (s *spell) slowDisk() {
+	d, by := s.host.drive, oneOf(s.random, 100*time.Millisecond, 2*time.Second, 0)
+	if by == 0 {
+		s.until(s.ail(&d.hanging))
+		return
+	}
+	d.change(func() { d.slowness += by })
+	s.until(func() { d.change(func() { d.slowness -= by }) })
+}
+
+// breakDisk ends with a restart, without which a store that has failed takes no writes.
+func (s *spell) breakDisk(ailment *int) {
+	s.until(s.ail(ailment), func() { s.host.halt(s.chance())() })
+}
+
+func (s *spell) rot() {
+	s.repeat(func() {
+		s.lose(true)
+		s.note("a bit flips in %s", s.host.drive.rot(s.random, oneOf(s.random, "wal", "blocks", "blocks", "index")))
+		if s.chance() {
+			s.host.halt(s.chance())()
+		}
+	})
+}
+
+func (s *spell) oldDisk() {
+	old := s.host.drive.afterPowerCut(100)
+	time.Sleep(between(s.random, 0, 8*time.Second))
+	s.until(s.swapDisk(old, true))
+}
+
+// swapDisk gives the victim other data. The files beside its data folder may stay.
+func (s *spell) swapDisk(fs *vfs.MemFS, onlyData bool) (resume func()) {
+	resume = s.host.halt(false)
+	s.lose(false)
+	current := s.host.drive.afterPowerCut(100)
+	if _, err := current.Stat(wearFile); err == nil && onlyData {
+		check(vfs.CopyAcrossFS(current, wearFile, fs, wearFile))
+		check(disk.SyncDir(fs, "."))
+	}
+	s.host.drive.swap(fs)
+	s.note("%s has another disk (only its data: %v)", s.host.name, onlyData)
+	return resume
+}
+
+func (s *spell) skewClocks() {
+	s.host.clock.skew.Store(int64(between(s.random, -s.mostSkew(), s.mostSkew())))
+	s.server().clock.skew.Store(int64(between(s.random, -1000*time.Hour, 1000*time.Hour)))
+}
+
+// restartServer kills a recorder, and starts another after any harm to its spool.
+func (s *spell) restartServer(server *server, harm func()) {
+	if !server.kill() {
+		return
+	}
+	s.note("%s is killed", server.name)
+	if harm != nil {
+		harm()
+	}
+	time.Sleep(s.lasts)
+	s.note("%s starts again", server.name)
+	server.restart(s.random, harm == nil)
+}
+
+// fillSpool cuts a server off for a while, so that it has something to lose.
+func (s *spell) fillSpool(server *server) (mend func()) {
+	mend = s.network.cut(isolating(server.name)...)
+	time.Sleep(between(s.random, 0, 2*time.Second))
+	return mend
+}
+
+func (s *spell) loseSpool() {
+	server := s.server()
+	defer s.fillSpool(server)()
+	s.restartServer(server, func() { check(os.RemoveAll(server.spool)) })
+}
+
+func (s *spell) tearSpool() {
+	server := s.server()
+	defer s.fillSpool(server)()
+	written := server.spoolFiles()
+	time.Sleep(between(s.random, 0, 2*time.Second))
+	s.restartServer(server, func() { server.tearSpool(s.random, written) })
+}
+
+// movable picks a log with one writer, and another server. It needs world.mu.
+func (s *spell) movable() (*writer, *server) {
+	w, to := oneOf(s.random, s.writers...), s.server()
+	if w.server == nil || w.server.recorder == nil || w.server == to || w.contested {
+		return nil, nil
+	}
+	return w, to
+}
+
+// moveLog closes a log, and continues it elsewhere once that is saved or patience runs out.
+func (s *spell) moveLog() {
+	s.mu.Lock()
+	w, to := s.movable()
+	if w == nil {
+		s.mu.Unlock()
+		return
+	}
+	s.note("%v leaves %s for %s", w.ledger, w.server.name, to.name)
+	w.close()
+	from := w.server.recorder
+	w.server = nil
+	s.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(s.ctx, s.lasts*time.Duration(s.random.IntN(2)))
+	defer cancel()
+	err := from.Flush(ctx)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.server, w.contested = to, err != nil
+	s.note("%v is on %s (contested: %v)", w.ledger, to.name, w.contested)
+}
+
+// addTwin starts a second copy of a replica, whose history parts from the first one's.
+func (s *spell) addTwin() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w, to := s.movable(); w != nil {
+		w.contested, w.fork = true, w.highest(func(e *entry) bool { return !e.first.IsZero() })+1
+		s.writers = append(s.writers, &writer{
+			ledger: w.ledger, server: to, twin: true, closes: w.closes,
+			next: max(w.saved, w.floor) + 1, saved: w.saved, floor: w.floor,
+		})
+		s.note("%v has a twin on %s, from %d", w.ledger, to.name, w.fork)
+	}
+}
+
+// administer repeats a change of the map until it is made.
+func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.Map, error)) *cluster.Map {
+	admin := s.connect(adminMachine)
+	defer admin.Close()
+	ctx, cancel := context.WithTimeout(s.ctx, mostRecovery)
+	defer cancel()
+	for {
+		m, err := change(ctx, admin.Wire())
+		if err == nil {
+			s.note("the map is at version %d", m.Version)
+			return m
+		}
+		if !sleep(ctx, time.Second) {
+			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
+			return admin.Map()
+		}
+	}
+}
+
+func (s *spell) move(edit membership.Edit) *cluster.Map {
+	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+		return membership.Move(ctx, admin, edit, func(reasons []string) { s.detail("the admin waits: %v", reasons) })
+	})
+}
+
+func (s *spell) change(edit membership.Edit) *cluster.Map {
+	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+		return membership.Change(ctx, admin, edit)
+	})
+}
+
+func (s *spell) addNode() {
+	name := nodeName(s.nodes)
+	config := must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
+	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Credential: config.ID}))))
+}
+
+// drainNode then gives the node its rooms back, or removes it.
+func (s *spell) drainNode() {
+	h := s.everyHost()[s.random.IntN(s.nodes)]
+	s.note("%s is to be drained", h.name)
+	node, _ := s.move(membership.SetState(h.name, cluster.Draining)).Node(h.name)
+	if s.chance() {
+		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
+	} else {
+		s.move(membership.Remove(node))
+		h.retire()
+	}
+}
+
+// loseNode then replaces the node, or does without it.
+func (s *spell) loseNode() {
+	h := s.host
+	resume := s.swapDisk(vfs.NewCrashableMem(), false)
+	time.Sleep(s.lasts)
+	node, _ := s.adminFile.Map.Node(h.name)
+	if s.chance() {
+		s.change(membership.Remove(node))
+		h.retire()
+		return
+	}
+	config := must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))
+	m := s.change(membership.Replace(node, node.Addr, config.ID))
+	s.mu.Lock()
+	h.config, h.vote = config.WithMap(m), nil
+	s.mu.Unlock()
+	resume()
+}

@@ -1,0 +1,361 @@
+package faultsim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/sweep"
+	"example.com/splitpoint/internal/verdict"
+	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/reducer/kv"
+)
+
+const (
+	readerMachine, sweeperMachine, adminMachine = "reader", "sweeper", "admin"
+	// mostRecovery bounds every wait for something that must happen in the end.
+	mostRecovery = 2 * time.Minute
+)
+
+// world is one schedule at work.
+type world struct {
+	*schedule
+	*story
+	sabotage   sabotage
+	ctx        context.Context
+	background sync.WaitGroup
+
+	adminFile, recorderFile *cluster.Config
+	network                 *network
+	servers                 []*server
+	rooms                   []*room
+
+	mu      sync.Mutex // never held across a wait, which would stop the fake clock
+	hosts   []*host
+	writers []*writer
+	audits  []time.Duration // when the next ones are due
+	lostAt  time.Time       // when the victim last lost data
+	rotten  bool
+	tally   tally
+}
+
+// play runs a schedule: work and faults, then recovery, then the loss of one more node.
+func play(s *schedule, broken sabotage, spools string, told *story) tally {
+	ctx, stop := context.WithCancel(context.Background())
+	w := &world{schedule: s, story: told, sabotage: broken, ctx: ctx, network: newNetwork(s.randomFor("network")), tally: newTally()}
+	w.startCluster()
+	w.startServers(spools)
+	if s.sweeping {
+		w.background.Go(w.sweep)
+	}
+
+	var faults, clients sync.WaitGroup
+	troubled, calm := context.WithCancel(ctx)
+	for i, f := range s.faults {
+		w.tally.Faults[f.name]++
+		spell := &spell{world: w, fault: f, host: w.hosts[f.node], random: s.randomFor(fmt.Sprint("fault ", i))}
+		faults.Go(func() {
+			time.Sleep(f.at)
+			w.note("FAULT %d: %s (%s) for %v", i, f.name, spell.host.name, f.lasts)
+			f.strike(spell)
+			w.note("fault %d is over", i)
+		})
+	}
+	faults.Go(func() { time.Sleep(workTime) })
+	clients.Go(func() { w.feed(troubled) })
+	for _, r := range w.rooms {
+		clients.Go(func() { w.keepAsking(troubled, r) })
+	}
+	faults.Wait()
+	calm()
+	clients.Wait()
+
+	if w.recover() {
+		w.checkEveryRoom("after recovery")
+		last := oneOf(s.randomFor("last loss"), w.members()...)
+		w.note("%s is lost", last.name)
+		last.powerOff(0)
+		w.checkEveryRoom("after recovery and the loss of " + last.name)
+	}
+
+	for _, server := range w.servers {
+		server.kill()
+	}
+	for _, h := range w.hosts {
+		h.halt(false)
+	}
+	stop()
+	w.background.Wait()
+	return w.tally
+}
+
+func (w *world) startCluster() {
+	m := &cluster.Map{Retention: w.retention}
+	for i := range w.nodes {
+		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1"})
+	}
+	admin, nodes, err := cluster.Create(m)
+	check(err)
+	w.adminFile, w.recorderFile = admin, must(admin.Authority.Issue("recorder", cluster.RoleRecorder, admin.Map))
+	for _, config := range nodes {
+		w.addHost(config)
+	}
+	operator := w.connect(adminMachine)
+	defer operator.Close()
+	w.awaitWhole(operator)
+	w.restartClock()
+}
+
+func (w *world) startServers(spools string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	random := w.randomFor("work")
+	for _, name := range []string{"s0", "s1"} {
+		s := &server{world: w, name: name, spool: filepath.Join(spools, name)}
+		s.start()
+		w.servers = append(w.servers, s)
+	}
+	mostBugs := 2
+	if w.expiring() {
+		mostBugs = 1 // and it lasts, so that expiry never makes "agree" right
+	}
+	for i := range 2 {
+		r := generateRoom(fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, mostBugs)
+		w.rooms = append(w.rooms, r)
+		for _, l := range r.logs {
+			w.writers = append(w.writers, &writer{ledger: l, server: oneOf(random, w.servers...), closes: random.IntN(2) == 0, next: 1})
+		}
+	}
+	w.audits = []time.Duration{between(random, 0, workTime)}
+}
+
+func (w *world) ledgers() (all []*ledger) {
+	for _, r := range w.rooms {
+		all = append(all, r.logs...)
+	}
+	return all
+}
+
+func (w *world) machines() []string {
+	names := []string{readerMachine, sweeperMachine, adminMachine}
+	for i := range w.nodes + 1 {
+		names = append(names, nodeName(i))
+	}
+	for _, s := range w.servers {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+// connect returns a cold client, which starts from the cluster's first map.
+func (w *world) connect(machine string) *client.Client {
+	return client.New(wire.NewClient(cluster.NewView(w.adminFile), wire.ClientOptions{Dial: w.network.dialer(&process{machine: machine})}))
+}
+
+func (w *world) logger(p *process) *slog.Logger {
+	return slog.New(slog.NewTextHandler(writerFunc(func(line []byte) {
+		if _, rest, _ := strings.Cut(strings.TrimSpace(string(line)), " "); !p.dead.Load() {
+			w.detail("%s: %s", p.machine, rest)
+		}
+	}), nil))
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(b []byte) (int, error) {
+	f(b)
+	return len(b), nil
+}
+
+func (w *world) sweep() {
+	nodes := w.connect(sweeperMachine)
+	defer nodes.Close()
+	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
+	examiner.Window = window
+	sweep.New(sweep.Options{
+		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Webhook: w.checkFinding,
+		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
+			swept, err := examiner.Sweep(ctx, room)
+			return sweep.Swept{Split: swept.Split, More: swept.Behind}, err
+		},
+	}).Run(w.ctx)
+}
+
+// feed has the replicas apply their events, in bursts, and once more when ctx ends.
+func (w *world) feed(ctx context.Context) {
+	for random, more := w.randomFor("bursts"), true; more; {
+		now := time.Duration(history.MaxPos)
+		if more = sleep(ctx, between(random, 0, 800*time.Millisecond)); more {
+			now = time.Since(w.began)
+		}
+		w.mu.Lock()
+		for _, writer := range w.writers {
+			writer.feed(now)
+		}
+		w.mu.Unlock()
+	}
+}
+
+// keepAsking queries a room and reads its logs back, as long as ctx lasts.
+func (w *world) keepAsking(ctx context.Context, r *room) {
+	random := w.randomFor("queries of " + r.name)
+	nodes := w.connect(readerMachine)
+	defer func() { nodes.Close() }()
+	for sleep(ctx, between(random, 0, 5*time.Second)) {
+		if random.IntN(6) == 0 {
+			nodes.Close()
+			nodes = w.connect(readerMachine)
+		}
+		ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+		if src := w.sabotage.source(nodes); random.IntN(4) == 0 {
+			w.readBack(ctx, src, oneOf(random, r.logs...))
+		} else {
+			query, answerable := w.draw(random, r)
+			asked := time.Now()
+			if report := w.ask(ctx, src, r, query); w.oneFaulty && answerable {
+				w.demandVerdict(r, report, asked, "with one faulty node")
+			}
+		}
+		cancel()
+	}
+}
+
+// draw returns a query, and whether the replicas have applied all that it is about.
+func (w *world) draw(random *rand.Rand, r *room) (query verdict.Query, answerable bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if random.IntN(2) == 0 {
+		query.Replicas = r.replicas
+	}
+	if l := oneOf(random, r.logs...); random.IntN(3) == 0 {
+		near := int(l.highest(offeredBefore(time.Now()))) + 2 - random.IntN(10)
+		query.Until = verdict.Bound{Replica: l.replica, Pos: min(history.Pos(max(near, 1)), l.end())}
+	}
+	return query, !slices.ContainsFunc(r.logs, func(l *ledger) bool {
+		return l.highest(ackedBefore(time.Now())) == 0 || (!query.Until.IsZero() && l.highest(offeredBefore(time.Now())) < r.reach(l, query.Until))
+	})
+}
+
+func (w *world) awaitWhole(operator *client.Client) bool {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	health, err := operator.AwaitWhole(ctx)
+	for _, node := range health.Nodes {
+		if err != nil && node.Problem != "" {
+			w.violate(liveness, "the cluster doesn't become whole: %s: %s: %+v", node.Name, node.Problem, node.Status)
+		}
+	}
+	return err == nil
+}
+
+// recover waits until the recorders have flushed and the cluster says that it is whole, and checks that on the disks.
+func (w *world) recover() bool {
+	w.note("the faults are over")
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	for _, s := range w.servers {
+		if err := s.recorder.Flush(ctx); ctx.Err() != nil { // other errors have been judged as they came
+			w.violate(liveness, "%s can't flush: %v", s.name, err)
+			return false
+		}
+	}
+	operator := w.connect(adminMachine)
+	defer operator.Close()
+	if !w.awaitWhole(operator) {
+		return false
+	}
+	if w.rotten { // as `splitpoint verify` does: the scrubber would take a minute to come by
+		client.AskEach(ctx, operator, operator.Map(), mostRecovery, protocol.Verify)
+		if time.Sleep(2 * time.Second); !w.awaitWhole(operator) {
+			return false
+		}
+	}
+	w.note("the cluster is whole")
+	w.mu.Lock()
+	w.lostAt, w.rotten = time.Time{}, false
+	audit := w.audit(operator.Map().HomeCount())
+	for _, l := range w.ledgers() {
+		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }
+		if pos := l.lowest(1, l.end(), late); pos > 0 && w.oneFaulty {
+			w.violate(promise5, "with one faulty node, %v at %d waits more than %v to be saved", l, pos, mostLag)
+		}
+	}
+	w.mu.Unlock()
+	audit()
+	return true
+}
+
+// checkEveryRoom demands all that is owed, and a verdict wherever nothing is missing.
+func (w *world) checkEveryRoom(when string) {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	src := w.sabotage.source(nodes)
+	for _, r := range w.rooms {
+		whole := true
+		for _, l := range r.logs {
+			whole = w.checkOwed(l, w.readBack(ctx, src, l), when) && whole
+		}
+		if slices.ContainsFunc(r.logs, w.abandoned) {
+			w.ask(ctx, src, r, verdict.Query{})
+			whole = w.sealAbandoned(ctx, nodes, r) && whole
+		}
+		asked := time.Now()
+		if report := w.ask(ctx, src, r, verdict.Query{}); whole {
+			w.demandVerdict(r, report, asked, when)
+		}
+	}
+}
+
+// checkOwed looks for all that a recorder accepted and had no excuse to lose, and reports whether the log is whole.
+func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	owed := func(e *entry) bool { return e.owed && !l.contested && !w.mayHaveExpired(e, time.Now()) }
+	if log == nil {
+		if l.highest(owed) > 0 && !w.expiring() {
+			w.violate(liveness, "%s, %v can't be read", when, l)
+		}
+		return false
+	}
+	for _, m := range append(log.Missing, source.Missing{Range: source.Range{From: log.End + 1, To: l.end()}}) {
+		if pos := l.lowest(m.From, m.To, owed); pos > 0 {
+			w.violate(liveness, "%s, %v lacks %d, which a recorder accepted: %+v", when, l, pos, log)
+		}
+	}
+	return len(log.Missing) == 0 && log.End > 0
+}
+
+// abandoned reports whether a log may be neither closed nor open on a recorder that lives.
+func (w *world) abandoned(l *ledger) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !l.sealed && (l.contested || !slices.ContainsFunc(w.writers, func(wr *writer) bool { return wr.ledger == l && (wr.closed || wr.log != nil) }))
+}
+
+// sealAbandoned reports whether each log now has a known end.
+func (w *world) sealAbandoned(ctx context.Context, nodes *client.Client, r *room) bool {
+	for _, l := range slices.DeleteFunc(slices.Clone(r.logs), func(l *ledger) bool { return !w.abandoned(l) }) {
+		_, err := nodes.Seal(ctx, protocol.LogID{Room: r.name, Replica: l.replica})
+		w.note("sealing %v: %v", l, err)
+		w.mu.Lock()
+		l.sealed = err == nil
+		w.mu.Unlock()
+		if err != nil && err != client.ErrClosed && err != client.ErrAlive { //nolint:errorlint // they are not wrapped
+			return false
+		}
+	}
+	return true
+}
