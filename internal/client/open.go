@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/once"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wire"
@@ -118,7 +119,7 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 func (c *Client) yieldToLive(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) error {
 	var lookers errgroup.Group
 	lookers.SetLimit(tailReaders)
-	var pokes sync.Map // of session to func() bool
+	var pokes sync.Map // of session to func() (bool, error)
 	for i, o := range request.Logs {
 		if !o.Meek {
 			continue
@@ -136,8 +137,12 @@ func (c *Client) yieldToLive(ctx context.Context, request protocol.OpenRequest, 
 				return nil
 			}
 			run := log.Newest()
-			alive, _ := pokes.LoadOrStore(run.Session, sync.OnceValue(func() bool { return c.poke(ctx, v.room, run.Session) }))
-			if run.Epoch > o.Epoch || alive.(func() bool)() {
+			poke, _ := pokes.LoadOrStore(run.Session, once.Values(func() (bool, error) { return c.poke(ctx, v.room, run.Session), nil }))
+			later := run.Epoch > o.Epoch
+			if !later {
+				later, _ = poke.(func() (bool, error))()
+			}
+			if later {
 				answers[i].Outcome.Later = run.Epoch
 			}
 			return ctx.Err()

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/once"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -140,7 +140,7 @@ func (l *Ledger) dismiss(f *Finding) {
 // clearRestores turns a trail that runs back to a restore into a drift since
 // then, if the restore's state hash was right and the other side's trail is sound.
 func (l *Ledger) clearRestores() error {
-	begin := sync.OnceValues(func() (Place, error) {
+	begin := once.Values(func() (Place, error) {
 		place, _, err := l.stretch.Begin()
 		return place, err
 	})

@@ -3,12 +3,12 @@ package timeline
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/once"
 )
 
 // Life is a part of a log that is whole, and in which the cut only grows. A
@@ -102,8 +102,8 @@ func (l *Log) Lives(end history.Pos) []*Life {
 		if i > 0 {
 			life.Previous = lives[i-1]
 		}
-		life.base = sync.OnceValues(life.findBase)
-		life.final = sync.OnceValues(life.findFinal)
+		life.base = once.Values(life.findBase)
+		life.final = once.Values(life.findFinal)
 	}
 	return lives
 }

@@ -1,10 +1,10 @@
 package timeline
 
 import (
-	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/once"
 )
 
 // Checkpoint returns the log's last checkpoint at or before pos.
@@ -12,7 +12,7 @@ func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
 	if pos == 0 {
 		return history.Checkpoint{}, nil
 	}
-	fetch, _ := l.checkpoints.LoadOrStore(pos, sync.OnceValues(func() (history.Checkpoint, error) {
+	fetch, _ := l.checkpoints.LoadOrStore(pos, once.Values(func() (history.Checkpoint, error) {
 		return l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
 	}))
 	if pos != l.End && pos != l.Expired {
