@@ -1,3 +1,6 @@
+// Handshakes are a fifth of a schedule's cost, and cheaper without the post-quantum exchange.
+//go:debug tlsmlkem=0
+
 package faultsim
 
 import (
@@ -55,7 +58,7 @@ func TestOne(t *testing.T) {
 
 // runApart runs a schedule in a process of its own, so that a panic or a hang is one more failure.
 func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
-	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=1m", fmt.Sprint("-seed=", seed)}, flags...)
+	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=6s", fmt.Sprint("-seed=", seed)}, flags...)
 	child := exec.CommandContext(t.Context(), os.Args[0], args...)
 	child.Env = append(os.Environ(), "GOMAXPROCS=1") // the cheapest, and the nearest to repeatable
 	var err error

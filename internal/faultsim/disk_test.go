@@ -208,6 +208,7 @@ type file struct {
 	mount           *mount
 	name            string
 	written, synced int
+	rewritten       extent
 }
 
 func (f *file) write(b []byte, do func([]byte) (int, error)) (n int, err error) {
@@ -229,7 +230,10 @@ func (f *file) Write(b []byte) (int, error) {
 }
 
 func (f *file) WriteAt(b []byte, offset int64) (int, error) {
-	return f.write(b, func(b []byte) (int, error) { return f.File.WriteAt(b, offset) })
+	return f.write(b, func(b []byte) (int, error) {
+		f.rewritten = extent{f.name, int(offset), int(offset) + len(b)}
+		return f.File.WriteAt(b, offset)
+	})
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
@@ -262,11 +266,16 @@ func (f *file) Sync() error {
 		dirty := extent{f.name, f.synced, f.written}
 		switch f.synced = f.written; {
 		case d.badSyncs > 0 && d.random.IntN(2) == 0:
-			d.unwritten = append(d.unwritten, dirty)
+			if dirty.from < dirty.to {
+				d.unwritten = append(d.unwritten, dirty)
+			}
 			return syscall.EIO
 		case d.lying:
 			return nil
 		}
+		d.unwritten = slices.DeleteFunc(d.unwritten, func(e extent) bool {
+			return e.name == f.name && f.rewritten.from <= e.from && e.to <= f.rewritten.to
+		})
 		return f.File.Sync()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/node"
+	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/internal/wire"
 )
@@ -75,7 +76,7 @@ func (h *host) start() {
 // serve does as host.RunNode does.
 func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vote []byte) error {
 	view := cluster.NewView(config)
-	store := func(keep func()) error {
+	save := func(keep func()) error {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if p.dead.Load() {
@@ -84,8 +85,8 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 		keep()
 		return nil
 	}
-	view.Persist(func(m *cluster.Map) error { return store(func() { h.config = config.WithMap(m) }) })
-	voter := must(membership.NewVoter(view, vote, func(vote []byte) error { return store(func() { h.vote = vote }) }))
+	view.Persist(func(m *cluster.Map) error { return save(func() { h.config = config.WithMap(m) }) })
+	voter := must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
 		Memory: nodeMemory, Logger: h.logger(p),
@@ -97,6 +98,17 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	n.Register(server)
 	voter.Register(server)
 	sweep.NewBoard().Register(server, n.Changed)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	h.background.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-n.Store().Failed():
+			if errors.Is(n.Store().Err(), store.ErrIndex) { // the next start builds another
+				stop()
+			}
+		}
+	})
 	if ctx.Err() == nil {
 		err = server.Serve(ctx, h.network.listen(p))
 	}

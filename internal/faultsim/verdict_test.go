@@ -190,8 +190,10 @@ func (q *question) checkRefusal() {
 // before the query, a split all that is ten seconds old, and either covers its bound.
 func (q *question) checkFresh(l *ledger, covered history.Pos) {
 	needed, acked := l.highest(offeredBefore(q.asked)), l.highest(ackedBefore(q.asked))
-	if !q.until.IsZero() {
-		needed = q.room.reach(l, q.until)
+	if q.until.Replica == l.replica {
+		needed = q.until.Pos
+	} else if !q.until.IsZero() {
+		needed = min(needed, q.room.reach(l, q.until)) // a replica may be behind
 	} else if q.report.Outcome == verdict.Split {
 		needed = max(acked, l.highest(func(e *entry) bool { return e.owed && before(e.last, q.asked.Add(-mostLag)) }))
 	}

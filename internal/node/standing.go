@@ -88,8 +88,13 @@ func (s *standing) isSettled(m *cluster.Map) bool {
 // update records progress with a peer.
 func (s *standing) update(name string, change func(*progress)) {
 	s.mu.Lock()
-	change(s.peer(name))
-	s.mu.Unlock()
+	peer := s.peer(name)
+	before := *peer
+	change(peer)
+	same := *peer == before
+	if s.mu.Unlock(); same {
+		return
+	}
 	select {
 	case s.progressed <- struct{}{}:
 	default:
@@ -165,20 +170,39 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 		return false
 	}
 	self, patient := s.node.name, time.Since(s.started) < peerPatience
-	all = true
-	for p := range cluster.Partition(cluster.Partitions) {
-		if s.ready[p].Load() {
-			continue
-		}
-		ready, spare := !behind || respread || m.IsHome(p, self), m.SaveCount()-1
-		for _, node := range protocol.Candidates(m, p) {
-			if peer := s.peer(node.Name); node.Name != self && !peer.copied[groupOf(p)] && (behind || !peer.excused) {
-				ready = ready && !behind && spare > 0 && (peer.failed || !patient)
-				spare--
+	// The peers that each group has yet to copy from, and those of them that it may not do without.
+	var uncopied, awaited [groups][]string
+	for _, node := range m.Nodes {
+		peer := s.peer(node.Name)
+		for g, copied := range peer.copied {
+			if node.Name == self || copied || (peer.excused && !behind) {
+				continue
+			}
+			if uncopied[g] = append(uncopied[g], node.Name); behind || (patient && !peer.failed) {
+				awaited[g] = append(awaited[g], node.Name)
 			}
 		}
-		s.ready[p].Store(ready)
-		all = all && ready
+	}
+	isReady := func(p cluster.Partition) bool {
+		g, spare := groupOf(p), m.SaveCount()-1
+		for _, node := range protocol.Candidates(m, p) {
+			if slices.Contains(uncopied[g], node.Name) {
+				if spare--; spare < 0 || slices.Contains(awaited[g], node.Name) {
+					return false
+				}
+			}
+		}
+		return !behind || respread || m.IsHome(p, self)
+	}
+	all = true
+	for p := range cluster.Partition(cluster.Partitions) {
+		if !s.ready[p].Load() {
+			if isReady(p) {
+				s.ready[p].Store(true)
+			} else {
+				all = false
+			}
+		}
 	}
 	return all
 }

@@ -11,10 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/field"
 )
 
@@ -42,7 +40,7 @@ func (s *Store) openIndex() error {
 	cache := pebble.NewCache(s.options.Memory / 5) // memtables count against it
 	defer cache.Unref()
 	options := &pebble.Options{
-		FS: patientFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
+		FS: indexFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
 		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
@@ -55,7 +53,9 @@ func (s *Store) openIndex() error {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(s.path(indexDir), options)
-	s.index = index{db}
+	if s.index = (index{db}); s.Err() != nil {
+		return s.Err()
+	}
 	return classify(err)
 }
 
@@ -71,21 +71,6 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrIndex, err)
 	}
 	return err
-}
-
-// patientFS keeps Pebble, which retries a failed flush at once and for ever,
-// from spinning on a bad disk.
-type patientFS struct {
-	disk.FS
-	store *Store
-}
-
-func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
-	if err := p.store.Err(); err != nil && p.store.opened.Load() {
-		<-p.store.stopped.Done()
-		return nil, err
-	}
-	return p.FS.Create(name, category)
 }
 
 // indexLogger turns Pebble's fatal errors, which are failed writes of its

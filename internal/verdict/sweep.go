@@ -64,7 +64,7 @@ type visit struct {
 	deadline time.Time
 	live     bool
 
-	mu      sync.Mutex // guards the book, and what follows
+	turn    chan struct{} // guards the book and what follows; not a mutex, since the book reads marks meanwhile
 	tallies map[uint64]*tally
 	moved   bool
 	stirred bool // something was seen that may change the earliest split
@@ -75,7 +75,7 @@ type visit struct {
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	v := &visit{inquiry: newInquiry(ctx, s.src, Query{Room: room, Reducer: s.reducer, Window: s.Window}), deadline: time.Now().Add(sweepSlice)}
+	v := &visit{inquiry: newInquiry(ctx, s.src, Query{Room: room, Reducer: s.reducer, Window: s.Window}), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
 	if err := v.open(); err != nil {
 		return Swept{}, err
 	}
@@ -157,8 +157,8 @@ func (v *visit) advance(t *thread) error {
 }
 
 func (v *visit) locked(do func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+	v.turn <- struct{}{}
+	defer func() { <-v.turn }()
 	do()
 }
 
@@ -213,8 +213,8 @@ func (v *visit) advanceFromMarks(t *thread) error {
 		}
 	}
 
-	v.mu.Lock()
-	defer v.mu.Unlock()
+	v.turn <- struct{}{}
+	defer func() { <-v.turn }()
 	v.stirred, v.behind, v.moved = v.stirred || stirred || len(tally.ledger.Found) > 0, v.behind || behind, v.moved || moved
 	if !moved {
 		return nil

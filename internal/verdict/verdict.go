@@ -173,8 +173,9 @@ func (in *inquiry) run() error {
 	}
 	// A split needs no wait for the flush. But examining a tail twice costs more
 	// than the wait, so go ahead only where the sweeper has found something.
+	// An end that was asked for has to be flushed, whatever the verdict.
 	live := in.extent.live
-	if len(live) > 0 && len(in.extent.missing) == 0 && in.promising() {
+	if len(live) > 0 && in.Until.IsZero() && len(in.extent.missing) == 0 && in.promising() {
 		if err := in.judge(); err != nil || in.report.Outcome == Split {
 			return err
 		}

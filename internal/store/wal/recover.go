@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -33,7 +34,7 @@ func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint
 	}
 	for i := range l.files {
 		reach(l.files[i].first - 1)
-		err := l.readFile(&l.files[i], func(f frame.Frame) error {
+		err := l.readFile(&l.files[i], i == len(l.files)-1, func(f frame.Frame) error {
 			if f.Tag <= l.Commits() {
 				return nil
 			}
@@ -66,21 +67,22 @@ func (l *Log) listFiles() error {
 	return err
 }
 
-func (l *Log) readFile(f *file, visit func(frame.Frame) error) error {
+func (l *Log) readFile(f *file, newest bool, visit func(frame.Frame) error) error {
 	opened, err := l.fs.Open(l.path(f.first))
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	// A killed process may have left a commit that can be read but isn't durable yet.
-	if err := opened.Sync(); err != nil {
-		return err
-	}
 	info, err := opened.Stat()
 	if err != nil {
 		return err
 	}
 	f.size = info.Size()
+	if newest {
+		if err := l.secureEnd(f, opened); err != nil {
+			return err
+		}
+	}
 	for found, err := range frame.Scan(opened, 0, f.size) {
 		if err == nil {
 			err = visit(found)
@@ -90,6 +92,34 @@ func (l *Log) readFile(f *file, visit func(frame.Frame) error) error {
 		}
 	}
 	return nil
+}
+
+// secureEnd writes the last commit again, since it may be readable and yet not
+// durable. Syncing is not enough: if that has failed once, Linux takes the pages
+// for clean.
+func (l *Log) secureEnd(f *file, opened disk.File) error {
+	var from, to int64
+	for found, err := range frame.Scan(opened, 0, f.size) {
+		if err != nil {
+			return err
+		}
+		from, to = found.Offset, found.End()
+	}
+	if to == 0 {
+		return nil
+	}
+	last := make([]byte, to-from)
+	if _, err := opened.ReadAt(last, from); err != nil {
+		return err
+	}
+	writable, err := l.fs.OpenReadWrite(l.path(f.first), "")
+	if err != nil {
+		return err
+	}
+	if _, err = writable.WriteAt(last, from); err == nil {
+		err = writable.Sync()
+	}
+	return errors.Join(err, writable.Close())
 }
 
 func replayCommit(f frame.Frame, replay Replay) error {
