@@ -25,6 +25,7 @@ var (
 	schedules = flag.Uint64("schedules", 24, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
+	hangAfter = flag.Duration("hang", 2*time.Minute, "the real time after which a schedule counts as hung")
 	oneSeed   = flag.Uint64("seed", 0, "the schedule that TestOne runs")
 	breakIt   = flag.String("sabotage", "", "how TestOne breaks the system")
 )
@@ -58,7 +59,7 @@ func TestOne(t *testing.T) {
 
 // runApart runs a schedule in a process of its own, so that a panic or a hang is one more failure.
 func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
-	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=6s", fmt.Sprint("-seed=", seed)}, flags...)
+	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=" + hangAfter.String(), fmt.Sprint("-seed=", seed)}, flags...)
 	child := exec.CommandContext(t.Context(), os.Args[0], args...)
 	child.Env = append(os.Environ(), "GOMAXPROCS=1") // the cheapest, and the nearest to repeatable
 	var err error

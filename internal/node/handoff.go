@@ -44,8 +44,8 @@ func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) {
 				strays[room] = stray{Summary: s.Summary}
 			case s.received.IsZero():
 				strays[room] = stray{Summary: s.Summary, received: time.Now()}
-			case n.drop(m, s.Summary):
-				delete(strays, room)
+			default:
+				n.drop(m, strays, room)
 			}
 		}
 	}
@@ -77,8 +77,10 @@ func (n *Node) receipts(ctx context.Context, m *cluster.Map, rooms []string) map
 	return receipts
 }
 
-// drop reports whether the room is gone. If it has changed, the survey's feed names it again.
-func (n *Node) drop(m *cluster.Map, received protocol.Summary) bool {
+// drop lets go of a stray, unless it has changed since its receipts. Then it needs
+// new ones: the survey won't see to that, since expiry is not in the feed.
+func (n *Node) drop(m *cluster.Map, strays strays, name string) {
+	received := strays[name].Summary
 	var now protocol.Summary
 	dropped, err := n.store.Drop(received.Room, isCandidate(m, received.Room, n.name), func(room store.Room) bool {
 		now = summarize(received.Room, room)
@@ -86,10 +88,12 @@ func (n *Node) drop(m *cluster.Map, received protocol.Summary) bool {
 	})
 	if err != nil {
 		n.log.Warn("can't drop a room that was handed off", "room", received.Room, "error", err)
-		return false
+		return
 	}
 	if dropped {
 		n.upkeep.handedOff.Add(1)
 	}
-	return dropped || !n.isStray(m, now)
+	if strays[name] = (stray{Summary: now}); dropped || !n.isStray(m, now) {
+		delete(strays, name)
+	}
 }

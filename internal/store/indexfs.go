@@ -31,9 +31,26 @@ func (x indexFS) change(do func() error) error {
 	return nil
 }
 
+// park holds up Pebble's background work from the store's failure until it stops.
+func (x indexFS) park() error {
+	err := x.store.Err()
+	if err == nil || !x.store.opened.Load() {
+		return nil
+	}
+	<-x.store.stopped.Done()
+	return err
+}
+
+// GetDiskUsage ends every compaction, also one that failed to read and so created nothing.
+func (x indexFS) GetDiskUsage(name string) (vfs.DiskUsage, error) {
+	if err := x.park(); err != nil {
+		return vfs.DiskUsage{}, err
+	}
+	return x.FS.GetDiskUsage(name)
+}
+
 func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
-	if err := x.store.Err(); err != nil && x.store.opened.Load() {
-		<-x.store.stopped.Done()
+	if err := x.park(); err != nil {
 		return nil, err
 	}
 	created := vfs.NewMemFile(nil)
