@@ -226,6 +226,8 @@ func (l *Ledger) take(s step) error {
 	}
 	if s.endSeen {
 		l.observe(s.key, s.end, by)
+	} else if w := l.keys[s.key]; w != nil && w.left == digest([2]replay.Value{s.ends[1], s.ends[0]}) {
+		l.observe(s.key, 0, by) // one side alone has gone from its own value to the other's
 	}
 	if w := l.keys[s.key]; w != nil && s.endSeen && w.left != digest(s.ends) {
 		newest := w.owners[len(w.owners)-1]

@@ -75,6 +75,9 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 	opening.Skew = at[1].Hash.Sub(at[0].Hash)
 	if s.Lives[opening.Side].Start == timeline.Restored {
 		err = s.nameOpening(opening, start)
+		if base, _ := s.Lives[opening.Side].First(); opening.Standing == Firm && !base.Cut.Contains(start) {
+			opening.Standing = Faint // the order in which it caught up with the other's snapshot may be to blame
+		}
 	}
 	if opening.Standing == Void {
 		opening = nil

@@ -191,8 +191,8 @@ func (p *pair) differedInRange() bool {
 			continue
 		}
 		for i := len(matches) - 1; i > 0; i-- {
-			burst := p.burst(key, i)
-			if matches[i].differs() == yes && (p.allRecorded(burst) || p.final() && i == len(matches)-1) {
+			burst, atEnd := p.burst(key, i), i == len(matches)-1
+			if matches[i].differs() == yes && (atEnd && p.final() || !atEnd && p.allRecorded(burst)) {
 				return true
 			}
 			if slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] }) {
