@@ -183,7 +183,9 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 				return other.Kind == examine.Opening && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)
-		if err != nil || len(opening) > 0 && !samePair {
+		// A rollback can bring back what an earlier restore had mended.
+		returns := later.last() && len(opening) > 0 && (len(opening[0].Keys) == 0 || shareKey(f, opening[0]))
+		if err != nil || returns || len(opening) > 0 && !samePair {
 			return true, err
 		}
 		own = own && (!samePair || len(opening) > 0)
