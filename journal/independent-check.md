@@ -1,0 +1,58 @@
+# The independent check
+
+Written by a model that wrote none of splitpoint's code. The tool is `tools/faultcheck`; [docs/testing.md](../docs/testing.md) says how to run it.
+
+## What is promised
+
+| | Promise | Where | How the log is held against it |
+| --- | --- | --- | --- |
+| 1 | An acknowledged event is on two nodes, and survives the loss of any one | The five | Every `cat` must hold each position acknowledged before it began, with the content that was sent. All logs are read once more at the end. One disk is emptied while all nodes are down. |
+| 2 | A replay gives the same hash after every event | The five | Each hash from `cat` and `replay` must be the generator's own. Where it has none (a replay past the fault, anything past a gap), the same as the first time. |
+| 3 | The culprit is the earliest, and never false | The five | A `split` must name the planted event, kind and replica, and at the end `healed`. A range that ends before the fault must agree. |
+| 4 | Missing history gets a refusal that names the range | The five | A planted gap must be named exactly. Any other named range must begin past all that was acknowledged. `chain`, `expired`, `earlier` and `reducer` are always wrong here. |
+| 5 | Capture lags 10 s at most, and nothing is answered from partial data | The five | Every line's wait is measured. `bisect` starts the moment that `Append` has taken a fault, and may not agree, even if that recorder was cut off just before. A silent recorder, and an `--until` past the end, get no verdict. |
+| 6 | Any one node may be down | operations, capture | Outside an outage of several nodes, no answer for a whole history is a failure. |
+| 7 | A node with an old or empty disk notices, refills, and only then answers | operations, capture | 1 to 4 throughout, and the time to `ready`. |
+| 8 | A lost node can be replaced under load, with no restart of recorders | operations | The same recorders and cluster file serve the whole run. |
+| 9 | A killed `record` is continued by the next, and a position sent again changes nothing | recording | Some rooms are killed half way, and sent again from the start. |
+| 10 | A recorder that reaches no node spools, and catches up | recording | Some recorders lose the network for 15 s. |
+| 11 | Only the end of the input closes a log | recording | Some are killed once all is saved, and must be refused as `unflushed`. |
+| 12 | Exit codes match the outcome | commands | Checked on each answer. |
+
+The docs also promise these, which this check leaves to the packages' own tests: fencing of two writers, sealing, retention, scrubbing, full disks, a full spool, restores, credentials, draining, exports and cases, and the sweepers' 20 s to find a split.
+Each probe room has one fault at most, so *earliest* among several is the oracle's job, not this one's.
+
+## Method
+
+A probe room has three to five replicas that apply each round of concurrent events in different orders. It is healthy, or has a `misapplied` (lasting or healed), `order`, `skipped` or `duplicate` split, or a gap. Its generator and reducer share no code with splitpoint's. Live rooms go through the recorder package, and the others through `splitpoint record`.
+
+Six askers run `bisect`, `cat` and `replay` as new processes all the while. Writers and askers share one machine's clock, so "acknowledged before the question began" needs no agreement between clocks. `splitpoint bench load` supplies the load, and reads all of its own records back.
+
+Running and judging are apart, so that a log can be judged again, and so that the judge can be tested: its test forges a passing log in 13 ways, and each must be noticed.
+
+## Where the check itself was wrong
+
+| First version | Why it changed |
+| --- | --- |
+| Past a gap, `cat` had to print the replica's true state hash. | The hash is derived from the records, so past a gap it is not the replica's. `cat` exits 3 there. It now has to be the same each time. |
+| `replay` might never refuse outside an outage. | It refused a log of which nothing was acknowledged yet, naming positions from 1 on, which is true. |
+| Faults came on a fixed schedule. | A restarted node wasn't `ready` when the next one was hit, so two were faulty. That run had 42 `unavailable` refusals, no loss and no wrong verdict. The next fault now waits for `ready`. |
+
+## On one machine
+
+Commit bbb96ff. Four nodes and a sweeper, 100,000 records a second in 3,000 rooms, and signals only. The machine has 32 cores and was shared, with a load average near 80.
+
+The probe sent 760,000 lines and got 1,096 verdicts and 2,431 reads: **no promise was broken**. The load's 19.7 million records read back as sent.
+
+| Fault | Longest wait for an acknowledgement | Slowest verdict | Until `ready` |
+| --- | --- | --- | --- |
+| None | 206 ms | 318 ms | |
+| Killed for 6 s, and restarted | 183 ms | 333 ms | 4.3 s |
+| Paused for 13 s | 140 ms | 266 ms | |
+| Old disk | 142 ms | 1.7 s | 15.3 s |
+| Empty disk | (ran into the next outage) | 407 ms | 15.9 s |
+| All killed, and one disk emptied | 9.1 s | 2.4 s | 5.5 to 8.6 s; the emptied one 13.8 s |
+| Two paused for 12 s | 14.4 s | 5.1 s | |
+| Lost for good | 295 ms | 443 ms | its replacement 17.5 s, after the load had ended |
+
+The old and the empty disk took 15 s, and `status --wait` another 16. By the code, both wait for every peer's next round of repair, and under load rounds are up to 15 s apart.
