@@ -93,8 +93,12 @@ func (p *Progress) CheckpointDue(r *Record, interval uint64) bool {
 	if uint64(p.Pos)%interval != 0 {
 		return false
 	}
-	thinning := uint64(1) << bits.Len64(2*uint64(p.Cut.Weight())/DefaultInterval)
-	return uint64(p.Pos)/interval%thinning == 0
+	return uint64(p.Pos)%p.Spacing(interval) == 0
+}
+
+// Spacing is the distance between checkpoints at p's cut.
+func (p *Progress) Spacing(interval uint64) uint64 {
+	return interval << bits.Len64(2*uint64(p.Cut.Weight())/DefaultInterval)
 }
 
 // Checkpoint freezes p, whose chain hash is given.

@@ -187,3 +187,15 @@ func (b *Book) Write(s *Stretch, i int, findings []*examine.Finding) error {
 	}
 	return b.put(page.ref().Key, findings)
 }
+
+// Progress returns some stretch's progress on a replica between two positions, or nil.
+func (b *Book) Progress(origins *history.Origins, replica string, from, to history.Pos) *history.Progress {
+	for _, s := range b.Stretches {
+		if side := slices.Index(s.Replicas[:], replica); side >= 0 && !s.Empty && from <= s.At[side] && s.At[side] <= to {
+			if place, err := s.Place(origins); err == nil {
+				return place.Progress[side]
+			}
+		}
+	}
+	return nil
+}

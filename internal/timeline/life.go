@@ -181,27 +181,32 @@ func (life *Life) checkpoint(pos history.Pos) (*history.Progress, error) {
 func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*history.Progress, error) {
 	var best *history.Progress
 	low, high := life.Base+1, life.End // what is left to search
-	for pos, stride := min(max(hint, low), high), history.Pos(0); low <= high; stride = 4*stride + longRead/2 {
+	for pos, stride := min(max(hint, low), high), history.Pos(0); low <= high; stride = min(4*stride+1, high) {
 		progress, err := life.checkpoint(pos)
 		if err != nil {
 			return nil, err
 		}
+		// The stride counts checkpoints, which lie at multiples of their spacing.
+		spacing := history.Pos(progress.Spacing(history.DefaultInterval))
 		if progress.Pos >= low && passed(progress.Cut) {
 			high = progress.Pos - 1
-			pos = max(high-min(stride, high), (low+high+1)/2)
+			pos = max(high-min(stride*spacing, high), (low+high+1)/2)
 		} else {
 			if progress.Pos >= low {
 				best = progress
 			}
 			low = pos + 1
-			pos = min(pos+stride+longRead, (low+high+1)/2)
+			pos = (min(pos+stride*spacing, (low+high)/2)/spacing + 1) * spacing
 		}
-		if best != nil && high-best.Pos < 2*longRead {
-			break // the caller scans on from here, which costs less than more round trips
+		if pos = min(pos, high); best != nil && high-best.Pos < spacing {
+			break
 		}
-		stride = min(stride, high)
 	}
 	if best != nil {
+		// The caller is about to scan from here, most likely as far as the hint.
+		if hint > best.Pos && hint <= high {
+			life.Log.prefetch(best.Pos+1, min(hint+firstRead/2, best.Pos+2*longRead), false)
+		}
 		return best, nil
 	}
 	first, err := life.First()

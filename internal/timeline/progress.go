@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -12,13 +13,33 @@ func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
 	if pos == 0 {
 		return history.Checkpoint{}, nil
 	}
-	fetch, _ := l.checkpoints.LoadOrStore(pos, once.Values(func() (history.Checkpoint, error) {
-		return l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
-	}))
-	if pos != l.End && pos != l.Expired {
-		defer l.checkpoints.Delete(pos) // kept, a long search's would add up
+	l.Room.mu.Lock()
+	i := slices.IndexFunc(l.checkpoints, func(c *askedCheckpoint) bool { return c.from <= pos && pos <= c.to })
+	if i < 0 {
+		asked := &askedCheckpoint{from: pos, to: pos}
+		asked.get = once.Values(func() (history.Checkpoint, error) {
+			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
+			if err == nil {
+				l.Room.mu.Lock()
+				defer l.Room.mu.Unlock()
+				asked.from = checkpoint.Pos
+			}
+			return checkpoint, err
+		})
+		l.checkpoints = append(l.checkpoints[max(len(l.checkpoints)-keptCheckpoints, 0):], asked)
+		i = len(l.checkpoints) - 1
 	}
-	return fetch.(func() (history.Checkpoint, error))()
+	get := l.checkpoints[i].get
+	l.Room.mu.Unlock()
+	return get()
+}
+
+const keptCheckpoints = 32
+
+// askedCheckpoint is the answer for every position in a range.
+type askedCheckpoint struct {
+	from, to history.Pos
+	get      func() (history.Checkpoint, error)
 }
 
 // SeekTime returns the position of the first retained record at or after t, or one past the end.

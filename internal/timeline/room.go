@@ -44,8 +44,8 @@ type Log struct {
 	// were. Such a one begins no new life.
 	Restarts map[history.Pos]bool
 
-	chunks      []*chunk // by position, under Room.mu
-	checkpoints sync.Map // of history.Pos to func() (history.Checkpoint, error)
+	chunks      []*chunk           // by position, under Room.mu
+	checkpoints []*askedCheckpoint // the latest few, under Room.mu
 }
 
 // Entry is a record with its ids numbered.

@@ -48,7 +48,7 @@ func (c *Cursor) refill() error {
 	if err := c.log.Room.ctx.Err(); err != nil {
 		return err
 	}
-	ahead := min(4*(c.next-c.first), c.step*history.Pos(min(runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(8*readBytes))))
+	ahead := min((c.next-c.first)/2, c.step*history.Pos(min(runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(8*readBytes))))
 	for c.asked < min(c.next+ahead, c.end) {
 		to := min(c.asked+c.step, c.end)
 		if c.step == longRead {
@@ -63,7 +63,7 @@ func (c *Cursor) refill() error {
 	}
 	last := min(loaded.to, c.end)
 	c.buffered, c.next = loaded.entries[c.next-loaded.from:last+1-loaded.from], last+1
-	c.step = history.Pos(max(1, min(longRead, 4*int(c.step), readBytes*len(loaded.entries)/loaded.weight)))
+	c.step = history.Pos(max(1, min(longRead, int(c.next-c.first)/2+firstRead, readBytes*len(loaded.entries)/loaded.weight)))
 	return nil
 }
 

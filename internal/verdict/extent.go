@@ -37,6 +37,9 @@ type log struct {
 	limit *history.Cut // the events in the range, or nil
 	end   history.Pos  // how far the log may be read
 	lives []*timeline.Life
+
+	missing []source.Missing
+	live    bool
 }
 
 func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
@@ -88,9 +91,16 @@ func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 	if err := cuts.Wait(); err != nil {
 		return nil, err
 	}
+	var logs errgroup.Group
 	for _, l := range x.logs {
-		if err := x.measureLog(l, q, until); err != nil {
-			return nil, err
+		logs.Go(func() error { return x.measureLog(l, q, until, book) })
+	}
+	if err := logs.Wait(); err != nil {
+		return nil, err
+	}
+	for _, l := range x.logs {
+		if x.missing = append(x.missing, l.missing...); l.live {
+			x.live = append(x.live, l.Replica)
 		}
 	}
 	slices.SortStableFunc(x.missing, func(a, b source.Missing) int { return cmp.Compare(a.Replica, b.Replica) })
@@ -200,7 +210,7 @@ func (x *extent) cutAt(replica string, pos history.Pos) (cut *history.Cut, blind
 	return progress.Cut.Filled(), progress.Blind, nil
 }
 
-func (x *extent) measureLog(l *log, q Query, until *history.Cut) (err error) {
+func (x *extent) measureLog(l *log, q Query, until *history.Cut, book *marks.Book) (err error) {
 	l.limit = until
 	if q.Since.Replica == l.Replica || !q.Since.Time.IsZero() {
 		if l.first, _, err = l.Extent(q.Since, Bound{}); err != nil {
@@ -240,7 +250,7 @@ func (x *extent) measureLog(l *log, q Query, until *history.Cut) (err error) {
 			return err
 		}
 		if !before {
-			x.missing = append(x.missing, m)
+			l.missing = append(l.missing, m)
 		}
 	}
 	l.lives = slices.DeleteFunc(l.Lives(l.end), func(life *timeline.Life) bool { return life.Base > l.stop })
@@ -248,7 +258,11 @@ func (x *extent) measureLog(l *log, q Query, until *history.Cut) (err error) {
 		return err
 	}
 	if until != nil && len(l.Missing) == 0 {
-		last, err := l.lives[len(l.lives)-1].Last() // the examination needs it too
+		life := l.lives[len(l.lives)-1]
+		if near := book.Progress(x.room.Origins, l.Replica, life.Base, life.End); near != nil {
+			life.Expect(near)
+		}
+		last, err := life.Last() // the examination needs it too
 		if err != nil || q.Until.Replica == l.Replica || last.Cut.Filled().Contains(until) {
 			return err
 		}
@@ -256,9 +270,9 @@ func (x *extent) measureLog(l *log, q Query, until *history.Cut) (err error) {
 		return err
 	}
 	if l.Tail == source.Live && !q.Until.Time.After(time.Now()) {
-		x.live = append(x.live, l.Replica)
+		l.live = true
 	} else if n := len(l.Missing); n == 0 || l.Missing[n-1].To != 0 {
-		x.lack(l.Replica, l.End+1, 0, tailReason(l.Tail))
+		l.missing = append(l.missing, source.Missing{Range: source.Range{Replica: l.Replica, From: l.End + 1}, Reason: tailReason(l.Tail)})
 	}
 	return nil
 }

@@ -76,7 +76,13 @@ func (in *inquiry) earliest(want filter) (*lead, error) {
 // remember saves looking up the positions that findings already give.
 func (in *inquiry) remember(t *thread, findings []*examine.Finding) {
 	for _, f := range findings {
+		if f.ID.Seq > 0 && (f.After.Seq == 0 || f.Kind == examine.Duplicate) {
+			in.ranks[placeKey{f.ID, t.Lives[0]}] = f.Rank.Pos
+		}
 		for side, life := range t.Lives {
+			if f.Kind == examine.Duplicate && side == f.Side && f.Since > life.Base {
+				in.places[placeKey{f.ID, life}] = f.Since
+			}
 			if f.After.Seq == 0 && f.ID.Seq > 0 && f.At[side] > life.Base && f.Kind != examine.Duplicate && f.Kind != examine.Drift {
 				in.places[placeKey{f.ID, life}] = f.At[side]
 			}
@@ -145,14 +151,15 @@ func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
 	if id.Seq == 0 {
 		return life.Base, nil
 	}
-	if pos, known := in.places[placeKey{id, life}]; known {
-		return pos + offset, nil
+	key := placeKey{id, life}
+	if in.ranks[key] == 0 && in.places[key] == 0 {
+		pos, found, err := life.Locate(id, l.Rank.Pos, true)
+		if in.ranks[key] = pos; !found || err != nil {
+			in.ranks[key] = history.MaxPos
+			return history.MaxPos, err
+		}
 	}
-	pos, found, err := life.Locate(id, l.Rank.Pos, true)
-	if !found {
-		return history.MaxPos, err
-	}
-	return pos + offset, nil
+	return min(cmp.Or(in.places[key], in.ranks[key])+offset, history.MaxPos), nil
 }
 
 // positions says where each replica first applied an event, given where the lead's own pair did.

@@ -48,7 +48,7 @@ type thread struct {
 
 // weave makes a thread for each pair of lives, and matches the book's stretches to them.
 func (in *inquiry) weave() {
-	in.threads, in.places = nil, map[placeKey]history.Pos{}
+	in.threads, in.places, in.ranks = nil, map[placeKey]history.Pos{}, map[placeKey]history.Pos{}
 	pace := &examine.Pace{}
 	for i, a := range in.extent.logs {
 		for _, b := range in.extent.logs[i+1:] {

@@ -67,7 +67,8 @@ type inquiry struct {
 	book    *marks.Book
 	extent  *extent
 	threads []*thread
-	places  map[placeKey]history.Pos
+	places  map[placeKey]history.Pos // where events were applied
+	ranks   map[placeKey]history.Pos // where they rank, which for a skipped one is no record's position
 	report  *Report
 }
 
