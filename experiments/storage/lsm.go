@@ -29,7 +29,9 @@ func openLSM(dir string) (*lsm, error) {
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 1000, CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 	}
 	options.Levels[0].BlockSize, options.TargetFileSizes[0] = 64<<10, 64<<20
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.UniformDBCompressionSettings(sstable.ZstdCompression) })
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
+		return pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
+	})
 	db, err := pebble.Open(dir, options)
 	return &lsm{db: db, decoders: sync.Pool{New: func() any { return new(pack.Decoder) }}}, err
 }

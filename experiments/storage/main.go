@@ -174,7 +174,7 @@ func proc(file, name string) (figure int) {
 
 func size(path string) (bytes int64) {
 	_ = filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err == nil && !entry.IsDir() && filepath.Ext(entry.Name()) != ".log" { // Pebble keeps spent logs to use again
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
 				bytes += info.Size()

@@ -46,6 +46,7 @@ func (s *Store) Import(blocks []Block) error {
 		if err != nil {
 			return s.fail(err)
 		}
+		defer s.shelf.filed(at)
 		imported, entry = append(imported, shelved{at: at, room: opened.Room, extents: opened.Extents}), at.append(entry)
 	}
 	if len(imported) == 0 {
@@ -86,8 +87,8 @@ func (s *Store) fileImported(b shelved) error {
 }
 
 // adopt files a durable block that was found on the shelf.
-func (s *Store) adopt(at location, data []byte) error {
-	opened, err := block.Open(data)
+func (s *Store) adopt(at location, b Block) error {
+	opened, err := block.Open(b.Data)
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (s *Store) replayImport(entry []byte) error {
 		}
 		end := at.offset + frame.HeadSize + int64(at.size)
 		err = s.shelf.update(at.file, func(f *blockFile) { f.durable = max(f.durable, end) })
-		if err = errors.Join(err, s.adopt(at, b.Data)); err != nil {
+		if err = errors.Join(err, s.adopt(at, b)); err != nil {
 			return err
 		}
 	}
@@ -115,7 +116,7 @@ func (s *Store) replayImport(entry []byte) error {
 // Drop forgets a room's records and marks, and its claims unless they are to
 // be kept, if still approves of the room as it is. Nothing can change the room
 // between that call and the drop. A crash soon afterwards may bring the room
-// back, or some of it. Its blocks' space is freed when their files expire.
+// back, or some of it.
 func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropped bool, err error) {
 	if err := s.enter(); err != nil {
 		return false, err
@@ -131,6 +132,9 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 	defer r.mu.Unlock()
 	if !still(summarize(r.runs)) {
 		return false, nil
+	}
+	if err := s.noteDropped(name); err != nil {
+		return false, err
 	}
 	var kept []run
 	for _, old := range r.runs {

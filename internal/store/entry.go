@@ -34,7 +34,20 @@ func (e *entry) key(id RunID) []byte {
 	return binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), e.To), e.latest)
 }
 
-// readEntry takes the part of a key that follows the run's prefix.
+// entryKeyBytes is the part of a key that follows the run's prefix.
+const entryKeyBytes = 16
+
+// current returns what the index has in an entry's place now, or the zero entry.
+func (x index) current(id RunID, e entry) (entry, error) {
+	key := e.key(id)
+	value, err := x.get(key)
+	if value == nil {
+		return entry{}, err
+	}
+	return readEntry(key[len(key)-entryKeyBytes:], value), nil
+}
+
+// readEntry takes the last entryKeyBytes of a key.
 func readEntry(key, value []byte) entry {
 	to, in := history.Pos(binary.BigEndian.Uint64(key)), field.NewReader(value)
 	e := entry{latest: binary.BigEndian.Uint64(key[8:]), Stretch: Stretch{From: to - history.Pos(in.Uint()), To: to}}

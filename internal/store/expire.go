@@ -36,8 +36,8 @@ func (s *Store) expireOld() error {
 	}
 	ends := map[string]map[RunID]history.Pos{}
 	for _, f := range old {
-		err := s.shelf.scan(f.id, 0, f.durable, func(_ location, data []byte) error {
-			opened, err := block.Open(data)
+		err := s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
+			opened, err := block.Open(b.Data)
 			if err != nil {
 				return err
 			}

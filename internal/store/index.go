@@ -23,7 +23,7 @@ const (
 	entryKeys = 'e' // room, replica, epoch, last position, latest second: an entry (entry.go)
 	floorKeys = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 	markKeys  = 'm' // room, key: version, value
-	fileKeys  = 'f' // a block file's name: its durable size, and how much of it is known to be bad
+	fileKeys  = 'f' // a block file's name: its durable size, and how much of it is bad and how much is waste
 	metaKeys  = 'n' // a key of the node's own
 
 	versionKey = "v" // indexVersion

@@ -45,10 +45,13 @@ func (s *Store) views(room string, wants ...Want) (views []view, err error) {
 // fetch reads an entry's block. If that is damaged it notes so, and returns no data.
 func (s *Store) fetch(id RunID, e entry) (Block, error) {
 	b, err := s.shelf.get(e.at)
-	if errors.Is(err, frame.ErrDamaged) {
-		return Block{}, s.lose(id, e)
+	if !errors.Is(err, frame.ErrDamaged) {
+		return b, err
 	}
-	return b, err
+	if now, _ := s.index.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
+		return s.fetch(id, now)
+	}
+	return Block{}, s.lose(id, e)
 }
 
 // Read returns blocks, each once, that hold whatever is soundly held of the

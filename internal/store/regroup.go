@@ -115,12 +115,15 @@ func (s *Store) fileBatch(batch []shelved) error {
 		var err error
 		if !r.gone {
 			err = s.file(r, b)
+		} else {
+			err = s.shelf.update(b.at.file, func(f *blockFile) { f.waste += frame.HeadSize + int64(b.at.size) })
 		}
 		r.drafts = slices.DeleteFunc(r.drafts, func(d *draft) bool { return d == b.draft })
 		r.mu.Unlock()
 		if err != nil {
 			return err
 		}
+		s.shelf.filed(b.at)
 	}
 	s.backlog.discharge(drafts)
 	return nil

@@ -44,11 +44,11 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	suspects := map[fileID]int64{}
 	for _, f := range s.shelf.list() {
 		bad := f.durable
-		err := s.shelf.scan(f.id, 0, f.durable, func(at location, data []byte) error {
+		err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 			bad -= int64(frame.HeadSize + at.size)
 			result.Blocks, result.Bytes = result.Blocks+1, result.Bytes+int64(at.size)
 			if f.bad > 0 {
-				return errors.Join(s.mendFrom(at, data), pace(at.size))
+				return errors.Join(s.mendFrom(at, b), pace(at.size))
 			}
 			return pace(at.size)
 		})
@@ -102,8 +102,7 @@ func (s *Store) lose(id RunID, e entry) error {
 		return err
 	}
 	defer r.mu.Unlock()
-	key := e.key(id)
-	if value, err := s.index.get(key); value == nil || readEntry(key[len(key)-16:], value) != e {
+	if now, err := s.index.current(id, e); now != e {
 		return err // it has expired or been mended meanwhile
 	}
 	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
@@ -114,14 +113,14 @@ func (s *Store) lose(id RunID, e entry) error {
 	s.feed.note(r)
 	defer s.unflushed.Store(true)
 	return errors.Join(
-		s.index.save(r, func(batch *pebble.Batch) { _ = batch.Delete(key, nil) }),
+		s.index.save(r, func(batch *pebble.Batch) { _ = batch.Delete(e.key(id), nil) }),
 		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
 	)
 }
 
 // mendFrom adopts a sound block of a file that had damage, if its room still lacks something.
-func (s *Store) mendFrom(at location, data []byte) error {
-	opened, err := block.Open(data)
+func (s *Store) mendFrom(at location, b Block) error {
+	opened, err := block.Open(b.Data)
 	if err != nil {
 		return err
 	}
@@ -134,5 +133,5 @@ func (s *Store) mendFrom(at location, data []byte) error {
 		return err
 	}
 	defer s.unflushed.Store(true)
-	return s.adopt(at, data)
+	return s.adopt(at, b)
 }

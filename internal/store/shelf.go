@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -19,37 +18,6 @@ import (
 )
 
 const blockFileBytes = 1 << 30
-
-// fileID names a block file. All its blocks arrived in one period, so that
-// retention frees whole files, also on a node that was refilled with old ones.
-type fileID struct {
-	period int64 // when the period ends, in Unix seconds
-	serial uint64
-}
-
-const fileNameFormat = "%d-%d.blocks"
-
-func (id fileID) String() string { return fmt.Sprintf(fileNameFormat, id.period, id.serial) }
-
-func parseFileID(name string) (id fileID, ok bool) {
-	_, err := fmt.Sscanf(name, fileNameFormat, &id.period, &id.serial)
-	return id, err == nil && id.String() == name
-}
-
-// location is where a block lies: in a frame, whose tag is its time of arrival.
-type location struct {
-	file   fileID
-	offset int64
-	size   int
-}
-
-func (l location) append(b []byte) []byte {
-	return field.Uints(b, uint64(l.file.period), l.file.serial, uint64(l.offset), uint64(l.size))
-}
-
-func readLocation(in *field.Reader) location {
-	return location{file: fileID{int64(in.Uint()), in.Uint()}, offset: int64(in.Uint()), size: int(in.Uint())}
-}
 
 // shelf is the folder of block files.
 type shelf struct {
@@ -73,6 +41,8 @@ type blockFile struct {
 	size    int64
 	durable int64
 	bad     int64 // bytes whose loss the index already knows of
+	waste   int64 // bytes of rooms that were dropped
+	unfiled int   // blocks between put and filed
 	idle    int   // syncs since its last write
 }
 
@@ -97,7 +67,7 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 	err = x.walk(walk{prefix: []byte{fileKeys}}, func(name, value []byte) bool {
 		id, _ := parseFileID(string(name))
 		in := field.NewReader(value)
-		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint())}
+		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint())}
 		return true
 	})
 	for id, f := range sh.files {
@@ -108,7 +78,8 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 
 func (sh *shelf) path(id fileID) string { return sh.fs.PathJoin(sh.dir, id.String()) }
 
-// put writes a frame from frame.Begin, which is durable after the next sync.
+// put writes a frame from frame.Begin, which is durable after the next
+// sync. The caller owes a call of filed.
 func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
 	length := sh.period.Load()
 	period := (max(arrived.Unix(), 0)/length + 1) * length
@@ -127,8 +98,17 @@ func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
 	at := location{file: f.id, offset: f.size, size: len(framed) - frame.HeadSize}
 	frame.Seal(framed, at.offset, uint64(arrived.UnixNano()))
 	n, err := f.handle.Write(framed)
-	f.size, f.idle = f.size+int64(n), 0
+	f.size, f.unfiled, f.idle = f.size+int64(n), f.unfiled+1, 0
 	return at, err
+}
+
+// filed says that a block is in the index now, or never will be.
+func (sh *shelf) filed(at location) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if f := sh.files[at.file]; f != nil {
+		f.unfiled--
+	}
 }
 
 // sync makes all earlier puts durable, and closes the files that are done with.
@@ -179,6 +159,17 @@ func (sh *shelf) syncFound(id fileID) (int64, error) {
 	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = max(f.durable, info.Size()) })
 }
 
+// finish stops writes to a file, and reports whether the index has heard of them all.
+func (sh *shelf) finish(id fileID) bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.files[id]
+	if sh.writing[id.period] == f {
+		delete(sh.writing, id.period)
+	}
+	return f.unfiled == 0
+}
+
 // retire stops writes to a file, and reports whether it was open. It needs mu.
 func (sh *shelf) retire(f *blockFile) bool {
 	if sh.writing[f.id.period] == f {
@@ -199,7 +190,7 @@ func (sh *shelf) update(id fileID, change func(*blockFile)) error {
 	}
 	change(f)
 	f.size = max(f.size, f.durable)
-	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad)))
+	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste)))
 }
 
 // list returns the files, oldest first.
@@ -226,11 +217,13 @@ func (sh *shelf) get(at location) (Block, error) {
 	}
 	defer file.Close()
 	found, err := frame.Read(file, at.offset, at.size)
-	return Block{Data: found.Payload, Arrived: time.Unix(0, int64(found.Tag))}, err
+	return blockIn(found), err
 }
 
+func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
+
 // scan visits the sound blocks in a part of a file.
-func (sh *shelf) scan(id fileID, from, end int64, visit func(at location, data []byte) error) error {
+func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) error {
 	file, err := sh.fs.Open(sh.path(id))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -240,7 +233,7 @@ func (sh *shelf) scan(id fileID, from, end int64, visit func(at location, data [
 	defer file.Close()
 	for found, err := range frame.Scan(file, from, end) {
 		if err == nil {
-			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, found.Payload)
+			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, blockIn(found))
 		}
 		if err != nil {
 			return err
@@ -274,15 +267,4 @@ func (sh *shelf) close() (err error) {
 		err = errors.Join(err, f.handle.Close())
 	}
 	return err
-}
-
-// turn is a lock that may be held across a wait for the disk. It admits as many as its
-// capacity, and unlike a mutex it lets testing/synctest's clock run on meanwhile.
-type turn chan struct{}
-
-func newTurn() turn { return make(turn, 1) }
-
-func (t turn) take() (release func()) {
-	t <- struct{}{}
-	return func() { <-t }
 }

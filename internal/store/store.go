@@ -92,6 +92,7 @@ type Store struct {
 	workers sync.WaitGroup
 
 	callsMu sync.RWMutex
+	closed  bool
 	closing context.Context
 	shut    context.CancelFunc
 	calls   sync.WaitGroup
@@ -125,8 +126,8 @@ func Open(options Options) (*Store, error) {
 	s.every(regroupEvery, s.drainSome)
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
-		if err := s.expireOld(); err != nil && s.closing.Err() == nil {
-			s.options.Logger.Error("retention failed, and will be tried again", "error", err)
+		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {
+			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
 	})
 	return s, nil
@@ -154,7 +155,8 @@ func (s *Store) every(interval time.Duration, chore func()) {
 // Close waits for the calls in progress, and puts what is in memory into blocks.
 func (s *Store) Close() error {
 	s.callsMu.Lock()
-	closed := s.closing.Err() != nil
+	closed := s.closed
+	s.closed = true
 	s.shut()
 	s.callsMu.Unlock()
 	if closed {
@@ -188,7 +190,7 @@ func (s *Store) release() (err error) {
 func (s *Store) enter() error {
 	s.callsMu.RLock()
 	defer s.callsMu.RUnlock()
-	if s.closing.Err() != nil {
+	if s.closed {
 		return ErrClosed
 	}
 	s.calls.Add(1)
@@ -260,26 +262,4 @@ func (s *Store) logged(kind byte, entry []byte, apply func(pin uint64) error) er
 	}
 	s.backlog.unpin(pin)
 	return nil
-}
-
-// Stats are a store's counters since it was opened, and its gauges.
-type Stats struct {
-	Records, Blocks, DamagedBlocks   int64
-	WALBytes, BlockBytes, IndexBytes int64 // on disk
-	HeldBytes                        int64 // of records in memory
-}
-
-// Stats returns the counters.
-func (s *Store) Stats() Stats {
-	stats := Stats{Records: s.records.Load(), Blocks: s.blocks.Load(), DamagedBlocks: s.damagedBlocks.Load()}
-	if s.enter() != nil {
-		return stats
-	}
-	defer s.leave()
-	stats.WALBytes, stats.HeldBytes = s.wal.Size(), s.backlog.bytes.Load()
-	stats.IndexBytes = int64(s.index.db.Metrics().DiskSpaceUsage())
-	for _, f := range s.shelf.list() {
-		stats.BlockBytes += f.size
-	}
-	return stats
 }

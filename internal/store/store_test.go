@@ -315,3 +315,25 @@ func TestRetentionKeepsTheBaseOfARunWithNoRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestDroppedRoomsFreeTheirSpace(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		s, kept := openOn(t, fs), packtest.NewLog("kept", "a", 1, 3000)
+		put(t, s, kept.Run(1, 1, 3000))
+		check(s.Flush(t.Context()))
+		alone := s.Stats().BlockBytes
+		put(t, s, packtest.NewLog("dropped", "a", 2, 3000).Run(1, 1, 3000))
+		check(s.Flush(t.Context()))
+		must(s.Drop("dropped", false, func(Room) bool { return true }))
+		time.Sleep(time.Minute)
+		for _, s := range []*Store{s, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
+			time.Sleep(time.Minute) // a crash may bring the old file back for a moment
+			equal(t, "bytes", s.Stats().BlockBytes, alone)
+			equal(t, "scrub", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
+			wantWhole(t, s, kept, 1)
+		}
+		time.Sleep(time.Hour + time.Minute)
+		equal(t, "expired on time", holdingOf(s, kept, 1).Expired, kept.End())
+	})
+}

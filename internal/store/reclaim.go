@@ -1,0 +1,128 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/frame"
+)
+
+// noteDropped counts a room's blocks as waste in their files.
+func (s *Store) noteDropped(room string) error {
+	seen, waste := map[location]bool{}, map[fileID]int64{}
+	err := s.index.walk(walk{prefix: roomPrefix(entryKeys, room)}, func(key, value []byte) bool {
+		if at := readEntry(key[len(key)-entryKeyBytes:], value).at; !seen[at] {
+			seen[at], waste[at.file] = true, waste[at.file]+frame.HeadSize+int64(at.size)
+		}
+		return true
+	})
+	for id, bytes := range waste {
+		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.waste += bytes }))
+	}
+	return err
+}
+
+// reclaim rewrites the files of which a quarter or more belongs to dropped
+// rooms, so that adding a node frees space on the others at once.
+func (s *Store) reclaim() error {
+	for _, f := range s.shelf.list() {
+		// Damage is left for the scrub to account for: it may be put right.
+		if f.waste == 0 || f.waste < f.size/4 || f.bad > 0 || !s.shelf.finish(f.id) {
+			continue
+		}
+		if err := s.rewrite(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copied is a block that has been copied, and the entries that point at the original.
+type copied struct {
+	room    string
+	to      location
+	entries map[RunID][]entry
+}
+
+func (s *Store) rewrite(f blockFile) error {
+	var moves []copied
+	var framed []byte
+	defer func() {
+		for _, m := range moves {
+			s.shelf.filed(m.to)
+		}
+	}()
+	unread := f.durable
+	err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
+		unread -= frame.HeadSize + int64(at.size)
+		m, err := s.users(at, b.Data)
+		if err != nil || len(m.entries) == 0 {
+			return err
+		}
+		framed = append(frame.Begin(framed[:0]), b.Data...)
+		m.to, err = s.shelf.put(framed, b.Arrived)
+		moves = append(moves, m)
+		return errors.Join(s.fail(err), s.closing.Err())
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
+		return err
+	}
+	for _, m := range moves {
+		if err := s.repoint(m); err != nil {
+			return err
+		}
+	}
+	if unread > 0 { // what it couldn't read becomes a hole now, not when a reader comes
+		if _, err := s.checkIndex(map[fileID]int64{f.id: unread}, func(int) error { return s.closing.Err() }); err != nil {
+			return err
+		}
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	return s.shelf.remove(f)
+}
+
+// users finds the entries that point at a block.
+func (s *Store) users(at location, data []byte) (copied, error) {
+	opened, err := block.Open(data)
+	if err != nil {
+		return copied{}, err
+	}
+	m := copied{room: opened.Room, entries: map[RunID][]entry{}}
+	for _, span := range opened.Extents {
+		id := RunID{opened.Room, span.Replica, span.Epoch}
+		err = errors.Join(err, s.index.entries(id, span.First, walk{}, func(e entry) bool {
+			if e.at == at {
+				m.entries[id] = append(m.entries[id], e)
+			}
+			return e.To < span.Last
+		}))
+	}
+	return m, err
+}
+
+func (s *Store) repoint(m copied) error {
+	r, err := s.lock(m.room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	writeErr := s.index.write(func(batch *pebble.Batch) {
+		for id, entries := range m.entries {
+			for _, e := range entries {
+				now, failure := s.index.current(id, e)
+				if err = errors.Join(err, failure); now == e { // else it was dropped meanwhile
+					e.at = m.to
+					e.put(batch, id)
+				}
+			}
+		}
+	})
+	return errors.Join(err, writeErr)
+}

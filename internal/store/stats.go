@@ -1,0 +1,23 @@
+package store
+
+// Stats are a store's counters since it was opened, and its gauges.
+type Stats struct {
+	Records, Blocks, DamagedBlocks   int64
+	WALBytes, BlockBytes, IndexBytes int64 // on disk
+	HeldBytes                        int64 // of records in memory
+}
+
+// Stats returns the counters.
+func (s *Store) Stats() Stats {
+	stats := Stats{Records: s.records.Load(), Blocks: s.blocks.Load(), DamagedBlocks: s.damagedBlocks.Load()}
+	if s.enter() != nil {
+		return stats
+	}
+	defer s.leave()
+	stats.WALBytes, stats.HeldBytes = s.wal.Size(), s.backlog.bytes.Load()
+	stats.IndexBytes = int64(s.index.db.Metrics().DiskSpaceUsage())
+	for _, f := range s.shelf.list() {
+		stats.BlockBytes += f.size
+	}
+	return stats
+}
