@@ -1,0 +1,38 @@
+# What a cold query spends its time on
+
+All figures are from a 32-core VM that was shared with other work, at a load average of 60 to 110. Times are inflated; replays and bytes are not. The room is `bench room --events 4000000`, still growing, with 54 faults and six partitions, and the queries are `bench verdicts`.
+
+| Step | Split p50 / p99, ms | Replays, p99 | MB read, p50 / p99 |
+| --- | --- | --- | --- |
+| First version (a 10M room) | 224 / 3,000 | 651,000 | 1.6 / 25 |
+| Findings reused where a range ends in a partition | 236 / 1,260 | 158,384 | 1.5 / 15 |
+| ... and replay only if the doubtful finding matters | 208 / 502 | 777 | 1.6 / 9.2 |
+| Exact seeks, short read-ahead, remembered places, a heap floor | 111 / 207 | 814 | 0.7 / 2.6 |
+
+## A range that ends inside a partition
+
+Every slow query had an `--until` there. The cut is then one side's events alone, and the other side applied those only afterwards, mixed with its own. Constructing it replays the whole partition, which no tuning avoids.
+
+But the sweeper has already been through those events. A finding is in the range if its event is in the cut, and that needs no replay. Two things can't be read off the marks. One is an order split that shows only at this cut, which is the contract's faint case. The other is whether a split that healed inside the partition healed before the cut or after it, so that falls back to replay.
+
+My first version fell back if any finding on the page was in that doubt. One page held all 54, so it fell back far too often. Now only a finding that is about to be named counts.
+
+## Round trips weren't the cost
+
+I expected the 19 probes of a search to matter, and hinted every search so as to avoid them. A trace of the calls showed the opposite. A checkpoint costs 26 kB and 1.3 ms; reading the 8,192 events between two checkpoints costs 200 kB and 15 to 40 ms, nearly all of it decoding into fresh pages.
+
+- The search stopped within 32,768 positions "to save round trips", and the scan after it read ahead four times what it had used. One lookup read 24,000 events to use 2,000. It now goes to the very checkpoint, and reads as far as its hint.
+- The same event was looked up three times, once for each comparison. Other pairs' findings usually give its position for nothing.
+- The collector ran a dozen times while the heap grew from nothing. An untouched 256 MB slice holds it off.
+
+## A full scan
+
+On 20M events the first version read 2.3 GB of a 447 MB file, and took 18 µs of CPU an event. I had assumed that three pairs would keep in step by themselves, since the leader waits for reads and the followers hit the cache. They didn't: once a follower fell out of the cache it paid for every read again, and stayed behind. They are now paced.
+
+| 8M events, three replicas | CPU an event | Read |
+| --- | --- | --- |
+| First version (20M events) | 18.7 µs | 5.1 times the file |
+| Paced; a verified record is flagged instead of looked up in a shared memo | 9.3 µs | 1.1 times |
+| Slots that are in order aren't kept | 7.0 µs | 1.1 times |
+
+The shared memo of replays saves a third of a small query's replays. On a long scan one cache miss in it cost as much as the replay, so it is bypassed there.
