@@ -66,10 +66,16 @@ func Create(fs FS, name string) (File, error) {
 
 // MakeDir makes a folder and its parents, so that they survive a power loss.
 func MakeDir(fs FS, dir string) error {
-	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil {
+		// Its maker may have stopped short of this. If the parent can't be opened, that wasn't us.
+		if err = SyncDir(fs, parent); errors.Is(err, os.ErrPermission) {
+			return nil
+		}
+		return err
+	} else if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	parent := fs.PathDir(dir)
 	if parent != dir {
 		if err := MakeDir(fs, parent); err != nil {
 			return err

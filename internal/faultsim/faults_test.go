@@ -200,7 +200,8 @@ func (s *spell) rot() {
 func (s *spell) oldDisk() {
 	old := s.host.drive.afterPowerCut(100)
 	time.Sleep(between(s.random, 0, 8*time.Second))
-	s.until(s.swapDisk(old, true))
+	// The whole machine may go back only where its peers stay up, to tell it so.
+	s.until(s.swapDisk(old, !s.oneFaulty || s.chance()))
 }
 
 // swapDisk gives the victim other data. The files beside its data folder may stay.

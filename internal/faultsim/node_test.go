@@ -89,7 +89,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	voter := must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
-		Memory: nodeMemory, Logger: h.logger(p),
+		Memory: h.memory, Logger: h.logger(p),
 	})
 	if err != nil {
 		return err
@@ -114,8 +114,6 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 	}
 	return errors.Join(err, n.Close())
 }
-
-const nodeMemory = 8 << 20
 
 // halt takes the node down until resume. A gentle halt is SIGTERM, and the other SIGKILL.
 func (h *host) halt(gently bool) (resume func()) {

@@ -90,7 +90,7 @@ func (w *world) audit(copies int) func() {
 
 // eachOnDisk recovers a store, and visits all its records.
 func (w *world) eachOnDisk(fs *vfs.MemFS, visit func(copyOf)) error {
-	s, err := store.Open(store.Options{Dir: dataDir, FS: fs, Memory: nodeMemory})
+	s, err := store.Open(store.Options{Dir: dataDir, FS: fs, Memory: 8 << 20})
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type schedule struct {
 	victim     int
 	retention  time.Duration
 	spoolBytes int64
+	memory     int64 // a node's; with little, it makes blocks and trims its log all the time
 	sweeping   bool
 	faults     []fault
 }
@@ -66,12 +67,13 @@ func newSchedule(seed uint64) *schedule {
 			s.faults = append(s.faults, f)
 		}
 	}
+	s.memory = oneOf[int64](random, 8<<20, 16<<10)
 	return s
 }
 
 func (s *schedule) String() string {
-	return fmt.Sprintf("seed %d: %d nodes, victim %s, one faulty %v, retention %v, spool %d, sweeper %v, %d faults",
-		s.seed, s.nodes, nodeName(s.victim), s.oneFaulty, s.retention, s.spoolBytes, s.sweeping, len(s.faults))
+	return fmt.Sprintf("seed %d: %d nodes, victim %s, one faulty %v, retention %v, spool %d, memory %d, sweeper %v, %d faults",
+		s.seed, s.nodes, nodeName(s.victim), s.oneFaulty, s.retention, s.spoolBytes, s.memory, s.sweeping, len(s.faults))
 }
 
 // randomFor gives each part its own numbers, so that none depends on when another draws.

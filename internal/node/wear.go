@@ -85,6 +85,9 @@ func openWear(fs disk.FS, dir string, s *store.Store, log *slog.Logger) (*wear, 
 	if err == nil || errors.Is(err, io.EOF) {
 		err = w.learn(decodeWear(content[:size]))
 	}
+	if err == nil {
+		err = disk.SyncDir(fs, fs.PathDir(filepath.Clean(dir)))
+	}
 	if err == nil && s.Stats().DamagedBlocks > 0 { // recovery met writes that it couldn't read
 		err = w.fallBehind()
 	}

@@ -56,6 +56,9 @@ func (s *Store) Import(blocks []Block) error {
 	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
 		return err
 	}
+	if err := s.flushDamage(); err != nil {
+		return err
+	}
 	return s.logged(importEntry, entry, func(uint64) error {
 		for _, b := range imported {
 			if err := s.fileImported(b); err != nil {

@@ -44,8 +44,10 @@ func open(options Options) (_ *Store, err error) {
 			_ = s.release() // the first error says more
 		}
 	}()
-	if err := disk.MakeDir(options.FS, s.path(indexDir)); err != nil {
-		return nil, err
+	for _, dir := range []string{options.Dir, s.path(indexDir)} {
+		if err := disk.MakeDir(options.FS, dir); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.discardCondemned(); err != nil {
 		return nil, err

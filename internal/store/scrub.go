@@ -106,7 +106,7 @@ func (s *Store) lose(id RunID, e entry) error {
 		return err // it has expired or been mended meanwhile
 	}
 	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
-	s.damagedBlocks.Add(1)
+	defer s.damagedBlocks.Add(1) // once the index has the loss: see flushDamage
 	run := r.run(id.Replica, id.Epoch)
 	run.held.lose(e.Stretch)
 	run.filed.lose(e.Stretch)
@@ -116,6 +116,17 @@ func (s *Store) lose(id RunID, e entry) error {
 		s.index.save(r, func(batch *pebble.Batch) { _ = batch.Delete(e.key(id), nil) }),
 		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
 	)
+}
+
+// flushDamage makes all known damage durable. Otherwise a replay would pass over
+// the import that mends it, and the index would point at the rotten block again.
+func (s *Store) flushDamage() error {
+	found := s.damagedBlocks.Load()
+	if found == s.flushedDamage.Load() {
+		return nil
+	}
+	defer s.flushedDamage.Store(found) // or the store has failed
+	return s.flushIndex()
 }
 
 // mendFrom adopts a sound block of a file that had damage, if its room still lacks something.

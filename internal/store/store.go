@@ -97,7 +97,7 @@ type Store struct {
 	shut    context.CancelFunc
 	calls   sync.WaitGroup
 
-	records, blocks, damagedBlocks atomic.Int64
+	records, blocks, damagedBlocks, flushedDamage atomic.Int64
 }
 
 // Open recovers a store, or creates one.
