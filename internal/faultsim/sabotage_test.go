@@ -47,7 +47,7 @@ var sabotages = map[string]sabotage{
 	"wait for every node": {
 		breaks: liveness,
 		editHead: func(nodes *client.Client, _ *source.Log) {
-			client.AskEach(context.Background(), nodes, nodes.Map(), time.Minute, protocol.Status)
+			client.AskEach(context.Background(), nodes, nodes.Map(), time.Minute, protocol.Status, protocol.None{})
 		},
 	},
 }

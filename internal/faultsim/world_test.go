@@ -276,7 +276,7 @@ func (w *world) recover() bool {
 		return false
 	}
 	if w.rotten { // as `splitpoint verify` does: the scrubber would take a minute to come by
-		client.AskEach(ctx, operator, operator.Map(), mostRecovery, protocol.Verify)
+		client.AskEach(ctx, operator, operator.Map(), mostRecovery, protocol.Verify, protocol.None{})
 		if time.Sleep(2 * time.Second); !w.awaitWhole(operator) {
 			return false
 		}
