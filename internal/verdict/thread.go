@@ -196,8 +196,8 @@ func (t *thread) findRangeStart() error {
 	}
 	at, found, err := t.boundaryInside(t.in.extent.since, within)
 	if found && err == nil && at.From[0] > 0 {
-		// One more, since a window may find a drift at an event of the next.
-		at, found, err = t.boundaryInside(nil, [2]history.Pos{at.From[0] - 1, history.MaxPos})
+		// Further, since a window may find a drift at a later one's event that side 1 applied early.
+		at, found, err = t.boundaryInside(nil, [2]history.Pos{at.From[0] - 1, at.From[1]})
 	}
 	if found {
 		t.rangeFrom = at.Clock()
