@@ -205,21 +205,25 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 	if r.side == 0 {
 		return Rank{Pos: w.item(r).Pos}, nil
 	}
-	end := w.From.From[0] + history.Pos(len(w.items[0]))
-	if w.item(r).role == beyond { // any event before it may be its ancestor
-		return Rank{Pos: end + 1}, nil
+	if it := w.item(r); it.role == shared || it.role == prior {
+		if pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], false); found || err != nil {
+			return Rank{Pos: pos}, err
+		}
 	}
-	for _, it := range w.items[1][r.index:] {
+	// It has no place on side 0, so it follows all that its own side had applied.
+	last := w.From.From[0]
+	for _, it := range w.items[1][:r.index] {
 		switch {
 		case it.role == shared && it.place == inside:
-			return Rank{Pos: w.items[0][it.mate].Pos}, nil
-		case it.role == shared || it.role == prior:
-			if pos, found, err := w.Lives[0].Locate(it.ID, end, false); found || err != nil {
-				return Rank{Pos: pos}, err
+			last = max(last, w.items[0][it.mate].Pos)
+		case it.role == shared:
+			pos, _, err := w.Lives[0].Locate(it.ID, last, false)
+			if last = max(last, pos); err != nil {
+				return Rank{}, err
 			}
 		}
 	}
-	return Rank{Pos: end + 1}, nil
+	return Rank{Pos: last + 1}, nil
 }
 
 // sortCausally ranks the window's events by a depth-first walk of their parents.
