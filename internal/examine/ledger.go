@@ -1,6 +1,7 @@
 package examine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -204,11 +205,11 @@ func (l *Ledger) take(s step) error {
 			l.Add(c.Finding)
 		}
 		l.wound(c.Finding, s.key, c.mask|fresh)
-	case fresh != 0 && !s.startSeen && s.w.opensAtExpiry():
+	case (s.end != 0 || len(s.causes) > 0) && !sure(s.values[0], s.values[1]) && s.w.opensAtExpiry():
 		if err := l.open(l.clock); err != nil {
 			return err
 		}
-		l.wound(l.opening, s.key, fresh)
+		l.wound(l.opening, s.key, cmp.Or(s.end, everything))
 	case fresh != 0 && len(heirs) == 0:
 		f, err := s.w.found(Unexplained, s.by)
 		if err != nil {

@@ -18,14 +18,14 @@ type window struct {
 	opening   bool // it is the stretch's first
 	irregular bool // side 0's order is not a causal one, or lacks events
 
-	index       map[history.Dot]int32 // side 0's events
-	notes       map[ref][]cause
-	entry, exit [2]*replay.Projection
-	keys        []string
-	touches     [2][]touch // by key, then by position
-	firstTouch  [2][]int32 // for each key, and one more
-	slots       []slot
-	ranks       map[history.Dot]Rank
+	index        map[history.Dot]int32 // side 0's events
+	notes        map[ref][]cause
+	entry, exit  [2]*replay.Projection
+	keys         []string
+	touches      [2][]touch // by key, then by position
+	firstTouch   [2][]int32 // for each key, and one more
+	slots        []slot
+	ranks, skips map[history.Dot]Rank
 }
 
 // ref names one item of a window.
@@ -172,89 +172,5 @@ func (w *window) note(f *Finding, r ref, suspect bool, damage []cause) {
 	f.Keys, w.item(r).noted = slices.Compact(f.Keys), true
 	if !suspect && !slices.Contains(w.Findings[max(len(w.Findings), 1)-1:], f) {
 		w.Findings = append(w.Findings, f)
-	}
-}
-
-// rank places an event in the stretch's causal order.
-func (w *window) rank(it *item) (Rank, error) {
-	if w.irregular {
-		if w.ranks == nil {
-			w.sortCausally()
-		}
-		if rank, known := w.ranks[it.Dot]; known {
-			return rank, nil
-		}
-	} else if i, known := w.index[it.Dot]; known {
-		return Rank{Pos: w.items[0][i].Pos, Sub: inTurn}, nil
-	}
-	pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
-	if !found {
-		pos = w.From.From[0] + 1
-	}
-	if it.role == lone {
-		return Rank{Pos: pos, Sub: 1}, err
-	}
-	return Rank{Pos: pos, Sub: inTurn}, err
-}
-
-// rankBefore places something that happened just before an item.
-func (w *window) rankBefore(r ref) (Rank, error) {
-	if it := w.item(r); it.role <= lone && it.place == inside {
-		return w.rank(it) // after any ancestor that was moved up, and the kinds' order puts it before the event
-	}
-	if r.side == 0 {
-		return Rank{Pos: w.item(r).Pos}, nil
-	}
-	if it := w.item(r); it.role == shared || it.role == prior {
-		if pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], false); found || err != nil {
-			return Rank{Pos: pos}, err
-		}
-	}
-	// It has no place on side 0, so it follows all that its own side had applied.
-	last := w.From.From[0]
-	for _, it := range w.items[1][:r.index] {
-		switch {
-		case it.role == shared && it.place == inside:
-			last = max(last, w.items[0][it.mate].Pos)
-		case it.role == shared:
-			pos, _, err := w.Lives[0].Locate(it.ID, last, false)
-			if last = max(last, pos); err != nil {
-				return Rank{}, err
-			}
-		}
-	}
-	return Rank{Pos: last + 1}, nil
-}
-
-// sortCausally ranks the window's events by a depth-first walk of their parents.
-func (w *window) sortCausally() {
-	unranked := map[history.Dot]*item{}
-	for side := range w.items {
-		for i := range w.items[side] {
-			if it := &w.items[side][i]; it.role == lone || side == 0 && it.role < repeat {
-				unranked[it.Dot] = it
-			}
-		}
-	}
-	w.ranks = make(map[history.Dot]Rank, len(unranked))
-	var next Rank
-	var visit func(dot history.Dot) bool
-	visit = func(dot history.Dot) bool {
-		it := unranked[dot]
-		if it == nil {
-			return false
-		}
-		delete(unranked, dot)
-		for parent := range causes(it.Entry) {
-			visit(parent)
-		}
-		next.Sub++
-		w.ranks[dot] = next
-		return true
-	}
-	for _, it := range w.items[0] {
-		if next = (Rank{Pos: it.Pos}); visit(it.Dot) {
-			w.ranks[it.Dot] = Rank{Pos: it.Pos, Sub: inTurn}
-		}
 	}
 }

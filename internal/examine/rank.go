@@ -1,0 +1,124 @@
+package examine
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// rank places an event in the stretch's causal order.
+func (w *window) rank(it *item) (Rank, error) {
+	if _, onSide0 := w.index[it.Dot]; it.role == lone && !onSide0 {
+		if w.skips == nil {
+			if err := w.rankSkips(); err != nil {
+				return Rank{}, err
+			}
+		}
+		return w.skips[it.Dot], nil
+	}
+	if w.irregular {
+		if w.ranks == nil {
+			w.sortCausally()
+		}
+		if rank, known := w.ranks[it.Dot]; known {
+			return rank, nil
+		}
+	} else if i, known := w.index[it.Dot]; known {
+		return Rank{Pos: w.items[0][i].Pos, Sub: inTurn}, nil
+	}
+	pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
+	if !found {
+		pos = w.From.From[0] + 1
+	}
+	return Rank{Pos: pos, Sub: inTurn}, err
+}
+
+// rankSkips places the events that side 0 skipped just before the first of
+// their descendants that it applied, in side 1's order. Side 0 may name one only
+// much later, or never, if its children were skipped too.
+func (w *window) rankSkips() error {
+	w.skips = map[history.Dot]Rank{}
+	latest := map[history.Dot]history.Pos{}
+	for _, it := range slices.Backward(w.items[1]) {
+		if it.role != lone {
+			continue
+		}
+		pos, named, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
+		if err != nil {
+			return err
+		} else if !named {
+			pos = history.MaxPos
+		}
+		if pos = min(pos, cmp.Or(latest[it.Dot], pos)); pos == history.MaxPos {
+			pos = w.From.From[0] + 1
+		}
+		w.skips[it.Dot] = Rank{Pos: pos, Sub: 1 + uint32(it.Pos%(inTurn/2))}
+		for parent := range causes(it.Entry) {
+			latest[parent] = min(pos, cmp.Or(latest[parent], pos))
+		}
+	}
+	return nil
+}
+
+// rankBefore places something that happened just before an item.
+func (w *window) rankBefore(r ref) (Rank, error) {
+	if it := w.item(r); it.role <= lone && it.place == inside {
+		return w.rank(it) // after any ancestor that was moved up, and the kinds' order puts it before the event
+	}
+	if r.side == 0 {
+		return Rank{Pos: w.item(r).Pos}, nil
+	}
+	if it := w.item(r); it.role == shared || it.role == prior {
+		if pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], false); found || err != nil {
+			return Rank{Pos: pos}, err
+		}
+	}
+	// It has no place on side 0, so it follows all that its own side had applied.
+	last := w.From.From[0]
+	for _, it := range w.items[1][:r.index] {
+		switch {
+		case it.role == shared && it.place == inside:
+			last = max(last, w.items[0][it.mate].Pos)
+		case it.role == shared:
+			pos, _, err := w.Lives[0].Locate(it.ID, last, false)
+			if last = max(last, pos); err != nil {
+				return Rank{}, err
+			}
+		}
+	}
+	return Rank{Pos: last + 1}, nil
+}
+
+// sortCausally ranks the window's events by a depth-first walk of their parents.
+func (w *window) sortCausally() {
+	unranked := map[history.Dot]*item{}
+	for side := range w.items {
+		for i := range w.items[side] {
+			if it := &w.items[side][i]; it.role == lone || side == 0 && it.role < repeat {
+				unranked[it.Dot] = it
+			}
+		}
+	}
+	w.ranks = make(map[history.Dot]Rank, len(unranked))
+	var next Rank
+	var visit func(dot history.Dot) bool
+	visit = func(dot history.Dot) bool {
+		it := unranked[dot]
+		if it == nil {
+			return false
+		}
+		delete(unranked, dot)
+		for parent := range causes(it.Entry) {
+			visit(parent)
+		}
+		next.Sub++
+		w.ranks[dot] = next
+		return true
+	}
+	for _, it := range w.items[0] {
+		if next = (Rank{Pos: it.Pos}); visit(it.Dot) {
+			w.ranks[it.Dot] = Rank{Pos: it.Pos, Sub: inTurn}
+		}
+	}
+}
