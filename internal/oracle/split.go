@@ -15,7 +15,7 @@ type split struct {
 	side   int
 	kind   verdict.Kind
 	real   answer
-	events []history.ID // that rank it; none for a drift that a check found
+	events []history.ID // that rank it; none for a drift that a check or a repeat found
 	wounds []wound
 }
 
@@ -86,7 +86,7 @@ func (p *pair) ownFault(side int, at *step) *split {
 		return nil
 	}
 	s := &split{step: at, pair: p, side: side, kind: kinds[at.what], real: p.inRange(side, at)}
-	if at.Kind == history.Event {
+	if at.Kind == history.Event && (at.what != drifting || !at.floats) {
 		s.events = []history.ID{at.ID}
 	}
 	for _, t := range at.touches {
@@ -123,7 +123,7 @@ func (p *pair) recorded(side int, s *step) bool {
 // to a concurrent one changes it in some orders only.
 func (p *pair) skipMatters(side int, skip *step) answer {
 	here := slices.ContainsFunc(skip.touches, (*touch).faulty)
-	there := slices.ContainsFunc(p.sides[1-side].event[skip.ID].touches, func(t *touch) bool { return t.before != t.proper })
+	there := slices.ContainsFunc(p.sides[1-side].event[skip.ID].touches, func(t *touch) bool { return t.before != t.after })
 	atEnd := slices.ContainsFunc(skip.touches, func(t *touch) bool { return p.matchAt(p.end, t.key).differs() != no })
 	return max(answerOf(here && there), min(maybe, answerOf(here || there || atEnd)))
 }
@@ -300,6 +300,10 @@ func (s *split) healed() answer {
 			erased, stays = erased || gone, stays || !gone
 			// A write that lost to one from outside the range may still count inside it.
 			masked = masked || w.have == w.want && end.differs() != no
+			if twin := p.sides[1-w.side].event[s.ID]; s.what == skipping && end.differs() != no { // it may have come last there
+				t := twin.touchOf(key)
+				masked = masked || !p.erased(wound{1 - w.side, t, t.after, t.before}, end)
+			}
 			equal = equal || w.have != w.want && slices.ContainsFunc(matches[p.matchAfter(w.side, w.at):], func(m match) bool {
 				return m.known && equalIn(differingFields(w.have, w.want), m.values[0], m.values[1])
 			})
@@ -373,8 +377,9 @@ func (s *split) pasts(g graph) (pasts []events) {
 	if len(pasts) > 0 {
 		return pasts
 	}
-	// A check found it, so it comes after what the replica had at the last one.
+	// A check or a repeat found it, so it comes after what the replica had at the last check.
 	past, sure := events{}, 0
+	g.addAncestors(past, s.ID)
 	entries := s.pair.sides[s.side].entries
 	for i, e := range entries[:slices.Index(entries, s.entry)] {
 		if e.Kind != history.Event || s.what == inheriting {
