@@ -23,7 +23,7 @@ I expected the 19 probes of a search to matter, and hinted every search so as to
 
 - The search stopped within 32,768 positions "to save round trips", and the scan after it read ahead four times what it had used. One lookup read 24,000 events to use 2,000. It now goes to the very checkpoint, and reads as far as its hint.
 - The same event was looked up three times, once for each comparison. Other pairs' findings usually give its position for nothing.
-- The collector ran a dozen times while the heap grew from nothing. An untouched 256 MB slice holds it off.
+- The collector took a fifth of the CPU while the heap grew from nothing. An untouched 256 MB slice holds it off.
 
 ## A full scan
 
@@ -35,4 +35,4 @@ On 20M events the first version read 2.3 GB of a 447 MB file, and took 18 µs of
 | Paced; a verified record is flagged instead of looked up in a shared memo | 9.3 µs | 1.1 times |
 | Slots that are in order aren't kept | 7.0 µs | 1.1 times |
 
-The shared memo of replays saves a third of a small query's replays. On a long scan one cache miss in it cost as much as the replay, so it is bypassed there.
+The shared memo of replays stays for small queries, where replays are counted. On a long scan its cache misses cost 19 s against the reducer's own 23, so it is bypassed there.

@@ -149,8 +149,8 @@ func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string
 	b.query.Lead = func(c *verdict.Culprit) {
 		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
 	}
-	// A query starts on an empty heap, which the collector would otherwise double a
-	// dozen times on the way. Pages that are never touched cost no memory.
+	// A query starts on an empty heap, which the collector would otherwise go over
+	// at every doubling. Pages that are never touched cost no memory.
 	heapFloor := make([]byte, 256<<20)
 	defer runtime.KeepAlive(heapFloor)
 	report, err := verdict.Bisect(ctx, src, b.query)
