@@ -20,10 +20,11 @@ func TestDocuments(t *testing.T) {
 	t.Parallel()
 	for name, needs := range map[string][]string{
 		"runbook.md":     {"bash", "python3"},
+		"../README.md":   {"bash"},
 		"commands.md":    {"bash"},
 		"integration.md": {"bash", "python3", "go"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(filepath.Base(name), func(t *testing.T) {
 			t.Parallel()
 			for _, program := range needs {
 				if _, err := exec.LookPath(program); err != nil {
