@@ -51,6 +51,8 @@ type Shipment struct {
 	cargo []cargo
 	packs map[string][]byte // by the runs in them: nodes often get the same
 	left  int
+	// heldBack says that the last plan wanted a copy on a node that took no packs.
+	heldBack bool
 }
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
@@ -81,6 +83,7 @@ func (s *Shipment) plan() map[string][]place {
 	defer s.link.mu.Unlock()
 	plan, now := map[string][]place{}, time.Now()
 	homes, enough := s.m.HomeCount(), s.m.SaveCount()
+	s.heldBack = false
 	for run, c := range s.cargo {
 		for i, likely := 0, 0; !c.done && i < len(c.copies) && (i < homes || likely < enough); i++ {
 			node := c.candidates[i].Name
@@ -88,12 +91,30 @@ func (s *Shipment) plan() map[string][]place {
 			if state == unsent && h.takesPacks(now) {
 				plan[node], state = append(plan[node], place{run, i}), sent
 			}
+			s.heldBack = s.heldBack || state == unsent
 			if state == synced || (state == sent && !s.link.stalled(h, now)) {
 				likely++
 			}
 		}
 	}
 	return plan
+}
+
+// mayLack reports whether a plan could find something to send. In an overload
+// hundreds of shipments wait, and walking all their runs would add to it.
+func (s *Shipment) mayLack() bool {
+	if s.heldBack {
+		return true
+	}
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	now, spares := time.Now(), len(s.m.Nodes) > s.m.HomeCount()
+	for _, h := range s.link.nodes {
+		if spares && s.link.stalled(h, now) {
+			return true
+		}
+	}
+	return false
 }
 
 var builders = sync.Pool{New: func() any { return new(pack.Builder) }}
@@ -151,7 +172,7 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 				report(outcomes)
 			}
 		case <-retry.C:
-			send = true
+			send = s.mayLack()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
