@@ -46,6 +46,7 @@ func main() {
 	flag.BoolVar(&r.lsm, "lsm", false, "use Pebble for everything")
 	flag.Float64Var(&r.speed, "speed", 1, "how much faster than real time to send; 0 is flat out")
 	flag.IntVar(&r.inFlight, "in-flight", 1200, "packs that may await an answer")
+	flag.DurationVar(&r.retention, "retention", 0, "how long records are kept")
 	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
 	flag.BoolVar(&r.restart, "restart", false, "only open the store")
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
@@ -79,6 +80,7 @@ type run struct {
 	dir                 string
 	lsm, crash, restart bool
 	speed               float64
+	retention           time.Duration
 	inFlight            int
 }
 
@@ -86,7 +88,7 @@ func (r run) open() (engine, error) {
 	if r.lsm {
 		return openLSM(r.dir)
 	}
-	return store.Open(store.Options{Dir: r.dir})
+	return store.Open(store.Options{Dir: r.dir, Retention: r.retention})
 }
 
 func (r run) measure(path string) error {

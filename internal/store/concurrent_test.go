@@ -131,7 +131,7 @@ func FuzzAcceptedRecords(f *testing.F) {
 		put(t, s, run)
 		check(s.Flush(t.Context()))
 		must(block.Decode(everything(s, l, 0)[0].Data))
-		check(s.expireRoom("r", map[RunID]history.Pos{idOf(l, 0): 2}))
+		check(s.expireRoom("r", map[RunID]history.Pos{idOf(l, 0): 2}, 1<<62))
 	})
 }
 

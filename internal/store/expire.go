@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
@@ -23,7 +25,9 @@ const (
 func (s *Store) SetRetention(retention time.Duration) {
 	retention = cmp.Or(retention, defaultRetention)
 	s.retention.Store(int64(retention))
-	s.shelf.period.Store(max(int64(retention/periods/time.Second), 1))
+	// Each period's end costs a visit to every log, so short ones are few.
+	period := max(retention/periods, min(retention/4, time.Minute))
+	s.shelf.period.Store(max(int64(period/time.Second), 1))
 }
 
 // expireOld frees the block files that are past retention. Each run that they
@@ -54,10 +58,18 @@ func (s *Store) expireOld() error {
 			return err
 		}
 	}
-	for _, room := range slices.Sorted(maps.Keys(ends)) {
-		if err := errors.Join(s.expireRoom(room, ends[room]), s.closing.Err()); err != nil {
-			return err
-		}
+	cutters, ctx := errgroup.WithContext(s.closing)
+	cutters.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	for _, room := range slices.Sorted(maps.Keys(ends)) { // in order, the index is read a table at a time
+		cutters.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return s.expireRoom(room, ends[room], cutoff)
+		})
+	}
+	if err := cutters.Wait(); err != nil {
+		return err
 	}
 	if err := s.flushIndex(); err != nil {
 		return err
@@ -72,7 +84,7 @@ func (s *Store) expireOld() error {
 
 // expireRoom cuts runs at the given ends. All floors are worked out before
 // any is set, since a run's may need the records of the run before it.
-func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
+func (s *Store) expireRoom(room string, ends map[RunID]history.Pos, cutoff int64) error {
 	held, err := s.summary(room)
 	if err != nil {
 		return err
@@ -110,9 +122,12 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos) error {
 		if err := s.setFloors(id, floors[id]); err != nil {
 			return err
 		}
+		if last := len(floors[id]) - 1; last >= 0 && floors[id][last].Pos == end {
+			continue
+		}
 		var loseErr error
 		err := s.index.entries(id, 0, walk{}, func(e entry) bool {
-			if e.To <= end {
+			if e.To <= end && e.at.file.period <= cutoff {
 				loseErr = s.lose(id, e)
 			}
 			return e.To < end && loseErr == nil
