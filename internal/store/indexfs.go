@@ -8,27 +8,27 @@ import (
 	"example.com/splitpoint/internal/disk"
 )
 
-// indexFS keeps Pebble, which retries a failed flush at once and for ever, from
-// spinning on a bad disk.
+// indexFS shields Pebble from a bad disk, on which it retries a flush at once
+// and for ever, and panics if it can't sync a folder. Once the store has failed
+// no change reaches the disk, which is left as after a crash.
 //
-// A running store parks the flush. But pebble.Open waits for one, and panics at
-// some failed syncs. So until it returns, the first write that fails is the last
-// to reach the disk, as in a crash: Pebble is told that all went well, and the
-// store closes it unused.
+// A running store parks Pebble's background work. But pebble.Open waits for a
+// flush, so it is told that all went well, and the store closes it unused.
 type indexFS struct {
 	disk.FS
 	store *Store
 }
 
-// change makes a change to the disk, unless it is to be left out.
+// change makes a change to the disk, unless the store has failed.
 func (x indexFS) change(do func() error) error {
-	if x.store.opened.Load() {
-		return do()
+	err := x.store.Err()
+	if err == nil {
+		err = x.store.fail(do())
 	}
-	if x.store.Err() == nil {
-		_ = x.store.fail(do())
+	if !x.store.opened.Load() {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // park holds up Pebble's background work from the store's failure until it stops.
@@ -78,11 +78,11 @@ func (x indexFS) OpenDir(name string) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return indexFile{folder, x}, nil
+	return indexFolder{folder, x}, nil
 }
 
 func (x indexFS) Remove(name string) error {
-	if x.store.Err() != nil && !x.store.opened.Load() {
+	if x.store.Err() != nil {
 		return nil
 	}
 	return x.FS.Remove(name)
@@ -98,11 +98,18 @@ type indexFile struct {
 }
 
 func (f indexFile) Write(b []byte) (n int, err error) {
-	if f.fs.store.opened.Load() {
-		return f.File.Write(b)
+	if err := f.fs.change(func() error { _, err := f.File.Write(b); return err }); err != nil {
+		return 0, err
 	}
-	return len(b), f.fs.change(func() error { _, err := f.File.Write(b); return err })
+	return len(b), nil
 }
 
 func (f indexFile) Sync() error     { return f.fs.change(f.File.Sync) }
 func (f indexFile) SyncData() error { return f.fs.change(f.File.SyncData) }
+
+type indexFolder indexFile
+
+func (f indexFolder) Sync() error {
+	_ = f.fs.change(f.File.Sync) // the next change gets the error
+	return nil
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/pack/packtest"
+)
+
+// failingAfter returns a disk that takes so many changes, and counts them down.
+func failingAfter(fs disk.FS, changes int64) (disk.FS, *atomic.Int64) {
+	var left atomic.Int64
+	left.Store(changes)
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && left.Add(-1) < 0 {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), &left
+}
+
+func TestAStartThatFailsAnywhereCostsNothing(t *testing.T) {
+	l := packtest.NewLog("r", "a", 1, 10)
+	for _, used := range []bool{false, true} {
+		bubble(t, func(t *testing.T) {
+			for changes, failed := int64(0), true; failed; changes++ {
+				memory := vfs.NewCrashableMem()
+				if used {
+					s := openOn(t, memory)
+					check(s.SetMeta("kept", []byte("x")))
+					check(s.Close())
+				}
+				fs, left := failingAfter(memory, changes)
+				if s, err := Open(Options{Dir: "data", FS: fs, Memory: 1 << 20}); err == nil {
+					_ = s.Close()
+				}
+				failed = left.Load() < 0
+
+				for seed := uint64(0); used && seed < 4; seed++ {
+					s := openOn(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, uint64(changes)))}))
+					equal(t, "what the index held before a power cut", must(s.Meta("kept")), []byte("x"))
+					check(s.Close())
+				}
+				s := openOn(t, memory)
+				put(t, s, l.Run(1, 1, 10))
+				after := openOn(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+				wantWhole(t, after, l, 1)
+				check(after.Close())
+				check(s.Close())
+			}
+		})
+	}
+}
+
+// After a failed fsync Linux keeps the pages, and takes them for clean.
+func TestACommitWhoseSyncFailedIsWrittenAgain(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		l := packtest.NewLog("r", "a", 1, 10)
+		var failing, rewritten atomic.Bool
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if !strings.HasSuffix(op.Path, ".wal") {
+				return nil
+			}
+			if rewritten.CompareAndSwap(false, op.Kind == errorfs.OpFileWriteAt); failing.Load() && op.Kind == errorfs.OpFileSyncData {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		s := openOn(t, fs)
+		failing.Store(true)
+		if _, err := s.Append(t.Context(), packtest.Pack(l.Run(1, 1, 10))); err == nil {
+			t.Fatal("it was acknowledged")
+		}
+		_ = s.Close()
+		failing.Store(false)
+		wantWhole(t, openOn(t, fs), l, 1)
+		equal(t, "written again", rewritten.Load(), true)
+	})
+}
+
+func TestAMendedBlockOutlastsAPowerCut(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 10)
+		s := openOn(t, fs)
+		put(t, s, l.Run(1, 1, 10))
+		check(s.Flush(t.Context()))
+		sound := everything(s, l, 1)
+		file := must(fs.OpenReadWrite(first(fs, "data/blocks", ".blocks"), ""))
+		must(file.WriteAt([]byte("rot"), 40))
+		check(file.Sync())
+		equal(t, "damaged blocks", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(1))
+		check(s.Import(sound))
+		wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
+	})
+}
