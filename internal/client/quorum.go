@@ -150,6 +150,9 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 	}
 	impatient := time.NewTimer(wait(p.want))
 	defer impatient.Stop()
+	// While a slow node is waited for, one that was starting may come up and do in its place.
+	again, askAgain := map[string][]int{}, time.NewTicker(patience/4)
+	defer askAgain.Stop()
 	for goal := p.want; !reached(goal) && c.Map().Version == m.Version; {
 		for node, indexes := range unsent {
 			start(ctx, c, node, p.about(indexes), results)
@@ -164,6 +167,8 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 			if goal = max(goal-1, p.accept); goal > p.accept {
 				impatient.Reset(wait(goal))
 			}
+		case <-askAgain.C:
+			unsent, again = again, unsent
 		case r := <-results:
 			pending--
 			for k, i := range r.value.indexes {
@@ -171,10 +176,14 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 				if r.err == nil && time.Since(began) > quorumTimeout {
 					r.err = fmt.Errorf("%s: %w", r.node, context.DeadlineExceeded) // this process was paused
 				}
+				if !p.writes && (r.err != nil || !r.value.holdings[k].Standing.Ready) {
+					again[r.node] = append(again[r.node], i)
+				}
 				if r.err != nil {
 					t.failure = r.err
 					continue
 				}
+				t.answers = slices.DeleteFunc(t.answers, func(a lineage.Answer) bool { return a.Node == r.node })
 				t.answers = append(t.answers, lineage.Answer{Node: r.node, Holding: r.value.holdings[k]})
 				if t.grade(m) {
 					include(i, len(m.Nodes))

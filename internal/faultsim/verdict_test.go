@@ -115,7 +115,7 @@ func (q *question) checkCulprit() {
 				holders, own = holders+1, own || log.Replica == s.Replica
 			}
 		}
-		if own && holders > 1 && (q.until.IsZero() || s.Positions[sim.ReplicaNumber(q.until.Replica)] <= q.until.Pos) {
+		if own && holders > 1 && !q.erased(s) && (q.until.IsZero() || s.Positions[sim.ReplicaNumber(q.until.Replica)] <= q.until.Pos) {
 			visible = append(visible, s)
 		}
 	}
@@ -134,6 +134,17 @@ func (q *question) checkCulprit() {
 	case c != nil && !slices.ContainsFunc(earliest, named):
 		q.violate(promise3, "a false culprit, or not the earliest: %v", q)
 	}
+}
+
+// erased reports whether a split has expired, and with it a gap that may have
+// healed it. No hash covers what a replica did in a gap, so nothing is left to tell by.
+func (q *question) erased(s *sim.Split) bool {
+	var expired, gap bool
+	for i, log := range q.report.Logs {
+		expired = expired || s.Positions[i] < log.From
+		gap = gap || q.room.logs[i].lowest(1, log.From-1, func(e *entry) bool { return e.acked.IsZero() }) > 0
+	}
+	return expired && gap && q.report.Culprit == nil
 }
 
 // checkFinding holds the sweeper to promise 3 too.

@@ -34,7 +34,10 @@ const (
 
 // index is a Pebble database without a log of its own. What it loses in a
 // crash is replayed from the store's.
-type index struct{ db *pebble.DB }
+type index struct {
+	db      *pebble.DB
+	closing chan struct{}
+}
 
 func (s *Store) openIndex() error {
 	cache := pebble.NewCache(s.options.Memory / 5) // memtables count against it
@@ -52,8 +55,9 @@ func (s *Store) openIndex() error {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	s.index.closing = make(chan struct{})
 	db, err := pebble.Open(s.path(indexDir), options)
-	if s.index = (index{db}); s.Err() != nil {
+	if s.index.db = db; s.Err() != nil {
 		return s.Err()
 	}
 	return classify(err)

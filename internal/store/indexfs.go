@@ -31,13 +31,13 @@ func (x indexFS) change(do func() error) error {
 	return err
 }
 
-// park holds up Pebble's background work from the store's failure until it stops.
+// park holds up Pebble's background work from the store's failure until the index is closed.
 func (x indexFS) park() error {
 	err := x.store.Err()
 	if err == nil || !x.store.opened.Load() {
 		return nil
 	}
-	<-x.store.stopped.Done()
+	<-x.store.index.closing
 	return err
 }
 

@@ -181,6 +181,7 @@ func (s *Store) release() (err error) {
 		err = errors.Join(err, s.shelf.close())
 	}
 	if s.index.db != nil {
+		close(s.index.closing)
 		err = errors.Join(err, s.index.db.Close())
 	}
 	return err
