@@ -10,15 +10,6 @@ import (
 // events is a set of events.
 type events map[history.ID]bool
 
-func (e events) holds(other events) bool {
-	for id := range other {
-		if !e[id] {
-			return false
-		}
-	}
-	return true
-}
-
 // graph holds each event's parents, with its origin's previous event.
 type graph map[history.ID][]history.ID
 

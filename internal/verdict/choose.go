@@ -70,7 +70,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 			page: func(t *thread, p marks.Page) bool { return p.Last >= t.rangeFrom && (!lasting || p.Healed >= t.upTo) },
 			finding: func(t *thread, f *examine.Finding) bool {
 				mustLast := lasting || standing == examine.Faint
-				return f.Standing == standing && t.inRange(f) && !(mustLast && f.Healed()) &&
+				return f.Standing == standing && t.inRange(f) && (!mustLast || !f.Healed()) &&
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
 		})

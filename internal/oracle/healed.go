@@ -1,0 +1,93 @@
+package oracle
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/verdict"
+)
+
+// erased reports whether the events up to a match leave no trace of a wound.
+func (p *pair) erased(w wound, by match) bool {
+	touches := p.sides[w.side].keys[w.at.key]
+	for _, t := range touches[slices.Index(touches, w.at)+1 : by.taken[w.side]] {
+		if w.have != w.want && t.what == applying && p.end.events[t.ID] {
+			w.have, w.want = t.replay(w.have), t.replay(w.want)
+		}
+	}
+	return w.have == w.want
+}
+
+// healed says whether, by the end of the range, every field that the split
+// damaged has been overwritten or has been equal at a match.
+func (s *split) healed() answer {
+	p := s.pair
+	if s.what == inheriting {
+		stillDiffer := func(key string) bool { return p.matchAt(p.end, key).differs() != no }
+		return max(maybe, answerOf(!slices.ContainsFunc(s.keys(), stillDiffer)))
+	}
+	if s.what == hiding {
+		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
+	}
+	healed := yes
+	for _, key := range s.keys() {
+		matches := p.matches[key]
+		end := matches[len(matches)-1]
+		var erased, stays, equal, masked bool
+		for _, w := range s.wounds {
+			if w.at.key != key {
+				continue
+			}
+			gone := p.erased(w, end)
+			erased, stays = erased || gone, stays || !gone
+			// A write that lost to one from outside the range may still count inside it.
+			masked = masked || w.have == w.want && end.differs() != no
+			if twin := p.sides[1-w.side].event[s.ID]; s.what == skipping && end.differs() != no { // it may have come last there
+				t := twin.touchOf(key)
+				masked = masked || !p.erased(wound{1 - w.side, t, t.after, t.before}, end)
+			}
+			equal = equal || w.have != w.want && slices.ContainsFunc(matches[p.matchAfter(w.side, w.at):], func(m match) bool {
+				return m.known && equalIn(differingFields(w.have, w.want), m.values[0], m.values[1])
+			})
+		}
+		switch {
+		case !stays && !masked, equal && p.end.holds(s.side, s.step) == yes:
+		case erased || !end.known || p.end.holds(s.side, s.step) != yes:
+			healed = min(healed, maybe)
+		default:
+			healed = no
+		}
+	}
+	return healed
+}
+
+// healed joins the pairs' opinions. Damage that any two replicas still show is there.
+func (r *Ruling) healed(views []*split) answer {
+	views = slices.DeleteFunc(slices.Clone(views), func(s *split) bool { return !s.pair.final() })
+	if len(views) == 0 { // a restore did away with the run that had it
+		return max(maybe, r.differAtEnd.not())
+	}
+	healed := yes
+	for _, s := range views {
+		if healed = min(healed, s.healed()); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
+			healed = maybe
+		}
+	}
+	return healed
+}
+
+// hasLastingKin reports whether one of an order split's events, with another
+// partner, leaves the same key different. The event's damage is then still there.
+func (r *Ruling) hasLastingKin(s *split) bool {
+	for _, p := range r.pairs {
+		for _, key := range s.keys() {
+			for _, t := range p.sides[0].keys[key] {
+				for _, id := range s.events {
+					if kin := p.orderSplit(id, t.ID); kin != nil && p.final() && kin.healed() != yes {
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
+}

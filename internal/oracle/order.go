@@ -1,0 +1,73 @@
+package oracle
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/verdict"
+)
+
+// orderSplit returns the split between two events, if the sides applied them in
+// different orders and they don't commute.
+func (p *pair) orderSplit(x, y history.ID) *split {
+	a, b := p.sides[0].event, p.sides[1].event
+	if !p.end.events[x] || !p.end.events[y] || p.base.events[x] && p.base.events[y] {
+		return nil
+	}
+	if a[x].index > a[y].index {
+		x, y = y, x
+	}
+	if b[x].index <= b[y].index || slices.ContainsFunc([]*step{a[x], a[y], b[x], b[y]}, func(s *step) bool { return s.what != applying }) {
+		return nil
+	}
+	s := &split{step: a[x], pair: p, kind: verdict.Order, real: maybe, events: []history.ID{x, y}}
+	for side, steps := range [2][2]*step{{a[x], a[y]}, {b[y], b[x]}} {
+		for _, first := range steps[0].touches {
+			if second := steps[1].touchOf(first.key); second != nil {
+				if have, want := second.replay(first.proper), first.replay(second.replay(first.before)); have != want {
+					s.wounds = append(s.wounds, wound{side, second, have, want})
+				}
+			}
+		}
+	}
+	if len(s.wounds) == 0 {
+		return nil
+	}
+	return s
+}
+
+func (p *pair) orderSplits(key string, burst int) (splits []*split) {
+	touches := p.burst(key, burst)[0]
+	for i, first := range touches {
+		for _, second := range touches[i+1:] {
+			if first.what != applying || second.what != applying {
+				continue
+			}
+			if s := p.orderSplit(first.ID, second.ID); s != nil && slices.Contains(s.keys(), key) {
+				splits = append(splits, s)
+			}
+		}
+	}
+	return splits
+}
+
+// orderDuties lists the bursts in the range after which a key differs anew, with
+// nothing but order to blame. Any other order split is faint.
+func (p *pair) orderDuties() (duties [][]*split) {
+	for _, key := range p.keys {
+		for i, after := range p.matches[key] {
+			if after.differs() != yes || !p.final() && i == len(p.matches[key])-1 { // a restore is not the range's end
+				continue
+			}
+			before, burst := p.matches[key][i-1], p.burst(key, i)
+			anew := equalIn(differingFields(after.values[0], after.values[1]), before.values[0], before.values[1])
+			early := slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] })
+			if anew && !early && p.faults(key, i) == 0 && p.allRecorded(burst) {
+				if splits := p.orderSplits(key, i); len(splits) > 0 {
+					duties = append(duties, splits)
+				}
+			}
+		}
+	}
+	return duties
+}
