@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/uplink"
 )
 
 // barrier waits for everything that was accepted before it was raised.
@@ -19,13 +23,50 @@ type wait struct {
 	news   news
 }
 
-// settle waits until all that was accepted before the call is saved or declared
-// lost. Its cost grows with the logs that have work left, not with idle ones.
-func (p *pump) settle(ctx context.Context, flush bool) error {
+// newBarrier marks all that was accepted before the call. Its cost grows with
+// the logs that have work left, not with idle ones.
+func (p *pump) newBarrier(ctx context.Context, flush bool) *barrier {
 	b := &barrier{ctx: ctx, flush: flush, passed: make(chan struct{})}
 	p.post(func() { p.raise(b) })
+	return b
+}
+
+// vouchBarrier is an uplink.Barrier. The context must end when the pump's does.
+func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
+	b := p.newBarrier(ctx, false)
+	return func(patience time.Duration) ([]cluster.Partition, error) {
+		answer := make(chan []cluster.Partition, 1)
+		for impatient := time.After(patience); ; {
+			select {
+			case <-b.passed:
+				return nil, nil
+			case <-impatient:
+				p.post(func() { answer <- b.behind() })
+			case behind := <-answer:
+				return behind, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+}
+
+// behind lists the partitions of the logs that the barrier still waits for.
+func (b *barrier) behind() (partitions []cluster.Partition) {
+	b.waits = slices.DeleteFunc(b.waits, func(w wait) bool { return w.writer.covers(&w.news) })
+	var listed [cluster.Partitions]bool
+	for i := range b.waits {
+		if p := cluster.PartitionOf(b.waits[i].writer.log.id.Room); !listed[p] {
+			listed[p], partitions = true, append(partitions, p)
+		}
+	}
+	return partitions
+}
+
+// settle waits until all that was accepted before the call is saved or declared lost.
+func (p *pump) settle(ctx context.Context) error {
 	select {
-	case <-b.passed:
+	case <-p.newBarrier(ctx, true).passed:
 		return nil
 	case <-ctx.Done():
 	case <-p.ctx.Done():

@@ -158,7 +158,11 @@ func (b *batch) repeats(w *writer) (request protocol.CompareRequest, tags []uint
 			return false
 		}
 		b.bytes = b.bytes[:0]
-		content, _ := b.decode(pos, e) // a flawed record differs from any saved one
+		content, err := b.decode(pos, e)
+		if err != nil { // it may be the very record that left a gap here
+			b.flaws = append(b.flaws, w.errorAt(pos, e.tag, err))
+			return true
+		}
 		request.From, request.Digests = pos-history.Pos(n), append(request.Digests, protocol.DigestOf(content))
 		tags = append(tags, e.tag)
 		return true

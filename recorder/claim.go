@@ -93,6 +93,9 @@ func (r *round) open(w *writer, n *news) bool {
 	}
 	session := bit(w.unvouched())
 	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && !w.awaited()}
+	if w.resuming {
+		opening.Meek, opening.Resumes = true, w.granted
+	}
 	return r.openings[session].add(r.pump, w, opening, func() { r.sendOpenings(session) })
 }
 
@@ -110,8 +113,11 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	switch later := answer.Outcome.Later; {
 	case later != 0 && w.phase == unopened && w.outbids(later):
 		w.epoch = protocol.NextEpoch(later)
-	case later != 0 && asked.Meek && w.awaited(): // since it asked
-	case later != 0:
+	case later != 0 && asked.Meek && !w.resuming && w.awaited(): // since it asked
+	case later != 0 && !w.resuming:
+		p.refused(w, w.errorAt(0, 0, ErrFenced))
+		return false
+	case later != 0 || (w.resuming && answer.Outcome.Done() && answer.Base.Epoch > w.granted):
 		p.fail(w, w.errorAt(0, 0, ErrFenced))
 		return false
 	case answer.Outcome.Retry != "":
@@ -125,11 +131,14 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	return false
 }
 
-// outbids reports whether the run may take its log from a later epoch. A dead
-// recorder's run must not fence its successor: it continues its own epoch, or,
-// if it never had one, asks meekly, which a live run refuses at any epoch.
+// outbids reports whether the run may try again at a higher epoch. A dead
+// recorder's run must not fence its successor, nor a fenced one its rival: they ask
+// meekly, which a live run refuses at any epoch.
 func (w *writer) outbids(later uint64) bool {
-	return !w.unvouched() || (w.meek && later > w.epoch)
+	if w.meek || w.resuming {
+		return later > w.epoch
+	}
+	return !w.unvouched()
 }
 
 // begin starts the run from the log's tail.
@@ -138,8 +147,9 @@ func (w *writer) begin(opened *protocol.Opened) (err error) {
 		return err
 	}
 	w.log.remember(wordEpoch, w.epoch)
-	w.meek = false
-	w.base, w.chain, w.end, w.wasClosed = opened.Base, opened.Tail.Chain, opened.End, opened.Closed
+	w.wasClosed = opened.Closed || (w.resuming && w.wasClosed)
+	w.granted, w.meek, w.resuming = w.epoch, false, false
+	w.base, w.chain, w.end = opened.Base, opened.Tail.Chain, opened.End
 	if w.phase = unbased; opened.Tail.Pos == 0 {
 		w.phase, w.chain = writing, history.ChainStart(w.log.id.Room, w.log.id.Replica)
 	}
@@ -161,7 +171,7 @@ func (r *round) sendDeclarations() {
 func (p *pump) declared(w *writer, asked *protocol.Declaration, answer *protocol.Outcome) (retry bool) {
 	switch {
 	case answer.Later != 0:
-		p.fail(w, w.errorAt(0, 0, ErrFenced))
+		p.refused(w, w.errorAt(0, 0, ErrFenced))
 	case answer.Retry != "":
 		return true
 	case asked.Closed:

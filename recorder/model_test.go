@@ -40,6 +40,7 @@ const (
 
 type modelLog struct {
 	epoch       uint64
+	used        uint64 // the last epoch that added to the log
 	session     protocol.Session
 	members     []string
 	records     map[history.Pos]*modelRecord
@@ -142,7 +143,7 @@ func (c *model) poll(node string, body []byte) (over func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var request protocol.VouchRequest
-	if protocol.Decode(body, &request) == nil && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
+	if protocol.Decode(body, &request) == nil && len(request.Behind) == 0 && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
 		c.vouched[request.Session] = c.issued[request.Echo.Serial]
 	}
 	c.polling[request.Session]++
@@ -171,7 +172,11 @@ func (c *model) open(request protocol.OpenRequest) (reply protocol.OpenReply) {
 			l = &modelLog{records: map[history.Pos]*modelRecord{}, progress: progress}
 			l.chain, c.logs[opening.Log] = history.ChainStart(opening.Log.Room, opening.Log.Replica), l
 		}
-		if opening.Epoch < l.epoch || (opening.Meek && !l.closed && c.polling[l.session] > 0) {
+		if opening.Resumes != 0 && l.used > opening.Resumes {
+			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: opening.Epoch}})
+			continue
+		}
+		if opening.Epoch < l.epoch || (opening.Meek && !l.closed && l.session != request.Session && c.polling[l.session] > 0) {
 			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: l.epoch}})
 			continue
 		}
@@ -193,6 +198,9 @@ func (c *model) declare(request protocol.DeclareRequest) (reply protocol.Declare
 			continue
 		}
 		reply.Logs = append(reply.Logs, protocol.Outcome{})
+		if d.End > 0 || d.Closed {
+			l.used = d.Epoch
+		}
 		l.based, l.end, l.closed = l.based || d.Base.Pos > 0, max(l.end, d.End), l.closed || d.Closed
 		c.require(!d.Closed || d.End == l.end, "%v closed at %d, but ends at %d", d.Log, d.End, l.end)
 	}
@@ -230,6 +238,7 @@ func (c *model) append(node string, body []byte) protocol.AppendReply {
 				l.records[r.Pos] = &modelRecord{r, run.Contents[j], map[string]bool{}}
 				_, _ = l.progress.Advance(&r)
 			}
+			l.used = run.Epoch
 			l.chain, l.end, l.checkpoints = run.Chain, max(l.end, run.Last()), l.checkpoints+len(run.Checkpoints)
 		}
 		for _, r := range span.Records {

@@ -54,9 +54,7 @@ func newPump(r *Recorder) *pump {
 
 func (p *pump) start() {
 	p.running.Go(p.run)
-	p.running.Go(func() {
-		p.link.Vouch(p.ctx, p.session, func(ctx context.Context) error { return p.settle(ctx, false) })
-	})
+	p.running.Go(func() { p.link.Vouch(p.ctx, p.session, p.vouchBarrier) })
 }
 
 func (p *pump) close() error {
@@ -190,6 +188,18 @@ func (p *pump) finish(w *writer) {
 		p.endRecovery()
 	}
 	p.recorder.wakeWaiters()
+}
+
+// refused takes a refusal of a run's records or declarations. A fence may be the
+// claim of a recorder that died before it wrote anything, so the run asks for its log back.
+func (p *pump) refused(w *writer, err *Error) {
+	if !errors.Is(err, ErrFenced) || w.disowned || w.granted == 0 {
+		p.fail(w, err)
+		return
+	}
+	w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
+	w.unread, w.repeats, p.hurry = 0, false, true
+	p.resume(w)
 }
 
 // fail ends a run that can't go on. Unless another has taken the log over, the

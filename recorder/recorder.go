@@ -235,7 +235,7 @@ func (r *Recorder) Stats() Stats {
 // Flush waits until everything appended before the call is saved, or recorded
 // as a gap. It returns the first *Error that no earlier call has returned.
 func (r *Recorder) Flush(ctx context.Context) error {
-	return errors.Join(r.pump.settle(ctx, true), r.pump.takeError())
+	return errors.Join(r.pump.settle(ctx), r.pump.takeError())
 }
 
 // Close closes every log cleanly, waits as Flush does, and releases the

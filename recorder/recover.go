@@ -70,9 +70,9 @@ func (p *pump) revive(q spool.Leftover) *writer {
 		l.ending = closed
 	}
 	w := &l.writer
-	w.recovered, w.meek = true, q.Word(wordEpoch) == 0
-	if !w.meek {
-		w.epoch = q.Word(wordEpoch) + 1 // below any epoch that a successor has taken
+	w.recovered, w.granted = true, q.Word(wordEpoch)
+	if w.meek = w.granted == 0; !w.meek {
+		w.epoch = w.granted + 1 // below any epoch that a successor has taken
 	}
 	if offset := q.Word(wordOffset); offset > 0 {
 		w.offset, w.placed = offset-1, true

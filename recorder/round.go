@@ -106,7 +106,7 @@ func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
 		receipt := b.receipts[outcome.Run]
 		p.shippingBytes -= receipt.bytes
 		if w := receipt.writer; outcome.Err != nil {
-			p.fail(w, w.errorAt(0, 0, outcome.Err))
+			p.refused(w, w.errorAt(0, 0, outcome.Err))
 		} else {
 			p.hurry = p.hurry || w.next != nil
 			p.acknowledge(receipt)

@@ -31,7 +31,7 @@ func (p *pump) startStream(w *writer) bool {
 		p.post(func() {
 			p.streams, p.hurry = p.streams-1, true
 			if failure != nil {
-				p.fail(w, failure)
+				p.refused(w, failure)
 			} else {
 				p.resume(w)
 			}
@@ -88,10 +88,7 @@ func (s *stream) ship() {
 	p, w, b := s.pump, s.writer, newBatch()
 	b.bytes = slices.Grow(b.bytes, min(int(w.log.backlog(w.unread)), s.runBytes)+readBytes)
 	added := b.add(w, s.runBytes)
-	if flaws := b.flaws; flaws != nil {
-		p.post(func() { p.reportFlaws(flaws) })
-	}
-	if !added {
+	if s.reportFlaws(b); !added {
 		return
 	}
 	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
@@ -116,6 +113,12 @@ func (s *stream) ship() {
 	})
 }
 
+func (s *stream) reportFlaws(b *batch) {
+	if flaws := b.flaws; flaws != nil {
+		s.pump.post(func() { s.pump.reportFlaws(flaws) })
+	}
+}
+
 func (s *stream) acknowledge(r receipt) {
 	s.pump.post(func() {
 		s.pump.acknowledge(r)
@@ -128,6 +131,7 @@ func (s *stream) compare() *Error {
 	w, b := s.writer, newBatch()
 	defer batches.Put(b)
 	request, tags := b.repeats(w)
+	s.reportFlaws(b)
 	if w.repeats = false; len(tags) == 0 {
 		return nil
 	}

@@ -29,9 +29,11 @@ type writer struct {
 	recovered bool    // its recorder is dead
 	disowned  bool    // it has failed, and only has to stop being vouched for
 	meek      bool    // it is recovered, and was never granted an epoch
+	resuming  bool    // it was fenced, and asks for the log back
 
 	phase     phase
 	epoch     uint64
+	granted   uint64 // the last epoch that was, or 0
 	base      protocol.Base
 	members   []string    // as last told to the nodes
 	wasClosed bool        // the run before it closed the log

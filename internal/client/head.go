@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
@@ -49,7 +50,7 @@ func (v *view) head(live map[protocol.Session]bool) source.Head {
 		// The records that the answers lack may be on nodes that didn't answer.
 		if v.level < whole && log.Tail != source.Closed && log.Tail != source.Sealed {
 			log.Tail = source.Unreachable
-		} else if log.Tail == source.Silent && live[l.Newest().Session] {
+		} else if log.Tail == source.Silent && live[l.Newest().Session] && begun(l) {
 			log.Tail = source.Live
 		}
 		if last := len(log.Missing) - 1; v.level < whole && last >= 0 && log.Missing[last].From > l.Tip.Pos {
@@ -58,6 +59,12 @@ func (v *view) head(live map[protocol.Session]bool) source.Head {
 		head.Logs = append(head.Logs, log)
 	}
 	return head
+}
+
+// begun reports whether the newest run has taken up the log. Its session's
+// vouches say nothing about a claim that it has given up, or hasn't heard of.
+func begun(l *lineage.Log) bool {
+	return l.Tip.Pos == 0 || l.Tip.Epoch == l.Newest().Epoch || l.Newest().Base.Pos > 0
 }
 
 // look polls a room's nodes, and remembers the view for the reads that follow.
@@ -151,7 +158,7 @@ func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) 
 		vouched := make([]bool, len(unasked))
 		var pokes sync.WaitGroup
 		for i, session := range unasked {
-			pokes.Go(func() { vouched[i] = c.poke(ctx, room, session) })
+			pokes.Go(func() { vouched[i] = c.flushed(ctx, room, session) })
 		}
 		pokes.Wait()
 		for i, session := range unasked {
@@ -160,11 +167,21 @@ func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) 
 	}
 }
 
-// poke reports whether all that a session had accepted before the call is now saved.
-func (c *Client) poke(ctx context.Context, room string, session protocol.Session) bool {
+// flushed reports whether all that a session had accepted for a room before the call is now saved.
+func (c *Client) flushed(ctx context.Context, room string, session protocol.Session) bool {
+	partition := cluster.PartitionOf(room)
+	return c.poke(ctx, room, protocol.PokeRequest{Session: session, Partition: &partition})
+}
+
+// alive reports whether a session answers a room's nodes, however far behind it is.
+func (c *Client) alive(ctx context.Context, room string, session protocol.Session) bool {
+	return c.poke(ctx, room, protocol.PokeRequest{Session: session})
+}
+
+func (c *Client) poke(ctx context.Context, room string, request protocol.PokeRequest) bool {
 	nodes := c.candidates(room)
 	ask := func(ctx context.Context, node *wire.Peer) (bool, error) {
-		return protocol.Poke.Call(ctx, node, session)
+		return protocol.Poke.Call(ctx, node, request)
 	}
 	silent := 0
 	for r := range askAll(ctx, c, nodes, quorumTimeout, ask) {

@@ -2,16 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
-	"example.com/splitpoint/internal/once"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wire"
@@ -72,7 +69,7 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
 	readers.SetLimit(tailReaders)
-	if err := c.yieldToLive(ctx, request, reply.Logs); err != nil {
+	if err := c.screen(ctx, request, reply.Logs); err != nil {
 		return reply, err
 	}
 	var claims []protocol.LogClaim
@@ -113,42 +110,6 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 		})
 	}
 	return reply, readers.Wait()
-}
-
-// yieldToLive turns away the meek openings of logs whose recorders answer a poke.
-func (c *Client) yieldToLive(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) error {
-	var lookers errgroup.Group
-	lookers.SetLimit(tailReaders)
-	var pokes sync.Map // of session to func() (bool, error)
-	for i, o := range request.Logs {
-		if !o.Meek {
-			continue
-		}
-		lookers.Go(func() error {
-			v, err := c.look(ctx, o.Log.Room, whole)
-			if err != nil {
-				if !errors.Is(err, source.ErrNoRoom) {
-					answers[i].Outcome.Retry = err.Error()
-				}
-				return ctx.Err()
-			}
-			log := lineage.Find(v.logs, o.Log.Replica)
-			if log == nil || log.Newest().Closed || log.Newest().Session == request.Session {
-				return nil
-			}
-			run := log.Newest()
-			poke, _ := pokes.LoadOrStore(run.Session, once.Values(func() (bool, error) { return c.poke(ctx, v.room, run.Session), nil }))
-			later := run.Epoch > o.Epoch
-			if !later {
-				later, _ = poke.(func() (bool, error))()
-			}
-			if later {
-				answers[i].Outcome.Later = run.Epoch
-			}
-			return ctx.Err()
-		})
-	}
-	return lookers.Wait()
 }
 
 // noteUnfenced records which runs begin while an earlier writer might still save.

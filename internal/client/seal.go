@@ -32,7 +32,7 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, erro
 		return 0, source.ErrUnavailable
 	case log.Newest().Closed:
 		return log.End, ErrClosed
-	case c.poke(ctx, id.Room, log.Newest().Session):
+	case c.alive(ctx, id.Room, log.Newest().Session):
 		return 0, ErrAlive
 	}
 	claim := protocol.Claim{Epoch: protocol.NextEpoch(log.Newest().Epoch), Closed: true, Sealed: true}

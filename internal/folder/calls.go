@@ -62,6 +62,11 @@ func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenRepl
 	for i, opening := range request.Logs {
 		l, opened := w.log(opening.Log), &reply.Logs[i]
 		living := l.claim.Epoch > 0 && !l.claim.Closed && l.claim.Session == w.status.Session && l.claim.Session != request.Session
+		// No call comes late here, so whatever has fenced a run was a real writer.
+		if opening.Resumes != 0 {
+			opened.Outcome.Later = opening.Epoch
+			continue
+		}
 		if l.claim.Epoch > opening.Epoch || (opening.Meek && living) {
 			opened.Outcome.Later = l.claim.Epoch
 			continue

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/store"
@@ -28,7 +29,7 @@ func (n *Node) head(_ context.Context, _ *wire.Session, request protocol.HeadReq
 		}
 	}
 	if len(reply.Rooms) == 1 {
-		reply.Live = n.vouches.live(reply.Rooms[0].Logs)
+		reply.Live = n.vouches.live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
 	}
 	return reply, nil
 }

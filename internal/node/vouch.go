@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/wire"
 )
@@ -35,13 +36,19 @@ type vouches struct {
 	sessions           map[protocol.Session]*session
 }
 
-type session struct {
+// proof is how lately, and for how long without a break, a session has vouched.
+type proof struct {
 	vouched     moment // zero if never
 	steadySince moment
-	poked       moment
-	touched     moment
-	connection  context.Context // nil if it has never called
-	changed     chan struct{}   // closed when vouched or poked moves
+}
+
+type session struct {
+	proof                                  // for every partition but those apart
+	apart      map[cluster.Partition]proof // that a recent vouch has left out
+	poked      moment
+	touched    moment
+	connection context.Context // nil if it has never called
+	changed    chan struct{}   // closed when a proof or poked moves
 }
 
 func newVouches(wall func() time.Time) *vouches {
@@ -67,7 +74,7 @@ func (v *vouches) now() moment {
 func (v *vouches) session(id protocol.Session) *session {
 	s := v.sessions[id]
 	if s == nil {
-		s = &session{changed: make(chan struct{})}
+		s = &session{apart: map[cluster.Partition]proof{}, changed: make(chan struct{})}
 		v.sessions[id] = s
 	}
 	s.touched = v.now()
@@ -81,7 +88,52 @@ func (s *session) announce() {
 
 func (s *session) connected() bool { return s.connection != nil && s.connection.Err() == nil }
 
-func (s *session) liveAt(now moment) bool { return s.vouched > 0 && now-s.vouched <= protocol.MaxLag }
+func (p proof) liveAt(now moment) bool { return p.vouched > 0 && now-p.vouched <= protocol.MaxLag }
+
+func (p proof) renewed(issued, now moment) proof {
+	if !p.liveAt(now) {
+		p.steadySince = now
+	}
+	return proof{max(p.vouched, issued), p.steadySince}
+}
+
+// proofFor returns the proof for a partition, or with none the newest of all.
+func (s *session) proofFor(partition *cluster.Partition) proof {
+	if partition != nil {
+		if p, apart := s.apart[*partition]; apart {
+			return p
+		}
+	}
+	return s.proof
+}
+
+// echoed takes in a vouch. Each is true by itself, so their order doesn't matter.
+func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
+	apart := make(map[cluster.Partition]proof, len(behind))
+	for _, partition := range behind {
+		apart[partition] = s.proofFor(&partition)
+	}
+	s.proof = s.renewed(issued, now)
+	for partition, p := range s.apart {
+		if _, still := apart[partition]; still {
+			continue
+		}
+		if p = p.renewed(issued, now); p.vouched < s.vouched || now-p.steadySince < protocol.MaxLag {
+			apart[partition] = p
+		}
+	}
+	s.apart = apart
+	s.announce()
+}
+
+// oldest is the moment up to which every partition is vouched for.
+func (s *session) oldest() moment {
+	oldest := s.vouched
+	for _, p := range s.apart {
+		oldest = min(oldest, p.vouched)
+	}
+	return oldest
+}
 
 // await lets go of the lock until the session changes, the time passes or ctx ends.
 func (v *vouches) await(ctx context.Context, s *session, limit time.Duration) {
@@ -102,11 +154,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s := v.session(request.Session)
 	s.connection = from.Context()
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
-		if !s.liveAt(s.touched) {
-			s.steadySince = s.touched
-		}
-		s.vouched = max(s.vouched, issued)
-		s.announce()
+		s.echoed(issued, s.touched, request.Behind)
 		for now := s.touched; s.poked < issued && now < issued+vouchInterval && ctx.Err() == nil; now = v.now() {
 			v.await(ctx, s, issued+vouchInterval-now)
 		}
@@ -114,26 +162,25 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	return protocol.VouchReply{Token: protocol.Token{Life: v.life, Serial: uint64(v.now())}, Map: n.view.Map().Version}, ctx.Err()
 }
 
-// poke reports whether the session echoes a token that is issued from now on.
-func (n *Node) poke(ctx context.Context, _ *wire.Session, id protocol.Session) (bool, error) {
+func (n *Node) poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {
 	v := n.vouches
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	s := v.session(id)
+	s := v.session(request.Session)
 	poked := s.touched
 	s.poked = poked
 	s.announce()
-	for s.vouched < poked && ctx.Err() == nil {
+	for s.proofFor(request.Partition).vouched < poked && ctx.Err() == nil {
 		if waited := v.now() - poked; waited >= pokeConnected || (waited >= pokeAbsent && !s.connected()) {
 			break
 		}
 		v.await(ctx, s, pokeAbsent/6)
 	}
-	return s.vouched > poked, ctx.Err()
+	return s.proofFor(request.Partition).vouched > poked, ctx.Err()
 }
 
 // live lists the live sessions among those that hold the logs open.
-func (v *vouches) live(logs []protocol.Log) (live []protocol.Live) {
+func (v *vouches) live(partition cluster.Partition, logs []protocol.Log) (live []protocol.Live) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
@@ -142,8 +189,10 @@ func (v *vouches) live(logs []protocol.Log) (live []protocol.Live) {
 			continue
 		}
 		claim := &log.Runs[len(log.Runs)-1].Claim
-		if s := v.sessions[claim.Session]; s != nil && !claim.Closed && s.liveAt(now) {
-			live = append(live, protocol.Live{Session: claim.Session, Age: now - s.vouched, Steady: now - s.steadySince})
+		if s := v.sessions[claim.Session]; s != nil && !claim.Closed {
+			if p := s.proofFor(&partition); p.liveAt(now) {
+				live = append(live, protocol.Live{Session: claim.Session, Age: now - p.vouched, Steady: now - p.steadySince})
+			}
 		}
 	}
 	return live
@@ -157,8 +206,11 @@ func (v *vouches) report(status *protocol.NodeStatus) {
 		if !s.connected() || s.vouched == 0 {
 			continue
 		}
-		status.RecorderLag = max(status.RecorderLag, now-s.vouched)
-		if s.liveAt(now) {
+		oldest := proof{vouched: s.oldest()}
+		if oldest.vouched > 0 {
+			status.RecorderLag = max(status.RecorderLag, now-oldest.vouched)
+		}
+		if oldest.liveAt(now) {
 			status.Recorders++
 		} else {
 			status.Stalled++

@@ -31,13 +31,17 @@
 //     harmless, and need not be cut alike.
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
 //     nothing. The new map has arrived with it: send again.
-//  7. A span refused as Fenced ends the run: another writer has the log.
+//  7. A span refused as Fenced ends the run. Open the log again, as Meek and
+//     with Resumes: that succeeds if the other writer is dead and wrote nothing.
+//     If the Base then lies in a run after one's own, give up without declaring it.
 //  8. To close a log, wait until its records are saved and Declare its End.
 //     Declare an End without Closed for records that were lost at the tail.
 //  9. Keep one Vouch call open to every node. When it returns a token, wait
 //     until all that was accepted before that moment is saved or declared lost,
 //     and echo the token in the next call. The token holds the node's own time
-//     of issue, so no clocks are compared, and an idle log costs nothing.
+//     of issue, so no clocks are compared, and an idle log costs nothing. If
+//     some logs are slow, echo it with their partitions as Behind, and again
+//     when they have caught up.
 //
 // What a dead recorder left in its spool may be appended and declared under
 // its old epochs, with no Open and no vouch.
@@ -46,8 +50,9 @@
 //
 //  1. Acknowledge only what is fsynced, and read the map's version afterwards.
 //  2. Once a run is claimed, refuse spans of earlier runs from recorders.
-//  3. Open fences all candidates but one, so that the old writer can save
-//     nothing more, and sees to it that the Tail is on two nodes.
+//  3. Open first looks whether the epoch Succeeds the newest. Then it fences all
+//     candidates but one, so that the old writer can save nothing more, and sees
+//     to it that the Tail is on two nodes.
 //  4. After a start, call a partition Ready only once its peers' copies have
 //     been fetched; after a change of map, call it Settled only then.
 //  5. Drop a copy only on receipts from all its homes under the same map.

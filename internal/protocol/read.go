@@ -13,7 +13,7 @@ const readers = cluster.RoleReader | cluster.RoleNode
 // The methods for debuggers and sweepers.
 var (
 	Head       = method[HeadRequest, HeadReply](20, "head", readers, maxBatchBytes)
-	Poke       = method[Session, bool](21, "poke", readers, 256)
+	Poke       = method[PokeRequest, bool](21, "poke", readers, 256)
 	Read       = method[[]Part, ReadReply](22, "read", readers, maxBatchBytes)
 	Checkpoint = method[[]Part, history.Checkpoint](23, "checkpoint", readers, maxBatchBytes)
 	Seek       = method[SeekRequest, history.Pos](24, "seek", readers, maxBatchBytes)
@@ -34,7 +34,13 @@ type HeadReply struct {
 	Live  []Live // those of the open logs' sessions that have vouched within MaxLag
 }
 
-// Live is a session that has vouched lately. Times are by the node's own clock.
+// PokeRequest asks whether a session echoes a token that is issued from now on.
+type PokeRequest struct {
+	Session   Session
+	Partition *cluster.Partition // that the echo must cover; nil asks only for a sign of life
+}
+
+// Live is a session that has vouched for the room lately. Times are by the node's own clock.
 type Live struct {
 	_       struct{} `cbor:",toarray"`
 	Session Session

@@ -17,7 +17,7 @@ var (
 	Open    = method[OpenRequest, OpenReply](2, "open", cluster.RoleRecorder, maxBatchBytes)
 	Declare = method[DeclareRequest, DeclareReply](3, "declare", cluster.RoleRecorder, maxBatchBytes)
 	Compare = method[CompareRequest, CompareReply](4, "compare", cluster.RoleRecorder, 2<<20)
-	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 256)
+	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 256+3*cluster.Partitions)
 )
 
 // maxBatchBytes has room for MaxBatch logs with the longest names.
@@ -39,11 +39,21 @@ type LogID struct {
 	Room, Replica string
 }
 
-// NextEpoch returns an epoch above the given one. Its low bits are random, so
-// that two writers who saw the same epoch don't pick the same next one.
-func NextEpoch(after uint64) uint64 {
-	const randomBits = 40
-	return (after>>randomBits+1)<<randomBits | rand.Uint64N(1<<randomBits)
+// An epoch's high bits are its generation. Its low bits are random, so that two
+// writers who saw the same epoch don't pick the same next one.
+const randomBits = 1<<40 - 1
+
+// NextEpoch returns an epoch of the generation after the given one's.
+func NextEpoch(after uint64) uint64 { return LastOfGeneration(after) + 1 + rand.Uint64N(randomBits) }
+
+// LastOfGeneration returns the highest epoch of the given one's generation.
+func LastOfGeneration(epoch uint64) uint64 { return epoch | randomBits }
+
+// Succeeds reports whether an epoch was chosen in knowledge of another: it is of
+// a later generation, or counts on from it. One that is higher by mere luck may
+// be the call of a recorder that died before the other began.
+func Succeeds(epoch, other uint64) bool {
+	return epoch > LastOfGeneration(other) || (epoch >= other && epoch-other < 1<<16)
 }
 
 // OpenRequest starts a run on each of some logs.
@@ -58,8 +68,11 @@ type Opening struct {
 	Log     LogID
 	Epoch   uint64
 	Members []string // the room's replicas, if the recorder knows them
-	// Meek asks for Later, at any epoch, if another session holds the log and is alive.
+	// Meek yields if another session holds the log and is alive.
 	Meek bool
+	// Resumes, unless zero, is the epoch of the caller's run, which was fenced.
+	// The opening yields if any run since then has added to the log, or closed it.
+	Resumes uint64
 }
 
 // OpenReply answers for each log, in order.
@@ -68,7 +81,8 @@ type OpenReply struct{ Logs []Opened }
 // Outcome says how a coordinated call went for one log.
 type Outcome struct {
 	_ struct{} `cbor:",toarray"`
-	// Later, unless zero, is a higher epoch that holds the log.
+	// Later, unless zero, is an epoch that an opening has to succeed. If it is no
+	// higher than the one asked for, the opening has yielded, and would again.
 	Later uint64
 	// Retry, unless empty, says why the call could not be completed for now.
 	Retry string
@@ -158,6 +172,7 @@ type Refusal struct {
 type VouchRequest struct {
 	Session Session
 	Echo    Token
+	Behind  []cluster.Partition // those that the echo says nothing about
 }
 
 // VouchReply carries the next token.

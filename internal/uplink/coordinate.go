@@ -71,8 +71,7 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	body, results := protocol.Encode(request), make(chan result)
 	patience := 150*time.Millisecond + time.Duration(work)*time.Millisecond/4
 	waiting, failed := map[string]bool{}, map[string]bool{}
-	// The first vouches show who is awake. A call that lay in a paused node's
-	// socket could take effect after we are dead, and fence our successor.
+	// The first vouches show who is awake, which spares us the wait for a paused node.
 	select {
 	case <-l.heard:
 	case <-time.After(patience):

@@ -2,16 +2,26 @@ package uplink
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 )
 
-// Vouch tells every node, until the context ends, that the session's logs are
-// up to date. Settle must return once all that was accepted before it was
-// called is saved or declared lost; only then is a node's token echoed.
-func (l *Link) Vouch(ctx context.Context, session protocol.Session, settle func(context.Context) error) {
+// vouchPatience is how long slow logs may hold up the vouch for all the others.
+const vouchPatience = 300 * time.Millisecond
+
+// Barrier marks all that the recorder has accepted so far, for as long as the context lasts.
+type Barrier func(context.Context) Wait
+
+// Wait returns once all that a Barrier marked is saved or declared lost. If that
+// takes more than the patience, it lists the partitions where some of it isn't.
+type Wait func(patience time.Duration) (behind []cluster.Partition, err error)
+
+// Vouch tells every node, until the context ends, which of the session's logs are up to date.
+func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrier) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	stops := map[string]context.CancelFunc{}
@@ -21,7 +31,7 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, settle func(
 			if stops[node.Name] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				stops[node.Name] = stop
-				running.Go(func() { l.vouchTo(ctx, node.Name, session, settle) })
+				running.Go(func() { l.vouchTo(ctx, node.Name, session, raise) })
 			}
 		}
 		for name, stop := range stops {
@@ -33,15 +43,49 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, settle func(
 	}
 }
 
-func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, settle func(context.Context) error) {
-	var echo protocol.Token
-	for ctx.Err() == nil {
+func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
+	var late sync.WaitGroup
+	defer late.Wait()
+	patience, life := vouchPatience, protocol.MaxLag
+	if _, inProcess := l.to.(singleNode); inProcess { // its logs fail together, and it knows only whole vouches
+		patience, life = math.MaxInt64, math.MaxInt64
+	}
+	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
-		request := protocol.Encode(protocol.VouchRequest{Session: session, Echo: echo})
-		if l.call(ctx, node, protocol.Vouch.Method, request, &reply) != nil {
+		if l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply) != nil {
 			Sleep(ctx, 4*RetryDelay)
-		} else if settle(ctx) == nil {
-			echo = reply.Token
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, life)
+		wait := raise(ctx)
+		behind, err := wait(patience)
+		if err != nil {
+			cancel()
+			continue
+		}
+		request.Echo, request.Behind = reply.Token, behind
+		if partial := request; len(behind) > 0 {
+			late.Go(func() { defer cancel(); l.completeVouch(ctx, node, partial, wait) })
+		} else {
+			cancel()
+		}
+	}
+}
+
+// completeVouch echoes a token again as more partitions catch up with it.
+// Otherwise a log that is always a second behind would never be vouched for.
+func (l *Link) completeVouch(ctx context.Context, node string, request protocol.VouchRequest, wait Wait) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for patience := vouchPatience; len(request.Behind) > 0; patience += patience / 2 {
+		behind, err := wait(patience)
+		if err != nil {
+			return
+		}
+		if len(behind) < len(request.Behind) {
+			request.Behind = behind
+			body := protocol.Encode(request)
+			calls.Go(func() { _, _ = l.to.Call(ctx, node, protocol.Vouch.Method, body) }) // a later token makes up for a failure
 		}
 	}
 }

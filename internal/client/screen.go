@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+// screen answers the openings that must not fence their log's writer, before
+// anything is claimed.
+func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) error {
+	p := poll{want: whole, accept: majority}
+	places := map[string]int{}
+	for _, o := range request.Logs {
+		if _, known := places[o.Log.Room]; !known {
+			places[o.Log.Room], p.rooms = len(p.rooms), append(p.rooms, o.Log.Room)
+		}
+	}
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes)})
+		return reply.Rooms, err
+	}
+	tallies, err := p.run(ctx, c)
+	if err != nil {
+		return err
+	}
+	rooms := make([][]*lineage.Log, len(tallies))
+	for i, t := range tallies {
+		rooms[i] = lineage.Resolve(t.answers)
+	}
+	contested := map[protocol.Session][]int{} // the openings that yield if that session is alive
+	for i, o := range request.Logs {
+		place, outcome := places[o.Log.Room], &answers[i].Outcome
+		log := lineage.Find(rooms[place], o.Log.Replica)
+		switch {
+		case tallies[place].level < majority:
+			outcome.Retry = tallies[place].err().Error()
+		case log == nil || log.Newest().Epoch == o.Epoch:
+		case o.Resumes != 0 && usedAfter(log, o.Resumes):
+			outcome.Later = o.Epoch
+		case !protocol.Succeeds(o.Epoch, log.Newest().Epoch):
+			outcome.Later = protocol.LastOfGeneration(log.Newest().Epoch)
+		case o.Meek && !log.Newest().Closed && log.Newest().Session != request.Session:
+			contested[log.Newest().Session] = append(contested[log.Newest().Session], i)
+		}
+	}
+	var pokes errgroup.Group
+	pokes.SetLimit(tailReaders)
+	for session, indexes := range contested {
+		pokes.Go(func() error {
+			if c.alive(ctx, request.Logs[indexes[0]].Log.Room, session) {
+				for _, i := range indexes {
+					answers[i].Outcome.Later = request.Logs[i].Epoch
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return pokes.Wait()
+}
+
+// usedAfter reports whether a run above an epoch has done more than claim the log.
+func usedAfter(log *lineage.Log, epoch uint64) bool {
+	return slices.ContainsFunc(log.Runs, func(r *lineage.Run) bool {
+		return r.Epoch > epoch && (r.Last.To > 0 || r.End > 0 || r.Closed)
+	})
+}
