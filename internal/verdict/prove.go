@@ -179,7 +179,7 @@ func (in *inquiry) showMisapplied(e *timeline.Entry) ([]Value, error) {
 	}
 	verdict, expected, err := in.prover.Check(e)
 	if verdict != replay.Wrong {
-		return nil, errors.Join(err, unless(err, "the reducer gives what the replica recorded"))
+		return nil, unproved(err, "the reducer gives what the replica recorded")
 	}
 	var values []Value
 	for i, c := range e.Changes {
@@ -190,10 +190,10 @@ func (in *inquiry) showMisapplied(e *timeline.Entry) ([]Value, error) {
 	return values, nil
 }
 
-// unless gives the reason that a proof failed, where no error has.
-func unless(err error, reason string) error {
+// unproved gives the reason that a proof failed, unless an error stopped it.
+func unproved(err error, reason string) error {
 	if err != nil {
-		return nil
+		return err
 	}
 	return fmt.Errorf("%w: %s", errUnproved, reason)
 }
@@ -218,7 +218,7 @@ func (in *inquiry) showOrder(logs [2]*timeline.Log, f *examine.Finding, entries 
 		}
 	}
 	if len(pair) < 2 || f.At[0] < f.WithAt[0] == (f.At[1] < f.WithAt[1]) {
-		return nil, unless(nil, "the replicas applied the two events in the same order")
+		return nil, unproved(nil, "the replicas applied the two events in the same order")
 	}
 	if c.With, c.Evidence.WithPayload = &f.With, pair[1].Payload; f.At[0] > f.WithAt[0] {
 		slices.Reverse(pair)
@@ -245,7 +245,7 @@ func (in *inquiry) showWitness(f *examine.Finding, ifEqual string, first, second
 
 func showOutcomes(outcomes []examine.Outcome, err error, ifNone string) ([]Value, error) {
 	if len(outcomes) == 0 {
-		return nil, errors.Join(err, unless(err, ifNone))
+		return nil, unproved(err, ifNone)
 	}
 	var values []Value
 	for _, o := range outcomes {
@@ -261,11 +261,11 @@ func showExtra(logs [2]*timeline.Log, f *examine.Finding, entries [2]*timeline.E
 		e = entries[1-f.Side]
 	} else if c.Original = f.Since; f.Since > log.Expired {
 		if _, err := readEvent([2]*timeline.Log{log, log}, f.ID, [2]history.Pos{f.Since, f.At[f.Side]}); err != nil || f.Since >= f.At[f.Side] {
-			return nil, errors.Join(err, unless(err, "the event was not applied before"))
+			return nil, unproved(err, "the event was not applied before")
 		}
 	}
 	if e == nil || !e.Changed() {
-		return nil, unless(nil, "the event changed nothing")
+		return nil, unproved(nil, "the event changed nothing")
 	}
 	var values []Value
 	for _, change := range e.Changes {
@@ -313,7 +313,7 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 		case err == nil && previous.Kind == history.Restore && len(f.Witness) > 0:
 			left = f.Witness[0].Value // the other replica's: the restore gives only a hash
 		case err != nil || previous.Change(f.Keys[0]) == nil:
-			return nil, errors.Join(err, unless(err, "the earlier record doesn't touch the key"))
+			return nil, unproved(err, "the earlier record doesn't touch the key")
 		default:
 			left = previous.Change(f.Keys[0]).After
 		}
@@ -321,7 +321,7 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 	if actual := found.Change(f.Keys[0]).Before; !bytes.Equal(left, actual) {
 		return []Value{newValue(f.Keys[0], left, left, actual)}, nil
 	}
-	return nil, unless(nil, "the key held its value")
+	return nil, unproved(nil, "the key held its value")
 }
 
 func afterOf(c *history.Change) []byte {
