@@ -36,7 +36,7 @@ var kinds = []kind{
 	{name: "one-way cut", oneNode: true, strike: func(s *spell) { out := s.chance(); s.cutOff(s.host.name, out, !out) }},
 	{name: "cut of a recorder", strike: func(s *spell) { out := s.chance(); s.cutOff(s.server().name, out, !out || s.chance()) }},
 	{name: "cut of the readers", strike: func(s *spell) { s.cutOff(oneOf(s.random, readerMachine, sweeperMachine), true, true) }},
-	{name: "partition", strike: (*spell).partition},
+	{name: "partition", strike: func(s *spell) { s.until(s.split(false)) }},
 	{name: "reset connections", oneNode: true, strike: func(s *spell) { s.repeat(func() { s.network.reset(s.host.name) }) }},
 	{name: "slow network", oneNode: true, strike: (*spell).slowNetwork},
 
@@ -55,6 +55,7 @@ var kinds = []kind{
 	{name: "recorder loses power", strike: (*spell).tearSpool},
 	{name: "log moves", strike: (*spell).moveLog},
 	{name: "second writer", strike: (*spell).addTwin},
+	{name: "second writer across a partition", strike: func(s *spell) { mend := s.split(true); s.addTwin(); s.until(mend) }},
 
 	{name: "node added", oneNode: true, once: "joins", strike: (*spell).addNode},
 	{name: "node drained", oneNode: true, once: "leaves", strike: (*spell).drainNode},
@@ -142,10 +143,15 @@ func (s *spell) cutOff(machine string, outward, inward bool) {
 	s.until(s.network.cut(routes...))
 }
 
-func (s *spell) partition() {
+// split parts the machines in two, perhaps with a server on each side for certain.
+func (s *spell) split(betweenServers bool) (mend func()) {
 	var side, rest []string
 	for _, machine := range s.machines() {
-		if s.chance() {
+		onSide := s.chance()
+		if i := slices.IndexFunc(s.servers, func(server *server) bool { return server.name == machine }); i >= 0 && betweenServers {
+			onSide = i == 0
+		}
+		if onSide {
 			side = append(side, machine)
 		} else {
 			rest = append(rest, machine)
@@ -158,7 +164,7 @@ func (s *spell) partition() {
 		}
 	}
 	s.note("%v are apart from %v", side, rest)
-	s.until(s.network.cut(routes...))
+	return s.network.cut(routes...)
 }
 
 func (s *spell) slowNetwork() {
@@ -237,8 +243,11 @@ func (s *spell) restartServer(server *server, harm func()) {
 	server.restart(s.random, harm == nil)
 }
 
-// fillSpool cuts a server off for a while, so that it has something to lose.
+// fillSpool may cut a server off for a while, so that it has more to lose.
 func (s *spell) fillSpool(server *server) (mend func()) {
+	if s.chance() {
+		return func() {}
+	}
 	mend = s.network.cut(isolating(server.name)...)
 	time.Sleep(between(s.random, 0, 2*time.Second))
 	return mend
@@ -260,11 +269,11 @@ func (s *spell) tearSpool() {
 
 // movable picks a log with one writer, and another server. It needs world.mu.
 func (s *spell) movable() (*writer, *server) {
-	w, to := oneOf(s.random, s.writers...), s.server()
-	if w.server == nil || w.server.recorder == nil || w.server == to || w.contested {
+	w := oneOf(s.random, s.writers...)
+	if w.server == nil || w.server.recorder == nil || w.contested {
 		return nil, nil
 	}
-	return w, to
+	return w, s.servers[1-slices.Index(s.servers, w.server)]
 }
 
 // moveLog closes a log, and continues it elsewhere once that is saved or patience runs out.

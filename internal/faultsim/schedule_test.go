@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/sim"
 )
 
 const (
@@ -27,7 +28,8 @@ type schedule struct {
 	victim     int
 	retention  time.Duration
 	spoolBytes int64
-	memory     int64 // a node's; with little, it makes blocks and trims its log all the time
+	memory     int64     // a node's; with little, it makes blocks and trims its log all the time
+	payloads   sim.Sizes // large ones make backlogs that a recorder streams
 	sweeping   bool
 	faults     []fault
 }
@@ -68,6 +70,9 @@ func newSchedule(seed uint64) *schedule {
 		}
 	}
 	s.memory = oneOf[int64](random, 8<<20, 16<<10)
+	if s.spoolBytes == 0 && random.IntN(10) == 0 {
+		s.payloads = sim.Sizes{Min: 2 << 10, Max: 16 << 10}
+	}
 	return s
 }
 

@@ -47,6 +47,7 @@ type world struct {
 	audits  []time.Duration // when the next ones are due
 	lostAt  time.Time       // when the victim last lost data
 	rotten  bool
+	burst   chan struct{} // closed by the next burst of records
 	tally   tally
 }
 
@@ -67,6 +68,7 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		spell := &spell{world: w, fault: f, host: w.hosts[f.node], random: s.randomFor(fmt.Sprint("fault ", i))}
 		faults.Go(func() {
 			time.Sleep(f.at)
+			w.maybeAwaitBurst(troubled, spell.random)
 			w.note("FAULT %d: %s (%s) for %v", i, f.name, spell.host.name, f.lasts)
 			f.strike(spell)
 			w.note("fault %d is over", i)
@@ -131,13 +133,13 @@ func (w *world) startServers(spools string) {
 		mostBugs = 1 // and it lasts, so that expiry never makes "agree" right
 	}
 	for i := range 2 {
-		r := generateRoom(fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, mostBugs)
+		r := generateRoom(fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, w.payloads, mostBugs)
 		w.rooms = append(w.rooms, r)
 		for _, l := range r.logs {
 			w.writers = append(w.writers, &writer{ledger: l, server: oneOf(random, w.servers...), closes: random.IntN(2) == 0, next: 1})
 		}
 	}
-	w.audits = []time.Duration{between(random, 0, workTime)}
+	w.audits, w.burst = []time.Duration{between(random, 0, workTime)}, make(chan struct{})
 }
 
 func (w *world) ledgers() (all []*ledger) {
@@ -203,8 +205,25 @@ func (w *world) feed(ctx context.Context) {
 		for _, writer := range w.writers {
 			writer.feed(now)
 		}
+		close(w.burst)
+		w.burst = make(chan struct{})
 		w.mu.Unlock()
 	}
+}
+
+// maybeAwaitBurst often waits until records are on their way, which chance alone would seldom find.
+func (w *world) maybeAwaitBurst(ctx context.Context, random *rand.Rand) {
+	if random.IntN(2) == 0 {
+		return
+	}
+	w.mu.Lock()
+	burst := w.burst
+	w.mu.Unlock()
+	select {
+	case <-burst:
+	case <-ctx.Done():
+	}
+	time.Sleep(between(random, 0, 8*time.Millisecond))
 }
 
 // keepAsking queries a room and reads its logs back, as long as ctx lasts.
@@ -217,6 +236,7 @@ func (w *world) keepAsking(ctx context.Context, r *room) {
 			nodes.Close()
 			nodes = w.connect(readerMachine)
 		}
+		w.maybeAwaitBurst(ctx, random)
 		ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
 		if src := w.sabotage.source(nodes); random.IntN(4) == 0 {
 			w.readBack(ctx, src, oneOf(random, r.logs...))
