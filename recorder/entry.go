@@ -22,7 +22,7 @@ const (
 	wordCounted        // 1 if numbers count the run's records
 	wordOffset         // 1 plus the offset of counted numbers, or 0 until that is known
 	wordEpoch          // the epoch that was granted, or 0
-	wordClosed         // 1 if the host closed the log
+	wordClosed         // 1 plus the last number if the host closed the log: a power cut may keep this and lose entries
 )
 
 const entryCanonical = 1 // a flag: the content needs no canonicalising

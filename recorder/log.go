@@ -206,7 +206,7 @@ func (l *Log) end(how ending) error {
 		return l.err
 	}
 	l.err, l.ending = ErrClosed, how
-	l.queue.SetWord(wordClosed, bit(how == closed))
+	l.queue.SetWord(wordClosed, bit(how == closed)*(1+l.last))
 	l.touch()
 	return nil
 }

@@ -66,8 +66,8 @@ func (p *pump) revive(q spool.Leftover) *writer {
 	if q.Newest != nil {
 		l.last = max(l.last, readEntry(q.Newest).number)
 	}
-	if q.Word(wordClosed) == 1 {
-		l.ending = closed
+	if last := q.Word(wordClosed); last > 0 {
+		l.ending, l.last = closed, max(l.last, last-1)
 	}
 	w := &l.writer
 	w.recovered, w.granted = true, q.Word(wordEpoch)
