@@ -1,6 +1,7 @@
 package recorder_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -332,6 +334,29 @@ func TestAFullSpoolIsAGapEvenAtTheTail(t *testing.T) {
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
 		w.expect("hot", fmt.Sprintf("1-%d end 5000 silent", kept))
 		w.expect("quiet", "1-20 silent")
+	})
+}
+
+func TestAClosedLogThatAPowerCutShortensIsNotComplete(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{})
+		log := w.write(rec, "r", 1, 100)
+		last := event(101)
+		last.Payload = []byte(`"never written out"`)
+		w.must(errors.Join(log.Append(last), log.Close()))
+		crash(rec)
+
+		files, err := filepath.Glob(filepath.Join(w.spool, "*.spool"))
+		w.must(err)
+		content, err := os.ReadFile(files[0])
+		w.must(err)
+		clear(content[bytes.Index(content, last.Payload):][:len(last.Payload)])
+		w.must(os.WriteFile(files[0], content, 0o600))
+
+		w.set(healthy, w.Map().Nodes...)
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		w.expect("r", "1-100 end 101 closed")
 	})
 }
 
