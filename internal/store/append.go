@@ -75,7 +75,7 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 		}
 	}
 	s.records.Add(int64(records))
-	s.backlog.arrived.Add(int64(bytes))
+	s.backlog.arrived.Add(int64(bytes + records*recordCost))
 	in.rest = s.stage.offer(in.runs, in.hashes, pin, replayed, in.rest[:0])
 	for _, i := range in.rest {
 		refusal, err := s.acceptInRoom(&in.runs[i], in.hashes[i], pin, replayed)
@@ -161,9 +161,11 @@ func (s *Store) draft(r *room, replica string, part *pack.Run, pin uint64) {
 		}
 	}
 	if d == nil {
-		d = &draft{room: r, low: window, high: window, pin: pin}
+		d = &draft{room: r, pieces: make([]piece, 0, min(len(r.runs), 5)), low: window, high: window, pin: pin}
 		if len(part.Contents) >= smallDraft/8 { // a hot room's drafts are all alike, and growing them holds up its other writers
-			d.data, d.models = make([]byte, 0, r.lastDraft.bytes*9/8), make([]uint64, r.lastDraft.models)
+			d.data, d.models = newBuffer(r.lastDraft.bytes), make([]uint64, r.lastDraft.models)
+		} else {
+			d.data = newBuffer(min(r.lastDraft.bytes/2, 64<<10))
 		}
 		r.drafts = append(r.drafts, d)
 		s.backlog.enlist(d)

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// recordCost is what a record costs to replay apart from its bytes, in bytes that cost as much.
+const recordCost = 300
+
 // backlog knows the drafts: how much memory they take, which is to become a
 // block next, and how much of the write-ahead log they still depend on.
 //
@@ -16,7 +19,7 @@ import (
 // so that a restart has a bounded amount to replay at any load.
 type backlog struct {
 	limit   int64         // bytes: appends wait above it, and drafts come due early above half of it
-	horizon int64         // how far the clock may run before a draft is due, in bytes of records
+	horizon int64         // how far the clock may run before a draft is due, in bytes of records and their recordCost
 	maxAge  time.Duration // how long that takes if no record arrives
 	began   time.Time
 
@@ -38,7 +41,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory / 2, horizon: options.Memory * 5 / 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory * 5 / 8, horizon: options.Memory * 7 / 2, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -151,7 +154,8 @@ func (b *backlog) discharge(drafts []*draft) {
 		b.release(d.pin)
 		b.leaving -= d.counted
 		b.bytes.Add(-d.counted)
-		d.data, d.pieces = nil, nil // it may stay among the waiting for a while
+		d.setData(nil)
+		d.pieces = nil // it may stay among the waiting for a while
 	}
 	b.gone += len(drafts)
 	close(b.freed)

@@ -55,6 +55,7 @@ type draft struct {
 	counted   int64 // what the backlog was last told of its size
 	pin       uint64
 	sealed    bool
+	lent      bool // a reader may hold data
 	room      *room
 }
 
@@ -102,6 +103,14 @@ func (d *draft) size() int64 {
 	return int64(cap(d.data) + 8*len(d.models) + d.cuts + d.waypoints*int(unsafe.Sizeof(waypoint{})) + cap(d.pieces)*int(unsafe.Sizeof(piece{})) + int(unsafe.Sizeof(*d)))
 }
 
+// setData needs the room's lock, or a draft that has left its room.
+func (d *draft) setData(data []byte) {
+	if !d.lent {
+		freeBuffer(d.data)
+	}
+	d.data, d.lent = data, false
+}
+
 func (d *draft) full() bool { return d.records >= draftRecords || d.bytes >= draftBytes }
 
 // add copies a decoded run. Replica is its name, in memory that lasts.
@@ -123,7 +132,7 @@ func (d *draft) add(replica string, r *pack.Run) {
 	}
 	for n, content := range r.Contents {
 		if need := len(content) + 4*binary.MaxVarintLen64; cap(d.data)-len(d.data) < need {
-			d.data = append(make([]byte, 0, len(d.data)+max(len(d.data)/2+need, 1024)), d.data...)
+			d.setData(append(newBuffer(len(d.data)*5/4+need), d.data...))
 		}
 		stamp := r.Times[n] / int64(time.Millisecond)
 		d.data = binary.AppendVarint(binary.AppendUvarint(d.data, uint64(i)), stamp-d.stamp)
@@ -196,7 +205,7 @@ func (d *draft) view(wanted func(*piece) bool) (v view, ok bool) {
 	for i := range d.pieces {
 		if wanted(&d.pieces[i]) {
 			if !ok {
-				v, ok = view{data: d.data, pieces: make([]piece, len(d.pieces))}, true
+				v, ok, d.lent = view{data: d.data, pieces: make([]piece, len(d.pieces))}, true, true
 			}
 			v.pieces[i] = d.pieces[i]
 		}
