@@ -74,6 +74,9 @@ func (w *writer) unvouched() bool { return w.recovered || w.disowned }
 
 // follow spares a run the guessing, when the run before it was granted the log.
 func (w *writer) follow(before *writer) {
+	if before.closed {
+		w.closedAt = before.end
+	}
 	if w.recovered {
 		w.epoch = max(w.epoch, before.epoch+1)
 	} else {
@@ -111,6 +114,9 @@ func (r *round) sendOpenings(unvouched uint64) {
 
 func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opened) (retry bool) {
 	switch later := answer.Outcome.Later; {
+	case later != 0 && asked.Meek && !w.awaited() && w.takenUp():
+		p.fail(w, w.errorAt(0, 0, ErrFenced))
+		return false
 	case later != 0 && w.phase == unopened && w.outbids(later):
 		w.epoch = protocol.NextEpoch(later)
 	case later != 0 && asked.Meek && !w.resuming && w.awaited(): // since it asked
@@ -147,7 +153,10 @@ func (w *writer) begin(opened *protocol.Opened) (err error) {
 		return err
 	}
 	w.log.remember(wordEpoch, w.epoch)
-	w.wasClosed = opened.Closed || (w.resuming && w.wasClosed)
+	// A claim that added nothing may have come between the close and us.
+	if w.wasClosed = opened.Closed || (w.closedAt > 0 && w.closedAt == opened.End); w.wasClosed {
+		w.closedAt = opened.End
+	}
 	w.granted, w.meek, w.resuming = w.epoch, false, false
 	w.base, w.chain, w.end = opened.Base, opened.Tail.Chain, opened.End
 	if w.phase = unbased; opened.Tail.Pos == 0 {
@@ -175,6 +184,7 @@ func (p *pump) declared(w *writer, asked *protocol.Declaration, answer *protocol
 	case answer.Retry != "":
 		return true
 	case asked.Closed:
+		w.closed, w.end = true, asked.End
 		p.finish(w)
 	default:
 		w.phase = writing

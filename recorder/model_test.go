@@ -180,6 +180,9 @@ func (c *model) open(request protocol.OpenRequest) (reply protocol.OpenReply) {
 			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: l.epoch}})
 			continue
 		}
+		if last := l.records[l.progress.Pos]; last != nil {
+			last.holders["open"] = true // which copies a tail that it finds on one node
+		}
 		base := protocol.Base{Pos: l.progress.Pos, Chain: l.chain}
 		reply.Logs = append(reply.Logs, protocol.Opened{Tail: l.progress.Checkpoint(l.chain), Base: base, End: l.end, Closed: l.closed})
 		if opening.Epoch > l.epoch {

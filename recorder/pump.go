@@ -60,7 +60,7 @@ func (p *pump) start() {
 func (p *pump) close() error {
 	p.stop()
 	p.running.Wait()
-	return errors.Join(p.link.Close(), p.recovery.close())
+	return errors.Join(p.link.Close(), p.recovery.close(), closeAll(p.recovery.borrowed))
 }
 
 func (p *pump) wake() {
@@ -128,6 +128,7 @@ func (p *pump) admit(w *writer) {
 	p.unsettled[w] = struct{}{}
 	if !w.admitted {
 		w.admitted = true
+		p.admitLent(w.log.id)
 		if earlier := p.first[w.log.id]; earlier == nil {
 			p.first[w.log.id] = w
 		} else {
@@ -193,12 +194,21 @@ func (p *pump) finish(w *writer) {
 // refused takes a refusal of a run's records or declarations. A fence may be the
 // claim of a recorder that died before it wrote anything, so the run asks for its log back.
 func (p *pump) refused(w *writer, err *Error) {
-	if !errors.Is(err, ErrFenced) || w.disowned || w.granted == 0 {
+	switch {
+	case !errors.Is(err, ErrFenced) || w.disowned:
 		p.fail(w, err)
 		return
+	case w.insists > 0 && w.awaited():
+		w.insists--
+		w.restart()
+	case w.granted == 0 || w.takenUp():
+		p.fail(w, err)
+		return
+	default:
+		w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
+		w.unread, w.repeats = 0, false
 	}
-	w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
-	w.unread, w.repeats, p.hurry = 0, false, true
+	p.hurry = true
 	p.resume(w)
 }
 
@@ -215,7 +225,7 @@ func (p *pump) fail(w *writer, err *Error) {
 	end := l.queue.End()
 	l.mu.Unlock()
 	w.cover(0, end)
-	if !w.disowned {
+	if !w.disowned && !w.takenUp() {
 		p.report(err)
 	}
 	if errors.Is(err, ErrFenced) {

@@ -20,6 +20,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/lines"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
 	"example.com/splitpoint/recorder"
 )
 
@@ -256,6 +257,84 @@ func TestAKilledRecorderLosesNothing(t *testing.T) {
 	})
 }
 
+// frozen keeps a recorder from the cluster until it thaws.
+type frozen struct {
+	*model
+	thaw chan struct{}
+}
+
+func (f frozen) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	select {
+	case <-f.thaw:
+		return f.model.Call(ctx, node, method, body)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestARecorderFrozenInRecoveryHoldsUpNobody(t *testing.T) {
+	// It thaws before, at each step of, and long after the other's recovery.
+	thaws := []time.Duration{time.Minute}
+	for ms := 995; ms < 1015; ms++ {
+		thaws = append(thaws, time.Duration(ms)*time.Millisecond)
+	}
+	for _, after := range thaws {
+		inWorld(t, 3, func(w *world) {
+			rec := w.start(recorder.Options{})
+			w.write(rec, "opened", 1, 3)
+			w.must(rec.Flush(w.soon()))
+			w.set(down, w.Map().Nodes...)
+			w.write(rec, "opened", 4, 5)
+			w.write(rec, "theirs", 1, 5)
+			w.must(errors.Join(w.open(rec, "counted").Append(counted(1)), w.open(rec, "counted").Close()))
+			crash(rec)
+			w.set(healthy, w.Map().Nodes...)
+
+			thaw := make(chan struct{})
+			adopter, err := recorder.Open(recorder.Options{Destination: frozen{w.model, thaw}, Spool: w.spool})
+			w.must(err)
+			defer crash(adopter)
+			synctest.Wait()
+			time.AfterFunc(after, func() { close(thaw) })
+
+			rec, began := w.start(recorder.Options{}), time.Now()
+			w.write(rec, "opened", 6, 8)
+			w.must(w.open(rec, "counted").Append(counted(2)))
+			if w.must(rec.Flush(w.soon())); time.Since(began) > 2*time.Second {
+				w.Errorf("saving took %v", time.Since(began))
+			}
+			<-thaw
+			w.must(adopter.Close(w.soon()))
+			w.write(rec, "opened", 9, 9)
+			w.must(rec.Close(w.soon()))
+			w.expect("opened", "1-9 closed")
+			w.expect("counted", "1-2 closed")
+			w.expect("theirs", "1-5 silent")
+			if left, _ := os.ReadDir(w.spool); len(left) > 0 {
+				w.Errorf("the spool folder still holds %v", left)
+			}
+		})
+	}
+}
+
+func TestAFlawedRecordDoesNotEndARecoveredLog(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec, flawed := w.start(recorder.Options{}), event(2)
+		flawed.Payload = []byte("{")
+		w.write(rec, "r", 1, 1)
+		w.must(rec.Flush(w.soon()))
+		w.set(down, w.Map().Nodes[1:]...)
+		w.must(w.open(rec, "r").Append(flawed))
+		w.write(rec, "r", 3, 3)
+		time.Sleep(time.Second) // one node has position 3
+		w.write(rec, "r", 4, 5)
+		crash(rec)
+		w.set(healthy, w.Map().Nodes...)
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		w.expect("r", "1-1 3-5 silent")
+	})
+}
+
 func TestADeadRunNeverFencesItsSuccessor(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec := w.start(recorder.Options{})
@@ -449,8 +528,8 @@ func TestAppendDoesNotAllocate(t *testing.T) {
 // TestASpoolOfVersion1 pins the format: testdata/v1.spool must never be written again.
 func TestASpoolOfVersion1(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		frozen, err := os.ReadFile("testdata/v1.spool")
-		w.must(errors.Join(err, os.WriteFile(w.spool+"/v1.spool", frozen, 0o600)))
+		pinned, err := os.ReadFile("testdata/v1.spool")
+		w.must(errors.Join(err, os.WriteFile(w.spool+"/v1.spool", pinned, 0o600)))
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
 		w.expect("given", "1-10 20-21 closed")
 		w.expect("counted", "1-2 end 3 silent")

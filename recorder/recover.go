@@ -4,14 +4,18 @@ import (
 	"errors"
 	"time"
 
+	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 	"example.com/splitpoint/internal/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
-// folder to send what the dead have left. Going first could declare a gap over
-// records that are about to arrive.
-const turnPatience = 30 * time.Second
+// folder to send what the dead have left. After that it borrows what it needs.
+const turnPatience = time.Second / 2
+
+// maxInsists lets a borrowed run outlast a lender that wakes, which gives way as
+// soon as it notices. Two that borrow the same run can't go on for ever.
+const maxInsists = 8
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Their logs go the same way as any other: opened, compared, shipped.
@@ -19,6 +23,11 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
+
+	// Another recorder has adopted these, and is slow or frozen. Before we write to
+	// one of their logs we send its records ourselves, or they would become a gap.
+	borrowed []spool.Orphan
+	lent     map[protocol.LogID][]spool.Leftover
 }
 
 // recover runs before anything else, so that recovered runs are first in line.
@@ -30,19 +39,24 @@ func (p *pump) recover() {
 			break
 		}
 	}
-	var err error
-	if r.orphans, err = spool.Adopt(options.Spool, options.Destination.ID()); err != nil {
+	orphans, err := spool.Adopt(options.Spool, options.Destination.ID())
+	if err != nil {
 		p.report(&Error{Recovered: true, Err: err})
 	}
 	var meek []*writer
-	for _, orphan := range r.orphans {
+	for _, orphan := range orphans {
+		if orphan.Borrowed {
+			r.borrow(orphan)
+			continue
+		}
+		r.orphans = append(r.orphans, orphan)
 		for _, queue := range orphan.Queues {
 			w := p.revive(queue)
 			if w == nil {
 				continue
 			}
 			// Asking meekly is slow, and needless if our host is about to open the log.
-			if w.meek && p.first[w.log.id] == nil {
+			if w.meek && p.first[w.log.id] == nil && r.lent[w.log.id] == nil {
 				w.busy, meek = true, append(meek, w)
 			}
 			r.left++
@@ -51,6 +65,45 @@ func (p *pump) recover() {
 	}
 	p.resumeLater(meek)
 	p.endRecovery()
+}
+
+func (r *recovery) borrow(orphan spool.Orphan) {
+	if r.borrowed = append(r.borrowed, orphan); r.lent == nil {
+		r.lent = map[protocol.LogID][]spool.Leftover{}
+	}
+	for _, queue := range orphan.Queues {
+		id, _ := readLabel(queue.Label)
+		r.lent[id] = append(r.lent[id], queue)
+	}
+}
+
+// admitLent puts a log's borrowed runs in line, ahead of the run that is about to join it.
+func (p *pump) admitLent(id protocol.LogID) {
+	queues := p.recovery.lent[id]
+	delete(p.recovery.lent, id)
+	for _, queue := range queues {
+		if queue.Removed() {
+			continue
+		}
+		if w := p.revive(queue); w != nil {
+			w.insists = maxInsists
+			w.restart()
+			p.recovery.left++
+			p.admit(w)
+		}
+	}
+}
+
+// restart has a recovered run ask as if it had never been granted an epoch. The
+// next after its own may be in use by the recorder from which it is borrowed.
+func (w *writer) restart() {
+	w.phase, w.epoch, w.meek = unopened, protocol.NextEpoch(max(w.epoch, w.granted)), true
+	w.unread, w.repeats = 0, false
+}
+
+// takenUp reports whether another recorder has borrowed this recovered run.
+func (w *writer) takenUp() bool {
+	return w.recovered && (w.log.queue.Removed() || w.log.queue.Word(wordEpoch) != w.granted)
 }
 
 // revive returns a dead recorder's run, or nil if that left nothing undone.
@@ -74,9 +127,6 @@ func (p *pump) revive(q spool.Leftover) *writer {
 	if w.meek = w.granted == 0; !w.meek {
 		w.epoch = w.granted + 1 // below any epoch that a successor has taken
 	}
-	if offset := q.Word(wordOffset); offset > 0 {
-		w.offset, w.placed = offset-1, true
-	}
 	return w
 }
 
@@ -90,11 +140,16 @@ func (p *pump) endRecovery() {
 	}
 }
 
-func (r *recovery) close() (err error) {
-	for _, orphan := range r.orphans {
-		err = errors.Join(err, orphan.Close())
-	}
+func (r *recovery) close() error {
+	err := closeAll(r.orphans)
 	r.orphans = nil
 	r.turn.End()
+	return err
+}
+
+func closeAll(orphans []spool.Orphan) (err error) {
+	for _, orphan := range orphans {
+		err = errors.Join(err, orphan.Close())
+	}
 	return err
 }

@@ -29,6 +29,7 @@ type writer struct {
 	recovered bool    // its recorder is dead
 	disowned  bool    // it has failed, and only has to stop being vouched for
 	meek      bool    // it is recovered, and was never granted an epoch
+	insists   int8    // how often a borrowed run may yet take its log back
 	resuming  bool    // it was fenced, and asks for the log back
 
 	phase     phase
@@ -37,6 +38,8 @@ type writer struct {
 	base      protocol.Base
 	members   []string    // as last told to the nodes
 	wasClosed bool        // the run before it closed the log
+	closedAt  history.Pos // where, if that is known
+	closed    bool        // this run has closed it
 	end       history.Pos // every position up to this one is saved or declared lost
 	offset    uint64      // a position less its entry's number
 	placed    bool        // offset is known
@@ -85,6 +88,12 @@ func (l *Log) remember(word int, n uint64) {
 	l.queue.SetWord(word, n)
 }
 
+func (l *Log) recall(word int) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queue.Word(word)
+}
+
 func (w *writer) position(number uint64) history.Pos { return history.Pos(number + w.offset) }
 
 // lastPosition is the position of the last record that the host had given, or 0.
@@ -103,6 +112,10 @@ func (w *writer) place(n *news) {
 		return
 	}
 	if w.placed = true; !n.counted {
+		return
+	}
+	if decided := w.log.recall(wordOffset); decided > 0 {
+		w.offset = decided - 1
 		return
 	}
 	if w.offset = uint64(w.end); w.end > 0 && !w.wasClosed && !w.startsWithRestore() {

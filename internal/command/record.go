@@ -98,6 +98,9 @@ func (app *App) record(ctx context.Context, options recorder.Options) error {
 	if errors.As(endErr, new(*recorder.Error)) || err == nil {
 		err = endErr // found late, but about an earlier line
 	}
+	if errors.As(err, new(*lines.Error)) && endErr == nil && acks.count.Load() > 0 {
+		err = fmt.Errorf("%w; the lines before it are saved, and their logs stay unclosed until a later record continues them", err)
+	}
 	return errors.Join(withLine(err), acks.close())
 }
 

@@ -73,7 +73,12 @@ func TestRecordKeepsWhatCameBeforeABadLine(t *testing.T) {
 	c := capture{t, t.TempDir()}
 	c.run(likes(1, 3)+"{\n"+likes(4, 5), 2, "line 4: the JSON ends early", "record")
 	c.holds("r", "a", likes(1, 3))
-	c.run("", 0, "silent", "replicas", "r")
+	// The replica applied more than was captured, so only a bounded question has an answer.
+	c.run(strings.ReplaceAll(likes(1, 3), `"replica":"a"`, `"replica":"b"`)+"{\n", 2, "logs stay unclosed", "record")
+	c.run("", 3, "unflushed", "bisect", "r", "--json")
+	c.run("", 0, "agree", "bisect", "r", "--json", "--until", "a:3")
+	c.run(likes(1, 5)+strings.ReplaceAll(likes(1, 5), `"replica":"a"`, `"replica":"b"`), 0, `"saved":5`, "record")
+	c.run("", 0, "agree", "bisect", "r", "--json")
 }
 
 func TestRecordTakesLargePayloads(t *testing.T) {

@@ -44,7 +44,7 @@ func optionalText(field string, value []byte) (string, error) {
 func parseID(field string, value []byte) (history.ID, error) {
 	id, err := history.ParseID(borrow(canon.Text(value)))
 	if err != nil {
-		return id, wrong(field, value, `an event id: "origin:seq", with seq from 1`)
+		return id, wrong(field, value, `an event id: "origin:seq", with seq from 1 to 2^62`)
 	}
 	return id, nil
 }

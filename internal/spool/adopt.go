@@ -18,11 +18,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Orphan is a spool that no process had open, and the queues left in it, oldest
+// Orphan is a spool whose owner has gone, and the queues left in it, oldest
 // first. They can be read, released and removed, but take no new entries.
 type Orphan struct {
 	*Spool
 	Queues []Leftover
+	// Borrowed says that another process has adopted it, and may be at work on it.
+	// Sharing is safe, since an orphan's entries never change.
+	Borrowed bool
 }
 
 // Leftover is an orphan's queue.
@@ -44,8 +47,8 @@ func Adopt(dir, destination string) ([]Orphan, error) {
 			removeIfStillborn(path)
 			continue
 		}
-		s, openErr := open(path, destination)
-		for ; extension == orphanSuffix && errors.Is(openErr, errInUse) && time.Now().Before(deadline); s, openErr = open(path, destination) {
+		s, openErr := open(path, destination, true)
+		for ; extension == orphanSuffix && errors.Is(openErr, errInUse); s, openErr = open(path, destination, time.Now().Before(deadline)) {
 			time.Sleep(time.Millisecond)
 		}
 		switch {
@@ -53,7 +56,7 @@ func Adopt(dir, destination string) ([]Orphan, error) {
 			if renamed := strings.TrimSuffix(path, extension) + orphanSuffix; os.Rename(path, renamed) == nil {
 				s.path = renamed
 			}
-			orphans = append(orphans, Orphan{s, s.recover()})
+			orphans = append(orphans, Orphan{s, s.recover(), s.borrowed})
 		case !errors.Is(openErr, errInUse) && !errors.Is(openErr, errElsewhere) && !errors.Is(openErr, fs.ErrNotExist):
 			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, openErr))
 		}
@@ -63,7 +66,7 @@ func Adopt(dir, destination string) ([]Orphan, error) {
 
 // dyingTime is how long to wait for an orphan that another process has adopted.
 // If that one was killed, it may let go of its Turn before its files.
-const dyingTime = time.Second
+const dyingTime = time.Second / 2
 
 var (
 	errInUse     = errors.New("it is in use")
@@ -81,7 +84,7 @@ func removeIfStillborn(path string) {
 	}
 }
 
-func open(path, destination string) (_ *Spool, err error) {
+func open(path, destination string, lock bool) (_ *Spool, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -91,10 +94,12 @@ func open(path, destination string) (_ *Spool, err error) {
 			file.Close()
 		}
 	}()
-	if err := tryLock(file); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, errInUse
-	} else if err != nil {
-		return nil, err
+	if lock {
+		if err := tryLock(file); errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, errInUse
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	info, err := os.Stat(path) // by name: its owner may have deleted it before letting go
 	if err != nil {
@@ -110,7 +115,7 @@ func open(path, destination string) (_ *Spool, err error) {
 	if !bytes.Equal(got, want) {
 		return nil, errElsewhere
 	}
-	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes)}
+	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes), borrowed: !lock}
 	return s, s.mapFile(info.Size())
 }
 

@@ -118,10 +118,16 @@ func (q *Queue) Release(offset uint64) {
 	q.body.spool.shrink(&q.body, int(offset/pagePayload-q.body.first))
 }
 
+// Removed reports whether another process has removed this queue of an orphan.
+// Its entries and its words can still be read.
+func (q *Queue) Removed() bool {
+	return binary.LittleEndian.Uint64(q.head.spool.page(q.head.pages[0])) != q.head.id
+}
+
 // Remove deletes the queue, which must not be used again.
 func (q *Queue) Remove() {
 	s := q.head.spool
-	clear(s.page(q.head.pages[0]))
+	clear(s.page(q.head.pages[0])[:pageHeader])
 	s.shrink(&q.head, len(q.head.pages))
 	s.shrink(&q.body, len(q.body.pages))
 	s.count(-1)

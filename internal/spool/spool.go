@@ -58,6 +58,8 @@ type Spool struct {
 	file   *os.File
 	memory []byte
 	limit  int // pages of entries
+	// borrowed says that another process has the lock, and deletes the file.
+	borrowed bool
 
 	mu     sync.Mutex
 	free   []uint32 // a stack, so that the same few pages are used again
@@ -127,7 +129,7 @@ func (s *Spool) mapFile(size int64) error {
 // used afterwards.
 func (s *Spool) Close() error {
 	var err error
-	if s.queues == 0 {
+	if s.queues == 0 && !s.borrowed {
 		err = os.Remove(s.path)
 	}
 	return errors.Join(err, s.unmap())
