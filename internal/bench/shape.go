@@ -23,7 +23,7 @@ type BigRoom struct {
 
 const (
 	weekRate      = 700       // events a second: 400 million fit in a week's retention
-	roomKeys      = 1_500_000 // 400 million events touch nearly all, for a state of 100 MB
+	roomKeys      = 2_200_000 // 400 million events touch most, for a state of over 100 MB
 	roomOrigins   = 3000
 	roomFaults    = 54 // each kind three times in each manner
 	minRoomEvents = 10_000
