@@ -16,9 +16,7 @@ type Event struct {
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.
 type Reducer interface {
-	// Name identifies the reducer and its version. The sweeper's work is
-	// reused only by a reducer of the same name, so change the name whenever
-	// the behaviour changes.
+	// Name identifies the reducer in reports.
 	Name() string
 
 	// Apply sets After in each of keys, from the event and the keys' Before
@@ -29,6 +27,14 @@ type Reducer interface {
 	// An error that wraps ErrRejected counts as a replay that failed to
 	// reproduce its record. Any other error ends the query.
 	Apply(event Event, keys []history.Change) error
+}
+
+// Versioned is a Reducer that says when its behaviour changes. The sweeper's
+// work on such a one is reused by any program whose reducer has the same name
+// and version. For other reducers it is reused only by the very same executable.
+type Versioned interface {
+	Reducer
+	Version() string
 }
 
 // ErrRejected says that the reducer doesn't understand an event or a value.

@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,6 +25,8 @@ type Client struct {
 	wire  *wire.Client
 	views *lru.Cache[string, *view]
 	pace  pace
+
+	couriers sync.Map // of node to *courier
 }
 
 var (

@@ -48,6 +48,9 @@ stops. They keep nothing that they can't work out again.`,
 			}
 		}
 		options.Log, options.Metrics, options.ClusterFile = service.start(), service.metrics, from.cluster
+		if reducers.version == "" && (reducers.command != "" || len(reducers.builds) > 0) {
+			options.Log.Warn("with no --reducer-version, splits are listed, but neither queries nor the next sweeper can use this one's work")
+		}
 		options.OnReady = func() { fmt.Fprintln(app.Stdout, "ready") }
 		return reducers.with(cmd.Context(), func(r reducer.Reducer) error {
 			options.Reducer = r

@@ -84,7 +84,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	running := &runningNode{node: n, view: view, board: sweep.NewBoard(), server: wire.NewServer(view, options.Log)}
 	n.Register(running.server)
 	voter.Register(running.server)
-	running.board.Register(running.server, n.Changed)
+	running.board.Register(running.server, n)
 	metrics, err := options.startMonitor(running)
 	if err != nil {
 		return err

@@ -45,12 +45,12 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 		debug.SetGCPercent(400)
 		debug.SetMemoryLimit(3 << 30)
 	}
-	examiner := verdict.NewSweeper(nodes, nodes, sweep.Guard(options.Reducer))
+	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
 		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
 			swept, err := examiner.Sweep(ctx, room)
-			return sweep.Swept{Split: swept.Split, Events: swept.Examined, Replayed: swept.Replayed, More: swept.Behind}, err
+			return sweep.Swept{Split: swept.Split, Events: swept.Examined, Replayed: swept.Replayed, More: swept.Behind, Again: swept.Again, Skimmed: swept.Skimmed}, err
 		},
 	})
 	metrics, err := options.startMonitor(sweeper)

@@ -207,7 +207,7 @@ func (l *Log) Missing(everyone bool) []source.Missing {
 // Describe returns the log as a reader sees it. An open log is Silent: whether
 // its recorder is alive is not among the facts that nodes store.
 func (l *Log) Describe(everyone bool) source.Log {
-	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone)}
+	log := source.Log{Replica: l.Replica, Epoch: l.Newest().Epoch, Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone)}
 	for _, p := range l.Pieces {
 		log.Time = time.Unix(0, p.Run.Last.Time)
 		for _, pos := range p.Run.restores {

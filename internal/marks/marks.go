@@ -21,6 +21,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/reducer"
 )
 
 const headKey = "head"
@@ -34,7 +35,7 @@ var ErrUnusable = errors.New("the sweeper's marks are lost, damaged or out of da
 // Book is the sweeper's progress on one room.
 type Book struct {
 	Version   uint64
-	Reducer   string
+	Reducer   string // its identity
 	Window    history.Pos
 	Anchors   map[string]Anchor // by replica
 	Stretches []*Stretch
@@ -66,19 +67,19 @@ type Ref struct {
 }
 
 // New returns an empty book.
-func New(src source.Source, room, reducer string, window history.Pos) *Book {
-	return &Book{Reducer: reducer, Window: window, Anchors: map[string]Anchor{}, room: room, src: src}
+func New(src source.Source, room string, r reducer.Reducer, window history.Pos) *Book {
+	return &Book{Reducer: identity(r), Window: window, Anchors: map[string]Anchor{}, room: room, src: src}
 }
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
-func Load(ctx context.Context, src source.Source, room, reducer string, window history.Pos) (*Book, error) {
+func Load(ctx context.Context, src source.Source, room string, r reducer.Reducer, window history.Pos) (*Book, error) {
 	book, err := load(ctx, src, room)
 	if err != nil {
 		return nil, err
 	}
-	if book.Reducer != reducer || book.Window != window || book.Anchors == nil {
+	if id := identity(r); book.Reducer != id || book.Window != window || book.Anchors == nil {
 		book.Discard(func(*Stretch) bool { return true })
-		book.Reducer, book.Window, book.Anchors = reducer, window, map[string]Anchor{}
+		book.Reducer, book.Window, book.Anchors = id, window, map[string]Anchor{}
 	}
 	return book, nil
 }
@@ -127,10 +128,15 @@ func (b *Book) retire(key string) { b.Trash = append(b.Trash, Ref{key, b.next()}
 // that a sweeper which takes over from an old book still writes the newest.
 func (b *Book) next() uint64 {
 	if len(b.pending) == 0 {
-		b.pending = []source.Mark{{Key: headKey, Version: max(b.Version+1, uint64(time.Now().UnixNano()))}}
+		b.pending = []source.Mark{{Key: headKey, Version: max(b.Version+1, now())}}
 	}
 	return b.pending[0].Version
 }
+
+func now() uint64 { return uint64(time.Now().UnixNano()) }
+
+// due reports whether an entry of the trash may be deleted at a version.
+func (ref Ref) due(version uint64) bool { return ref.Version+uint64(graceTime) < version }
 
 func (b *Book) put(key string, value any) error {
 	version := b.next()
@@ -143,7 +149,7 @@ func (b *Book) put(key string, value any) error {
 func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	b.Version = b.next()
 	b.Trash = slices.DeleteFunc(b.Trash, func(ref Ref) bool {
-		old := ref.Version+uint64(graceTime) < b.Version
+		old := ref.due(b.Version)
 		if old {
 			b.pending = append(b.pending, source.Mark{Key: ref.Key, Version: b.Version})
 		}

@@ -109,8 +109,8 @@ func (s *Stretch) Place(origins *history.Origins) (examine.Place, error) {
 	return place, nil
 }
 
-// SetPlace records where the examination has got to.
-func (s *Stretch) SetPlace(place examine.Place) {
+// Move records where a stretch's examination has got to, and the boundaries on the way.
+func (b *Book) Move(s *Stretch, place examine.Place, passed []examine.Boundary) error {
 	s.At, s.Opening, s.Adrift = stored(place.Boundary), place.Opening, place.Adrift
 	for side, progress := range place.Progress {
 		checkpoint := progress.Checkpoint(history.ChainHash{})
@@ -119,10 +119,16 @@ func (s *Stretch) SetPlace(place examine.Place) {
 	if place.Start != nil {
 		s.Start = place.Start.Bytes()
 	}
+	for _, boundary := range passed {
+		if err := b.pass(s, boundary); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// Pass records a boundary, so that a query whose range ends in the past can start near its end.
-func (b *Book) Pass(s *Stretch, at examine.Boundary) error {
+// pass records a boundary, so that a query whose range ends in the past can start near its end.
+func (b *Book) pass(s *Stretch, at examine.Boundary) error {
 	next := stored(at)
 	if len(s.Recent) > 0 && s.Recent[0].bucket() != next.bucket() {
 		bucket := s.Recent[0].bucket()

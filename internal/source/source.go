@@ -78,7 +78,9 @@ type Head struct {
 
 // Log is what is saved of one replica.
 type Log struct {
-	Replica  string
+	Replica string
+	// Epoch is that of its newest run. While it stays the same, the log only grows.
+	Epoch    uint64
 	Expired  history.Pos       // positions up to this one are past retention
 	End      history.Pos       // the last position known to exist
 	Chain    history.ChainHash // after End, unless End is missing

@@ -140,6 +140,7 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
 			}
 		}
 		s.feed.note(r)
+		s.milestones.note(r.name, lacked.From, lacked.To)
 	}
 	return nil
 }

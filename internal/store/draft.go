@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -213,6 +214,38 @@ func (d *draft) view(wanted func(*piece) bool) (v view, ok bool) {
 	return v, ok
 }
 
+// drafted is one record of a draft. Its content is shared and then rest.
+type drafted struct {
+	piece        uint64
+	stamp        int64
+	shared, rest []byte
+}
+
+// records yields the wanted pieces' records, in the order they came.
+func (v view) records() iter.Seq[drafted] {
+	return func(yield func(drafted) bool) {
+		start := place{offset: len(v.data)}
+		for i := range v.pieces {
+			if v.pieces[i].to > 0 && v.pieces[i].start.offset < start.offset {
+				start = v.pieces[i].start
+			}
+		}
+		r := drafted{stamp: start.stamp}
+		for in := field.NewReader(v.data[start.offset:]); len(in.Rest()) > 0; {
+			begins := len(v.data) - len(in.Rest())
+			r.piece, r.stamp, r.shared = in.Uint(), r.stamp+in.Int(), nil
+			offset := len(v.data) - len(in.Rest())
+			if back := int(in.Uint()); back > 0 {
+				r.shared = textAt(v.data, offset-back)[:in.Uint()]
+			}
+			r.rest = in.Bytes()
+			if p := &v.pieces[r.piece]; p.to > 0 && begins >= p.start.offset && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
 // expander turns drafts into spans, in memory that it uses again.
 type expander struct {
 	spans    []history.Span
@@ -223,14 +256,11 @@ type expander struct {
 
 // expand returns spans that are valid until the next call.
 func (x *expander) expand(v view) ([]history.Span, error) {
-	total, start := 0, place{offset: len(v.data)}
+	total := 0
 	x.next = x.next[:0]
 	for i := range v.pieces {
 		if x.next = append(x.next, total); v.pieces[i].to > 0 {
 			total += int(v.pieces[i].to + 1 - v.pieces[i].from)
-			if v.pieces[i].start.offset < start.offset {
-				start = v.pieces[i].start
-			}
 		}
 	}
 	x.records, x.spans, x.contents = slices.Grow(x.records[:0], total)[:total], x.spans[:0], x.contents[:0]
@@ -246,29 +276,17 @@ func (x *expander) expand(v view) ([]history.Span, error) {
 			})
 		}
 	}
-	stamp := start.stamp
-	for in := field.NewReader(v.data[start.offset:]); len(in.Rest()) > 0; {
-		begins := len(v.data) - len(in.Rest())
-		i := in.Uint()
-		stamp += in.Int()
-		var shared []byte
-		offset := len(v.data) - len(in.Rest())
-		if back := int(in.Uint()); back > 0 {
-			shared = textAt(v.data, offset-back)[:in.Uint()]
-		}
-		content := in.Bytes()
-		if v.pieces[i].to == 0 || begins < v.pieces[i].start.offset {
-			continue
-		}
+	for r := range v.records() {
+		content := r.rest
 		if len(content) == 0 {
-			content = shared
-		} else if start := len(x.contents); len(shared) > 0 {
-			x.contents = append(append(x.contents, shared...), content...)
+			content = r.shared
+		} else if start := len(x.contents); len(r.shared) > 0 {
+			x.contents = append(append(x.contents, r.shared...), content...)
 			content = x.contents[start:]
 		}
-		record := &x.records[x.next[i]]
-		x.next[i]++
-		record.Time = stamp * int64(time.Millisecond)
+		record := &x.records[x.next[r.piece]]
+		x.next[r.piece]++
+		record.Time = r.stamp * int64(time.Millisecond)
 		if err := record.ReadContent(content); err != nil {
 			return nil, err
 		}

@@ -70,28 +70,8 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 	if err != nil {
 		return nil, err
 	}
-	seen, left := map[location]bool{}, slices.Clone(wants)
-	for i := range left {
-		w := left[i]
-		if maxBytes <= 0 && len(blocks) > 0 {
-			break
-		}
-		if inViews(views, w) {
-			continue
-		}
-		walkErr := s.index.entries(w.run(room), w.From, walk{}, func(e entry) bool {
-			if e.From <= w.To && !seen[e.at] {
-				var b Block
-				if b, err = s.fetch(w.run(room), e); b.Data != nil {
-					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
-					err = passOver(left[i+1:], b.Data)
-				}
-			}
-			return err == nil && e.To < w.To && (maxBytes > 0 || len(blocks) == 0)
-		})
-		if err = errors.Join(err, walkErr); err != nil {
-			return nil, err
-		}
+	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
+		return nil, err
 	}
 	for _, v := range views {
 		if maxBytes <= 0 && len(blocks) > 0 {
@@ -113,6 +93,34 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 		blocks, maxBytes = append(blocks, Block{Data: data}), maxBytes-len(data)
 	}
 	return blocks, nil
+}
+
+// readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
+func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
+	seen, left := map[location]bool{}, slices.Clone(wants)
+	for i := range left {
+		w := left[i]
+		if maxBytes <= 0 && len(blocks) > 0 {
+			break
+		}
+		if inViews(views, w) {
+			continue
+		}
+		walkErr := s.index.entries(w.run(room), w.From, walk{}, func(e entry) bool {
+			if e.From <= w.To && !seen[e.at] {
+				var b Block
+				if b, err = s.fetch(w.run(room), e); b.Data != nil {
+					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
+					err = passOver(left[i+1:], b.Data)
+				}
+			}
+			return err == nil && e.To < w.To && (maxBytes > 0 || len(blocks) == 0)
+		})
+		if err = errors.Join(err, walkErr); err != nil {
+			return nil, 0, err
+		}
+	}
+	return blocks, maxBytes, nil
 }
 
 // passOver moves wants past what a block holds of their starts. Replicas share

@@ -67,14 +67,15 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
-	options Options
-	wal     *wal.Log
-	index   index
-	shelf   *shelf
-	stage   *stage
-	backlog *backlog
-	feed    feed
-	shards  [256]shard
+	options    Options
+	wal        *wal.Log
+	index      index
+	shelf      *shelf
+	stage      *stage
+	backlog    *backlog
+	feed       feed
+	milestones milestones
+	shards     [256]shard
 
 	retention atomic.Int64
 	admitting turn

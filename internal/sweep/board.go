@@ -36,13 +36,18 @@ func NewBoard() *Board {
 	return &Board{life: rand.Uint64(), sweepers: map[string]heard[Status]{}, findings: map[string]heard[Finding]{}}
 }
 
-// Feed is a node's list of the rooms that have changed since a cursor.
-type Feed func(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error)
+// Feed is a node's news of its rooms.
+type Feed interface {
+	Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error)
+	// Busy lists the rooms that may be getting many records.
+	Busy() []string
+}
 
 // Register has server answer sweepers and surveys.
 func (b *Board) Register(server *wire.Server, feed Feed) {
 	changesMethod.Handle(server, func(_ context.Context, _ *wire.Session, since protocol.Cursor) (c changes, err error) {
-		c.Rooms, c.Next, err = feed(since)
+		c.Busy = feed.Busy()
+		c.Rooms, c.Next, err = feed.Changed(since)
 		return c, err
 	})
 	checkInMethod.Handle(server, b.checkIn)

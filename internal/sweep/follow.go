@@ -141,6 +141,7 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
 				listing := cursor.From != "" || reply.Next.From != "" || cursor.Life != reply.Next.Life
 				s.note(reply.Rooms, listing)
+				s.hasten(reply.Busy)
 				if cursor = reply.Next; cursor.From != "" {
 					continue
 				}

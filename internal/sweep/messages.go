@@ -44,6 +44,7 @@ type checkIn struct {
 
 type changes struct {
 	Rooms []string
+	Busy  []string
 	Next  protocol.Cursor
 }
 
@@ -69,6 +70,8 @@ type Status struct {
 	Visits          uint64        `json:"visits"`
 	Failures        uint64        `json:"failures"`
 	Events          uint64        `json:"events"`
+	Skims           uint64        `json:"skims"` // visits that took the short way
+	SkimmedEvents   uint64        `json:"skimmed_events"`
 	Replayed        uint64        `json:"replayed"`
 	NewSplits       uint64        `json:"new_splits"`
 	WebhookFailures uint64        `json:"webhook_failures"`

@@ -18,6 +18,8 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
 	m.Counter("sweeper_failures_total", "Visits that failed.", float64(status.Failures))
 	m.Counter("sweeper_events_total", "Events examined, once for each pair of replicas.", float64(status.Events))
+	m.Counter("sweeper_skims_total", "Visits that took the short way, since nothing was amiss.", float64(status.Skims))
+	m.Counter("sweeper_skimmed_events_total", "The events of those visits.", float64(status.SkimmedEvents))
 	m.Counter("sweeper_replayed_total", "Calls of the reducer.", float64(status.Replayed))
 	m.Counter("sweeper_webhook_failures_total", "Failed calls of the webhook.", float64(status.WebhookFailures))
 }

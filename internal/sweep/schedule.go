@@ -16,6 +16,8 @@ const (
 	maxPace              = 20 * time.Second       // keeps a split from going unnoticed
 	eventsPerVisit       = 600                    // counted once for each pair of replicas
 	quietVisitsPerSecond = 200
+	// slowPace is longer than a node goes on listing a room as busy.
+	slowPace = 4 * time.Second
 
 	// Turns fall on a beat, so that visits share system calls and wake-ups, here and on the nodes.
 	beat = 100 * time.Millisecond
@@ -32,11 +34,12 @@ type room struct {
 	name      string
 	partition cluster.Partition
 
-	heardOf time.Time // when a node last named it
-	changed time.Time // when a feed last reported a change
-	unswept time.Time // since when it has needed a visit; zero if it doesn't
-	visited time.Time // when the last good visit began; zero if none since it became ours
-	rate    float64   // events a second
+	heardOf  time.Time // when a node last named it
+	changed  time.Time // when a feed last reported a change
+	unswept  time.Time // since when it has needed a visit; zero if it doesn't
+	visited  time.Time // when the last good visit began; zero if none since it became ours
+	hastened time.Time // when its turn was last brought forward
+	rate     float64   // events a second
 
 	timer    *time.Timer // until it joins a lane
 	due      time.Time   // of timer
@@ -83,6 +86,21 @@ func (s *Sweeper) note(names []string, listing bool) {
 		case r.timer == nil || r.due.Sub(now) > maxPace && !r.visited.IsZero():
 			s.nextFirst = later(s.nextFirst, now).Add(firstVisitGap)
 			s.schedule(r, &s.quiet, s.nextFirst)
+		}
+	}
+}
+
+// hasten brings forward the turns of rooms that may have grown busy. Only a
+// visit tells a room's rate, and a quiet room's next one may be far off.
+func (s *Sweeper) hasten(names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, name := range names {
+		r := s.rooms[name]
+		if r != nil && r.timer != nil && r.failures == 0 && r.due.Sub(now) > slowPace && now.Sub(r.hastened) > slowPace {
+			r.hastened = now
+			s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 		}
 	}
 }

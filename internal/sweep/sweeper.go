@@ -30,6 +30,8 @@ type Swept struct {
 	Split            *verdict.Culprit // the room's earliest so far
 	Events, Replayed int64            // in this visit; an event counts once for each pair of replicas
 	More             bool             // a backlog is left
+	Again            bool             // some work is put off until its next turn, whether or not it changes
+	Skimmed          bool             // nothing was amiss, and the visit took the short way
 }
 
 // Options configure a Sweeper. Webhook and Log are optional.
@@ -75,7 +77,7 @@ func New(options Options) *Sweeper {
 		options:     options,
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		busy:        newLane(16),
-		quiet:       newLane(32),
+		quiet:       newLane(96),
 		backlog:     newLane(2),
 		unannounced: make(chan struct{}, 1),
 		status:      Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},

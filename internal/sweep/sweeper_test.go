@@ -90,6 +90,28 @@ func TestBusyRoomKeepsItsPaceBesideBacklogsAndBadReducers(t *testing.T) {
 	})
 }
 
+func TestRoomsThatGrowBusyDoNotWaitForTheirQuietTurns(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		rooms := roomNames(4500)
+		busy := append([]string{"new 1", "new 2", "new 3"}, rooms[:5]...)
+		for tick := range 350 {
+			for i := tick % 50; i < len(rooms); i += 50 {
+				w.write(rooms[i], 1)
+			}
+			for i := 0; tick >= 300 && i < len(busy); i++ {
+				w.write(busy[i], 3*60)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, name := range busy {
+			if r := w.room(name); r.events-r.swept > 25*3*60 {
+				t.Errorf("after five busy seconds, room %q has %d of %d events unswept", name, r.events-r.swept, r.events)
+			}
+		}
+	})
+}
+
 func TestSplitsOutliveEveryProcessAndAreAnnouncedOnce(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.hook = errors.New("down")

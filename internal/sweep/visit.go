@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
-	"example.com/splitpoint/reducer"
 )
 
 const (
@@ -109,6 +107,10 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	defer s.mu.Unlock()
 	s.status.Visits++
 	s.status.Events += uint64(swept.Events)
+	if swept.Skimmed {
+		s.status.Skims++
+		s.status.SkimmedEvents += uint64(swept.Events)
+	}
 	s.status.Replayed += uint64(swept.Replayed)
 	r.inLane = false
 	now := time.Now()
@@ -147,7 +149,7 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case !r.heardOf.Before(began):
 		r.unswept = began
 		s.scheduleChanged(r, now)
-	case swept.Events > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
+	case swept.Again, swept.Events > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
 		s.scheduleChanged(r, now)
 	case swept.Split != nil:
 		s.schedule(r, &s.quiet, now.Add(refreshEvery))
@@ -171,14 +173,4 @@ func recoverAs(err *error, what string) {
 	if p := recover(); p != nil {
 		*err = fmt.Errorf("%s panicked: %v", what, p)
 	}
-}
-
-// Guard makes r's panics errors, on whichever goroutine it is called.
-func Guard(r reducer.Reducer) reducer.Reducer { return guarded{r} }
-
-type guarded struct{ reducer.Reducer }
-
-func (g guarded) Apply(event reducer.Event, keys []history.Change) (err error) {
-	defer recoverAs(&err, "the reducer")
-	return g.Reducer.Apply(event, keys)
 }

@@ -39,6 +39,7 @@ type world struct {
 type counters struct {
 	serial, events, swept uint64
 	splitAt               uint64
+	milestone             time.Time
 	visits                map[*Sweeper]int
 	trouble               func() // runs in each visit
 }
@@ -65,17 +66,35 @@ func withWorld(t *testing.T, test func(*world)) {
 
 func (w *world) startNode(i int) {
 	server, board := wire.NewServer(cluster.NewView(w.nodes[i]), nil), NewBoard()
-	board.Register(server, func(since protocol.Cursor) (rooms []string, _ protocol.Cursor, _ error) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		for name, r := range w.rooms {
-			if since.Life != board.life || r.serial > since.Serial {
-				rooms = append(rooms, name)
-			}
-		}
-		return rooms, protocol.Cursor{Life: board.life, Serial: w.serial}, nil
-	})
+	board.Register(server, feed{w, board.life})
 	w.stop[i] = w.network.Serve(w.t, w.admin.Map.Nodes[i].Addr, server.Serve)
+}
+
+type feed struct {
+	*world
+	life uint64
+}
+
+func (f feed) Changed(since protocol.Cursor) (rooms []string, _ protocol.Cursor, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, r := range f.rooms {
+		if since.Life != f.life || r.serial > since.Serial {
+			rooms = append(rooms, name)
+		}
+	}
+	return rooms, protocol.Cursor{Life: f.life, Serial: f.serial}, nil
+}
+
+func (f feed) Busy() (rooms []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, r := range f.rooms {
+		if time.Since(r.milestone) < 3*time.Second {
+			rooms = append(rooms, name)
+		}
+	}
+	return rooms
 }
 
 // change edits a room, and puts it in the feed.
@@ -91,7 +110,12 @@ func (w *world) change(name string, edit func(*counters)) {
 }
 
 func (w *world) write(name string, events uint64) {
-	w.change(name, func(r *counters) { r.events += events })
+	w.change(name, func(r *counters) {
+		if r.events/3072 != (r.events+events)/3072 { // 1,024 positions, for three pairs
+			r.milestone = time.Now()
+		}
+		r.events += events
+	})
 }
 
 func (w *world) split(name string) {

@@ -38,6 +38,7 @@ type Sweeper struct {
 	writer  source.MarkWriter
 	reducer reducer.Reducer
 	kept    sync.Map // of room to *keptRoom
+	calm    calmRooms
 }
 
 // keptRoom is the unhealed findings of a room that has very many, as of one version of its book.
@@ -50,12 +51,14 @@ type keptRoom struct {
 type Swept struct {
 	Split              *Culprit // the room's earliest so far
 	Behind             bool     // there is more to do already
+	Again              bool     // some work is put off, and needs another call even if no record comes
+	Skimmed            bool     // it took the short way
 	Examined, Replayed int64
 }
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
-	return &Sweeper{src: src, writer: writer, reducer: r}
+	return &Sweeper{src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}}}
 }
 
 // visit is one call of Sweep.
@@ -73,6 +76,16 @@ type visit struct {
 
 // Sweep advances one room's marks.
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
+	if c := s.calm.take(room); c != nil {
+		if swept, ok := s.skim(ctx, c); ok {
+			s.calm.keep(c)
+			return swept, nil
+		}
+	}
+	return s.sweepFully(ctx, room)
+}
+
+func (s *Sweeper) sweepFully(ctx context.Context, room string) (Swept, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	v := &visit{inquiry: newInquiry(ctx, s.src, Query{Room: room, Reducer: s.reducer, Window: s.Window}), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
@@ -82,11 +95,14 @@ func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
 	if kept, ok := s.kept.LoadAndDelete(room); ok && kept.(*keptRoom).version == v.book.Version {
 		v.tallies = kept.(*keptRoom).tallies
 	}
+	if err := v.expire(); err != nil {
+		return Swept{}, err
+	}
 	if err := v.eachThread(v.advance); err != nil {
 		return Swept{}, err
 	}
 	err := v.anchor()
-	if err == nil && v.moved {
+	if err == nil && (v.moved || v.book.TrashDue()) {
 		v.book.Replayed += v.replayer.Calls()
 		err = v.book.Save(ctx, s.writer)
 	}
@@ -106,6 +122,9 @@ func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
 	if len(v.tallies) > 0 {
 		s.kept.Store(room, &keptRoom{v.book.Version, v.tallies})
 	}
+	if c := v.calm(); c != nil {
+		s.calm.keep(c)
+	}
 	swept := Swept{Behind: v.behind, Examined: v.examined.Load(), Replayed: v.replayer.Calls() + v.prover.Calls()}
 	if v.book.Split != nil {
 		err = json.Unmarshal(v.book.Split, &swept.Split)
@@ -115,7 +134,7 @@ func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
 
 // open reads the book and the head. Gaps and silence don't stop a sweep: it examines what there is.
 func (v *visit) open() (err error) {
-	if v.book, err = marks.Load(v.ctx, v.src, v.Room, v.Reducer.Name(), history.Pos(v.Window)); err != nil {
+	if v.book, err = marks.Load(v.ctx, v.src, v.Room, v.Reducer, history.Pos(v.Window)); err != nil {
 		return err
 	}
 	room, err := timeline.Open(v.ctx, v.src, v.Room)
@@ -142,6 +161,27 @@ func (v *visit) open() (err error) {
 	v.book.Discard(func(s *marks.Stretch) bool {
 		return !slices.ContainsFunc(v.threads, func(t *thread) bool { return t.saved == s })
 	})
+	return nil
+}
+
+// expire forgets the work that lies wholly before retention.
+func (v *visit) expire() error {
+	for _, t := range v.threads {
+		if t.saved == nil {
+			continue
+		}
+		expired := examine.Boundary{From: [2]history.Pos{t.logs[0].Expired, t.logs[1].Expired}}
+		if slices.ContainsFunc(t.saved.Pages, func(p marks.Page) bool { return p.Healed < expired.Clock() }) && expired.From[0] > 0 {
+			if err := t.findRangeStart(); err != nil && !errors.Is(err, marks.ErrUnusable) {
+				return err
+			}
+			if v.book.DropPages(t.saved, t.rangeFrom) {
+				delete(v.tallies, t.saved.Generation) // it knows pages by their numbers
+				v.moved, v.stirred = true, true
+			}
+		}
+		v.moved = v.book.DropBoundaries(t.saved, expired.From[0]) || v.moved
+	}
 	return nil
 }
 
@@ -225,11 +265,8 @@ func (v *visit) advanceFromMarks(t *thread) error {
 	if t.saved.Done, t.saved.Empty, t.saved.Examined = whole, t.empty, t.saved.Examined+events; t.empty {
 		return nil
 	}
-	t.saved.SetPlace(t.from)
-	for _, boundary := range passed {
-		if err := v.book.Pass(t.saved, boundary); err != nil {
-			return err
-		}
+	if err := v.book.Move(t.saved, t.from, passed); err != nil {
+		return err
 	}
 	v.tallies[t.saved.Generation] = tally
 	return tally.file(v.ctx, v.book, t.saved)

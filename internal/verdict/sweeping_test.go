@@ -55,7 +55,7 @@ func (t *trial) capture(ctx context.Context, src *memory.Source, how sweeping, w
 			if err != nil {
 				return fmt.Errorf("sweep: %w", err)
 			}
-			more = progress.Behind
+			more = progress.Behind || progress.Again && round%2 == 0
 		}
 	}
 	if how == forgetful {

@@ -97,7 +97,7 @@ func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
 }
 
 func (in *inquiry) emptyBook() *marks.Book {
-	return marks.New(in.src, in.Room, in.Reducer.Name(), history.Pos(in.Window))
+	return marks.New(in.src, in.Room, in.Reducer, history.Pos(in.Window))
 }
 
 // conclude runs an inquiry, and turns whatever is missing into a refusal.
@@ -151,7 +151,7 @@ func refuse(missing []source.Missing) *refusal {
 func (in *inquiry) run() error {
 	// The book is read first, so that the head covers all that the book does.
 	if !in.Exhaustive && !in.Quick {
-		if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer.Name(), history.Pos(in.Window)); err == nil {
+		if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window)); err == nil {
 			in.book = book
 		}
 	}

@@ -40,7 +40,10 @@ const (
 
 // Options configure a Reducer.
 type Options struct {
-	Command string        // run by sh -c
+	Command string // run by sh -c
+	// Version, if set, is the caller's word that a command with the same text and
+	// version gives the same answers. Without it, none of the sweeper's work is reused.
+	Version string
 	Timeout time.Duration // zero is DefaultTimeout
 	// Unflushed, if set, is called at most once: when the command seems to
 	// answer only at the end of its input, and so needs a process for each event.
@@ -52,6 +55,7 @@ type Options struct {
 type Reducer struct {
 	options Options
 	name    string
+	version string
 	ctx     context.Context // ending it kills every copy
 	kill    context.CancelCauseFunc
 	slots   chan struct{} // one is held for each request in flight
@@ -71,7 +75,7 @@ func New(ctx context.Context, options Options) *Reducer {
 	if options.Unflushed != nil {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
-	r := &Reducer{options: options, name: "cmd " + options.Command, slots: make(chan struct{}, min(runtime.NumCPU(), maxCopies))}
+	r := &Reducer{options: options, name: "cmd " + options.Command, version: versionOf(options), slots: make(chan struct{}, min(runtime.NumCPU(), maxCopies))}
 	r.ctx, r.kill = context.WithCancelCause(ctx)
 	return r
 }

@@ -41,6 +41,7 @@ func (s *Source) Head(_ context.Context, room string) (source.Head, error) {
 	for _, replica := range slices.Sorted(maps.Keys(r.logs)) {
 		l := r.logs[replica]
 		entry := source.Log{
+			Epoch:   1,
 			Replica: replica, Expired: l.expired, End: l.progress.Pos, Chain: l.chainBefore(len(l.records)),
 			Tail: l.tail, Missing: l.lostWithin(l.expired+1, l.progress.Pos),
 			Restores: slices.DeleteFunc(slices.Clone(l.restores), func(pos history.Pos) bool { return pos <= l.expired }),

@@ -1,0 +1,113 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// MaxSequel is the most records of one log that Follow returns.
+const MaxSequel = 1 << 14
+
+// ErrNotPlain says that more has happened to a room than that its logs grew a
+// little. Head and Read can tell what.
+var ErrNotPlain = errors.New("the room's logs have not simply grown")
+
+// Sequel is the newest records of a log that its reader knows up to there.
+type Sequel struct {
+	Replica string
+	Epoch   uint64 // as in Log
+	From    history.Pos
+
+	// Records run from From to the log's end, and Chain follows the last of
+	// them, if there are any. They may lack their times. Their memory is used again.
+	Records []history.Record
+	Chain   history.ChainHash
+}
+
+// Follower is a Source that has a cheaper way to Follow than Head and Read.
+type Follower interface {
+	Follow(ctx context.Context, room string, sequels []Sequel) error
+}
+
+// Follow fills in a sequel for each of a room's logs, in order of replica.
+func Follow(ctx context.Context, src Source, room string, sequels []Sequel) error {
+	for i := range sequels {
+		sequels[i].Records = sequels[i].Records[:0]
+	}
+	follow := func(ctx context.Context, room string, sequels []Sequel) error {
+		return followByHead(ctx, src, room, sequels)
+	}
+	if follower, ok := src.(Follower); ok {
+		follow = follower.Follow
+	}
+	if err := follow(ctx, room, sequels); err != nil {
+		return err
+	}
+	for i := range sequels {
+		for n := range sequels[i].Records {
+			if sequels[i].Records[n].Pos == 0 {
+				return ErrNotPlain
+			}
+		}
+	}
+	return nil
+}
+
+func followByHead(ctx context.Context, src Source, room string, sequels []Sequel) error {
+	head, err := src.Head(ctx, room)
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(head.Logs, sequels, func(l Log, s Sequel) bool { return l.Replica == s.Replica && l.Epoch == s.Epoch }) {
+		return ErrNotPlain
+	}
+	var ranges []Range
+	for i, l := range head.Logs {
+		if s := &sequels[i]; l.End >= s.From {
+			if ranges = append(ranges, Range{s.Replica, s.From, l.End}); !s.Extend(l.End, l.Chain) {
+				return ErrNotPlain
+			}
+		}
+	}
+	spans, err := src.Read(ctx, room, ranges)
+	for i := range sequels {
+		sequels[i].Fill(spans)
+	}
+	return err
+}
+
+// Next is the first position that the sequel has no place for.
+func (s *Sequel) Next() history.Pos { return s.From + history.Pos(len(s.Records)) }
+
+// Extend makes empty places, whose Pos is zero, for the records through end.
+// It reports false if that would be too many.
+func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) bool {
+	if end < s.Next() {
+		return true
+	}
+	if end-s.From >= MaxSequel {
+		return false
+	}
+	had, more := len(s.Records), int(end+1-s.Next())
+	s.Records, s.Chain = slices.Grow(s.Records, more)[:had+more], chain
+	for i := had; i < had+more; i++ {
+		s.Records[i].Pos = 0
+	}
+	return true
+}
+
+// Fill copies in the records that it has places for.
+func (s *Sequel) Fill(spans []history.Span) {
+	for i := range spans {
+		span := &spans[i]
+		for pos := max(span.First(), s.From); span.Replica == s.Replica && span.Epoch == s.Epoch && pos <= span.Last() && pos < s.Next(); pos++ {
+			// A span's records share their lists, and a place must own its own, to use them again.
+			place, record := &s.Records[pos-s.From], span.Records[pos-span.First()]
+			record.Parents, record.Changes = append(place.Parents[:0], record.Parents...), append(place.Changes[:0], record.Changes...)
+			*place = record
+		}
+	}
+}
