@@ -70,7 +70,7 @@ func (r *register) ask(with reducer.Reducer) *verdict.Report {
 
 func (r *register) countMarks(prefix string) (count int) {
 	r.DropMarks(room, func(m source.Mark) bool {
-		if strings.HasPrefix(m.Key, prefix) {
+		if strings.HasPrefix(m.Key, prefix) && len(m.Value) > 0 {
 			count++
 		}
 		return false

@@ -41,7 +41,6 @@ func (s *Source) Head(_ context.Context, room string) (source.Head, error) {
 	for _, replica := range slices.Sorted(maps.Keys(r.logs)) {
 		l := r.logs[replica]
 		entry := source.Log{
-			Epoch:   1,
 			Replica: replica, Expired: l.expired, End: l.progress.Pos, Chain: l.chainBefore(len(l.records)),
 			Tail: l.tail, Missing: l.lostWithin(l.expired+1, l.progress.Pos),
 			Restores: slices.DeleteFunc(slices.Clone(l.restores), func(pos history.Pos) bool { return pos <= l.expired }),
@@ -191,7 +190,7 @@ func (l *log) spanAround(pos, size history.Pos) history.Span {
 	}
 	first, end := l.index(from), l.index(to)+1
 	span := history.Span{
-		Epoch: 1, Gap: uint64(from - 1), Prev: l.chainBefore(first), Chain: l.chains[end-1],
+		Gap: uint64(from - 1), Prev: l.chainBefore(first), Chain: l.chains[end-1],
 		Records:     slices.Clip(l.records[first:end]),
 		Checkpoints: slices.Clip(l.checkpoints[l.checkpointsThrough(from-1):l.checkpointsThrough(to)]),
 	}
