@@ -44,15 +44,15 @@ Commit bbb96ff. Four nodes and a sweeper, 100,000 records a second in 3,000 room
 
 The probe sent 760,000 lines and got 1,096 verdicts and 2,431 reads: **no promise was broken**. The load's 19.7 million records read back as sent.
 
-| Fault | Longest wait for an acknowledgement | Slowest verdict | Until `ready` |
+| Fault | Longest wait for an acknowledgement, on an open log | Slowest verdict | Until `ready` |
 | --- | --- | --- | --- |
 | None | 206 ms | 318 ms | |
 | Killed for 6 s, and restarted | 183 ms | 333 ms | 4.3 s |
 | Paused for 13 s | 140 ms | 266 ms | |
 | Old disk | 142 ms | 1.7 s | 15.3 s |
 | Empty disk | (ran into the next outage) | 407 ms | 15.9 s |
-| All killed, and one disk emptied | 9.1 s | 2.4 s | 5.5 to 8.6 s; the emptied one 13.8 s |
-| Two paused for 12 s | 14.4 s | 5.1 s | |
+| All killed, and one disk emptied | 8.1 s | 2.4 s | 5.5 to 8.6 s; the emptied one 13.8 s |
+| Two paused for 12 s | 10.5 s | 5.1 s | |
 | Lost for good | 295 ms | 443 ms | its replacement 17.5 s, after the load had ended |
 
 The old and the empty disk took 15 s, and `status --wait` another 16. By the code, both wait for every peer's next round of repair, and under load rounds are up to 15 s apart.
