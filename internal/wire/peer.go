@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,8 @@ type Peer struct {
 	connected bool
 	pending   map[uint32]*call
 	lastCall  uint32
-	failure   error // why the last link ended; nil once another is connected
+	dialed    string // the address of the last attempt to connect
+	failure   error  // why the last link ended; nil once another is connected
 	backoff   time.Duration
 	retryAt   time.Time
 }
@@ -147,7 +149,7 @@ func (p *Peer) ensureLink() error {
 	if p.link != nil {
 		return nil
 	}
-	if time.Now().Before(p.retryAt) {
+	if time.Now().Before(p.retryAt) && !p.moved() {
 		return p.failure
 	}
 	l := newLink(p.client.ctx, p.client.view)
@@ -159,8 +161,29 @@ func (p *Peer) ensureLink() error {
 	return nil
 }
 
+// moved reports whether the map has another address than the last one tried.
+// A failure there says nothing of the node. It needs p.mu.
+func (p *Peer) moved() bool {
+	node, _ := p.client.view.Map().Node(p.name)
+	return node.Addr != p.dialed
+}
+
 func (p *Peer) run(l *link) {
-	if err := p.dial(l); err != nil {
+	raw, err := p.dial(l)
+	for err != nil {
+		// The link ends under the same lock, so a call that knows a new address never shares this failure.
+		p.mu.Lock()
+		if l.ctx.Err() != nil || !p.moved() {
+			l.fail(err)
+			p.endAndUnlock(l)
+			return
+		}
+		p.mu.Unlock()
+		raw, err = p.dial(l)
+	}
+	config := p.client.tls.Clone()
+	config.ServerName = p.name
+	if err := l.handshake(raw, tls.Client, config); err != nil {
 		l.fail(err)
 	} else {
 		p.mu.Lock()
@@ -168,9 +191,13 @@ func (p *Peer) run(l *link) {
 		p.mu.Unlock()
 		l.run(func(h header) error { return p.receive(l, h) })
 	}
-	failure := p.unreachable(context.Cause(l.ctx))
-
 	p.mu.Lock()
+	p.endAndUnlock(l)
+}
+
+// endAndUnlock drops a failed link, and then fails its calls without p.mu.
+func (p *Peer) endAndUnlock(l *link) {
+	failure := p.unreachable(context.Cause(l.ctx))
 	pending := p.pending
 	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
 	if l.accepted {
@@ -184,20 +211,32 @@ func (p *Peer) run(l *link) {
 	}
 }
 
-func (p *Peer) dial(l *link) error {
-	node, ok := l.view.Map().Node(p.name)
+// dial gives up as soon as a map moves the node: a lost machine may never answer.
+func (p *Peer) dial(l *link) (net.Conn, error) {
+	m, replaced := l.view.Watch()
+	node, ok := m.Node(p.name)
+	p.mu.Lock()
+	p.dialed = node.Addr
+	p.mu.Unlock()
 	if !ok {
-		return errors.New("it isn't in the cluster map")
+		return nil, errors.New("it isn't in the cluster map")
 	}
+	var watching sync.WaitGroup
+	defer watching.Wait()
 	ctx, cancel := context.WithTimeout(l.ctx, connectTimeout)
 	defer cancel()
-	raw, err := p.client.options.Dial(ctx, node.Addr)
-	if err != nil {
-		return err
-	}
-	config := p.client.tls.Clone()
-	config.ServerName = p.name
-	return l.handshake(raw, tls.Client, config)
+	watching.Go(func() {
+		defer cancel()
+		for now := node; now.Addr == node.Addr; now, _ = m.Node(p.name) {
+			select {
+			case <-replaced:
+				m, replaced = l.view.Watch()
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return p.client.options.Dial(ctx, node.Addr)
 }
 
 func (p *Peer) receive(l *link, h header) error {
