@@ -70,7 +70,9 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 			page: func(t *thread, p marks.Page) bool { return p.Last >= t.rangeFrom && (!lasting || p.Healed >= t.upTo) },
 			finding: func(t *thread, f *examine.Finding) bool {
 				mustLast := lasting || standing == examine.Faint
-				return f.Standing == standing && t.inRange(f) && (!mustLast || !f.Healed()) &&
+				// Two events that don't commute are a split, even if a drift keeps the last cut from showing it.
+				unseen := standing == examine.Faint && f.Standing == examine.Tentative && f.Kind == examine.Order
+				return (f.Standing == standing || unseen) && t.inRange(f) && (!mustLast || !f.Healed()) &&
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
 		})
