@@ -95,3 +95,23 @@ func SyncDir(fs FS, dir string) error {
 	}
 	return errors.Join(folder.Sync(), folder.Close())
 }
+
+// Rewrite makes a range of a file durable that an earlier process wrote. Syncing
+// is not enough: if that has failed once, Linux takes the pages for clean.
+func Rewrite(fs FS, name string, from, to int64) error {
+	if from >= to {
+		return nil
+	}
+	file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	content := make([]byte, to-from)
+	if _, err = file.ReadAt(content, from); err == nil {
+		_, err = file.WriteAt(content, from)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -24,6 +26,7 @@ import (
 var (
 	schedules = flag.Uint64("schedules", 24, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
+	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
 	hangAfter = flag.Duration("hang", 2*time.Minute, "the real time after which a schedule counts as hung")
 	oneSeed   = flag.Uint64("seed", 0, "the schedule that TestOne runs")
@@ -80,7 +83,15 @@ func TestSchedules(t *testing.T) {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	total, failed := newTally(), 0
-	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+	named := func(k kind) bool { return strings.Contains(k.name, *onlyWith) }
+	if !slices.ContainsFunc(kinds, named) {
+		t.Fatalf("no kind of fault is named %q", *onlyWith)
+	}
+	for seed, begun := *firstSeed, uint64(0); begun < *schedules; seed++ {
+		if !slices.ContainsFunc(newSchedule(seed).faults, func(f fault) bool { return named(*f.kind) }) {
+			continue
+		}
+		begun++
 		workers.Go(func() error {
 			o := runApart(t, seed)
 			mu.Lock()

@@ -49,6 +49,7 @@ var kinds = []kind{
 	{name: "old disk", oneNode: true, lossy: true, strike: (*spell).oldDisk},
 	{name: "empty disk", oneNode: true, lossy: true, strike: func(s *spell) { s.until(s.swapDisk(vfs.NewCrashableMem(), s.chance())) }},
 	{name: "skewed clocks", oneNode: true, strike: (*spell).skewClocks},
+	{name: "clock leaps past retention", oneNode: true, lossy: true, strike: (*spell).leap},
 
 	{name: "recorder killed", strike: func(s *spell) { s.restartServer(s.server(), nil) }},
 	{name: "recorder loses its spool", strike: (*spell).loseSpool},
@@ -227,6 +228,16 @@ func (s *spell) swapDisk(fs *vfs.MemFS, onlyData bool) (resume func()) {
 func (s *spell) skewClocks() {
 	s.host.clock.skew.Store(int64(between(s.random, -s.mostSkew(), s.mostSkew())))
 	s.server().clock.skew.Store(int64(between(s.random, -1000*time.Hour, 1000*time.Hour)))
+}
+
+// leap has the victim expire records early, which it never gets back.
+func (s *spell) leap() {
+	s.mu.Lock()
+	s.leapt = true
+	s.mu.Unlock()
+	by := int64(oneOf(s.random, 2*s.retention, -2*s.retention))
+	s.host.clock.leap.Add(by)
+	s.until(func() { s.host.clock.leap.Add(-by) })
 }
 
 // restartServer kills a recorder, and starts another after any harm to its spool.

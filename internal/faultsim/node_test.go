@@ -18,9 +18,9 @@ import (
 )
 
 // clock is a machine's wall clock.
-type clock struct{ skew atomic.Int64 }
+type clock struct{ skew, leap atomic.Int64 }
 
-func (c *clock) now() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) }
+func (c *clock) now() time.Time { return time.Now().Add(time.Duration(c.skew.Load() + c.leap.Load())) }
 
 // host is a machine that runs a node whenever no fault holds it down.
 type host struct {

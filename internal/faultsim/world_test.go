@@ -47,6 +47,7 @@ type world struct {
 	audits  []time.Duration // when the next ones are due
 	lostAt  time.Time       // when the victim last lost data
 	rotten  bool
+	leapt   bool          // its clock has
 	burst   chan struct{} // closed by the next burst of records
 	tally   tally
 }

@@ -110,7 +110,7 @@ func (s *Store) checkVersion() error {
 // adoptUnknown files the blocks that lie past what the index knows of their files.
 func (s *Store) adoptUnknown() error {
 	for _, f := range s.shelf.list() {
-		size, err := s.shelf.syncFound(f.id)
+		size, err := s.shelf.syncFound(f)
 		if err == nil {
 			err = s.shelf.scan(f.id, f.durable, size, s.adopt)
 		}

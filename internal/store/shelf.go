@@ -144,16 +144,16 @@ func (sh *shelf) sync() error {
 }
 
 // syncFound makes all of a file durable, and returns its size.
-func (sh *shelf) syncFound(id fileID) (int64, error) {
-	file, err := sh.fs.Open(sh.path(id))
+func (sh *shelf) syncFound(found blockFile) (int64, error) {
+	const mostUnsynced = 64 << 20 // more than the batches and imports between two syncs
+	id := found.id
+	info, err := sh.fs.Stat(sh.path(id))
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err = errors.Join(err, file.Sync()); err != nil {
+	if err := disk.Rewrite(sh.fs, sh.path(id), max(found.durable, info.Size()-mostUnsynced), info.Size()); err != nil {
 		return 0, err
 	}
 	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = max(f.durable, info.Size()) })

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -94,9 +93,7 @@ func (l *Log) readFile(f *file, newest bool, visit func(frame.Frame) error) erro
 	return nil
 }
 
-// secureEnd writes the last commit again, since it may be readable and yet not
-// durable. Syncing is not enough: if that has failed once, Linux takes the pages
-// for clean.
+// secureEnd writes the last commit again, since it may be readable and yet not durable.
 func (l *Log) secureEnd(f *file, opened disk.File) error {
 	var from, to int64
 	for found, err := range frame.Scan(opened, 0, f.size) {
@@ -105,21 +102,7 @@ func (l *Log) secureEnd(f *file, opened disk.File) error {
 		}
 		from, to = found.Offset, found.End()
 	}
-	if to == 0 {
-		return nil
-	}
-	last := make([]byte, to-from)
-	if _, err := opened.ReadAt(last, from); err != nil {
-		return err
-	}
-	writable, err := l.fs.OpenReadWrite(l.path(f.first), "")
-	if err != nil {
-		return err
-	}
-	if _, err = writable.WriteAt(last, from); err == nil {
-		err = writable.Sync()
-	}
-	return errors.Join(err, writable.Close())
+	return disk.Rewrite(l.fs, l.path(f.first), from, to)
 }
 
 func replayCommit(f frame.Frame, replay Replay) error {
