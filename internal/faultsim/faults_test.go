@@ -49,7 +49,7 @@ var kinds = []kind{
 	{name: "old disk", oneNode: true, lossy: true, strike: (*spell).oldDisk},
 	{name: "empty disk", oneNode: true, lossy: true, strike: func(s *spell) { s.until(s.swapDisk(vfs.NewCrashableMem(), s.chance())) }},
 	{name: "skewed clocks", oneNode: true, strike: (*spell).skewClocks},
-	{name: "clock leaps past retention", oneNode: true, lossy: true, strike: (*spell).leap},
+	{name: "clock leaps past retention", oneNode: true, strike: (*spell).leap},
 
 	{name: "recorder killed", strike: func(s *spell) { s.restartServer(s.server(), nil) }},
 	{name: "recorder loses its spool", strike: (*spell).loseSpool},
@@ -230,11 +230,7 @@ func (s *spell) skewClocks() {
 	s.server().clock.skew.Store(int64(between(s.random, -1000*time.Hour, 1000*time.Hour)))
 }
 
-// leap has the victim expire records early, which it never gets back.
 func (s *spell) leap() {
-	s.mu.Lock()
-	s.leapt = true
-	s.mu.Unlock()
 	by := int64(oneOf(s.random, 2*s.retention, -2*s.retention))
 	s.host.clock.leap.Add(by)
 	s.until(func() { s.host.clock.leap.Add(-by) })
@@ -370,6 +366,9 @@ func (s *spell) drainNode() {
 	if s.chance() {
 		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
 	} else {
+		s.mu.Lock()
+		s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim)
+		s.mu.Unlock()
 		s.move(membership.Remove(node))
 		h.retire()
 	}

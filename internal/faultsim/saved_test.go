@@ -50,7 +50,7 @@ type copyOf struct {
 // and returns a function that looks for each acknowledged record on so many of
 // them. The victim is forgiven what it was given before its loss. It needs world.mu.
 func (w *world) audit(copies int) func() {
-	now, lostAt, rotten, leapt, hosts := time.Now(), w.lostAt, w.rotten, w.leapt, w.members()
+	now, lostAt, rotten, hosts := time.Now(), w.lostAt, w.rotten, w.members()
 	var disks []*vfs.MemFS
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
@@ -75,7 +75,7 @@ func (w *world) audit(copies int) func() {
 				e := l.at(pos)
 				held := holders[copyOf{l, pos, e.ackedTwin}]
 				count := len(held)
-				if !slices.Contains(held, victim) && (rotten || leapt || !e.first.After(lostAt)) {
+				if !slices.Contains(held, victim) && (rotten || !e.first.After(lostAt)) {
 					count++
 				}
 				if before(e.acked, now.Add(1)) && count < copies && !w.mayHaveExpired(e, now) {

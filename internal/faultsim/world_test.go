@@ -47,9 +47,10 @@ type world struct {
 	audits  []time.Duration // when the next ones are due
 	lostAt  time.Time       // when the victim last lost data
 	rotten  bool
-	leapt   bool          // its clock has
-	burst   chan struct{} // closed by the next burst of records
-	tally   tally
+	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
+	spareless bool
+	burst     chan struct{} // closed by the next burst of records
+	tally     tally
 }
 
 // play runs a schedule: work and faults, then recovery, then the loss of one more node.
@@ -244,12 +245,19 @@ func (w *world) keepAsking(ctx context.Context, r *room) {
 		} else {
 			query, answerable := w.draw(random, r)
 			asked := time.Now()
-			if report := w.ask(ctx, src, r, query); w.oneFaulty && answerable {
+			if report := w.ask(ctx, src, r, query); answerable && w.hasSpare() {
 				w.demandVerdict(r, report, asked, "with one faulty node")
 			}
 		}
 		cancel()
 	}
+}
+
+// hasSpare reports whether the cluster has had all the healthy nodes that it needs.
+func (w *world) hasSpare() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.oneFaulty && !w.spareless
 }
 
 // draw returns a query, and whether the replicas have applied all that it is about.
@@ -308,7 +316,7 @@ func (w *world) recover() bool {
 	audit := w.audit(operator.Map().HomeCount())
 	for _, l := range w.ledgers() {
 		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }
-		if pos := l.lowest(1, l.end(), late); pos > 0 && w.oneFaulty {
+		if pos := l.lowest(1, l.end(), late); pos > 0 && w.oneFaulty && !w.spareless {
 			w.violate(promise5, "with one faulty node, %v at %d waits more than %v to be saved", l, pos, mostLag)
 		}
 	}

@@ -109,7 +109,7 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 			id := store.RunID{Room: b.Room, Replica: e.Replica, Epoch: e.Epoch}
 			covered[id] = append(covered[id], protocol.Interval{From: e.First, To: e.Last})
 		}
-		blocks = append(blocks, store.Block{Data: encoded, Arrived: c.node.now().Add(-reply.Ages[i])})
+		blocks = append(blocks, store.Block{Data: encoded, Arrived: c.node.store.Now().Add(-reply.Ages[i])})
 		c.bytes.Add(uint64(len(encoded)))
 	}
 	for _, p := range parts {

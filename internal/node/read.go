@@ -45,7 +45,7 @@ func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part)
 		if err != nil {
 			return reply, err
 		}
-		now := n.now()
+		now := n.store.Now()
 		for _, b := range blocks {
 			var age time.Duration
 			if !b.Arrived.IsZero() {

@@ -38,7 +38,7 @@ func (s *Store) Import(blocks []Block) error {
 		} else if !needed {
 			continue
 		}
-		if now := s.options.Now(); b.Arrived.IsZero() || b.Arrived.After(now) {
+		if now := s.Now(); b.Arrived.IsZero() || b.Arrived.After(now) {
 			b.Arrived = now
 		}
 		framed = append(frame.Begin(framed[:0]), b.Data...)

@@ -33,7 +33,10 @@ func (s *Store) SetRetention(retention time.Duration) {
 // expireOld frees the block files that are past retention. Each run that they
 // hold is first cut at a checkpoint, its floor, which stays in the index.
 func (s *Store) expireOld() error {
-	cutoff := s.options.Now().Add(-time.Duration(s.retention.Load())).Unix()
+	if err := s.saveClock(); err != nil {
+		return err
+	}
+	cutoff := s.Now().Add(-time.Duration(s.retention.Load())).Unix()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > cutoff || f.size > f.durable })
 	if len(old) == 0 {
 		return nil

@@ -27,6 +27,7 @@ const (
 	metaKeys  = 'n' // a key of the node's own
 
 	versionKey = "v" // indexVersion
+	clockKey   = "t" // readings of the two clocks (clock.go)
 	replayKey  = "w" // the first commit of the write-ahead log that isn't wholly in the index
 
 	indexVersion = 1

@@ -60,6 +60,9 @@ func open(options Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.SetRetention(options.Retention)
+	if err := s.startClock(); err != nil {
+		return nil, err
+	}
 	if err := s.checkVersion(); err != nil {
 		return nil, err
 	}

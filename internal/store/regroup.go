@@ -74,7 +74,7 @@ func encode(b []byte, room string, v view) ([]byte, error) {
 }
 
 func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
-	batch, now := make([]shelved, len(drafts)), s.options.Now()
+	batch, now := make([]shelved, len(drafts)), s.Now()
 	var next atomic.Int64
 	var encoders errgroup.Group
 	// Appends and reads keep a core to themselves.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -97,5 +98,28 @@ func TestAMendedBlockOutlastsAPowerCut(t *testing.T) {
 		equal(t, "damaged blocks", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(1))
 		check(s.Import(sound))
 		wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
+	})
+}
+
+func TestALeapOfTheWallClockExpiresNothing(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		var leap atomic.Int64
+		l := packtest.NewLog("r", "a", 1, 10)
+		options := Options{Dir: "data", FS: vfs.NewMem(), Memory: 1 << 20, Retention: time.Hour}
+		options.Now = func() time.Time { return time.Now().Add(time.Duration(leap.Load())) }
+		s := must(Open(options))
+		put(t, s, l.Run(1, 1, 10))
+		check(s.Flush(t.Context()))
+		leap.Add(int64(100 * time.Hour))
+		time.Sleep(time.Minute)
+		check(s.Close())
+
+		leap.Add(int64(100 * time.Hour))
+		s = must(Open(options))
+		time.Sleep(50 * time.Minute)
+		wantWhole(t, s, l, 1)
+		time.Sleep(10 * time.Minute)
+		equal(t, "expired", holdingOf(s, l, 1).Expired, l.End())
+		check(s.Close())
 	})
 }

@@ -33,7 +33,7 @@ import (
 type Options struct {
 	Dir       string
 	FS        disk.FS          // default disk.OS()
-	Now       func() time.Time // the wall clock, which only retention reads
+	Now       func() time.Time // the wall clock, which may be wrong: see clock
 	Retention time.Duration    // by time of arrival; default seven days
 	Memory    int64            // for records not yet in blocks, and for caches; default 1 GB
 	Logger    *slog.Logger
@@ -67,6 +67,7 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
+	clock      clock
 	options    Options
 	wal        *wal.Log
 	index      index
