@@ -17,9 +17,9 @@ import (
 
 const (
 	minRoundPause = 500 * time.Millisecond
-	maxRoundPause = 15 * time.Second
-	// restShare keeps comparing to a small share of one core, however many rooms change.
-	restShare = 30
+	maxRoundPause = time.Minute
+	// restPerRoom keeps comparing to a small share of one core, however many rooms change.
+	restPerRoom = time.Millisecond
 	// fullRoundInterval bounds how long a difference that no feed names can last.
 	fullRoundInterval = 10 * time.Minute
 	// inFlight is how long a record that a peer has may still be on its way here.
@@ -46,7 +46,7 @@ type round struct {
 	peerBehind bool
 	rooms      [groups][]string
 	parts      [groups][]protocol.Part
-	comparing  time.Duration
+	compared   int // rooms
 }
 
 // follow repairs the node from one peer, round after round.
@@ -64,7 +64,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		}
 		r := &round{Node: n, peer: peer, m: m, cursor: cursor, urgent: failures > 0 || cursor == protocol.Cursor{}}
 		err := r.run(ctx)
-		pause := min(max(minRoundPause, restShare*r.comparing), maxRoundPause)
+		pause := r.rest()
 		if err == nil {
 			cursor, failures = r.cursor, 0
 		} else if ctx.Err() == nil {
@@ -83,6 +83,13 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			}
 		}
 	}
+}
+
+// rest is the pause before the next round. It grows with the peers, since each
+// has rounds of its own, and they share one budget.
+func (r *round) rest() time.Duration {
+	peers := time.Duration(len(r.m.Nodes) - 1)
+	return min(max(minRoundPause, minRoundPause*peers/4, restPerRoom*time.Duration(r.compared)*peers/2), maxRoundPause)
 }
 
 func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
@@ -113,7 +120,6 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.compare(ctx); err != nil {
 		return err
 	}
-	r.comparing = time.Since(began)
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
 		sleep(ctx, inFlight)
@@ -142,6 +148,7 @@ func (r *round) compare(ctx context.Context) error {
 			return errMapChanged
 		}
 		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
+		r.compared += len(reply.Rooms)
 		for _, summary := range reply.Rooms {
 			g := groupOf(cluster.PartitionOf(summary.Room))
 			offered[g] = append(offered[g], summary)
