@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -99,13 +100,24 @@ func (p *pump) run() {
 			p.hurry = false
 			if p.gather(); p.round() {
 				rested = false
-				pause.Reset(p.recorder.options.FlushInterval)
+				pause.Reset(p.flushInterval())
 			}
 		}
 		if p.passBarriers(); p.hurry { // the round itself has freed a run
 			p.wake()
 		}
 	}
+}
+
+// flushInterval is longer in a large cluster, where a batch is cut into a pack
+// for each node, and a small pack costs a node nearly as much as a large one.
+func (p *pump) flushInterval() time.Duration {
+	const few, short, long = 6, 75 * time.Millisecond, 125 * time.Millisecond
+	options := &p.recorder.options
+	if len(options.Destination.Map().Nodes) > few {
+		return cmp.Or(options.FlushInterval, long)
+	}
+	return cmp.Or(options.FlushInterval, short)
 }
 
 // gather takes the logs that the host has touched.

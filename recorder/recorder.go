@@ -33,11 +33,8 @@ import (
 	"example.com/splitpoint/internal/uplink"
 )
 
-// Defaults of Options.
-const (
-	DefaultSpoolBytes    = 1 << 30
-	DefaultFlushInterval = 75 * time.Millisecond
-)
+// DefaultSpoolBytes is the default of Options.SpoolBytes.
+const DefaultSpoolBytes = 1 << 30
 
 // Options configure a Recorder. Only Cluster is required.
 type Options struct {
@@ -53,7 +50,8 @@ type Options struct {
 	// gap. It suits bulk loads, and not servers.
 	WaitWhenFull bool
 	// FlushInterval is the least time between batches. A longer one makes them
-	// larger and cheaper, and acknowledgements later.
+	// larger and cheaper, and acknowledgements later. The default is 75 ms, and
+	// 125 ms on more than six nodes.
 	FlushInterval time.Duration
 	// CheckpointInterval is the least distance between a log's checkpoints. The
 	// default is history.DefaultInterval.
@@ -94,7 +92,6 @@ func Open(options Options) (_ *Recorder, err error) {
 		return nil, errors.New("recorder: SpoolBytes and FlushInterval can't be negative")
 	}
 	options.SpoolBytes = cmp.Or(options.SpoolBytes, DefaultSpoolBytes)
-	options.FlushInterval = cmp.Or(options.FlushInterval, DefaultFlushInterval)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, history.DefaultInterval)
 	if options.Now == nil {
 		options.Now = time.Now

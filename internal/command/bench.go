@@ -81,7 +81,7 @@ func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
 
 func addBenchRecorderFlags(cmd *cobra.Command, options *recorder.Options) {
 	cmd.Flags().StringVar(&options.Spool, "spools", "", "make the recorders' temporary spools in `DIR` (default $TMPDIR)")
-	cmd.Flags().DurationVar(&options.FlushInterval, "flush", recorder.DefaultFlushInterval, "how long a recorder's records gather before they are sent")
+	cmd.Flags().DurationVar(&options.FlushInterval, "flush", 0, "how long a recorder's records gather before they are sent (default: the recorder's own)")
 }
 
 // withNewCluster runs a benchmark on a cluster that exists only meanwhile.
