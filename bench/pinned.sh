@@ -9,10 +9,11 @@
 # The flags are those of `splitpoint bench load`. The data goes under $TMPDIR.
 set -euo pipefail
 nodes=${NODES:-3} cores=${CORES:-4} sweepers=${SWEEPERS:-1} retention=${RETENTION:-168h}
+pool=${POOL:-$((nodes * cores))} # the servers' cores; they share them if there are too few
 spools=${SPOOLS:-/dev/shm} # real servers don't share the nodes' disk
 
 bin=$(dirname "$0")/../bin
-rest=$((nodes * cores))-$(($(nproc) - 1))
+rest=$pool-$(($(nproc) - 1))
 dir=$(mktemp -d -t pinned-XXXXXX)
 servers=()
 
@@ -28,7 +29,7 @@ serve() {
 	servers+=($!)
 }
 
-cores_of() { echo $(($1 * cores))-$((($1 + 1) * cores - 1)); }
+cores_of() { echo $(($1 * cores % pool))-$(($1 * cores % pool + cores - 1)); }
 
 addresses() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + nodes - 1)); }
 
