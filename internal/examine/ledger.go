@@ -117,7 +117,8 @@ func (l *Ledger) watch(f *Finding) {
 	if skewed {
 		l.skewed = append(l.skewed, f)
 	}
-	if f.Standing != Firm || f.Kind != Duplicate && (f.Kind != Drift || !skewed) {
+	// The twin of a faint repeat may lie past where the examination resumes, and be found again.
+	if f.Standing != Firm && (f.Standing != Faint || f.Kind != Duplicate) || f.Kind != Duplicate && (f.Kind != Drift || !skewed) {
 		return
 	}
 	theirs := twin{1 - f.Side, f.ID, f.Skew}

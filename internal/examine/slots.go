@@ -272,7 +272,8 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 			}
 		}
 	}
-	alike := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0
+	alike := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0 &&
+		(s.start == 0 || breaks[0][0] != s.from[0] || breaks[1][0] != s.from[1])
 	var explained Mask
 	for side := range breaks {
 		for _, i := range breaks[side] {
