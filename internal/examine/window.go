@@ -122,6 +122,8 @@ func (w *window) projectSide(side int, keep func(place) bool) (*replay.Projectio
 	for i := range lastIndex(items, func(it *item) bool { return keep(it.place) }) + 1 {
 		it := &items[i]
 		switch {
+		case !keep(it.place) && keep(inside) && it.role == repeat && !it.Changed():
+			projection.Pass(it.Entry) // left out, it would hide the matches that follow it
 		case !keep(it.place):
 			projection.LeaveOut(it.Entry)
 		case len(projection.Keys) == 0:
