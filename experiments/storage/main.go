@@ -7,6 +7,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/store"
@@ -49,6 +52,7 @@ func main() {
 	flag.DurationVar(&r.retention, "retention", 0, "how long records are kept")
 	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
 	flag.BoolVar(&r.restart, "restart", false, "only open the store")
+	refillTo := flag.String("refill", "", "copy the store in -dir to this `folder`")
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
 	profile := flag.String("profile", "", "write a CPU profile to `file`")
 	flag.Parse()
@@ -64,6 +68,8 @@ func main() {
 	case err != nil:
 	case *codecs:
 		err = compareCodecs(*corpus)
+	case *refillTo != "":
+		err = refill(r.dir, *refillTo)
 	case r.dir == "":
 		err = t.generate(*corpus)
 	default:
@@ -103,8 +109,14 @@ func (r run) measure(path string) error {
 		return err
 	}
 	began, before := time.Now(), cpu()
+	loading, stop := context.WithCancel(context.Background())
+	var reader errgroup.Group
+	if s, ok := e.(*store.Store); ok {
+		reader.Go(func() error { return probe(loading, s) })
+	}
 	records, waits, memory, err := r.load(e, field.NewReader(corpus))
-	if err != nil {
+	stop()
+	if err = cmp.Or(err, reader.Wait()); err != nil {
 		return err
 	}
 	took, loaded, count := time.Since(began), cpu(), float64(records)
