@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -69,14 +70,20 @@ func (s *Store) Import(blocks []Block) error {
 	})
 }
 
+// needs reports whether a block holds anything that is lacking here.
 func (s *Store) needs(b *block.Block) (bool, error) {
-	held, err := s.summary(b.Room)
-	for _, span := range b.Extents {
-		if h := held.run(RunID{b.Room, span.Replica, span.Epoch}); len(h.lacks(nil, span.First, span.Last)) > 0 {
-			return true, err
-		}
+	if err := s.settle(b.Room); err != nil {
+		return false, err
 	}
-	return false, err
+	r, err := s.lock(b.Room)
+	if err != nil {
+		return false, err
+	}
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(b.Extents, func(span block.Extent) bool {
+		i, found := r.find(span.Replica, span.Epoch)
+		return !found || len(r.runs[i].held.lacks(nil, span.First, span.Last)) > 0
+	}), nil
 }
 
 func (s *Store) fileImported(b shelved) error {
@@ -101,7 +108,7 @@ func (s *Store) adopt(at location, b Block) error {
 func (s *Store) replayImport(entry []byte) error {
 	for in := field.NewReader(entry); len(in.Rest()) > 0; {
 		at := readLocation(&in)
-		b, err := s.shelf.get(at)
+		b, err := s.shelf.get(nil, at)
 		if errors.Is(err, frame.ErrDamaged) {
 			continue // expired or rotten since; it shows as a hole
 		} else if err != nil {

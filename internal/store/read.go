@@ -43,13 +43,13 @@ func (s *Store) views(room string, wants ...Want) (views []view, err error) {
 }
 
 // fetch reads an entry's block. If that is damaged it notes so, and returns no data.
-func (s *Store) fetch(id RunID, e entry) (Block, error) {
-	b, err := s.shelf.get(e.at)
+func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
+	b, err := s.shelf.get(h, e.at)
 	if !errors.Is(err, frame.ErrDamaged) {
 		return b, err
 	}
 	if now, _ := s.index.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
-		return s.fetch(id, now)
+		return s.fetch(h, id, now)
 	}
 	return Block{}, s.lose(id, e)
 }
@@ -97,6 +97,8 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 
 // readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
 func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
+	var h hand
+	defer h.close()
 	seen, left := map[location]bool{}, slices.Clone(wants)
 	for i := range left {
 		w := left[i]
@@ -109,7 +111,7 @@ func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes in
 		walkErr := s.index.entries(w.run(room), w.From, walk{}, func(e entry) bool {
 			if e.From <= w.To && !seen[e.at] {
 				var b Block
-				if b, err = s.fetch(w.run(room), e); b.Data != nil {
+				if b, err = s.fetch(&h, w.run(room), e); b.Data != nil {
 					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
 					err = passOver(left[i+1:], b.Data)
 				}

@@ -82,7 +82,7 @@ func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (dam
 			id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
 			e := readEntry(in.Rest(), value)
 			if _, suspect := suspects[e.at.file]; suspect {
-				if _, err = s.shelf.get(e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
+				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
 					lost[e.at], err = true, s.lose(id, e)
 				}
 			}

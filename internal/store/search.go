@@ -87,7 +87,7 @@ func (s *Store) filedCheckpoint(id RunID, after, pos history.Pos) (history.Check
 }
 
 func (s *Store) checkpointIn(id RunID, e entry, pos history.Pos) (history.Checkpoint, error) {
-	b, err := s.fetch(id, e)
+	b, err := s.fetch(nil, id, e)
 	if b.Data == nil {
 		return history.Checkpoint{}, err
 	}
@@ -138,7 +138,7 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 		}
 		var b Block
 		var spans []history.Span
-		if b, err = s.fetch(id, e); b.Data != nil {
+		if b, err = s.fetch(nil, id, e); b.Data != nil {
 			spans, err = spansReaching(b.Data, id, sought)
 		}
 		search(spans)
