@@ -189,7 +189,7 @@ func (s *Store) draft(r *room, replica string, part *pack.Run, pin uint64) {
 func (s *Store) sealPassed(r *room) {
 	slowest := history.Pos(history.MaxPos)
 	for i := range r.runs {
-		newest := i+1 == len(r.runs) || r.runs[i+1].replica != r.runs[i].replica
+		newest := r.isNewest(i)
 		if extents := r.runs[i].held.Extents; newest && len(extents) > 0 {
 			slowest = min(slowest, extents[len(extents)-1].To)
 		} else if newest {

@@ -160,6 +160,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		} else {
 			_ = batch.Delete(namedKey(roomKeys, name), nil)
 		}
+		_ = batch.Delete(namedKey(pastKeys, name), nil)
 		for _, kind := range []byte{entryKeys, floorKeys, markKeys} {
 			prefix := roomPrefix(kind, name)
 			_ = batch.DeleteRange(prefix, pastPrefix(prefix), nil)

@@ -19,7 +19,8 @@ import (
 // The index's keys. Names inside a key have their length in front, and
 // numbers are 8 bytes, big-endian.
 const (
-	roomKeys  = 'r' // room: its runs (room.go)
+	roomKeys  = 'r' // room: each log's newest run (runs.go)
+	pastKeys  = 'p' // room: its other runs
 	entryKeys = 'e' // room, replica, epoch, last position, latest second: an entry (entry.go)
 	floorKeys = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 	markKeys  = 'm' // room, key: version, value
@@ -125,24 +126,6 @@ func (x index) write(fill func(*pebble.Batch)) error {
 	defer batch.Close()
 	fill(batch)
 	return batch.Commit(pebble.NoSync)
-}
-
-func (x index) runs(room string) ([]run, error) {
-	encoded, err := x.get(namedKey(roomKeys, room))
-	if err != nil {
-		return nil, err
-	}
-	return readRuns(encoded)
-}
-
-// save commits a locked room's runs, together with what fill adds.
-func (x index) save(r *room, fill func(*pebble.Batch)) error {
-	return x.write(func(batch *pebble.Batch) {
-		if fill != nil {
-			fill(batch)
-		}
-		_ = batch.Set(namedKey(roomKeys, r.name), appendRuns(make([]byte, 0, 160*len(r.runs)), r.runs), nil)
-	})
 }
 
 // walk says which keys to visit: those with a prefix, from a start on.

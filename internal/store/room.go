@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 	"sort"
@@ -12,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
 )
 
 // Room is what a node durably holds of a room.
@@ -50,6 +48,7 @@ type room struct {
 	gone   bool // evicted or dropped: whoever waited for the lock must look again
 	name   string
 
+	past      uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
 	lastDraft struct{ bytes, models int }
 }
 
@@ -61,6 +60,10 @@ type run struct {
 	filed   Holding // the part that is in blocks, as the index has it
 	// checkpointed is the last checkpoint in any block, which spares most searches for one.
 	checkpointed history.Pos
+}
+
+func (r *run) compare(replica string, epoch uint64) int {
+	return cmp.Or(strings.Compare(r.replica, replica), cmp.Compare(r.epoch, epoch))
 }
 
 type shard struct {
@@ -146,9 +149,7 @@ func (s *Store) evict() {
 
 // find returns where a run is or belongs.
 func (r *room) find(replica string, epoch uint64) (int, bool) {
-	i := sort.Search(len(r.runs), func(i int) bool {
-		return cmp.Or(strings.Compare(r.runs[i].replica, replica), cmp.Compare(r.runs[i].epoch, epoch)) >= 0
-	})
+	i := sort.Search(len(r.runs), func(i int) bool { return r.runs[i].compare(replica, epoch) >= 0 })
 	return i, i < len(r.runs) && r.runs[i].epoch == epoch && r.runs[i].replica == replica
 }
 
@@ -232,25 +233,4 @@ func (s *Store) Rooms(from string) iter.Seq2[string, error] {
 			yield("", err)
 		}
 	}
-}
-
-// appendRuns writes a room's entry in the index: for each run its replica, epoch, last checkpoint, claim and holding.
-func appendRuns(b []byte, runs []run) []byte {
-	for i := range runs {
-		r := &runs[i]
-		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch, uint64(r.checkpointed)), r.claim))
-	}
-	return b
-}
-
-func readRuns(encoded []byte) (runs []run, err error) {
-	for in := field.NewReader(encoded); !in.Done(); {
-		r := run{replica: in.Text(), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
-		if in.Failed() {
-			return nil, fmt.Errorf("a room's entry: %w", ErrIndex)
-		}
-		r.held = r.filed.clone()
-		runs = append(runs, r)
-	}
-	return runs, nil
 }

@@ -73,7 +73,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 // can't be trusted to say what it held.
 func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (damaged int64, err error) {
 	lost := map[location]bool{}
-	for _, kind := range []byte{roomKeys, floorKeys, markKeys, entryKeys} {
+	for _, kind := range []byte{roomKeys, pastKeys, floorKeys, markKeys, entryKeys} {
 		listErr := s.list([]byte{kind}, nil, func(key, value []byte) bool {
 			if err = pace(len(value)); err != nil || kind != entryKeys {
 				return err == nil

@@ -337,3 +337,20 @@ func TestDroppedRoomsFreeTheirSpace(t *testing.T) {
 		equal(t, "expired on time", holdingOf(s, kept, 1).Expired, kept.End())
 	})
 }
+
+func TestManyRunsSurviveAReopening(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openOn(t, fs)
+	for _, epoch := range []uint64{2, 5, 1, 4} {
+		for _, replica := range []string{"b", "a"} {
+			l := packtest.NewLog("r", replica, 1, 60)
+			must(s.Append(t.Context(), packtest.Pack(l.Run(epoch, 1, history.Pos(10*epoch)))))
+			check(s.Claim([]Claim{{idOf(l, epoch), []byte(replica)}}))
+		}
+		check(s.Flush(t.Context()))
+		before := must(s.Room("r"))
+		check(s.Close())
+		s = openOn(t, fs)
+		equal(t, "room", must(s.Room("r")), before)
+	}
+}
