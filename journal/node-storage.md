@@ -1,0 +1,108 @@
+# A node's storage: own blocks, or Pebble for everything
+
+## The problem
+
+At today's peak a node takes 1.25M records a second, in 4,000 packs that each hold a record or two of some 200 logs. It
+must read them back by room, keep them in 20 bytes each, and do it on a disk that writes 220 MB/s. A record is about 150
+bytes raw with 48-byte payloads, and over twice that with the default 20-200.
+
+All figures come from `experiments/storage`, which replays packs made ahead of time into one store with no network:
+30 s of 60,000 rooms, four replicas, 400 senders flushing every 100 ms, `GOMAXPROCS=4`, files on tmpfs. The 32-core EPYC
+machine was shared, at a load average of 25 to 100, and the same build's CPU varied by a third. Only figures taken
+side by side are compared.
+
+## Both, at the same time and flat out
+
+The LSM (`experiments/storage/lsm.go`) got every advantage: no summary of what it holds, no check that runs link, keys
+that put an event's copies next to each other, 64 KB zstd blocks, and its owed compactions left undone.
+
+| | Own blocks, Pebble as index | Pebble for everything |
+| --- | --- | --- |
+| Records a second | 0.95M | 0.43M |
+| CPU a record | 2.9 µs | 7.4 µs |
+| Bytes written a record | 69 | 240 |
+| Bytes at rest a record | 11.9, of which index 1.1 | 30.6 |
+| Wait for an answer, p99 | 0.4 s | 3.0 s |
+
+The LSM logs every record uncompressed, inserts it into a skip list, and rewrites it at each level; a week would have
+far more levels than these 30 seconds had. Its keys and chain hashes alone outweigh our records. And retention would be
+300,000 range deletions, where we delete a file. Own blocks won on every row.
+
+## What the write-ahead log holds
+
+The pack as it came, so the node never compresses on the way to an acknowledgement. A run's closing chain hash isn't
+sent, since the node computes it anyway: one XOR over the pack proves them all, which saves 9 bytes a record. The opening
+hash has to stay, because a node that missed a pack must still be able to check the next.
+
+| Pack body (`-codecs`) | Bytes a record | Expanding, ns a record |
+| --- | --- | --- |
+| zstd, fastest | 54.8 | 246 |
+| zstd, literals left raw | 63.4 | 136 |
+| S2, better | 65.7 | 146 |
+| S2 | 71.5 | 111 |
+
+S2 would save a twentieth of a node's CPU for 30% more bytes in the log. With default payloads a node already writes 123
+bytes a record, 154 MB/s at the peak, so we kept zstd.
+
+## Quiet rooms and small blocks
+
+The quietest room gets about one event a second, so its block is as large as its records can wait. Waiting costs memory,
+and a longer replay after a crash. Compacting small blocks later would decode and encode everything twice, and was not
+built. Instead drafts keep an event once for all its replicas, and come due by a clock that arriving records advance.
+
+| Records in the horizon | Bytes at rest | Replay after a crash at full load |
+| --- | --- | --- |
+| About 19M | 9.1-9.4 | not measured |
+| About 13M | not measured | 24 s of CPU |
+| About 8M (chosen) | 11.4-11.9 | 18-21 s of CPU; 7.5-8 s on the shared machine |
+
+Bytes had slack and the restart had none. After a graceful stop the store opens in 5 ms.
+
+The price is paid in repair: blocks average under 2 KB, and one goroutine reading from one store and importing into
+another moves 34 MB/s. Shipping whole files would run at disk speed, but only between nodes that share all their rooms.
+
+## Cache misses were the cost
+
+The first version took each run straight to its room: a map, the room, its runs, its draft, the draft's table and data.
+That was 3.7 µs a record, 1.9 of it in those visits, since with 240,000 logs none of it is ever in the cache.
+
+Now a fixed table of 8-byte fingerprints says whether a run continues its log's tip. If so, the run is copied to the end
+of one of 512 lanes and acknowledged, and each room is visited once for all that gathered in a second or two (`stage.go`).
+A reader first moves its own room's runs, so it still sees everything acknowledged. That gave 2.3 µs.
+
+What is left is flat. With default payloads: expanding and checking packs 24%, staging and drafts 27%, encoding blocks
+20%, the index 6%. Expanding, SHA-256 and encoding alone come to over 0.8 µs a record, so **a node that checks chains and
+regroups can't meet 0.5 µs**. The peer does neither.
+
+## Wrong guesses
+
+- **Huge pages.** The misses looked like TLB misses, and Go never asks for huge pages. Advising a 2 GB ballast turned
+  1.5 GB of the heap into them. CPU was 2.7 and 2.8 µs with (and a collector twice as eager), 2.3 and 2.5 without. Removed.
+- **Checking a pack before logging it.** Each waiting call then held its pack expanded, and found it cold afterwards. Now a
+  pack is logged first and checked after the fsync, by as many calls at once as there are cores; hundreds of calls queued on
+  one lock had held 250 MB. An invalid pack reaches the log, and replay refuses it again.
+- **The index is cheap.** Writing it is. Under a real sweeper its reads were a fifth of a node's CPU: Pebble charges
+  memtables to its cache, which left none for blocks, and each search for a checkpoint walked a log that had none.
+- **Times in the index's values.** Pebble can skip blocks by a property, which finds a time although clocks step back. But
+  it shows a collector no values, so the filter skipped the very tables that were needed. The time is in the key now.
+- **Pebble's own log for claims.** It panics when that log's write fails. With it off, and claims in our log, a bad disk
+  only stops the writes, and there is one stream of fsyncs.
+
+## One hot room
+
+Blocks are cut by position, 2,048 of each replica, and wait for the slowest, so that an event is stored once even when
+senders are out of step. Three senders into one room reached 2.9-3.1M records a second with `GOMAXPROCS=12`, using six
+cores, at 6.4-7.3 bytes a record. While the 60,000-room load ran flat out, a summary, a checkpoint and 1,024 positions of
+its busiest room took 1 ms anywhere and 2 ms at the newest records (p99 10 to 20 ms).
+
+## Retention
+
+Cutting only at the recorder's checkpoints would keep a quiet log's last 1,023 records for ever, and with them every old
+file. So the node replays from the last checkpoint and makes one at the cut. That costs a visit to every log in each
+period, which is nothing every 2.6 hours, and a large share of a core if retention is set to minutes.
+
+## Not solved
+
+A log's past runs, one for each restart of its recorder, stay in its summary after their records have expired. They are
+no longer rewritten with each block, but a summary's size still grows with restarts. Dropping them needs the nodes to
+agree, or repair brings the claims back.
