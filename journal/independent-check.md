@@ -2,6 +2,8 @@
 
 Written by a model that wrote none of splitpoint's code. The tool is `tools/faultcheck`; [docs/testing.md](../docs/testing.md) says how to run it.
 
+**So far it has run only on one machine, at a tenth of the full load.** See [Not checked](#not-checked).
+
 ## What is promised
 
 | | Promise | Where | How the log is held against it |
@@ -36,23 +38,42 @@ Running and judging are apart, so that a log can be judged again, and so that th
 | --- | --- |
 | Past a gap, `cat` had to print the replica's true state hash. | The hash is derived from the records, so past a gap it is not the replica's. `cat` exits 3 there. It now has to be the same each time. |
 | `replay` might never refuse outside an outage. | It refused a log of which nothing was acknowledged yet, naming positions from 1 on, which is true. |
-| Faults came on a fixed schedule. | A restarted node wasn't `ready` when the next one was hit, so two were faulty. That run had 42 `unavailable` refusals, no loss and no wrong verdict. The next fault now waits for `ready`. |
+| Faults came on a fixed schedule. | A restarted node wasn't `ready` when the next one was hit, so two were faulty. That run had 42 more refusals of whole histories, around those overlaps, but no loss and no wrong verdict. The next fault now waits for `ready`. |
 
-## On one machine
+## Failures found
 
-Commit bbb96ff. Four nodes and a sweeper, 100,000 records a second in 3,000 rooms, and signals only. The machine has 32 cores and was shared, with a load average near 80.
-
-The probe sent 760,000 lines and got 1,096 verdicts and 2,431 reads: **no promise was broken**. The load's 19.7 million records read back as sent.
-
-| Fault | Longest wait for an acknowledgement, on an open log | Slowest verdict | Until `ready` |
+| Commit | What happened | Cause | Fix |
 | --- | --- | --- | --- |
-| None | 206 ms | 318 ms | |
-| Killed for 6 s, and restarted | 183 ms | 333 ms | 4.3 s |
-| Paused for 13 s | 140 ms | 266 ms | |
-| Old disk | 142 ms | 1.7 s | 15.3 s |
-| Empty disk | (ran into the next outage) | 407 ms | 15.9 s |
-| All killed, and one disk emptied | 8.1 s | 2.4 s | 5.5 to 8.6 s; the emptied one 13.8 s |
-| Two paused for 12 s | 10.5 s | 5.1 s | |
-| Lost for good | 295 ms | 443 ms | its replacement 17.5 s, after the load had ended |
+| bbb96ff | With four nodes under load, an old disk took 15.3 s to be `ready` and an empty one 15.9 s. `status --wait` took 16 s more. | Both waited for every peer's next round of repair, and under load rounds are up to 15 s apart. | The waiting side now hurries the peers. The next two runs took 3.7 to 6.4 s, and 2 s more. |
+| e326997 | After a replacement, and with one node dead, the load couldn't read its records back. | Its cluster file was older than the replacement. It learned the new map, but its back-off for the node's old address still failed the next call. In a small repeat, 30 of 60 reads were refused. | eac7fd0, with a test: 0 of 60. The probe had missed it, since `admin` refreshes the file that it used. It is now given a copy of the first file. |
 
-The old and the empty disk took 15 s, and `status --wait` another 16. By the code, both wait for every peer's next round of repair, and under load rounds are up to 15 s apart.
+## Results on one machine
+
+Commit eac7fd0. Four nodes and a sweeper, 100,000 records a second in 3,000 rooms for 190 s, and signals only. The machine has 32 cores and was shared, with a load average near 100, so the times say little of a quiet one.
+
+The probe sent 762,881 lines, and got 1,104 verdicts and 2,426 reads. **The judge found no broken promise.** The load's 19.6 million records read back as sent, with one node dead.
+
+| Fault | Longest wait for an acknowledgement: open log; new log | Slowest verdict | Until `ready` |
+| --- | --- | --- | --- |
+| The first 8 s: the load starts, and a node is paused while its disk is copied | 1,650; 2,444 ms | 2.2 s | |
+| Killed for 6 s, and restarted | 445; 1,251 ms | 877 ms | 6.5 s |
+| Paused for 13 s | 148; 503 ms | 381 ms | |
+| Old disk | 188; 232 ms | 267 ms | 4.6 s |
+| Empty disk | 4.1 s, for lines sent as the next outage began; 214 ms | 1.6 s | 5.4 s |
+| All killed, and one disk emptied | 5.7; 8.4 s | 3.2 s | 4.7 to 8.6 s, and the emptied one 9.0 s |
+| Two paused for 12 s | 13.7; 13.7 s | 5.7 s | |
+| Lost for good, and replaced after 12 s | 206; 289 ms | 424 ms | 7.5 s |
+| Another killed, until the end | 288; 453 ms | 1.8 s | |
+
+The run before it, at e326997, took 19.2 s to refill the replacement.
+
+## Not checked
+
+Separate virtual machines couldn't be had when this was written. So nothing here shows that the promises hold:
+
+- at 250,000 events a second, or on separate machines;
+- under power loss: a killed process keeps its page cache, so no fsync was tested;
+- with nodes cut off from each other, or one node from the recorders;
+- with a slow disk.
+
+The tool needs no change for those. Nobody but its author has yet reviewed the three corrections to the check.
