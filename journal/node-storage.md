@@ -52,9 +52,9 @@ built. Instead drafts keep an event once for all its replicas, and come due by a
 
 | Records in the horizon | Bytes at rest | Replay after a crash at full load |
 | --- | --- | --- |
-| About 19M | 9.1-9.4 | not measured |
-| About 13M | not measured | 24 s of CPU |
-| About 8M (chosen) | 11.4-11.9 | 18-21 s of CPU; 7.5-8 s on the shared machine |
+| About 23M | 9.1-9.4 | not measured |
+| About 16M | not measured | 24 s of CPU |
+| About 9M (chosen) | 11.4-11.9 | 18-21 s of CPU; 7.5-8 s on the shared machine |
 
 Bytes had slack and the restart had none. After a graceful stop the store opens in 5 ms.
 

@@ -6,35 +6,17 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func equal(t *testing.T, what string, got, want any) {
-	t.Helper()
-	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s: got %+v, want %+v", what, got, want)
-	}
-}
 
 var (
 	logA    = packtest.NewLog("r", "a", 1, 600)
@@ -43,7 +25,7 @@ var (
 )
 
 func call[Request, Reply any](w *Writer, method protocol.Method[Request, Reply], request Request) (reply Reply) {
-	check(protocol.Decode(must(w.Call(context.Background(), method.Method, protocol.Encode(request))), &reply))
+	Check(protocol.Decode(Must(w.Call(context.Background(), method.Method, protocol.Encode(request))), &reply))
 	return reply
 }
 
@@ -53,7 +35,7 @@ func open(w *Writer, epoch uint64) protocol.Opened {
 
 func send(w *Writer, runs ...pack.Run) []protocol.Refusal {
 	var reply protocol.AppendReply
-	check(protocol.Decode(must(w.Call(context.Background(), protocol.Append, packtest.Pack(runs...))), &reply))
+	Check(protocol.Decode(Must(w.Call(context.Background(), protocol.Append, packtest.Pack(runs...))), &reply))
 	return reply.Refused
 }
 
@@ -67,51 +49,51 @@ func positions(from, to history.Pos) source.Range {
 
 func TestLaterWriterContinuesWhileAReaderReads(t *testing.T) {
 	dir, ctx := filepath.Join(t.TempDir(), "new"), t.Context()
-	w := must(OpenWriter(ctx, dir))
+	w := Must(OpenWriter(ctx, dir))
 	open(w, 1)
-	equal(t, "refusals", len(send(w, logA.Run(1, 1, 70), logA.Run(1, 60, 100)))+len(send(w, logA.Run(1, 5, 9))), 0)
-	f := must(Open(dir))
-	equal(t, "end", must(f.Head(ctx, "r")).Logs[0].End, history.Pos(100))
+	Equal(t, "refusals", len(send(w, logA.Run(1, 1, 70), logA.Run(1, 60, 100)))+len(send(w, logA.Run(1, 5, 9))), 0)
+	f := Must(Open(dir))
+	Equal(t, "end", Must(f.Head(ctx, "r")).Logs[0].End, history.Pos(100))
 	if _, err := OpenWriter(ctx, dir); !errors.Is(err, ErrInUse) {
 		t.Fatalf("a second writer got %v", err)
 	}
-	check(w.Close())
+	Check(w.Close())
 
-	w = must(OpenWriter(ctx, dir))
+	w = Must(OpenWriter(ctx, dir))
 	defer w.Close()
-	equal(t, "tail", open(w, 2).Tail, logA.After[100])
-	equal(t, "an earlier epoch", open(w, 1).Outcome.Later, uint64(2))
+	Equal(t, "tail", open(w, 2).Tail, logA.After[100])
+	Equal(t, "an earlier epoch", open(w, 1).Outcome.Later, uint64(2))
 	other := packtest.NewLog("r", "a", 2, 110)
 	refused := send(w, logA.Run(1, 101, 110), other.Run(2, 101, 110), other.Run(2, 5, 9), logA.Run(2, 101, 600))
-	equal(t, "refusals", []any{len(refused), refused[0].Fenced, refused[1].Fenced}, []any{3, true, false})
+	Equal(t, "refusals", []any{len(refused), refused[0].Fenced, refused[1].Fenced}, []any{3, true, false})
 	digests := []protocol.Digest{protocol.DigestOf(logA.Records[100].AppendContent(nil)), {}}
-	equal(t, "compared", call(w, protocol.Compare, protocol.CompareRequest{Log: idA, From: 100, Digests: digests}), protocol.CompareReply{Same: 1})
+	Equal(t, "compared", call(w, protocol.Compare, protocol.CompareRequest{Log: idA, From: 100, Digests: digests}), protocol.CompareReply{Same: 1})
 	closeLog(w, 2, 610)
 
-	equal(t, "head", must(f.Head(ctx, "r")).Logs, []source.Log{{
+	Equal(t, "head", Must(f.Head(ctx, "r")).Logs, []source.Log{{
 		Replica: "a", End: 610, Chain: logA.After[600].Chain, Time: time.Unix(0, logA.Records[600].Time), Tail: source.Closed,
 		Missing: []source.Missing{{Range: positions(601, 610), Reason: source.Gap}}, Restores: []history.Pos{500},
 	}})
 	read := 0
-	for _, span := range must(f.Read(ctx, "r", []source.Range{positions(1, 600)})) {
-		check(logA.Check(&span))
+	for _, span := range Must(f.Read(ctx, "r", []source.Range{positions(1, 600)})) {
+		Check(logA.Check(&span))
 		read += len(span.Records)
 	}
-	equal(t, "records", read, 600)
-	equal(t, "checkpoint", must(f.Checkpoint(ctx, "r", "a", 127)), logA.After[64])
+	Equal(t, "records", read, 600)
+	Equal(t, "checkpoint", Must(f.Checkpoint(ctx, "r", "a", 127)), logA.After[64])
 	sought := logA.Records[300].Time
 	first := slices.IndexFunc(logA.Records, func(r history.Record) bool { return r.Time >= sought })
-	equal(t, "seek", must(f.SeekTime(ctx, "r", "a", time.Unix(0, sought))), history.Pos(first))
+	Equal(t, "seek", Must(f.SeekTime(ctx, "r", "a", time.Unix(0, sought))), history.Pos(first))
 	_, err := f.Head(ctx, "q")
-	equal(t, "another room", err, source.ErrNoRoom)
+	Equal(t, "another room", err, source.ErrNoRoom)
 }
 
 func TestOnlyALivingWriterVouches(t *testing.T) {
 	dir := t.TempDir()
-	w := must(OpenWriter(t.Context(), dir))
+	w := Must(OpenWriter(t.Context(), dir))
 	open(w, 1)
-	f := must(Open(dir))
-	equal(t, "before any vouch", must(f.Head(t.Context(), "r")).Logs[0].Tail, source.Silent)
+	f := Must(Open(dir))
+	Equal(t, "before any vouch", Must(f.Head(t.Context(), "r")).Logs[0].Tail, source.Silent)
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -123,17 +105,17 @@ func TestOnlyALivingWriterVouches(t *testing.T) {
 			}
 		}
 	}()
-	equal(t, "idle", must(f.FreshHead(t.Context(), "r", nil)).Logs[0].Tail, source.Live)
+	Equal(t, "idle", Must(f.FreshHead(t.Context(), "r", nil)).Logs[0].Tail, source.Live)
 	close(stop)
 	<-stopped
-	check(w.Close())
-	equal(t, "gone", must(f.Head(t.Context(), "r")).Logs[0].Tail, source.Silent)
+	Check(w.Close())
+	Equal(t, "gone", Must(f.Head(t.Context(), "r")).Logs[0].Tail, source.Silent)
 }
 
 // recorded returns the files of a folder after each of its commits.
 func recorded(t *testing.T) (states []map[string][]byte) {
 	dir := t.TempDir()
-	w := must(OpenWriter(t.Context(), dir))
+	w := Must(OpenWriter(t.Context(), dir))
 	defer w.Close()
 	for _, commit := range []func(){
 		func() { open(w, 1) },
@@ -144,7 +126,7 @@ func recorded(t *testing.T) (states []map[string][]byte) {
 		commit()
 		files := map[string][]byte{}
 		for _, name := range []string{blocksFile, catalogFile, statusFile} {
-			files[name] = must(os.ReadFile(filepath.Join(dir, name)))
+			files[name] = Must(os.ReadFile(filepath.Join(dir, name)))
 		}
 		states = append(states, files)
 	}
@@ -155,22 +137,22 @@ func recorded(t *testing.T) (states []map[string][]byte) {
 func lay(dir string, files map[string][]byte, changed string, content []byte) {
 	for name, original := range files {
 		if path := filepath.Join(dir, name); name != changed {
-			check(os.WriteFile(path, original, 0o600))
+			Check(os.WriteFile(path, original, 0o600))
 		} else if content != nil {
-			check(os.WriteFile(path, content, 0o600))
+			Check(os.WriteFile(path, content, 0o600))
 		} else {
-			check(os.RemoveAll(path))
+			Check(os.RemoveAll(path))
 		}
 	}
 }
 
 func refusal(t *testing.T, dir string) []source.Missing {
-	f := must(Open(dir))
+	f := Must(Open(dir))
 	head, err := f.Head(t.Context(), "r")
 	if refused := new(source.MissingError); errors.As(err, &refused) {
 		return refused.Missing
 	}
-	return must(head, err).Logs[0].Missing
+	return Must(head, err).Logs[0].Missing
 }
 
 func TestAnyDamageIsRefused(t *testing.T) {
@@ -185,7 +167,7 @@ func TestAnyDamageIsRefused(t *testing.T) {
 				lay(dir, files, name, content)
 				missing := refusal(t, dir)
 				if name == blocksFile {
-					equal(t, "missing", missing, []source.Missing{{Range: lost, Reason: source.Chain}})
+					Equal(t, "missing", missing, []source.Missing{{Range: lost, Reason: source.Chain}})
 				} else if len(missing) == 0 || missing[len(missing)-1].Reason != source.Chain {
 					t.Fatalf("the log's end is still trusted: %v", missing)
 				}
@@ -210,11 +192,11 @@ func TestTornCommitIsNoDamage(t *testing.T) {
 	files[blocksFile] = after[blocksFile]
 	for size := len(before[catalogFile]); size <= len(after[catalogFile]); size += len(after[catalogFile]) / 30 {
 		lay(dir, files, catalogFile, after[catalogFile][:size])
-		equal(t, "missing", refusal(t, dir), []source.Missing(nil))
-		w := must(OpenWriter(t.Context(), dir))
-		equal(t, "refusals", len(send(w, logA.Run(2, open(w, 2).Tail.Pos+1, 20))), 0)
-		check(w.Close())
-		equal(t, "missing after more", refusal(t, dir), []source.Missing(nil))
+		Equal(t, "missing", refusal(t, dir), []source.Missing(nil))
+		w := Must(OpenWriter(t.Context(), dir))
+		Equal(t, "refusals", len(send(w, logA.Run(2, open(w, 2).Tail.Pos+1, 20))), 0)
+		Check(w.Close())
+		Equal(t, "missing after more", refusal(t, dir), []source.Missing(nil))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
 )
@@ -45,7 +46,7 @@ func (s *sender) run(t *testing.T, to *Store, random *rand.Rand) {
 		if len(runs) == 0 {
 			return
 		}
-		for _, refusal := range must(to.Append(t.Context(), packtest.Pack(runs...))) {
+		for _, refusal := range Must(to.Append(t.Context(), packtest.Pack(runs...))) {
 			if fenced[owners[refusal.Index]] = true; !errors.Is(refusal.Err, ErrFenced) {
 				t.Error(refusal.Err)
 			}
@@ -75,7 +76,7 @@ func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 			}
 			read := make([]bool, l.End()+1)
 			for _, b := range everything(s, l, 1) {
-				for _, span := range must(block.Decode(b.Data)) {
+				for _, span := range Must(block.Decode(b.Data)) {
 					for pos := span.First(); span.Replica == l.Replica && pos <= span.Last(); pos++ {
 						read[pos] = true
 					}
@@ -91,21 +92,21 @@ func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			from, i := senders[random.IntN(len(senders))], random.IntN(30)
 			if step%10 == 9 {
-				check(s.Claim([]Claim{{idOf(from.logs[i], 2), []byte("x")}}))
+				Check(s.Claim([]Claim{{idOf(from.logs[i], 2), []byte("x")}}))
 				endsAtClaim[&from.acked[i]] = holdsAcked(s, from.logs[i], 0)
 			}
 			acked := from.acked[i].Load()
 			if holdsAcked(s, from.logs[i], acked); step%25 == 24 {
 				recovered := openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 				holdsAcked(recovered, from.logs[i], acked)
-				check(recovered.Close())
+				Check(recovered.Close())
 			}
 		}
 		sending.Wait()
 		for _, from := range senders {
 			for i, l := range from.logs {
 				if end, fenced := endsAtClaim[&from.acked[i]]; fenced {
-					equal(t, "a fenced run's end", history.Pos(from.acked[i].Load()), end)
+					Equal(t, "a fenced run's end", history.Pos(from.acked[i].Load()), end)
 				} else {
 					wantWhole(t, s, l, 1)
 				}
@@ -129,9 +130,9 @@ func FuzzAcceptedRecords(f *testing.F) {
 		}
 		s := openOn(t, vfs.NewMem())
 		put(t, s, run)
-		check(s.Flush(t.Context()))
-		must(block.Decode(everything(s, l, 0)[0].Data))
-		check(s.expireRoom("r", map[RunID]history.Pos{idOf(l, 0): 2}, 1<<62))
+		Check(s.Flush(t.Context()))
+		Must(block.Decode(everything(s, l, 0)[0].Data))
+		Check(s.expireRoom("r", map[RunID]history.Pos{idOf(l, 0): 2}, 1<<62))
 	})
 }
 
@@ -139,7 +140,7 @@ func FuzzRoomEntry(f *testing.F) {
 	f.Add(appendRuns(nil, []run{{replica: "a", claim: []byte("x"), filed: Holding{Extents: []Extent{{Restores: []history.Pos{1}}}, Damaged: []Stretch{{1, 2}}}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if runs, err := readRuns(encoded); err == nil {
-			equal(t, "runs", must(readRuns(appendRuns(nil, runs))), runs)
+			Equal(t, "runs", Must(readRuns(appendRuns(nil, runs))), runs)
 		}
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/disk"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack/packtest"
 )
 
@@ -58,10 +59,10 @@ func (w *workload) promised() func(*testing.T, *Store) {
 				t.Fatalf("%s/%s lost position %d of %d", l.Room, l.Replica, pos+1, acked[i])
 			}
 		}
-		if runs := must(s.Room("claimed")).runs("a"); uint64(len(runs)) < claimed/10 {
+		if runs := Must(s.Room("claimed")).runs("a"); uint64(len(runs)) < claimed/10 {
 			t.Fatalf("of claims up to %d only %+v are left", claimed, runs)
 		}
-		equal(t, "damage after a mere crash", s.Stats().DamagedBlocks+must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
+		Equal(t, "damage after a mere crash", s.Stats().DamagedBlocks+Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
 	}
 }
 
@@ -82,8 +83,8 @@ func TestPowerLossAtAnyWrite(t *testing.T) {
 				}
 				return nil
 			})))
-			check(w.run(t, s, rand.New(rand.NewPCG(seed, 0))))
-			check(s.Close())
+			Check(w.run(t, s, rand.New(rand.NewPCG(seed, 0))))
+			Check(s.Close())
 			close(crashes)
 			if len(crashes) < 10 {
 				t.Fatalf("only %d crashes", len(crashes))
@@ -91,7 +92,7 @@ func TestPowerLossAtAnyWrite(t *testing.T) {
 			for c := range crashes {
 				recovered := openOn(t, c.fs)
 				c.holds(t, recovered)
-				check(recovered.Close())
+				Check(recovered.Close())
 			}
 		})
 	}
@@ -138,7 +139,7 @@ func TestFullDiskRefusesUntilSpaceIsFreed(t *testing.T) {
 
 // first returns the first file in a folder that has the suffix.
 func first(fs disk.FS, dir, suffix string) string {
-	names := must(fs.List(dir))
+	names := Must(fs.List(dir))
 	slices.Sort(names)
 	return fs.PathJoin(dir, names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })])
 }
@@ -146,12 +147,12 @@ func first(fs disk.FS, dir, suffix string) string {
 // rewrite changes that file, and returns what it held.
 func rewrite(fs disk.FS, dir, suffix string, change func([]byte) []byte) []byte {
 	path := first(fs, dir, suffix)
-	file := must(fs.Open(path))
-	old := must(io.ReadAll(file))
-	check(file.Close())
-	file = must(disk.Create(fs, path))
-	must(file.Write(change(slices.Clone(old))))
-	check(errors.Join(file.Sync(), file.Close()))
+	file := Must(fs.Open(path))
+	old := Must(io.ReadAll(file))
+	Check(file.Close())
+	file = Must(disk.Create(fs, path))
+	Must(file.Write(change(slices.Clone(old))))
+	Check(errors.Join(file.Sync(), file.Close()))
 	return old
 }
 
@@ -179,29 +180,29 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 				s := openOn(t, fs)
 				for from := history.Pos(1); from < l.End(); from += windowPositions {
 					put(t, s, l.Run(1, from, from+windowPositions-1))
-					check(s.Flush(t.Context()))
+					Check(s.Flush(t.Context()))
 				}
 				copies := everything(s, l, 1)
-				check(s.Close())
+				Check(s.Close())
 				sound := rewrite(fs, "data/blocks", "", c.change)
 				s = openOn(t, fs)
 				if mend == "resend" {
 					everything(s, l, 1)
-				} else if must(s.Scrub(t.Context(), 0)).DamagedBlocks == 0 {
+				} else if Must(s.Scrub(t.Context(), 0)).DamagedBlocks == 0 {
 					t.Fatal("the scrub found nothing")
 				}
-				equal(t, "damaged", holdingOf(s, l, 1).Damaged, []Stretch{c.want})
+				Equal(t, "damaged", holdingOf(s, l, 1).Damaged, []Stretch{c.want})
 				switch mend {
 				case "import":
-					check(s.Import(copies))
+					Check(s.Import(copies))
 				case "resend":
 					put(t, s, l.Run(1, 1, l.End()))
 				default:
 					rewrite(fs, "data/blocks", "", func([]byte) []byte { return sound })
 				}
-				equal(t, "new damage", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
+				Equal(t, "new damage", Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
 				wantWhole(t, s, l, 1)
-				check(s.Close())
+				Check(s.Close())
 				wantWhole(t, openOn(t, fs), l, 1)
 			})
 		}
@@ -218,22 +219,22 @@ func TestDamagedLogIsNotATornTail(t *testing.T) {
 		crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 		rewrite(crashed, "data/wal", "", flip(at))
 		s = openOn(t, crashed)
-		equal(t, "damage and positions", fmt.Sprint(s.Stats().DamagedBlocks, readable(t, s, l, 1)[1:]), want)
+		Equal(t, "damage and positions", fmt.Sprint(s.Stats().DamagedBlocks, readable(t, s, l, 1)[1:]), want)
 	}
 }
 
 func TestIndexIsBuiltAgain(t *testing.T) {
 	l, sound := packtest.NewLog("r", "a", 1, 3000), vfs.NewCrashableMem()
 	s := openOn(t, sound)
-	check(s.SetMeta("key", []byte("value")))
+	Check(s.SetMeta("key", []byte("value")))
 	put(t, s, l.Run(1, 1, 3000))
-	check(s.Close())
-	for _, name := range append(must(sound.List("data/index")), "") {
+	Check(s.Close())
+	for _, name := range append(Must(sound.List("data/index")), "") {
 		for how, change := range map[string]func([]byte) []byte{"deleted": nil, "rotten": flip(0.3), "short": func(b []byte) []byte { return b[:len(b)/2] }} {
 			fs, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))}), sound.PathJoin("data/index", name)
 			if change == nil {
-				check(fs.RemoveAll(path))
-			} else if info := must(fs.Stat(path)); !info.IsDir() && info.Size() > 0 {
+				Check(fs.RemoveAll(path))
+			} else if info := Must(fs.Stat(path)); !info.IsDir() && info.Size() > 0 {
 				rewrite(fs, "data/index", name, change)
 			}
 			t.Run(name+"/"+how, func(t *testing.T) {
@@ -244,7 +245,7 @@ func TestIndexIsBuiltAgain(t *testing.T) {
 					_ = s.Close()
 					s = openOn(t, fs)
 				} else {
-					check(err)
+					Check(err)
 				}
 				wantWhole(t, s, l, 1)
 			})

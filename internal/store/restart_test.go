@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/splitpoint/internal/disk"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack/packtest"
 )
 
@@ -34,8 +35,8 @@ func TestAStartThatFailsAnywhereCostsNothing(t *testing.T) {
 				memory := vfs.NewCrashableMem()
 				if used {
 					s := openOn(t, memory)
-					check(s.SetMeta("kept", []byte("x")))
-					check(s.Close())
+					Check(s.SetMeta("kept", []byte("x")))
+					Check(s.Close())
 				}
 				fs, left := failingAfter(memory, changes)
 				if s, err := Open(Options{Dir: "data", FS: fs, Memory: 1 << 20}); err == nil {
@@ -45,15 +46,15 @@ func TestAStartThatFailsAnywhereCostsNothing(t *testing.T) {
 
 				for seed := uint64(0); used && seed < 4; seed++ {
 					s := openOn(t, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, uint64(changes)))}))
-					equal(t, "what the index held before a power cut", must(s.Meta("kept")), []byte("x"))
-					check(s.Close())
+					Equal(t, "what the index held before a power cut", Must(s.Meta("kept")), []byte("x"))
+					Check(s.Close())
 				}
 				s := openOn(t, memory)
 				put(t, s, l.Run(1, 1, 10))
 				after := openOn(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 				wantWhole(t, after, l, 1)
-				check(after.Close())
-				check(s.Close())
+				Check(after.Close())
+				Check(s.Close())
 			}
 		})
 	}
@@ -81,7 +82,7 @@ func TestACommitWhoseSyncFailedIsWrittenAgain(t *testing.T) {
 		_ = s.Close()
 		failing.Store(false)
 		wantWhole(t, openOn(t, fs), l, 1)
-		equal(t, "written again", rewritten.Load(), true)
+		Equal(t, "written again", rewritten.Load(), true)
 	})
 }
 
@@ -90,13 +91,13 @@ func TestAMendedBlockOutlastsAPowerCut(t *testing.T) {
 		fs, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 10)
 		s := openOn(t, fs)
 		put(t, s, l.Run(1, 1, 10))
-		check(s.Flush(t.Context()))
+		Check(s.Flush(t.Context()))
 		sound := everything(s, l, 1)
-		file := must(fs.OpenReadWrite(first(fs, "data/blocks", ".blocks"), ""))
-		must(file.WriteAt([]byte("rot"), 40))
-		check(file.Sync())
-		equal(t, "damaged blocks", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(1))
-		check(s.Import(sound))
+		file := Must(fs.OpenReadWrite(first(fs, "data/blocks", ".blocks"), ""))
+		Must(file.WriteAt([]byte("rot"), 40))
+		Check(file.Sync())
+		Equal(t, "damaged blocks", Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(1))
+		Check(s.Import(sound))
 		wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
 	})
 }
@@ -107,19 +108,19 @@ func TestALeapOfTheWallClockExpiresNothing(t *testing.T) {
 		l := packtest.NewLog("r", "a", 1, 10)
 		options := Options{Dir: "data", FS: vfs.NewMem(), Memory: 1 << 20, Retention: time.Hour}
 		options.Now = func() time.Time { return time.Now().Add(time.Duration(leap.Load())) }
-		s := must(Open(options))
+		s := Must(Open(options))
 		put(t, s, l.Run(1, 1, 10))
-		check(s.Flush(t.Context()))
+		Check(s.Flush(t.Context()))
 		leap.Add(int64(100 * time.Hour))
 		time.Sleep(time.Minute)
-		check(s.Close())
+		Check(s.Close())
 
 		leap.Add(int64(100 * time.Hour))
-		s = must(Open(options))
+		s = Must(Open(options))
 		time.Sleep(50 * time.Minute)
 		wantWhole(t, s, l, 1)
 		time.Sleep(10 * time.Minute)
-		equal(t, "expired", holdingOf(s, l, 1).Expired, l.End())
-		check(s.Close())
+		Equal(t, "expired", holdingOf(s, l, 1).Expired, l.End())
+		Check(s.Close())
 	})
 }

@@ -17,28 +17,11 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/disk"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
 	"example.com/splitpoint/internal/source"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func equal(t *testing.T, what string, got, want any) {
-	t.Helper()
-	if !reflect.DeepEqual(got, want) {
-		t.Fatalf("%s: got %+v, want %+v", what, got, want)
-	}
-}
 
 // claimBase takes a claim of two bytes for an epoch and a position.
 func claimBase(claim []byte) (uint64, history.Pos) {
@@ -49,7 +32,7 @@ func claimBase(claim []byte) (uint64, history.Pos) {
 }
 
 func openOn(t *testing.T, fs disk.FS) *Store {
-	s := must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, ClaimBase: claimBase}))
+	s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: time.Hour, ClaimBase: claimBase}))
 	t.Cleanup(func() { _ = s.Close() })
 	return s
 }
@@ -65,17 +48,17 @@ func bubble(t *testing.T, test func(*testing.T)) {
 
 func put(t *testing.T, s *Store, runs ...pack.Run) {
 	t.Helper()
-	equal(t, "refusals", must(s.Append(t.Context(), packtest.Pack(runs...))), []Refusal(nil))
+	Equal(t, "refusals", Must(s.Append(t.Context(), packtest.Pack(runs...))), []Refusal(nil))
 }
 
 func idOf(l *packtest.Log, epoch uint64) RunID { return RunID{l.Room, l.Replica, epoch} }
 
 func holdingOf(s *Store, l *packtest.Log, epoch uint64) Holding {
-	return must(s.Room(l.Room)).run(idOf(l, epoch)).Holding
+	return Must(s.Room(l.Room)).run(idOf(l, epoch)).Holding
 }
 
 func everything(s *Store, l *packtest.Log, epoch uint64) []Block {
-	return must(s.Read(l.Room, []Want{{l.Replica, epoch, 1, l.End()}}, math.MaxInt))
+	return Must(s.Read(l.Room, []Want{{l.Replica, epoch, 1, l.End()}}, math.MaxInt))
 }
 
 // readable returns which positions can be read, having checked that they are
@@ -84,9 +67,9 @@ func readable(t *testing.T, s *Store, l *packtest.Log, epoch uint64) []bool {
 	t.Helper()
 	read := make([]bool, l.End()+1)
 	for _, b := range everything(s, l, epoch) {
-		for _, span := range must(block.Decode(b.Data)) {
+		for _, span := range Must(block.Decode(b.Data)) {
 			if span.Replica == l.Replica && span.Epoch == epoch {
-				check(l.Check(&span))
+				Check(l.Check(&span))
 				for pos := span.First(); pos <= span.Last(); pos++ {
 					read[pos] = true
 				}
@@ -109,7 +92,7 @@ func readable(t *testing.T, s *Store, l *packtest.Log, epoch uint64) []bool {
 			}
 		}
 		e.Restores = append([]history.Pos(nil), e.Restores...)
-		equal(t, "extent", e, Extent{From: e.From, To: e.To, Prev: l.After[e.From-1].Chain, Chain: l.After[e.To].Chain, Time: l.Records[e.To].Time, Restores: restores})
+		Equal(t, "extent", e, Extent{From: e.From, To: e.To, Prev: l.After[e.From-1].Chain, Chain: l.After[e.To].Chain, Time: l.Records[e.To].Time, Restores: restores})
 	}
 	return read
 }
@@ -140,23 +123,23 @@ func TestRunsInAnyOrderReadBackWhole(t *testing.T) {
 		for _, stage := range []string{"drafts", "blocks"} {
 			for _, l := range logs {
 				wantWhole(t, s, l, 1)
-				equal(t, "extents", len(holdingOf(s, l, 1).Extents), 1)
+				Equal(t, "extents", len(holdingOf(s, l, 1).Extents), 1)
 				for range 40 {
 					pos := 1 + history.Pos(random.Uint64N(uint64(l.End())))
 					var want history.Checkpoint
 					if pos >= packtest.Interval {
 						want = l.After[pos-pos%packtest.Interval]
 					}
-					equal(t, "checkpoint in "+stage, must(s.Checkpoint(idOf(l, 1), pos)), want)
+					Equal(t, "checkpoint in "+stage, Must(s.Checkpoint(idOf(l, 1), pos)), want)
 					sought := l.Records[pos].Time
 					first := slices.IndexFunc(l.Records, func(r history.Record) bool { return r.Time >= sought })
-					equal(t, "seek in "+stage, must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Unix(0, sought))), history.Pos(first))
+					Equal(t, "seek in "+stage, Must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Unix(0, sought))), history.Pos(first))
 				}
-				equal(t, "seek past the end", must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))), history.Pos(0))
+				Equal(t, "seek past the end", Must(s.SeekTime(idOf(l, 1), 1, l.End(), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC))), history.Pos(0))
 			}
-			check(s.Flush(t.Context()))
+			Check(s.Flush(t.Context()))
 		}
-		equal(t, "bytes left in the log and in memory", s.Stats().WALBytes+s.Stats().HeldBytes, int64(0))
+		Equal(t, "bytes left in the log and in memory", s.Stats().WALBytes+s.Stats().HeldBytes, int64(0))
 	})
 }
 
@@ -168,12 +151,12 @@ func TestReadOfADraftStartsNearTheWant(t *testing.T) {
 	}
 	for from := history.Pos(1); from <= a.End(); from++ {
 		logs, starts := map[string]*packtest.Log{"a": a, "b": b}, map[string]history.Pos{"a": from, "b": a.End() + 1 - from}
-		for _, stored := range must(s.Read("r", []Want{{"a", 1, starts["a"], a.End()}, {"b", 1, starts["b"], b.End()}}, 1<<20)) {
-			for _, span := range must(must(block.Open(stored.Data)).Spans()) {
+		for _, stored := range Must(s.Read("r", []Want{{"a", 1, starts["a"], a.End()}, {"b", 1, starts["b"], b.End()}}, 1<<20)) {
+			for _, span := range Must(Must(block.Open(stored.Data)).Spans()) {
 				if start := starts[span.Replica]; span.First() > start || span.First()+2*waypointEvery < start {
 					t.Fatalf("a read from %d starts at %d", start, span.First())
 				}
-				equal(t, "span", span, logs[span.Replica].Span(1, span.First(), a.End()))
+				Equal(t, "span", span, logs[span.Replica].Span(1, span.First(), a.End()))
 			}
 		}
 	}
@@ -183,13 +166,13 @@ func TestFencesAndConflicts(t *testing.T) {
 	s := openOn(t, vfs.NewMem())
 	l, other := packtest.NewLog("r", "a", 1, 100), packtest.NewLog("r", "a", 2, 100)
 	put(t, s, l.Run(1, 1, 50))
-	refused := must(s.Append(t.Context(), packtest.Pack(other.Run(1, 51, 60), other.Run(1, 40, 60), l.Run(1, 51, 55))))
-	equal(t, "conflicts", refused, []Refusal{{0, ErrConflict}, {1, ErrConflict}})
-	check(s.Claim([]Claim{{idOf(l, 2), []byte("second")}}))
-	refused = must(s.Append(t.Context(), packtest.Pack(other.Run(2, 1, 100), l.Run(1, 56, 60))))
-	equal(t, "fenced", refused, []Refusal{{1, ErrFenced}})
+	refused := Must(s.Append(t.Context(), packtest.Pack(other.Run(1, 51, 60), other.Run(1, 40, 60), l.Run(1, 51, 55))))
+	Equal(t, "conflicts", refused, []Refusal{{0, ErrConflict}, {1, ErrConflict}})
+	Check(s.Claim([]Claim{{idOf(l, 2), []byte("second")}}))
+	refused = Must(s.Append(t.Context(), packtest.Pack(other.Run(2, 1, 100), l.Run(1, 56, 60))))
+	Equal(t, "fenced", refused, []Refusal{{1, ErrFenced}})
 	wantWhole(t, s, other, 2)
-	equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 55)
+	Equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 55)
 
 	forged := l.Run(2, 1, 5)
 	forged.Contents[2] = forged.Contents[3]
@@ -207,11 +190,11 @@ func TestDeclaredGapsCannotBeFilled(t *testing.T) {
 		span.Chain = new(history.Chainer).NextRecord(span.Chain, &span.Records[i])
 	}
 	put(t, s, pack.FromSpan("r", &span), l.Run(1, 1, 70))
-	equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
-	equal(t, "checkpoint across the gap", must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
-	equal(t, "filling", must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{0, ErrConflict}})
+	Equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
+	Equal(t, "checkpoint across the gap", Must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
+	Equal(t, "filling", Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{0, ErrConflict}})
 	put(t, s, l.Run(1, 150, 160))
-	equal(t, "checkpoint across a hole", must(s.Checkpoint(idOf(l, 1), 155)), history.Checkpoint{})
+	Equal(t, "checkpoint across a hole", Must(s.Checkpoint(idOf(l, 1), 155)), history.Checkpoint{})
 }
 
 func TestImportAndDrop(t *testing.T) {
@@ -219,22 +202,22 @@ func TestImportAndDrop(t *testing.T) {
 	put(t, from, l.Run(1, 1, 5000))
 	to := openOn(t, fs)
 	put(t, to, l.Run(1, 2000, 2100))
-	check(to.Claim([]Claim{{idOf(l, 9), []byte("fence")}}))
-	check(to.Import(everything(from, l, 1)))
+	Check(to.Claim([]Claim{{idOf(l, 9), []byte("fence")}}))
+	Check(to.Import(everything(from, l, 1)))
 	wantWhole(t, to, l, 1)
 	wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
 
-	equal(t, "dropped against advice", must(to.Drop("r", true, func(Room) bool { return false })), false)
-	equal(t, "dropped", must(to.Drop("r", true, func(Room) bool { return true })), true)
-	check(to.Flush(t.Context()))
-	equal(t, "room", must(to.Room("r")), Room{Logs: []Log{{"a", []Run{{Epoch: 9, Claim: []byte("fence")}}}}})
-	equal(t, "blocks", len(everything(to, l, 1)), 0)
+	Equal(t, "dropped against advice", Must(to.Drop("r", true, func(Room) bool { return false })), false)
+	Equal(t, "dropped", Must(to.Drop("r", true, func(Room) bool { return true })), true)
+	Check(to.Flush(t.Context()))
+	Equal(t, "room", Must(to.Room("r")), Room{Logs: []Log{{"a", []Run{{Epoch: 9, Claim: []byte("fence")}}}}})
+	Equal(t, "blocks", len(everything(to, l, 1)), 0)
 }
 
 func TestMarksRoomsAndFeed(t *testing.T) {
 	s := openOn(t, vfs.NewMem())
 	_, cursor, complete := s.Changed(Cursor{})
-	equal(t, "complete from nowhere", complete, false)
+	Equal(t, "complete from nowhere", complete, false)
 	var names []string
 	for i := range 600 {
 		names = append(names, string(bytes.Repeat([]byte{0xff}, i)))
@@ -245,23 +228,23 @@ func TestMarksRoomsAndFeed(t *testing.T) {
 	}
 	put(t, s, runs...)
 	changed, cursor, _ := s.Changed(cursor)
-	equal(t, "changed", changed, names)
+	Equal(t, "changed", changed, names)
 	var listed []string
 	for name, err := range s.Rooms("") {
-		listed = append(listed, must(name, err))
+		listed = append(listed, Must(name, err))
 	}
-	equal(t, "listed", listed, names)
+	Equal(t, "listed", listed, names)
 
 	newer := source.Mark{Key: "k", Version: 2, Value: []byte("new")}
-	check(s.PutMarks("", []source.Mark{newer, {Key: "gone", Version: 1, Value: []byte("x")}}))
-	check(s.PutMarks("", []source.Mark{{Key: "k", Version: 1, Value: []byte("old")}, {Key: "gone", Version: 2}}))
-	equal(t, "mark", must(s.Mark("", "k")), newer)
-	equal(t, "deleted mark", must(s.Mark("", "gone")), source.Mark{})
+	Check(s.PutMarks("", []source.Mark{newer, {Key: "gone", Version: 1, Value: []byte("x")}}))
+	Check(s.PutMarks("", []source.Mark{{Key: "k", Version: 1, Value: []byte("old")}, {Key: "gone", Version: 2}}))
+	Equal(t, "mark", Must(s.Mark("", "k")), newer)
+	Equal(t, "deleted mark", Must(s.Mark("", "gone")), source.Mark{})
 
 	put(t, s, runs[1], packtest.NewLog(names[2], "a", 1, 2).Run(1, 2, 2))
-	check(s.Flush(t.Context()))
+	Check(s.Flush(t.Context()))
 	changed, _, _ = s.Changed(cursor)
-	equal(t, "changed again", changed, names[2:3])
+	Equal(t, "changed again", changed, names[2:3])
 }
 
 func TestIdleRoomsLeaveMemory(t *testing.T) {
@@ -269,7 +252,7 @@ func TestIdleRoomsLeaveMemory(t *testing.T) {
 		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 20)
 		put(t, s, l.Run(1, 1, 10))
 		time.Sleep(3 * time.Minute)
-		equal(t, "resident", s.resident("r", false), (*room)(nil))
+		Equal(t, "resident", s.resident("r", false), (*room)(nil))
 		put(t, s, l.Run(1, 11, 20))
 		wantWhole(t, s, l, 1)
 	})
@@ -283,22 +266,22 @@ func TestRetentionCutsAtCheckpointsAndFreesSpace(t *testing.T) {
 		put(t, s, l.Run(2, 91, 110)) // it supersedes a tail, and has no checkpoint of its own
 		time.Sleep(20 * time.Minute)
 		put(t, s, l.Run(2, 111, 300))
-		equal(t, "expired early", holdingOf(s, l, 1).Expired, history.Pos(0))
+		Equal(t, "expired early", holdingOf(s, l, 1).Expired, history.Pos(0))
 
 		time.Sleep(15 * time.Minute)
-		equal(t, "first run", holdingOf(s, l, 1).Expired, history.Pos(100))
-		equal(t, "floor where the second run begins", must(s.Checkpoint(idOf(l, 1), 90)), l.After[90])
+		Equal(t, "first run", holdingOf(s, l, 1).Expired, history.Pos(100))
+		Equal(t, "floor where the second run begins", Must(s.Checkpoint(idOf(l, 1), 90)), l.After[90])
 		time.Sleep(30 * time.Minute)
-		equal(t, "second run", holdingOf(s, l, 2).Expired, history.Pos(110))
-		equal(t, "floor", must(s.Checkpoint(idOf(l, 2), 120)), l.After[110])
-		equal(t, "first readable", slices.Index(readable(t, s, l, 2), true), 111)
+		Equal(t, "second run", holdingOf(s, l, 2).Expired, history.Pos(110))
+		Equal(t, "floor", Must(s.Checkpoint(idOf(l, 2), 120)), l.After[110])
+		Equal(t, "first readable", slices.Index(readable(t, s, l, 2), true), 111)
 
 		time.Sleep(30 * time.Minute)
 		put(t, s, l.Run(2, 250, 300))
 		h := holdingOf(s, l, 2)
-		equal(t, "at last", []int{int(h.Expired), len(h.Extents), len(h.Damaged)}, []int{300, 0, 0})
-		equal(t, "last floor", must(s.Checkpoint(idOf(l, 2), 300)), l.After[300])
-		equal(t, "files", len(must(s.options.FS.List("data/blocks"))), 0)
+		Equal(t, "at last", []int{int(h.Expired), len(h.Extents), len(h.Damaged)}, []int{300, 0, 0})
+		Equal(t, "last floor", Must(s.Checkpoint(idOf(l, 2), 300)), l.After[300])
+		Equal(t, "files", len(Must(s.options.FS.List("data/blocks"))), 0)
 	})
 }
 
@@ -308,10 +291,10 @@ func TestRetentionKeepsTheBaseOfARunWithNoRecords(t *testing.T) {
 		put(t, s, l.Run(1, 1, 90))
 		time.Sleep(10 * time.Minute)
 		put(t, s, l.Run(1, 91, 100))
-		check(s.Claim([]Claim{{idOf(l, 2), []byte{1, 90}}, {idOf(l, 3), []byte{1, 95}}}))
+		Check(s.Claim([]Claim{{idOf(l, 2), []byte{1, 90}}, {idOf(l, 3), []byte{1, 95}}}))
 		time.Sleep(70 * time.Minute)
 		for _, pos := range []history.Pos{90, 95, 100} {
-			equal(t, "floor", must(s.Checkpoint(idOf(l, 1), pos)), l.After[pos])
+			Equal(t, "floor", Must(s.Checkpoint(idOf(l, 1), pos)), l.After[pos])
 		}
 	})
 }
@@ -321,20 +304,20 @@ func TestDroppedRoomsFreeTheirSpace(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		s, kept := openOn(t, fs), packtest.NewLog("kept", "a", 1, 3000)
 		put(t, s, kept.Run(1, 1, 3000))
-		check(s.Flush(t.Context()))
+		Check(s.Flush(t.Context()))
 		alone := s.Stats().BlockBytes
 		put(t, s, packtest.NewLog("dropped", "a", 2, 3000).Run(1, 1, 3000))
-		check(s.Flush(t.Context()))
-		must(s.Drop("dropped", false, func(Room) bool { return true }))
+		Check(s.Flush(t.Context()))
+		Must(s.Drop("dropped", false, func(Room) bool { return true }))
 		time.Sleep(time.Minute)
 		for _, s := range []*Store{s, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
 			time.Sleep(time.Minute) // a crash may bring the old file back for a moment
-			equal(t, "bytes", s.Stats().BlockBytes, alone)
-			equal(t, "scrub", must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
+			Equal(t, "bytes", s.Stats().BlockBytes, alone)
+			Equal(t, "scrub", Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
 			wantWhole(t, s, kept, 1)
 		}
 		time.Sleep(time.Hour + time.Minute)
-		equal(t, "expired on time", holdingOf(s, kept, 1).Expired, kept.End())
+		Equal(t, "expired on time", holdingOf(s, kept, 1).Expired, kept.End())
 	})
 }
 
@@ -344,13 +327,13 @@ func TestManyRunsSurviveAReopening(t *testing.T) {
 	for _, epoch := range []uint64{2, 5, 1, 4} {
 		for _, replica := range []string{"b", "a"} {
 			l := packtest.NewLog("r", replica, 1, 60)
-			must(s.Append(t.Context(), packtest.Pack(l.Run(epoch, 1, history.Pos(10*epoch)))))
-			check(s.Claim([]Claim{{idOf(l, epoch), []byte(replica)}}))
+			Must(s.Append(t.Context(), packtest.Pack(l.Run(epoch, 1, history.Pos(10*epoch)))))
+			Check(s.Claim([]Claim{{idOf(l, epoch), []byte(replica)}}))
 		}
-		check(s.Flush(t.Context()))
-		before := must(s.Room("r"))
-		check(s.Close())
+		Check(s.Flush(t.Context()))
+		before := Must(s.Room("r"))
+		Check(s.Close())
 		s = openOn(t, fs)
-		equal(t, "room", must(s.Room("r")), before)
+		Equal(t, "room", Must(s.Room("r")), before)
 	}
 }
