@@ -13,7 +13,7 @@ It asks for details only where a digest differs, and looks again after 250 ms be
 | **Resting 30 times as long as comparing took, up to 15 s** | 3.5 s | 15.7 s | 98 ms |
 
 (`splitpoint bench load --rate 100000 --rooms 60000 --senders 40`, with `restShare` at 0 and at 30.) The cost follows the number of rooms that change, not the records.
-The price is that a third copy which a busy node missed can take half a minute to appear. The record is on two nodes meanwhile. An idle cluster still compares twice a second.
+The price is that a third copy which a busy node missed can take as long as the rest to appear. The record is on two nodes meanwhile, and a peer that fails ends the rest. An idle cluster still compares twice a second.
 
 That rest had a cost that I missed: on more than three nodes an emptied node waits for its peers' next rounds (see below), and the fault check measured 15 s for it, and 16 s more for `status --wait`. Whoever waits for a round now asks for it: on four nodes under 100,000 records/s, 2.6 and 3.2 s until ready (32 and 40 MB), and 2.2 and 4.0 s for the wait.
 
@@ -42,10 +42,10 @@ So a node has to know whether it has forgotten anything.
 | --- | --- |
 | An identity file in the data | Any old copy |
 | A count of boots | A copy taken while the node ran |
-| The peers, told the commit count each round | The last round |
+| The peers, told the commit count twice a second | The last half second |
 | A file beside the data, written before each acknowledgement | The loss of the whole machine |
 
-The last two together leave only a whole machine rolled back by less than a round. The file costs one unsynced 25-byte write for each commit.
+The last two together leave only a whole machine rolled back by less than half a second. The file costs one unsynced 25-byte write for each commit.
 A bare count isn't enough either: a disk that was emptied counts from zero, and a copy from before would then look newer. Hence the generation.
 
 Two cases came up only on rereading the quorum rule:

@@ -14,7 +14,7 @@ import (
 )
 
 // statusMaxLag allows for two slow rounds of repair, and the pause between them.
-const statusMaxLag = time.Minute
+const statusMaxLag = 3 * time.Minute
 
 func newStatus(app *App) *cobra.Command {
 	var wait, asJSON bool

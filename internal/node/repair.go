@@ -70,6 +70,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		} else if ctx.Err() == nil {
 			if failures++; failures == 1 && !errors.Is(err, errMapChanged) {
 				n.log.Info("can't repair from a peer for now", "peer", peer.Name(), "error", err)
+				n.wantRounds(0) // what it shared with only one other node now has one copy
 			}
 			// A node with no room for what it missed can still answer for what it has.
 			excused := errors.Is(err, store.ErrFull) && !n.wear.behind.Load()
@@ -78,7 +79,11 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for ; pause > 0 && sleep(ctx, min(pause, minRoundPause)); pause -= minRoundPause {
-			if n.view.Map().Version != version || time.Duration(n.wantedSince.Load()) >= began {
+			if n.view.Map().Version != version || n.rescans.Load() != rescans || time.Duration(n.wantedSince.Load()) >= began {
+				break
+			}
+			// The peer's memory of this disk must stay fresh, however long the rest.
+			if pause > minRoundPause && r.showWear(ctx) != nil {
 				break
 			}
 		}
@@ -93,11 +98,16 @@ func (r *round) rest() time.Duration {
 }
 
 func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
+	n.wantRounds(maxLag)
+	return n.Status(), nil
+}
+
+// wantRounds ends the rest from each peer that the node lags by more than maxLag.
+func (n *Node) wantRounds(maxLag time.Duration) {
 	since := int64(time.Since(n.standing.started) - max(maxLag, 0))
 	for wanted := n.wantedSince.Load(); wanted < since && !n.wantedSince.CompareAndSwap(wanted, since); {
 		wanted = n.wantedSince.Load()
 	}
-	return n.Status(), nil
 }
 
 // ask makes one call to a peer.
@@ -107,12 +117,17 @@ func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protoc
 	return method.Call(ctx, peer, request)
 }
 
-func (r *round) run(ctx context.Context) error {
+func (r *round) showWear(ctx context.Context) error {
 	shown, err := ask(ctx, r.peer, protocol.Witness, r.wear.shown())
 	if err != nil {
 		return err
 	}
-	if err := r.wear.learn(shown); err != nil {
+	return r.wear.learn(shown)
+}
+
+func (r *round) run(ctx context.Context) error {
+	err := r.showWear(ctx)
+	if err != nil {
 		return err
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.witnessed = true })

@@ -267,3 +267,21 @@ func TestTwoNodesJoinAtOnce(t *testing.T) {
 		r.expect("r", "x1-10 y11-20 closed")
 	})
 }
+
+func TestAFailingPeerEndsTheRestBetweenRounds(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		for i := range 5000 { // enough for a rest of seconds
+			give(rec, fmt.Sprint("room ", i), 1, 1, "x")
+		}
+		r.save(rec, "r", 1, 10, "x")
+		time.Sleep(time.Second)
+		r.cut("recorder", "n0")
+		r.save(rec, "r", 11, 20, "x")
+		r.kill("n1")
+		time.Sleep(2 * time.Second)
+		if got := r.holds("n0", "r"); got != 20 {
+			r.Errorf("the node holds %d records", got)
+		}
+	})
+}

@@ -33,7 +33,7 @@ const witnessInterval = 30 * time.Second
 // it has acknowledged. Such a node must hear from all its peers before it votes,
 // where one that merely restarted can do without one of them.
 //
-// Two witnesses remember how worn the disk was. The peers are told every round,
+// Two witnesses remember how worn the disk was. The peers are told twice a second,
 // and survive the loss of the machine. A file beside the data is written before
 // each acknowledgement, and so notices a copy that is only moments old:
 //
