@@ -82,10 +82,10 @@ func (x indexFS) OpenDir(name string) (disk.File, error) {
 }
 
 func (x indexFS) Remove(name string) error {
-	if x.store.Err() != nil {
-		return nil
+	if x.store.Err() == nil {
+		return x.FS.Remove(name)
 	}
-	return x.FS.Remove(name)
+	return nil
 }
 
 func (x indexFS) Rename(from, to string) error {
