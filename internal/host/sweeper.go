@@ -3,8 +3,7 @@ package host
 import (
 	"context"
 	"fmt"
-	"os"
-	"runtime/debug"
+	"runtime"
 
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
@@ -41,10 +40,9 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	}
 
 	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(3 << 30)
-	}
+	// A floor costs no memory itself, and unlike a limit can't turn a long partition into endless collection.
+	heapFloor := make([]byte, 256<<20)
+	defer runtime.KeepAlive(heapFloor)
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
