@@ -82,7 +82,7 @@ func (l *Log) Scan(from, to history.Pos) iter.Seq2[*Entry, error] {
 // Backward yields a range of the log from its last entry to its first.
 func (l *Log) Backward(from, to history.Pos) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
-		for step := history.Pos(firstRead / 4); to >= from; step = min(4*step, longRead*history.Pos(runtime.GOMAXPROCS(0))) {
+		for step := history.Pos(firstRead / 4); to >= from; step = min(4*step, longRead/4*history.Pos(runtime.GOMAXPROCS(0))) {
 			first := to + 1 - min(step, to+1-from)
 			entries, err := l.Range(first, to)
 			if err != nil {
@@ -105,8 +105,11 @@ func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 		return nil, nil
 	}
 	if to-from >= longRead/4 {
-		for first := from; first <= to; first += longRead / 4 {
-			l.prefetch(first, min(first+longRead/4-1, to), false)
+		// Reads end where blocks do, so that scans which share logs share reads, and no block is decoded twice.
+		for first := from; first <= to; {
+			last := min(((first-1)/(longRead/4)+1)*(longRead/4), to)
+			l.prefetch(first, last, true)
+			first = last + 1
 		}
 	}
 	entries := make([]*Entry, 0, to+1-from)
