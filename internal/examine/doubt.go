@@ -65,22 +65,55 @@ func (l *Ledger) raise(d *doubt) error {
 	return nil
 }
 
-// Urgent reports whether a doubt concerns a key that was thought equal. The
-// others can wait until their findings, Unexplained for now, are looked at.
+// Urgent reports whether a doubt may turn out to be part of another finding.
+// The rest can wait until their own, Unexplained for now, are looked at: tracing
+// a key that was never touched before reads the whole history again.
 func (l *Ledger) Urgent() bool {
-	return slices.ContainsFunc(l.doubts, func(d *doubt) bool { return !d.second })
+	lives := l.stretch.Lives
+	alone := len(l.skewed) == 0 && lives[0].Start == timeline.Born && lives[1].Start == timeline.Born
+	return !alone && slices.ContainsFunc(l.doubts, func(d *doubt) bool { return !d.second })
 }
 
-// Doubtful reports whether Resolve has work to do.
-func (l *Ledger) Doubtful() bool { return len(l.doubts) > 0 }
+// Doubtful reports whether ResolveThrough has work to do.
+func (l *Ledger) Doubtful(through history.Pos) bool {
+	return slices.ContainsFunc(l.doubts, func(d *doubt) bool { return d.finding.Rank.Pos <= through })
+}
 
-// Resolve settles the doubts raised so far, with one backward scan of each side.
+// ResolveThrough is Resolve for the doubts that rank no later than a position.
+func (l *Ledger) ResolveThrough(through history.Pos) error {
+	var due, later []*doubt
+	for _, d := range l.doubts {
+		if d.finding.Rank.Pos <= through {
+			due = append(due, d)
+		} else {
+			later = append(later, d)
+		}
+	}
+	l.doubts = due
+	err := l.Resolve()
+	l.doubts = later
+	return err
+}
+
+// Resolve settles the doubts raised so far, with backward scans that serve them all at once.
 func (l *Ledger) Resolve() error {
 	if len(l.doubts) == 0 {
 		return nil
 	}
-	if err := bothSides(l.trace); err != nil {
-		return err
+	// A side that found the key absent most likely never touched it, which is the
+	// dearest thing to prove, and needless once the other side's trail has broken.
+	for _, absent := range []bool{false, true} {
+		var due [2][]*doubt
+		for _, d := range l.doubts {
+			for side, t := range d.trails {
+				if len(t.found) == 0 == absent && d.trails[1-side].end != broken {
+					due[side] = append(due[side], d)
+				}
+			}
+		}
+		if err := bothSides(func(side int) error { return l.trace(side, due[side]) }); err != nil {
+			return err
+		}
 	}
 	if err := l.clearRestores(); err != nil {
 		return err
@@ -160,9 +193,9 @@ func (l *Ledger) clearRestores() error {
 	return nil
 }
 
-func (l *Ledger) trace(side int) error {
+func (l *Ledger) trace(side int, doubts []*doubt) error {
 	life := l.stretch.Lives[side]
-	waiting := slices.SortedFunc(slices.Values(l.doubts), func(x, y *doubt) int {
+	waiting := slices.SortedFunc(slices.Values(doubts), func(x, y *doubt) int {
 		return cmp.Compare(y.trails[side].pos, x.trails[side].pos)
 	})
 	active := map[string][]*doubt{}

@@ -348,10 +348,8 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 	if t.needsReplay(found) || t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
 		return nil, errPartial
 	}
-	if t.ledger != nil && !t.partial && t.ledger.Doubtful() && slices.ContainsFunc(t.fresh, func(f *examine.Finding) bool {
-		return f.Kind == examine.Unexplained && f.Rank.Pos <= through
-	}) {
-		if err := t.ledger.Resolve(); err != nil {
+	if t.ledger != nil && !t.partial && t.ledger.Doubtful(through) {
+		if err := t.ledger.ResolveThrough(through); err != nil {
 			return nil, err
 		}
 		t.fresh = t.ledger.Found
