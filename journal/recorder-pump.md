@@ -27,10 +27,10 @@ Raw events pay for canonical JSON in the first stage. `AppendRecord` skips that 
 canonical already, which is what `record` and the load generators have.
 
 On three real nodes on the same machine, at a load average of 70 to 120, one hot log saved only 270,000
-to 640,000 records a second, and a quiet log beside it waited 60 ms at the median and 160 ms at worst. We had
-no quiet machine to tell how much of that is the load. The likely limit is that a run's transfer, its check on
-the node and its fsync don't overlap with the next run's. To lift it, nodes would have to refuse a run whose
-predecessor they lack, so that several could be on the wire.
+to 640,000 records a second, and a quiet log beside it waited 60 ms at the median and 160 ms at worst. We
+suspected the disk, but nodes in memory did no better (650,000-665,000 against 632,000-644,000, with two cores a
+node). Each node spent 1.7 µs on a record, and it reads, syncs, checks and files one run step after step. To overlap runs,
+nodes would have to refuse one whose predecessor they lack, before it reaches their write-ahead log. That is not built.
 
 Packs are made for each node, not for each set of homes. With 50 nodes nearly every room has a
 set of its own, which would mean three calls for each log; this way a round makes at most one call a node.
@@ -58,8 +58,16 @@ after a quiet spell a record leaves at once.
 A vouch is for the whole session, so an idle log costs nothing. When a node issues a token, the pump
 notes where each log with work left stands, and echoes the token once all have got there.
 
-The price is that one log which can't be saved makes all its recorder's logs `unflushed`. That errs
-towards refusal. The reverse case needed care: a log that has failed on a conflict drops its later
+At first one log that couldn't be saved held up the vouch, and made all 600 of a server's rooms `unflushed`.
+Now, after 300 ms, the token is echoed with the partitions that are behind. Partitions bound the message at
+12 KB, where names would not, and an innocent room shares one with a given log 1 time in 4,096. Vouching to each
+node only for its own logs was no option: on five nodes every node is a candidate for every room.
+
+Leaving slow logs out is not enough, because a log that is always a second behind would be left out of every
+vouch, where before it merely delayed them. So the same token is echoed again as partitions catch up with it.
+Each echo is true by itself, and the node keeps the newest for each partition.
+
+The reverse case needed care: a log that has failed on a conflict drops its later
 records while the session goes on vouching, and would pass for a replica that is merely behind. So a failed
 log is opened once more, under a session that never vouches.
 
@@ -68,6 +76,10 @@ log is opened once more, under a session that never vouches.
 Closing a log says that it is complete. `record` therefore doesn't close after a bad line or a signal,
 since the replica has applied something that wasn't captured. But "the saved one stays" should mean that
 a rejected resend changes nothing, so a run that added nothing to a closed log closes it again.
+
+Closing after a bad line was weighed again, since someone who pipes in a file expects a verdict. But the lines
+after the bad one are never read, and a closed log that ends early passes for a replica that is only behind: a
+split in the unread part would come back as `agree`. So the error says that the logs stay unclosed instead.
 
 For the same reason a Go log that numbers its own records leaves a gap of one position after a run that
 didn't close, unless it begins with `Restore`. Going straight on would hide a lost tail, and the lost
@@ -83,6 +95,25 @@ A million lines of 277 bytes under `taskset`, on a core whose sibling thread was
 | A cluster, at 70 to 120 | 160,000-280,000 |
 | A folder, at 35 to 120 | 115,000-200,000 |
 
-A folder misses the target of 300,000, since the same core also does a node's work. Of its time 30% is
-parsing, 24% encoding blocks, and 18% compressing a pack that is expanded again at once. A pack that may be
-left uncompressed would save that last part.
+A folder misses the target of 300,000, since the same core also does a node's work. Packs for a folder are no
+longer compressed, which was 18% of its time, and lines of 304 bytes then took 5.3-6.1 µs of CPU at a load average
+of 95. What is left is flat: parsing 33%, encoding blocks 26%, the chain 8% (once on each side), the spool 9%.
+
+| Tried | Share of the profile | |
+| --- | --- | --- |
+| Parse a time as it is, before mending its case | 3.6% to 2.4% | Kept |
+| Find a string's end eight bytes at a time | JSON 19.2% to 18.3% | Dropped: not worth its trickiness |
+| One array for all of a run's parents, and one for its changes | 5.4% to 5.1% | Dropped |
+
+## Many quiet logs
+
+`go test ./recorder -run xx -bench QuietLogs -benchtime 600000x` has 40 recorders of 750 logs take 100,000
+records a second. At a load average of 80 a record cost 12.6 µs of CPU: zstd 20%, the append 13%, finding origins in
+the log's cut 10%, garbage collection 6%, and the rest cache misses that are spread over every step. Nothing stood out to fix.
+
+## Opening many logs again
+
+Continuing 60,000 existing logs with one `record` took 17 to 23 s, and three nodes 73 to 78 CPU-seconds. The nodes'
+counters showed over 200,000 tail look-ups: eight batches slowed each other down, so each was hedged to every node.
+The patience now grows with all the work in progress, which gave 14 s and 55 CPU-seconds (one run each, two cores
+a node). A log still costs a checkpoint call and a read of its own, which could be batched.

@@ -69,6 +69,18 @@ under a session that never vouches, so they read as `unflushed` and not as compl
 Recorders that share a folder take turns at recovery. Otherwise three restarted `record` processes
 race: one adopts all three spools, and another declares a gap over records that are about to arrive.
 
+At first a recorder waited up to 30 s for its turn and then went on, so one that was frozen in recovery cost
+the others both the wait and the gap. Holding back only the logs that the frozen one has would not have
+helped, since after a restart those are exactly the logs that the others want. But an orphan's entries never
+change, so it needs no exclusive owner. After a second a recorder maps it without the lock, and sends a log's
+leftovers itself just before its own first record for that log. The two share the queue's words: whoever
+decides where counted records go decides it for both, and a lender that wakes to find another's epoch there
+gives way. The price is that a borrowed file keeps its disk space until the borrower closes.
+
+Waking the lender at each millisecond of the borrower's work found two needless gaps. Its claim could fall
+between the borrower's close and the next open, which then took the log for unclosed; and a borrower that took
+its log back only once lost the race in 1 of 1,260 runs (0 of 5,040 with eight tries).
+
 ## What the fault tests found
 
 `TestRandomFaults` passed its first 40 seeds, and found the first and third faults below with more
@@ -87,7 +99,21 @@ drops its locks. But `flock` belongs to the open file, a mapping keeps that open
 memory down after `wait` has returned: the file was still locked after 492 of 492 kills, and after 0 of
 559 once the mapping had its own descriptor.
 
-One race remains. A call to open a log that waits in a paused node's socket, from a recorder that is
-killed before it gets an answer elsewhere, can land later with a higher epoch than its successor's. The
-successor then reports `ErrFenced`. Nothing that was acknowledged is affected. A recorder now opens
-logs only through a node that has just answered it, if any has, so the pause must begin within that moment.
+## A dead recorder's last call
+
+A call to open a log can wait in a paused node's socket while its recorder is killed. The successor picks
+an epoch of the same generation, so half the time the late call outranked it, and the successor dropped what it
+had not yet saved. There are now two defences.
+
+| | Cures | Leaves |
+| --- | --- | --- |
+| The node looks before it claims, and refuses an epoch that is higher only by its random bits | The late call, also over a log that is idle or closed by then | A node that is paused between its look and its claim |
+| A fenced run opens again, and gets the log if no later run has written or closed, and the last one's session is dead | Any claim that came to nothing | 1.5 s to learn that the session is dead. Until the writer's next record or close, the log reads as `unflushed` |
+
+Refusing in each node's store would have needed no extra round, but the paused node is the very one that
+hasn't heard of the successor, and repair would spread its claim. The look's cost was lost in the noise: opening
+60,000 new logs took 3.2 s before and 3.3 s after, and three nodes 13.3 and 11.7 CPU-seconds.
+
+Two real writers can't fence each other for ever, since the fenced one yields to any that is alive or has written.
+If the other writes between the look and the claim, the returned base lies in its run, and the fenced one gives
+up without declaring it. Readers count no vouch for a run that has declared no base.

@@ -19,8 +19,9 @@ type barrier struct {
 }
 
 type wait struct {
-	writer *writer
-	news   news
+	partition cluster.Partition
+	writer    *writer
+	news      news
 }
 
 // newBarrier marks all that was accepted before the call. Its cost grows with
@@ -53,13 +54,17 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 
 // behind lists the partitions of the logs that the barrier still waits for.
 func (b *barrier) behind() (partitions []cluster.Partition) {
-	b.waits = slices.DeleteFunc(b.waits, func(w wait) bool { return w.writer.covers(&w.news) })
 	var listed [cluster.Partitions]bool
-	for i := range b.waits {
-		if p := cluster.PartitionOf(b.waits[i].writer.log.id.Room); !listed[p] {
-			listed[p], partitions = true, append(partitions, p)
+	b.waits = slices.DeleteFunc(b.waits, func(w wait) bool {
+		if listed[w.partition] { // which spares a cache miss for most of 300,000 logs
+			return false
 		}
-	}
+		if w.writer.covers(&w.news) {
+			return true
+		}
+		listed[w.partition], partitions = true, append(partitions, w.partition)
+		return false
+	})
 	return partitions
 }
 
@@ -82,9 +87,10 @@ func (p *pump) settle(ctx context.Context) error {
 
 func (p *pump) raise(b *barrier) {
 	p.gather()
+	b.waits = make([]wait, 0, len(p.unsettled))
 	for w := range p.unsettled {
 		if b.flush || !w.recovered {
-			b.waits = append(b.waits, wait{w, w.log.look()})
+			b.waits = append(b.waits, wait{w.partition, w, w.log.look()})
 		}
 	}
 	p.barriers = append(p.barriers, b)

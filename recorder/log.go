@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 )
@@ -49,7 +50,7 @@ type intake struct {
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
 	l := &Log{recorder: r, id: id, queue: queue}
-	l.writer.log = l
+	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
 	return l
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -464,6 +465,40 @@ func TestOneFaultyNodeCostsNoWaitAndTwoSpillOver(t *testing.T) {
 			}
 		})
 	}
+}
+
+// laborious takes its time over each Open, as nodes do that have many at once.
+type laborious struct {
+	*model
+	opens *atomic.Int64
+}
+
+func (l laborious) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	if method == protocol.Open.Method {
+		l.opens.Add(1)
+		time.Sleep(2 * time.Second)
+	}
+	return l.model.Call(ctx, node, method, body)
+}
+
+func TestManyOpensAtOnceAreNotAskedOfEveryNode(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		to, logs := laborious{w.model, new(atomic.Int64)}, 3*protocol.MaxBatch
+		release := make(chan struct{})
+		// The pump is held in a callback, so that its next round has all the logs.
+		rec, err := recorder.Open(recorder.Options{Destination: to, Spool: w.spool, OnSaved: func(*recorder.Log, history.Pos) { <-release }})
+		w.must(err)
+		w.write(rec, "first", 1, 1)
+		time.Sleep(10 * time.Second)
+		to.opens.Store(0)
+		for i := range logs {
+			w.open(rec, fmt.Sprint(i))
+		}
+		close(release)
+		if w.must(rec.Close(w.soon())); to.opens.Load() != 3 {
+			w.Errorf("%d calls for three batches", to.opens.Load())
+		}
+	})
 }
 
 var schedules = flag.Uint64("schedules", 40, "how many seeds TestRandomFaults tries")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 )
@@ -22,6 +23,7 @@ const (
 // goroutine, except that a stream borrows the fields from progress down.
 type writer struct {
 	log       *Log
+	partition cluster.Partition
 	next      *writer // a later run of the same log, which waits for this one
 	admitted  bool    // it is the first in line for its log, or has a place in line
 	busy      bool    // it waits for a call, or for its turn

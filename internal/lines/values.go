@@ -52,12 +52,16 @@ func parseID(field string, value []byte) (history.ID, error) {
 // parseTime reads RFC 3339, which also allows lower case, a space for the T,
 // and a leap second.
 func parseTime(value []byte) (nanos int64, err error) {
-	const seconds = len("2006-01-02T15:04:")
-	text := strings.Replace(strings.ToUpper(borrow(canon.Text(value))), " ", "T", 1)
-	if len(text) > seconds && strings.HasPrefix(text[seconds:], "60") {
-		text = text[:seconds] + "59" + text[seconds+2:]
-	}
+	text := borrow(canon.Text(value))
 	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		const seconds = len("2006-01-02T15:04:")
+		text = strings.Replace(strings.ToUpper(text), " ", "T", 1)
+		if len(text) > seconds && strings.HasPrefix(text[seconds:], "60") {
+			text = text[:seconds] + "59" + text[seconds+2:]
+		}
+		t, err = time.Parse(time.RFC3339, text)
+	}
 	if err != nil {
 		return 0, wrong("time", value, "an RFC 3339 time such as 2026-01-02T15:04:05Z")
 	}

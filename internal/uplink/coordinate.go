@@ -58,8 +58,8 @@ func answersFor[T any](l *Link, logs int, answers []T, err error, outcome func(*
 }
 
 // coordinate has some node make a call on our behalf. It asks another too
-// whenever those asked so far have failed or are slow, given the work asked of
-// them, and gives up once all have failed.
+// whenever those asked so far have failed or are slow, given all the work that
+// we have asked of the cluster, and gives up once all have failed.
 func coordinate[Request, Reply any](ctx context.Context, l *Link, method protocol.Method[Request, Reply], room string, work int, request Request) (Reply, error) {
 	type result struct {
 		node  string
@@ -69,29 +69,33 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, results := protocol.Encode(request), make(chan result)
-	patience := 150*time.Millisecond + time.Duration(work)*time.Millisecond/4
+	l.coordinating.Add(int64(work))
+	defer l.coordinating.Add(int64(-work))
+	ask := func(node string) {
+		r := result{node: node}
+		r.err = l.call(ctx, node, method.Method, body, &r.reply)
+		select {
+		case results <- r:
+		case <-ctx.Done():
+		}
+	}
 	waiting, failed := map[string]bool{}, map[string]bool{}
 	// The first vouches show who is awake, which spares us the wait for a paused node.
 	select {
 	case <-l.heard:
-	case <-time.After(patience):
+	case <-time.After(minPatience):
 	case <-ctx.Done():
 	}
 	var last result
-	for {
-		nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })
-		if len(nodes) > 0 {
-			waiting[nodes[0]] = true
-			l.running.Go(func() {
-				r := result{node: nodes[0]}
-				r.err = l.call(ctx, r.node, method.Method, body, &r.reply)
-				select {
-				case results <- r:
-				case <-ctx.Done():
-				}
-			})
-		} else if len(waiting) == 0 {
-			return last.reply, last.err
+	for next, asked := true, time.Now(); ; {
+		if next {
+			nodes := slices.DeleteFunc(l.coordinators(room), func(node string) bool { return waiting[node] || failed[node] })
+			if asked = time.Now(); len(nodes) > 0 {
+				waiting[nodes[0]] = true
+				l.running.Go(func() { ask(nodes[0]) })
+			} else if len(waiting) == 0 {
+				return last.reply, last.err
+			}
 		}
 		select {
 		case last = <-results:
@@ -99,15 +103,24 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 				return last.reply, nil
 			}
 			delete(waiting, last.node)
-			failed[last.node] = true
-		case <-time.After(patience * time.Duration(len(waiting))):
-			if len(nodes) == 0 {
+			failed[last.node], next = true, true
+		case <-time.After(minPatience / 3):
+			next = time.Since(asked) >= l.patience()*time.Duration(len(waiting))
+			if next && len(waiting)+len(failed) >= len(l.coordinators(room)) {
 				clear(failed) // they may be back before a paused one is
 			}
 		case <-ctx.Done():
 			return last.reply, ctx.Err()
 		}
 	}
+}
+
+const minPatience = 150 * time.Millisecond
+
+// patience grows with the calls in progress, which slow each other down. Asking
+// more nodes then would only have the same work done again.
+func (l *Link) patience() time.Duration {
+	return minPatience + time.Duration(l.coordinating.Load())*time.Millisecond/4
 }
 
 // coordinators returns the room's candidates, those that have been answering first.

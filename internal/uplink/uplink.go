@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/hex"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -84,6 +85,8 @@ type Link struct {
 	running sync.WaitGroup
 	heard   chan struct{} // closed by the first answer of any node
 	hear    func()
+
+	coordinating atomic.Int64 // the work in coordinated calls, in logs
 
 	mu      sync.Mutex
 	nodes   map[string]*health
