@@ -75,11 +75,15 @@ helped, since after a restart those are exactly the logs that the others want. B
 change, so it needs no exclusive owner. After a second a recorder maps it without the lock, and sends a log's
 leftovers itself just before its own first record for that log. The two share the queue's words: whoever
 decides where counted records go decides it for both, and a lender that wakes to find another's epoch there
-gives way. The price is that a borrowed file keeps its disk space until the borrower closes.
+gives way for a moment. The price is that a borrowed file keeps its disk space until the borrower closes.
 
-Waking the lender at each millisecond of the borrower's work found two needless gaps. Its claim could fall
-between the borrower's close and the next open, which then took the log for unclosed; and a borrower that took
-its log back only once lost the race in 1 of 1,260 runs (0 of 5,040 with eight tries).
+The first version passed its tests on a fake clock, and lost records at once with real processes: three `record`s on one
+folder, killed 184 times and frozen now and then, while nodes were paused, left gaps in 8 of 12 logs. We found two ways
+to get there. Without the turn, an adopter that had locked a spool but not yet renamed it passed for its living
+owner; now a spool is renamed under a shared lock first. And a lender that gave way deleted the queue, which the
+borrower, killed next, had not sent; now it only pauses. The same script then lost nothing. Waking the lender at each
+millisecond of the borrower's work also showed that its claim can fall between a close and the next open, which
+then took the log for unclosed and left a needless gap.
 
 ## What the fault tests found
 

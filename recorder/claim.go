@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -51,12 +52,14 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 	})
 }
 
-func (p *pump) resumeLater(writers []*writer) {
+func (p *pump) resumeLater(writers []*writer) { p.resumeAfter(2*uplink.RetryDelay, writers) }
+
+func (p *pump) resumeAfter(pause time.Duration, writers []*writer) {
 	if len(writers) == 0 {
 		return
 	}
 	p.running.Go(func() {
-		uplink.Sleep(p.ctx, 2*uplink.RetryDelay)
+		uplink.Sleep(p.ctx, pause)
 		p.post(func() {
 			for _, w := range writers {
 				p.resume(w)

@@ -206,21 +206,12 @@ func (p *pump) finish(w *writer) {
 // refused takes a refusal of a run's records or declarations. A fence may be the
 // claim of a recorder that died before it wrote anything, so the run asks for its log back.
 func (p *pump) refused(w *writer, err *Error) {
-	switch {
-	case !errors.Is(err, ErrFenced) || w.disowned:
+	if !errors.Is(err, ErrFenced) || w.disowned || w.granted == 0 || w.takenUp() {
 		p.fail(w, err)
 		return
-	case w.insists > 0 && w.awaited():
-		w.insists--
-		w.restart()
-	case w.granted == 0 || w.takenUp():
-		p.fail(w, err)
-		return
-	default:
-		w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
-		w.unread, w.repeats = 0, false
 	}
-	p.hurry = true
+	w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
+	w.unread, w.repeats, p.hurry = 0, false, true
 	p.resume(w)
 }
 
@@ -228,6 +219,10 @@ func (p *pump) refused(w *writer, err *Error) {
 // run is still vouched for, and the records that it drops would not be missed.
 // So it opens the log once more, under a session that never vouches.
 func (p *pump) fail(w *writer, err *Error) {
+	if errors.Is(err, ErrFenced) && !w.disowned && w.takenUp() {
+		p.giveWay(w)
+		return
+	}
 	l := w.log
 	p.recorder.forget(l)
 	l.mu.Lock()
@@ -237,7 +232,7 @@ func (p *pump) fail(w *writer, err *Error) {
 	end := l.queue.End()
 	l.mu.Unlock()
 	w.cover(0, end)
-	if !w.disowned && !w.takenUp() {
+	if !w.disowned {
 		p.report(err)
 	}
 	if errors.Is(err, ErrFenced) {

@@ -318,6 +318,33 @@ func TestARecorderFrozenInRecoveryHoldsUpNobody(t *testing.T) {
 	}
 }
 
+func TestABorrowerThatDiesLosesNothing(t *testing.T) {
+	for ms := range time.Duration(12) {
+		inWorld(t, 3, func(w *world) {
+			w.set(down, w.Map().Nodes...)
+			rec := w.start(recorder.Options{})
+			w.write(rec, "r", 1, 5)
+			crash(rec)
+			w.set(healthy, w.Map().Nodes...)
+			thaw := make(chan struct{})
+			lender, err := recorder.Open(recorder.Options{Destination: frozen{w.model, thaw}, Spool: w.spool})
+			w.must(err)
+			synctest.Wait()
+
+			borrower := w.start(recorder.Options{})
+			w.write(borrower, "r", 6, 8)
+			time.Sleep(time.Second + ms*time.Millisecond)
+			crash(borrower)
+			close(thaw)
+			w.must(lender.Close(w.soon()))
+			rec = w.start(recorder.Options{})
+			w.write(rec, "r", 9, 9)
+			w.must(rec.Close(w.soon()))
+			w.expect("r", "1-9 closed")
+		})
+	}
+}
+
 func TestAFlawedRecordDoesNotEndARecoveredLog(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec, flawed := w.start(recorder.Options{}), event(2)

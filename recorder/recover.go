@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"example.com/splitpoint/internal/protocol"
@@ -12,10 +13,6 @@ import (
 // turnPatience is how long a recorder waits for another on the same spool
 // folder to send what the dead have left. After that it borrows what it needs.
 const turnPatience = time.Second / 2
-
-// maxInsists lets a borrowed run outlast a lender that wakes, which gives way as
-// soon as it notices. Two that borrow the same run can't go on for ever.
-const maxInsists = 8
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Their logs go the same way as any other: opened, compared, shipped.
@@ -86,7 +83,6 @@ func (p *pump) admitLent(id protocol.LogID) {
 			continue
 		}
 		if w := p.revive(queue); w != nil {
-			w.insists = maxInsists
 			w.restart()
 			p.recovery.left++
 			p.admit(w)
@@ -97,13 +93,26 @@ func (p *pump) admitLent(id protocol.LogID) {
 // restart has a recovered run ask as if it had never been granted an epoch. The
 // next after its own may be in use by the recorder from which it is borrowed.
 func (w *writer) restart() {
-	w.phase, w.epoch, w.meek = unopened, protocol.NextEpoch(max(w.epoch, w.granted)), true
-	w.unread, w.repeats = 0, false
+	w.phase, w.epoch, w.meek = unopened, protocol.NextEpoch(max(w.epoch, w.log.recall(wordEpoch))), true
+	w.unread, w.repeats, w.resuming, w.granted = 0, false, false, w.log.recall(wordEpoch)
 }
 
-// takenUp reports whether another recorder has borrowed this recovered run.
+// sentByAnother reports whether another recorder has finished this recovered run.
+func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Removed() }
+
+// takenUp reports whether another recorder has begun this recovered run since we did.
 func (w *writer) takenUp() bool {
-	return w.recovered && (w.log.queue.Removed() || w.log.queue.Word(wordEpoch) != w.granted)
+	return w.sentByAnother() || (w.recovered && w.log.recall(wordEpoch) != w.granted)
+}
+
+// giveWay leaves a run to the recorder that has taken it up, but only for a
+// while, since that one may die. A run that our host waits for is the sooner back.
+func (p *pump) giveWay(w *writer) {
+	pause := turnPatience
+	if w.restart(); w.awaited() || w.sentByAnother() {
+		pause = uplink.RetryDelay
+	}
+	p.resumeAfter(pause+rand.N(pause), []*writer{w})
 }
 
 // revive returns a dead recorder's run, or nil if that left nothing undone.

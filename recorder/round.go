@@ -28,6 +28,9 @@ type round struct {
 func (r *round) step(w *writer) bool {
 	n := w.log.look()
 	switch {
+	case w.phase == unopened && !w.disowned && w.sentByAnother():
+		r.finish(w)
+		return true
 	case w.phase == unbased:
 		return r.declare(w, protocol.Declaration{Base: w.base})
 	case w.phase == unopened || w.owesMembers(&n):

@@ -31,7 +31,6 @@ type writer struct {
 	recovered bool    // its recorder is dead
 	disowned  bool    // it has failed, and only has to stop being vouched for
 	meek      bool    // it is recovered, and was never granted an epoch
-	insists   int8    // how often a borrowed run may yet take its log back
 	resuming  bool    // it was fenced, and asks for the log back
 
 	phase     phase

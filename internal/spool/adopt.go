@@ -37,31 +37,49 @@ type Leftover struct {
 
 // Adopt opens the spools in dir that are for the destination and have no owner,
 // oldest first. Files that it can't read are left alone, and named in the error.
-func Adopt(dir, destination string) ([]Orphan, error) {
-	files, err := os.ReadDir(dir)
-	var orphans []Orphan
-	deadline := time.Now().Add(dyingTime)
-	for _, file := range files {
-		path, extension := filepath.Join(dir, file.Name()), filepath.Ext(file.Name())
-		if extension != suffix && extension != orphanSuffix {
-			removeIfStillborn(path)
-			continue
-		}
-		s, openErr := open(path, destination, true)
-		for ; extension == orphanSuffix && errors.Is(openErr, errInUse); s, openErr = open(path, destination, time.Now().Before(deadline)) {
-			time.Sleep(time.Millisecond)
-		}
-		switch {
-		case openErr == nil:
-			if renamed := strings.TrimSuffix(path, extension) + orphanSuffix; os.Rename(path, renamed) == nil {
-				s.path = renamed
-			}
-			orphans = append(orphans, Orphan{s, s.recover(), s.borrowed})
-		case !errors.Is(openErr, errInUse) && !errors.Is(openErr, errElsewhere) && !errors.Is(openErr, fs.ErrNotExist):
-			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, openErr))
+func Adopt(dir, destination string) (orphans []Orphan, err error) {
+	note := func(path string, failure error) {
+		if failure != nil && !errors.Is(failure, errInUse) && !errors.Is(failure, errElsewhere) && !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, failure))
 		}
 	}
-	return orphans, err
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if path := filepath.Join(dir, file.Name()); filepath.Ext(path) == suffix {
+			note(path, renameIfOrphaned(path, destination))
+		} else {
+			removeIfStillborn(path)
+		}
+	}
+	files, listErr := os.ReadDir(dir)
+	deadline := time.Now().Add(dyingTime)
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		if filepath.Ext(path) != orphanSuffix {
+			continue
+		}
+		s, openErr := open(path, destination, unix.LOCK_EX)
+		for ; errors.Is(openErr, errInUse) && time.Now().Before(deadline); s, openErr = open(path, destination, unix.LOCK_EX) {
+			time.Sleep(time.Millisecond)
+		}
+		if errors.Is(openErr, errInUse) {
+			s, openErr = open(path, destination, unix.LOCK_UN)
+		}
+		if note(path, openErr); openErr == nil {
+			orphans = append(orphans, Orphan{s, s.recover(), s.borrowed})
+		}
+	}
+	return orphans, errors.Join(listErr, err)
+}
+
+// renameIfOrphaned looks with a shared lock. Only an owner ever holds a file
+// exclusively under its first name, so nobody takes an adopter for one.
+func renameIfOrphaned(path, destination string) error {
+	s, err := open(path, destination, unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.unmap(), os.Rename(path, strings.TrimSuffix(path, suffix)+orphanSuffix))
 }
 
 // dyingTime is how long to wait for an orphan that another process has adopted.
@@ -84,7 +102,7 @@ func removeIfStillborn(path string) {
 	}
 }
 
-func open(path, destination string, lock bool) (_ *Spool, err error) {
+func open(path, destination string, lock int) (_ *Spool, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
@@ -94,12 +112,10 @@ func open(path, destination string, lock bool) (_ *Spool, err error) {
 			file.Close()
 		}
 	}()
-	if lock {
-		if err := tryLock(file); errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, errInUse
-		} else if err != nil {
-			return nil, err
-		}
+	if err := unix.Flock(int(file.Fd()), lock|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, errInUse
+	} else if err != nil {
+		return nil, err
 	}
 	info, err := os.Stat(path) // by name: its owner may have deleted it before letting go
 	if err != nil {
@@ -115,7 +131,7 @@ func open(path, destination string, lock bool) (_ *Spool, err error) {
 	if !bytes.Equal(got, want) {
 		return nil, errElsewhere
 	}
-	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes), borrowed: !lock}
+	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes), borrowed: lock == unix.LOCK_UN}
 	return s, s.mapFile(info.Size())
 }
 

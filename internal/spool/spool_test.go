@@ -163,3 +163,33 @@ func FuzzAdopt(f *testing.F) {
 		}
 	})
 }
+
+func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
+	const spools, adopters = 30, 4
+	dir := t.TempDir()
+	for range spools {
+		s := must(Create(dir, "here", 1<<20))
+		must(s.NewQueue([]byte("label")))
+		if err := s.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	found := make(chan []Orphan)
+	for range adopters {
+		go func() { found <- must(Adopt(dir, "here")) }()
+	}
+	var all []Orphan
+	for range adopters {
+		all = append(all, <-found...)
+	}
+	owned := 0
+	for _, orphan := range all {
+		if !orphan.Borrowed {
+			owned++
+		}
+		_ = orphan.Close()
+	}
+	if len(all) != spools*adopters || owned != spools {
+		t.Errorf("they found %d orphans, and own %d", len(all), owned)
+	}
+}
