@@ -70,7 +70,7 @@ func (c *Cluster) ReadBack(ctx context.Context, rooms []string) (map[LogName]*Ta
 	group.SetLimit(readers)
 	for _, room := range rooms {
 		group.Go(func() error {
-			logs, err := c.readRoom(ctx, room)
+			logs, err := c.readRetained(ctx, room)
 			if err != nil {
 				return fmt.Errorf("room %s: %w", room, err)
 			}
@@ -83,6 +83,22 @@ func (c *Cluster) ReadBack(ctx context.Context, rooms []string) (map[LogName]*Ta
 		})
 	}
 	return tallies, group.Wait()
+}
+
+// readRetained starts again if the oldest records expire while it reads.
+func (c *Cluster) readRetained(ctx context.Context, room string) (map[string]*logReader, error) {
+	for {
+		logs, err := c.readRoom(ctx, room)
+		var failed *source.MissingError
+		if !errors.As(err, &failed) || !c.hasExpired(ctx, room, failed.Missing[0].Range) {
+			return logs, err
+		}
+	}
+}
+
+func (c *Cluster) hasExpired(ctx context.Context, room string, r source.Range) bool {
+	head, err := c.Source.Head(ctx, room)
+	return err == nil && slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Replica == r.Replica && log.Expired >= r.From })
 }
 
 // logReader tallies a log from spans that may overlap.
