@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
@@ -26,7 +28,8 @@ func (f frames) resemblesExport() bool {
 // hasMagic reports whether the file starts as an export does, as far as it goes.
 func (f frames) hasMagic() bool {
 	start := make([]byte, min(f.size, int64(len(magic))))
-	return f.readAt(start, 0) == nil && string(start) == magic[:len(start)]
+	n, _ := f.file.ReadAt(start, 0)
+	return n == len(start) && string(start) == magic[:n]
 }
 
 func (f frames) manifest() (*manifest, error) {
@@ -34,8 +37,8 @@ func (f frames) manifest() (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(trailer) != trailerBytes-headerBytes {
-		return nil, errDamaged
+	if len(trailer) != trailerBytes-frame.HeadSize {
+		return nil, frame.ErrDamaged
 	}
 	return f.manifestAt(int64(le.Uint64(trailer)), manifestFrame)
 }
@@ -52,7 +55,7 @@ func (f frames) manifestAt(offset int64, kind frameKind) (*manifest, error) {
 func (f frames) check(ctx context.Context, stripes []int64, progress func(done, total int64)) error {
 	edges := slices.Concat([]int64{int64(len(magic))}, stripes, []int64{f.size})
 	if !f.hasMagic() || !slices.IsSorted(edges) {
-		return errDamaged
+		return frame.ErrDamaged
 	}
 	var done atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
@@ -69,18 +72,18 @@ func (f frames) check(ctx context.Context, stripes []int64, progress func(done, 
 	return group.Wait()
 }
 
-func (f frames) checkStripe(ctx context.Context, offset, end int64) (err error) {
-	var body []byte
-	for ; offset < end; offset += headerBytes + int64(len(body)) {
-		if err := ctx.Err(); err != nil {
+func (f frames) checkStripe(ctx context.Context, offset, end int64) error {
+	for found, err := range frame.Scan(f.file, offset, end) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		if _, body, err = f.read(offset, body); err != nil {
-			return err
+		if found.Offset != offset {
+			return frame.ErrDamaged
 		}
+		offset = found.End()
 	}
 	if offset != end {
-		return errDamaged
+		return frame.ErrDamaged
 	}
 	return nil
 }
@@ -126,31 +129,26 @@ func (f frames) assess(ctx context.Context, m *manifest) (*source.MissingError, 
 // salvage visits the spans of every sound block, and reports whether the file
 // is merely cut short.
 func (f frames) salvage(ctx context.Context, visit func(block.Extent)) (shortened bool, err error) {
-	var buffer []byte
 	shortened = true
-	for offset := int64(len(magic)); offset+headerBytes <= f.size; {
-		if err := ctx.Err(); err != nil {
+	next := int64(len(magic))
+	for found, err := range frame.Scan(f.file, next, f.size) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return false, err
 		}
-		h, body, err := f.read(offset, buffer)
-		if err != nil && !isDamage(err) {
-			return false, err
-		}
-		next := offset + headerBytes + int64(h.length)
-		if next <= f.size && (err != nil || h.kind == trailerFrame) {
-			shortened = false
-		}
-		if h == (frameHeader{}) {
-			if next, err = f.find(offset + 1); err != nil {
-				return false, err
-			}
-		} else if b, err := block.Open(body); err == nil && h.kind == blockFrame {
+		shortened = shortened && found.Offset == next && found.Tag != trailerFrame
+		next = found.End()
+		if b, err := block.Open(found.Payload); err == nil && found.Tag == blockFrame {
 			for _, e := range b.Extents {
 				visit(e)
 			}
-			buffer = body
 		}
-		offset = next
+	}
+	if rest := f.size - next - frame.HeadSize; shortened && rest >= 0 {
+		size, err := frame.Size(f.file, next)
+		if isDamage(err) {
+			return false, nil
+		}
+		return size > rest, err
 	}
 	return shortened, nil
 }

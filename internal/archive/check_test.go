@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -48,16 +49,12 @@ func positions(lost []source.Missing, reason source.Reason) (all []source.Range)
 
 // heldIn returns the spans of the blocks that have any byte in from-to.
 func heldIn(whole []byte, from, to int, reason source.Reason) (held []source.Missing) {
-	f := frames{bytes.NewReader(whole), int64(len(whole))}
-	for offset := len(magic); offset < len(whole); {
-		h, body, _ := f.read(int64(offset), nil)
-		next := offset + headerBytes + len(body)
-		if h.kind == blockFrame && offset <= to && from < next {
-			for _, e := range must(block.Open(body)).Extents {
+	for found := range frame.Scan(bytes.NewReader(whole), int64(len(magic)), int64(len(whole))) {
+		if found.Tag == blockFrame && found.Offset <= int64(to) && int64(from) < found.End() {
+			for _, e := range must(block.Open(found.Payload)).Extents {
 				held = append(held, source.Missing{Range: e.Range(), Reason: reason})
 			}
 		}
-		offset = next
 	}
 	return held
 }
@@ -80,7 +77,7 @@ func TestEveryFlippedByteIsRefused(t *testing.T) {
 
 func TestEveryShortenedFileIsRefused(t *testing.T) {
 	whole, path := smallExport(t), filepath.Join(t.TempDir(), "shortened")
-	planEnd := len(magic) + headerBytes + int(le.Uint32(whole[len(magic)+1:]))
+	planEnd := len(magic) + frame.HeadSize + int(must(frame.Size(bytes.NewReader(whole), int64(len(magic)))))
 	for size := range whole {
 		write(t, path, whole[:size])
 		got, want := refusalOf(t, path), heldIn(whole, size, len(whole), source.Gap)
@@ -163,8 +160,8 @@ func FuzzOpen(f *testing.F) {
 		w := &writer{file: must(os.Create(path)), size: int64(len(magic))}
 		defer w.file.Close()
 		must(w.file.Write(patched[:len(magic)]))
-		for w.size < int64(len(whole)) {
-			must(w.put(frameKind(patched[w.size]), patched[w.size+headerBytes:][:le.Uint32(whole[w.size+1:])]))
+		for found := range frame.Scan(bytes.NewReader(whole), w.size, int64(len(whole))) {
+			must(w.put(found.Tag, patched[found.Offset+frame.HeadSize:found.End()]))
 		}
 		file, err := Open(t.Context(), path, nil)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -130,7 +131,9 @@ func (f *File) load(offset int64, kind frameKind) ([]byte, error) {
 	return body, err
 }
 
-func isDamage(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, block.ErrDamaged) }
+func isDamage(err error) bool {
+	return errors.Is(err, frame.ErrDamaged) || errors.Is(err, block.ErrDamaged)
+}
 
 // refusal turns damage that was met on the way to a span into its missing range.
 func (l *logEntry) refusal(e indexEntry, err error) error {

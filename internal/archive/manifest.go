@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/source"
 )
@@ -100,16 +101,16 @@ func parseManifest(body []byte) (*manifest, error) {
 		return nil, fmt.Errorf("the export has format version %d, and this program reads version %d", m.Version, version)
 	}
 	if err != nil || m.Version != version {
-		return nil, errDamaged
+		return nil, frame.ErrDamaged
 	}
 	for _, l := range m.Logs {
 		if l == nil || l.End > history.MaxPos {
-			return nil, errDamaged
+			return nil, frame.ErrDamaged
 		}
 		l.bases = make([]history.Checkpoint, len(l.Bases))
 		for i, encoded := range l.Bases {
 			if l.bases[i].UnmarshalBinary(encoded) != nil {
-				return nil, errDamaged
+				return nil, frame.ErrDamaged
 			}
 		}
 	}

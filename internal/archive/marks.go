@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/source"
 )
@@ -65,7 +66,7 @@ func (f *File) Mark(_ context.Context, room, key string, atLeast uint64) (source
 	var stored []storedMark
 	body, err := f.load(pages[after-1].Offset, marksFrame)
 	if err == nil && json.Unmarshal(body, &stored) != nil {
-		err = errDamaged
+		err = frame.ErrDamaged
 	}
 	if isDamage(err) {
 		return source.Mark{}, f.manifest.allLost(source.Chain)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -113,7 +114,7 @@ func (f *File) checkpointIn(e indexEntry, replica string, pos history.Pos) (hist
 			}
 		}
 	}
-	return history.Checkpoint{}, errDamaged
+	return history.Checkpoint{}, frame.ErrDamaged
 }
 
 // SeekTime implements source.Source.
@@ -144,7 +145,7 @@ func (f *File) SeekTime(_ context.Context, room, replica string, t time.Time) (h
 			}
 		}
 	}
-	return 0, l.refusal(l.Pages[page], errDamaged)
+	return 0, l.refusal(l.Pages[page], frame.ErrDamaged)
 }
 
 // require fails unless the file holds all of the ranges.

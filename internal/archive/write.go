@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -129,18 +129,17 @@ func (w *writer) put(kind frameKind, body []byte) (int64, error) {
 	}
 	w.mu.Lock()
 	offset := w.size
-	w.size += headerBytes + int64(len(body))
+	w.size += frame.HeadSize + int64(len(body))
 	startsStripe := offset/stripeBytes > int64(len(w.stripes))
 	if startsStripe {
 		w.stripes = append(w.stripes, offset)
 	}
 	w.mu.Unlock()
 
-	h := frameHeader{kind: kind, length: uint32(len(body)), checksum: crc32.Checksum(body, castagnoli)}
-	if _, err := w.file.WriteAt(h.encode(offset), offset); err != nil {
+	if _, err := w.file.WriteAt(frame.AppendHead(nil, offset, kind, body), offset); err != nil {
 		return 0, err
 	}
-	if _, err := w.file.WriteAt(body, offset+headerBytes); err != nil {
+	if _, err := w.file.WriteAt(body, offset+frame.HeadSize); err != nil {
 		return 0, err
 	}
 	if startsStripe {

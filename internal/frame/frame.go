@@ -53,11 +53,16 @@ func Begin(b []byte) []byte { return append(b, make([]byte, HeadSize)...) }
 
 // Seal fills in the head of a frame that is to be written at offset.
 func Seal(frame []byte, offset int64, tag uint64) {
-	head := append(frame[:0], magic...)
-	head = binary.LittleEndian.AppendUint32(head, uint32(len(frame)-HeadSize))
-	head = binary.LittleEndian.AppendUint64(head, tag)
-	head = binary.LittleEndian.AppendUint32(head, sum(0, frame[HeadSize:]))
-	binary.LittleEndian.PutUint32(frame[len(head):], sum(offset, head))
+	AppendHead(frame[:0], offset, tag, frame[HeadSize:])
+}
+
+// AppendHead appends the head for a payload that is to follow it at offset.
+func AppendHead(b []byte, offset int64, tag uint64, payload []byte) []byte {
+	start := len(b)
+	b = binary.LittleEndian.AppendUint32(append(b, magic...), uint32(len(payload)))
+	b = binary.LittleEndian.AppendUint64(b, tag)
+	b = binary.LittleEndian.AppendUint32(b, sum(0, payload))
+	return binary.LittleEndian.AppendUint32(b, sum(offset, b[start:]))
 }
 
 // payloadSize reads a head, if b starts with one.
@@ -74,6 +79,20 @@ func parse(b []byte, offset int64) (Frame, bool) {
 		return Frame{}, false
 	}
 	return Frame{Offset: offset, Tag: binary.LittleEndian.Uint64(b[8:]), Payload: b[HeadSize:]}, true
+}
+
+// Size returns the payload's size from the head at offset. The file may end sooner.
+func Size(file io.ReaderAt, offset int64) (int64, error) {
+	var head [HeadSize]byte
+	n, err := file.ReadAt(head[:], offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	size, ok := payloadSize(head[:n], offset)
+	if !ok {
+		return 0, ErrDamaged
+	}
+	return size, nil
 }
 
 // Read reads the frame at offset, whose payload's size is known.
