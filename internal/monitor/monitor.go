@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,12 @@ func Start(addr string, subject Subject) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("metrics: %w", err)
 	}
+	s := &Server{listener.Addr().String(), &http.Server{Handler: routes(subject), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}}
+	go s.http.Serve(listener) //nolint:errcheck // it returns only on Close
+	return s, nil
+}
+
+func routes(subject Subject) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{subject}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
@@ -82,12 +89,21 @@ func Start(addr string, subject Subject) (*Server, error) {
 	mux.Handle("GET /healthz", check(subject.Healthy))
 	mux.Handle("GET /readyz", check(func() error { return errors.Join(subject.Healthy(), subject.Ready()) }))
 	// Profiles hold stacks and counts. The command line, which may hold a secret, is left out.
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/", local(pprof.Index))
+	mux.HandleFunc("GET /debug/pprof/profile", local(pprof.Profile))
+	return mux
+}
 
-	s := &Server{listener.Addr().String(), &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}}
-	go s.http.Serve(listener) //nolint:errcheck // it returns only on Close
-	return s, nil
+// local keeps a profile from other machines. The port is opened to them for the
+// metrics' sake, and each dump of the goroutines stops the process.
+func local(h http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
+			http.Error(w, "profiles are served over loopback only", http.StatusForbidden)
+			return
+		}
+		h(w, r)
+	}
 }
 
 func check(f func() error) http.HandlerFunc {
