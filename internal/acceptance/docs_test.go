@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	. "example.com/splitpoint/internal/expect"
 )
 
 var fence = regexp.MustCompile("(?ms)^```(\\w*)(?: file=(\\S+))?\n(.*?)^```$")
@@ -32,7 +34,7 @@ func TestDocuments(t *testing.T) {
 				}
 			}
 			dir := t.TempDir()
-			check(t, os.CopyFS(filepath.Join(dir, "docs", "examples"), os.DirFS("../../docs/examples")))
+			Check(os.CopyFS(filepath.Join(dir, "docs", "examples"), os.DirFS("../../docs/examples")))
 			exchanges := prepare(t, name, dir)
 			for i, got := range converse(t, dir, exchanges) {
 				pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSpace(exchanges[i].output)), `\.\.\.`, ".*")
@@ -46,22 +48,15 @@ func TestDocuments(t *testing.T) {
 
 type exchange struct{ command, output string }
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // prepare writes a document's files, and returns its commands.
 func prepare(t *testing.T, name, dir string) (exchanges []exchange) {
 	text, err := os.ReadFile(filepath.Join("../../docs", name))
-	check(t, err)
+	Check(err)
 	for _, block := range fence.FindAllStringSubmatch(string(text), -1) {
 		language, file, body := block[1], block[2], block[3]
 		if file != "" {
-			check(t, os.MkdirAll(filepath.Dir(filepath.Join(dir, file)), 0o700))
-			check(t, os.WriteFile(filepath.Join(dir, file), []byte(body), 0o600))
+			Check(os.MkdirAll(filepath.Dir(filepath.Join(dir, file)), 0o700))
+			Check(os.WriteFile(filepath.Join(dir, file), []byte(body), 0o600))
 		}
 		if language != "console" {
 			continue

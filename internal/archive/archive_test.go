@@ -15,6 +15,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/source/memory"
 )
@@ -22,13 +23,6 @@ import (
 const room = "docs/a b"
 
 var replicas = []string{"a", "b", "c"}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // newRoom returns logs of n records, in which b has a gap and c's clock steps back.
 func newRoom(t testing.TB, n history.Pos) *memory.Source {
@@ -74,13 +68,13 @@ func (s ragged) Blocks(ctx context.Context, room string, r source.Range) ([][]by
 
 func export(t testing.TB, src source.Source, plan Plan) string {
 	path := filepath.Join(t.TempDir(), "room.split")
-	plan.Room, plan.Head = room, must(src.Head(t.Context(), room))
-	must(Write(t.Context(), path, src, plan))
+	plan.Room, plan.Head = room, Must(src.Head(t.Context(), room))
+	Must(Write(t.Context(), path, src, plan))
 	return path
 }
 
 func open(t testing.TB, path string) *File {
-	f := must(Open(t.Context(), path, nil))
+	f := Must(Open(t.Context(), path, nil))
 	t.Cleanup(func() { f.Close() })
 	return f
 }
@@ -102,7 +96,7 @@ func describeRecord(t *testing.T, src source.Source, replica string, pos history
 	for _, span := range spans {
 		if span.Replica == replica && span.First() <= pos && pos <= span.Last() {
 			r := span.Records[pos-span.First()]
-			return fmt.Sprint(string(r.AppendContent(nil)), r.Time, span.ChainAt(pos), must(src.Checkpoint(t.Context(), room, replica, pos)))
+			return fmt.Sprint(string(r.AppendContent(nil)), r.Time, span.ChainAt(pos), Must(src.Checkpoint(t.Context(), room, replica, pos)))
 		}
 	}
 	return fmt.Sprint(missing(err))
@@ -119,11 +113,11 @@ func TestFileAnswersAsItsSourceDoes(t *testing.T) {
 	files["another file"] = open(t, export(t, files["blocks"], Plan{}))
 	for name, f := range files {
 		t.Run(name, func(t *testing.T) {
-			want := must(src.Head(t.Context(), room))
+			want := Must(src.Head(t.Context(), room))
 			for i := range want.Logs {
 				want.Logs[i].Time = want.Logs[i].Time.UTC()
 			}
-			if got := must(f.Head(t.Context(), room)); !reflect.DeepEqual(got, want) {
+			if got := Must(f.Head(t.Context(), room)); !reflect.DeepEqual(got, want) {
 				t.Fatalf("head is %+v, want %+v", got, want)
 			}
 			for _, replica := range replicas {
@@ -132,7 +126,7 @@ func TestFileAnswersAsItsSourceDoes(t *testing.T) {
 						t.Fatalf("%s:%d is %s, want %s", replica, pos, got, want)
 					}
 					at := time.Unix(int64(pos), 0)
-					if got, want := must(f.SeekTime(t.Context(), room, replica, at)), must(src.SeekTime(t.Context(), room, replica, at)); got != want && (want < 1002 || want > 1005) {
+					if got, want := Must(f.SeekTime(t.Context(), room, replica, at)), Must(src.SeekTime(t.Context(), room, replica, at)); got != want && (want < 1002 || want > 1005) {
 						t.Fatalf("%s at second %d is at %d, want %d", replica, pos, got, want)
 					}
 				}
@@ -157,7 +151,7 @@ func TestTailsKeepTheirState(t *testing.T) {
 		src := newRoom(t, 60)
 		src.SetTail(room, "a", c.tail)
 		f := open(t, export(t, src, Plan{Ranges: []source.Range{{Replica: "a", From: 1, To: c.to}}}))
-		if got := must(f.Head(t.Context(), room)).Logs[0].Tail; got != c.want {
+		if got := Must(f.Head(t.Context(), room)).Logs[0].Tail; got != c.want {
 			t.Errorf("tail %d exported to %d is %d, want %d", c.tail, c.to, got, c.want)
 		}
 	}
@@ -169,12 +163,12 @@ func TestSparseRangesStartAtCheckpoints(t *testing.T) {
 	f := open(t, export(t, ragged{src}, Plan{Attachment: []byte("case"), Ranges: []source.Range{
 		{Replica: "a", From: 400, To: 410}, {Replica: "a", From: 100, To: 120}, {Replica: "a", From: 122, To: 125},
 	}}))
-	spans := must(src.Read(t.Context(), room, []source.Range{{Replica: "a", From: 410, To: 410}}))
+	spans := Must(src.Read(t.Context(), room, []source.Range{{Replica: "a", From: 410, To: 410}}))
 	want := source.Head{Members: []string{"a"}, Logs: []source.Log{{
 		Replica: "a", Expired: 96, End: 410, Chain: spans[0].ChainAt(410), Time: time.Unix(410, 0).UTC(), Tail: source.Excerpt,
 		Missing: []source.Missing{lacks("a", 126, 384, source.Gap)},
 	}}}
-	if got := must(f.Head(t.Context(), room)); !reflect.DeepEqual(got, want) {
+	if got := Must(f.Head(t.Context(), room)); !reflect.DeepEqual(got, want) {
 		t.Fatalf("head is %+v, want %+v", got, want)
 	}
 	for _, pos := range []history.Pos{97, 125, 385, 410} {
@@ -182,7 +176,7 @@ func TestSparseRangesStartAtCheckpoints(t *testing.T) {
 			t.Errorf("position %d is %s, want %s", pos, got, want)
 		}
 	}
-	if got := must(f.Attachment()); string(got) != "case" {
+	if got := Must(f.Attachment()); string(got) != "case" {
 		t.Errorf("attachment is %q", got)
 	}
 }
@@ -194,12 +188,12 @@ func TestMarks(t *testing.T) {
 	}
 	f := open(t, export(t, newRoom(t, 20), Plan{Marks: marks}))
 	for _, want := range marks {
-		if got := must(f.Mark(t.Context(), room, want.Key, 7)); !reflect.DeepEqual(got, want) {
+		if got := Must(f.Mark(t.Context(), room, want.Key, 7)); !reflect.DeepEqual(got, want) {
 			t.Fatalf("mark is %v, want %v", got, want)
 		}
 	}
 	for key, atLeast := range map[string]uint64{"": 0, "\xff10x": 0, "\xff10": 8} {
-		if got := must(f.Mark(t.Context(), room, key, atLeast)); got.Value != nil {
+		if got := Must(f.Mark(t.Context(), room, key, atLeast)); got.Value != nil {
 			t.Errorf("mark %q from version %d is %v", key, atLeast, got)
 		}
 	}
@@ -221,7 +215,7 @@ func (s rewritten) Blocks(ctx context.Context, room string, r source.Range) ([][
 func TestMixedHistoriesAreBroken(t *testing.T) {
 	f := open(t, export(t, rewritten{newRoom(t, 300), newRoom(t, 310)}, Plan{Ranges: []source.Range{{Replica: "b", From: 1, To: 300}}}))
 	want := []source.Missing{lacks("b", 101, 105, source.Gap), lacks("b", 257, 300, source.Chain)}
-	if got := must(f.Head(t.Context(), room)).Logs[0].Missing; !slices.Equal(got, want) {
+	if got := Must(f.Head(t.Context(), room)).Logs[0].Missing; !slices.Equal(got, want) {
 		t.Errorf("missing is %v, want %v", got, want)
 	}
 }
@@ -233,15 +227,15 @@ func TestLossFoundDuringExport(t *testing.T) {
 		if err := os.WriteFile(path, []byte("old"), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		plan, lost := Plan{Room: room, Head: must(src.Head(t.Context(), room))}, lacks("c", 40, 49, reason)
+		plan, lost := Plan{Room: room, Head: Must(src.Head(t.Context(), room))}, lacks("c", 40, 49, reason)
 		src.Lose(room, lost.Range, reason)
 		summary, err := Write(t.Context(), path, src, plan)
 		switch {
-		case len(must(os.ReadDir(dir))) != 1:
+		case len(Must(os.ReadDir(dir))) != 1:
 			t.Errorf("%s: a temporary file was left behind", reason)
-		case fails && (missing(err) == nil || string(must(os.ReadFile(path))) != "old"):
+		case fails && (missing(err) == nil || string(Must(os.ReadFile(path))) != "old"):
 			t.Errorf("%s: want a refusal and the old file, got %v", reason, err)
-		case !fails && (err != nil || !slices.Equal(summary.Head.Logs[2].Missing, []source.Missing{lost}) || must(os.Stat(path)).Mode() != 0o600):
+		case !fails && (err != nil || !slices.Equal(summary.Head.Logs[2].Missing, []source.Missing{lost}) || Must(os.Stat(path)).Mode() != 0o600):
 			t.Errorf("%s: want a private file that lacks %v, got %+v, %v", reason, lost, summary, err)
 		}
 	}
@@ -257,7 +251,7 @@ func TestLargeRecordsAreSplitAmongBlocks(t *testing.T) {
 	}
 	f := open(t, export(t, src, Plan{}))
 	var lengths []int
-	for _, span := range must(f.Read(t.Context(), room, []source.Range{{Replica: "a", From: 1, To: 5}})) {
+	for _, span := range Must(f.Read(t.Context(), room, []source.Range{{Replica: "a", From: 1, To: 5}})) {
 		lengths = append(lengths, len(span.Records))
 	}
 	if want := []int{2, 1, 2}; !slices.Equal(lengths, want) {
@@ -275,7 +269,7 @@ func TestVersion1StillOpens(t *testing.T) {
 			}
 		}
 	}
-	if mark := must(f.Mark(t.Context(), room, "k", 1)); string(mark.Value) != "v" {
+	if mark := Must(f.Mark(t.Context(), room, "k", 1)); string(mark.Value) != "v" {
 		t.Errorf("the mark is %v", mark)
 	}
 }

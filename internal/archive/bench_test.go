@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -25,7 +26,7 @@ type noise struct{ source.Source }
 
 func (noise) Blocks(_ context.Context, room string, r source.Range) ([][]byte, error) {
 	payloads, records := make([]byte, eventsPerBlock**payloadBytes), make([]history.Record, eventsPerBlock)
-	must(rand.NewChaCha8([32]byte{}).Read(payloads))
+	Must(rand.NewChaCha8([32]byte{}).Read(payloads))
 	for i := range records {
 		pos := r.From + history.Pos(i)
 		records[i] = history.Record{Pos: pos, ID: history.ID{Origin: "o", Seq: uint64(pos)}, Payload: payloads[i**payloadBytes:][:*payloadBytes]}
@@ -46,24 +47,24 @@ func BenchmarkFile(b *testing.B) {
 	for _, replica := range replicas {
 		plan.Head.Logs = append(plan.Head.Logs, source.Log{Replica: replica, End: history.Pos(*benchBlocks * eventsPerBlock), Tail: source.Closed})
 	}
-	size := must(Write(b.Context(), path, noise{}, plan)).Bytes
+	size := Must(Write(b.Context(), path, noise{}, plan)).Bytes
 	f := open(b, path)
 	b.Run("export", func(b *testing.B) {
 		b.SetBytes(size)
 		for b.Loop() {
-			must(0, os.Remove(export(b, f, Plan{})))
+			Must(0, os.Remove(export(b, f, Plan{})))
 		}
 	})
 	b.Run("check", func(b *testing.B) {
 		b.SetBytes(size)
 		for b.Loop() {
-			must(0, f.frames.check(b.Context(), f.manifest.Stripes, nil))
+			Must(0, f.frames.check(b.Context(), f.manifest.Stripes, nil))
 		}
 	})
 	b.Run("open", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			must(Open(b.Context(), path, nil)).Close()
+			Must(Open(b.Context(), path, nil)).Close()
 		}
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
@@ -18,7 +19,7 @@ import (
 func smallExport(t testing.TB) []byte {
 	src := newRoom(t, 30)
 	src.SpanSize = 8
-	return must(os.ReadFile(export(t, ragged{src}, Plan{Marks: []source.Mark{{Key: "k", Value: []byte("v")}}})))
+	return Must(os.ReadFile(export(t, ragged{src}, Plan{Marks: []source.Mark{{Key: "k", Value: []byte("v")}}})))
 }
 
 func write(t testing.TB, path string, content []byte) {
@@ -28,7 +29,7 @@ func write(t testing.TB, path string, content []byte) {
 }
 
 func refusalOf(t *testing.T, path string) []source.Missing {
-	f := must(Open(t.Context(), path, nil))
+	f := Must(Open(t.Context(), path, nil))
 	defer f.Close()
 	_, err := f.Head(t.Context(), room)
 	return missing(err)
@@ -51,7 +52,7 @@ func positions(lost []source.Missing, reason source.Reason) (all []source.Range)
 func heldIn(whole []byte, from, to int, reason source.Reason) (held []source.Missing) {
 	for found := range frame.Scan(bytes.NewReader(whole), int64(len(magic)), int64(len(whole))) {
 		if found.Tag == blockFrame && found.Offset <= int64(to) && int64(from) < found.End() {
-			for _, e := range must(block.Open(found.Payload)).Extents {
+			for _, e := range Must(block.Open(found.Payload)).Extents {
 				held = append(held, source.Missing{Range: e.Range(), Reason: reason})
 			}
 		}
@@ -77,7 +78,7 @@ func TestEveryFlippedByteIsRefused(t *testing.T) {
 
 func TestEveryShortenedFileIsRefused(t *testing.T) {
 	whole, path := smallExport(t), filepath.Join(t.TempDir(), "shortened")
-	planEnd := len(magic) + frame.HeadSize + int(must(frame.Size(bytes.NewReader(whole), int64(len(magic)))))
+	planEnd := len(magic) + frame.HeadSize + int(Must(frame.Size(bytes.NewReader(whole), int64(len(magic)))))
 	for size := range whole {
 		write(t, path, whole[:size])
 		got, want := refusalOf(t, path), heldIn(whole, size, len(whole), source.Gap)
@@ -107,14 +108,14 @@ func TestStampSavesTheCheckOnlyWhileNothingChanges(t *testing.T) {
 	defer func(size int64) { stampFromBytes = size }(stampFromBytes)
 	stampFromBytes = 0
 	checks := func(path string) (checked bool) {
-		must(Open(t.Context(), path, func(_, _ int64) { checked = true })).Close()
+		Must(Open(t.Context(), path, func(_, _ int64) { checked = true })).Close()
 		return checked
 	}
 	path := export(t, newRoom(t, 30), Plan{})
 	if checks(path) {
 		t.Error("a file that was just exported was checked")
 	}
-	whole, copied := must(os.ReadFile(path)), filepath.Join(t.TempDir(), "copy")
+	whole, copied := Must(os.ReadFile(path)), filepath.Join(t.TempDir(), "copy")
 	write(t, copied, whole)
 	date := func(at time.Time) {
 		if err := os.Chtimes(copied, at, at); err != nil {
@@ -157,11 +158,11 @@ func FuzzOpen(f *testing.F) {
 		patched := bytes.Clone(whole)
 		copy(patched[at%uint(len(whole)):], patch)
 		path := filepath.Join(t.TempDir(), "fuzzed")
-		w := &writer{file: must(os.Create(path)), size: int64(len(magic))}
+		w := &writer{file: Must(os.Create(path)), size: int64(len(magic))}
 		defer w.file.Close()
-		must(w.file.Write(patched[:len(magic)]))
+		Must(w.file.Write(patched[:len(magic)]))
 		for found := range frame.Scan(bytes.NewReader(whole), w.size, int64(len(whole))) {
-			must(w.put(found.Tag, patched[found.Offset+frame.HeadSize:found.End()]))
+			Must(w.put(found.Tag, patched[found.Offset+frame.HeadSize:found.End()]))
 		}
 		file, err := Open(t.Context(), path, nil)
 		if err != nil {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/source"
 )
@@ -31,49 +28,42 @@ type Summary struct {
 // is whole and durable. Ranges that the source turns out to lack are missing
 // in the file too, but one that is merely out of reach fails the export.
 func Write(ctx context.Context, path string, src source.Source, plan Plan) (Summary, error) {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return Summary{}, fmt.Errorf("%s exists and is not a regular file", path)
-	}
 	m, err := plan.outline(ctx, src)
 	if err != nil {
 		return Summary{}, err
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	draft, err := disk.NewDraft(path)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer func() { _ = pending.Cleanup() }() // fails only if the folder has gone
-	w := &writer{file: pending.File, size: int64(len(magic))}
+	defer draft.Discard()
+	w := &writer{file: draft.File, size: int64(len(magic))}
 	records, err := w.writeAll(ctx, src, m, plan)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := publish(pending, path, w.size); err != nil {
+	if err := publish(draft, path, w.size); err != nil {
 		return Summary{}, err
 	}
 	return Summary{Head: m.head(), Records: records, Bytes: w.size}, nil
 }
 
-func publish(pending *renameio.PendingFile, path string, size int64) error {
+func publish(draft *disk.Draft, path string, size int64) error {
 	// Dating the file back lets it be stamped at once: see settleTime.
-	if err := os.Chtimes(pending.Name(), time.Time{}, time.Now().Add(-2*settleTime)); err != nil {
+	if err := os.Chtimes(draft.Name(), time.Time{}, time.Now().Add(-2*settleTime)); err != nil {
 		return err
 	}
-	written, err := pending.Stat()
+	written, err := draft.Stat()
 	if err != nil {
 		return err
 	}
-	if err := pending.CloseAtomicallyReplace(); err != nil {
+	if err := draft.Publish(); err != nil {
 		return err
 	}
 	if size >= stampFromBytes {
 		stampWritten(path, written)
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return nil
 }
 
 // writer appends frames to a file. It is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/wait"
 )
 
 const (
@@ -52,7 +53,7 @@ func (t *ackTimer) add(s sample) {
 // watch notes acknowledgements until the context ends.
 func (t *ackTimer) watch(ctx context.Context) error {
 	for t.now()-t.poll() < patience {
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := wait.For(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
@@ -83,7 +84,7 @@ func (t *ackTimer) poll() time.Duration {
 // records that were saved between the two moments, and the waits of those sent between them.
 func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture, error) {
 	for t.poll() < to {
-		if err := sleep(ctx, 20*pollEvery); err != nil {
+		if err := wait.For(ctx, 20*pollEvery); err != nil {
 			return Capture{}, err
 		}
 	}
@@ -102,13 +103,4 @@ func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture
 	}
 	c.Waits, c.Delays = spreadOf(waits), spreadOf(delays)
 	return c, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"example.com/splitpoint/internal/wait"
 )
 
 // Output is where a benchmark prints: figures on one side, progress on the other.
@@ -57,7 +59,7 @@ func Watch(ctx context.Context, out Output, meter Meter, duration time.Duration)
 	if before.Nodes.Processes+before.Sweepers.Processes == 0 {
 		return fmt.Errorf("no node or sweeper of %s runs on this machine", meter.Dir)
 	}
-	if err := sleep(ctx, duration); err != nil {
+	if err := wait.For(ctx, duration); err != nil {
 		return err
 	}
 	c := Capture{Elapsed: time.Since(start), Used: meter.Read().since(before)}
@@ -82,8 +84,8 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	if err != nil {
 		return nil, err
 	}
-	_ = sleep(l.ctx, traffic.WarmUp) // measure reports a failure
-	capture, err := l.measure(meter, func(ctx context.Context) error { return sleep(ctx, traffic.Duration) })
+	_ = wait.For(l.ctx, traffic.WarmUp) // measure reports a failure
+	capture, err := l.measure(meter, func(ctx context.Context) error { return wait.For(ctx, traffic.Duration) })
 	if stopErr := l.stop(); err != nil || stopErr != nil {
 		return nil, cmp.Or(stopErr, err)
 	}

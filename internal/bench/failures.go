@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/internal/wait"
 )
 
 // stage is a stretch of a load: something done to a node, and then a wait.
@@ -49,7 +50,7 @@ func Failures(ctx context.Context, out Output, traffic Traffic, cluster *Cluster
 }
 
 func runStages(out Output, l *load, meter Meter, hold time.Duration, stages []stage) error {
-	if err := sleep(l.ctx, l.WarmUp); err != nil {
+	if err := wait.For(l.ctx, l.WarmUp); err != nil {
 		return err
 	}
 	for _, s := range stages {
@@ -57,7 +58,7 @@ func runStages(out Output, l *load, meter Meter, hold time.Duration, stages []st
 			if err := s.do(ctx); err != nil {
 				return err
 			}
-			return sleep(ctx, hold)
+			return wait.For(ctx, hold)
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.name, err)

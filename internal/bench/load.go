@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/wait"
 )
 
 // load is traffic that flows from startLoad until stop.
@@ -123,7 +124,7 @@ func (l *load) measure(meter Meter, during func(context.Context) error) (Capture
 
 // narrate prints a line for each second, once what was sent in it is saved, until the load stops.
 func (l *load) narrate(w io.Writer) {
-	for at := time.Second; sleep(l.ctx, at-l.timer.now()) == nil; at += time.Second {
+	for at := time.Second; wait.For(l.ctx, at-l.timer.now()) == nil; at += time.Second {
 		if c, err := l.timer.between(l.ctx, at-time.Second, at); err == nil && c.Waits.Count+int(c.Records) > 0 {
 			fmt.Fprintf(w, "%4d s %10d saved   ack p50 / p99 / max %s\n", at/time.Second, c.Records, formatTimes(c.Waits))
 		}

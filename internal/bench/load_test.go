@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/wait"
 )
 
 // slowTarget saves each record after a fixed delay, and can spoil one.
@@ -73,7 +74,7 @@ func TestLoadMeasuresTheRateAndTheWait(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)
-		got, err := l.measure(Meter{}, func(ctx context.Context) error { return sleep(ctx, 2*time.Second) })
+		got, err := l.measure(Meter{}, func(ctx context.Context) error { return wait.For(ctx, 2*time.Second) })
 		if stopErr := l.stop(); err != nil || stopErr != nil {
 			t.Fatal(err, stopErr)
 		}

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/wait"
 )
 
 const (
@@ -139,11 +140,11 @@ func (p *player) prefetch(tracks []*track) {
 
 func (p *player) await(ctx context.Context, now uint64) (err error) {
 	if early := time.Duration(now)*tick - p.timer.now(); early > 0 && !p.flatOut {
-		return sleep(ctx, early)
+		return wait.For(ctx, early)
 	}
 	for p.flatOut && err == nil && p.timer.unsaved.Load() > maxUnsaved {
 		start := time.Now()
-		err = sleep(ctx, pollEvery)
+		err = wait.For(ctx, pollEvery)
 		p.timer.held.Add(int64(time.Since(start)))
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 // recording is a big room on its way through one sender for each replica.
@@ -123,7 +124,7 @@ func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]
 func (r *recording) awaitSaved(ctx context.Context, ends []history.Pos) error {
 	for i, log := range r.logs {
 		for log.Saved() < ends[i] {
-			if err := sleep(ctx, 10*pollEvery); err != nil {
+			if err := wait.For(ctx, 10*pollEvery); err != nil {
 				return err
 			}
 		}
@@ -135,7 +136,7 @@ func (r *recording) awaitSaved(ctx context.Context, ends []history.Pos) error {
 func (r *recording) runLive(ctx context.Context) error {
 	err := r.room.Run(ctx, func(replica int, record *history.Record) error {
 		if early := time.Until(time.Unix(0, record.Time)); early > 0 {
-			if err := sleep(ctx, early); err != nil {
+			if err := wait.For(ctx, early); err != nil {
 				return err
 			}
 		}

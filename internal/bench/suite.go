@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Suite is the benchmark that commits are compared on: one big room and the
@@ -80,7 +81,7 @@ func awaitSweepers(ctx context.Context, out Output, meter Meter, limit time.Dura
 	)
 	for start, before := time.Now(), meter.Read(); before.Sweepers.Processes > 0; {
 		lag := time.Since(start)
-		if err := sleep(ctx, look); err != nil {
+		if err := wait.For(ctx, look); err != nil {
 			return err
 		}
 		now := meter.Read()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/sim"
 )
 
@@ -53,7 +54,7 @@ func repacked(spans []history.Span) []history.Span {
 		for j := range records {
 			r := &records[j]
 			r.Parents, r.Changes = allParents[:0], allChanges[:0]
-			must(0, r.ReadContent(content[ends[j]:ends[j+1]]))
+			Must(0, r.ReadContent(content[ends[j]:ends[j+1]]))
 			allParents, allChanges = allParents[len(r.Parents):], allChanges[len(r.Changes):]
 		}
 		spans[i].Records = records
@@ -74,7 +75,7 @@ func BenchmarkAppend(b *testing.B) {
 			for b.Loop() {
 				encoded = encoded[:0]
 				for _, spans := range blocks {
-					encoded = must(Append(encoded, room, spans))
+					encoded = Must(Append(encoded, room, spans))
 				}
 			}
 			reportPerRecord(b, records)
@@ -89,11 +90,11 @@ func BenchmarkDecode(b *testing.B) {
 			blocks, records := w.spans(b)
 			var encoded [][]byte
 			for _, spans := range blocks {
-				encoded = append(encoded, must(Append(nil, room, spans)))
+				encoded = append(encoded, Must(Append(nil, room, spans)))
 			}
 			for b.Loop() {
 				for _, one := range encoded {
-					must(Decode(one))
+					Must(Decode(one))
 				}
 			}
 			reportPerRecord(b, records)

@@ -16,19 +16,13 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/source/memory"
 )
 
 const room = "room-12345"
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func simulate(t testing.TB, config sim.Config, spanSize int) (*memory.Source, []source.Log) {
 	logs, truth, err := sim.Generate(config)
@@ -39,7 +33,7 @@ func simulate(t testing.TB, config sim.Config, spanSize int) (*memory.Source, []
 	if err != nil {
 		t.Fatal(err)
 	}
-	return src, must(src.Head(t.Context(), room)).Logs
+	return src, Must(src.Head(t.Context(), room)).Logs
 }
 
 func readAll(t testing.TB, src source.Source, logs []source.Log, from, to int) []history.Span {
@@ -47,7 +41,7 @@ func readAll(t testing.TB, src source.Source, logs []source.Log, from, to int) [
 	for _, log := range logs {
 		ranges = append(ranges, source.Range{Replica: log.Replica, From: history.Pos(from), To: min(history.Pos(to), log.End)})
 	}
-	return must(src.Read(t.Context(), room, ranges))
+	return Must(src.Read(t.Context(), room, ranges))
 }
 
 // eventful returns a room in which everything happens that can.
@@ -78,9 +72,9 @@ func spell(spans []history.Span) (lines []string) {
 
 func roundTrip(t *testing.T, spans []history.Span) *Block {
 	t.Helper()
-	encoded := must(Append([]byte("before"), room, spans))[len("before"):]
-	b := must(Open(bytes.Clone(encoded)))
-	decoded := must(Decode(encoded))
+	encoded := Must(Append([]byte("before"), room, spans))[len("before"):]
+	b := Must(Open(bytes.Clone(encoded)))
+	decoded := Must(Decode(encoded))
 	clear(encoded) // nothing may alias it
 	got, want := spell(decoded), spell(spans)
 	for i := range max(len(got), len(want)) {
@@ -167,9 +161,9 @@ func spanOf(payload, before, after []byte) []history.Span {
 
 func TestLargeValuesComeBack(t *testing.T) {
 	noise := make([]byte, 20<<20)
-	must(rand.NewChaCha8([32]byte{}).Read(noise))
+	Must(rand.NewChaCha8([32]byte{}).Read(noise))
 	roundTrip(t, spanOf(noise[:1<<20], bytes.Repeat([]byte("7"), 1<<20), []byte("["+strings.Repeat(`"x",`, 1<<18)+"1]")))
-	decoded := must(Decode(must(Append(nil, room, spanOf(noise, nil, noise)))))
+	decoded := Must(Decode(Must(Append(nil, room, spanOf(noise, nil, noise)))))
 	if r := decoded[0].Records[0]; !bytes.Equal(r.Payload, noise) || !bytes.Equal(r.Changes[0].After, noise) {
 		t.Error("20 MB did not come back")
 	}
@@ -177,7 +171,7 @@ func TestLargeValuesComeBack(t *testing.T) {
 
 func TestHeaderAndCheckpointsNeedNoRecords(t *testing.T) {
 	spans := eventful(t, 1, 3000)
-	b := must(Open(must(Append(nil, room, spans))))
+	b := Must(Open(Must(Append(nil, room, spans))))
 	b.records = nil
 	checkpoints, restores := 0, 0
 	for i, span := range spans {
@@ -188,7 +182,7 @@ func TestHeaderAndCheckpointsNeedNoRecords(t *testing.T) {
 			}
 		}
 		for _, c := range span.Checkpoints {
-			if want.Checkpoints = append(want.Checkpoints, c.Pos); !reflect.DeepEqual(must(b.Checkpoint(i, c.Pos)), c) {
+			if want.Checkpoints = append(want.Checkpoints, c.Pos); !reflect.DeepEqual(Must(b.Checkpoint(i, c.Pos)), c) {
 				t.Errorf("the checkpoint at %s:%d differs", span.Replica, c.Pos)
 			}
 		}
@@ -203,7 +197,7 @@ func TestHeaderAndCheckpointsNeedNoRecords(t *testing.T) {
 }
 
 func TestEveryFlippedBitAndCutIsCaught(t *testing.T) {
-	encoded := must(Append(nil, room, eventful(t, 0, 40)))
+	encoded := Must(Append(nil, room, eventful(t, 0, 40)))
 	for i := range encoded {
 		for bit := range 8 {
 			encoded[i] ^= 1 << bit
@@ -227,7 +221,7 @@ func TestVerifyFindsWhatTheChecksumCannot(t *testing.T) {
 	} {
 		spans := eventful(t, 0, 2100)
 		spoil(&spans[0])
-		if err := must(Open(must(Append(nil, room, spans)))).Verify(); !errors.Is(err, ErrDamaged) {
+		if err := Must(Open(Must(Append(nil, room, spans)))).Verify(); !errors.Is(err, ErrDamaged) {
 			t.Errorf("a wrong %s: %v", name, err)
 		}
 	}
@@ -256,7 +250,7 @@ func TestSizeTarget(t *testing.T) {
 		blocks, records := w.spans(t)
 		var encoded []byte
 		for _, spans := range blocks {
-			encoded = must(Append(encoded, room, spans))
+			encoded = Must(Append(encoded, room, spans))
 		}
 		if len(encoded) > 20*records {
 			t.Errorf("%v takes %d bytes for %d records", w, len(encoded), records)
@@ -267,7 +261,7 @@ func TestSizeTarget(t *testing.T) {
 // The files were written by version 1. Their chains prove that they still mean the same.
 func TestVersion1StillOpens(t *testing.T) {
 	for _, name := range []string{"testdata/v1-busy.block", "testdata/v1-quiet.block"} {
-		if b := must(Open(must(os.ReadFile(name)))); b.Verify() != nil || len(b.Extents) == 0 {
+		if b := Must(Open(Must(os.ReadFile(name)))); b.Verify() != nil || len(b.Extents) == 0 {
 			t.Errorf("%s: %v", name, b.Verify())
 		}
 	}
@@ -287,7 +281,7 @@ func TestLaterVersionIsNotDamage(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
 		for _, spans := range [][]history.Span{eventful(f, seed, 30), arbitrarySpans(rand.New(rand.NewPCG(seed, 0)))} {
-			encoded := must(Append(nil, room, spans))
+			encoded := Must(Append(nil, room, spans))
 			f.Add(encoded[:len(encoded)-checksumBytes])
 		}
 	}

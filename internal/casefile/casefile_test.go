@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/archive"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/sim"
@@ -22,17 +23,10 @@ import (
 	"example.com/splitpoint/reducer/kv"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func load(t *testing.T, logs [][]history.Record) *memory.Source {
 	src := &memory.Source{}
 	for i, log := range logs {
-		check(t, src.Append("room", string(rune('a'+i)), log...))
+		Check(src.Append("room", string(rune('a'+i)), log...))
 	}
 	return src
 }
@@ -41,23 +35,23 @@ func load(t *testing.T, logs [][]history.Record) *memory.Source {
 func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *verdict.Report) {
 	t.Helper()
 	original, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: "room", Reducer: r})
-	check(t, err)
+	Check(err)
 	if original.Outcome != verdict.Split {
 		t.Fatalf("the room gives %s: %s", original.Outcome, original.Detail)
 	}
 	path := filepath.Join(t.TempDir(), "case")
 	size, err := Write(t.Context(), path, src, original, r)
-	check(t, err)
+	Check(err)
 	if info, err := os.Stat(path); err != nil || info.Size() != size || size > MaxBytes || info.Mode().Perm() != 0o600 {
 		t.Fatalf("a case of %d bytes: %v, %v", size, info.Mode(), err)
 	}
 	file, err := archive.Open(t.Context(), path, nil)
-	check(t, err)
+	Check(err)
 	t.Cleanup(func() { file.Close() })
 	c, err := From(file)
-	check(t, err)
+	Check(err)
 	again, _, err := c.Recheck(t.Context(), r)
-	check(t, err)
+	Check(err)
 	for _, pair := range [][2]*verdict.Culprit{{original.Culprit, again.Culprit}, {original.Lasting, again.Lasting}} {
 		if pair[0] != nil && pair[1] != nil {
 			pair[1].Evidence.Reproduced = pair[0].Evidence.Reproduced
@@ -67,7 +61,7 @@ func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *ver
 		}
 	}
 	room, err := timeline.Open(t.Context(), file, "room")
-	check(t, err)
+	Check(err)
 	if scene, err := inspect.Stage(room.Logs, again.Culprit, replay.New(r, 0)); err != nil || len(scene.Lanes) == 0 {
 		t.Errorf("the case can't be drawn: %v", err)
 	}
@@ -93,7 +87,7 @@ func TestEveryKindIsProvedAgain(t *testing.T) {
 					config.Faults = append(config.Faults, sim.Fault{Kind: sim.Misapplied, Event: 5000, Replicas: []int{0}, Key: "later"})
 				}
 				logs, _, err := sim.Generate(config)
-				check(t, err)
+				Check(err)
 				if _, report := roundTrip(t, load(t, logs), kv.Reducer{}); string(report.Culprit.Kind) != string(kind) {
 					t.Errorf("the culprit is %s", report.Culprit.Kind)
 				}
@@ -189,11 +183,11 @@ func TestFixes(t *testing.T) {
 	} {
 		fault := sim.Fault{Kind: c.kind, Event: 300, Replicas: []int{1}, Key: "own", Add: c.kind == sim.Duplicate, Ignore: c.kind == sim.Misapplied}
 		logs, _, err := sim.Generate(sim.Config{Events: 500, Faults: []sim.Fault{fault}})
-		check(t, err)
+		Check(err)
 		saved, _ := roundTrip(t, load(t, logs), kv.Reducer{})
 		for i, r := range append(c.fixes, c.others...) {
 			report, recheck, err := saved.Recheck(t.Context(), r)
-			check(t, err)
+			Check(err)
 			if want := i < len(c.fixes); *recheck.Fixed != want || !want && report.Outcome == verdict.Agree {
 				t.Errorf("%s, reducer %d: %s, and %s", c.kind, i, report.Outcome, recheck.Fix)
 			}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/archive"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
@@ -63,7 +64,10 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 	if err := prove(ctx, draft, r); err != nil {
 		return 0, fmt.Errorf("the case doesn't prove its culprit: %w", err)
 	}
-	return written.Bytes, os.Rename(draft, path)
+	if err := os.Rename(draft, path); err != nil {
+		return 0, err
+	}
+	return written.Bytes, disk.SyncDir(disk.OS(), filepath.Dir(path))
 }
 
 func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {

@@ -4,9 +4,7 @@
 package client
 
 import (
-	"context"
 	"sync"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -69,16 +67,6 @@ func names(nodes []cluster.Node) []string {
 		list[i] = nodes[i].Name
 	}
 	return list
-}
-
-// sleep returns early, with the reason, if ctx ends.
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func (c *Client) candidates(room string) []string {

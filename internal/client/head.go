@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -79,7 +80,7 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 			if !catchingUp || time.Since(began) > catchUpWait {
 				return nil, t.err()
 			}
-			if err := sleep(ctx, 50*time.Millisecond); err != nil {
+			if err := wait.For(ctx, 50*time.Millisecond); err != nil {
 				return nil, err
 			}
 		case len(v.logs) == 0:

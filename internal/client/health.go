@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 // AwaitWhole returns once the cluster has every copy of all that was saved
 // before the call or, with the last Health that it saw, once ctx ends.
 func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
-	for began := time.Now(); err == nil; err = sleep(ctx, 100*time.Millisecond) {
+	for began := time.Now(); err == nil; err = wait.For(ctx, 100*time.Millisecond) {
 		health, err := c.Health(ctx, time.Since(began))
 		if err != nil {
 			return last, err

@@ -21,8 +21,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/disk"
 )
@@ -76,7 +74,7 @@ func Create(dir string, first *cluster.Map) error {
 			return err
 		}
 	}
-	if err := WriteFile(filepath.Join(dir, AdminFile), admin.Marshal()); err != nil {
+	if err := disk.WriteFile(filepath.Join(dir, AdminFile), admin.Marshal()); err != nil {
 		return err
 	}
 	for _, f := range clientFiles {
@@ -84,7 +82,7 @@ func Create(dir string, first *cluster.Map) error {
 		if err != nil {
 			return err
 		}
-		if err := WriteFile(filepath.Join(dir, f.file), config.Marshal()); err != nil {
+		if err := disk.WriteFile(filepath.Join(dir, f.file), config.Marshal()); err != nil {
 			return err
 		}
 	}
@@ -107,7 +105,7 @@ func SaveNode(nodeDir string, config *cluster.Config) error {
 	if err := disk.MakeDir(disk.OS(), nodeDir); err != nil {
 		return err
 	}
-	return WriteFile(filepath.Join(nodeDir, NodeFile), config.Marshal())
+	return rewrite(filepath.Join(nodeDir, NodeFile), config)
 }
 
 // Newest returns dir's cluster.json, with the newest map that it or a node in dir has seen.
@@ -137,17 +135,16 @@ func Refresh(path string, newest *cluster.Config) error {
 	var errs []error
 	for _, path := range paths {
 		if old, err := cluster.Load(path); err == nil && old.SameCluster(newest) && old.Map.Version < newest.Map.Version {
-			errs = append(errs, WriteFile(path, old.WithMap(newest.Map).Marshal()))
+			errs = append(errs, rewrite(path, old.WithMap(newest.Map)))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// WriteFile replaces a private file at one stroke, and durably.
-func WriteFile(path string, data []byte) error {
-	dir := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
+// rewrite follows a link, so that no second copy of a key takes the link's place.
+func rewrite(path string, config *cluster.Config) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
 	}
-	return disk.SyncDir(disk.OS(), dir)
+	return disk.WriteFile(path, config.Marshal())
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+
+	"example.com/splitpoint/internal/disk"
 )
 
 // ErrInUse reports a folder that another process runs from.
@@ -34,7 +36,7 @@ func Claim(ctx context.Context, dir string) (release func(), err error) {
 	}
 	release = func() { lock.Close() }
 	path, pid := filepath.Join(dir, PidFile), fmt.Appendln(nil, os.Getpid())
-	if err = WriteFile(path, pid); err != nil {
+	if err = disk.WriteFile(path, pid); err != nil {
 		// This reuses the old file's space. A node on a full disk must start, to serve and to expire records.
 		err = os.WriteFile(path, pid, 0o600)
 	}

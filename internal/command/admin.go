@@ -26,7 +26,7 @@ the nodes. Recorders, debuggers and sweepers learn of a change by themselves.
 
 A change that moves rooms first waits until the last one is finished.`,
 		Example: `  export SPLITPOINT_CLUSTER=./prod/admin.json
-  splitpoint admin add d=10.0.4.5:7400@south
+  splitpoint admin add d=d.example:7400@south
   splitpoint admin remove a`,
 	}
 	cmd.AddCommand(newAdminAdd(app), newAdminDrain(app), newAdminActivate(app), newAdminRemove(app), newAdminReplace(app),
@@ -84,12 +84,16 @@ func newAdminSet(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set [--copies N] [--retention TIME]",
 		Short:   "Change the number of copies or the retention",
-		Long:    "Set changes the cluster's settings, and prints them. A shorter retention deletes records for good.",
+		Long:    "Set changes the cluster's settings, and prints them. A shorter retention deletes records for good, so it takes --delete-older.",
 		Example: "  splitpoint admin set --retention 30d --cluster ./prod/admin.json",
 		Args:    cobra.NoArgs,
 	}
 	settings := addSettingsFlags(cmd)
+	deleteOlder := cmd.Flags().Bool("delete-older", false, "allow a shorter retention")
 	return adminCommand(app, cmd, func(a *admin, _ []string) error {
+		if now := a.newest().Retention; settings.retention != 0 && settings.retention < now && !*deleteOlder {
+			return usagef("the retention is %v, so this would delete every record older than %v for good: add --delete-older if you mean that", now, settings.retention)
+		}
 		// One copy at a time, so that a room's old and new homes overlap.
 		for settings.copies != 0 && a.newest().Copies != settings.copies {
 			if settings.copies < a.newest().SaveCount() || settings.copies > cluster.MaxNodes {

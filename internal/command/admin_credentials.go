@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/clusterdir"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/render"
 )
@@ -41,7 +41,7 @@ func newAdminIssue(app *App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := clusterdir.WriteFile(path, config.Marshal()); err != nil {
+		if err := disk.WriteFile(path, config.Marshal()); err != nil {
 			return err
 		}
 		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), role)

@@ -21,7 +21,7 @@ func newAdminAdd(app *App) *cobra.Command {
 		Use:     "add NAME=HOST:PORT[@ZONE]",
 		Short:   "Add a node",
 		Long:    "Add puts a node in the map and writes its folder. Start it soon: until then it counts as a node that is down.",
-		Example: "  splitpoint admin add d=10.0.4.5:7400@south --cluster ./prod/admin.json",
+		Example: "  splitpoint admin add d=d.example:7400@south --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
 	out := addNodeDirFlag(cmd)
@@ -47,7 +47,7 @@ func newAdminReplace(app *App) *cobra.Command {
 		Long: `Replace gives the name and zone of a node that is down for good to a new one, and
 revokes the old one's credential. The new node refills from the others, and no
 other room moves. To retire a node that works, add another and remove it.`,
-		Example: "  splitpoint admin replace b=10.0.2.9:7400 --cluster ./prod/admin.json",
+		Example: "  splitpoint admin replace b=b2.example:7400 --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
 	out := addNodeDirFlag(cmd)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/bench"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/recorder"
@@ -39,17 +40,16 @@ func newBenchRoom(app *App) *cobra.Command {
 		}
 		return withBenchCluster(cmd.Context(), *file, recorders, func(cluster *bench.Cluster) error {
 			// The file is made first, so that a bad path doesn't waste a long run.
-			partial, err := os.OpenFile(*path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+			draft, err := disk.NewDraft(*path)
 			if err != nil {
 				return err
 			}
-			defer os.Remove(partial.Name())
-			defer partial.Close()
+			defer draft.Discard()
 			return bench.RecordRoom(cmd.Context(), app.benchOutput(), room, cluster, func(truth *sim.Truth) error {
-				if err := errors.Join(render.JSON(partial, truth), partial.Close()); err != nil {
+				if err := render.JSON(draft, truth); err != nil {
 					return err
 				}
-				return os.Rename(partial.Name(), *path)
+				return draft.Publish()
 			})
 		})
 	}

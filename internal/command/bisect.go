@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -85,11 +84,8 @@ func (b *bisectCall) checkFlags() error {
 		return usagef("--html and --case name the same file")
 	}
 	for _, path := range []string{b.htmlPath, b.casePath} {
-		if isSameFile(path, b.from.local) || isSameFile(path, b.from.cluster) {
-			return usagef("writing %q would replace the source", path)
-		}
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-			return usagef("%q exists and is not a regular file", path)
+		if err := b.from.checkOutput(path); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
-
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/replay"
@@ -91,17 +89,8 @@ func (b *bisectCall) writePage(v *render.Verdict) error {
 	if err := v.HTML(&page); err != nil {
 		return err
 	}
-	// Not renameio.WriteFile, which keeps the permissions of a file that it replaces.
-	file, err := renameio.NewPendingFile(b.htmlPath, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(b.htmlPath)))
-	if err != nil {
+	if err := disk.WriteFile(b.htmlPath, page.Bytes()); err != nil {
 		return fmt.Errorf("writing the page: %w", err)
-	}
-	defer func() { _ = file.Cleanup() }() // fails only if the folder has gone
-	if _, err := page.WriteTo(file); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
 	}
 	fmt.Fprintf(b.app.Stderr, "wrote %s\n", render.Name(b.htmlPath))
 	return nil

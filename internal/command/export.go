@@ -3,7 +3,6 @@ package command
 import (
 	"context"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -41,8 +40,8 @@ counts as expired. With --until the sweeper's work is left out.`,
 		if since.Replica == until.Replica && !until.IsZero() && (since.Pos > until.Pos || since.Time.After(until.Time)) {
 			return usagef("--since is later than --until")
 		}
-		if isSameFile(out, from.local) || isSameFile(out, from.cluster) {
-			return usagef("--out %q would replace the source", out)
+		if err := from.checkOutput(out); err != nil {
+			return err
 		}
 		src, err := openSource(cmd.Context(), from)
 		if err != nil {
@@ -115,10 +114,4 @@ func (app *App) printExport(path string, summary archive.Summary) {
 			fmt.Fprintf(app.Stderr, "in the file, %s\n", m)
 		}
 	}
-}
-
-func isSameFile(a, b string) bool {
-	infoA, errA := os.Stat(a)
-	infoB, errB := os.Stat(b)
-	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }

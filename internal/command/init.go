@@ -20,7 +20,7 @@ func newInit(app *App) *cobra.Command {
 DIR/NAME to each node's host, and run 'splitpoint node' on it there.
 
 A room's copies lie in different zones wherever there are enough zones.`,
-		Example: `  splitpoint init --dir ./prod a=10.0.1.5:7400@east b=10.0.2.5:7400@west c=10.0.3.5:7400@north`,
+		Example: `  splitpoint init --dir ./prod a=a.example:7400@east b=b.example:7400@west c=c.example:7400@north`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	addDirFlag(cmd, &dir, "write the files to `DIR`")

@@ -3,11 +3,13 @@ package command
 import (
 	"context"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/archive"
 	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/folder"
 	"example.com/splitpoint/internal/source"
 )
@@ -68,6 +70,29 @@ func (from *sourceFlags) args() []string {
 		return []string{"--cluster", from.cluster}
 	}
 	return []string{"--local", from.local}
+}
+
+// checkOutput refuses, before any work, a path at which a result would destroy something else.
+func (from *sourceFlags) checkOutput(path string) error {
+	if path == "" {
+		return nil
+	}
+	if isSameFile(path, from.local) || isSameFile(path, from.cluster) {
+		return usagef("writing %q would replace the source", path)
+	}
+	if isSameFile(filepath.Dir(path), from.local) && folder.Owns(filepath.Base(path)) {
+		return usagef("writing %q would replace a part of the source", path)
+	}
+	if err := disk.CheckReplaceable(path); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
+func isSameFile(a, b string) bool {
+	infoA, errA := os.Stat(a)
+	infoB, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(infoA, infoB)
 }
 
 // openedSource is a source that holds files or connections.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/once"
 	"example.com/splitpoint/internal/timeline"
+	"example.com/splitpoint/internal/wait"
 )
 
 // doubt is a key that the sides held unequal when a window first touched it.
@@ -173,7 +173,7 @@ func (l *Ledger) dismiss(f *Finding) {
 // clearRestores turns a trail that runs back to a restore into a drift since
 // then, if the restore's state hash was right and the other side's trail is sound.
 func (l *Ledger) clearRestores() error {
-	begin := once.Values(func() (Place, error) {
+	begin := wait.Once(func() (Place, error) {
 		place, _, err := l.stretch.Begin()
 		return place, err
 	})

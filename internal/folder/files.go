@@ -36,6 +36,9 @@ const (
 	version = 1
 )
 
+// Owns reports whether a folder keeps history under this name.
+func Owns(name string) bool { return name == blocksFile || name == catalogFile || name == statusFile }
+
 // Errors of opening a folder.
 var (
 	ErrNotCapture = errors.New("not a folder that `splitpoint record --local` wrote")

@@ -22,6 +22,7 @@ import (
 	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 // vouchPatience is how long FreshHead waits for a writer that holds the lock, but may be paused.
@@ -114,10 +115,8 @@ func (f *Folder) FreshHead(ctx context.Context, room string, replicas []string) 
 	// The token after the last echoed may have been issued before this call; the one after that was not.
 	fresh := func(st status) bool { return st.Vouched >= began.Vouched+2 }
 	for st, deadline := began, time.Now().Add(vouchPatience); !fresh(st) && f.open(room, replicas) && hasWriter(f.dir) && time.Now().Before(deadline); {
-		select {
-		case <-time.After(10 * time.Millisecond):
-		case <-ctx.Done():
-			return source.Head{}, ctx.Err()
+		if err := wait.For(ctx, 10*time.Millisecond); err != nil {
+			return source.Head{}, err
 		}
 		if st, err = f.refresh(); err != nil {
 			return source.Head{}, err

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"example.com/splitpoint/internal/clusterdir"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/monitor"
 )
 
@@ -26,7 +27,7 @@ func (o Options) startMonitor(subject monitor.Subject) (*monitor.Server, error) 
 	}
 	o.Log.Info("serving metrics", "url", "http://"+server.Addr+"/metrics")
 	if o.Dir != "" {
-		if err := clusterdir.WriteFile(filepath.Join(o.Dir, clusterdir.MetricsFile), fmt.Appendln(nil, server.Addr)); err != nil {
+		if err := disk.WriteFile(filepath.Join(o.Dir, clusterdir.MetricsFile), fmt.Appendln(nil, server.Addr)); err != nil {
 			o.Log.Warn("can't note the metrics' address", "error", err)
 		}
 	}

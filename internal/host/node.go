@@ -16,6 +16,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
+	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/node"
 	"example.com/splitpoint/internal/store"
@@ -173,7 +174,7 @@ func openVoter(dir string, view *cluster.View) (*membership.Voter, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return membership.NewVoter(view, saved, func(vote []byte) error { return clusterdir.WriteFile(path, vote) })
+	return membership.NewVoter(view, saved, func(vote []byte) error { return disk.WriteFile(path, vote) })
 }
 
 // listen defaults to every interface: the address that others dial may be a

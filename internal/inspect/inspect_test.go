@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source"
@@ -42,15 +43,8 @@ func simulate(t *testing.T, config sim.Config) *fixture {
 	return f
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (f *fixture) logs() []*timeline.Log {
-	return must(timeline.Open(f.t.Context(), f.src, "room")).Logs
+	return Must(timeline.Open(f.t.Context(), f.src, "room")).Logs
 }
 
 func replayer() *replay.Replayer { return replay.New(kv.Reducer{}, 0) }
@@ -121,9 +115,9 @@ func TestStateIsWhatTheReplicaHeld(t *testing.T) {
 		if r.Pos%97 != 0 && r.Kind == history.Event {
 			continue
 		}
-		point := must(Match(f.logs()[:1], timeline.Bound{Replica: "a", Pos: r.Pos}, replayer()))[0]
+		point := Must(Match(f.logs()[:1], timeline.Bound{Replica: "a", Pos: r.Pos}, replayer()))[0]
 		got := map[string][]byte{}
-		for _, value := range must(State(point, StateQuery{})) {
+		for _, value := range Must(State(point, StateQuery{})) {
 			got[value.Key] = value.Value
 		}
 		if !maps.EqualFunc(got, held, bytes.Equal) {
@@ -135,7 +129,7 @@ func TestStateIsWhatTheReplicaHeld(t *testing.T) {
 func TestStateSaysWhenKeysAreUnknown(t *testing.T) {
 	f := simulate(t, sim.Config{})
 	f.src.Expire("room", "a", 2900)
-	point := must(Match(f.logs()[:1], timeline.Bound{}, replayer()))[0]
+	point := Must(Match(f.logs()[:1], timeline.Bound{}, replayer()))[0]
 	if values, err := State(point, StateQuery{}); len(values) == 0 || !errors.As(err, new(*source.MissingError)) {
 		t.Errorf("got %d keys and %v, want some and a missing range", len(values), err)
 	}
@@ -164,10 +158,10 @@ func TestDiffShowsOnlyTheDamage(t *testing.T) {
 			} else if pos > 1400 {
 				continue
 			}
-			points := must(Match(logs, timeline.Bound{Replica: "a", Pos: pos}, replayer()))
+			points := Must(Match(logs, timeline.Bound{Replica: "a", Pos: pos}, replayer()))
 			for _, quick := range []bool{false, true} {
 				var got []string
-				for _, d := range must(Diff(points[0], points[1], StateQuery{Quick: quick})) {
+				for _, d := range Must(Diff(points[0], points[1], StateQuery{Quick: quick})) {
 					got = append(got, d.Key)
 				}
 				if !slices.Equal(got, want) {
@@ -183,7 +177,7 @@ func TestNoKindOfSplitPassesForLag(t *testing.T) {
 		fault := lasting(kind)
 		f := simulate(t, sim.Config{Replicas: 2, Faults: []sim.Fault{fault}})
 		hashes := [2]string{"a=" + f.hashes(0)[2600].String(), "b=" + f.hashes(1)[2500].String()}
-		if alert := must(Explain(f.logs(), AlertQuery{Hashes: hashes, Replayer: replayer()})); alert.Meaning != Diverged {
+		if alert := Must(Explain(f.logs(), AlertQuery{Hashes: hashes, Replayer: replayer()})); alert.Meaning != Diverged {
 			t.Errorf("%s: got %+v", kind, alert)
 		}
 	}
@@ -207,7 +201,7 @@ func TestExplain(t *testing.T) {
 		"another replica's":    {hashes: [2]string{"a=" + b[2500].String(), "b=" + b[10].String()}, want: NotFound},
 		"nobody's":             {hashes: [2]string{"x=y=", a[10].String()}, want: NotFound},
 	} {
-		alert := must(Explain(f.logs(), AlertQuery{Hashes: c.hashes, Around: c.around, Replayer: replayer()}))
+		alert := Must(Explain(f.logs(), AlertQuery{Hashes: c.hashes, Around: c.around, Replayer: replayer()}))
 		if alert.Meaning != c.want {
 			t.Errorf("%s: got %+v, want %s", name, alert, c.want)
 		}
@@ -223,7 +217,7 @@ func TestExplainFindsTheProductsOwnHashes(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	alert := must(Explain(f.logs(), AlertQuery{Hashes: [2]string{"b=bWluZQ==b", "bWluZQ==a"}, Replayer: replayer()}))
+	alert := Must(Explain(f.logs(), AlertQuery{Hashes: [2]string{"b=bWluZQ==b", "bWluZQ==a"}, Replayer: replayer()}))
 	if b, a := alert.Hashes[0], alert.Hashes[1]; alert.Meaning != Behind || a.Pos != 101 || b.Pos != 1001 || a.Ahead != 0 || b.Ahead != 900 {
 		t.Errorf("got %+v", alert)
 	}
@@ -236,7 +230,7 @@ func TestFindEvent(t *testing.T) {
 	room := f.logs()[0].Room
 	for i, want := range []string{"a right, b wrong, c right, ", "a right, b right, c not applied, "} {
 		var got string
-		for _, o := range must(FindEvent(room, *f.truth.Splits[i].ID, replayer())).Outcomes {
+		for _, o := range Must(FindEvent(room, *f.truth.Splits[i].ID, replayer())).Outcomes {
 			word := string(o.Fate)
 			if o.Application != nil {
 				word = map[bool]string{true: "right", false: "wrong"}[o.Reproduced]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/source/memory"
@@ -48,7 +49,7 @@ func TestSuggestedRangesGetAVerdict(t *testing.T) {
 			t.Errorf("seed %d: got %v, want %d ranges", seed, ranges, want)
 		}
 		for _, r := range ranges {
-			report := must(verdict.Bisect(t.Context(), f.src, verdict.Query{Room: "room", Since: r.Since, Until: r.Until, Reducer: kv.Reducer{}}))
+			report := Must(verdict.Bisect(t.Context(), f.src, verdict.Query{Room: "room", Since: r.Since, Until: r.Until, Reducer: kv.Reducer{}}))
 			if report.Outcome != verdict.Agree {
 				t.Errorf("seed %d: %s:%d to %s:%d gives %s: %s", seed, r.Since.Replica, r.Since.Pos, r.Until.Replica, r.Until.Pos, report.Outcome, report.Detail)
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
 )
 
@@ -15,10 +16,10 @@ import (
 func TestMembershipChangesUnderLoad(t *testing.T) {
 	t.Parallel()
 	const rooms = 12
-	dir, addrs := t.TempDir(), must(launch.FreeAddrs(3))
+	dir, addrs := t.TempDir(), Must(launch.FreeAddrs(3))
 	c := start(t, launch.Options{Dir: dir})
 	stale := filepath.Join(t.TempDir(), "stale.json")
-	if err := os.WriteFile(stale, must(os.ReadFile(c.File)), 0o600); err != nil {
+	if err := os.WriteFile(stale, Must(os.ReadFile(c.File)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	admin := func(wantExit int, args ...string) string {
@@ -38,7 +39,7 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 	recorder := command(t, "record", "--cluster", stale)
 	var complaints bytes.Buffer
 	recorder.Stderr = &complaints
-	input := must(recorder.StdinPipe())
+	input := Must(recorder.StdinPipe())
 	if err := recorder.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/splitpoint"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -60,7 +61,7 @@ func serve(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
 	cmd := command(t, args...)
 	cmd.Stderr = t.Output()
-	stdout := must(cmd.StdoutPipe())
+	stdout := Must(cmd.StdoutPipe())
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -81,13 +82,6 @@ func start(t *testing.T, options launch.Options) *launch.Cluster {
 	}
 	t.Cleanup(c.Stop)
 	return c
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {

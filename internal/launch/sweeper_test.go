@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/sweep"
 )
@@ -25,14 +26,14 @@ func splitRoom(room string) string {
 
 func get(t *testing.T, p *launch.Process, path string) string {
 	t.Helper()
-	addr := strings.TrimSpace(string(must(os.ReadFile(filepath.Join(p.Dir, "metrics")))))
+	addr := strings.TrimSpace(string(Must(os.ReadFile(filepath.Join(p.Dir, "metrics")))))
 	wantText(t, addr, "127.0.0.1:")
 	response, err := http.Get("http://" + addr + path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	body := string(must(io.ReadAll(response.Body)))
+	body := string(Must(io.ReadAll(response.Body)))
 	if response.StatusCode != http.StatusOK {
 		t.Fatalf("%s%s: %s: %s", p.Name, path, response.Status, body)
 	}
@@ -78,7 +79,7 @@ func TestSweepersListAnnounceAndMeasure(t *testing.T) {
 		t.Error("the metrics name a room")
 	}
 	for _, page := range []string{"../../deploy/alerts.yml", "../../docs/operations.md"} {
-		for _, name := range regexp.MustCompile(`splitpoint_\w+`).FindAllString(string(must(os.ReadFile(page))), -1) {
+		for _, name := range regexp.MustCompile(`splitpoint_\w+`).FindAllString(string(Must(os.ReadFile(page))), -1) {
 			if !strings.Contains(metrics, "\n"+name) {
 				t.Errorf("%s names %s, which is no metric", page, name)
 			}

@@ -13,11 +13,12 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
 )
 
 func pidIn(dir string) int {
-	return must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, "pid")))))))
+	return Must(strconv.Atoi(strings.TrimSpace(string(Must(os.ReadFile(filepath.Join(dir, "pid")))))))
 }
 
 func terminate(t *testing.T, cmd *exec.Cmd) {
@@ -60,7 +61,7 @@ func TestUpAndNodeKeepTheContract(t *testing.T) {
 	wantText(t, run(t, 2, "", "up", "--dir", dir, "--retention", "30d"), "retention of 168h")
 
 	// Node 2 already runs, and node 3 can't start.
-	squatter := must(net.Listen("tcp", must(cluster.Load(file)).Map.Nodes[2].Addr))
+	squatter := Must(net.Listen("tcp", Must(cluster.Load(file)).Map.Nodes[2].Addr))
 	defer squatter.Close()
 	up = serve(t, "up", "--dir", dir, "--nodes", "3", "--no-sweeper")
 	squatter.Close()
@@ -73,7 +74,7 @@ func TestUpAndNodeKeepTheContract(t *testing.T) {
 	terminate(t, second)
 
 	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
-		if info := must(entry.Info()); info.Mode().Perm()&0o077 != 0 && info.Size() > 0 {
+		if info := Must(entry.Info()); info.Mode().Perm()&0o077 != 0 && info.Size() > 0 {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}
 		return nil
@@ -82,7 +83,7 @@ func TestUpAndNodeKeepTheContract(t *testing.T) {
 
 func TestInitAndCredentials(t *testing.T) {
 	t.Parallel()
-	dir, addrs := t.TempDir(), must(launch.FreeAddrs(2))
+	dir, addrs := t.TempDir(), Must(launch.FreeAddrs(2))
 	in := func(name string) string { return filepath.Join(dir, name) }
 	setUp := []string{"init", "--dir", dir, "a=" + addrs[0] + "@east", "b=" + addrs[1] + "@west"}
 	run(t, 0, "", setUp...)
@@ -96,6 +97,8 @@ func TestInitAndCredentials(t *testing.T) {
 	wantText(t, run(t, 2, events("s", "a", 1), "record", "--cluster", in("reader.json")), "record")
 	wantText(t, run(t, 2, "", "sweeper", "--cluster", in("cluster.json")), "sweeper.json")
 	wantText(t, run(t, 2, "", "admin", "set", "--retention", "1h", "--cluster", in("cluster.json")), "admin.json")
+	wantText(t, run(t, 2, "", "admin", "set", "--retention", "3m", "--cluster", in("admin.json")), "--delete-older")
+	wantText(t, run(t, 0, "", "admin", "set", "--retention", "3d", "--delete-older", "--cluster", in("admin.json")), "72h")
 
 	run(t, 0, "", "admin", "issue", in("alice.json"), "--role", "reader", "--cluster", in("admin.json"))
 	wantSaved(t, in("alice.json"), "r", 3)

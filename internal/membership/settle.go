@@ -9,6 +9,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -63,10 +64,8 @@ func Settle(ctx context.Context, client *wire.Client, waiting func(reasons []str
 			waiting(reasons)
 			told = reasons
 		}
-		select {
-		case <-time.After(settlePoll):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := wait.For(ctx, settlePoll); err != nil {
+			return nil, err
 		}
 	}
 }

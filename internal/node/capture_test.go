@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
@@ -35,12 +36,12 @@ func TestALogIsContinuedAndCompared(t *testing.T) {
 					}
 				}
 				for pos, want := range map[history.Pos]history.Pos{15: 0, 16: 16, 47: 32, 49: 48, 63: 48, 70: 64} {
-					if got := must(r.reader.Checkpoint(r.soon(), "r", "a", pos)).Pos; got != want {
+					if got := Must(r.reader.Checkpoint(r.soon(), "r", "a", pos)).Pos; got != want {
 						r.Errorf("the checkpoint before %d is at %d, want %d", pos, got, want)
 					}
 				}
-				first := must(r.reader.SeekTime(r.soon(), "r", "a", time.Time{}))
-				past := must(r.reader.SeekTime(r.soon(), "r", "a", time.Now().AddDate(5000, 0, 0)))
+				first := Must(r.reader.SeekTime(r.soon(), "r", "a", time.Time{}))
+				past := Must(r.reader.SeekTime(r.soon(), "r", "a", time.Now().AddDate(5000, 0, 0)))
 				if first != 1 || past != 71 {
 					r.Errorf("seeking found %d and %d, want 1 and 71", first, past)
 				}
@@ -57,7 +58,7 @@ func TestOneFaultyNodeCostsAReaderNoWait(t *testing.T) {
 				r.cut(faulty, "*")
 				r.save(rec, "r", 10*i+1, 10*i+10, "x")
 				began := time.Now()
-				head := must(r.client(r.admin).FreshHead(r.soon(), "r", []string{"a"}))
+				head := Must(r.client(r.admin).FreshHead(r.soon(), "r", []string{"a"}))
 				if log := head.Logs[0]; int(log.End) != 10*i+10 || log.Tail != source.Live || time.Since(began) > 200*time.Millisecond {
 					r.Errorf("with %s paused: %+v after %v", faulty, log, time.Since(began))
 				}
@@ -122,7 +123,7 @@ func TestAClosedLogThatWasContinuedIsNotComplete(t *testing.T) {
 }
 
 func TestVouches(t *testing.T) {
-	fresh := func(r *rig) source.Tail { return must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail }
+	fresh := func(r *rig) source.Tail { return Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail }
 	t.Run("an idle log stays live, and a dead recorder's doesn't", func(t *testing.T) {
 		withCluster(t, 3, func(r *rig) {
 			rec := r.recorder("recorder")
@@ -145,11 +146,11 @@ func TestVouches(t *testing.T) {
 			r.cut("recorder", "n0", "n1")
 			give(rec, "r", 11, 20, "x")
 			time.Sleep(protocol.MaxLag + 100*time.Millisecond)
-			if head := must(r.reader.Head(r.soon(), "r")); head.Logs[0].Tail != source.Silent || fresh(r) != source.Silent {
+			if head := Must(r.reader.Head(r.soon(), "r")); head.Logs[0].Tail != source.Silent || fresh(r) != source.Silent {
 				r.Errorf("the log is %+v", head.Logs[0])
 			}
 			r.heal()
-			check(rec.Flush(r.soon()))
+			Check(rec.Flush(r.soon()))
 			if tail := fresh(r); tail != source.Live {
 				r.Errorf("the log is %s once saved", tails[tail])
 			}
@@ -159,12 +160,12 @@ func TestVouches(t *testing.T) {
 		withCluster(t, 1, func(r *rig) {
 			peer, session := r.reader.Wire().Peer("n0"), protocol.Session{1}
 			opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(0)}
-			must(protocol.Open.Call(r.soon(), peer, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{opening}}))
-			old := must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session}))
+			Must(protocol.Open.Call(r.soon(), peer, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{opening}}))
+			old := Must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session}))
 			time.Sleep(protocol.MaxLag + time.Second)
-			next := must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session, Echo: old.Token}))
+			next := Must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session, Echo: old.Token}))
 			r.expect("r", "silent")
-			must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session, Echo: next.Token}))
+			Must(protocol.Vouch.Call(r.soon(), peer, protocol.VouchRequest{Session: session, Echo: next.Token}))
 			r.expect("r", "live")
 		})
 	})
@@ -190,9 +191,9 @@ func TestAnUnacknowledgedTailIsSupersededAndKept(t *testing.T) {
 		r.awaitWhole()
 		r.expect("r", "x1-10 y11-12 closed")
 
-		log := must(r.reader.Logs(r.soon(), "r"))[0]
+		log := Must(r.reader.Logs(r.soon(), "r"))[0]
 		var kept []history.Pos
-		check(r.reader.EachRecord(r.soon(), protocol.LogID{Room: "r", Replica: "a"}, log.Runs[0], log.Superseded(log.Runs[0]),
+		Check(r.reader.EachRecord(r.soon(), protocol.LogID{Room: "r", Replica: "a"}, log.Runs[0], log.Superseded(log.Runs[0]),
 			func(record *history.Record) error { kept = append(kept, record.Pos); return nil }))
 		if !slices.Equal(kept, []history.Pos{11, 12, 13, 14, 15}) {
 			r.Errorf("the superseded records are %v", kept)
@@ -212,7 +213,7 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoNodesHold(t *testing.T) {
 		}
 		crash(first)
 		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(protocol.NextEpoch(0))}
-		opened := must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
+		opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
 		if !opened.Outcome.Done() || opened.Tail.Pos != 15 || r.holds("n1", "r") != 15 {
 			r.Errorf("opened %+v, with %d records on the second node", opened, r.holds("n1", "r"))
 		}
@@ -228,7 +229,7 @@ func TestASecondWriterFencesTheFirst(t *testing.T) {
 		if err := first.Flush(r.soon()); !errors.Is(err, recorder.ErrFenced) {
 			r.Errorf("the first writer got %v", err)
 		}
-		check(second.Close(r.soon()))
+		Check(second.Close(r.soon()))
 		r.expect("r", "x1-10 y11-12 closed")
 	})
 }
@@ -246,7 +247,7 @@ func TestWritersOnBothSidesOfAPartition(t *testing.T) {
 			r.record("r", 11, 20, letter)
 			r.heal()
 			r.expect("r", want)
-			if runs := must(r.reader.Logs(r.soon(), "r"))[0].Runs; !slices.Equal(runs[0].Held, lineage.Between(1, 15)) {
+			if runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs; !slices.Equal(runs[0].Held, lineage.Between(1, 15)) {
 				r.Errorf("the first writer's side holds %v", runs[0].Held)
 			}
 		})
@@ -262,7 +263,7 @@ func TestSealing(t *testing.T) {
 		}
 		crash(rec)
 		r.kill("n1")
-		must(r.reader.Seal(r.soon(), id))
+		Must(r.reader.Seal(r.soon(), id))
 		r.expect("r", "x1-10 sealed")
 		r.record("r", 11, 20, "y")
 		r.expect("r", "x1-10 y11-20 closed")
@@ -272,8 +273,8 @@ func TestSealing(t *testing.T) {
 func TestCredentialsKeepToTheirRoles(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("r", 1, 10, "x")
-		writer := r.client(must(r.admin.Authority.Issue("w", cluster.RoleRecorder, r.admin.Map)))
-		reader := r.client(must(r.admin.Authority.Issue("r", cluster.RoleReader, r.admin.Map)))
+		writer := r.client(Must(r.admin.Authority.Issue("w", cluster.RoleRecorder, r.admin.Map)))
+		reader := r.client(Must(r.admin.Authority.Issue("r", cluster.RoleReader, r.admin.Map)))
 		_, headErr := writer.Head(r.soon(), "r")
 		_, readErr := protocol.Read.Call(r.soon(), writer.Wire().Peer("n0"), nil)
 		_, claimErr := protocol.PutClaims.Call(r.soon(), reader.Wire().Peer("n0"), nil)

@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -131,6 +132,6 @@ func (c *copier) importGently(ctx context.Context, blocks []store.Block) error {
 	defer c.disk.Release(1)
 	began := time.Now()
 	err := c.node.store.Import(blocks)
-	sleep(ctx, time.Since(began)/3)
+	_ = wait.For(ctx, time.Since(began)/3)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/source"
 )
 
@@ -12,16 +13,16 @@ func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		rec := r.recorder("recorder")
 		r.save(rec, "r", 1, 5000, "x") // some of these are in blocks, and some are loose
-		sequels := []source.Sequel{{Replica: "a", Epoch: must(r.reader.Head(r.soon(), "r")).Logs[0].Epoch}}
+		sequels := []source.Sequel{{Replica: "a", Epoch: Must(r.reader.Head(r.soon(), "r")).Logs[0].Epoch}}
 		expect := func(from history.Pos) {
 			t.Helper()
 			sequels[0].From = from
-			check(source.Follow(r.soon(), r.reader, "r", sequels))
-			log := must(r.reader.Head(r.soon(), "r")).Logs[0]
+			Check(source.Follow(r.soon(), r.reader, "r", sequels))
+			log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
 			if got := sequels[0]; got.Next() != log.End+1 || got.Chain != log.Chain {
 				t.Fatalf("from %d: got as far as %d, want %d", from, got.Next()-1, log.End)
 			}
-			for _, span := range must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: from, To: log.End}})) {
+			for _, span := range Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: from, To: log.End}})) {
 				for _, want := range span.Records {
 					if want.Pos >= from && string(sequels[0].Records[want.Pos-from].AppendContent(nil)) != string(want.AppendContent(nil)) {
 						t.Fatalf("from %d: record %d differs", from, want.Pos)
@@ -46,7 +47,7 @@ func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
 			}
 		}
 
-		check(rec.Close(r.soon()))
+		Check(rec.Close(r.soon()))
 		r.record("r", end+1, end+5, "y")
 		if err := source.Follow(r.soon(), r.reader, "r", sequels); !errors.Is(err, source.ErrNotPlain) {
 			t.Errorf("after a new run: got %v", err)

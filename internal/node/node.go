@@ -162,13 +162,3 @@ func (n *Node) Close() error {
 	n.workers.Wait()
 	return errors.Join(n.cluster.Close(), n.wear.close(), n.store.Close())
 }
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

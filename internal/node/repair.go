@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
-		for ; pause > 0 && sleep(ctx, min(pause, minRoundPause)); pause -= minRoundPause {
+		for ; pause > 0 && wait.For(ctx, min(pause, minRoundPause)) == nil; pause -= minRoundPause {
 			if n.view.Map().Version != version || n.rescans.Load() != rescans || time.Duration(n.wantedSince.Load()) >= began {
 				break
 			}
@@ -137,7 +138,7 @@ func (r *round) run(ctx context.Context) error {
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
-		sleep(ctx, inFlight)
+		_ = wait.For(ctx, inFlight)
 		for g := range groups {
 			if r.parts[g], err = r.copier.stillLacking(r.parts[g]); err != nil {
 				return err

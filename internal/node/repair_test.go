@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 )
@@ -32,7 +33,7 @@ func TestANodeFetchesWhatItMissed(t *testing.T) {
 // other holder of a log's newest run is down.
 func TestALostDiskCatchesUpBeforeItVotes(t *testing.T) {
 	losses := map[string]func(now, before *vfs.MemFS) *vfs.MemFS{
-		"emptied data":  func(now, _ *vfs.MemFS) *vfs.MemFS { check(now.RemoveAll("data")); return now },
+		"emptied data":  func(now, _ *vfs.MemFS) *vfs.MemFS { Check(now.RemoveAll("data")); return now },
 		"a new machine": func(_, _ *vfs.MemFS) *vfs.MemFS { return vfs.NewCrashableMem() },
 		"an old image":  func(_, before *vfs.MemFS) *vfs.MemFS { return before },
 	}
@@ -48,7 +49,7 @@ func TestALostDiskCatchesUpBeforeItVotes(t *testing.T) {
 				r.cut("n2", "*")
 				r.record("r", 11, 20, "y")
 				mark := source.Mark{Key: "k", Version: 3, Value: []byte("v")}
-				check(r.reader.PutMarks(r.soon(), "r", []source.Mark{mark}))
+				Check(r.reader.PutMarks(r.soon(), "r", []source.Mark{mark}))
 				time.Sleep(20 * time.Second) // the connections that held records up are gone
 				r.kill("n0")
 				r.heal()
@@ -68,7 +69,7 @@ func TestALostDiskCatchesUpBeforeItVotes(t *testing.T) {
 				r.kill("n1")
 				r.expect("r", "x1-10 y11-20 closed")
 				r.expect("other", "x1-10 closed")
-				if got := must(r.hosts["n0"].node.Store().Mark("r", "k")); got.Version != mark.Version {
+				if got := Must(r.hosts["n0"].node.Store().Mark("r", "k")); got.Version != mark.Version {
 					r.Errorf("the mark came back as %+v", got)
 				}
 				r.kill("n0")
@@ -120,13 +121,13 @@ func TestTheClusterComesUpAfterAPowerLossWithANodeGone(t *testing.T) {
 // rot flips a byte in the middle of each of a node's block files.
 func (r *rig) rot(name string) {
 	h := r.hosts[name]
-	check(h.node.Store().Flush(r.soon()))
-	for _, file := range must(h.fs.List("data/blocks")) {
-		f := must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
-		if content := must(io.ReadAll(f)); len(content) > 0 {
-			must(f.WriteAt([]byte{^content[len(content)/2]}, int64(len(content)/2)))
+	Check(h.node.Store().Flush(r.soon()))
+	for _, file := range Must(h.fs.List("data/blocks")) {
+		f := Must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
+		if content := Must(io.ReadAll(f)); len(content) > 0 {
+			Must(f.WriteAt([]byte{^content[len(content)/2]}, int64(len(content)/2)))
 		}
-		check(errors.Join(f.Sync(), f.Close()))
+		Check(errors.Join(f.Sync(), f.Close()))
 	}
 }
 
@@ -139,7 +140,7 @@ func TestRotIsMendedOrNamed(t *testing.T) {
 		r.expect("r", "x1-100 closed")
 		time.Sleep(2 * time.Minute) // nobody need ask
 		for _, name := range r.names() {
-			if v := must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{})); len(v.Damage) > 0 || r.holds(name, "r") != 100 {
+			if v := Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{})); len(v.Damage) > 0 || r.holds(name, "r") != 100 {
 				r.Errorf("%s has not mended: %+v", name, v)
 			}
 		}
@@ -176,7 +177,7 @@ func TestExpiredIsNotLost(t *testing.T) {
 			r.awaitReady(name)
 		}
 		r.expect("r", "expired1-40 y41-50 closed")
-		if at := must(r.reader.Checkpoint(r.soon(), "r", "a", 40)); at.Pos != 40 {
+		if at := Must(r.reader.Checkpoint(r.soon(), "r", "a", 40)); at.Pos != 40 {
 			r.Errorf("the checkpoint where retention begins is %+v", at)
 		}
 	})
@@ -186,8 +187,8 @@ func TestExpiredIsNotLost(t *testing.T) {
 func (r *rig) change(edit func(*cluster.Map)) {
 	next := r.reader.Map().Next()
 	edit(next)
-	check(r.admin.Authority.Sign(next))
-	check(r.reader.Wire().View().Adopt(next.Signed()))
+	Check(r.admin.Authority.Sign(next))
+	Check(r.reader.Wire().View().Adopt(next.Signed()))
 }
 
 func TestRoomsMoveWithTheMap(t *testing.T) {
@@ -199,7 +200,7 @@ func TestRoomsMoveWithTheMap(t *testing.T) {
 			for i := range rooms {
 				give(rec, fmt.Sprint("room ", i), 10*n-9, 10*n, "x")
 			}
-			check(rec.Flush(r.soon()))
+			Check(rec.Flush(r.soon()))
 			for i := range rooms {
 				r.expect(fmt.Sprint("room ", i), fmt.Sprintf("x1-%d live", 10*n))
 			}
@@ -236,7 +237,7 @@ func TestRoomsMoveWithTheMap(t *testing.T) {
 		}
 		listed := 0
 		for _, err := range r.reader.Rooms(r.soon()) {
-			check(err)
+			Check(err)
 			listed++
 		}
 		if listed != rooms {
@@ -250,7 +251,7 @@ func TestTwoNodesJoinAtOnce(t *testing.T) {
 		r.record("r", 1, 10, "x")
 		r.change(func(m *cluster.Map) {
 			for _, name := range []string{"n3", "n4"} {
-				config := must(r.admin.Authority.Issue(name, cluster.RoleNode, r.admin.Map))
+				config := Must(r.admin.Authority.Issue(name, cluster.RoleNode, r.admin.Map))
 				m.Nodes = append(m.Nodes, cluster.Node{Name: name, Addr: name + ":1", State: cluster.Active, Credential: config.ID})
 				r.mu.Lock()
 				r.hosts[name] = &host{config: config, fs: vfs.NewCrashableMem()}

@@ -18,23 +18,13 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/node"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/uplink"
 	"example.com/splitpoint/internal/wire"
 	"example.com/splitpoint/recorder"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 // rig is a cluster of real nodes on a fake clock, network and disks.
 type rig struct {
@@ -72,7 +62,7 @@ func withCluster(t *testing.T, size int, test func(*rig)) {
 			m.Nodes = append(m.Nodes, cluster.Node{Name: name(i), Addr: name(i) + ":1"})
 		}
 		admin, configs, err := cluster.Create(m)
-		check(err)
+		Check(err)
 		r := &rig{T: t, admin: admin, hosts: map[string]*host{}, blocked: map[[2]string]bool{}, mended: make(chan struct{})}
 		for _, config := range configs {
 			r.hosts[config.Name] = &host{config: config, fs: vfs.NewCrashableMem()}
@@ -115,7 +105,7 @@ func (r *rig) start(names ...string) {
 	for _, name := range names {
 		h := r.hosts[name]
 		view := cluster.NewView(h.config)
-		n := must(node.Open(node.Options{View: view, Dir: "data", FS: h.fs, Dial: r.dialer(name), Memory: 8 << 20}))
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: h.fs, Dial: r.dialer(name), Memory: 8 << 20}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
@@ -277,8 +267,8 @@ func (r *rig) soon() context.Context {
 }
 
 func (r *rig) recorder(name string) *recorder.Recorder {
-	config := must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), CheckpointInterval: 16}))
+	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
 	return rec
 }
@@ -291,9 +281,9 @@ func crash(rec *recorder.Recorder) {
 
 // give appends events to replica a's log. Their payload is the writer's letter.
 func give(rec *recorder.Recorder, room string, from, to int, letter string) {
-	log := must(rec.Log(room, "a"))
+	log := Must(rec.Log(room, "a"))
 	for n := from; n <= to; n++ {
-		check(log.Append(&recorder.Event{
+		Check(log.Append(&recorder.Event{
 			Pos: history.Pos(n), ID: history.ID{Origin: "a", Seq: uint64(n)}, Payload: fmt.Appendf(nil, "%q", letter),
 			Changes: []history.Change{{Key: "k", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}},
 		}))
@@ -375,7 +365,7 @@ func (r *rig) expect(room, want string) {
 
 // holds counts the records of a room that a node can serve by itself.
 func (r *rig) holds(name, room string) (records int) {
-	for _, log := range must(r.hosts[name].node.Store().Room(room)).Logs {
+	for _, log := range Must(r.hosts[name].node.Store().Room(room)).Logs {
 		for _, run := range log.Runs {
 			for _, e := range run.Extents {
 				records += int(e.To - e.From + 1)

@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (n *Node) survey(ctx context.Context) {
 	var version uint64
 	var damagedBlocks int64
 	strays := strays{}
-	for ok := true; ok; ok = sleep(ctx, surveyInterval) {
+	for ok := true; ok; ok = wait.For(ctx, surveyInterval) == nil {
 		n.vouches.forget()
 		m := n.view.Map()
 		if now := n.store.Stats().DamagedBlocks; now != damagedBlocks {
@@ -128,7 +129,7 @@ func (n *Node) damage() (damage []protocol.Damage) {
 
 // scrub reads all blocks over and over. The survey sees what it finds.
 func (n *Node) scrub(ctx context.Context) {
-	for pause := minScrubPause; sleep(ctx, pause); {
+	for pause := minScrubPause; wait.For(ctx, pause) == nil; {
 		began := time.Now()
 		scrubbed, err := n.store.Scrub(ctx, scrubRate)
 		if ctx.Err() == nil && (err != nil || scrubbed.DamagedBlocks > 0) {

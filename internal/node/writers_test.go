@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
@@ -17,12 +18,12 @@ import (
 
 var logA = protocol.LogID{Room: "r", Replica: "a"}
 
-func (r *rig) newestEpoch() uint64 { return must(r.reader.Logs(r.soon(), "r"))[0].Newest().Epoch }
+func (r *rig) newestEpoch() uint64 { return Must(r.reader.Logs(r.soon(), "r"))[0].Newest().Epoch }
 
 // openAsTheDead makes a call of a recorder that has died since it sent it.
 func (r *rig) openAsTheDead(epoch uint64) protocol.Outcome {
 	request := protocol.OpenRequest{Session: protocol.Session{9}, Logs: []protocol.Opening{{Log: logA, Epoch: epoch}}}
-	return must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), request)).Logs[0].Outcome
+	return Must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), request)).Logs[0].Outcome
 }
 
 func TestALateOpenIsRefused(t *testing.T) {
@@ -46,8 +47,8 @@ func TestAClaimThatNeverWroteCostsALiveWriterNothing(t *testing.T) {
 				}
 				r.save(rec, "r", from, last, "x")
 			}
-			check(rec.Close(r.soon()))
-			if head := must(r.reader.Head(r.soon(), "r")).Logs[0]; int(head.End) != last || head.Tail != source.Closed || len(head.Missing) > 0 {
+			Check(rec.Close(r.soon()))
+			if head := Must(r.reader.Head(r.soon(), "r")).Logs[0]; int(head.End) != last || head.Tail != source.Closed || len(head.Missing) > 0 {
 				r.Errorf("the log is %+v, want %d records", head, last)
 			}
 		})
@@ -64,7 +65,7 @@ func TestRecordsThatReachedOneNodeSurviveAClaimThatNeverWrote(t *testing.T) {
 		r.openAsTheDead(protocol.NextEpoch(r.newestEpoch()))
 		r.heal()
 		r.save(rec, "r", 16, 20, "x")
-		check(rec.Close(r.soon()))
+		Check(rec.Close(r.soon()))
 		r.expect("r", "x1-20 closed")
 	})
 }
@@ -72,7 +73,7 @@ func TestRecordsThatReachedOneNodeSurviveAClaimThatNeverWrote(t *testing.T) {
 func TestAFencedWriterYieldsToARealOne(t *testing.T) {
 	for want, takeOver := range map[string]func(*rig, *recorder.Recorder){
 		"x1-10 live":          func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 10, "y") },
-		"x1-10 closed":        func(r *rig, second *recorder.Recorder) { give(second, "r", 11, 10, "y"); check(second.Close(r.soon())) },
+		"x1-10 closed":        func(r *rig, second *recorder.Recorder) { give(second, "r", 11, 10, "y"); Check(second.Close(r.soon())) },
 		"x1-10 y11-12 silent": func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 12, "y"); crash(second) },
 	} {
 		withCluster(t, 3, func(r *rig) {
@@ -97,7 +98,7 @@ type detour struct {
 
 func (d detour) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	if method == protocol.Append {
-		for _, run := range must(new(pack.Decoder).Decode(body)) {
+		for _, run := range Must(new(pack.Decoder).Decode(body)) {
 			if !uplink.Sleep(ctx, d.delays[run.Room]) {
 				return nil, ctx.Err()
 			}
@@ -108,9 +109,9 @@ func (d detour) Call(ctx context.Context, node string, method wire.Method, body 
 
 func TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts(t *testing.T) {
 	withCluster(t, 5, func(r *rig) {
-		config := must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
+		config := Must(r.admin.Authority.Issue("recorder", cluster.RoleRecorder, r.admin.Map))
 		to := detour{uplink.Cluster(config, r.dialer("recorder")), map[string]time.Duration{"stuck": time.Minute, "slow": time.Second}}
-		rec := must(recorder.Open(recorder.Options{Destination: to, Spool: r.TempDir()}))
+		rec := Must(recorder.Open(recorder.Options{Destination: to, Spool: r.TempDir()}))
 		defer crash(rec)
 		give(rec, "stuck", 1, 5, "x")
 		time.Sleep(2 * protocol.MaxLag)
@@ -119,14 +120,14 @@ func TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts(t *testing.T) {
 				give(rec, room, n, n, "x")
 				time.Sleep(100 * time.Millisecond)
 				began := time.Now()
-				if log := must(r.reader.FreshHead(r.soon(), room, nil)).Logs[0]; log.Tail != source.Live || int(log.End) != n || time.Since(began) > limit {
+				if log := Must(r.reader.FreshHead(r.soon(), room, nil)).Logs[0]; log.Tail != source.Live || int(log.End) != n || time.Since(began) > limit {
 					r.Errorf("after %v room %s is %+v, want it live at %d", time.Since(began), room, log, n)
 				}
 			}
 		}
 		r.expect("fine", "x1-5 live")
 		r.expect("stuck", "silent")
-		if tail := must(r.reader.FreshHead(r.soon(), "stuck", nil)).Logs[0].Tail; tail != source.Silent || r.hosts["n0"].node.Status().Stalled != 1 {
+		if tail := Must(r.reader.FreshHead(r.soon(), "stuck", nil)).Logs[0].Tail; tail != source.Silent || r.hosts["n0"].node.Status().Stalled != 1 {
 			r.Errorf("the stuck log is %s, and a node says %+v", tails[tail], r.hosts["n0"].node.Status())
 		}
 		time.Sleep(time.Minute)

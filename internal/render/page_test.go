@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/replay"
@@ -30,13 +31,6 @@ var screenshots = flag.String("screenshots", "", "save a picture of each page in
 
 const markup = `"><img src=x onerror=alert(1)></title></style></svg><script>alert(1)</script>`
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // judge simulates a room, and returns its verdict as bisect --html has it.
 func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost ...source.Range) *render.Verdict {
 	config := sim.Config{Seed: 7, Events: 20000, Rate: 40, Keys: 200, Sizes: sim.Sizes{Min: 20, Max: 30}}
@@ -45,25 +39,25 @@ func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost .
 		config.Faults[0] = fault
 	}
 	records, _, err := sim.Generate(config)
-	check(t, err)
+	Check(err)
 	var src memory.Source
 	for i, log := range records {
 		for j := range log {
 			log[j].Extra = &history.Extra{Build: []string{"v1.8", "v1.9"}[i%2]}
 		}
-		check(t, src.Append(room, replicas[i], log...))
+		Check(src.Append(room, replicas[i], log...))
 	}
 	for _, r := range lost {
 		src.Lose(room, r, source.Gap)
 	}
 	report, err := verdict.Bisect(t.Context(), &src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Probes: true})
-	check(t, err)
+	Check(err)
 	v := &render.Verdict{Report: report, Next: []render.Step{{Why: "what is saved of each replica", Command: render.Command("splitpoint", "replicas", room)}}}
 	if report.Culprit != nil {
 		opened, err := timeline.Open(t.Context(), &src, room)
-		check(t, err)
+		Check(err)
 		v.Scene, err = inspect.Stage(opened.Logs, report.Culprit, replay.New(kv.Reducer{}, 0))
-		check(t, err)
+		Check(err)
 	}
 	return v
 }
@@ -86,7 +80,7 @@ func startBrowser(t *testing.T) context.Context {
 func run[T any](t *testing.T, browser context.Context, action chromedp.Action[T]) T {
 	t.Helper()
 	result, err := chromedp.Run(browser, action)
-	check(t, err)
+	Check(err)
 	return result
 }
 
@@ -130,9 +124,9 @@ func TestPagesInABrowser(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var page bytes.Buffer
-			check(t, c.verdict.HTML(&page))
+			Check(c.verdict.HTML(&page))
 			path := filepath.Join(t.TempDir(), "report.html")
-			check(t, os.WriteFile(path, page.Bytes(), 0o600))
+			Check(os.WriteFile(path, page.Bytes(), 0o600))
 			for _, width := range []int64{420, 1168} {
 				run(t, browser, chromedp.EmulateViewport(width, 500))
 				run(t, browser, chromedp.Navigate("file://"+path))
@@ -149,7 +143,7 @@ func TestPagesInABrowser(t *testing.T) {
 			}
 			if *screenshots != "" {
 				picture := run(t, browser, chromedp.FullScreenshot(100))
-				check(t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o600))
+				Check(os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o600))
 			}
 		})
 	}

@@ -82,10 +82,10 @@ func (x indexFS) OpenDir(name string) (disk.File, error) {
 }
 
 func (x indexFS) Remove(name string) error {
-	if x.store.Err() == nil {
-		return x.FS.Remove(name)
+	if failed := x.store.Err() != nil; failed {
+		return nil
 	}
-	return nil
+	return x.FS.Remove(name)
 }
 
 func (x indexFS) Rename(from, to string) error {

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Scrubbed is the result of a scrub. DamagedBlocks counts only new damage.
@@ -33,10 +34,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	pace := func(bytes int) error {
 		if paced += int64(bytes); bytesPerSecond > 0 {
 			if ahead := time.Duration(float64(paced)/float64(bytesPerSecond)*float64(time.Second)) - time.Since(began); ahead > 10*time.Millisecond {
-				select {
-				case <-time.After(ahead):
-				case <-ctx.Done():
-				}
+				return wait.For(ctx, ahead)
 			}
 		}
 		return ctx.Err()

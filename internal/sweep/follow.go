@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 		sentUnder  *cluster.Map
 		failing    bool
 	)
-	for ok := true; ok; ok = sleep(ctx, checkInEvery) {
+	for ok := true; ok; ok = wait.For(ctx, checkInEvery) == nil {
 		m := s.options.Cluster.Map()
 		if m != sentUnder {
 			sent, sentUnder = 0, m
@@ -150,7 +151,7 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 				s.mu.Unlock()
 			}
 		}
-		if !sleep(ctx, pause) {
+		if wait.For(ctx, pause) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 // rememberedKey is the mark that holds a room's remembered, in package protocol's
@@ -118,7 +119,7 @@ func (s *Sweeper) announce(ctx context.Context) {
 			retry = time.Second
 		}
 		if failed {
-			sleep(ctx, retry)
+			_ = wait.For(ctx, retry)
 			retry = min(2*retry, maxRetry)
 			signal(s.unannounced)
 		}

@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -113,7 +114,7 @@ func (s *Sweeper) Run(ctx context.Context) {
 		running.Go(func() { s.announce(ctx) })
 	}
 	running.Go(func() { s.options.Cluster.EachNode(ctx, s.follow) })
-	for sleep(ctx, checkInEvery) {
+	for wait.For(ctx, checkInEvery) == nil {
 		s.mu.Lock()
 		s.shareOut()
 		s.takeStock()
@@ -124,16 +125,6 @@ func (s *Sweeper) Run(ctx context.Context) {
 	defer s.mu.Unlock()
 	for _, r := range s.rooms {
 		r.unschedule()
-	}
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/once"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Life is a part of a log that is whole, and in which the cut only grows. A
@@ -102,8 +102,8 @@ func (l *Log) Lives(end history.Pos) []*Life {
 		if i > 0 {
 			life.Previous = lives[i-1]
 		}
-		life.base = once.Values(life.findBase)
-		life.final = once.Values(life.findFinal)
+		life.base = wait.Once(life.findBase)
+		life.final = wait.Once(life.findFinal)
 	}
 	return lives
 }

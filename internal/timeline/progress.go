@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/once"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Checkpoint returns the log's last checkpoint at or before pos.
@@ -17,7 +17,7 @@ func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
 	i := slices.IndexFunc(l.checkpoints, func(c *askedCheckpoint) bool { return c.from <= pos && pos <= c.to })
 	if i < 0 {
 		asked := &askedCheckpoint{from: pos, to: pos}
-		asked.get = once.Values(func() (history.Checkpoint, error) {
+		asked.get = wait.Once(func() (history.Checkpoint, error) {
 			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
 			if err == nil {
 				l.Room.mu.Lock()

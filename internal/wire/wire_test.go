@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/wire/wiretest"
 )
 
@@ -23,13 +24,6 @@ var (
 	write  = Method{ID: 3, Name: "write", Roles: cluster.RoleRecorder, MaxRequest: 100}
 	custom = Method{ID: 4, Name: "custom", Roles: cluster.AnyRole}
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // rig is one node and its clients, on the fake clock of synctest.
 type rig struct {
@@ -64,7 +58,7 @@ func (r *rig) dial(ctx context.Context, _ string) (net.Conn, error) {
 }
 
 func (r *rig) credential(role cluster.Role) *cluster.Config {
-	return must(r.admin.Authority.Issue("test", role, r.admin.Map))
+	return Must(r.admin.Authority.Issue("test", role, r.admin.Map))
 }
 
 func (r *rig) client(config *cluster.Config, options ClientOptions) *Client {
