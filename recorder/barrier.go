@@ -14,11 +14,11 @@ import (
 type barrier struct {
 	ctx    context.Context
 	flush  bool // the host waits, so rounds don't, and recovered logs count too
-	waits  []wait
+	waits  []awaited
 	passed chan struct{}
 }
 
-type wait struct {
+type awaited struct {
 	partition cluster.Partition
 	writer    *writer
 	news      news
@@ -55,7 +55,7 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 // behind lists the partitions of the logs that the barrier still waits for.
 func (b *barrier) behind() (partitions []cluster.Partition) {
 	var listed [cluster.Partitions]bool
-	b.waits = slices.DeleteFunc(b.waits, func(w wait) bool {
+	b.waits = slices.DeleteFunc(b.waits, func(w awaited) bool {
 		if listed[w.partition] { // which spares a cache miss for most of 300,000 logs
 			return false
 		}
@@ -87,10 +87,10 @@ func (p *pump) settle(ctx context.Context) error {
 
 func (p *pump) raise(b *barrier) {
 	p.gather()
-	b.waits = make([]wait, 0, len(p.unsettled))
+	b.waits = make([]awaited, 0, len(p.unsettled))
 	for w := range p.unsettled {
 		if b.flush || !w.recovered {
-			b.waits = append(b.waits, wait{w.partition, w, w.log.look()})
+			b.waits = append(b.waits, awaited{w.partition, w, w.log.look()})
 		}
 	}
 	p.barriers = append(p.barriers, b)

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/wait"
 )
 
 // calls is what some logs ask in one Open or Declare.
@@ -59,7 +60,7 @@ func (p *pump) resumeAfter(pause time.Duration, writers []*writer) {
 		return
 	}
 	p.running.Go(func() {
-		uplink.Sleep(p.ctx, pause)
+		_ = wait.For(p.ctx, pause)
 		p.post(func() {
 			for _, w := range writers {
 				p.resume(w)

@@ -20,7 +20,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,18 +128,19 @@ func (o *Options) connect() (uplink.Destination, error) {
 // home, or can't write there.
 func (r *Recorder) createSpool() (err error) {
 	o, id := &r.options, r.options.Destination.ID()
-	folders := []string{o.Spool}
 	if o.Spool == "" {
-		folders = []string{filepath.Join(os.TempDir(), fmt.Sprintf("splitpoint-spool-%d-%s", os.Getuid(), id))}
 		if state := stateHome(); filepath.IsAbs(state) {
-			folders = slices.Insert(folders, 0, filepath.Join(state, "splitpoint", "spool", id))
+			o.Spool = filepath.Join(state, "splitpoint", "spool", id)
+			if r.spool, err = spool.Create(o.Spool, id, o.SpoolBytes); err == nil {
+				return nil
+			}
+		}
+		o.Spool = filepath.Join(os.TempDir(), fmt.Sprintf("splitpoint-spool-%d-%s", os.Getuid(), id))
+		if err := spool.MakePrivate(o.Spool); err != nil {
+			return err
 		}
 	}
-	for _, o.Spool = range folders {
-		if r.spool, err = spool.Create(o.Spool, id, o.SpoolBytes); err == nil {
-			break
-		}
-	}
+	r.spool, err = spool.Create(o.Spool, id, o.SpoolBytes)
 	return err
 }
 

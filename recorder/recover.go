@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/wait"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
@@ -32,7 +33,7 @@ func (p *pump) recover() {
 	options, r := &p.recorder.options, &p.recovery
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
-		if r.turn, ours = spool.TryTurn(options.Spool); ours || !uplink.Sleep(p.ctx, 2*time.Millisecond) {
+		if r.turn, ours = spool.TryTurn(options.Spool); ours || wait.For(p.ctx, 2*time.Millisecond) != nil {
 			break
 		}
 	}

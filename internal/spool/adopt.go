@@ -121,7 +121,7 @@ func open(path, destination string, lock int) (_ *Spool, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || int(stat.Uid) != os.Geteuid() {
+	if !isOurs(info) {
 		return nil, errors.New("it belongs to another user")
 	}
 	got, want := make([]byte, pageBytes), header(destination)
@@ -133,6 +133,11 @@ func open(path, destination string, lock int) (_ *Spool, err error) {
 	}
 	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes), borrowed: lock == unix.LOCK_UN}
 	return s, s.mapFile(info.Size())
+}
+
+func isOurs(info fs.FileInfo) bool {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	return ok && int(stat.Uid) == os.Geteuid()
 }
 
 // recover finds the queues from their pages' headers.

@@ -21,6 +21,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -88,6 +89,19 @@ func Create(dir, destination string, limitBytes int64) (*Spool, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// MakePrivate makes a folder in a place that other users share. It refuses one
+// that they made first, since they could delete the spools in it.
+func MakePrivate(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	if err == nil && (!isOurs(info) || info.Mode()&(fs.ModeSymlink|0o077) != 0) {
+		return fmt.Errorf("the spool folder %s is not private to this user: name another", dir)
+	}
+	return err
 }
 
 // nextName sorts after every spool in dir, whatever the clock does: a log's

@@ -7,18 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	. "example.com/splitpoint/internal/expect"
+)
 
 // contents returns a queue's entries, and the offset after each.
 func contents(q *Queue) (entries [][]byte, ends []uint64) {
@@ -37,13 +33,13 @@ func contents(q *Queue) (entries [][]byte, ends []uint64) {
 func TestQueuesOutliveTheirProcess(t *testing.T) {
 	for seed := range uint64(20) {
 		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
-		s := must(Create(dir, "here", 1<<20))
+		s := Must(Create(dir, "here", 1<<20))
 		var queues []*Queue
 		entries, labels := map[*Queue][][]byte{}, map[*Queue]string{}
 		for step := range 3000 {
 			if len(queues) < 5 {
 				label := strings.Repeat(fmt.Sprint(step), 1+random.IntN(300))
-				q := must(s.NewQueue([]byte(label)))
+				q := Must(s.NewQueue([]byte(label)))
 				q.SetWord(Words-1, uint64(len(label)))
 				queues, labels[q] = append(queues, q), label
 			}
@@ -59,13 +55,13 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 				entries[q] = entries[q][n+1:]
 			default:
 				entry := bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(12)))
-				entries[q] = append(entries[q], must(entry, q.Append(entry)))
+				entries[q] = append(entries[q], Must(entry, q.Append(entry)))
 			}
 		}
-		if len(must(Adopt(dir, "here"))) > 0 || s.Close() != nil || len(must(Adopt(dir, "elsewhere"))) > 0 {
+		if len(Must(Adopt(dir, "here"))) > 0 || s.Close() != nil || len(Must(Adopt(dir, "elsewhere"))) > 0 {
 			t.Fatal("adopted a spool that is in use, or is for another destination")
 		}
-		orphan := must(Adopt(dir, "here"))[0]
+		orphan := Must(Adopt(dir, "here"))[0]
 		if len(orphan.Queues) != len(queues) {
 			t.Fatalf("seed %d: %d queues, want %d", seed, len(orphan.Queues), len(queues))
 		}
@@ -76,7 +72,7 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 			}
 			q.Remove()
 		}
-		if orphan.Close() != nil || len(must(os.ReadDir(dir))) > 0 {
+		if orphan.Close() != nil || len(Must(os.ReadDir(dir))) > 0 {
 			t.Error("a spool with no queues was not deleted")
 		}
 	}
@@ -85,39 +81,39 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 func TestOrphansComeOldestFirst(t *testing.T) {
 	dir := t.TempDir()
 	for n := range 20 {
-		s := must(Create(dir, "here", 1<<20))
-		must(s.NewQueue([]byte{byte(n)}))
-		must(0, s.Close())
+		s := Must(Create(dir, "here", 1<<20))
+		Must(s.NewQueue([]byte{byte(n)}))
+		Must(0, s.Close())
 	}
-	for n, orphan := range must(Adopt(dir, "here")) {
+	for n, orphan := range Must(Adopt(dir, "here")) {
 		if got := orphan.Queues[0].Label[0]; int(got) != n {
 			t.Errorf("spool %d came in place %d", got, n)
 		}
-		must(0, orphan.Close())
+		Must(0, orphan.Close())
 	}
 }
 
 func TestAKilledProcessLetsGoAtOnce(t *testing.T) {
 	const folderVariable = "SPLITPOINT_TEST_SPOOL_IN"
 	if dir := os.Getenv(folderVariable); dir != "" {
-		q := must(must(Create(dir, "here", 1<<30)).NewQueue([]byte("label")))
-		must(0, q.Append([]byte("last words")))
-		must(0, syscall.Kill(os.Getpid(), syscall.SIGKILL))
+		q := Must(Must(Create(dir, "here", 1<<30)).NewQueue([]byte("label")))
+		Must(0, q.Append([]byte("last words")))
+		Must(0, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 		select {}
 	}
 	dir, child := t.TempDir(), exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), folderVariable+"="+dir)
 	killed := child.Run()
-	orphans := must(Adopt(dir, "here"))
+	orphans := Must(Adopt(dir, "here"))
 	if len(orphans) != 1 || string(orphans[0].Queues[0].Newest) != "last words" || orphans[0].Close() != nil {
 		t.Errorf("after %v, adopted %v", killed, orphans)
 	}
 }
 
 func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
-	s := must(Create(t.TempDir(), "here", 1<<20))
+	s := Must(Create(t.TempDir(), "here", 1<<20))
 	defer s.Close()
-	hot, quiet := must(s.NewQueue([]byte("hot"))), must(s.NewQueue([]byte("quiet")))
+	hot, quiet := Must(s.NewQueue([]byte("hot"))), Must(s.NewQueue([]byte("quiet")))
 	entry := make([]byte, 100)
 	for hot.Append(entry) == nil {
 	}
@@ -133,20 +129,20 @@ func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
 // FuzzAdopt damages a spool as a power cut might. Whatever survives must be
 // entries that were appended, in order and with none missing between them.
 func FuzzAdopt(f *testing.F) {
-	s := must(Create(f.TempDir(), "here", 1<<20))
-	q := must(s.NewQueue([]byte("label")))
+	s := Must(Create(f.TempDir(), "here", 1<<20))
+	q := Must(s.NewQueue([]byte("label")))
 	entry := func(n int) []byte { return bytes.Repeat([]byte{byte(n)}, 100) }
 	for n := range 30 {
-		must(0, q.Append(entry(n)))
+		Must(0, q.Append(entry(n)))
 	}
 	whole := bytes.Clone(s.memory[:12*pageBytes])
-	must(0, s.Close())
+	Must(0, s.Close())
 	f.Add(uint16(1500), []byte{1})
 	f.Add(uint16(pageBytes+pageHeader), []byte{255, 255, 255, 255, 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
 		dir, damaged := t.TempDir(), bytes.Clone(whole)
 		copy(damaged[int(at)%len(damaged):], damage)
-		must(0, os.WriteFile(dir+"/a"+suffix, damaged, 0o600))
+		Must(0, os.WriteFile(dir+"/a"+suffix, damaged, 0o600))
 		orphans, _ := Adopt(dir, "here")
 		for _, orphan := range orphans {
 			for _, q := range orphan.Queues {
@@ -159,7 +155,7 @@ func FuzzAdopt(f *testing.F) {
 				q.Release(q.End())
 				q.Remove()
 			}
-			must(0, orphan.Close())
+			Must(0, orphan.Close())
 		}
 	})
 }
@@ -168,15 +164,15 @@ func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
 	const spools, adopters = 30, 4
 	dir := t.TempDir()
 	for range spools {
-		s := must(Create(dir, "here", 1<<20))
-		must(s.NewQueue([]byte("label")))
+		s := Must(Create(dir, "here", 1<<20))
+		Must(s.NewQueue([]byte("label")))
 		if err := s.Close(); err != nil {
 			t.Fatal(err)
 		}
 	}
 	found := make(chan []Orphan)
 	for range adopters {
-		go func() { found <- must(Adopt(dir, "here")) }()
+		go func() { found <- Must(Adopt(dir, "here")) }()
 	}
 	var all []Orphan
 	for range adopters {
@@ -192,4 +188,12 @@ func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
 	if len(all) != spools*adopters || owned != spools {
 		t.Errorf("they found %d orphans, and own %d", len(all), owned)
 	}
+}
+
+func TestAFolderThatOthersCanChangeIsRefused(t *testing.T) {
+	dir, link := filepath.Join(t.TempDir(), "spools"), filepath.Join(t.TempDir(), "link")
+	Check(errors.Join(MakePrivate(dir), MakePrivate(dir), os.Symlink(dir, link)))
+	Equal(t, "a link is refused", MakePrivate(link) != nil, true)
+	Check(os.Chmod(dir, 0o777))
+	Equal(t, "an open folder is refused", MakePrivate(dir) != nil, true)
 }

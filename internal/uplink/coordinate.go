@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Open asks once for each log. A call that fails is a Retry for all of them.
@@ -29,7 +30,7 @@ func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (pr
 		if err == nil && reply.Same >= 0 && reply.Same <= len(request.Digests) {
 			return reply, nil
 		}
-		if !Sleep(ctx, RetryDelay) {
+		if wait.For(ctx, RetryDelay) != nil {
 			return reply, ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -131,7 +132,7 @@ func (l *Link) Trouble() error {
 func (l *Link) Linger(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, minStall/2)
 	defer cancel()
-	for l.owed() && Sleep(ctx, time.Millisecond) {
+	for l.owed() && wait.For(ctx, time.Millisecond) == nil {
 	}
 }
 
@@ -176,14 +177,4 @@ func (l *Link) call(ctx context.Context, node string, method wire.Method, reques
 		l.hear()
 	}
 	return err
-}
-
-// Sleep waits, and reports false if the context ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 )
 
 // vouchPatience is how long slow logs may hold up the vouch for all the others.
@@ -25,7 +26,7 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrie
 	var running sync.WaitGroup
 	defer running.Wait()
 	stops := map[string]context.CancelFunc{}
-	for more := true; more; more = Sleep(ctx, time.Second/2) {
+	for more := true; more; more = wait.For(ctx, time.Second/2) == nil {
 		m := l.to.Map()
 		for _, node := range m.Nodes {
 			if stops[node.Name] == nil {
@@ -53,7 +54,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		if l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply) != nil {
-			Sleep(ctx, 4*RetryDelay)
+			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, life)
