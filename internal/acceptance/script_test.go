@@ -6,10 +6,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/splitpoint"
+	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -18,25 +21,26 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"splitpoint": func() { splitpoint.Main(kv.Reducer{}) }})
 }
 
-func repository(t *testing.T) string {
-	root, err := filepath.Abs("../..")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return root
-}
-
 func TestScripts(t *testing.T) {
 	t.Parallel()
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
-			env.Setenv("EXAMPLES", filepath.Join(repository(t), "docs", "examples"))
+			env.Setenv("EXAMPLES", Must(filepath.Abs("../../docs/examples")))
+			env.Setenv("TESTDATA", Must(filepath.Abs("testdata")))
 			env.Setenv("HOME", env.WorkDir)
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits},
 	})
+}
+
+// The credential in this file is of a cluster that was deleted as soon as the fixtures were written.
+func TestAClusterFileOfVersion1(t *testing.T) {
+	config := Must(cluster.Load("testdata/v1/reader.json"))
+	Equal(t, "role", config.Role, cluster.RoleReader)
+	Equal(t, "node", config.Map.Nodes[0].Name, "node-1")
+	Equal(t, "retention", config.Map.Retention, 7*24*time.Hour)
 }
 
 // exits runs a program and wants an exact exit code: exits CODE PROGRAM ARGS...

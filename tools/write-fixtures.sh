@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Writes one room in each stored format to a new folder, for internal/acceptance/testdata.
+# Run it when a format gets a new version, and leave the older folders as they are.
+#
+#   tools/write-fixtures.sh internal/acceptance/testdata/v2    # with splitpoint on the PATH
+set -euo pipefail
+mkdir "$1"
+out=$(realpath "$1") work=$(mktemp -d)
+trap 'kill $(jobs -p) 2> /dev/null || true; wait; rm -r "$work"' EXIT
+cd "$work"
+export XDG_STATE_HOME=$work
+
+up() {
+	splitpoint up --dir cluster --nodes 1 "$@" > up.log &
+	until grep -qs ^ready up.log; do kill -0 $! && sleep 0.1; done
+	rm up.log
+}
+
+splitpoint sim --room doc --replicas 2 --events 1200 --keys 10 --origins 5 --check-every 400 \
+	--plant restart@300,on=a --plant misapplied@700,on=b,key=title > lines
+splitpoint record --local "$out/folder" < lines > /dev/null
+rmdir "$out/folder/spool"
+
+# A clean stop leaves blocks, an index and marks.
+up
+splitpoint record --cluster cluster/cluster.json < lines > /dev/null
+until [[ $(splitpoint splits --cluster cluster/cluster.json 2>&1 || true) == *misapplied* ]]; do sleep 0.2; done
+splitpoint export doc --cluster cluster/cluster.json --out "$out/doc.split"
+splitpoint bisect doc --cluster cluster/cluster.json --case "$out/doc.case" || [ $? = 1 ]
+kill $! && wait
+
+# A kill leaves another room in the write-ahead log alone.
+up --no-sweeper
+splitpoint sim --room logged --replicas 2 --events 20 --cluster cluster/cluster.json
+kill -9 "$(cat cluster/node-1/pid)"
+kill $! && wait
+cp -R cluster/node-1/data cluster/reader.json "$out"
