@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/timeline"
 )
 
 // rank places an event in the stretch's causal order.
@@ -38,12 +39,13 @@ func (w *window) rank(it *item) (Rank, error) {
 // their descendants that it applied, in side 1's order. Side 0 may name one only
 // much later, or never, if its children were skipped too.
 func (w *window) rankSkips() error {
+	skipped, err := w.skippedLines()
+	if err != nil {
+		return err
+	}
 	w.skips = map[history.Dot]Rank{}
 	latest := map[history.Dot]history.Pos{}
-	for _, it := range slices.Backward(w.items[1]) {
-		if it.role != lone {
-			continue
-		}
+	for _, it := range slices.Backward(skipped) {
 		pos, named, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
 		if err != nil {
 			return err
@@ -54,11 +56,42 @@ func (w *window) rankSkips() error {
 			pos = w.From.From[0] + 1
 		}
 		w.skips[it.Dot] = Rank{Pos: pos, Sub: 1 + uint32(it.Pos%(inTurn/2))}
-		for parent := range causes(it.Entry) {
+		for parent := range causes(it) {
 			latest[parent] = min(pos, cmp.Or(latest[parent], pos))
 		}
 	}
 	return nil
+}
+
+// skippedLines lists the window's events that side 0 skipped, and then those
+// of their descendants that it lacks too and that side 1 applied soon after the window.
+func (w *window) skippedLines() (skipped []*timeline.Entry, err error) {
+	listed := map[history.Dot]bool{}
+	for _, it := range w.items[1] {
+		if it.role == lone {
+			skipped, listed[it.Dot] = append(skipped, it.Entry), true
+		}
+	}
+	last, err := w.Lives[0].Last()
+	if err != nil {
+		return nil, err
+	}
+	life, seen := w.Lives[1], w.items[1][len(w.items[1])-1].Pos
+	for e, err := range life.Log.Scan(skipped[0].Pos+1, min(seen+DefaultWindow, life.End)) {
+		if err != nil {
+			return nil, err
+		}
+		if e.Kind != history.Event || listed[e.Dot] || last.Cut.Has(e.Dot) {
+			continue
+		}
+		for parent := range causes(e) {
+			if listed[parent] && !listed[e.Dot] {
+				skipped, listed[e.Dot] = append(skipped, e), true
+			}
+		}
+	}
+	slices.SortFunc(skipped, func(x, y *timeline.Entry) int { return cmp.Compare(x.Pos, y.Pos) })
+	return skipped, nil
 }
 
 // rankBefore places something that happened just before an item.
