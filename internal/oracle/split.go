@@ -97,6 +97,11 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.what == drifting && p.end.holds(side, at) == no && at.index < p.end.lastIn[side] {
 		s.real = maybe // an event outside the range found it, but it may have come inside
 	}
+	if at.what == drifting && slices.ContainsFunc(p.sides[side].steps[:at.index], func(check *step) bool {
+		return check.what == hiding && check.Pos > at.since && p.base.holds(side, check) != no
+	}) {
+		s.real = min(s.real, maybe) // a check before the range may have shown it already
+	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))
 		if p.base.holds(side, at) == maybe {
