@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/skim"
+	"example.com/splitpoint/internal/source"
 )
 
 const (
@@ -41,7 +42,7 @@ func (v *visit) calm() *calmRoom {
 	if v.stirred || v.behind {
 		return nil
 	}
-	c := &calmRoom{Room: skim.Room{Name: v.Room, Window: history.Pos(v.Window)}, book: v.book, weight: 1024 + len(v.book.Split), since: time.Now()}
+	c := v.newCalmRoom()
 	for _, l := range v.extent.logs {
 		c.Logs = append(c.Logs, skim.Log{Replica: l.Replica, Epoch: l.Epoch, End: l.End, Chain: l.Chain})
 		if len(l.Missing) > 0 || slices.ContainsFunc(l.Restores, func(pos history.Pos) bool { return pos > v.book.Anchors[l.Replica].Pos }) {
@@ -53,21 +54,61 @@ func (v *visit) calm() *calmRoom {
 		if s == nil {
 			return nil
 		}
-		if c.weight += 512 + 8*len(s.Progress[0]) + 128*len(s.Pages) + 32*len(s.Recent); s.Done {
+		if s.Done {
 			continue
 		}
 		if !t.last() || !skim.CanStart(t.from) || slices.ContainsFunc(s.Pages, func(p marks.Page) bool { return p.Healed == examine.Never }) {
 			return nil
 		}
-		logs := [2]int{slices.Index(v.extent.logs, t.logs[0]), slices.Index(v.extent.logs, t.logs[1])}
-		c.Pairs, c.stretches = append(c.Pairs, skim.Pair{Logs: logs, Place: t.from}), append(c.stretches, s)
+		c.add(t)
 	}
 	return c
 }
 
-// skim visits a calm room. It reports false if that takes a full visit, which
-// goes on from the saved book, and meets any lasting error again.
-func (s *Sweeper) skim(ctx context.Context, c *calmRoom) (swept Swept, ok bool) {
+// newborn returns a room at its very beginning, if it has no marks and can be
+// skimmed from there. That spends the visit.
+func (v *visit) newborn() *calmRoom {
+	if len(v.book.Stretches) > 0 || len(v.threads) == 0 || slices.ContainsFunc(v.extent.logs, func(l *log) bool {
+		return l.Expired > 0 || l.End > source.MaxSequel || len(l.Missing)+len(l.Restores) > 0
+	}) {
+		return nil
+	}
+	c, start := v.newCalmRoom(), &history.Progress{Cut: history.NewCut(v.extent.room.Origins)}
+	for _, l := range v.extent.logs {
+		c.Logs = append(c.Logs, skim.Log{Replica: l.Replica, Epoch: l.Epoch})
+	}
+	for _, t := range v.threads {
+		t.saved, t.from = v.begin(t), examine.Place{Progress: [2]*history.Progress{start, start}}
+		c.add(t)
+	}
+	return c
+}
+
+func (v *visit) newCalmRoom() *calmRoom {
+	return &calmRoom{Room: skim.Room{Name: v.Room, Window: history.Pos(v.Window)}, book: v.book, since: time.Now()}
+}
+
+func (c *calmRoom) add(t *thread) {
+	logs := t.in.extent.logs
+	pair := skim.Pair{Logs: [2]int{slices.Index(logs, t.logs[0]), slices.Index(logs, t.logs[1])}, Place: t.from}
+	c.Pairs, c.stretches = append(c.Pairs, pair), append(c.stretches, t.saved)
+}
+
+// weigh estimates the room's memory. An origin is in each cut, saved and not.
+func (c *calmRoom) weigh() int {
+	weight := 1024 + len(c.book.Split)
+	for _, s := range c.book.Stretches {
+		weight += 512 + 2*len(s.Progress[0]) + 128*len(s.Pages) + 32*len(s.Recent)
+	}
+	if len(c.Pairs) > 0 {
+		weight += (64 + 16*len(c.Pairs)) * c.Pairs[0].Progress[0].Cut.Weight()
+	}
+	return weight
+}
+
+// skim visits a calm room, and keeps it. It reports false if that takes a full
+// visit, which goes on from the saved book, and meets any lasting error again.
+func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (swept Swept, ok bool) {
 	replayer := replay.New(s.reducer, unsavedReplays)
 	skimmed, err := c.Advance(ctx, s.src, replayer)
 	var unsaved int64
@@ -78,12 +119,15 @@ func (s *Sweeper) skim(ctx context.Context, c *calmRoom) (swept Swept, ok bool) 
 	if err != nil || !skimmed.Grew && unsaved == 0 {
 		return Swept{}, false
 	}
-	if c.replayed += replayer.Calls(); !skimmed.Grew || unsaved >= int64(c.Window) || c.replayed >= unsavedReplays {
+	if c.replayed += replayer.Calls(); mustSave || !skimmed.Grew || unsaved >= int64(c.Window) || c.replayed >= unsavedReplays {
 		unsaved, err = 0, s.save(ctx, c)
 	}
 	swept = Swept{Again: unsaved > 0 || skimmed.Ragged, Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls()}
 	if err == nil && c.book.Split != nil {
 		err = json.Unmarshal(c.book.Split, &swept.Split)
+	}
+	if err == nil {
+		s.calm.keep(c)
 	}
 	return swept, err == nil
 }
@@ -129,6 +173,7 @@ func (all *calmRooms) take(room string) *calmRoom {
 }
 
 func (all *calmRooms) keep(c *calmRoom) {
+	c.weight = c.weigh()
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if c.visited = time.Now(); c.visited.Sub(all.tidied) > time.Minute {

@@ -76,23 +76,37 @@ type visit struct {
 
 // Sweep advances one room's marks.
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
-	if c := s.calm.take(room); c != nil {
-		if swept, ok := s.skim(ctx, c); ok {
-			s.calm.keep(c)
+	known := s.calm.take(room)
+	if known != nil {
+		if swept, ok := s.skim(ctx, known, false); ok {
 			return swept, nil
 		}
 	}
-	return s.sweepFully(ctx, room)
-}
-
-func (s *Sweeper) sweepFully(ctx context.Context, room string) (Swept, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	v := &visit{inquiry: newInquiry(ctx, s.src, Query{Room: room, Reducer: s.reducer, Window: s.Window}), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
-	if err := v.open(); err != nil {
+	v, err := s.open(ctx, room)
+	if err == nil && known == nil {
+		if c := v.newborn(); c != nil {
+			if swept, ok := s.skim(ctx, c, !v.live); ok {
+				return swept, nil
+			}
+			v, err = s.open(ctx, room)
+		}
+	}
+	if err != nil {
 		return Swept{}, err
 	}
-	if kept, ok := s.kept.LoadAndDelete(room); ok && kept.(*keptRoom).version == v.book.Version {
+	return s.sweepFully(ctx, v)
+}
+
+func (s *Sweeper) open(ctx context.Context, room string) (*visit, error) {
+	q := Query{Room: room, Reducer: s.reducer, Window: s.Window}
+	v := &visit{inquiry: newInquiry(ctx, s.src, q), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
+	return v, v.open()
+}
+
+func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
+	if kept, ok := s.kept.LoadAndDelete(v.Room); ok && kept.(*keptRoom).version == v.book.Version {
 		v.tallies = kept.(*keptRoom).tallies
 	}
 	if err := v.expire(); err != nil {
@@ -120,7 +134,7 @@ func (s *Sweeper) sweepFully(ctx context.Context, room string) (Swept, error) {
 		}
 	}
 	if len(v.tallies) > 0 {
-		s.kept.Store(room, &keptRoom{v.book.Version, v.tallies})
+		s.kept.Store(v.Room, &keptRoom{v.book.Version, v.tallies})
 	}
 	if c := v.calm(); c != nil {
 		s.calm.keep(c)
@@ -260,7 +274,7 @@ func (v *visit) advanceFromMarks(t *thread) error {
 		return nil
 	}
 	if t.saved == nil {
-		t.saved = v.book.Begin([2]string{t.logs[0].Replica, t.logs[1].Replica}, [2]history.Pos{t.Lives[0].Base, t.Lives[1].Base})
+		t.saved = v.begin(t)
 	}
 	if t.saved.Done, t.saved.Empty, t.saved.Examined = whole, t.empty, t.saved.Examined+events; t.empty {
 		return nil
@@ -270,6 +284,11 @@ func (v *visit) advanceFromMarks(t *thread) error {
 	}
 	v.tallies[t.saved.Generation] = tally
 	return tally.file(v.ctx, v.book, t.saved)
+}
+
+// begin adds a thread's stretch to the book.
+func (v *visit) begin(t *thread) *marks.Stretch {
+	return v.book.Begin([2]string{t.logs[0].Replica, t.logs[1].Replica}, [2]history.Pos{t.Lives[0].Base, t.Lives[1].Base})
 }
 
 // finished reports whether no later record can add to the thread.
