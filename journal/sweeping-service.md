@@ -52,5 +52,4 @@ What remained had no peak, but much of it was the scheduler. So I ran four build
 
 Waking idle cores cost more than the work. The beat is kept. The third row wasn't worth a second code path, and the fourth would slow a backlog, but it says that several small sweepers are cheaper than one on a large machine.
 
-**The aim of a third of the nodes' CPU is not shown to be met.** In a room of four events a second a visit covers 80 events, and its fixed cost is large: seven calls to nodes, their CBOR, and the marks of six pairs.
-The next steps would be to ask for many rooms' heads and marks in one call, and to confirm all replicas in one pass where they agree, instead of pair by pair.
+That still missed the aim of a third of the nodes' CPU. In a room of four events a second a visit covers 80 events, and its fixed cost was large: seven calls to nodes, their CBOR, and the marks of six pairs. [What sweeping costs](sweeper-cost.md) goes on from here.
