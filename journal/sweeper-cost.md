@@ -56,7 +56,7 @@ The run with 60,000 rooms was not repeated. A room that has marks still gets one
 
 ## A room that grows busy
 
-The feed says that a room changed, which a quiet room does every second too, so a newly busy room waited up to 20 s for its turn. Visiting every new room at once would have missed an old one that wakes. Nodes now also list the rooms in which a log has just passed a multiple of 1,024, and those go next.
+The feed says that a room changed, which a quiet room does every second too, so a newly busy room waited up to 20 s for its turn. Visiting every new room at once would have missed an old one that wakes. Nodes now also list the rooms in which a log has just passed a multiple of 1,024, and those go next, twice: the first visit measures mostly the quiet time before. My first version left alone a room whose turn was under four seconds off, and its test failed 8 runs in 30.
 
 ## A long backlog
 

@@ -16,8 +16,8 @@ const (
 	maxPace              = 20 * time.Second       // keeps a split from going unnoticed
 	eventsPerVisit       = 600                    // counted once for each pair of replicas
 	quietVisitsPerSecond = 200
-	// slowPace is longer than a node goes on listing a room as busy.
-	slowPace = 4 * time.Second
+	// hastenGap is longer than a node goes on listing a room as busy.
+	hastenGap = 4 * time.Second
 
 	// Turns fall on a beat, so that visits share system calls and wake-ups, here and on the nodes.
 	beat = 100 * time.Millisecond
@@ -98,7 +98,7 @@ func (s *Sweeper) hasten(names []string) {
 	now := time.Now()
 	for _, name := range names {
 		r := s.rooms[name]
-		if r != nil && r.timer != nil && r.failures == 0 && r.due.Sub(now) > slowPace && now.Sub(r.hastened) > slowPace {
+		if r != nil && r.timer != nil && r.failures == 0 && r.due.Sub(now) > minPace && now.Sub(r.hastened) > hastenGap {
 			r.hastened = now
 			s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 		}

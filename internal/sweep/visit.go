@@ -131,6 +131,7 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	}
 	// A rate falls by halves, so that one lull doesn't demote a busy room.
 	r.rate = max(float64(swept.Events)/max(began.Sub(since), minPace).Seconds(), r.rate/2)
+	hastened := r.visited.Before(r.hastened)
 	r.visited, r.failures = began, 0
 	if swept.More {
 		if r.unswept.IsZero() {
@@ -153,6 +154,9 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		s.scheduleChanged(r, now)
 	case swept.Split != nil:
 		s.schedule(r, &s.quiet, now.Add(refreshEvery))
+	}
+	if hastened { // the rate so far is mostly that of its quiet time
+		s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 	}
 }
 
