@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 	"example.com/splitpoint/recorder"
 )
@@ -99,7 +100,7 @@ type detour struct {
 func (d detour) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	if method == protocol.Append {
 		for _, run := range Must(new(pack.Decoder).Decode(body)) {
-			if !uplink.Sleep(ctx, d.delays[run.Room]) {
+			if wait.For(ctx, d.delays[run.Room]) != nil {
 				return nil, ctx.Err()
 			}
 		}
