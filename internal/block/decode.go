@@ -68,6 +68,20 @@ func readRecords(encoded []byte, extents []Extent, spans []history.Span) bool {
 	return !slices.ContainsFunc(d.columns[:], func(c field.Reader) bool { return !c.Done() })
 }
 
+// MayName reports whether a record may touch one of the keys, at a small part
+// of the cost of decoding. Every key is spelled out once in the names column.
+func (b *Block) MayName(keys []string) bool {
+	in := field.NewReader(b.records)
+	for range 5 { // the counts that start reads
+		in.Uint()
+	}
+	for range namesColumn {
+		readSection(&in)
+	}
+	names, err := readSection(&in).expand(nil)
+	return err != nil || in.Failed() || slices.ContainsFunc(keys, func(key string) bool { return bytes.Contains(names, []byte(key)) })
+}
+
 func (d *decoder) start(in field.Reader, records int) bool {
 	clockWord, events, parents, changes, text := in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	d.clock = clock{unit: int64(clockWord >> 1), followsEvents: clockWord&1 != 0}

@@ -3,6 +3,7 @@ package examine
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -199,8 +200,14 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 		return cmp.Compare(y.trails[side].pos, x.trails[side].pos)
 	})
 	active := map[string][]*doubt{}
+	sought := func() (keys []string, floor history.Pos) {
+		if len(waiting) > 0 {
+			floor = waiting[0].trails[side].pos
+		}
+		return slices.Collect(maps.Keys(active)), floor
+	}
 	for len(waiting) > 0 {
-		for e, err := range life.Log.Backward(life.Base+1, waiting[0].trails[side].pos) {
+		for e, err := range life.Log.BackwardFor(life.Base+1, waiting[0].trails[side].pos, sought) {
 			if err != nil {
 				return err
 			}

@@ -231,7 +231,9 @@ func (l *Ledger) take(s step) error {
 	} else if w := l.keys[s.key]; w != nil && w.left == digest([2]replay.Value{s.ends[1], s.ends[0]}) {
 		l.observe(s.key, 0, by) // one side alone has gone from its own value to the other's
 	}
-	if w := l.keys[s.key]; w != nil && s.endSeen && w.left != digest(s.ends) {
+	// Where one side has no touch here, its value is taken to be what the other's was.
+	oneSided := len(s.causes) > 0 && (s.from[0] == s.to[0] || s.from[1] == s.to[1])
+	if w := l.keys[s.key]; w != nil && (s.endSeen || oneSided) && w.left != digest(s.ends) {
 		newest := w.owners[len(w.owners)-1]
 		w.left, w.leftAt = digest(s.ends), l.clock
 		d := newest.openDamage(s.key)
