@@ -17,7 +17,7 @@ loss is the plan less those. The tests flip every byte and cut at every length o
 
 | Way | Fault |
 | --- | --- |
-| Verify only what is read | The verdict would be right, but the contract wants a refusal. |
+| Verify only what is read | The verdict would be right, but a damaged file is promised a refusal. |
 | Verify all, on every query | 25 GB from a 220 MB/s disk is two minutes a query. |
 | Verify all once, and note the file's inode, size and times | Misses rot on the medium in parts that aren't read. |
 

@@ -76,4 +76,6 @@ Separate virtual machines couldn't be had when this was written. So nothing here
 - with nodes cut off from each other, or one node from the recorders;
 - with a slow disk.
 
-The tool needs no change for those. Nobody but its author has yet reviewed the three corrections to the check.
+The tool needs no change for those.
+
+A second model, which wrote neither the check nor the code, read the three corrections against the judge. The first loosens only hashes from the gap on, which nobody recorded, and the second only a log with nothing acknowledged. The third keeps the run to one fault at a time, which is what is promised; but the judge puts no limit on the time until `ready`, so that has to be read from the table.

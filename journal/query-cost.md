@@ -13,7 +13,7 @@ All figures are from a 32-core VM that was shared with other work, at a load ave
 
 Every slow query had an `--until` there. The cut is then one side's events alone, and the other side applied those only afterwards, mixed with its own. Constructing it replays the whole partition, which no tuning avoids.
 
-But the sweeper has already been through those events. A finding is in the range if its event is in the cut, and that needs no replay. Two things can't be read off the marks. One is an order split that shows only at this cut, which is the contract's faint case. The other is whether a split that healed inside the partition healed before the cut or after it, so that falls back to replay.
+But the sweeper has already been through those events. A finding is in the range if its event is in the cut, and that needs no replay. Two things can't be read off the marks. One is an order split that shows only at this cut, which is one of the two faint cases. The other is whether a split that healed inside the partition healed before the cut or after it, so that falls back to replay.
 
 My first version fell back if any finding on the page was in that doubt. One page held all 54, so it fell back far too often. Now only a finding that is about to be named counts.
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -104,17 +105,11 @@ func (f *File) checkpointIn(e indexEntry, replica string, pos history.Pos) (hist
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
-	for i, extent := range b.Extents {
-		if extent.Replica != replica || extent.First != e.First {
-			continue
-		}
-		for _, at := range slices.Backward(extent.Checkpoints) {
-			if at <= pos {
-				return b.Checkpoint(i, at)
-			}
-		}
+	c, err := b.Checkpoint(pos, func(span *block.Extent) bool { return span.Replica == replica && span.First == e.First })
+	if c.Pos == 0 {
+		err = cmp.Or(err, frame.ErrDamaged)
 	}
-	return history.Checkpoint{}, frame.ErrDamaged
+	return c, err
 }
 
 // SeekTime implements source.Source.

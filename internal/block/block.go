@@ -127,18 +127,20 @@ func (b *Block) Spans() ([]history.Span, error) {
 	return spans, nil
 }
 
-// Checkpoint returns the checkpoint at pos in the span with the given index,
-// without decoding any record. Pos must be among that Extent's Checkpoints.
-func (b *Block) Checkpoint(span int, pos history.Pos) (history.Checkpoint, error) {
-	i, found := slices.BinarySearch(b.Extents[span].Checkpoints, pos)
-	if !found {
-		return history.Checkpoint{}, fmt.Errorf("block has no checkpoint at %d for replica %q", pos, b.Extents[span].Replica)
+// Checkpoint returns the last checkpoint at or before pos in the first of the
+// chosen spans that has one, or the zero Checkpoint. It decodes no record.
+func (b *Block) Checkpoint(pos history.Pos, chosen func(*Extent) bool) (history.Checkpoint, error) {
+	for i := range b.Extents {
+		e := &b.Extents[i]
+		if after, _ := slices.BinarySearch(e.Checkpoints, min(pos, e.Last)+1); after > 0 && chosen(e) {
+			checkpoints, err := b.readCheckpoints()
+			if err != nil {
+				return history.Checkpoint{}, err
+			}
+			return checkpoints[i][after-1], nil
+		}
 	}
-	checkpoints, err := b.readCheckpoints()
-	if err != nil {
-		return history.Checkpoint{}, err
-	}
-	return checkpoints[span][i], nil
+	return history.Checkpoint{}, nil
 }
 
 // Verify decodes the block and recomputes its chains, which must pass through

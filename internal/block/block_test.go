@@ -182,7 +182,7 @@ func TestHeaderAndCheckpointsNeedNoRecords(t *testing.T) {
 			}
 		}
 		for _, c := range span.Checkpoints {
-			if want.Checkpoints = append(want.Checkpoints, c.Pos); !reflect.DeepEqual(Must(b.Checkpoint(i, c.Pos)), c) {
+			if want.Checkpoints = append(want.Checkpoints, c.Pos); !reflect.DeepEqual(Must(b.Checkpoint(c.Pos, func(e *Extent) bool { return e == &b.Extents[i] })), c) {
 				t.Errorf("the checkpoint at %s:%d differs", span.Replica, c.Pos)
 			}
 		}

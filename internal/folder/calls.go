@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -141,10 +142,8 @@ func (w *Writer) vouch(ctx context.Context, request protocol.VouchRequest) (prot
 		if err := w.publish(request); err != nil {
 			return protocol.VouchReply{}, err
 		}
-		select {
-		case <-time.After(vouchEvery):
-		case <-ctx.Done():
-			return protocol.VouchReply{}, ctx.Err()
+		if err := wait.For(ctx, vouchEvery); err != nil {
+			return protocol.VouchReply{}, err
 		}
 	}
 	w.writing.Lock()

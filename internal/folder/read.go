@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -115,12 +116,11 @@ func (f *Folder) checkpointIn(replica string, s span, pos history.Pos) (history.
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
-	for i, e := range b.Extents {
-		if after, _ := slices.BinarySearch(e.Checkpoints, min(pos, e.Last)+1); e.Replica == replica && e.First == s.first && after > 0 {
-			return b.Checkpoint(i, e.Checkpoints[after-1])
-		}
+	c, err := b.Checkpoint(pos, func(e *block.Extent) bool { return e.Replica == replica && e.First == s.first })
+	if c.Pos == 0 {
+		err = cmp.Or(err, ErrDamaged)
 	}
-	return history.Checkpoint{}, ErrDamaged
+	return c, err
 }
 
 // SeekTime implements source.Source.

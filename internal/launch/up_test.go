@@ -29,7 +29,7 @@ func terminate(t *testing.T, cmd *exec.Cmd) {
 	}
 }
 
-func TestUpAndNodeKeepTheContract(t *testing.T) {
+func TestUpAndNodeKeepTheirPromises(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "a [cluster]")
 	file := filepath.Join(dir, "cluster.json")

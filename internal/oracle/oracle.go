@@ -3,7 +3,7 @@
 // holds whole histories, replays every record, and compares every two replicas
 // key by key. It shares no search code with the debugger, which tests hold to it.
 //
-// Where the contract leaves a choice the oracle allows it, and nowhere else.
+// Where docs/verdicts.md leaves a choice the oracle allows it, and nowhere else.
 // Such facts are "maybe": the faint cases, and a few records at a bound's edge.
 package oracle
 

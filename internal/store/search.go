@@ -95,14 +95,13 @@ func (s *Store) checkpointIn(id RunID, e entry, pos history.Pos) (history.Checkp
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
-	for i, span := range opened.Extents {
-		if span.Replica == id.Replica && span.Epoch == id.Epoch && span.First <= e.From && e.To <= span.Last {
-			if after, _ := slices.BinarySearch(span.Checkpoints, pos+1); after > 0 {
-				return opened.Checkpoint(i, span.Checkpoints[after-1])
-			}
-		}
+	c, err := opened.Checkpoint(pos, func(span *block.Extent) bool {
+		return span.Replica == id.Replica && span.Epoch == id.Epoch && span.First <= e.From && e.To <= span.Last
+	})
+	if c.Pos == 0 {
+		err = cmp.Or(err, ErrIndex)
 	}
-	return history.Checkpoint{}, ErrIndex
+	return c, err
 }
 
 // SeekTime returns the run's first soundly held position in from..to whose

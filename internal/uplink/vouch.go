@@ -58,15 +58,15 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, life)
-		wait := raise(ctx)
-		behind, err := wait(patience)
+		await := raise(ctx)
+		behind, err := await(patience)
 		if err != nil {
 			cancel()
 			continue
 		}
 		request.Echo, request.Behind = reply.Token, behind
 		if partial := request; len(behind) > 0 {
-			late.Go(func() { defer cancel(); l.completeVouch(ctx, node, partial, wait) })
+			late.Go(func() { defer cancel(); l.completeVouch(ctx, node, partial, await) })
 		} else {
 			cancel()
 		}
@@ -75,11 +75,11 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 
 // completeVouch echoes a token again as more partitions catch up with it.
 // Otherwise a log that is always a second behind would never be vouched for.
-func (l *Link) completeVouch(ctx context.Context, node string, request protocol.VouchRequest, wait Wait) {
+func (l *Link) completeVouch(ctx context.Context, node string, request protocol.VouchRequest, await Wait) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for patience := vouchPatience; len(request.Behind) > 0; patience += patience / 2 {
-		behind, err := wait(patience)
+		behind, err := await(patience)
 		if err != nil {
 			return
 		}
