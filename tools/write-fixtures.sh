@@ -8,7 +8,7 @@ mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)
 trap 'kill $(jobs -p) 2> /dev/null || true; wait; rm -r "$work"' EXIT
 cd "$work"
-export XDG_STATE_HOME=$work
+export XDG_STATE_HOME=$work SPLITPOINT_WEBHOOK=
 
 up() {
 	splitpoint up --dir cluster --nodes 1 "$@" > up.log &

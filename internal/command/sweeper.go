@@ -11,11 +11,10 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// envWebhook keeps a URL that holds a secret out of the list of processes.
-const envWebhook = "SPLITPOINT_WEBHOOK"
-
+// addWebhookFlag sets the default apart from the flag, whose help would print it.
 func addWebhookFlag(cmd *cobra.Command, url *string) {
-	cmd.Flags().StringVar(url, "webhook", "", "post each new split as JSON to `URL` (default $"+envWebhook+")")
+	cmd.Flags().StringVar(url, "webhook", "", "post each new split as JSON to `URL` (default $"+sweep.WebhookVariable+")")
+	*url = os.Getenv(sweep.WebhookVariable)
 }
 
 func newSweeper(app *App) *cobra.Command {
@@ -39,9 +38,6 @@ stops. They keep nothing that they can't work out again.`,
 	addWebhookFlag(cmd, &webhook)
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "write the process id and the metrics' address to `DIR`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if !cmd.Flags().Changed("webhook") {
-			webhook = os.Getenv(envWebhook)
-		}
 		if webhook != "" {
 			if options.Webhook, err = sweep.Webhook(webhook); err != nil {
 				return usageError{err}

@@ -17,7 +17,6 @@ func newUp(app *App) *cobra.Command {
 	var (
 		options   = launch.Options{Sweepers: 2, Outlive: true} // two, so that one can fail
 		noSweeper bool
-		webhook   string
 	)
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR [--nodes N]",
@@ -37,18 +36,17 @@ that dies: 'splitpoint node --dir DIR/node-2' does. Logs are in DIR/*/log.`,
 	addCountFlag(cmd, &options.Sweepers, "sweepers", "start `N` sweepers (default 2)")
 	cmd.Flags().BoolVar(&noSweeper, "no-sweeper", false, "start no sweeper")
 	cmd.MarkFlagsMutuallyExclusive("sweepers", "no-sweeper")
-	addWebhookFlag(cmd, &webhook)
+	addWebhookFlag(cmd, &options.Webhook)
 	settings, reducers := addSettingsFlags(cmd), addReducerFlags(cmd, app)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if noSweeper {
 			options.Sweepers = 0
 		}
-		if webhook != "" {
-			if _, err := sweep.Webhook(webhook); err != nil {
+		if options.Webhook != "" {
+			if _, err := sweep.Webhook(options.Webhook); err != nil {
 				return usageError{err}
 			}
-			options.Env = []string{envWebhook + "=" + webhook}
 		}
 		// This starts no process. It reports wrong flags here, instead of in the sweepers' logs.
 		if err := reducers.with(cmd.Context(), func(reducer.Reducer) error { return nil }); err != nil {

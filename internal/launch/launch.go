@@ -35,8 +35,9 @@ type Options struct {
 	SweeperArgs []string // further arguments of `splitpoint sweeper`
 
 	Program []string // the splitpoint program, after any wrapper; by default this one
-	Env     []string // added to the processes' environment
-	Outlive bool     // the processes keep running if this one is killed
+	// Webhook is where the sweepers post splits. They never inherit one, or a benchmark's planted faults would page someone.
+	Webhook string
+	Outlive bool // the processes keep running if this one is killed
 	Log     *slog.Logger
 }
 

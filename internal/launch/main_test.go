@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint"
 	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -26,6 +27,7 @@ func TestMain(m *testing.M) {
 		splitpoint.Main(kv.Reducer{})
 	}
 	os.Setenv(envProgram, "1")
+	os.Unsetenv(sweep.WebhookVariable)
 	os.Exit(m.Run())
 }
 

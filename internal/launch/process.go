@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/splitpoint/internal/sweep"
 )
 
 // stopGrace is how long a process gets between SIGTERM and SIGKILL.
@@ -57,7 +59,7 @@ func (p *Process) Start() error {
 
 	argv := slices.Concat(p.options.Program, p.args)
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), p.options.Env...)
+	cmd.Env = append(os.Environ(), sweep.WebhookVariable+"="+p.options.Webhook)
 	cmd.Stderr = log
 	if !p.options.Outlive {
 		cmd.SysProcAttr = tiedToParent()

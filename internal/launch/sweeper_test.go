@@ -49,7 +49,7 @@ func TestSweepersListAnnounceAndMeasure(t *testing.T) {
 		posted <- f
 	}))
 	defer hook.Close()
-	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, SweeperArgs: []string{"--webhook", hook.URL}})
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: hook.URL})
 	listed := func(count int) func() bool {
 		return func() bool {
 			var summary sweep.Summary
@@ -97,4 +97,11 @@ func TestSweepersListAnnounceAndMeasure(t *testing.T) {
 	if table := run(t, 0, "", "splits", "--cluster", c.File); strings.Count(table, "a:5") != 13 || strings.Contains(table, "\x1b") {
 		t.Fatalf("splits printed %q", table)
 	}
+}
+
+// A sweeper exits at once on such a URL, so each start shows whether it was given it.
+func TestOnlyUpTakesTheWebhookFromTheEnvironment(t *testing.T) {
+	t.Setenv(sweep.WebhookVariable, "no URL")
+	get(t, start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1}).Sweepers[0], "/healthz")
+	wantText(t, run(t, 2, "", "up", "--dir", t.TempDir()), "webhook")
 }
