@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"unsafe"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
@@ -205,17 +204,20 @@ func (c *chunk) numberEntries() {
 	if c.err != nil {
 		return
 	}
-	// Records from one block share their origins' bytes, so an address finds most
-	// of them, and keeps parallel loads off the shared table's lock.
+	// A memo of its own keeps each parallel load off the shared table's lock.
+	origins := c.log.Room.Origins
 	memo := originMemos.Get().(*originMemo)
 	defer originMemos.Put(memo)
-	origins := c.log.Room.Origins
+	if memo.origins != origins {
+		*memo = originMemo{origins, map[string]uint32{}}
+	}
 	dot := func(id history.ID) history.Dot {
-		slot := &memo[uint64(uintptr(unsafe.Pointer(unsafe.StringData(id.Origin))))*0x9e3779b97f4a7c15>>(64-originMemoBits)]
-		if slot.origins != origins || slot.name != id.Origin {
-			slot.origins, slot.name, slot.number = origins, id.Origin, origins.Dot(id).Origin
+		number, known := memo.numbers[id.Origin]
+		if !known {
+			dot := origins.Dot(id)
+			number, memo.numbers[origins.ID(dot).Origin] = dot.Origin, dot.Origin // the table's copy of the name pins no block
 		}
-		return history.Dot{Origin: slot.number, Seq: id.Seq}
+		return history.Dot{Origin: number, Seq: id.Seq}
 	}
 	c.entries = make([]Entry, c.to+1-c.from)
 	parents, next := make([]history.Dot, 0, 2*len(c.entries)), c.from
@@ -233,12 +235,9 @@ func (c *chunk) numberEntries() {
 	}
 }
 
-const originMemoBits = 12
-
-type originMemo [1 << originMemoBits]struct {
+type originMemo struct {
 	origins *history.Origins
-	name    string
-	number  uint32
+	numbers map[string]uint32
 }
 
 var originMemos = sync.Pool{New: func() any { return new(originMemo) }}
