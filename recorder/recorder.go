@@ -110,6 +110,9 @@ func Open(options Options) (_ *Recorder, err error) {
 }
 
 func (o *Options) connect() (uplink.Destination, error) {
+	if o.Cluster == "" {
+		return nil, errors.New("recorder: Options.Cluster must name a cluster file, such as recorder.json")
+	}
 	config, err := cluster.Load(o.Cluster)
 	if err != nil {
 		return nil, err

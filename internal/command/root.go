@@ -14,6 +14,7 @@ import (
 
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/reducer"
 )
 
@@ -57,6 +58,11 @@ func (app *App) Run(ctx context.Context, args []string) int {
 	fmt.Fprintf(app.Stderr, "%s: %s\n", cmd.CommandPath(), render.Lines(err.Error()))
 	if errors.As(err, new(usageError)) {
 		fmt.Fprintf(app.Stderr, "Usage: %s\nSee '%s --help'.\n", cmd.UseLine(), cmd.CommandPath())
+	}
+	if errors.Is(err, source.ErrNoRoom) {
+		fmt.Fprintf(app.Stderr, "'%s rooms' lists the rooms.\n", app.program())
+	} else if errors.Is(err, timeline.ErrNoReplica) {
+		fmt.Fprintf(app.Stderr, "'%s replicas ROOM' lists the replicas.\n", app.program())
 	}
 	if isRefusal(err) {
 		return int(exitRefused)
