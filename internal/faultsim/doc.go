@@ -5,12 +5,13 @@
 // clock (testing/synctest), network and disks. The checkers know only what the
 // clients sent and got back, and what the disks would hold after a power cut.
 //
-//	schedule_test.go, faults_test.go  what a seed stands for
+//	schedule_test.go, faults*_test.go what a seed stands for
 //	network_test.go, disk_test.go     the faulty hardware
 //	node_test.go, server_test.go      the machines that run nodes and recorders
 //	ledger_test.go                    what was sent and acknowledged
 //	saved_test.go, verdict_test.go    the checkers
-//	world_test.go                     one schedule, from start to end
+//	world_test.go, recovery_test.go   one schedule, from start to end
+//	story_test.go                     what it prints and counts
 //	sabotage_test.go                  broken systems, which the checkers must catch
 //	campaign_test.go                  many schedules, each in a process of its own
 package faultsim

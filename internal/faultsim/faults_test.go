@@ -1,18 +1,13 @@
 package faultsim
 
 import (
-	"context"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/disk"
-	"example.com/splitpoint/internal/membership"
-	"example.com/splitpoint/internal/wire"
 )
 
 // kind is a kind of fault. Its strike returns once the fault is over.
@@ -234,161 +229,4 @@ func (s *spell) leap() {
 	by := int64(oneOf(s.random, 2*s.retention, -2*s.retention))
 	s.host.clock.leap.Add(by)
 	s.until(func() { s.host.clock.leap.Add(-by) })
-}
-
-// restartServer kills a recorder, and starts another after any harm to its spool.
-func (s *spell) restartServer(server *server, harm func()) {
-	if !server.kill() {
-		return
-	}
-	s.note("%s is killed", server.name)
-	if harm != nil {
-		harm()
-	}
-	time.Sleep(s.lasts)
-	s.note("%s starts again", server.name)
-	server.restart(s.random, harm == nil)
-}
-
-// fillSpool may cut a server off for a while, so that it has more to lose.
-func (s *spell) fillSpool(server *server) (mend func()) {
-	if s.chance() {
-		return func() {}
-	}
-	mend = s.network.cut(isolating(server.name)...)
-	time.Sleep(between(s.random, 0, 2*time.Second))
-	return mend
-}
-
-func (s *spell) loseSpool() {
-	server := s.server()
-	defer s.fillSpool(server)()
-	s.restartServer(server, func() { check(os.RemoveAll(server.spool)) })
-}
-
-func (s *spell) tearSpool() {
-	server := s.server()
-	defer s.fillSpool(server)()
-	written := server.spoolFiles()
-	time.Sleep(between(s.random, 0, 2*time.Second))
-	s.restartServer(server, func() { server.tearSpool(s.random, written) })
-}
-
-// movable picks a log with one writer, and another server. It needs world.mu.
-func (s *spell) movable() (*writer, *server) {
-	w := oneOf(s.random, s.writers...)
-	if w.server == nil || w.server.recorder == nil || w.contested {
-		return nil, nil
-	}
-	return w, s.servers[1-slices.Index(s.servers, w.server)]
-}
-
-// moveLog closes a log, and continues it elsewhere once that is saved or patience runs out.
-func (s *spell) moveLog() {
-	s.mu.Lock()
-	w, to := s.movable()
-	if w == nil {
-		s.mu.Unlock()
-		return
-	}
-	s.note("%v leaves %s for %s", w.ledger, w.server.name, to.name)
-	w.close()
-	from := w.server.recorder
-	w.server = nil
-	s.mu.Unlock()
-
-	ctx, cancel := context.WithTimeout(s.ctx, s.lasts*time.Duration(s.random.IntN(2)))
-	defer cancel()
-	err := from.Flush(ctx)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	w.server, w.contested = to, err != nil
-	s.note("%v is on %s (contested: %v)", w.ledger, to.name, w.contested)
-}
-
-// addTwin starts a second copy of a replica, whose history parts from the first one's.
-func (s *spell) addTwin() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if w, to := s.movable(); w != nil {
-		w.contested, w.fork = true, w.highest(func(e *entry) bool { return !e.first.IsZero() })+1
-		s.writers = append(s.writers, &writer{
-			ledger: w.ledger, server: to, twin: true, closes: w.closes,
-			next: max(w.saved, w.floor) + 1, saved: w.saved, floor: w.floor,
-		})
-		s.note("%v has a twin on %s, from %d", w.ledger, to.name, w.fork)
-	}
-}
-
-// administer repeats a change of the map until it is made.
-func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.Map, error)) *cluster.Map {
-	admin := s.connect(adminMachine)
-	defer admin.Close()
-	ctx, cancel := context.WithTimeout(s.ctx, mostRecovery)
-	defer cancel()
-	for {
-		m, err := change(ctx, admin.Wire())
-		if err == nil {
-			s.note("the map is at version %d", m.Version)
-			return m
-		}
-		if !sleep(ctx, time.Second) {
-			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
-			return admin.Map()
-		}
-	}
-}
-
-func (s *spell) move(edit membership.Edit) *cluster.Map {
-	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
-		return membership.Move(ctx, admin, edit, func(reasons []string) { s.detail("the admin waits: %v", reasons) })
-	})
-}
-
-func (s *spell) change(edit membership.Edit) *cluster.Map {
-	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
-		return membership.Change(ctx, admin, edit)
-	})
-}
-
-func (s *spell) addNode() {
-	name := nodeName(s.nodes)
-	config := must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
-	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Credential: config.ID}))))
-}
-
-// drainNode then gives the node its rooms back, or removes it.
-func (s *spell) drainNode() {
-	h := s.everyHost()[s.random.IntN(s.nodes)]
-	s.note("%s is to be drained", h.name)
-	node, _ := s.move(membership.SetState(h.name, cluster.Draining)).Node(h.name)
-	if s.chance() {
-		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
-	} else {
-		s.mu.Lock()
-		s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim)
-		s.mu.Unlock()
-		s.move(membership.Remove(node))
-		h.retire()
-	}
-}
-
-// loseNode then replaces the node, or does without it.
-func (s *spell) loseNode() {
-	h := s.host
-	resume := s.swapDisk(vfs.NewCrashableMem(), false)
-	time.Sleep(s.lasts)
-	node, _ := s.adminFile.Map.Node(h.name)
-	if s.chance() {
-		s.change(membership.Remove(node))
-		h.retire()
-		return
-	}
-	config := must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))
-	m := s.change(membership.Replace(node, node.Addr, config.ID))
-	s.mu.Lock()
-	h.config, h.vote = config.WithMap(m), nil
-	s.mu.Unlock()
-	resume()
 }

@@ -74,8 +74,7 @@ func generateRoom(name string, random *rand.Rand, payloads sim.Sizes, mostBugs i
 				hash = l.at(l.end()).hash
 			}
 			l.entries, l.places[kept.ID] = append(l.entries, entry{record: kept, due: at, hash: hash.After(&kept)}), kept.Pos
-			r.perfect.Append(name, l.replica, kept)
-			return nil
+			return r.perfect.Append(name, l.replica, kept)
 		}))
 	}
 	r.truth = generator.Truth()
@@ -128,6 +127,8 @@ func (l *ledger) lowest(from, to history.Pos, meets func(*entry) bool) history.P
 }
 
 func before(t, moment time.Time) bool { return !t.IsZero() && t.Before(moment) }
+
+func unacked(e *entry) bool { return e.acked.IsZero() }
 
 func ackedBefore(moment time.Time) func(*entry) bool {
 	return func(e *entry) bool { return before(e.acked, moment) }

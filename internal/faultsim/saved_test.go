@@ -204,7 +204,7 @@ func (w *world) checkRecords(l *ledger, log *timeline.Log) error {
 		if len(versions) > 1 && len(log.Missing) == 0 && !skipped {
 			w.violate(promise4, "%v passes for whole, but at %d it is a mixture of two writers", l, found.Pos)
 		}
-		if hash != e.hash && l.lowest(1, found.Pos, func(e *entry) bool { return e.acked.IsZero() }) == 0 && len(log.Missing) == 0 {
+		if hash != e.hash && l.lowest(1, found.Pos, unacked) == 0 && len(log.Missing) == 0 {
 			w.violate(promise2, "%v at %d has another recorded hash than its replica had", l, found.Pos)
 		}
 		return nil
@@ -219,7 +219,7 @@ func (w *world) checkReplay(ctx context.Context, l *ledger, log *timeline.Log) e
 		to = log.Missing[0].From - 1
 	}
 	w.mu.Lock()
-	blind := l.lowest(1, log.Expired, func(e *entry) bool { return e.acked.IsZero() }) > 0 // a gap may have expired
+	blind := l.lowest(1, log.Expired, unacked) > 0 // a gap may have expired
 	w.mu.Unlock()
 	if from > to || blind {
 		return nil

@@ -142,7 +142,7 @@ func (q *question) erased(s *sim.Split) bool {
 	var expired, gap bool
 	for i, log := range q.report.Logs {
 		expired = expired || s.Positions[i] < log.From
-		gap = gap || q.room.logs[i].lowest(1, log.From-1, func(e *entry) bool { return e.acked.IsZero() }) > 0
+		gap = gap || q.room.logs[i].lowest(1, log.From-1, unacked) > 0
 	}
 	return expired && gap && q.report.Culprit == nil
 }

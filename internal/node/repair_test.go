@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	. "example.com/splitpoint/internal/expect"
+	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 )
@@ -284,5 +285,35 @@ func TestAFailingPeerEndsTheRestBetweenRounds(t *testing.T) {
 		if got := r.holds("n0", "r"); got != 20 {
 			r.Errorf("the node holds %d records", got)
 		}
+	})
+}
+
+func TestADrainEndsThoughItsRoomsExpireMeanwhile(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		began := time.Now()
+		for i := range 20 { // so that one expires whenever the receipts are in
+			r.record(fmt.Sprint("room ", i), 1, 10, "x")
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(retention + 70*time.Second - time.Since(began))
+		r.change(func(m *cluster.Map) { m.Nodes[0].State = cluster.Draining })
+		r.awaitWhole()
+	})
+}
+
+func TestTheLastCopyIsHeardAfterANodeIsLost(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.cut("n2", "n0", "n1", "recorder")
+		r.record("r", 11, 20, "y")
+		r.kill("n1")
+		r.cut("n0", "reader")
+		r.change(func(m *cluster.Map) { check(membership.RemoveLost(m.Nodes[1])(m)) })
+		r.expect("r", "unavailable")
+		r.heal()
+		r.awaitWhole()
+		r.kill("n0")
+		r.expect("r", "x1-10 y11-20 closed")
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/store"
@@ -87,7 +89,7 @@ func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (p
 			if err != nil {
 				return cursor, err
 			}
-			if len(damageIn(name, room)) > 0 {
+			if len(n.damageIn(name, room)) > 0 {
 				damaged = append(damaged, name)
 			}
 			if summary := summarize(name, room); !home && n.isStray(m, summary) && strays[name].Summary != summary {
@@ -103,15 +105,34 @@ func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (p
 	return cursor, nil
 }
 
-func damageIn(name string, room store.Room) (damage []protocol.Damage) {
-	for _, log := range room.Logs {
-		for _, run := range log.Runs {
+// damageIn leaves out superseded records. They are no part of any log, and no peer may have them.
+func (n *Node) damageIn(name string, room store.Room) (damage []protocol.Damage) {
+	for _, stored := range room.Logs {
+		for _, run := range stored.Runs {
 			for _, d := range run.Damaged {
-				damage = append(damage, protocol.Damage{Room: name, Range: source.Range{Replica: log.Replica, From: d.From, To: d.To}})
+				for _, part := range lineage.Between(d.From, d.To).Without(n.superseded(name, stored.Replica, run.Epoch)) {
+					damage = append(damage, protocol.Damage{Room: name, Range: source.Range{Replica: stored.Replica, From: part.From, To: part.To}})
+				}
 			}
 		}
 	}
 	return damage
+}
+
+// superseded returns the positions at which a run is known to have given way to a later one.
+func (n *Node) superseded(room, replica string, epoch uint64) lineage.Set {
+	held, err := n.holding(room, &replica)
+	log := lineage.Find(lineage.Resolve([]lineage.Answer{{Holding: held}}), replica)
+	if err != nil || log == nil || log.Tip.Epoch == epoch {
+		return nil
+	}
+	positions := lineage.Between(1, history.MaxPos)
+	for _, piece := range log.Pieces {
+		if piece.Run.Epoch == epoch {
+			positions = positions.Without(piece.Positions())
+		}
+	}
+	return positions
 }
 
 // damage lists what is still damaged in the rooms that the survey found.
@@ -121,7 +142,7 @@ func (n *Node) damage() (damage []protocol.Damage) {
 	n.upkeep.mu.Unlock()
 	for _, name := range damaged {
 		if room, err := n.store.Room(name); err == nil { // the survey reports an unreadable store
-			damage = append(damage, damageIn(name, room)...)
+			damage = append(damage, n.damageIn(name, room)...)
 		}
 	}
 	return damage
@@ -159,7 +180,7 @@ func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (ve
 		if err != nil {
 			return verified, err
 		}
-		verified.Damage = append(verified.Damage, damageIn(name, room)...)
+		verified.Damage = append(verified.Damage, n.damageIn(name, room)...)
 	}
 	return verified, nil
 }

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -152,5 +153,27 @@ func TestWorkIsReusedOnlyByTheSameReducer(t *testing.T) {
 				t.Errorf("swept with %#v and asked with %#v: reused is %v", sweeping, asking, reused)
 			}
 		}
+	}
+}
+
+// stalling is a source whose recorders look alive, but never flush again.
+type stalling struct{ *register }
+
+func (s stalling) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	s.SetTail(room, "b", source.Silent)
+	return s.register.FreshHead(ctx, room, replicas)
+}
+
+func TestAKnownSplitIsNoAnswerToAnUnflushedUntil(t *testing.T) {
+	r := newRegister(t)
+	r.put(100, func(n int) bool { return n == 5 })
+	r.sweep(verdict.NewSweeper(r, r, kv.Reducer{}))
+	if err := r.Append(room, "a", history.Record{ID: history.ID{Origin: "a", Seq: 101}, Payload: []byte(`{"op":"batch","ops":[]}`)}); err != nil {
+		t.Fatal(err)
+	}
+	r.SetTail(room, "b", source.Live)
+	report, err := verdict.Bisect(t.Context(), stalling{r}, verdict.Query{Room: room, Reducer: kv.Reducer{}, Until: verdict.Bound{Replica: "a", Pos: 101}})
+	if err != nil || report.Reason != source.Unflushed {
+		t.Fatalf("got %+v, %v", report, err)
 	}
 }

@@ -1,0 +1,127 @@
+package faultsim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/verdict"
+)
+
+func (w *world) awaitWhole(operator *client.Client) bool {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	health, err := operator.AwaitWhole(ctx)
+	for _, node := range health.Nodes {
+		if err != nil && node.Problem != "" {
+			w.violate(liveness, "the cluster doesn't become whole: %s: %s: %+v", node.Name, node.Problem, node.Status)
+		}
+	}
+	return err == nil
+}
+
+// recover waits until the recorders have flushed and the cluster says that it is whole, and checks that on the disks.
+func (w *world) recover() bool {
+	w.note("the faults are over")
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	for _, s := range w.servers {
+		if err := s.recorder.Flush(ctx); ctx.Err() != nil { // other errors have been judged as they came
+			w.violate(liveness, "%s can't flush: %v", s.name, err)
+			return false
+		}
+	}
+	operator := w.connect(adminMachine)
+	defer operator.Close()
+	if !w.awaitWhole(operator) {
+		return false
+	}
+	if w.rotten { // as `splitpoint verify` does: the scrubber would take a minute to come by
+		client.AskEach(ctx, operator, operator.Map(), mostRecovery, protocol.Verify, protocol.None{})
+		if time.Sleep(2 * time.Second); !w.awaitWhole(operator) {
+			return false
+		}
+	}
+	w.note("the cluster is whole")
+	w.mu.Lock()
+	w.lostAt, w.rotten = time.Time{}, false
+	audit := w.audit(operator.Map().HomeCount())
+	for _, l := range w.ledgers() {
+		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }
+		if pos := l.lowest(1, l.end(), late); pos > 0 && w.oneFaulty && !w.spareless {
+			w.violate(promise5, "with one faulty node, %v at %d waits more than %v to be saved", l, pos, mostLag)
+		}
+	}
+	w.mu.Unlock()
+	audit()
+	return true
+}
+
+// checkEveryRoom demands all that is owed, and a verdict wherever nothing is missing.
+func (w *world) checkEveryRoom(when string) {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	src := w.sabotage.source(nodes)
+	for _, r := range w.rooms {
+		whole := true
+		for _, l := range r.logs {
+			whole = w.checkOwed(l, w.readBack(ctx, src, l), when) && whole
+		}
+		if slices.ContainsFunc(r.logs, w.abandoned) {
+			w.ask(ctx, src, r, verdict.Query{})
+			whole = w.sealAbandoned(ctx, nodes, r) && whole
+		}
+		asked := time.Now()
+		if report := w.ask(ctx, src, r, verdict.Query{}); whole {
+			w.demandVerdict(r, report, asked, when)
+		}
+	}
+}
+
+// checkOwed looks for all that a recorder accepted and had no excuse to lose, and reports whether the log is whole.
+func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	owed := func(e *entry) bool { return e.owed && !l.contested && !w.mayHaveExpired(e, time.Now()) }
+	if log == nil {
+		if l.highest(owed) > 0 && !w.expiring() {
+			w.violate(liveness, "%s, %v can't be read", when, l)
+		}
+		return false
+	}
+	for _, m := range append(log.Missing, source.Missing{Range: source.Range{From: log.End + 1, To: l.end()}}) {
+		if pos := l.lowest(m.From, m.To, owed); pos > 0 {
+			w.violate(liveness, "%s, %v lacks %d, which a recorder accepted: %+v", when, l, pos, log)
+		}
+	}
+	// Nodes expire a gap at different moments, so it may show again.
+	expiredGap := l.lowest(1, log.Expired, unacked) > 0
+	return len(log.Missing) == 0 && log.End > 0 && !expiredGap
+}
+
+// abandoned reports whether a log may be neither closed nor open on a recorder that lives.
+func (w *world) abandoned(l *ledger) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !l.sealed && (l.contested || !slices.ContainsFunc(w.writers, func(wr *writer) bool { return wr.ledger == l && (wr.closed || wr.log != nil) }))
+}
+
+// sealAbandoned reports whether each log now has a known end.
+func (w *world) sealAbandoned(ctx context.Context, nodes *client.Client, r *room) bool {
+	for _, l := range slices.DeleteFunc(slices.Clone(r.logs), func(l *ledger) bool { return !w.abandoned(l) }) {
+		_, err := nodes.Seal(ctx, protocol.LogID{Room: r.name, Replica: l.replica})
+		w.note("sealing %v: %v", l, err)
+		w.mu.Lock()
+		l.sealed = err == nil
+		w.mu.Unlock()
+		if err != nil && err != client.ErrClosed && err != client.ErrAlive { //nolint:errorlint // they are not wrapped
+			return false
+		}
+	}
+	return true
+}
