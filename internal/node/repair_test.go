@@ -290,13 +290,15 @@ func TestAFailingPeerEndsTheRestBetweenRounds(t *testing.T) {
 
 func TestADrainEndsThoughItsRoomsExpireMeanwhile(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		began := time.Now()
-		for i := range 20 { // so that one expires whenever the receipts are in
+		for i := range 20 { // so that some expire between their receipts
 			r.record(fmt.Sprint("room ", i), 1, 10, "x")
-			time.Sleep(5 * time.Second)
+			time.Sleep(2 * time.Second)
 		}
-		time.Sleep(retention + 70*time.Second - time.Since(began))
+		for r.holds("n0", "room 3") > 0 {
+			time.Sleep(time.Second)
+		}
 		r.change(func(m *cluster.Map) { m.Nodes[0].State = cluster.Draining })
+		time.Sleep(5 * time.Second)
 		r.awaitWhole()
 	})
 }
