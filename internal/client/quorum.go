@@ -54,6 +54,7 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 	candidates, spare := protocol.Candidates(m, t.partition), m.SaveCount()-1
 	var ready, readyCandidates, readyHomes int
 	var settled bool
+	mended := m.Lost == 0
 	for _, a := range t.answers {
 		if !a.Standing.Ready {
 			continue
@@ -66,12 +67,13 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 		if place >= 0 && place < m.HomeCount() {
 			readyHomes++
 			settled = settled || (a.Standing.Settled && a.Standing.Map == m.Version)
+			mended = mended || (a.Standing.Mended && a.Standing.Map == m.Version)
 		}
 	}
 	switch {
 	case ready == len(m.Nodes) || (settled && readyCandidates == len(candidates)):
 		t.level = everyone
-	case ready >= len(m.Nodes)-spare || (settled && readyCandidates >= len(candidates)-spare):
+	case (mended && ready >= len(m.Nodes)-spare) || (settled && readyCandidates >= len(candidates)-spare):
 		t.level = whole
 	case settled && readyHomes >= m.Majority():
 		t.level = majority

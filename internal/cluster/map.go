@@ -51,6 +51,9 @@ type Map struct {
 	Retention time.Duration `json:"retention_ns"`
 	Nodes     []Node        `json:"nodes"`
 	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count
+	// Lost is the last version that dropped a node without its copies. What was
+	// saved before it may have been left on one node only.
+	Lost uint64 `json:"lost,omitempty"`
 
 	signed []byte
 	orders [Partitions]atomic.Pointer[[]Node] // filled on demand: a cold debugger needs only one
@@ -59,7 +62,7 @@ type Map struct {
 // Next returns an unsigned copy with the next version, to be edited.
 func (m *Map) Next() *Map {
 	return &Map{
-		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention,
+		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost,
 		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked),
 	}
 }

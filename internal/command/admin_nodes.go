@@ -175,7 +175,7 @@ func (a *admin) removeLost(name string) error {
 	if err != nil {
 		return err
 	}
-	return a.change(membership.Remove(node))
+	return a.change(membership.RemoveLost(node))
 }
 
 func (a *admin) removeDrained(name string) error {

@@ -71,7 +71,7 @@ func (s *spell) loseNode() {
 	time.Sleep(s.lasts)
 	node, _ := s.adminFile.Map.Node(h.name)
 	if s.chance() {
-		s.change(membership.Remove(node))
+		s.change(membership.RemoveLost(node))
 		h.retire()
 		return
 	}

@@ -50,6 +50,16 @@ func Remove(node cluster.Node) Edit {
 	}
 }
 
+// RemoveLost is Remove for a node that has not handed its rooms off.
+func RemoveLost(node cluster.Node) Edit {
+	return func(m *cluster.Map) error {
+		if _, present := m.Node(node.Name); present {
+			m.Lost = m.Version
+		}
+		return Remove(node)(m)
+	}
+}
+
 // Replace gives a node's name, and so its rooms, to a new address and
 // credential, and revokes the old credential.
 func Replace(old cluster.Node, addr, credential string) Edit {

@@ -288,17 +288,11 @@ func TestAFailingPeerEndsTheRestBetweenRounds(t *testing.T) {
 	})
 }
 
-func TestADrainEndsThoughItsRoomsExpireMeanwhile(t *testing.T) {
+func TestADrainEndsThoughARoomExpiresMeanwhile(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		for i := range 20 { // so that some expire between their receipts
-			r.record(fmt.Sprint("room ", i), 1, 10, "x")
-			time.Sleep(2 * time.Second)
-		}
-		for r.holds("n0", "room 3") > 0 {
-			time.Sleep(time.Second)
-		}
-		r.change(func(m *cluster.Map) { m.Nodes[0].State = cluster.Draining })
-		time.Sleep(5 * time.Second)
+		r.record("r", 1, 10, "x")
+		time.Sleep(2*time.Minute + time.Second)
+		r.change(func(m *cluster.Map) { m.Nodes[0].State, m.Retention = cluster.Draining, time.Second })
 		r.awaitWhole()
 	})
 }

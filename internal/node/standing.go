@@ -63,8 +63,8 @@ func newStanding(n *Node) *standing {
 }
 
 func (s *standing) in(p cluster.Partition) protocol.Standing {
-	version := s.node.view.Map().Version
-	return protocol.Standing{Map: version, Ready: s.newcomer.Load() || s.ready[p].Load(), Settled: s.settled[groupOf(p)].Load() == version}
+	m, settled := s.node.view.Map(), s.settled[groupOf(p)].Load()
+	return protocol.Standing{Map: m.Version, Ready: s.newcomer.Load() || s.ready[p].Load(), Settled: settled == m.Version, Mended: settled >= m.Lost}
 }
 
 func (s *standing) isReady() bool {
@@ -233,7 +233,8 @@ func (s *standing) spillsRespread(ctx context.Context, m *cluster.Map) bool {
 }
 
 // markSettled finds the groups that have been copied from all nodes but one,
-// after those nodes had stopped saving under earlier maps.
+// after those nodes had stopped saving under earlier maps. After the loss of a
+// node it takes all of them, since any may hold the only copy.
 func (s *standing) markSettled(m *cluster.Map, before uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -244,9 +245,14 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 				unheard++
 			}
 		}
-		if unheard < m.SaveCount() || before == m.Version {
-			s.settled[g].Store(m.Version)
+		settled, spare := max(s.settled[g].Load(), before), m.SaveCount()-1
+		if settled < m.Lost {
+			spare = 0
 		}
+		if unheard <= spare {
+			settled = m.Version
+		}
+		s.settled[g].Store(settled)
 	}
 }
 

@@ -84,6 +84,8 @@ type Standing struct {
 	Ready bool
 	// Settled says that it also holds what was saved under earlier maps.
 	Settled bool
+	// Mended says that it has been Settled since the map last lost a node.
+	Mended bool
 }
 
 // Holding is what one node holds of a room, or of one of its logs.
