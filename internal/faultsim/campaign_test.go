@@ -24,7 +24,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 24, "how many schedules TestSchedules runs")
+	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
 	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")

@@ -24,7 +24,7 @@ type sabotage struct {
 	suits  func(*schedule) bool // picks the schedules that are likely to show it
 
 	oneCopy, lyingDisks, forgetfulReducer, onlyBisect bool
-	editHead                                          func(*client.Client, *source.Log)
+	editHead                                          func(*client.Client, string, *source.Log)
 }
 
 var sabotages = map[string]sabotage{
@@ -34,22 +34,32 @@ var sabotages = map[string]sabotage{
 	"miss healed splits":      {breaks: promise3, onlyBisect: true},
 	"end a log at its gap": {
 		breaks: promise4, suits: func(s *schedule) bool { return s.spoolBytes > 0 && s.has("cut of a recorder") },
-		editHead: func(_ *client.Client, log *source.Log) {
-			if len(log.Missing) > 0 {
-				log.End, log.Tail, log.Missing = log.Missing[0].From-1, source.Closed, nil
-			}
-		},
+		editHead: endAtGap,
 	},
 	"trust a silent recorder": {
 		breaks: promise5, suits: func(s *schedule) bool { return s.has("cut of a recorder") },
-		editHead: func(_ *client.Client, log *source.Log) { log.Tail = cmp.Or(log.Tail, source.Live) },
+		editHead: func(_ *client.Client, _ string, log *source.Log) { log.Tail = cmp.Or(log.Tail, source.Live) },
 	},
 	"wait for every node": {
 		breaks: liveness,
-		editHead: func(nodes *client.Client, _ *source.Log) {
+		editHead: func(nodes *client.Client, _ string, _ *source.Log) {
 			client.AskEach(context.Background(), nodes, nodes.Map(), time.Minute, protocol.Status, protocol.None{})
 		},
 	},
+}
+
+// endAtGap forges the chain hash too, or the debugger would notice.
+func endAtGap(nodes *client.Client, room string, log *source.Log) {
+	if len(log.Missing) == 0 {
+		return
+	}
+	end := log.Missing[0].From - 1
+	spans, _ := nodes.Read(context.Background(), room, []source.Range{{Replica: log.Replica, From: end, To: end}})
+	for _, s := range spans {
+		if s.Replica == log.Replica && s.First() <= end && end <= s.Last() {
+			log.End, log.Chain, log.Tail, log.Missing = end, s.ChainAt(end), source.Closed, nil
+		}
+	}
 }
 
 func (s *schedule) has(kind string) bool {
@@ -122,20 +132,22 @@ func (s sabotage) source(nodes *client.Client) source.Source {
 
 type editedHeads struct {
 	*client.Client
-	edit func(*client.Client, *source.Log)
+	edit func(*client.Client, string, *source.Log)
 }
 
-func (e editedHeads) edited(head source.Head, err error) (source.Head, error) {
+func (e editedHeads) edited(room string, head source.Head) source.Head {
 	for i := range head.Logs {
-		e.edit(e.Client, &head.Logs[i])
+		e.edit(e.Client, room, &head.Logs[i])
 	}
-	return head, err
+	return head
 }
 
 func (e editedHeads) Head(ctx context.Context, room string) (source.Head, error) {
-	return e.edited(e.Client.Head(ctx, room))
+	head, err := e.Client.Head(ctx, room)
+	return e.edited(room, head), err
 }
 
 func (e editedHeads) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
-	return e.edited(e.Client.FreshHead(ctx, room, replicas))
+	head, err := e.Client.FreshHead(ctx, room, replicas)
+	return e.edited(room, head), err
 }

@@ -305,7 +305,7 @@ func TestTheLastCopyIsHeardAfterANodeIsLost(t *testing.T) {
 		r.record("r", 11, 20, "y")
 		r.kill("n1")
 		r.cut("n0", "reader")
-		r.change(func(m *cluster.Map) { check(membership.RemoveLost(m.Nodes[1])(m)) })
+		r.change(func(m *cluster.Map) { Check(membership.RemoveLost(m.Nodes[1])(m)) })
 		r.expect("r", "unavailable")
 		r.heal()
 		r.awaitWhole()

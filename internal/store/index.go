@@ -57,6 +57,13 @@ func (s *Store) openIndex() error {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Pebble's note of its options has no checksum, and a flipped bit there would stop every start.
+	names, _ := s.options.FS.List(s.path(indexDir)) // Pebble meets the same error
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			_ = s.options.FS.Remove(s.options.FS.PathJoin(s.path(indexDir), name)) // it writes another
+		}
+	}
 	s.index.closing = make(chan struct{})
 	db, err := pebble.Open(s.path(indexDir), options)
 	if s.index.db = db; s.Err() != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wait"
 )
 
@@ -19,6 +20,10 @@ func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
 		asked := &askedCheckpoint{from: pos, to: pos}
 		asked.get = wait.Once(func() (history.Checkpoint, error) {
 			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
+			if err == nil && pos >= l.Expired && checkpoint.Pos < l.Expired { // retention has moved on since the head
+				expired := source.Range{Replica: l.Replica, From: 1, To: pos}
+				err = &source.MissingError{Missing: []source.Missing{{Range: expired, Reason: source.Expired}}}
+			}
 			if err == nil {
 				l.Room.mu.Lock()
 				defer l.Room.mu.Unlock()
