@@ -4,7 +4,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 
 ## Choices
 
-- **A process for each schedule.** Starting one takes 13 ms. A panic, a spin or a leaked goroutine is then one failure with a seed, and four of the bugs below showed that way.
+- **A process for each schedule.** Starting one takes 13 ms. A panic, a spin or a leaked goroutine is then one failure with a seed, which is how bug 3 showed.
 - **Not fully repeatable.** That would take our own scheduler, and then it wouldn't be the real code. Each part draws from its own seeded stream, so faults and work repeat; goroutines and epochs don't. Of three rare failures run four times again, one came back.
 - **A few kinds of fault in each schedule**, so that they meet. Half strike within 8 ms of a burst of records. Half the schedules give nodes 16 KB of memory, or a 16-second run would seldom make a block.
 - **The disk wraps Pebble's crashable one**, adding death in the midst of a write, and Linux's failed fsync: the pages read back, later syncs succeed, and the disk never gets them.
@@ -18,7 +18,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 300 with clock leaps, before and after the fix | 6, 0 | |
 | 10,000 fresh seeds (`-first 10001`), 15 minutes on 8 cores, 0.54 CPU-seconds each | 8 | `cce7ac2`, before the fixes of 12 to 15 |
 
-Those 10,000 had 59,000 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
+Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
 ## Bugs
 
