@@ -50,7 +50,8 @@ func positions(lost []source.Missing, reason source.Reason) (all []source.Range)
 
 // heldIn returns the spans of the blocks that have any byte in from-to.
 func heldIn(whole []byte, from, to int, reason source.Reason) (held []source.Missing) {
-	for found := range frame.Scan(bytes.NewReader(whole), int64(len(magic)), int64(len(whole))) {
+	for found, err := range frame.Scan(bytes.NewReader(whole), int64(len(magic)), int64(len(whole))) {
+		Check(err)
 		if found.Tag == blockFrame && found.Offset <= int64(to) && int64(from) < found.End() {
 			for _, e := range Must(block.Open(found.Payload)).Extents {
 				held = append(held, source.Missing{Range: e.Range(), Reason: reason})
@@ -161,7 +162,8 @@ func FuzzOpen(f *testing.F) {
 		w := &writer{file: Must(os.Create(path)), size: int64(len(magic))}
 		defer w.file.Close()
 		Must(w.file.Write(patched[:len(magic)]))
-		for found := range frame.Scan(bytes.NewReader(whole), w.size, int64(len(whole))) {
+		for found, err := range frame.Scan(bytes.NewReader(whole), w.size, int64(len(whole))) {
+			Check(err)
 			Must(w.put(found.Tag, patched[found.Offset+frame.HeadSize:found.End()]))
 		}
 		file, err := Open(t.Context(), path, nil)

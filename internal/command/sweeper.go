@@ -7,14 +7,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/host"
+	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/reducer"
 )
 
 // addWebhookFlag sets the default apart from the flag, whose help would print it.
 func addWebhookFlag(cmd *cobra.Command, url *string) {
-	cmd.Flags().StringVar(url, "webhook", "", "post each new split as JSON to `URL` (default $"+sweep.WebhookVariable+")")
-	*url = os.Getenv(sweep.WebhookVariable)
+	cmd.Flags().StringVar(url, "webhook", "", "post each new split as JSON to `URL` (default $"+launch.WebhookVariable+")")
+	*url = os.Getenv(launch.WebhookVariable)
 }
 
 func newSweeper(app *App) *cobra.Command {

@@ -22,6 +22,9 @@ import (
 // DefaultNodes is the size of a new cluster.
 const DefaultNodes = 3
 
+// WebhookVariable gives a sweeper its webhook's URL, which keeps a secret out of the list of processes.
+const WebhookVariable = "SPLITPOINT_WEBHOOK"
+
 // Options describe a local cluster. Only Dir is required.
 type Options struct {
 	Dir string

@@ -15,7 +15,6 @@ import (
 	"example.com/splitpoint"
 	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/launch"
-	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -27,7 +26,7 @@ func TestMain(m *testing.M) {
 		splitpoint.Main(kv.Reducer{})
 	}
 	os.Setenv(envProgram, "1")
-	os.Unsetenv(sweep.WebhookVariable)
+	os.Unsetenv(launch.WebhookVariable)
 	os.Exit(m.Run())
 }
 

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"example.com/splitpoint/internal/sweep"
 )
 
 // stopGrace is how long a process gets between SIGTERM and SIGKILL.
@@ -59,7 +57,7 @@ func (p *Process) Start() error {
 
 	argv := slices.Concat(p.options.Program, p.args)
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), sweep.WebhookVariable+"="+p.options.Webhook)
+	cmd.Env = append(os.Environ(), WebhookVariable+"="+p.options.Webhook)
 	cmd.Stderr = log
 	if !p.options.Outlive {
 		cmd.SysProcAttr = tiedToParent()

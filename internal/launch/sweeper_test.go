@@ -101,7 +101,7 @@ func TestSweepersListAnnounceAndMeasure(t *testing.T) {
 
 // A sweeper exits at once on such a URL, so each start shows whether it was given it.
 func TestOnlyUpTakesTheWebhookFromTheEnvironment(t *testing.T) {
-	t.Setenv(sweep.WebhookVariable, "no URL")
+	t.Setenv(launch.WebhookVariable, "no URL")
 	get(t, start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1}).Sweepers[0], "/healthz")
 	wantText(t, run(t, 2, "", "up", "--dir", t.TempDir()), "webhook")
 }

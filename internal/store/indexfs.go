@@ -82,8 +82,8 @@ func (x indexFS) OpenDir(name string) (disk.File, error) {
 }
 
 func (x indexFS) Remove(name string) error {
-	if failed := x.store.Err() != nil; failed {
-		return nil
+	if x.store.Err() != nil {
+		return nil //nolint:nilerr // a failed store's files are kept, and Pebble need not know
 	}
 	return x.FS.Remove(name)
 }

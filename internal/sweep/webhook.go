@@ -69,9 +69,6 @@ func (s *Sweeper) announceOne(ctx context.Context, r *report) bool {
 	return err == nil
 }
 
-// WebhookVariable holds the webhook's URL in the environment, which keeps a secret out of the list of processes.
-const WebhookVariable = "SPLITPOINT_WEBHOOK"
-
 // Webhook returns an Options.Webhook that posts each finding as JSON to an http or https URL.
 func Webhook(target string) (func(context.Context, Finding) error, error) {
 	if u, err := url.Parse(target); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
