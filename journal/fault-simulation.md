@@ -17,6 +17,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 40, 200, 500, 1,500, 2,000, 2,500 | 13, 5, 4, 6, 1, 2 | Mended between runs. The first two include the simulation's own mistakes. |
 | 300 with clock leaps, before and after the fix | 6, 0 | |
 | 10,000 fresh seeds (`-first 10001`), 15 minutes on 8 cores, 0.54 CPU-seconds each | 8 | `cce7ac2`, before the fixes of 12 to 15 |
+| 2,000 fresh seeds (`-first 20001`) | 1 | `c1744df`, after them |
 
 Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
@@ -45,6 +46,7 @@ Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdic
 ## Still open
 
 - `status --wait` can say "whole" before the third copy of records saved a moment earlier (seeds 237 and 18387). Two copies exist. A guess: a store's feed doesn't yet name records that are still staged.
+- After many flipped bits and restarts, a node that passed for whole would have lacked its third copy after a power cut (seed 20755). The cause is unknown.
 - With a node dead, a query that expiry overtakes took 5 seconds to refuse (seed 16465).
 
 ## Where the checkers were wrong
