@@ -1,0 +1,44 @@
+# Journal
+
+Why splitpoint is built as it is: each problem, the options with their numbers, what failed and which guesses were wrong.
+An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
+The designs that lost are in [experiments](../experiments).
+
+Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](earliest-split.md).
+
+| Finding the culprit | The question |
+| --- | --- |
+| [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
+| [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
+| [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
+| [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
+| [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
+| [Reducers as commands](reducer-commands.md) | What if the command doesn't flush, or answers twice? |
+| [Yjs](yjs.md) | How is a document with no content hash hashed after every event? |
+
+| Capture | The question |
+| --- | --- |
+| [Why this is a cluster](why-a-cluster.md) | Why not files beside each replica? |
+| [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
+| [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
+| [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
+| [Transport](transport.md) | Framed TCP or gRPC? |
+| [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |
+| [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
+| [Changing the map](membership.md) | Gossip, Raft or neither? |
+
+| Storage and files | The question |
+| --- | --- |
+| [A node's storage](node-storage.md) | Our own blocks, or Pebble for everything? |
+| [A value at rest](value-at-rest.md) | Left to the compressor, or stored once? |
+| [The local folder](local-folder.md) | How does a single copy show that it was shortened? |
+| [The exported file](exported-file.md) | How is a huge file written at disk speed, and refused for one bad byte? |
+| [Cases](cases.md) | What must a small file hold to prove a culprit again? |
+
+| Checking and measuring | The question |
+| --- | --- |
+| [The generator](generator.md) | How is the truth known for 400 million events? |
+| [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
+| [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
+| [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
+| [Defaults](safe-defaults.md) | Which could lose or leak data? |
