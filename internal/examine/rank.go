@@ -44,6 +44,11 @@ func (w *window) rankSkips() error {
 		return err
 	}
 	w.skips = map[history.Dot]Rank{}
+	for _, it := range w.items[1] {
+		if it.role == lone {
+			w.skips[it.Dot] = Rank{}
+		}
+	}
 	latest := map[history.Dot]history.Pos{}
 	for _, it := range slices.Backward(skipped) {
 		pos, named, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)
@@ -53,6 +58,9 @@ func (w *window) rankSkips() error {
 			pos = history.MaxPos
 		}
 		if pos = min(pos, cmp.Or(latest[it.Dot], pos)); pos == history.MaxPos {
+			if _, isLone := w.skips[it.Dot]; !isLone {
+				continue // side 0 is only behind it
+			}
 			pos = w.From.From[0] + 1
 		}
 		w.skips[it.Dot] = Rank{Pos: pos, Sub: 1 + uint32(it.Pos%(inTurn/2))}
