@@ -1,0 +1,50 @@
+# Shard by room, or by server
+
+## The problem
+
+A sender has about 3,125 records a second, at today's load and at ten times it. Sharded by room, a flush is cut into a pack for each node, so packs shrink as the cluster grows: 234 records on 3 nodes, 58 on 12, and 14 on 50. A message costs a node some 55 µs whatever its size ([transport.md](transport.md)).
+
+Sharded by server, a sender keeps to three nodes and its packs stay large. Those nodes pass the records on to their rooms' homes later, in large packs again.
+
+## Both, on one node
+
+[experiments/sharding](../experiments/sharding) drives one node as it would be driven in a cluster of each size: as many connections, and packs of that size, at 150,000 records a second for 15 s. Both sides use the real wire, pack, log and store code, and end with everything in blocks. Six set-ups ran at once on separate cores of an otherwise idle 32-core EPYC virtual machine, three times, at commit 78d8512.
+
+| Nodes | Design | Flush | Records a pack | Node µs a record, three runs | Of linear |
+| --- | --- | --- | --- | --- | --- |
+| 3 | by room | 75 ms | 234 | 6.09, 6.29, 6.36 | 100% |
+| 12 | by room | 75 ms | 58 | 7.52, 7.97, 8.18 | 79% |
+| 50 | by room | 75 ms | 14 | 11.11, 11.94, 12.10 | 53% |
+| 50 | **by room** | **125 ms** | 23 | 9.46, 10.13, 10.55 | **62%** |
+| 50 | by room | 500 ms | 93 | 6.87, 7.34, 7.41 | 86% |
+| 50 | by server | 75 ms | 234 | 7.84, 8.40, 8.44 | 75% |
+
+Each extra message costs about 85 µs here, since a small pack also expands less efficiently and shares its fsync with fewer records.
+
+**By server is cheaper on 50 nodes, by 17%.** I had expected the second pass to eat the gain. It adds only a third, because storing a record by room costs much more than logging, checking and packing it again. Neither design reaches 80% of linear within an acknowledgement of 150 ms.
+
+## Why by room stays
+
+- By server costs that third in every cluster, and by room is cheaper up to about 12 nodes and somewhat beyond.
+- It logs every record twice. The log is already three quarters of what a node writes.
+- A room's newest records would lie on its senders' nodes, up to 15 of them. A verdict would have to ask those too, and fencing would need a quorum there. The experiment pays for none of that, nor for agreeing on which of three nodes forwards.
+
+What was built instead is one rule: on more than six nodes the default flush is 125 ms. Someone who can wait half a second gets 86% by setting it.
+
+The next step, not built, is to limit the fan-out: cells of about 12 nodes, each with its own rooms and servers. Separate clusters do that today, where rooms can be kept to a group of servers.
+
+## Real clusters on one machine
+
+`bench/pinned.sh` with `NODES` at 3, 12 and 50, two cores a node from a pool of 24, and no sweeper. One machine can't load 50 nodes, so the whole cluster gets 150,000 records a second from 48 senders. One run each, at aa47d02.
+
+| Nodes | Node CPU-s per million | Acknowledgement p50 / p99 | Records a second on each node |
+| --- | --- | --- | --- |
+| 3 | 14.5 | 45 / 85 ms | 150,000 |
+| 12 | 32.1 | 72 / 135 ms | 37,500 |
+| 50 | 75.9 | 83 / 265 ms | 9,000 |
+
+These overstate the cost: a nearly idle node wakes up and fsyncs for each pack, and its fixed work is spread over few records. They do show that 50 nodes work, and they found a fault that the one-node experiment couldn't.
+
+The first 50-node run collapsed, saving 88,000 of 200,000 records a second at 216 CPU-s per million. Repair gave each peer a thirtieth of a core and at least two rounds a second, so its cost grew with the square of the cluster. The peers now share one budget. The runs above also have the longer flush, a lower rate and two threads a node instead of 32, so the gain is not that change's alone.
+
+No run used separate machines, and none came near 12.5 million records a second.
