@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,7 +41,6 @@ func (q question) judgeRows() (kind, why string) {
 		hole = nil
 	}
 	log.readBack = log.readBack || q.Final && q.Command == "cat"
-	wronged := q.room.Culprit != nil && q.room.Culprit.Replica == q.replica
 	next, holed := uint64(1), false
 	for _, r := range q.Rows {
 		if hole != nil && next == hole.From && q.Command == "cat" {
@@ -56,12 +54,9 @@ func (q question) judgeRows() (kind, why string) {
 			return lost, fmt.Sprintf("positions %d-%d, exit %d: %s", next, r.Pos-1, q.Exit, q.Stderr)
 		}
 		next = r.Pos + 1
-		// A replay departs from a faulty replica, and nobody knows the state past
-		// a gap. There a hash need only be the same each time.
 		want := sent.Hash
-		if r.Pos > q.room.Clean && (hole != nil || wronged && q.Command == "replay") {
-			want = cmp.Or(log.firstHash[r.Pos], r.Hash)
-			log.firstHash[r.Pos] = want
+		if q.Command == "replay" {
+			want = sent.Replay
 		}
 		if r.Hash != want {
 			return hashChanged, fmt.Sprintf("position %d has %s, not %s", r.Pos, r.Hash, want)
@@ -74,7 +69,7 @@ func (q question) judgeRows() (kind, why string) {
 	}
 	why = fmt.Sprintf("exit %d after position %d, with %d acknowledged: %s", q.Exit, next-1, saved, q.Stderr)
 	switch {
-	case q.Exit == 3 && !namesHole && (q.outage || saved == 0):
+	case q.Exit == 3 && !namesHole && q.mayWithhold(saved):
 		return "", ""
 	case q.Exit == 3 && !namesHole:
 		return needless, why
@@ -84,6 +79,15 @@ func (q question) judgeRows() (kind, why string) {
 		return partial, why
 	}
 	return "", ""
+}
+
+// mayWithhold says whether cat or replay gave a true reason to refuse a log
+// with no hole: too few nodes answer, or nothing of it is saved yet.
+func (q question) mayWithhold(saved uint64) bool {
+	if strings.Contains(q.Stderr, "(unavailable)") || strings.Contains(q.Stderr, "can be reached") {
+		return q.outage
+	}
+	return saved == 0 && strings.Contains(q.Stderr, "lacks positions from 1 on")
 }
 
 func (q question) judgeVerdict() string {

@@ -76,6 +76,12 @@ var forgeries = map[string]struct {
 	"a lost record":     {lost, rows("cat", func(r []row) []row { return slices.Delete(r, 1, 2) })},
 	"other content":     {altered, rows("cat", func(r []row) []row { r[1].Content++; return r })},
 	"another hash":      {hashChanged, rows("replay", func(r []row) []row { r[1].Hash = r[0].Hash + "0"; return r })},
+	"another last hash": {hashChanged, rows("cat", func(r []row) []row { r[len(r)-1].Hash = r[0].Hash; return r })},
+	"a needless no to cat": {needless, func(e *entry) {
+		if a := e.Answer; a != nil && a.Command == "cat" {
+			a.Began, a.Exit, a.Rows, a.Stderr = time.Time{}, 3, nil, "lacks positions from 1 on (unavailable)"
+		}
+	}},
 	"a false culprit":   {wrongVerdict, verdicts("split", func(a *answer) { a.Report.Culprit.ID = "a:1" })},
 	"a false split":     {wrongVerdict, verdicts("agree", func(a *answer) { a.Exit, a.Report = 1, &report{Outcome: "split", Culprit: &culprit{}} })},
 	"a missed split":    {partial, verdicts("split", func(a *answer) { a.Exit, a.Report = 0, &report{Outcome: "agree"} })},

@@ -27,11 +27,10 @@ const (
 
 // story is what happened to one log.
 type story struct {
-	lines     map[uint64]line
-	sent      steps
-	saved     steps
-	firstHash map[uint64]string // where the generator knows no hash
-	readBack  bool
+	lines    map[uint64]line
+	sent     steps
+	saved    steps
+	readBack bool
 }
 
 // steps is a position that grows with time.
@@ -63,7 +62,7 @@ type roomStory struct {
 
 func (r *roomStory) log(replica string) *story {
 	if r.logs[replica] == nil {
-		r.logs[replica] = &story{lines: map[uint64]line{}, firstHash: map[uint64]string{}}
+		r.logs[replica] = &story{lines: map[uint64]line{}}
 	}
 	return r.logs[replica]
 }

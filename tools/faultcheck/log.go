@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const logFormat = 1
+const logFormat = 2
 
 // entry is a line of the log, which is gzipped JSON lines. The first has only
 // Format, and each other has one of the fields after Replica.

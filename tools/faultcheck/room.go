@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/recorder"
 )
 
@@ -42,22 +43,23 @@ type truth struct {
 	Shows map[string]uint64 `json:"shows,omitempty"`
 }
 
-// line is a history line, with the state hash that should follow it.
+// line is a history line, with the state hashes that cat and replay should print after it.
 type line struct {
-	Room    string         `json:"room"`
-	Replica string         `json:"replica"`
-	Pos     uint64         `json:"pos"`
-	ID      string         `json:"id"`
-	Parents []string       `json:"parents"`
-	Payload op             `json:"payload"`
-	Before  map[string]*kv `json:"before"`
-	After   map[string]*kv `json:"after"`
-	Hash    string         `json:"hash"`
+	Room    string   `json:"room"`
+	Replica string   `json:"replica"`
+	Pos     uint64   `json:"pos"`
+	ID      string   `json:"id"`
+	Parents []string `json:"parents"`
+	Payload op       `json:"payload"`
+	Before  state    `json:"before"`
+	After   state    `json:"after"`
+	Hash    string   `json:"hash"`
+	Replay  string   `json:"replay"`
 }
 
-// digest stands for all that a line says, but its hash.
+// digest stands for all that a line says, but its hashes.
 func (l line) digest() uint64 {
-	l.Hash, l.Parents = "", slices.Sorted(slices.Values(l.Parents))
+	l.Hash, l.Replay, l.Parents = "", "", slices.Sorted(slices.Values(l.Parents))
 	h := fnv.New64a()
 	h.Write(encode(l))
 	return h.Sum64()
@@ -115,7 +117,7 @@ func generate(name, plant, writer string, rounds int, random *rand.Rand) *room {
 
 	logs := map[string]*replica{}
 	for _, name := range r.replicas {
-		logs[name] = &replica{state: map[string]*kv{}, encoded: map[string][]byte{}}
+		logs[name] = &replica{actual: state{}, proper: state{}}
 	}
 	parents := []string{}
 	for round := range rounds {
@@ -154,7 +156,8 @@ func generate(name, plant, writer string, rounds int, random *rand.Rand) *room {
 				if struck && i == victim && (plant == misapplied || plant == healed) {
 					done.N, done.Value = 2, "wrong"
 				}
-				if logs[name].apply(&l, done); !struck || plant != gap {
+				captured := !struck || plant != gap
+				if logs[name].apply(&l, done, captured); captured {
 					lines = append(lines, l)
 				}
 			}
@@ -192,23 +195,41 @@ func randomOp(random *rand.Rand, ts int) op {
 	return op{Op: "set", Key: key, Value: fmt.Sprintf("%x", random.Uint32()), TS: ts}
 }
 
-type replica struct {
-	pos     uint64
-	state   map[string]*kv
-	encoded map[string][]byte
-}
+type state map[string]*kv
 
-// apply does an operation, and fills in the line's position, values and hash.
-func (r *replica) apply(l *line, o op) {
-	before := r.state[o.Key]
-	after := o.apply(l.ID, before)
-	r.pos, r.state[o.Key], r.encoded[o.Key] = r.pos+1, after, encode(after)
-	hash, err := recorder.HashState(maps.All(r.encoded))
+func (s state) hash() history.StateHash {
+	encoded := map[string][]byte{}
+	for key, value := range s {
+		encoded[key] = encode(value)
+	}
+	hash, err := recorder.HashState(maps.All(encoded))
 	if err != nil {
 		panic(err)
 	}
-	l.Pos, l.Hash = r.pos, hash.String()
-	l.Before, l.After = map[string]*kv{o.Key: before}, map[string]*kv{o.Key: after}
+	return hash
+}
+
+type replica struct {
+	pos    uint64
+	actual state
+	proper state             // had it done what each payload says, as a replay does
+	unseen history.StateHash // what its gap added to the hash, which no record tells
+}
+
+// apply does an operation, and fills in the line's position, values and hashes.
+func (r *replica) apply(l *line, o op, captured bool) {
+	if !captured {
+		r.unseen = r.unseen.Sub(r.actual.hash())
+	}
+	l.Before = state{o.Key: r.actual[o.Key]}
+	r.actual[o.Key], r.proper[o.Key] = o.apply(l.ID, r.actual[o.Key]), l.Payload.apply(l.ID, r.proper[o.Key])
+	l.After = state{o.Key: r.actual[o.Key]}
+	hash := r.actual.hash()
+	if !captured {
+		r.unseen = r.unseen.Add(hash)
+	}
+	r.pos++
+	l.Pos, l.Hash, l.Replay = r.pos, hash.Sub(r.unseen).String(), r.proper.hash().String()
 }
 
 // encode is for this program's own types, which always can be.
