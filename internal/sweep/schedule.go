@@ -40,6 +40,7 @@ type room struct {
 	visited  time.Time // when the last good visit began; zero if none since it became ours
 	hastened time.Time // when its turn was last brought forward
 	rate     float64   // events a second
+	examined int64     // events, in the last good visit
 
 	timer    *time.Timer // until it joins a lane
 	due      time.Time   // of timer

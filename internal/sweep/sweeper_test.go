@@ -112,6 +112,18 @@ func TestRoomsThatGrowBusyDoNotWaitForTheirQuietTurns(t *testing.T) {
 	})
 }
 
+func TestARaggedTailDoesNotKeepAnIdleRoomBusy(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		w.change("idle", func(r *counters) { r.ragged = 1500 })
+		w.write("idle", 5000)
+		time.Sleep(time.Minute)
+		if visits := w.room("idle").visits[s]; visits == 0 || visits > 5 {
+			t.Errorf("%d visits in a minute", visits)
+		}
+	})
+}
+
 func TestSplitsOutliveEveryProcessAndAreAnnouncedOnce(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.hook = errors.New("down")

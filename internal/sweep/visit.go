@@ -129,8 +129,14 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	if since.IsZero() {
 		since = unswept
 	}
+	// A ragged tail can't be marked as done, so every visit examines it again. That is no activity.
+	fresh := swept.Events
+	if fresh == r.examined && r.heardOf.Before(since) {
+		fresh = 0
+	}
+	r.examined = swept.Events
 	// A rate falls by halves, so that one lull doesn't demote a busy room.
-	r.rate = max(float64(swept.Events)/max(began.Sub(since), minPace).Seconds(), r.rate/2)
+	r.rate = max(float64(fresh)/max(began.Sub(since), minPace).Seconds(), r.rate/2)
 	hastened := r.visited.Before(r.hastened)
 	r.visited, r.failures = began, 0
 	if swept.More {
@@ -150,7 +156,7 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case !r.heardOf.Before(began):
 		r.unswept = began
 		s.scheduleChanged(r, now)
-	case swept.Again, swept.Events > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
+	case swept.Again, fresh > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
 		s.scheduleChanged(r, now)
 	case swept.Split != nil:
 		s.schedule(r, &s.quiet, now.Add(refreshEvery))

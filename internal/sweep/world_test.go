@@ -37,6 +37,7 @@ type world struct {
 }
 
 type counters struct {
+	ragged                uint64 // events that every visit examines again
 	serial, events, swept uint64
 	splitAt               uint64
 	milestone             time.Time
@@ -191,7 +192,7 @@ func (w *world) visit(by *Sweeper, name string) Swept {
 	events := min(r.events-r.swept, slice)
 	r.swept += events
 	r.visits[by]++
-	swept := Swept{Events: int64(events), More: r.swept < r.events}
+	swept := Swept{Events: int64(events + r.ragged), More: r.swept < r.events}
 	if r.splitAt != 0 && r.swept >= r.splitAt {
 		swept.Split = &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: r.splitAt}, Replica: "b"}
 	}
