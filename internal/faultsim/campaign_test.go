@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	. "example.com/splitpoint/internal/expect"
 )
 
 var (
@@ -53,7 +55,7 @@ func TestOne(t *testing.T) {
 		told := &story{out: os.Stdout, verbose: testing.Verbose(), began: time.Now()}
 		told.note("%v", s)
 		tally := play(s, sabotages[*breakIt], spools, told)
-		fmt.Printf("%s%s\n", outcomeMark, must(json.Marshal(outcome{Violations: told.violations, Tally: tally})))
+		fmt.Printf("%s%s\n", outcomeMark, Must(json.Marshal(outcome{Violations: told.violations, Tally: tally})))
 		for _, v := range told.violations {
 			t.Error(v)
 		}
@@ -68,7 +70,7 @@ func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
 	var err error
 	o.story, err = child.CombinedOutput()
 	if _, rest, found := bytes.Cut(o.story, []byte("\n"+outcomeMark)); found {
-		check(json.NewDecoder(bytes.NewReader(rest)).Decode(&o))
+		Check(json.NewDecoder(bytes.NewReader(rest)).Decode(&o))
 	}
 	if err != nil && len(o.Violations) == 0 {
 		_, trace, _ := bytes.Cut(o.story, []byte("\npanic: "))

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/expect"
 )
 
 const (
@@ -74,12 +76,12 @@ func edit(fs *vfs.MemFS, name string, change func([]byte)) {
 	if _, err := fs.Stat(name); err != nil {
 		return
 	}
-	f := must(fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+	f := Must(fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
 	defer f.Close()
 	content, _ := io.ReadAll(f) // memory doesn't fail
 	change(content)
-	must(f.WriteAt(content, 0))
-	check(f.Sync())
+	Must(f.WriteAt(content, 0))
+	Check(f.Sync())
 }
 
 // rot flips a bit in one of the files of a folder, and returns its name.

@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/membership"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -23,7 +25,7 @@ func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.
 			s.note("the map is at version %d", m.Version)
 			return m
 		}
-		if !sleep(ctx, time.Second) {
+		if wait.For(ctx, time.Second) != nil {
 			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
 			return admin.Map()
 		}
@@ -44,7 +46,7 @@ func (s *spell) change(edit membership.Edit) *cluster.Map {
 
 func (s *spell) addNode() {
 	name := nodeName(s.nodes)
-	config := must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
+	config := Must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
 	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Credential: config.ID}))))
 }
 
@@ -75,7 +77,7 @@ func (s *spell) loseNode() {
 		h.retire()
 		return
 	}
-	config := must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))
+	config := Must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))
 	m := s.change(membership.Replace(node, node.Addr, config.ID))
 	s.mu.Lock()
 	h.config, h.vote = config.WithMap(m), nil

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	. "example.com/splitpoint/internal/expect"
 )
 
 // restartServer kills a recorder, and starts another after any harm to its spool.
@@ -34,7 +36,7 @@ func (s *spell) fillSpool(server *server) (mend func()) {
 func (s *spell) loseSpool() {
 	server := s.server()
 	defer s.fillSpool(server)()
-	s.restartServer(server, func() { check(os.RemoveAll(server.spool)) })
+	s.restartServer(server, func() { Check(os.RemoveAll(server.spool)) })
 }
 
 func (s *spell) tearSpool() {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/internal/disk"
+	. "example.com/splitpoint/internal/expect"
 )
 
 // kind is a kind of fault. Its strike returns once the fault is over.
@@ -212,8 +213,8 @@ func (s *spell) swapDisk(fs *vfs.MemFS, onlyData bool) (resume func()) {
 	s.lose(false)
 	current := s.host.drive.afterPowerCut(100)
 	if _, err := current.Stat(wearFile); err == nil && onlyData {
-		check(vfs.CopyAcrossFS(current, wearFile, fs, wearFile))
-		check(disk.SyncDir(fs, "."))
+		Check(vfs.CopyAcrossFS(current, wearFile, fs, wearFile))
+		Check(disk.SyncDir(fs, "."))
 	}
 	s.host.drive.swap(fs)
 	s.note("%s has another disk (only its data: %v)", s.host.name, onlyData)

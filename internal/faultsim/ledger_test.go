@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source/memory"
 )
@@ -59,15 +60,15 @@ func generateRoom(name string, random *rand.Rand, payloads sim.Sizes, mostBugs i
 			Replicas: []int{random.IntN(config.Replicas)}, Key: fmt.Sprint("bug", bug), Heal: uint64(3*(mostBugs-1)) * (1 - bug),
 		})
 	}
-	generator := must(sim.NewRoom(config))
+	generator := Must(sim.NewRoom(config))
 	r := &room{name: name, replicas: generator.Replicas()}
 	for _, replica := range r.replicas {
 		r.logs = append(r.logs, &ledger{room: r, replica: replica, places: map[history.ID]history.Pos{}})
 	}
 	for at, more := generator.Next(); more; at, more = generator.Next() {
-		check(generator.Advance(at, func(replica int, record *history.Record) error {
+		Check(generator.Advance(at, func(replica int, record *history.Record) error {
 			l, kept := r.logs[replica], history.Record{Pos: record.Pos}
-			check(kept.ReadContent(record.AppendContent(nil)))
+			Check(kept.ReadContent(record.AppendContent(nil)))
 			kept.Stamped = true
 			var hash history.StateHash
 			if len(l.entries) > 0 {

@@ -10,10 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/node"
 	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/sweep"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -61,7 +63,7 @@ func (h *host) start() {
 		err := h.serve(ctx, p, config, vote)
 		if err != nil && !p.dead.Load() {
 			h.note("%s exits: %v", h.name, err)
-			sleep(h.ctx, time.Second)
+			_ = wait.For(h.ctx, time.Second)
 		}
 		h.network.kill(p)
 		h.mu.Lock()
@@ -86,7 +88,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 		return nil
 	}
 	view.Persist(func(m *cluster.Map) error { return save(func() { h.config = config.WithMap(m) }) })
-	voter := must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
+	voter := Must(membership.NewVoter(view, vote, func(vote []byte) error { return save(func() { h.vote = vote }) }))
 	n, err := node.Open(node.Options{
 		View: view, Dir: dataDir, FS: h.drive.mount(p), Dial: h.network.dialer(p), Now: h.clock.now,
 		Memory: h.memory, Logger: h.logger(p),

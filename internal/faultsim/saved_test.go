@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/inspect"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/source"
@@ -225,8 +226,8 @@ func (w *world) checkReplay(ctx context.Context, l *ledger, log *timeline.Log) e
 		return nil
 	}
 	want := map[history.Pos]history.StateHash{}
-	perfect := must(must(inspect.Open(w.ctx, &l.room.perfect, l.room.name)).Log(l.replica))
-	check(inspect.Replay(perfect, from, to, replay.New(kv.Reducer{}, 0), func(e *timeline.Entry, hash history.StateHash) error {
+	perfect := Must(Must(inspect.Open(w.ctx, &l.room.perfect, l.room.name)).Log(l.replica))
+	Check(inspect.Replay(perfect, from, to, replay.New(kv.Reducer{}, 0), func(e *timeline.Entry, hash history.StateHash) error {
 		want[e.Pos] = hash
 		return nil
 	}))

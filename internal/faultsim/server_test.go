@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -58,7 +59,7 @@ func (s *server) start() {
 			f()
 		}
 	}
-	s.recorder = must(recorder.Open(recorder.Options{
+	s.recorder = Must(recorder.Open(recorder.Options{
 		Destination: s.sabotage.destination(uplink.Cluster(s.recorderFile, s.network.dialer(p))),
 		Spool:       s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
 		OnSaved: func(log *recorder.Log, pos history.Pos) { alive(func() { s.acknowledged(s.runs[log], pos) }) },
@@ -145,7 +146,7 @@ func (w *writer) rewind(overlap history.Pos) {
 // spoolFiles returns the spool's files as they are now.
 func (s *server) spoolFiles() map[string][]byte {
 	files := map[string][]byte{}
-	for _, name := range must(filepath.Glob(filepath.Join(s.spool, "*"))) {
+	for _, name := range Must(filepath.Glob(filepath.Join(s.spool, "*"))) {
 		files[name], _ = os.ReadFile(name) // the recorder may just have deleted it
 	}
 	return files
@@ -164,7 +165,7 @@ func (s *server) tearSpool(random *rand.Rand, written map[string][]byte) {
 				copy(content[at:min(at+page, len(content))], old[at:])
 			}
 		}
-		check(os.WriteFile(name, content, 0o600))
+		Check(os.WriteFile(name, content, 0o600))
 	}
 }
 

@@ -14,8 +14,10 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
+	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/internal/verdict"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -108,8 +110,8 @@ func (w *world) startCluster() {
 		m.Nodes = append(m.Nodes, cluster.Node{Name: nodeName(i), Addr: nodeName(i) + ":1"})
 	}
 	admin, nodes, err := cluster.Create(m)
-	check(err)
-	w.adminFile, w.recorderFile = admin, must(admin.Authority.Issue("recorder", cluster.RoleRecorder, admin.Map))
+	Check(err)
+	w.adminFile, w.recorderFile = admin, Must(admin.Authority.Issue("recorder", cluster.RoleRecorder, admin.Map))
 	for _, config := range nodes {
 		w.addHost(config)
 	}
@@ -198,7 +200,7 @@ func (w *world) sweep() {
 func (w *world) feed(ctx context.Context) {
 	for random, more := w.randomFor("bursts"), true; more; {
 		now := time.Duration(history.MaxPos)
-		if more = sleep(ctx, between(random, 0, 800*time.Millisecond)); more {
+		if more = wait.For(ctx, between(random, 0, 800*time.Millisecond)) == nil; more {
 			now = time.Since(w.began)
 		}
 		w.mu.Lock()
@@ -231,7 +233,7 @@ func (w *world) keepAsking(ctx context.Context, r *room) {
 	random := w.randomFor("queries of " + r.name)
 	nodes := w.connect(readerMachine)
 	defer func() { nodes.Close() }()
-	for sleep(ctx, between(random, 0, 5*time.Second)) {
+	for wait.For(ctx, between(random, 0, 5*time.Second)) == nil {
 		if random.IntN(6) == 0 {
 			nodes.Close()
 			nodes = w.connect(readerMachine)
