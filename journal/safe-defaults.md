@@ -25,4 +25,4 @@ A model that wrote none of the code reread each warning in the docs, and asked w
 
 ## Written twice
 
-A search for repeated text found little but import lists. The real repeats shared a job and no lines: two checksummed framings, five ways to replace a file (one forgot to sync its folder, another drafted under a fixed name), three searches for a block's last checkpoint, and a sleep in six packages. Listing the function names that occur in more than one package found most of them.
+A search for repeated text found little but import lists. The real repeats shared a job and no lines: two checksummed framings, five ways to replace a file (one forgot to sync its folder, another drafted under a fixed name), two wrappers of zstd, three searches for a block's last checkpoint, and a sleep in six packages. Listing the function names that occur in more than one package found most of them.

@@ -50,6 +50,9 @@ func TestOne(t *testing.T) {
 		t.Skip("it needs -seed")
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	// For -count: two collections empty Pebble's pools, whose channels can't leave the last bubble.
+	runtime.GC()
+	runtime.GC()
 	s, spools := newSchedule(*oneSeed), t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		told := &story{out: os.Stdout, verbose: testing.Verbose(), began: time.Now()}
