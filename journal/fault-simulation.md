@@ -40,12 +40,12 @@ Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdic
 | 13 | Rot in superseded records, which no peer has, kept the cluster from ever being whole. | Liveness, 14286 | Don't count them |
 | 14 | A flipped bit in Pebble's options file stopped every start. | Liveness, 16679 | Delete it before opening |
 | 15 | A replay gave wrong hashes just after the edge of retention. Probably expiry had overtaken it, and it started from no checkpoint. | Promise 2, 16176 | Refuse as expired |
+| 16 | `status --wait` could say "whole" before the third copy of the newest records. A node that refused writes for lack of space passed for healthy, in its metrics too; and a store's feed named staged records up to two seconds late. | Promise 1, 237 and 18387 | Report a full disk; update the feed before a peer reads it |
 
 9 and 13 to 15 have no test of their own.
 
 ## Still open
 
-- `status --wait` can say "whole" before the third copy of records saved a moment earlier (seeds 237 and 18387). Two copies exist. A guess: a store's feed doesn't yet name records that are still staged.
 - After many flipped bits and restarts, a node that passed for whole would have lacked its third copy after a power cut (seed 20755). The cause is unknown.
 - With a node dead, a query that expiry overtakes took 5 seconds to refuse (seed 16465).
 

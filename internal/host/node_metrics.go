@@ -8,7 +8,7 @@ import (
 
 // Healthy implements monitor.Subject. The failure's own text stays in the log: it may name a room.
 func (r *runningNode) Healthy() error {
-	if r.node.Store().Err() != nil {
+	if r.node.Store().Err() != nil || r.node.Store().Full() {
 		return errors.New("the disk takes no writes")
 	}
 	return nil

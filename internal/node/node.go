@@ -152,6 +152,8 @@ func (n *Node) Status() protocol.NodeStatus {
 	}
 	if err := n.store.Err(); err != nil {
 		status.Failure = err.Error()
+	} else if n.store.Full() {
+		status.Failure = store.ErrFull.Error()
 	}
 	return status
 }

@@ -313,3 +313,13 @@ func TestTheLastCopyIsHeardAfterANodeIsLost(t *testing.T) {
 		r.expect("r", "x1-10 y11-20 closed")
 	})
 }
+
+func TestAClusterWithAFullDiskIsNotWhole(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		for _, full := range []bool{true, false} {
+			r.hosts["n0"].full.Store(full)
+			time.Sleep(5 * time.Second)
+			Equal(r.T, "whole", Must(r.reader.Health(r.Context(), time.Minute)).Whole, !full)
+		}
+	})
+}

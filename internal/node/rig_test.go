@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,10 +43,24 @@ type rig struct {
 type host struct {
 	config *cluster.Config
 	fs     *vfs.MemFS
+	full   atomic.Bool
 	node   *node.Node // nil while down
 	conns  chan net.Conn
 	down   <-chan struct{}
 	stop   func()
+}
+
+// fillable is a disk that can be said to have no room.
+type fillable struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (f fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if f.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
 }
 
 const retention = 10 * time.Minute
@@ -105,7 +120,7 @@ func (r *rig) start(names ...string) {
 	for _, name := range names {
 		h := r.hosts[name]
 		view := cluster.NewView(h.config)
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: h.fs, Dial: r.dialer(name), Memory: 8 << 20}))
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fillable{h.fs, &h.full}, Dial: r.dialer(name), Memory: 8 << 20}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())
