@@ -49,7 +49,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	check(<-done)
 
 	var summary bytes.Buffer
-	err = judgeFiles(&summary, log, "")
+	err = judgeFiles(&summary, log, "", "")
 	t.Log("\n", &summary)
 	check(err)
 	for name, forgery := range forgeries {
@@ -111,6 +111,30 @@ func verdicts(outcome string, change func(*answer)) func(*entry) {
 			change(a)
 		}
 	}
+}
+
+const slowLoad = `101.1    1 s     250 saved   ack p50 / p99 / max 52 / 91 / 98 ms
+114.0    2 s       0 saved   ack p50 / p99 / max 9000 / 11000 / 12000 ms
+115.0 Load: 40 senders
+`
+
+func TestOnlyAnOutageExcusesASlowLoad(t *testing.T) {
+	for text, want := range map[string]int{"101 pause": 1, "101 outage\n105 calm": 0, "101 outage\n102 calm": 1, "120 outage": 1} {
+		all, phasesErr := parsePhases(text)
+		load, err := parseLoad(slowLoad)
+		if findings := judgeLoad(load, all); phasesErr != nil || err != nil || len(findings) != want {
+			t.Errorf("%q: %v, %v, %v; want %d findings", text, findings, phasesErr, err, want)
+		}
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	f.Add(slowLoad)
+	f.Fuzz(func(t *testing.T, text string) {
+		if load, err := parseLoad(text); (err == nil) != (len(load) > 0) {
+			t.Errorf("%d seconds, and %v", len(load), err)
+		}
+	})
 }
 
 func FuzzPhases(f *testing.F) {

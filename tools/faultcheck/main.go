@@ -58,7 +58,8 @@ func dispatch(ctx context.Context, args []string) error {
 		act = func(log string) error { return run(ctx, o, time.After(*duration), log) }
 	case "judge":
 		phases := flags.String("phases", "", "a `file` of lines 'UNIX-SECONDS NAME'; in a phase named 'outage...' more than one node is faulty")
-		act = func(log string) error { return judgeFiles(os.Stdout, log, *phases) }
+		load := flags.String("load", "", "a `file` of what 'splitpoint bench load' printed meanwhile, with UNIX-SECONDS before each line")
+		act = func(log string) error { return judgeFiles(os.Stdout, log, *phases, *load) }
 	default:
 		return usage
 	}

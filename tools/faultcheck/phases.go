@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -21,6 +22,9 @@ type phase struct {
 	verdicts []time.Duration
 	refusals int
 	reads    int
+
+	loadSaved int
+	loadWaits []time.Duration // each second's longest
 }
 
 // phases is in time order, and the first has always begun.
@@ -31,7 +35,7 @@ func parsePhases(text string) (phases, error) {
 	for l := range strings.Lines(text) {
 		at, name, _ := strings.Cut(strings.TrimSpace(l), " ")
 		seconds, err := strconv.ParseFloat(at, 64)
-		p := &phase{name: name, start: time.UnixMilli(int64(seconds * 1000))}
+		p := &phase{name: name, start: unixTime(seconds)}
 		if err != nil || name == "" || p.start.Before(all[len(all)-1].start) {
 			return nil, fmt.Errorf("phase %d: want 'UNIX-SECONDS NAME', in time order", len(all))
 		}
@@ -39,6 +43,8 @@ func parsePhases(text string) (phases, error) {
 	}
 	return all, nil
 }
+
+func unixTime(seconds float64) time.Time { return time.UnixMilli(int64(seconds * 1000)) }
 
 func (all phases) at(t time.Time) *phase {
 	i := len(all) - 1
@@ -73,25 +79,31 @@ func (p *phase) count(a *answer, took time.Duration) {
 	}
 }
 
-func judgeFiles(w io.Writer, logPath, phasesPath string) error {
-	var text []byte
+// judgeFiles judges a log. The other two paths may be empty.
+func judgeFiles(w io.Writer, logPath, phasesPath, loadPath string) error {
+	all := phases{{name: "start"}}
+	var load []loadSecond
 	entries, err := readLog(logPath)
-	if err == nil && phasesPath != "" {
-		text, err = os.ReadFile(phasesPath)
-	}
-	if err != nil {
+	if err = errors.Join(err, parseFile(phasesPath, parsePhases, &all), parseFile(loadPath, parseLoad, &load)); err != nil {
 		return err
 	}
-	all, err := parsePhases(string(text))
-	if err != nil {
-		return err
-	}
-	findings := judge(entries, all)
+	findings := append(judge(entries, all), judgeLoad(load, all)...)
 	all.print(w, findings)
 	if len(findings) > 0 {
 		return errBroken
 	}
 	return nil
+}
+
+func parseFile[T any](path string, parse func(string) (T, error), into *T) error {
+	if path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		*into, err = parse(string(text))
+	}
+	return err
 }
 
 // print writes a row for each phase, and the first findings of each kind in each.
@@ -108,10 +120,11 @@ func (all phases) print(w io.Writer, findings []finding) {
 		}
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PHASE\tLINES\tACK MS p50/max\tNEW LOG\tVERDICTS\tMS\tNO VERDICT\tREADS\tBROKEN")
+	fmt.Fprintln(table, "PHASE\tLINES\tACK MS p50/max\tNEW LOG\tVERDICTS\tMS\tNO VERDICT\tREADS\tLOAD/S\tITS LONGEST ACKS\tBROKEN")
 	for _, p := range all {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\n", p.name, len(p.waits)+len(p.openings),
-			spread(p.waits), spread(p.openings), len(p.verdicts), spread(p.verdicts), p.refusals, p.reads, broken[p])
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%d\n", p.name, len(p.waits)+len(p.openings),
+			spread(p.waits), spread(p.openings), len(p.verdicts), spread(p.verdicts), p.refusals, p.reads,
+			p.loadSaved/max(1, len(p.loadWaits)), spread(p.loadWaits), broken[p])
 	}
 	table.Flush()
 	fmt.Fprintf(w, "%d broken promises %s\n", len(findings), encode(kinds))
