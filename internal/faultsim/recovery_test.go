@@ -77,7 +77,9 @@ func (w *world) checkEveryRoom(when string) {
 			whole = w.sealAbandoned(ctx, nodes, r) && whole
 		}
 		asked := time.Now()
-		if report := w.ask(ctx, src, r, verdict.Query{}); whole {
+		report := w.ask(ctx, src, r, verdict.Query{})
+		// Nodes expire a gap at different moments, so it may show again. checkRefusal has seen that it is true.
+		if shownAgain := w.expiring() && report != nil && report.Reason == source.Gap; whole && !shownAgain {
 			w.demandVerdict(r, report, asked, when)
 		}
 	}
@@ -99,9 +101,7 @@ func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) 
 			w.violate(liveness, "%s, %v lacks %d, which a recorder accepted: %+v", when, l, pos, log)
 		}
 	}
-	// Nodes expire a gap at different moments, so it may show again.
-	expiredGap := l.lowest(1, log.Expired, unacked) > 0
-	return len(log.Missing) == 0 && log.End > 0 && !expiredGap
+	return len(log.Missing) == 0 && log.End > 0
 }
 
 // abandoned reports whether a log may be neither closed nor open on a recorder that lives.

@@ -136,15 +136,20 @@ func (q *question) checkCulprit() {
 	}
 }
 
-// erased reports whether a split has expired, and with it a gap that may have
-// healed it. No hash covers what a replica did in a gap, so nothing is left to tell by.
+// erased reports whether a split has expired, and with it a gap in each pair that could show it.
+// No hash covers what a replica did in a gap, so nothing is left to tell by.
 func (q *question) erased(s *sim.Split) bool {
-	var expired, gap bool
+	var expired, ownGap, witness bool
 	for i, log := range q.report.Logs {
 		expired = expired || s.Positions[i] < log.From
-		gap = gap || q.room.logs[i].lowest(1, log.From-1, unacked) > 0
+		gap := q.room.logs[i].lowest(1, log.From-1, unacked) > 0
+		if log.Replica == s.Replica {
+			ownGap = gap
+		} else if !gap && s.Positions[i] <= log.To {
+			witness = true
+		}
 	}
-	return expired && gap && q.report.Culprit == nil
+	return expired && (ownGap || !witness) && q.report.Culprit == nil
 }
 
 // checkFinding holds the sweeper to promise 3 too.

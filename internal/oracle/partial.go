@@ -13,8 +13,6 @@ import (
 // only bisects or the room's start has expired. It must still name no false
 // culprit, and not agree while the replicas differ.
 func (r *Ruling) CheckPartial(report *verdict.Report) error {
-	comparable := slices.DeleteFunc(slices.Clone(r.pairs), func(p *pair) bool { return !p.final() || !r.retained(p) })
-	differ := slices.ContainsFunc(comparable, func(p *pair) bool { return p.differAt(p.end) == yes })
 	whole := !slices.ContainsFunc(r.pairs, func(p *pair) bool { return p.final() && !r.retained(p) })
 	switch {
 	case report.Outcome == verdict.Split:
@@ -27,7 +25,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		} else if err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
-	case report.Outcome == verdict.Agree && (differ || len(comparable) == 0 && r.differAtEnd == yes):
+	case report.Outcome == verdict.Agree && r.differAtEnd == yes:
 		return errors.New("it agrees, though the replicas differ at the end")
 	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit()):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)

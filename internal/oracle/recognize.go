@@ -42,10 +42,13 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 			return nil, fmt.Errorf("has nothing to do with the key %q", key)
 		}
 	}
+	if err := r.checkPositions(c, views); err != nil {
+		return nil, err
+	}
 	if healed := r.healed(views); !healed.allows(c.Healed) {
 		return nil, fmt.Errorf("%w: %v, not %v", errHealed, healed, c.Healed)
 	}
-	return views[0], r.checkPositions(c, views)
+	return views[0], nil
 }
 
 func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
