@@ -62,6 +62,16 @@ func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost .
 	return v
 }
 
+func TestAQuickVerdictSaysNothingOfHealing(t *testing.T) {
+	v := judge(t, "r", []string{"a", "b", "c"}, sim.Fault{Kind: sim.Misapplied, Replicas: []int{1}, Key: "own"})
+	for _, v.Quick = range []bool{false, true} {
+		var text strings.Builder
+		if err := v.Text(&text); err != nil || strings.Contains(text.String(), "healed") == v.Quick {
+			t.Errorf("quick %v: %v\n%s", v.Quick, err, &text)
+		}
+	}
+}
+
 func startBrowser(t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
