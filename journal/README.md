@@ -22,6 +22,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
 | [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
+| [Sharding](sharding.md) | By room, or by server? |
 | [Transport](transport.md) | Framed TCP or gRPC? |
 | [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
@@ -38,6 +39,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | Checking and measuring | The question |
 | --- | --- |
 | [The generator](generator.md) | How is the truth known for 400 million events? |
+| [The oracle](oracle.md) | What did 100,000 rooms catch, and what still fails? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
