@@ -17,7 +17,7 @@
 //     same value. Where a window's edge cuts a slot, side 1's value at the edge is
 //     constructed by replay (slots.go).
 //  3. Where a slot ends unequal, its events are replayed in both orders, and one
-//     order is turned into the other until a swap changes the result (order.go).
+//     order is turned into the other until a swap changes the result (explain.go, order.go).
 //
 // A Ledger then takes the windows in order, and follows the damage of each
 // finding until it heals. The results depend only on the two logs, never on
