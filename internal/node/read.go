@@ -144,6 +144,9 @@ func (n *Node) listMarks(_ context.Context, _ *wire.Session, rooms []string) (re
 				return nil, err
 			}
 			listed.Marks, budget = append(listed.Marks, mark), budget-len(mark.Key)-len(mark.Value)
+			if budget < -replyBytes {
+				break // a room with a million splits has hundreds of megabytes, and readers ask every home
+			}
 		}
 		reply = append(reply, listed)
 	}
