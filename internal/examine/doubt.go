@@ -185,7 +185,7 @@ func (l *Ledger) clearRestores() error {
 				if err != nil {
 					return err
 				}
-				if place.even {
+				if place.Even {
 					t.breakAt(life.Base, d.key, d.values[1-side])
 				}
 			}
@@ -226,12 +226,19 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 			}
 		}
 	}
-	for _, doubts := range active {
+	if len(active) == 0 {
+		return nil
+	}
+	base, err := l.stretch.Replayer.StateThrough(life, life.Base)
+	if err != nil {
+		return err
+	}
+	for key, doubts := range active {
 		for _, d := range doubts {
-			if t := &d.trails[side]; life.Start != timeline.Born {
+			if t := &d.trails[side]; base.Complete && !bytes.Equal(base.State[key], t.found) {
+				t.breakAt(life.Base, key, base.State[key])
+			} else if life.Start != timeline.Born {
 				t.end = untouched
-			} else if len(t.found) > 0 {
-				t.breakAt(0, d.key, nil)
 			}
 		}
 	}
@@ -264,7 +271,7 @@ func (l *Ledger) merge(f *Finding) {
 		return
 	}
 	for _, check := range l.skewed {
-		at, share := check.At[f.Side], history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value)
+		at, share := check.At[f.Side], f.Share()
 		if check.Kind != Drift || check.Side != f.Side || at < f.Since || at > f.At[f.Side] {
 			continue
 		}

@@ -5,7 +5,12 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
 )
+
+// lookBackReach bounds lookBack. A replica may skip events in every window, and
+// each cold key would cost a read of the whole history.
+const lookBackReach = 2048
 
 // findDrift looks for a touch that doesn't find what the last one left. Where
 // the last one lies before the window, unequal starts raise a doubt instead.
@@ -43,8 +48,10 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 				explained |= mask
 			}
 		}
-		if s.first && !tracks[1-side].known {
-			if err := w.checkRepeat(s, side); err != nil {
+		// An event of the starting cut that came later may have overwritten what the first touch found.
+		covered := w.opening && s.start == 0 && tracks[side].must > s.from[side]
+		if s.first && (!s.startSeen || covered) {
+			if err := w.lookBack(s, side); err != nil {
 				return err
 			}
 		}
@@ -52,13 +59,19 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 	if !s.first || s.start&^explained == 0 {
 		return nil
 	}
-	s.doubt = &doubt{key: w.keys[s.key], mask: s.start &^ explained, values: [2][]byte{s.values[0].Seen, s.values[1].Seen}}
-	for side, t := range tracks {
-		// A window's own first touch, since those up to the slot have been compared already.
-		it, c := w.touched(side, t.begin)
-		s.doubt.trails[side] = trail{w: w, side: side, touch: t.begin, pos: it.Pos, found: c.Before}
-	}
+	s.doubt = w.newDoubt(s.key, s.start&^explained)
+	s.doubt.values = [2][]byte{s.values[0].Seen, s.values[1].Seen}
 	return nil
+}
+
+// newDoubt starts from the window's own first touches of a key, since any others up to its first slot have been compared already.
+func (w *window) newDoubt(key int32, mask Mask) *doubt {
+	d := &doubt{key: w.keys[key], mask: mask}
+	for side := range d.trails {
+		it, c := w.touched(side, w.firstTouch[side][key])
+		d.trails[side] = trail{w: w, side: side, touch: w.firstTouch[side][key], pos: it.Pos, found: c.Before}
+	}
+	return d
 }
 
 // blameDrift notes that a touch didn't find what was left at an earlier position.
@@ -75,15 +88,23 @@ func (w *window) blameDrift(s *slot, side int, t int32, since history.Pos, left 
 	return drift.mask, nil
 }
 
-// checkRepeat looks back from a repeat that is its key's first touch, where the
-// other side has no value to compare with. It need go no further than the original.
-func (w *window) checkRepeat(s *slot, side int) error {
+// lookBack checks a key's first touch against its last one before the window,
+// where the sides' values can't be compared. A repeat need go no further than
+// its original.
+func (w *window) lookBack(s *slot, side int) error {
 	t, life := s.from[side], w.Lives[side]
-	it, found := w.touched(side, t)
-	if it.role != repeat || it.place != inside || t != w.firstTouch[side][s.key] {
+	if t == s.to[side] || t != w.firstTouch[side][s.key] {
 		return nil
 	}
-	for e, err := range life.Log.Backward(life.Base+1, it.Pos-1) {
+	it, found := w.touched(side, t)
+	if it.place != inside {
+		return nil
+	}
+	floor := life.Base
+	if it.role != repeat {
+		floor = max(floor, it.Pos-min(it.Pos, lookBackReach))
+	}
+	for e, err := range life.Log.Backward(floor+1, it.Pos-1) {
 		if err != nil {
 			return err
 		}
@@ -93,6 +114,10 @@ func (w *window) checkRepeat(s *slot, side int) error {
 			}
 			return err
 		}
+	}
+	if floor == 0 && life.Start == timeline.Born && len(found.Before) > 0 {
+		_, err := w.blameDrift(s, side, t, 0, nil)
+		return err
 	}
 	return nil
 }
@@ -104,7 +129,15 @@ func (w *window) foundAlike(s *slot, tracks *[2]track, side int, value []byte) b
 		return false
 	}
 	_, c := w.touched(other, s.from[other])
-	return bytes.Equal(c.Before, value) && (s.start == 0 || s.from[other] == s.to[other])
+	if s.from[other] == s.to[other] || !bytes.Equal(c.Before, value) {
+		return bytes.Equal(c.Before, value)
+	}
+	if s.from[other] > tracks[other].begin {
+		if _, previous := w.touched(other, s.from[other]-1); bytes.Equal(previous.After, value) {
+			return false // this side alone drifted, and undid an earlier split
+		}
+	}
+	return s.start == 0
 }
 
 func (w *window) driftAt(side int, t int32) (*Finding, error) {

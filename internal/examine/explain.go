@@ -2,6 +2,7 @@ package examine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/internal/replay"
@@ -54,8 +55,8 @@ func (w *window) explain() error {
 			trial.knot = s.knot
 			err = trial.findOrder()
 		}
-		if err == nil && s.open && s.end != 0 {
-			err = w.findMaskedSkips(s)
+		if err == nil && s.open && s.apart() != 0 {
+			err = cmp.Or(w.findMaskedSkips(s), w.findMaskedContent(s))
 		}
 		if err == nil && s.start != 0 && (len(s.causes) > 0 || !s.endSeen) && len(own.items[0]) > 0 {
 			trial.knot = own
@@ -68,39 +69,6 @@ func (w *window) explain() error {
 			return err
 		}
 		s.knot.spreads = s.knot.spreads || len(s.knot.slots) > 1 && s.end&^s.start != 0 && !slices.ContainsFunc(s.causes, firm)
-	}
-	return nil
-}
-
-// findMaskedSkips blames a skipped event that changed nothing where it was
-// applied only because of a write from outside the range.
-func (w *window) findMaskedSkips(s *slot) error {
-	for side := 0; side < 2 && w.Final; side++ {
-		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
-			it := &w.items[side][t.item]
-			if it.role != lone || it.place != inside || it.Changed() || it.Whole() {
-				continue
-			}
-			before := replay.Before(it.Entry)
-			before[t.change] = s.ends[1-side]
-			after, err := w.Replayer.Apply(it.Entry, before)
-			if err != nil {
-				return err
-			}
-			mask := differ(before[t.change], after[t.change]) & s.end
-			if mask == 0 {
-				continue
-			}
-			f, err := w.found(Skipped, ref{side, t.item})
-			if err != nil {
-				return err
-			}
-			f.Side, f.Keys = 1-side, []string{w.keys[s.key]}
-			for i, value := range before {
-				f.Witness = append(f.Witness, Witness{Key: it.Changes[i].Key, Value: bytes.Clone(value.Seen)})
-			}
-			s.causes, w.Findings = append(s.causes, cause{Finding: f, key: f.Keys[0], mask: mask}), append(w.Findings, f)
-		}
 	}
 	return nil
 }

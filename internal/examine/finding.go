@@ -130,6 +130,11 @@ type Damage struct {
 	LeftAt Clock  `json:",omitzero"`
 }
 
+// Share is what the drift of one key, found by an event, did to the state's hash.
+func (f *Finding) Share() history.StateHash {
+	return history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value)
+}
+
 // Residue is the part of Skew that no known key accounts for.
 func (f *Finding) Residue() history.StateHash {
 	residue := f.Skew

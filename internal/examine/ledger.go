@@ -17,12 +17,13 @@ type step struct {
 	key string
 	pos history.Pos
 	w   *window
-	by  ref // its last record
+	by  ref // its last record inside the window
 }
 
 // sighting is a key that the sides held equal when a window first touched it.
 type sighting struct {
-	key string
+	w   *window
+	key int32
 	by  *history.Record
 }
 
@@ -141,7 +142,9 @@ func (l *Ledger) Absorb(r *Result) error {
 	l.clock = r.From.Clock()
 	if len(l.keys) > 0 {
 		for _, s := range r.quiet {
-			l.observe(s.key, 0, s.by.ID)
+			if err := l.sight(s); err != nil {
+				return err
+			}
 		}
 	}
 	for _, f := range r.Findings {
@@ -160,6 +163,18 @@ func (l *Ledger) Absorb(r *Result) error {
 	for _, f := range r.Findings {
 		l.merge(f)
 	}
+	return nil
+}
+
+// sight heals a key that is found equal. If it was last seen unequal, a drift may have done that.
+func (l *Ledger) sight(s sighting) error {
+	key := s.w.keys[s.key]
+	if w := l.keys[key]; w != nil && w.left != 0 {
+		if err := l.raise(s.w.newDoubt(s.key, w.mask)); err != nil {
+			return err
+		}
+	}
+	l.observe(key, 0, s.by.ID)
 	return nil
 }
 
@@ -230,6 +245,8 @@ func (l *Ledger) take(s step) error {
 		l.observe(s.key, s.end, by)
 	} else if w := l.keys[s.key]; w != nil && w.left == digest([2]replay.Value{s.ends[1], s.ends[0]}) {
 		l.observe(s.key, 0, by) // one side alone has gone from its own value to the other's
+	} else if s.w.adrift && s.from[0] < s.to[0] && s.from[1] < s.to[1] && len(s.causes) == 0 {
+		l.narrow(s.key, s.apart(), by) // unequal values say nothing here, but equal ones do
 	}
 	// Where one side has no touch here, its value is taken to be what the other's was.
 	oneSided := len(s.causes) > 0 && (s.from[0] == s.to[0] || s.from[1] == s.to[1])

@@ -65,7 +65,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 	if s.afterGap() {
 		place.Start = start
 	}
-	if place.even = at[0].Sure && at[1].Sure && at[0].Hash == at[1].Hash; place.even || !at[0].Sure || !at[1].Sure {
+	if place.Even = at[0].Sure && at[1].Sure && at[0].Hash == at[1].Hash; place.Even || !at[0].Sure || !at[1].Sure {
 		return place, nil, nil
 	}
 	opening, err := s.newOpening()
@@ -157,6 +157,28 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 	}
 	if f.Skew == (history.StateHash{}) {
 		f.Standing = Void
+	} else if f.Residue() != (history.StateHash{}) && !at[1-f.Side].Complete {
+		return s.nameByPast(f, start, at)
+	}
+	return nil
+}
+
+// nameByPast names the keys that the other side has no record of, by what the
+// restored replica itself held before. The hashes must bear that out.
+func (s *Stretch) nameByPast(f *Finding, start *history.Cut, at [2]replay.AtCut) error {
+	previous, other := s.Lives[f.Side].Previous, 1-f.Side
+	if previous == nil {
+		return nil
+	}
+	had, err := s.Replayer.StateAt(previous, start)
+	if err != nil {
+		return err
+	}
+	maps.Copy(had.State, at[other].State)
+	at[other].State, at[other].Complete = had.State, had.Complete
+	named := Finding{Skew: f.Skew}
+	if named.nameKeys(at, other, 0); named.Residue() == (history.StateHash{}) {
+		f.Keys, f.Witness, f.Damage = named.Keys, named.Witness, named.Damage
 	}
 	return nil
 }

@@ -172,7 +172,7 @@ func (w *window) divide(key int32) error {
 			w.slots = append(w.slots, s)
 		}
 		if first && !s.amiss() {
-			w.quiet = append(w.quiet, sighting{key: w.keys[key], by: w.item(w.lastItem(&s)).Record})
+			w.quiet = append(w.quiet, sighting{w: w, key: key, by: w.item(w.lastItem(&s)).Record})
 		}
 	}
 	return nil
@@ -265,10 +265,22 @@ func (w *window) report() {
 			pos = 0
 		}
 		if s.amiss() || w.followsAmiss(s, i) {
-			w.steps = append(w.steps, step{slot: s, key: w.keys[s.key], pos: pos, w: w, by: by})
+			w.steps = append(w.steps, step{slot: s, key: w.keys[s.key], pos: pos, w: w, by: w.lastInside(s)})
 		}
 	}
 	slices.SortStableFunc(w.steps, func(x, y step) int { return int(x.pos) - int(y.pos) })
+}
+
+// lastInside is lastItem, less any from before the window, which would date a healing too early.
+func (w *window) lastInside(s *slot) ref {
+	for side := range w.touches {
+		for _, t := range slices.Backward(w.touches[side][s.from[side]:s.to[side]]) {
+			if w.items[side][t.item].place == inside {
+				return ref{side, t.item}
+			}
+		}
+	}
+	return w.lastItem(s)
 }
 
 func (w *window) lastItem(s *slot) ref {

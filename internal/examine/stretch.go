@@ -84,8 +84,8 @@ type Place struct {
 	Adrift bool
 	// Opening marks the first boundary, where one side may have yet to reach the other's base.
 	Opening bool
-
-	even bool // Begin found the sides' state hashes equal
+	// Even says that Begin found the sides' state hashes equal.
+	Even bool
 }
 
 // Result is what one window showed.

@@ -87,7 +87,8 @@ type run struct {
 // some run with the same cut and, unless the restore was bad, the same state.
 func traceRuns(logs map[string][]history.Record) map[string][]*run {
 	runs := map[string][]*run{}
-	var traced, orphans []*run
+	traced := []*run{{}} // every log may begin with a restore, one of them of the empty state
+	var orphans []*run
 	for _, replica := range slices.Sorted(maps.Keys(logs)) {
 		for i := range logs[replica] {
 			record := &logs[replica][i]

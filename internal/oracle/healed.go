@@ -25,6 +25,9 @@ func (s *split) healed() answer {
 		stillDiffer := func(key string) bool { return p.matchAt(p.end, key).differs() != no }
 		return max(maybe, answerOf(!slices.ContainsFunc(s.keys(), stillDiffer)))
 	}
+	if s.what == hiding && slices.ContainsFunc(p.sides[1-s.side].steps, func(o *step) bool { return o.hidden == s.hidden }) {
+		return yes // the other side has come by the same change, as from a snapshot
+	}
 	if s.what == hiding {
 		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
 	}

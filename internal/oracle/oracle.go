@@ -160,7 +160,7 @@ func (r *Ruling) checkGaps(report *verdict.Report) error {
 }
 
 func (r *Ruling) checkSplit(report *verdict.Report) error {
-	culprit, err := r.recognize(report.Culprit)
+	culprit, err := r.recognize(report.Culprit, false)
 	if err != nil {
 		return fmt.Errorf("the culprit %w", err)
 	}
@@ -173,7 +173,7 @@ func (r *Ruling) checkSplit(report *verdict.Report) error {
 		}
 		return nil
 	}
-	if _, err := r.recognize(report.Lasting); err != nil {
+	if _, err := r.recognize(report.Lasting, false); err != nil {
 		return fmt.Errorf("the lasting split %w", err)
 	}
 	if report.Lasting.Healed {

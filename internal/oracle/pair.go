@@ -98,7 +98,7 @@ func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) 
 		case t.before == value:
 			value = t.after
 		case t.what == skipping:
-		case t.faulty():
+		case slices.ContainsFunc(t.touches, (*touch).faulty): // even if it got this key right, from this input
 			return "", false
 		default:
 			value = t.replay(value)

@@ -19,10 +19,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		if older := r.expiredDamage(); older != nil {
 			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
 		}
-		_, err := r.recognize(report.Culprit)
-		if report.Quick && errors.Is(err, errHealed) { // bisection doesn't follow the damage to the end
-			return nil
-		} else if err != nil {
+		if _, err := r.recognize(report.Culprit, report.Quick); err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes:

@@ -9,11 +9,10 @@ import (
 	"example.com/splitpoint/internal/verdict"
 )
 
-var errHealed = errors.New("has healed")
-
 // recognize finds the split that a report describes, and checks the description.
-func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
-	if c == nil || (c.ID == nil) != (c.Kind == verdict.Drift) || (c.With != nil) != (c.Kind == verdict.Order) {
+// Only a quick one may leave open whether it healed.
+func (r *Ruling) recognize(c *verdict.Culprit, quick bool) (*split, error) {
+	if c == nil || (c.ID == nil) != (c.Kind == verdict.Drift) || (c.With != nil) != (c.Kind == verdict.Order) || c.Unfollowed && (!quick || c.Healed) {
 		return nil, errors.New("is malformed")
 	}
 	var views []*split // of the one split, from each pair that sees it
@@ -45,8 +44,8 @@ func (r *Ruling) recognize(c *verdict.Culprit) (*split, error) {
 	if err := r.checkPositions(c, views); err != nil {
 		return nil, err
 	}
-	if healed := r.healed(views); !healed.allows(c.Healed) {
-		return nil, fmt.Errorf("%w: %v, not %v", errHealed, healed, c.Healed)
+	if healed := r.healed(views); !c.Unfollowed && !healed.allows(c.Healed) {
+		return nil, fmt.Errorf("has healed: %v, not %v", healed, c.Healed)
 	}
 	return views[0], nil
 }

@@ -65,6 +65,7 @@ func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost .
 func TestAQuickVerdictSaysNothingOfHealing(t *testing.T) {
 	v := judge(t, "r", []string{"a", "b", "c"}, sim.Fault{Kind: sim.Misapplied, Replicas: []int{1}, Key: "own"})
 	for _, v.Quick = range []bool{false, true} {
+		v.Culprit.Unfollowed = v.Quick
 		var text strings.Builder
 		if err := v.Text(&text); err != nil || strings.Contains(text.String(), "healed") == v.Quick {
 			t.Errorf("quick %v: %v\n%s", v.Quick, err, &text)

@@ -70,9 +70,11 @@ func describe(c *verdict.Culprit, width int) split {
 		}
 	}
 	add("builds", builds(evidence.Builds), false)
-	if c.Healed {
+	switch {
+	case c.Unfollowed:
+	case c.Healed:
 		add("healed", "yes: the damage is gone by the end of the range", false)
-	} else {
+	default:
 		add("healed", "no: the damage is still there at the end of the range", false)
 	}
 	if evidence.Reproduced > 0 {

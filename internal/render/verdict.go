@@ -60,8 +60,6 @@ func (v *Verdict) story(width int) story {
 	}
 	if v.Quick {
 		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split has not been ruled out.")
-		// Bisection doesn't follow the damage to the end of the range.
-		s.Splits[0].Facts = slices.DeleteFunc(s.Splits[0].Facts, func(f fact) bool { return f.Name == "healed" })
 	}
 	if v.Alert != nil {
 		lines := explainAlert(v.Alert)

@@ -58,13 +58,17 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 			return false, err
 		}
 		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
+		// A check that names no key may have seen only that, from before the window.
 		found := slices.DeleteFunc(ledger.Found, func(f *examine.Finding) bool {
-			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
+			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || len(f.Keys) == 0 || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
 		})
 		if len(found) > 0 {
 			in.threads = []*thread{t}
 			in.report.Outcome, in.report.Quick = Split, true
-			in.report.Culprit, err = in.name(&lead{slices.MinFunc(found, (*examine.Finding).Compare), t})
+			if in.report.Culprit, err = in.name(&lead{slices.MinFunc(found, (*examine.Finding).Compare), t}); err == nil {
+				// It may heal past its window, while another split keeps the hashes apart.
+				in.report.Culprit.Healed, in.report.Culprit.Unfollowed = false, true
+			}
 			return true, err
 		}
 	}

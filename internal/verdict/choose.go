@@ -170,31 +170,6 @@ func (t *thread) impliedBySince(f *examine.Finding) (bool, error) {
 	return false, nil
 }
 
-// carriedOn reports whether damage that a thread ends with has outlived its
-// restores and gaps: in the pair's own later lives, or in a copy that another replica took.
-func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
-	own := true
-	for _, later := range t.in.threads {
-		samePair := later.logs == t.logs && later.turns[0] >= t.turns[0] && later.turns[1] >= t.turns[1]
-		if later == t || later.empty || later.from.Adrift || later.start != nil || !samePair && (t.last() || !later.last()) {
-			continue
-		}
-		opening, err := later.find(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
-			finding: func(_ *thread, other *examine.Finding) bool {
-				return other.Kind == examine.Opening && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
-			},
-		}, 0)
-		// A rollback can bring back what an earlier restore had mended.
-		returns := later.last() && len(opening) > 0 && (len(opening[0].Keys) == 0 || shareKey(f, opening[0]))
-		if err != nil || returns || len(opening) > 0 && !samePair {
-			return true, err
-		}
-		own = own && (!samePair || len(opening) > 0)
-	}
-	return own, nil
-}
-
 func shareKey(f, other *examine.Finding) bool {
 	return slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(other.Keys, key) })
 }
@@ -203,7 +178,7 @@ func shareKey(f, other *examine.Finding) bool {
 // earlier, to the restored replica or to the one that it is compared with.
 func (in *inquiry) inherited(l *lead) (bool, error) {
 	if l.Kind != examine.Opening {
-		return false, nil
+		return in.onlyTrace(l)
 	}
 	if drifted, err := in.driftedSince(l); drifted || err != nil {
 		return drifted, err
@@ -221,7 +196,9 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 			page: func(*thread, marks.Page) bool { return true },
 			finding: func(t *thread, f *examine.Finding) bool {
 				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
-				return f.Standing == examine.Firm && blamed && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
+				// Two restores of one replica would each excuse the other.
+				later := f.Kind == examine.Opening && t.logs[f.Side] == l.thread.logs[l.Side] && t.turns[f.Side] > l.thread.turns[l.Side]
+				return f.Standing == examine.Firm && blamed && !later && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
 			},
 		}, 0)
 		if err != nil {
@@ -243,93 +220,37 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 	return false, nil
 }
 
+// onlyTrace reports whether a lead is a check that saw no more than what a known
+// drift left in the running hash, which goes by the values that events found.
+func (in *inquiry) onlyTrace(l *lead) (bool, error) {
+	if l.Kind != examine.Drift || l.Skew == (history.StateHash{}) || len(l.Damage) > 0 {
+		return false, nil
+	}
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Standing == examine.Firm && t.Lives[f.Side] == l.life() && f.At[f.Side] < l.At[l.Side] &&
+			f.Skew == (history.StateHash{}) && f.Share() == l.Skew
+	})
+}
+
 // driftedSince reports whether a difference that was put down to a restore for
 // want of an earlier touch is a drift that another pair of lives could place.
 func (in *inquiry) driftedSince(l *lead) (bool, error) {
 	if l.Skew != (history.StateHash{}) {
 		return false, nil
 	}
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Standing == examine.Firm && slices.Contains(l.thread.Lives[:], t.Lives[f.Side]) && shareKey(f, l.Finding)
+	})
+}
+
+func (in *inquiry) anyFinding(match func(*thread, *examine.Finding) bool) (bool, error) {
 	for _, t := range in.threads {
-		found, err := t.find(filter{
-			page: func(*thread, marks.Page) bool { return true },
-			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Kind == examine.Drift && f.Standing == examine.Firm && slices.Contains(l.thread.Lives[:], t.Lives[f.Side]) && shareKey(f, l.Finding)
-			},
-		}, 0)
+		found, err := t.find(filter{page: func(*thread, marks.Page) bool { return true }, finding: match}, 0)
 		if len(found) > 0 || err != nil {
 			return err == nil, err
 		}
 	}
 	return false, nil
-}
-
-// twins returns a lead and the findings of the same split between other pairs.
-// It searches only the pages in hand, since those around this rank were read to choose the lead.
-func (in *inquiry) twins(l *lead) []*lead {
-	twins := []*lead{l}
-	mutual := l.Kind == examine.Order || l.Kind == examine.Content
-	for _, t := range in.threads {
-		same := func(f *examine.Finding) bool {
-			sameEvents := f.ID == l.ID && f.With == l.With || mutual && f.ID == l.With && f.With == l.ID
-			samePlace := mutual || t.logs[f.Side] == l.thread.logs[l.Side] && f.At[f.Side] == l.At[l.Side]
-			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace
-		}
-		if f := t.inHand(same); f != nil && t != l.thread {
-			twins = append(twins, &lead{f, t})
-		}
-	}
-	return twins
-}
-
-// healed reports whether a split's damage is gone between every pair of replicas.
-func (in *inquiry) healed(l *lead) (bool, error) {
-	twins := in.twins(l)
-	if l.Kind == examine.Order {
-		kin, err := in.orderKin(l)
-		if err != nil {
-			return false, err
-		}
-		twins = append(twins, kin...)
-	}
-	for _, twin := range twins {
-		if twin.Healed() {
-			continue
-		}
-		if carried, err := twin.thread.carriedOn(twin.Finding); carried || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// orderKin finds unhealed order splits that share an event with a lead, between
-// other replicas that applied the lead's two events in different orders. Where
-// many events fail to commute, each pair of replicas may name another partner.
-func (in *inquiry) orderKin(l *lead) ([]*lead, error) {
-	var kin []*lead
-	for _, t := range in.threads {
-		f := t.inHand(func(f *examine.Finding) bool {
-			sharesEvent := f.ID == l.ID || f.ID == l.With || f.With == l.ID || f.With == l.With
-			return f.Kind == examine.Order && f.Standing == examine.Firm && sharesEvent && shareKey(f, l.Finding) && !f.Healed()
-		})
-		if f == nil || t == l.thread {
-			continue
-		}
-		var inOrder [2]bool
-		applied := true
-		for side, life := range t.Lives {
-			first, hasFirst, err := life.Locate(l.ID, f.At[side], false)
-			second, hasSecond, secondErr := life.Locate(l.With, f.At[side], false)
-			if err = cmp.Or(err, secondErr); err != nil {
-				return nil, err
-			}
-			inOrder[side], applied = first < second, applied && hasFirst && hasSecond
-		}
-		if applied && inOrder[0] != inOrder[1] {
-			kin = append(kin, &lead{f, t})
-		}
-	}
-	return kin, nil
 }
 
 // inHand searches the findings that have been read or made.

@@ -37,12 +37,16 @@ func unproved(err error, reason string) error {
 	return fmt.Errorf("%w: %s", errUnproved, reason)
 }
 
-func (in *inquiry) showContent(entries [2]*timeline.Entry) ([]Value, error) {
+func (in *inquiry) showContent(f *examine.Finding, entries [2]*timeline.Entry) ([]Value, error) {
+	const same = "the two payloads have the same effect"
 	if entries[0] == nil || entries[1] == nil {
 		return nil, errUnproved
 	}
+	if len(f.Witness) > 0 {
+		return in.showWitness(f, same, entries[:1], entries[1:])
+	}
 	outcomes, err := examine.Contrast(in.prover, entries)
-	return showOutcomes(outcomes, err, "the two payloads have the same effect")
+	return showOutcomes(outcomes, err, same)
 }
 
 func (in *inquiry) showOrder(logs [2]*timeline.Log, f *examine.Finding, entries [2]*timeline.Entry, c *Culprit) ([]Value, error) {
@@ -65,7 +69,7 @@ func (in *inquiry) showOrder(logs [2]*timeline.Log, f *examine.Finding, entries 
 	return in.showWitness(f, "the two events commute", pair, []*timeline.Entry{pair[1], pair[0]})
 }
 
-// showWitness replays two lists of events from the finding's state. The first holds all the events.
+// showWitness replays two lists of events from the finding's state.
 func (in *inquiry) showWitness(f *examine.Finding, ifEqual string, first, second []*timeline.Entry) ([]Value, error) {
 	state := map[string]replay.Value{}
 	for _, w := range f.Witness {
@@ -73,7 +77,7 @@ func (in *inquiry) showWitness(f *examine.Finding, ifEqual string, first, second
 			state[w.Key] = replay.WholeValue(w.Value, w.State)
 		}
 	}
-	for _, e := range first {
+	for _, e := range slices.Concat(first, second) {
 		if slices.ContainsFunc(e.Changes, func(c history.Change) bool { _, given := state[c.Key]; return !given }) {
 			return nil, errUnproved
 		}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,11 +46,13 @@ func (in *inquiry) refuseUnseen() error {
 	}
 	compared := false
 	for _, t := range in.threads {
-		if !t.last() || t.empty {
+		if !t.last() {
 			continue
 		}
-		if t.from.Adrift {
-			if t.logs[0].Expired+t.logs[1].Expired == 0 {
+		if t.empty || t.from.Adrift {
+			if parted, err := t.partedByRetention(); err != nil {
+				return err
+			} else if !parted {
 				continue
 			}
 			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
@@ -59,11 +62,38 @@ func (in *inquiry) refuseUnseen() error {
 		if compared = true; err != nil || end.Sure && end.Differs() {
 			return alreadyDiffered(t, []*examine.Finding{{}}, err, source.Expired, "where retention begins")
 		}
+		if end.Sure {
+			continue
+		}
+		if first, _, err := t.Begin(); err != nil || !first.Even {
+			return cmp.Or[error](err, &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"replicas %q and %q can be compared neither where retention begins nor at the end", t.logs[0].Replica, t.logs[1].Replica)})
+		}
 	}
 	if !compared {
 		return &refusal{reason: source.Expired, detail: "every cut at which two replicas could be compared is past retention"}
 	}
 	return nil
+}
+
+// partedByRetention reports whether retention is why a thread has no cut to
+// compare at. A replica whose whole log has expired is no longer compared.
+func (t *thread) partedByRetention() (bool, error) {
+	if !t.empty {
+		return t.logs[0].Expired+t.logs[1].Expired > 0, nil
+	}
+	for side, life := range t.Lives {
+		other := t.Lives[1-side]
+		if life.Start != timeline.AfterExpiry || life.End == life.Base || other.End == other.Base {
+			continue
+		}
+		first, err := life.First()
+		last, lastErr := other.Last()
+		if err = cmp.Or(err, lastErr); err != nil || !last.Cut.Filled().Contains(first.Cut) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // expired reports whether a finding rests on records that are past retention.

@@ -222,12 +222,16 @@ func mayBeFaint(r *verdict.Report) bool {
 	})
 }
 
+func (s scenario) testName() string {
+	return strings.Trim(regexp.MustCompile(`\W+`).ReplaceAllString(s.name, "_"), "_")
+}
+
 // eachRoom runs a check on the rooms that the flags ask for, and prints a command for each failure.
 func eachRoom(t *testing.T, check func(*trial, scenario) error) {
 	const enough = 10 // failures to print for one scenario
 	test := t.Name()
 	for _, s := range scenarios {
-		name := strings.Trim(regexp.MustCompile(`\W+`).ReplaceAllString(s.name, "_"), "_")
+		name := s.testName()
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failures atomic.Int32

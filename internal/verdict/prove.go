@@ -94,6 +94,7 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*
 			return err
 		}
 		proved.Positions, proved.WithPositions, proved.Healed = culprit.Positions, culprit.WithPositions, culprit.Healed
+		proved.Unfollowed = culprit.Unfollowed
 		in.report.Outcome, in.report.Culprit = Split, proved
 		return nil
 	})
@@ -127,7 +128,7 @@ func (in *inquiry) prove(logs [2]*timeline.Log, f *examine.Finding) (*Culprit, e
 		case Misapplied:
 			return in.showMisapplied(entries[f.Side])
 		case Content:
-			return in.showContent(entries)
+			return in.showContent(f, entries)
 		case Order:
 			return in.showOrder(logs, f, entries, c)
 		case Drift:

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"encoding/json"
 
 	"example.com/splitpoint/history"
@@ -95,6 +96,8 @@ type Culprit struct {
 	// duplicate that is the repeat, and for drift it is the end of Between.
 	Positions map[string]history.Pos `json:"positions"`
 	Healed    bool                   `json:"healed"`
+	// Unfollowed says that nobody looked whether it healed, which is then written as null.
+	Unfollowed bool `json:"unfollowed,omitempty"`
 
 	With          *history.ID            `json:"with,omitempty"`           // order: the other event
 	WithPositions map[string]history.Pos `json:"with_positions,omitempty"` // order
@@ -105,6 +108,23 @@ type Culprit struct {
 	Evidence Evidence `json:"evidence"`
 	// Proof tells Prove where to look. Its form is private.
 	Proof json.RawMessage `json:"proof,omitempty"`
+}
+
+// MarshalJSON keeps an unfollowed culprit from claiming that its damage lasts.
+func (c *Culprit) MarshalJSON() ([]byte, error) {
+	type plain Culprit
+	var value any = (*plain)(c)
+	if c.Unfollowed {
+		value = struct {
+			*plain
+			Healed *bool `json:"healed"`
+		}{plain: (*plain)(c)}
+	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // the caller's encoder decides that
+	err := encoder.Encode(value)
+	return text.Bytes(), err
 }
 
 // Evidence is what the proof of a culprit saw.

@@ -1,0 +1,111 @@
+package examine
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// apart is how a slot's ends differ, even where one side has no touch of the key in the window.
+func (s *slot) apart() Mask { return differ(s.ends[0], s.ends[1]) }
+
+// findMaskedSkips blames a skipped event that changed nothing where it was
+// applied only because of a write from outside the range.
+func (w *window) findMaskedSkips(s *slot) error {
+	for side := 0; side < 2 && w.Final; side++ {
+		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
+			it := &w.items[side][t.item]
+			if it.role != lone || it.place != inside || it.Changed() || it.Whole() {
+				continue
+			}
+			before := replay.Before(it.Entry)
+			before[t.change] = s.ends[1-side]
+			after, err := w.Replayer.Apply(it.Entry, before)
+			if err != nil {
+				return err
+			}
+			mask := differ(before[t.change], after[t.change]) & s.apart()
+			if mask == 0 {
+				continue
+			}
+			f, err := w.found(Skipped, ref{side, t.item})
+			if err != nil {
+				return err
+			}
+			f.Side, f.Keys = 1-side, []string{w.keys[s.key]}
+			for i, value := range before {
+				f.Witness = append(f.Witness, Witness{Key: it.Changes[i].Key, Value: bytes.Clone(value.Seen)})
+			}
+			s.causes, w.Findings = append(s.causes, cause{Finding: f, key: f.Keys[0], mask: mask}), append(w.Findings, f)
+		}
+	}
+	return nil
+}
+
+// findMaskedContent does the same for an event with two payloads.
+func (w *window) findMaskedContent(s *slot) error {
+	for side := 0; side < 2 && w.Final && s.apart()&^s.start != 0; side++ {
+		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
+			it, r := &w.items[side][t.item], ref{0, t.item}
+			if it.role != shared || it.place != inside || it.Whole() {
+				continue
+			}
+			if side == 1 {
+				r.index = it.mate
+			}
+			if err := w.unmaskContent(s, r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unmaskContent applies the two payloads of one of side 0's events to the values that the slot begins and ends with.
+func (w *window) unmaskContent(s *slot, r ref) error {
+	key, it := w.keys[s.key], w.item(r)
+	entries := []*timeline.Entry{it.Entry, w.items[1][it.mate].Entry}
+	same := func(f *Finding) bool { return f.Kind == Content && f.ID == it.ID }
+	if bytes.Equal(entries[0].Payload, entries[1].Payload) || slices.ContainsFunc(s.causes, func(c cause) bool { return same(c.Finding) }) {
+		return nil
+	}
+	state := map[string]replay.Value{}
+	for _, e := range entries {
+		for i, c := range e.Changes {
+			state[c.Key] = replay.BeforeKey(e, i)
+		}
+	}
+	var mask Mask
+	for _, value := range []replay.Value{s.ends[0], s.ends[1], s.values[0]} {
+		state[key] = value
+		outcomes, err := Diverge(w.Replayer, state, entries[:1], entries[1:])
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(outcomes, func(o Outcome) bool { return o.Key == key }); i >= 0 {
+			mask = differ(outcomes[i].Values[0], outcomes[i].Values[1]) & s.apart()
+			break
+		}
+	}
+	if mask == 0 {
+		return nil
+	}
+	i := slices.IndexFunc(w.Findings, same)
+	if i < 0 {
+		f, err := w.found(Content, r)
+		if err != nil {
+			return err
+		}
+		for _, name := range slices.Sorted(maps.Keys(state)) {
+			f.Witness = append(f.Witness, Witness{Key: name, Value: bytes.Clone(state[name].Seen)})
+		}
+		f.Standing, i, w.Findings = Faint, len(w.Findings), append(w.Findings, f)
+	}
+	f := w.Findings[i]
+	f.Keys = slices.Compact(slices.Sorted(slices.Values(append(f.Keys, key))))
+	s.causes = append(s.causes, cause{Finding: f, key: key, mask: mask})
+	return nil
+}

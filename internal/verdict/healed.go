@@ -1,0 +1,215 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// overwriteReach is how many positions past a split overwritten replays.
+const overwriteReach = 2048
+
+// twins returns a lead and the findings of the same split between other pairs.
+// It searches only the pages in hand, since those around this rank were read to choose the lead.
+func (in *inquiry) twins(l *lead) []*lead {
+	twins := []*lead{l}
+	mutual := l.Kind == examine.Order || l.Kind == examine.Content
+	for _, t := range in.threads {
+		same := func(f *examine.Finding) bool {
+			sameEvents := f.ID == l.ID && f.With == l.With || mutual && f.ID == l.With && f.With == l.ID
+			samePlace := mutual || t.logs[f.Side] == l.thread.logs[l.Side] && f.At[f.Side] == l.At[l.Side]
+			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace
+		}
+		if f := t.inHand(same); f != nil && t != l.thread {
+			twins = append(twins, &lead{f, t})
+		}
+	}
+	return twins
+}
+
+// healed reports whether a split's damage is gone between every pair of replicas.
+func (in *inquiry) healed(l *lead) (bool, error) {
+	twins := in.twins(l)
+	if l.Kind == examine.Order {
+		kin, err := in.orderKin(l)
+		if err != nil {
+			return false, err
+		}
+		twins = append(twins, kin...)
+	}
+	for _, twin := range twins {
+		if twin.Healed() {
+			continue
+		}
+		if gone, err := twin.overwritten(); err != nil {
+			return false, err
+		} else if gone {
+			continue
+		}
+		if carried, err := twin.thread.carriedOn(twin.Finding); carried || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// orderKin finds unhealed order splits that share an event with a lead, between
+// other replicas that applied the lead's two events in different orders. Where
+// many events fail to commute, each pair of replicas may name another partner.
+func (in *inquiry) orderKin(l *lead) ([]*lead, error) {
+	var kin []*lead
+	for _, t := range in.threads {
+		f := t.inHand(func(f *examine.Finding) bool {
+			sharesEvent := f.ID == l.ID || f.ID == l.With || f.With == l.ID || f.With == l.With
+			return f.Kind == examine.Order && f.Standing == examine.Firm && sharesEvent && shareKey(f, l.Finding) && !f.Healed()
+		})
+		if f == nil || t == l.thread {
+			continue
+		}
+		var inOrder [2]bool
+		applied := true
+		for side, life := range t.Lives {
+			first, hasFirst, err := life.Locate(l.ID, f.At[side], false)
+			second, hasSecond, secondErr := life.Locate(l.With, f.At[side], false)
+			if err = cmp.Or(err, secondErr); err != nil {
+				return nil, err
+			}
+			inOrder[side], applied = first < second, applied && hasFirst && hasSecond
+		}
+		if applied && inOrder[0] != inOrder[1] {
+			kin = append(kin, &lead{f, t})
+		}
+	}
+	return kin, nil
+}
+
+// carriedOn reports whether damage that a thread ends with has outlived its
+// restores and gaps: in the pair's own later lives, or in a copy that another replica took.
+func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
+	own := true
+	for _, later := range t.in.threads {
+		samePair := later.logs == t.logs && later.turns[0] >= t.turns[0] && later.turns[1] >= t.turns[1]
+		if later == t || later.empty || later.from.Adrift || later.start != nil || !samePair && (t.last() || !later.last()) {
+			continue
+		}
+		opening, err := later.find(filter{
+			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
+			finding: func(_ *thread, other *examine.Finding) bool {
+				return other.Kind == examine.Opening && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
+			},
+		}, 0)
+		// A rollback can bring back what an earlier restore had mended.
+		returns := later.last() && len(opening) > 0 && (len(opening[0].Keys) == 0 || shareKey(f, opening[0]))
+		if err != nil || returns || len(opening) > 0 && !samePair {
+			return true, err
+		}
+		own = own && (!samePair || len(opening) > 0)
+	}
+	return own, nil
+}
+
+// overwritten reports whether later events erase all of a lead's damage. The
+// sides' values can't show that while another split keeps the same key unequal,
+// so in that case the key is replayed with and without the fault.
+func (l *lead) overwritten() (bool, error) {
+	t := l.thread
+	overlaps := func(f *examine.Finding) bool {
+		return f.Standing == examine.Firm && !f.Healed() && f.Compare(l.Finding) != 0 && shareKey(f, l.Finding)
+	}
+	if l.Kind == examine.Order || l.Kind == examine.Content || l.Skew != (history.StateHash{}) || t.inHand(overlaps) == nil {
+		return false, nil
+	}
+	side, from, values, err := l.wounds()
+	if len(values) == 0 || err != nil {
+		return false, err
+	}
+	end, err := t.End()
+	if err != nil {
+		return false, err
+	}
+	life := t.Lives[side]
+	for e, err := range life.Log.Scan(from, min(life.End, from+overwriteReach)) {
+		if err != nil {
+			return false, err
+		}
+		if e.Kind != history.Event || !end.Has(e.Dot) || e.Whole() {
+			continue
+		}
+		if err := advance(t.Replayer, e, values); err != nil || len(values) == 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// wounds returns each key that a lead still damages, with and without the
+// fault, as it stands before a position. It returns none unless it knows them all.
+func (l *lead) wounds() (side int, from history.Pos, values map[string][2]replay.Value, err error) {
+	if side = l.Side; l.Kind == examine.Skipped {
+		side = 1 - side
+	}
+	known := map[string][2]replay.Value{}
+	switch from = l.At[side]; l.Kind {
+	case examine.Drift:
+		if len(l.Witness) == 2 {
+			known[l.Witness[0].Key] = [2]replay.Value{{Seen: l.Witness[0].Value}, {Seen: l.Witness[1].Value}}
+		}
+	case examine.Misapplied, examine.Skipped, examine.Duplicate:
+		e, err := l.thread.Lives[side].Log.At(from)
+		if err != nil || e.Whole() {
+			return 0, 0, nil, err
+		}
+		without := replay.Before(e)
+		if from++; l.Kind == examine.Misapplied {
+			if without, err = l.thread.Replayer.Apply(e, without); err != nil {
+				return 0, 0, nil, err
+			}
+		}
+		for i, c := range e.Changes {
+			known[c.Key] = [2]replay.Value{without[i], {Seen: c.After}}
+		}
+	default:
+	}
+	values = map[string][2]replay.Value{}
+	for _, d := range l.Damage {
+		if d.Until != examine.Never {
+			continue
+		}
+		if values[d.Key] = known[d.Key]; equal(known[d.Key]) {
+			return 0, 0, nil, nil
+		}
+	}
+	return side, from, values, nil
+}
+
+// advance applies an event to both values of each key, and drops the keys that it leaves equal.
+func advance(replayer *replay.Replayer, e *timeline.Entry, values map[string][2]replay.Value) error {
+	for i, c := range e.Changes {
+		pair, wounded := values[c.Key]
+		if !wounded {
+			continue
+		}
+		for v := range pair {
+			before := replay.Before(e)
+			before[i] = pair[v]
+			after, err := replayer.Apply(e, before)
+			if err != nil {
+				return err
+			}
+			pair[v] = after[i]
+		}
+		if values[c.Key] = pair; equal(pair) {
+			delete(values, c.Key)
+		}
+	}
+	return nil
+}
+
+func equal(pair [2]replay.Value) bool {
+	return pair[0].Status == replay.Sure && pair[1].Status == replay.Sure && bytes.Equal(pair[0].Seen, pair[1].Seen)
+}
