@@ -53,6 +53,8 @@ func main() {
 	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
 	flag.BoolVar(&r.restart, "restart", false, "only open the store")
 	refillTo := flag.String("refill", "", "copy the store in -dir to this `folder`")
+	periods := flag.Int("periods", 0, "load the corpus into this many periods' files")
+	expire := flag.Int("expire", 0, "with -periods: load nothing, and expire this many of them in each pass")
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
 	profile := flag.String("profile", "", "write a CPU profile to `file`")
 	flag.Parse()
@@ -70,6 +72,10 @@ func main() {
 		err = compareCodecs(*corpus)
 	case *refillTo != "":
 		err = refill(r.dir, *refillTo)
+	case *expire > 0:
+		err = r.expirePeriods(*periods, *expire)
+	case *periods > 0:
+		err = r.fillPeriods(*corpus, *periods)
 	case r.dir == "":
 		err = t.generate(*corpus)
 	default:

@@ -19,6 +19,9 @@ const (
 	defaultRetention = 7 * 24 * time.Hour
 	// periods is how many files' worth of time retention is cut into.
 	periods = 64
+	// A pass is followed by a rest of restFactor times its own length, up to longestRest.
+	restFactor  = 19
+	longestRest = 10 * time.Minute
 )
 
 // SetRetention changes how long records are kept, also for those already held.
@@ -30,6 +33,21 @@ func (s *Store) SetRetention(retention time.Duration) {
 	s.shelf.period.Store(max(int64(period/time.Second), 1))
 }
 
+// pass is when expiry last ran, and for how long.
+type pass struct {
+	ended time.Time
+	took  time.Duration
+}
+
+// resting reports whether files that are due should wait for others. A pass
+// visits every log however few records it frees, so with many logs and short
+// periods it would never stop. A rest adds at most the retention itself to a
+// record's stay, and ends when the disk's space is wanted.
+func (s *Store) resting() bool {
+	rest := min(restFactor*s.lastPass.took, time.Duration(s.retention.Load()), longestRest)
+	return time.Since(s.lastPass.ended) < rest && !s.crowded.Load()
+}
+
 // expireOld frees the block files that are past retention. Each run that they
 // hold is first cut at a checkpoint, its floor, which stays in the index.
 func (s *Store) expireOld() error {
@@ -38,9 +56,10 @@ func (s *Store) expireOld() error {
 	}
 	cutoff := s.Now().Add(-time.Duration(s.retention.Load())).Unix()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > cutoff || f.size > f.durable })
-	if len(old) == 0 {
+	if len(old) == 0 || s.resting() {
 		return nil
 	}
+	began := time.Now()
 	ends := map[string]map[RunID]history.Pos{}
 	for _, f := range old {
 		err := s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
@@ -82,6 +101,7 @@ func (s *Store) expireOld() error {
 			return err
 		}
 	}
+	s.lastPass = pass{ended: time.Now(), took: time.Since(began)}
 	return nil
 }
 
@@ -92,7 +112,7 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos, cutoff int64
 	if err != nil {
 		return err
 	}
-	w := floorFinder{store: s, held: held, decoded: map[string][]history.Span{}}
+	w := floorFinder{store: s, held: held, decoded: map[string]bool{}, spans: map[RunID][]history.Span{}}
 	floors := map[RunID][]history.Checkpoint{}
 	for id, end := range ends {
 		h := held.run(id)
@@ -121,10 +141,10 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos, cutoff int64
 			}
 		}
 	}
+	if err := s.setFloors(room, floors); err != nil {
+		return err
+	}
 	for id, end := range ends {
-		if err := s.setFloors(id, floors[id]); err != nil {
-			return err
-		}
 		if last := len(floors[id]) - 1; last >= 0 && floors[id][last].Pos == end {
 			continue
 		}
@@ -150,42 +170,50 @@ func (s *Store) Expire(id RunID, at history.Checkpoint) error {
 	}
 	defer s.leave()
 	defer s.unflushed.Store(true)
-	return s.setFloors(id, []history.Checkpoint{at})
+	return s.setFloors(id.Room, map[RunID][]history.Checkpoint{id: {at}})
 }
 
-// setFloors stores checkpoints, given in order, and expires the run up to the last.
-func (s *Store) setFloors(id RunID, floors []history.Checkpoint) error {
+// setFloors stores checkpoints for runs of one room, each run's in order, and
+// expires every run up to its last. One write does for all, since each holds the whole room.
+func (s *Store) setFloors(room string, floors map[RunID][]history.Checkpoint) error {
 	if len(floors) == 0 {
 		return nil
 	}
-	r, err := s.lock(id.Room)
+	r, err := s.lock(room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
-	last, run := floors[len(floors)-1], r.run(id.Replica, id.Epoch)
+	held := summarize(r.runs)
 	var spent [][]byte
-	if last.Pos > run.filed.Expired && !slices.Contains(s.bases(summarize(r.runs), id), run.filed.Expired) {
-		spent = append(spent, appendPos(runPrefix(floorKeys, id), run.filed.Expired))
-	}
-	err = s.index.entries(id, 0, walk{}, func(e entry) bool {
-		if e.To <= last.Pos {
-			spent = append(spent, e.key(id))
+	for id, cuts := range floors {
+		expired, last := held.run(id).Expired, cuts[len(cuts)-1].Pos
+		if last > expired && !slices.Contains(s.bases(held, id), expired) {
+			spent = append(spent, appendPos(runPrefix(floorKeys, id), expired))
 		}
-		return e.To < last.Pos
-	})
-	if err != nil {
-		return err
+		// Before the old floor there are only tombstones to wade through.
+		err = s.index.entries(id, expired, walk{}, func(e entry) bool {
+			if e.To <= last {
+				spent = append(spent, e.key(id))
+			}
+			return e.To < last
+		})
+		if err != nil {
+			return err
+		}
 	}
-	run.held.expire(last.Pos, last.Chain)
-	run.filed.expire(last.Pos, last.Chain)
 	return s.index.save(r, func(batch *pebble.Batch) {
 		for _, key := range spent {
 			_ = batch.Delete(key, nil)
 		}
-		for _, floor := range floors {
-			encoded, _ := floor.AppendBinary(nil)
-			_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
+		for id, cuts := range floors {
+			for _, floor := range cuts {
+				encoded, _ := floor.AppendBinary(nil)
+				_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
+			}
+			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
+			run.held.expire(last.Pos, last.Chain)
+			run.filed.expire(last.Pos, last.Chain)
 		}
 	})
 }

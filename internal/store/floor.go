@@ -14,7 +14,8 @@ import (
 type floorFinder struct {
 	store   *Store
 	held    Room
-	decoded map[string][]history.Span // by the blocks' bytes: replicas share them
+	decoded map[string]bool          // by the blocks' bytes
+	spans   map[RunID][]history.Span // of those blocks: replicas share them, so most runs need no read of their own
 }
 
 // at returns the checkpoint after a run's record, unless a hole is in the way.
@@ -28,23 +29,46 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 			return start, false, err
 		}
 	}
-	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, start.Pos + 1, pos}}, math.MaxInt)
-	if err != nil {
+	if err := w.load(id, start.Pos+1, pos); err != nil {
 		return start, false, err
 	}
-	var spans []history.Span
-	for _, b := range blocks {
-		if _, known := w.decoded[string(b.Data)]; !known {
-			if w.decoded[string(b.Data)], err = block.Decode(b.Data); err != nil {
-				return start, false, err
-			}
-		}
-		spans = append(spans, w.decoded[string(b.Data)]...)
-	}
-	spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != id.Replica || s.Epoch != id.Epoch })
-	floor, ok := advance(start, spans, pos)
+	floor, ok := advance(start, w.spans[id], pos)
 	return floor, ok, nil
 }
+
+// load decodes whatever is held of a run's range and isn't among the spans yet.
+func (w *floorFinder) load(id RunID, from, to history.Pos) error {
+	slices.SortFunc(w.spans[id], byFirst)
+	for _, span := range w.spans[id] {
+		if span.First() <= from {
+			from = max(from, span.Last()+1)
+		}
+	}
+	if from > to {
+		return nil
+	}
+	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, from, to}}, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	for _, b := range blocks {
+		if w.decoded[string(b.Data)] {
+			continue
+		}
+		spans, err := block.Decode(b.Data)
+		if err != nil {
+			return err
+		}
+		w.decoded[string(b.Data)] = true
+		for _, span := range spans {
+			of := RunID{id.Room, span.Replica, span.Epoch}
+			w.spans[of] = append(w.spans[of], span)
+		}
+	}
+	return nil
+}
+
+func byFirst(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) }
 
 // base returns the checkpoint that a run begins from.
 func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
@@ -75,7 +99,7 @@ func advance(start history.Checkpoint, spans []history.Span, pos history.Pos) (h
 	if err != nil {
 		return start, false
 	}
-	slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+	slices.SortFunc(spans, byFirst)
 	for i := range spans {
 		span := &spans[i]
 		if span.First()-history.Pos(span.Gap) > progress.Pos+1 {

@@ -58,8 +58,12 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 	}
 	room, failure := s.summary(id.Room)
 	held, err = room.run(id), cmp.Or(err, failure)
-	if latest := min(pos, held.checkpointed); latest > best.Pos {
-		consider(s.filedCheckpoint(id, best.Pos, latest))
+	after := best.Pos
+	if pos >= held.Expired { // the floor there beats any earlier checkpoint
+		after = max(after, held.Expired)
+	}
+	if latest := min(pos, held.checkpointed); latest > after {
+		consider(s.filedCheckpoint(id, after, latest))
 	}
 	if min(pos, held.Expired) > best.Pos {
 		consider(s.index.floor(id, pos))

@@ -79,6 +79,7 @@ type Store struct {
 	shards     [256]shard
 
 	retention atomic.Int64
+	lastPass  pass // only expireOld uses it
 	admitting turn
 	trimming  turn
 	trimDue   int64
@@ -91,6 +92,7 @@ type Store struct {
 	stop    context.CancelFunc
 	opened  atomic.Bool
 	full    atomic.Bool
+	crowded atomic.Bool // less than a quarter of the disk is free
 	workers sync.WaitGroup
 
 	callsMu sync.RWMutex
@@ -238,6 +240,7 @@ func (s *Store) fail(err error) error {
 // so that a full disk mends itself.
 func (s *Store) checkSpace() {
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
+		s.crowded.Store(usage.AvailBytes < usage.TotalBytes/4)
 		full := usage.AvailBytes < min(uint64(s.options.Memory), usage.TotalBytes/10)
 		if s.full.Swap(full) != full {
 			s.options.Logger.Warn("disk space", "full", full, "free", usage.AvailBytes)
