@@ -99,7 +99,40 @@ its busiest room took 1 ms anywhere and 2 ms at the newest records (p99 10 to 20
 
 Cutting only at the recorder's checkpoints would keep a quiet log's last 1,023 records for ever, and with them every old
 file. So the node replays from the last checkpoint and makes one at the cut. That costs a visit to every log in each
-period, which is nothing every 2.6 hours, and a large share of a core if retention is set to minutes.
+period, and a retention of five minutes makes a period one minute. In a ten-minute load on 240,000 logs, expiry and its
+compactions took about 35% of a node's CPU.
+
+To time it alone, `experiments/storage` stores 18M records of 60,000 rooms in three periods' files, and expires them
+with no other load. It counts CPU until the compactions have ended too. The machine was shared; each round ran the three
+rows side by side on four cores, with `GOGC=60`.
+
+    storage -corpus C -mixed -rate 150000 -length 120s -flush 500ms
+    storage -corpus C -dir D -periods 3
+    storage -dir COPY_OF_D -periods 3 -expire 1    # or 3, for one pass
+
+| Expiring three periods | CPU seconds, three rounds | MB written to the index |
+| --- | --- | --- |
+| Before, a pass for each | 113, 104, 106 | 506, 498, 498 |
+| Before, in one pass | 67, 64, 61 | 136, 164, 165 |
+| Now, in one pass | 46, 47, 42 | 95, 99, 99 |
+
+So a pass of one period cost 36 s, about as much as taking its records in (27-29 s). By the first two rows, 22 s of that
+is the visit to each log, 90 µs apiece, and 14 s grows with the records, which are decoded and replayed. The profile is
+flat: walks of the index and the reads that they lead to 26%, the collector 23%, compactions 13%, decoding 8%, replay 4%.
+Range deletions were not tried, since a log had only a block or two to delete in a pass.
+
+Two changes followed. A room's replicas share their reads of blocks and one write of the room's summary, where each had
+made its own. And a pass is followed by a rest of 19 times its length, so that a costly one takes several periods at once.
+A longer fixed period would do the same, but would keep records longer on every node, also where a pass costs nothing.
+The rest is capped at the retention, so at five minutes it makes one pass of five, and can double the bytes held.
+
+The first change alone showed no gain on passes of one period: 30, 34 and 27 s against 40, 29 and 25, in single runs that
+were not side by side. They wrote 357 MB against 489. (Such a run now takes minutes, since it waits out the rests.)
+
+Not measured: the whole load again, and seven days. A load must now run for several retentions to pay for its expiry.
+At seven days the visits come once in 2.6 hours and a log's replay starts at its last checkpoint, so both should be a
+few percent of a core. What stays in proportion to the traffic is reading each due file and deleting an entry for each
+replica of each block.
 
 ## Not solved
 
