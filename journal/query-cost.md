@@ -36,3 +36,16 @@ On 20M events the first version read 2.3 GB of a 447 MB file, and took 18 µs of
 | Slots that are in order aren't kept | 7.0 µs | 1.1 times |
 
 The shared memo of replays stays for small queries, where replays are counted. On a long scan its cache misses cost 19 s against the reducer's own 23, so it is bypassed there.
+
+## What the real room found
+
+Four faults showed only at full size, or under load.
+
+- **A drift of a key that was never touched before** can be placed only by reading back to the log's start, and each pair did that on both sides. The first unswept query had read the room once after eight minutes, and was still tracing three such drifts when I stopped it. A query now traces a drift only if it is about to name it, the side that holds a value goes first, and blocks whose names column lacks the key are passed over undecoded.
+- **A skipped first write** caused the same search, for nothing: with no touch on the other side the key's values weren't noted, so its next touch looked like a second drift. The sweeper stood still for over a minute at 47.8 million events.
+- **A room that stopped with its replicas at different cuts** was visited twice a second for ever, since its ragged tail was examined again each time and counted as activity. Six hundred of them kept seven cores busy.
+- **Repair copied a room's marks in one reply.** With a million splits that was 750 MB, and nodes reached 8 GB. Bounded, they stay near 2.
+
+I guessed that huge pages would help every process, since page faults stood high in each profile. On the shared machine the runs contradicted each other (3.2 and 1.2 s against 2.8 and 2.2), and they made the heap floor resident, so that was dropped unsettled.
+
+The unswept query still misses its two minutes, at 191 s and 9.5 µs of CPU an event. It read 21 GB of a 9.6 GB room, so reads are being repeated; I didn't find out why.
