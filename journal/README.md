@@ -10,7 +10,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | --- | --- |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
-| [The baseline](baseline.md) | The commit that later ones are compared with, and its figures |
+| [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
