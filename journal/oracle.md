@@ -42,23 +42,57 @@ Each of these made it accept more, so each is here with its reason.
 - It demanded a drift that a check had shown before `--since`.
 - It called a split healed though the same event, with another partner or on the other replica, still leaves the key different.
 - It called a skip a split where the other replica had ignored the event too, and two different drifts alike.
-- It checked `healed` under `--quick`. Bisection doesn't follow the damage, so there `healed: false` can be wrong.
+- It replayed an event on a key that the replica had got right only because a later write won there, though it got the event's other keys wrong. One bug on all replicas then looked like a split (`shared_faults_of_any_kind` 100348).
+- It found no source for a snapshot where every log begins with a restore, and so saw skips (`a_fault_among_lives` 100980).
+- It called a hidden drift lasting after the other replica had copied it (`a_fault_among_lives` 200060). It now demands `healed` there.
+
+The last three corrections have had no second reader. For a time it also excused a wrong `healed: false` under `--quick`, and `agree` beside a pair that retention had parted. Both were the debugger's mistakes, and both excuses are gone.
 
 It also became stricter: a drift's keys, `healed` between every two replicas, and a refusal where a lasting split has expired.
 
-## The big run
+## The first big run
 
 `go test ./internal/verdict -run TestAgainstOracle -rooms 2640 -first 100000`: 38 scenarios, 100,320 rooms on seeds not used before, up to seven queries each. It took 28 minutes and 156 CPU-minutes on a shared machine.
 
-At `42a5f38`, 68 rooms failed, in 12 scenarios. The other 26 passed in full, the healthy ones and "one fault" among them. After more fixes I ran those 12 again (at `7099f66`, and three of them at `711c619`), and **43 still fail**. The 26 were not run again in full. The target was none.
+At `42a5f38`, 68 rooms failed, in 12 scenarios. After more fixes 43 did: 5 misses, 5 wrong culprits, 9 needless refusals, and the rest mostly a wrong `healed`, `lasting` or `keys`. Those, and smaller runs, led to these changes. `TestRareRooms` pins a room for each.
 
-| Rooms | What is wrong | Repeat with |
+| Mistake | Change |
+| --- | --- |
+| Two rollbacks of one replica each excused the other, so neither was named | A later restore explains no earlier one |
+| A drift just after a restore was blamed on the restore | A restore that lists its state ends the key's trail |
+| A drift was missed where the other replica had no value to compare | Look back on the replica itself, up to 2,048 positions |
+| A drift that cancelled an earlier split passed for healing | A key last seen unequal and then found equal raises a doubt |
+| A check was blamed for the trace of a drift that another pair had placed | Match its skew against known drifts |
+| A bad restore had no keys once the other replica's start had expired | Take them from its own past, if the hashes bear that out |
+| Overwritten damage looked lasting under other damage to the same key | Replay the key with and without the fault, only in that case |
+| A later write hid other `content` at a bound | Try both payloads on the constructed value, as for skips |
+| `agree` after retention, where a pair could be compared nowhere | Refuse as `expired` |
+| `--quick` said `healed: false` without looking | It says `null` |
+
+Two choices were trade-offs, made by argument and not measured. The look back is bounded, because a replica that skips an event in every window would otherwise read its whole history for each cold key. That leaves a hole in large rooms which these small ones can't show, and `docs/verdicts.md` states it. And overlapping damage is replayed by the query, not followed by the ledger, which would have had to store values in the marks.
+
+## The second big run
+
+`-rooms 2640 -first 300000` at `e37ccbe`: 100,320 rooms on seeds not used before, in 22 parts so that every failure is printed. **36 fail**, and no healthy room. The target was none.
+
+Of the first run's failing seeds, 13 still fail. So the fixes took most of those rooms, but new seeds find new kinds, and the first run's 43 was counted on the seeds that had guided its fixes. Of these 36, 34 fail before the changes above too. **Two are new with them**, and their cause is not yet found: `a_fault_among_lives` 300221 and 300230.
+
+| Rooms | What the oracle says is wrong | Repeat with |
 | --- | --- | --- |
-| 5 | `agree`, though there is a split: a drift that a rollback undid, a drift that leaves the last cut unknown after retention, or one bug on all replicas at `--until` | `a_fault_among_lives` 100205, `very_hot_key_ragged` 101394, `shared_faults_of_any_kind` 100348 |
-| 5 | The wrong culprit: a restore for a drift near it (3), a later split for an expired one, and one not yet judged | `a_fault_among_lives` 100320, 101729, 100980, `many_faults` 101828 |
-| 9 | A needless `earlier` or `expired`, mostly where replicas drifted or repeated alike near the bound | `shared_faults_of_any_kind` 100749, 101586 |
-| 18 | The right culprit, with a wrong `healed` or `lasting` | `one_bug_many_times` 101824, `content_names_another_key` 101127 |
-| 5 | A bad restore without its keys, where another replica's start has expired | `bad_restore` 101873 |
-| 1 | Not printed: a scenario prints ten failures | `a_fault_among_lives` |
+| 2 | `agree`, though there is a split | `a_fault_among_lives` 300858, `merge_bug_here_and_there` 301175 |
+| 7 | The culprit is no split in the range | `a_fault_among_lives` 300060, 301009, `bad_restore` 301940, `shared_faults_of_any_kind` 300741, 302260, `a_run_of_skipped_events` 301463, `very_hot_key_ragged` 302540 |
+| 3 | The culprit is not the earliest | `one_bug_many_times` 301982, `shared_faults_of_any_kind` 302405, `a_run_of_skipped_events` 300248 |
+| 3 | The answer changes with the circumstances, where replicas share a bug | `all_wrong_alike_then_a_split` 300840, 301314, `shared_faults_of_any_kind` 302310 |
+| 4 | A refusal, `reducer`, instead of a misapplied event among restores | `a_fault_among_lives` 300221, 300230, 302055, 302472 |
+| 10 | A needless `expired` | `a_fault_among_lives` 300036, 300667, 301249, 302275, 302442, `shared_faults_of_any_kind` 300770, 301671, 301969, 302203, 302368 |
+| 7 | The right culprit, with a wrong `healed` or `lasting` | `one_bug_many_times` 300131, 301364, 302056, `a_run_of_skipped_events` 300319, `many_faults` 300356, 302451, `a_fault_among_lives` 300735 |
 
-Smaller runs showed three more misses, all of drifts: one that exactly cancels an earlier split (`many_faults` 1282), one found by an event that the other replica skipped (`many_faults` 295), and one in a life that never reaches the other's snapshot (`a_fault_among_lives` 3077). The last two need a look back from a touch that has nothing to compare with. A bounded look would pass these small rooms and leave the hole in large ones, so I left it out.
+These have not been studied, so some may be the oracle's mistakes. The older ones that still fail mostly have:
+
+| Cause | Repeat with |
+| --- | --- |
+| A snapshot carries a drift that its source's running hash doesn't show, so the restore is blamed | `a_fault_among_lives` 100320, 220075 |
+| A rollback shows a drift, but that life has no cut in common with another replica | `a_fault_among_lives` 100521 |
+| Replicas repeat an event alike, on either side of the cut at which a comparison begins | `shared_faults_of_any_kind` 101554, 100807, `a_fault_among_lives` 210261 |
+| Every record that could show a drift has expired, so no debugger could see it | `shared_faults_of_any_kind` 101301 |
+| Not found | `many_faults` 101828, `merge_bug_here_and_there` 102017 |
