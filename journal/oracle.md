@@ -46,7 +46,7 @@ Each of these made it accept more, so each is here with its reason.
 - It found no source for a snapshot where every log begins with a restore, and so saw skips (`a_fault_among_lives` 100980).
 - It called a hidden drift lasting after the other replica had copied it (`a_fault_among_lives` 200060). It now demands `healed` there.
 
-The last three corrections have had no second reader. For a time it also excused a wrong `healed: false` under `--quick`, and `agree` beside a pair that retention had parted. Both were the debugger's mistakes, and both excuses are gone.
+The last three corrections were read by someone who didn't write them: the first makes one more value unknown, and so is looser, and the other two are as strict. For a time it also excused a wrong `healed: false` under `--quick`, and `agree` beside a pair that retention had parted. Both were the debugger's mistakes, and both excuses are gone.
 
 It also became stricter: a drift's keys, `healed` between every two replicas, and a refusal where a lasting split has expired.
 
@@ -75,7 +75,7 @@ Two choices were trade-offs, made by argument and not measured. The look back is
 
 `-rooms 2640 -first 300000` at `e37ccbe`: 100,320 rooms on seeds not used before, in 22 parts so that every failure is printed. **36 fail**, and no healthy room. The target was none.
 
-Of the first run's failing seeds, 13 still fail. So the fixes took most of those rooms, but new seeds find new kinds, and the first run's 43 was counted on the seeds that had guided its fixes. Of these 36, 34 fail before the changes above too. **Two are new with them**, and their cause is not yet found: `a_fault_among_lives` 300221 and 300230.
+Of the first run's failing seeds, 13 still fail. So the fixes took most of those rooms, but new seeds find new kinds, and the first run's 43 was counted on the seeds that had guided its fixes. Of these 36, 34 fail before the changes above too. Two were new with them, and are among the four `reducer` refusals below. Those four are since fixed: a fault next to a restore's cut hid the values there, so its own damage ranked before it as unexplained. The three scenarios with such restores were run again on the same seeds, with no new failure, which leaves 32.
 
 | Rooms | What the oracle says is wrong | Repeat with |
 | --- | --- | --- |
@@ -83,7 +83,7 @@ Of the first run's failing seeds, 13 still fail. So the fixes took most of those
 | 7 | The culprit is no split in the range | `a_fault_among_lives` 300060, 301009, `bad_restore` 301940, `shared_faults_of_any_kind` 300741, 302260, `a_run_of_skipped_events` 301463, `very_hot_key_ragged` 302540 |
 | 3 | The culprit is not the earliest | `one_bug_many_times` 301982, `shared_faults_of_any_kind` 302405, `a_run_of_skipped_events` 300248 |
 | 3 | The answer changes with the circumstances, where replicas share a bug | `all_wrong_alike_then_a_split` 300840, 301314, `shared_faults_of_any_kind` 302310 |
-| 4 | A refusal, `reducer`, instead of a misapplied event among restores | `a_fault_among_lives` 300221, 300230, 302055, 302472 |
+| 4, fixed | A refusal, `reducer`, instead of a misapplied event among restores | `a_fault_among_lives` 300221, 300230, 302055, 302472 |
 | 10 | A needless `expired` | `a_fault_among_lives` 300036, 300667, 301249, 302275, 302442, `shared_faults_of_any_kind` 300770, 301671, 301969, 302203, 302368 |
 | 7 | The right culprit, with a wrong `healed` or `lasting` | `one_bug_many_times` 300131, 301364, 302056, `a_run_of_skipped_events` 300319, `many_faults` 300356, 302451, `a_fault_among_lives` 300735 |
 

@@ -177,6 +177,16 @@ func shareKey(f, other *examine.Finding) bool {
 // inherited reports whether a lead is a restore that only shows damage done
 // earlier, to the restored replica or to the one that it is compared with.
 func (in *inquiry) inherited(l *lead) (bool, error) {
+	// A fault next to a restore's cut hides the values there, so its damage first shows as unexplained.
+	if l.Kind == examine.Unexplained && slices.ContainsFunc(l.thread.Lives[:], func(life *timeline.Life) bool { return life.Start == timeline.Restored }) {
+		start, _, _, err := l.thread.Bounds()
+		if err != nil {
+			return false, err
+		}
+		return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+			return f.Standing == examine.Firm && f.Kind != examine.Unexplained && shareKey(f, l.Finding) && f.ID.Seq > 0 && start.Has(start.Origins().Dot(f.ID))
+		})
+	}
 	if l.Kind != examine.Opening {
 		return in.onlyTrace(l)
 	}

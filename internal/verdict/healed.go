@@ -100,7 +100,8 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 		opening, err := later.find(filter{
 			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
 			finding: func(_ *thread, other *examine.Finding) bool {
-				return other.Kind == examine.Opening && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
+				shows := other.Kind == examine.Opening || other.Kind == examine.Unexplained && shareKey(f, other)
+				return shows && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)
 		// A rollback can bring back what an earlier restore had mended.

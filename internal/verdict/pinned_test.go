@@ -18,6 +18,7 @@ func TestRareRooms(t *testing.T) {
 		{"a check sees the trace of an overwritten drift", "a_fault_among_lives", []uint64{100878}},
 		{"a drift that an event of the other's snapshot overwrites", "a_fault_among_lives", []uint64{220432}},
 		{"every log begins with a restore", "a_fault_among_lives", []uint64{100980}},
+		{"a fault next to the cut that another replica rolls back to", "a_fault_among_lives", []uint64{300221, 300230, 302055, 302472}},
 		{"a hidden drift that every replica copies", "a_fault_among_lives", []uint64{200060}},
 		{"a difference at retention, in a slot that ends with an older event", "a_fault_among_lives", []uint64{200071}},
 		{"a drift found by an event that the other skipped", "many_faults", []uint64{295}},
