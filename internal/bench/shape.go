@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/sim"
 )
 
@@ -33,7 +34,7 @@ const (
 var shapes = map[string]func(*plan){
 	"healthy": func(p *plan) { p.partitions(); p.harmlessRepeat() },
 	"faults":  func(p *plan) { p.partitions(); p.faults() },
-	"fast":    func(p *plan) { p.Rate = 20_000; p.faults() },
+	"fast":    func(p *plan) { p.Rate = min(20_000, float64(p.events)/10); p.faults() },
 	"hot-key": func(p *plan) { p.Keys = 1; p.faultsOn("k0") },
 	"long-partition": func(p *plan) {
 		lasts := min(time.Hour, p.duration()*2/3)
@@ -73,6 +74,7 @@ func (b BigRoom) config(now time.Time) (sim.Config, error) {
 		events: b.Events, random: rand.New(rand.NewPCG(b.Seed, 0)),
 	}
 	shapes[b.Shape](&p)
+	p.settle()
 	p.Events = b.Events + uint64(b.Live.Seconds()*p.Rate)
 	p.Start = now.Add(-p.duration()).Truncate(time.Millisecond)
 	return p.Config, nil
@@ -80,6 +82,16 @@ func (b BigRoom) config(now time.Time) (sim.Config, error) {
 
 func (p *plan) duration() time.Duration {
 	return time.Duration(float64(p.events) / p.Rate * float64(time.Second))
+}
+
+// settle has each fault shown and healed, if it ever will be, before the room goes
+// live. The truth is written then, and must hold however much later it is asked.
+func (p *plan) settle() {
+	for i := range p.Faults {
+		if f := &p.Faults[i]; f.Heal == 0 && (f.Kind == sim.Drift || !f.Add && f.Key == "") {
+			f.Settle = p.events/100*97 - f.Event
+		}
+	}
 }
 
 // depth picks an event in the i-th of n equal parts of the room's middle nine tenths.
@@ -131,13 +143,15 @@ func (p *plan) harmlessRepeat() {
 	p.Faults = []sim.Fault{{Kind: sim.Duplicate, Event: p.events / 2, Replicas: []int{0}, Key: "repeated"}}
 }
 
-// faultsOn plants, on one key, the kinds whose truth is exact there.
+// faultsOn plants, on one key, the kinds whose truth is exact there. Replicas never pass through
+// the same cut of that key, so errors are seen to cancel only if a constructed one follows.
 func (p *plan) faultsOn(key string) {
 	kinds := []sim.Kind{sim.Misapplied, sim.Duplicate, sim.Skipped, sim.Content, sim.Drift}
-	for i := range roomFaults {
+	count := int(min(roomFaults, p.events/(4*examine.DefaultWindow)))
+	for i := range count {
 		kind := kinds[i%len(kinds)]
 		p.Faults = append(p.Faults, sim.Fault{
-			Kind: kind, Event: p.depth(i, roomFaults), Replicas: []int{2 + p.random.IntN(p.Replicas-2)},
+			Kind: kind, Event: p.depth(i, count), Replicas: []int{2 + p.random.IntN(p.Replicas-2)},
 			Key: key, Add: needsAdd(kind) || i/len(kinds)%2 == 1,
 		})
 	}

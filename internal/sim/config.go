@@ -128,7 +128,10 @@ type Fault struct {
 	Ignore bool  // Misapplied: the replica leaves the state as it was
 
 	Heal uint64 // so many events later, or once it has spread, a set overwrites Key
-	Late int    // Duplicate: the repeat comes after so many other deliveries
+	// Settle has an ordinary event touch the damaged key, so many events later or once the
+	// fault has spread. That shows a drift, and heals whatever ordinary events ever would.
+	Settle uint64
+	Late   int // Duplicate: the repeat comes after so many other deliveries
 
 	Every, Times uint64 // the bug fires again every so many events, Times in all
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strconv"
 
 	"example.com/splitpoint/history"
 )
@@ -46,6 +47,12 @@ func differing(a, b []byte) (differ parts) {
 func halves(value []byte) (count, register []byte) {
 	count, register, _ = bytes.Cut(value, []byte(`"id":`))
 	return bytes.Trim(count, "{,}"), register
+}
+
+func countOf(value []byte) int64 {
+	half, _ := halves(value)
+	count, _ := strconv.ParseInt(string(bytes.TrimPrefix(half, []byte(`"count":`))), 10, 64) // zero if there is none
+	return count
 }
 
 func (d *damage) clone() *damage {
@@ -111,14 +118,17 @@ func (r *replica) applyAmiss(s *step) {
 			hurt = differing(actual[i].After, proper[i].After)
 		}
 		if split := s.firing.split; hurt != 0 {
-			split.Keys, split.wounds = append(split.Keys, c.key()), split.wounds+1
-			d.open, d.wrong = append(d.open, wound{split, hurt}), d.wrong|hurt
+			miscount := countOf(actual[i].After) - countOf(proper[i].After)
+			split.Keys, split.Miscounts, d.wrong = append(split.Keys, c.key()), append(split.Miscounts, miscount), d.wrong|hurt
+			if miscount == 0 {
+				d.open, split.wounds = append(d.open, wound{split, hurt}), split.wounds+1
+			}
 			if split.Effect = s.action != drift; !split.Effect {
 				d.unseen = append(d.unseen, split)
 			}
 		}
 		d.ideal = bytes.Clone(ideal[i].After)
-		if d.settle(differing(actual[i].After, d.ideal), Healing{Clock: s.event.clock, Pos: s.pos}); d.wrong == 0 {
+		if d.settle(differing(actual[i].After, d.ideal), Healing{Clock: s.event.clock, Pos: s.pos}); d.wrong == 0 && d.unseen == nil {
 			c.damage = nil
 		}
 	}

@@ -69,6 +69,8 @@ type peer struct {
 	next   time.Duration              // the earliest of these whose ancestors are all here
 	from   int                        // and its stream
 	again  []repeat
+	// skipped holds the events that it skipped, until it applies a descendant. Till then it is only behind.
+	skipped []event
 }
 
 // network decides who applies which event when, as a list of steps.
@@ -288,6 +290,9 @@ func (n *network) deliver(r int, now time.Duration, e *event) {
 		n.record(step{replica: r, action: apply, event: *e})
 	} else {
 		n.script.fire(r, e)
+	}
+	if len(p.skipped) > 0 {
+		p.skipped = slices.DeleteFunc(p.skipped, func(skipped event) bool { return skipped.dot != e.dot && e.clock.Covers(skipped.clock) })
 	}
 	if len(p.again) > 0 || n.config.Repeats > 0 {
 		n.redeliver(r, e)

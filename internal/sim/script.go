@@ -31,7 +31,8 @@ type plant struct {
 	key, op string     // forced, unless empty
 	avoid   replicaSet // homes that would defeat the fault
 	firings []firing
-	rival   *plant // the next event's, which must be concurrent
+	rival   *plant  // the next event's, which must be concurrent
+	rank    *uint32 // of its key, if forced
 	seen    replicaSet
 	heals   []*Split
 }
@@ -44,11 +45,11 @@ type firing struct {
 	second  bool // of an order fault's two events
 }
 
-// heal is a set that waits to overwrite a fault's key.
+// heal is an event that waits to touch a fault's key.
 type heal struct {
 	due    uint64
-	key    string
 	splits []*Split
+	plant  func() *plant
 }
 
 // repeat is an event that a replica will be given again.
@@ -91,7 +92,7 @@ func (s *script) prepare(event uint64, now time.Duration) *plant {
 	}
 	for i, h := range s.heals {
 		if s.next == nil && h.due <= event && s.spread(h.splits) {
-			s.next, s.heals = &plant{key: h.key, op: "set", heals: h.splits}, slices.Delete(s.heals, i, i+1)
+			s.next, s.heals = h.plant(), slices.Delete(s.heals, i, i+1)
 			break
 		}
 	}
@@ -112,12 +113,27 @@ func (s *script) cueFault(index int, event, count uint64) {
 	s.cue(event, 1, func(time.Duration) {
 		key, splits := s.stage(index, f)
 		if f.Heal > 0 && key != "" {
-			s.heals = append(s.heals, heal{due: event + f.Heal, key: key, splits: splits})
+			s.heals = append(s.heals, heal{event + f.Heal, splits, func() *plant { return &plant{key: key, op: "set", heals: splits} }})
+		}
+		for _, split := range splits {
+			if f.Settle > 0 {
+				s.heals = append(s.heals, heal{event + f.Settle, splits, func() *plant { return ordinaryTouch(key, split.rank) }})
+			}
 		}
 		if count < f.Times {
 			s.cueFault(index, event+max(f.Every, 1), count+1)
 		}
 	})
+}
+
+// ordinaryTouch plants what an unplanted event does to a key, which is given by its rank if it has no name.
+func ordinaryTouch(key string, rank uint32) *plant {
+	if key != "" {
+		if _, err := fmt.Sscanf(key, "k%d", &rank); err != nil {
+			return &plant{key: key, op: "add"} // no other event touches it, so nothing must heal
+		}
+	}
+	return &plant{rank: &rank}
 }
 
 // stage readies one firing of a fault, and returns the key that it is sure to hit.
@@ -141,7 +157,7 @@ func (s *script) stage(index int, f *Fault) (key string, splits []*Split) {
 			p.firings = append(p.firings, fired)
 		} else if s.peers[r].online {
 			drifter := event{dot: dot{uint32(r), 1}, number: uint32(s.born + 1), key: uint32(s.zipf.draw(&s.random)), plant: &plant{key: f.Key, op: "put"}}
-			if f.Add {
+			if fired.split.rank = drifter.key; f.Add {
 				drifter.plant.op = "add"
 			}
 			s.steps = append(s.steps, step{replica: r, action: drift, event: drifter, firing: fired})
@@ -163,6 +179,9 @@ func (s *script) announce(e *event) {
 	if s.next = nil; e.plant == nil {
 		return
 	}
+	if e.plant.rank != nil {
+		e.key = *e.plant.rank
+	}
 	if s.next = e.plant.rival; s.next != nil {
 		s.next.avoid = setOf(e.home)
 	}
@@ -171,7 +190,7 @@ func (s *script) announce(e *event) {
 		if f.second {
 			f.split.With, f.split.WithClock = &id, e.clock
 		} else {
-			f.split.ID, f.split.Clock = &id, e.clock
+			f.split.ID, f.split.Clock, f.split.rank = &id, e.clock, e.key
 		}
 	}
 	for _, split := range e.plant.heals {
@@ -199,7 +218,7 @@ func (s *script) fire(r int, e *event) {
 		}
 	}
 	if next.firing.is(Skipped) {
-		s.steps = append(s.steps, next)
+		s.steps, s.peers[r].skipped = append(s.steps, next), append(s.peers[r].skipped, *e)
 		return
 	}
 	pos := s.record(next)

@@ -24,6 +24,7 @@ type Truth struct {
 
 	origins    []string
 	pointEvery history.Pos
+	counters   counters
 }
 
 // Split is one firing of a fault on one replica, in the terms of the report.
@@ -40,8 +41,11 @@ type Split struct {
 	// without one is no split.
 	Effect bool `json:"effect"`
 	// Clock is the event with its ancestors; for a drift, the event that exposed it.
-	Clock  Clock    `json:"clock"`
-	Healed *Healing `json:"healed,omitempty"`
+	Clock Clock `json:"clock"`
+	// Miscounts says, for each of Keys, by how much its count went wrong. No write
+	// erases that, but other faults may cancel it. Healed is about the other keys.
+	Miscounts []int64  `json:"miscounts,omitempty"`
+	Healed    *Healing `json:"healed,omitempty"`
 
 	With          *history.ID     `json:"with,omitempty"`
 	WithPositions []history.Pos   `json:"with_positions,omitempty"`
@@ -51,6 +55,7 @@ type Split struct {
 	RepeatCut     Clock           `json:"repeat_cut,omitzero"` // what a duplicate's replica held by then
 
 	wounds int
+	rank   uint32 // of the key that it hit, unless the fault names one
 }
 
 // Healing is the event that erased the last of a split's damage.
@@ -83,16 +88,24 @@ type Expected struct {
 
 // Expect works out the verdict on a range, for a room whose replicas all reach its end.
 func (t *Truth) Expect(r Range) (want Expected) {
+	start, end := moment{}, moment{cut: Clock{maxEvents, maxEvents, maxEvents, maxEvents, maxEvents}}
+	if r.Since != nil {
+		start = moment{r.Since.Before, r.Since.Replica, r.Since.Pos - 1}
+	}
+	if r.Until != nil {
+		end = moment{r.Until.Cut, r.Until.Replica, r.Until.Pos}
+	}
+	healedByStart, healedByEnd := t.healedBy(start, r.Replicas), t.healedBy(end, r.Replicas)
 	for _, s := range t.Splits {
 		switch {
-		case !t.divides(s, r.Replicas) || r.Until != nil && !s.within(r.Until.Cut, r.Until.Replica, r.Until.Pos):
-		case r.Since != nil && s.within(r.Since.Before, r.Since.Replica, r.Since.Pos-1):
-			want.Earlier = want.Earlier || !s.HealedAt(r.Since.Before)
+		case !t.divides(s, r.Replicas) || !end.follows(s):
+		case start.follows(s):
+			want.Earlier = want.Earlier || !healedByStart(s)
 		default:
 			if !slices.ContainsFunc(want.Earliest, s.follows) {
 				want.Earliest = append(slices.DeleteFunc(want.Earliest, func(other *Split) bool { return other.follows(s) }), s)
 			}
-			if s.Healed == nil || r.Until != nil && !s.HealedAt(r.Until.Cut) {
+			if !healedByEnd(s) {
 				want.Lasting = append(want.Lasting, s)
 			}
 		}
@@ -100,15 +113,22 @@ func (t *Truth) Expect(r Range) (want Expected) {
 	return want
 }
 
-// HealedAt reports whether the split's damage is gone at a cut.
+// HealedAt reports whether the split's damage is overwritten at a cut.
 func (s *Split) HealedAt(cut Clock) bool { return s.Healed != nil && cut.Covers(s.Healed.Clock) }
 
-// within reports whether the split has happened by a replica's cut at a position.
-func (s *Split) within(cut Clock, replica string, pos history.Pos) bool {
-	if s.Kind == Duplicate && s.Replica == replica {
-		return s.Positions[ReplicaNumber(replica)] <= pos
+// moment is one end of a range: a cut, and the replica's position that it stands for, if any.
+type moment struct {
+	cut     Clock
+	replica string
+	pos     history.Pos
+}
+
+// follows reports whether a split has happened by the moment.
+func (m moment) follows(s *Split) bool {
+	if s.Kind == Duplicate && s.Replica == m.replica {
+		return s.Positions[ReplicaNumber(m.replica)] <= m.pos
 	}
-	return cut.Covers(s.Clock) && cut.Covers(s.WithClock) && cut.Covers(s.RepeatCut)
+	return m.cut.Covers(s.Clock) && m.cut.Covers(s.WithClock) && m.cut.Covers(s.RepeatCut)
 }
 
 // follows reports whether other's culprit is an ancestor of s's, whichever event of an order split stands for it.
@@ -167,6 +187,11 @@ func (n *network) point(s *step) {
 	}
 	if s.action == apply {
 		p.Before[s.event.home]--
+	}
+	for _, skipped := range n.peers[s.replica].skipped {
+		if p.Before[skipped.home] = skipped.clock[skipped.home] - 1; !s.event.clock.Covers(skipped.clock) {
+			p.Cut[skipped.home] = p.Before[skipped.home]
+		}
 	}
 	n.truth.Points = append(n.truth.Points, p)
 }
