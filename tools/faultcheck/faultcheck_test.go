@@ -49,7 +49,7 @@ func TestPromisesHoldWhileNodesFail(t *testing.T) {
 	check(<-done)
 
 	var summary bytes.Buffer
-	err = judgeFiles(&summary, log, "", "")
+	err = judgeFiles(&summary, log, "")
 	t.Log("\n", &summary)
 	check(err)
 	for name, forgery := range forgeries {
@@ -90,6 +90,21 @@ var forgeries = map[string]struct {
 	"a needless no":     {needless, verdicts("agree", func(a *answer) { a.Exit, a.Report = 3, &report{Outcome: "refused", Reason: "unavailable"} })},
 	"no reading back":   {failure, func(e *entry) { e.Answer = nil }},
 	"no acknowledgment": {late, func(e *entry) { e.Saved = 0 }},
+	"an unlisted split": {unlisted, func(e *entry) {
+		if e.Listing != nil {
+			e.At, e.Listing.New = e.At.Add(maxUnlisted), nil
+		}
+	}},
+	"a late listing": {unlisted, func(e *entry) {
+		if e.Listing != nil {
+			e.At = e.At.Add(maxUnlisted + time.Second)
+		}
+	}},
+	"a false listing": {falseLead, func(e *entry) {
+		if e.Listing != nil {
+			e.Listing.New = []lead{{Room: "faultcheck/1/0", Kind: misapplied, ID: "a:1"}} // a healthy room
+		}
+	}},
 	"slow capture": {late, func(e *entry) {
 		if e.Saved > 0 {
 			e.At = e.At.Add(maxLag + time.Second)

@@ -22,6 +22,8 @@ const (
 	falseRange   = "untrue refusal"
 	needless     = "no answer for a whole history"
 	late         = "acknowledged late or never"
+	unlisted     = "split listed late or never"
+	falseLead    = "false split listed"
 	failure      = "recorder or check failed"
 )
 
@@ -53,6 +55,14 @@ func (s steps) by(t time.Time) uint64 {
 		return s[i-1].pos
 	}
 	return 0
+}
+
+// reached returns when the position was first at pos or past it.
+func (s steps) reached(pos uint64) (time.Time, bool) {
+	if i := sort.Search(len(s), func(i int) bool { return s[i].pos >= pos }); i < len(s) {
+		return s[i].at, true
+	}
+	return time.Time{}, false
 }
 
 type roomStory struct {
@@ -111,6 +121,7 @@ func judge(entries []entry, phases phases) (findings []finding) {
 			rooms[e.Room] = &roomStory{*e.Truth, map[string]*story{}}
 		case e.Failure != "":
 			findings = append(findings, finding{failure, e.At, e.Room + " " + e.Failure})
+		case e.Listing != nil:
 		case r == nil:
 			return []finding{{failure, e.At, "the log has no truth for room " + e.Room}}
 		case e.Sent != nil:
@@ -143,29 +154,26 @@ func judge(entries []entry, phases phases) (findings []finding) {
 			}
 		}
 	}
-	return findings
+	return append(findings, judgeListings(entries, rooms, phases)...)
 }
 
 // judgeWaits returns the first line that waited too long. Time in an outage doesn't count.
 func (s *story) judgeWaits(writer string, phases phases) (at time.Time, why string) {
-	saved := s.saved
 	for _, sent := range s.sent {
-		for len(saved) > 0 && saved[0].pos < sent.pos {
-			saved = saved[1:]
-		}
-		if len(saved) == 0 {
+		savedAt, saved := s.saved.reached(sent.pos)
+		if !saved {
 			return sent.at, fmt.Sprintf("position %d was never acknowledged", sent.pos)
 		}
 		if writer == cutOff {
 			continue
 		}
-		wait := saved[0].at.Sub(sent.at)
+		wait := savedAt.Sub(sent.at)
 		if p := phases.at(sent.at); writer == live && sent.pos > 5 {
 			p.waits = append(p.waits, wait)
 		} else {
 			p.openings = append(p.openings, wait)
 		}
-		if why == "" && wait-phases.outage(sent.at, saved[0].at) > maxLag {
+		if why == "" && wait-phases.outage(sent.at, savedAt) > maxLag {
 			at, why = sent.at, fmt.Sprintf("position %d waited %v", sent.pos, wait)
 		}
 	}

@@ -21,11 +21,12 @@ type entry struct {
 	Room    string    `json:"room,omitempty"`
 	Replica string    `json:"replica,omitempty"`
 
-	Truth   *truth  `json:"truth,omitempty"`
-	Sent    *line   `json:"sent,omitempty"`
-	Saved   uint64  `json:"saved,omitempty"`
-	Answer  *answer `json:"answer,omitempty"`
-	Failure string  `json:"failure,omitempty"` // of a recorder
+	Truth   *truth   `json:"truth,omitempty"`
+	Sent    *line    `json:"sent,omitempty"`
+	Saved   uint64   `json:"saved,omitempty"`
+	Answer  *answer  `json:"answer,omitempty"`
+	Listing *listing `json:"listing,omitempty"`
+	Failure string   `json:"failure,omitempty"` // of a recorder
 }
 
 // answer is a command and what it gave.

@@ -58,8 +58,12 @@ func dispatch(ctx context.Context, args []string) error {
 		act = func(log string) error { return run(ctx, o, time.After(*duration), log) }
 	case "judge":
 		phases := flags.String("phases", "", "a `file` of lines 'UNIX-SECONDS NAME'; in a phase named 'outage...' more than one node is faulty")
-		load := flags.String("load", "", "a `file` of what 'splitpoint bench load' printed meanwhile, with UNIX-SECONDS before each line")
-		act = func(log string) error { return judgeFiles(os.Stdout, log, *phases, *load) }
+		var loads []string
+		flags.Func("load", "a `file` of what 'splitpoint bench load' printed meanwhile, with UNIX-SECONDS before each line; one for each shard", func(path string) error {
+			loads = append(loads, path)
+			return nil
+		})
+		act = func(log string) error { return judgeFiles(os.Stdout, log, *phases, loads...) }
 	default:
 		return usage
 	}

@@ -20,6 +20,7 @@ type phase struct {
 	waits    []time.Duration // for acknowledgements on open logs
 	openings []time.Duration // the same where a recorder first had to start, or open the log
 	verdicts []time.Duration
+	listings []time.Duration // from a fault's acknowledgement until `splits` lists it
 	refusals int
 	reads    int
 
@@ -79,16 +80,22 @@ func (p *phase) count(a *answer, took time.Duration) {
 	}
 }
 
-// judgeFiles judges a log. The other two paths may be empty.
-func judgeFiles(w io.Writer, logPath, phasesPath, loadPath string) error {
+// judgeFiles judges a log. The other paths are optional.
+func judgeFiles(w io.Writer, logPath, phasesPath string, loadPaths ...string) error {
 	all := phases{{name: "start"}}
-	var load []loadSecond
 	entries, err := readLog(logPath)
-	if err = errors.Join(err, parseFile(phasesPath, parsePhases, &all), parseFile(loadPath, parseLoad, &load)); err != nil {
+	if err = errors.Join(err, parseFile(phasesPath, parsePhases, &all)); err != nil {
 		return err
 	}
-	findings := append(judge(entries, all), judgeLoad(load, all)...)
-	all.print(w, findings)
+	findings := judge(entries, all)
+	for _, path := range loadPaths {
+		var load []loadSecond
+		if err := parseFile(path, parseLoad, &load); err != nil {
+			return err
+		}
+		findings = append(findings, judgeLoad(load, all)...)
+	}
+	all.print(w, findings, len(loadPaths))
 	if len(findings) > 0 {
 		return errBroken
 	}
@@ -107,7 +114,7 @@ func parseFile[T any](path string, parse func(string) (T, error), into *T) error
 }
 
 // print writes a row for each phase, and the first findings of each kind in each.
-func (all phases) print(w io.Writer, findings []finding) {
+func (all phases) print(w io.Writer, findings []finding, shards int) {
 	const examples = 2
 	slices.SortStableFunc(findings, func(a, b finding) int { return a.at.Compare(b.at) })
 	broken, kinds, shown := map[*phase]int{}, map[string]int{}, map[string]int{}
@@ -120,11 +127,11 @@ func (all phases) print(w io.Writer, findings []finding) {
 		}
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PHASE\tLINES\tACK MS p50/max\tNEW LOG\tVERDICTS\tMS\tNO VERDICT\tREADS\tLOAD/S\tITS LONGEST ACKS\tBROKEN")
+	fmt.Fprintln(table, "PHASE\tLINES\tACK MS p50/max\tNEW LOG\tVERDICTS\tMS\tNO VERDICT\tREADS\tLISTED MS\tLOAD/S\tITS LONGEST ACKS\tBROKEN")
 	for _, p := range all {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%s\t%d\n", p.name, len(p.waits)+len(p.openings),
-			spread(p.waits), spread(p.openings), len(p.verdicts), spread(p.verdicts), p.refusals, p.reads,
-			p.loadSaved/max(1, len(p.loadWaits)), spread(p.loadWaits), broken[p])
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\t%d\t%d\t%s\t%d\t%s\t%d\n", p.name, len(p.waits)+len(p.openings),
+			spread(p.waits), spread(p.openings), len(p.verdicts), spread(p.verdicts), p.refusals, p.reads, spread(p.listings),
+			shards*p.loadSaved/max(1, len(p.loadWaits)), spread(p.loadWaits), broken[p])
 	}
 	table.Flush()
 	fmt.Fprintf(w, "%d broken promises %s\n", len(findings), encode(kinds))

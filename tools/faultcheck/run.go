@@ -82,6 +82,7 @@ func (p *probe) writeAndAsk(ctx context.Context, enough <-chan time.Time) {
 	random := rand.New(rand.NewPCG(p.seed, 0))
 	ticker := time.NewTicker(p.every)
 	defer ticker.Stop()
+	p.working.Go(func() { p.keepListing(ctx) })
 	for i := 0; ; i++ {
 		writer, rounds := writers[i%len(writers)], p.rounds
 		if writer == live && i%5 == 0 {

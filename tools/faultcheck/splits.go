@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"time"
+)
+
+// maxUnlisted is how long `splitpoint splits` may take to list a split.
+const maxUnlisted = 30 * time.Second
+
+// lead is an entry of `splitpoint splits`.
+type lead struct {
+	Room string `json:"room"`
+	Kind string `json:"kind"`
+	ID   string `json:"id"`
+}
+
+// listing is one call of `splitpoint splits`.
+type listing struct {
+	New []lead `json:"new,omitempty"` // what no earlier call listed
+}
+
+// keepListing asks for the split rooms twice a second. A call that fails lists nothing.
+func (p *probe) keepListing(ctx context.Context) {
+	seen := map[lead]bool{}
+	for p.pause(500 * time.Millisecond) {
+		var fresh listing
+		for _, l := range p.listSplits(ctx) {
+			if !seen[l] {
+				seen[l], fresh.New = true, append(fresh.New, l)
+			}
+		}
+		p.log.add(entry{Listing: &fresh})
+	}
+}
+
+func (p *probe) listSplits(ctx context.Context) []lead {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	stdout, _ := exec.CommandContext(ctx, p.program, "splits", "--json", "--cluster", p.cluster).Output()
+	var summary struct{ Splits []lead }
+	if len(stdout) > 0 {
+		p.failed("", json.Unmarshal(stdout, &summary))
+	}
+	return summary.Splits
+}
+
+// judgeListings demands that every planted split is listed in time, and nothing else in the probe's rooms.
+func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) (findings []finding) {
+	listed := map[string]time.Time{}
+	var last time.Time
+	for _, e := range entries {
+		if e.Listing == nil {
+			continue
+		}
+		last = e.At
+		for _, l := range e.Listing.New {
+			switch r := rooms[l.Room]; {
+			case r == nil: // someone else's room
+			case !l.names(r.Culprit):
+				findings = append(findings, finding{falseLead, e.At, fmt.Sprintf("%s; the truth is %s", encode(l), encode(r.truth))})
+			case listed[l.Room].IsZero():
+				listed[l.Room] = e.At
+			}
+		}
+	}
+	for name, r := range rooms {
+		from, saved := r.faultSaved()
+		if !saved || r.Culprit == nil {
+			continue
+		}
+		to, found := listed[name]
+		if found {
+			p := phases.at(from)
+			p.listings = append(p.listings, max(0, to.Sub(from)))
+		} else {
+			to = last
+		}
+		if wait := to.Sub(from); wait-phases.outage(from, to) > maxUnlisted {
+			findings = append(findings, finding{unlisted, from, fmt.Sprintf("%s (%s) was unlisted for %v; listed in the end: %t", name, r.Writer, wait, found)})
+		}
+	}
+	return findings
+}
+
+// names says whether the lead is the planted culprit. Either event may stand for an order split.
+func (l lead) names(c *culprit) bool {
+	return c != nil && l.Kind == c.Kind && (l.ID == c.ID || c.Kind == order && l.ID == c.With)
+}
+
+// faultSaved returns when all that shows the fault had been acknowledged, if it ever was.
+func (r *roomStory) faultSaved() (at time.Time, saved bool) {
+	for replica, pos := range r.Shows {
+		t, reached := r.log(replica).saved.reached(pos)
+		if !reached {
+			return at, false
+		}
+		if t.After(at) {
+			at = t
+		}
+	}
+	return at, r.Shows != nil
+}
