@@ -236,13 +236,9 @@ func (w *window) examineCheck(r ref) error {
 	if err != nil {
 		return err
 	}
-	if expected.Complete {
-		progress.State = hashOf(expected.State) // free of any drift that an event has found already
-	} else if progress.State.Add(expected.Drift) == it.Extra.State {
-		return nil
-	}
+	expected.Hash = progress.State
 	f, err := w.found(Drift, r)
-	if f.Skew = it.Extra.State.Sub(progress.State); err != nil || f.Skew == (history.StateHash{}) {
+	if f.Skew = it.Extra.State.Sub(expected.Held()); err != nil || f.Skew == (history.StateHash{}) {
 		return err
 	}
 	if it.Extra.Listed {

@@ -78,11 +78,27 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		if base, _ := s.Lives[opening.Side].First(); opening.Standing == Firm && !base.Cut.Contains(start) {
 			opening.Standing = Faint // the order in which it caught up with the other's snapshot may be to blame
 		}
+	} else if same, err := s.HoldSame(start); same || err != nil {
+		return place, nil, err
 	}
 	if opening.Standing == Void {
 		opening = nil
 	}
 	return place, opening, err
+}
+
+// HoldSame reports whether running hashes that differ at a cut do so only by the traces of drifts.
+func (s *Stretch) HoldSame(cut *history.Cut) (bool, error) {
+	at, err := s.statesAt(cut)
+	return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
+}
+
+func (s *Stretch) statesAt(cut *history.Cut) (at [2]replay.AtCut, err error) {
+	err = bothSides(func(side int) (err error) {
+		at[side], err = s.Replayer.StateAt(s.Lives[side], cut)
+		return err
+	})
+	return at, err
 }
 
 func (s *Stretch) afterGap() bool {
@@ -134,23 +150,12 @@ func (s *Stretch) faithful(life *timeline.Life, first *history.Progress) (bool, 
 
 // nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.
 func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
-	var at [2]replay.AtCut
-	err := bothSides(func(side int) (err error) {
-		at[side], err = s.Replayer.StateAt(s.Lives[side], start)
-		return err
-	})
+	at, err := s.statesAt(start)
 	if err != nil {
 		return err
 	}
 	f.Rank.Pos = at[0].Pos + 1
-	// A running hash keeps a trace of drift that has since been overwritten. The values don't.
-	var hashes [2]history.StateHash
-	for side := range at {
-		if hashes[side] = at[side].Hash.Add(at[side].Drift); at[side].Complete {
-			hashes[side] = hashOf(at[side].State)
-		}
-	}
-	f.Skew = hashes[1].Sub(hashes[0])
+	f.Skew = at[1].Held().Sub(at[0].Held())
 	f.nameKeys(at, 1-f.Side, 0)
 	if len(at[0].Doubtful)+len(at[1].Doubtful) > 0 {
 		f.Skew = f.Skew.Sub(f.Residue()) // the rest may be no more than those keys
@@ -208,12 +213,4 @@ func (f *Finding) nameKeys(states [2]replay.AtCut, expected int, from Clock) {
 		f.Witness = append(f.Witness, Witness{Key: key, Value: states[expected].State[key]})
 		f.Damage = append(f.Damage, Damage{Key: strings.Clone(key), Mask: mask, Ever: mask, From: from, Until: Never, Share: share})
 	}
-}
-
-func hashOf(state map[string][]byte) history.StateHash {
-	var sum history.StateHash
-	for key, value := range state {
-		sum = sum.Add(history.KeyHash(key, value))
-	}
-	return sum
 }

@@ -114,6 +114,16 @@ func (life *Life) First() (*history.Progress, error) { return life.base() }
 // Last returns the progress at End. The caller must not change it.
 func (life *Life) Last() (*history.Progress, error) { return life.final() }
 
+// Spans reports whether the life's state at a cut can be constructed: it began inside the cut, and came to have all of it.
+func (life *Life) Spans(cut *history.Cut) (bool, error) {
+	first, err := life.First()
+	if err != nil || !cut.Contains(first.Cut) {
+		return false, err
+	}
+	last, err := life.Last()
+	return err == nil && last.Cut.Contains(cut), err
+}
+
 // Expect offers a progress in this life, from which Last may be cheaper than from a checkpoint.
 func (life *Life) Expect(near *history.Progress) { life.near.CompareAndSwap(nil, near) }
 

@@ -33,6 +33,9 @@ func (in *inquiry) decide() error {
 			return err
 		}
 	}
+	if err := in.examineLoneRestores(); err != nil {
+		return err
+	}
 	culprit, err := in.firstSplit(false)
 	if err != nil {
 		return err
@@ -174,85 +177,6 @@ func shareKey(f, other *examine.Finding) bool {
 	return slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(other.Keys, key) })
 }
 
-// inherited reports whether a lead is a restore that only shows damage done
-// earlier, to the restored replica or to the one that it is compared with.
-func (in *inquiry) inherited(l *lead) (bool, error) {
-	// A fault next to a restore's cut hides the values there, so its damage first shows as unexplained.
-	if l.Kind == examine.Unexplained && slices.ContainsFunc(l.thread.Lives[:], func(life *timeline.Life) bool { return life.Start == timeline.Restored }) {
-		start, _, _, err := l.thread.Bounds()
-		if err != nil {
-			return false, err
-		}
-		return in.anyFinding(func(t *thread, f *examine.Finding) bool {
-			return f.Standing == examine.Firm && f.Kind != examine.Unexplained && shareKey(f, l.Finding) && f.ID.Seq > 0 && start.Has(start.Origins().Dot(f.ID))
-		})
-	}
-	if l.Kind != examine.Opening {
-		return in.onlyTrace(l)
-	}
-	if drifted, err := in.driftedSince(l); drifted || err != nil {
-		return drifted, err
-	}
-	other := l.thread.logs[1-l.Side]
-	start, _, _, err := l.thread.Bounds()
-	if err != nil {
-		return false, err
-	}
-	for _, t := range in.threads {
-		if t == l.thread || !slices.Contains(t.logs[:], other) {
-			continue
-		}
-		found, err := t.find(filter{
-			page: func(*thread, marks.Page) bool { return true },
-			finding: func(t *thread, f *examine.Finding) bool {
-				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
-				// Two restores of one replica would each excuse the other.
-				later := f.Kind == examine.Opening && t.logs[f.Side] == l.thread.logs[l.Side] && t.turns[f.Side] > l.thread.turns[l.Side]
-				return f.Standing == examine.Firm && blamed && !later && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
-			},
-		}, 0)
-		if err != nil {
-			return false, err
-		}
-		if len(found) > 0 {
-			// A replica that lags may meet an event of the snapshot long after the restore.
-			if id := found[0].ID; id.Seq > 0 && found[0].After.Seq == 0 && start.Has(start.Origins().Dot(id)) {
-				return true, nil
-			}
-			if side := found[0].Side; t.logs[side] == l.thread.logs[l.Side] && t.turns[side] < l.thread.turns[l.Side] {
-				return true, nil
-			}
-			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
-}
-
-// onlyTrace reports whether a lead is a check that saw no more than what a known
-// drift left in the running hash, which goes by the values that events found.
-func (in *inquiry) onlyTrace(l *lead) (bool, error) {
-	if l.Kind != examine.Drift || l.Skew == (history.StateHash{}) || len(l.Damage) > 0 {
-		return false, nil
-	}
-	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
-		return f.Kind == examine.Drift && f.Standing == examine.Firm && t.Lives[f.Side] == l.life() && f.At[f.Side] < l.At[l.Side] &&
-			f.Skew == (history.StateHash{}) && f.Share() == l.Skew
-	})
-}
-
-// driftedSince reports whether a difference that was put down to a restore for
-// want of an earlier touch is a drift that another pair of lives could place.
-func (in *inquiry) driftedSince(l *lead) (bool, error) {
-	if l.Skew != (history.StateHash{}) {
-		return false, nil
-	}
-	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
-		return f.Kind == examine.Drift && f.Standing == examine.Firm && slices.Contains(l.thread.Lives[:], t.Lives[f.Side]) && shareKey(f, l.Finding)
-	})
-}
-
 func (in *inquiry) anyFinding(match func(*thread, *examine.Finding) bool) (bool, error) {
 	for _, t := range in.threads {
 		found, err := t.find(filter{page: func(*thread, marks.Page) bool { return true }, finding: match}, 0)
@@ -265,7 +189,7 @@ func (in *inquiry) anyFinding(match func(*thread, *examine.Finding) bool) (bool,
 
 // inHand searches the findings that have been read or made.
 func (t *thread) inHand(match func(*examine.Finding) bool) *examine.Finding {
-	for _, findings := range append(slices.Collect(maps.Values(t.pages)), t.fresh) {
+	for _, findings := range append(slices.Collect(maps.Values(t.pages)), t.fresh, t.own) {
 		if i := slices.IndexFunc(findings, match); i >= 0 {
 			return findings[i]
 		}

@@ -59,7 +59,11 @@ func (in *inquiry) refuseUnseen() error {
 				"replicas %q and %q can't be compared: one lacks events that have expired on the other", t.logs[0].Replica, t.logs[1].Replica)}
 		}
 		end, err := t.ProbeEnd(nil)
-		if compared = true; err != nil || end.Sure && end.Differs() {
+		same := !end.Sure || !end.Differs()
+		if compared = true; err == nil && !same {
+			same, err = t.HoldSame(end.Cut)
+		}
+		if err != nil || !same {
 			return alreadyDiffered(t, []*examine.Finding{{}}, err, source.Expired, "where retention begins")
 		}
 		if end.Sure {

@@ -45,6 +45,11 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 		return nil, &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
 	}
+	if l.Kind == examine.Opening {
+		if err := in.refuseOlderSnapshot(l); err != nil {
+			return nil, err
+		}
+	}
 	c, err := in.prove(logs, l.Finding)
 	if errors.Is(err, errUnproved) && l.Clock < l.thread.swept() {
 		return nil, fmt.Errorf("%w: %w", marks.ErrUnusable, err)

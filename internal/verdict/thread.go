@@ -39,6 +39,7 @@ type thread struct {
 	exact      bool               // recall won't do
 	pages      map[int][]*examine.Finding
 	fresh      []*examine.Finding
+	own        []*examine.Finding // see examineLoneRestores
 	ledger     *examine.Ledger
 	partial    bool
 	empty      bool
@@ -323,6 +324,7 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 		}
 	}
 	consider(t.fresh)
+	consider(t.own)
 	var pages []int
 	for i := 0; t.upTo > 0 && i < len(t.saved.Pages); i++ {
 		if page := t.saved.Pages[i]; page.First < t.swept() && want.page(t, page) {

@@ -1,0 +1,227 @@
+package replay
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// AtCut is a life's state at a constructed cut.
+type AtCut struct {
+	Pos  history.Pos // the last record that the cut needs
+	Hash history.StateHash
+	Sure bool // whether Hash can be compared
+	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
+	Keys map[string]*Projected
+	// State holds the keys' values, if they were asked for. Unless Complete,
+	// keys that the life neither began with nor touched are unknown, not absent.
+	State    map[string][]byte
+	Complete bool
+	// Doubtful lists keys of State that can't be placed: they drifted, or were misapplied, next to the cut.
+	Doubtful map[string]bool
+	// Drift is what the running hash has missed since the last check, because events found keys changed.
+	Drift history.StateHash
+	// Drifted is the first event to find a key changed, if any did.
+	Drifted *timeline.Entry
+}
+
+// Held is the hash of what the life really held. The running hash goes by the
+// values that events found, so it keeps a trace of each drift for good.
+func (at *AtCut) Held() history.StateHash {
+	if !at.Complete {
+		return at.Hash.Add(at.Drift)
+	}
+	var sum history.StateHash
+	for key, value := range at.State {
+		sum = sum.Add(history.KeyHash(key, value))
+	}
+	return sum
+}
+
+// HashAt constructs a life's state hash at a cut, from the nearest checkpoint.
+// The hint is a position near the cut. Events that the life lacks are left out.
+func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Pos) (AtCut, error) {
+	from, err := life.Seek(hint, func(c *history.Cut) bool { return !cut.Contains(c) })
+	if err != nil {
+		return AtCut{}, err
+	}
+	return r.HashFrom(life, from, cut)
+}
+
+// HashFrom is HashAt, from a progress that lies inside the cut.
+func (r *Replayer) HashFrom(life *timeline.Life, from *history.Progress, cut *history.Cut) (AtCut, error) {
+	return r.construct(life, from, cut, AtCut{})
+}
+
+// StateAt is HashAt with every key's value. It reads the life from its start.
+func (r *Replayer) StateAt(life *timeline.Life, cut *history.Cut) (AtCut, error) {
+	return r.stateAt(life, cut, nil)
+}
+
+func (r *Replayer) stateAt(life *timeline.Life, cut *history.Cut, heirs []*timeline.Life) (AtCut, error) {
+	from, err := life.First()
+	if err != nil {
+		return AtCut{}, err
+	}
+	at, err := r.base(life, heirs)
+	if err != nil {
+		return AtCut{}, err
+	}
+	return r.construct(life, from, cut, at)
+}
+
+// StateThrough returns the values that a life's records up to pos left.
+func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, error) {
+	at, err := r.base(life, nil)
+	if at.Pos = pos; err != nil {
+		return AtCut{}, err
+	}
+	for e, err := range life.Log.Scan(life.Base+1, pos) {
+		if err != nil {
+			return AtCut{}, err
+		}
+		at.absorb(e)
+	}
+	return at, nil
+}
+
+// base returns the values that a life began with. A restore that gives only a
+// hash has those of any life in the room that had the same hash at its cut.
+// The heirs are the lives that wait for this one's values, and so can't supply them.
+func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, error) {
+	at := AtCut{State: map[string][]byte{}, Doubtful: map[string]bool{}, Complete: life.Start == timeline.Born}
+	if life.Start != timeline.Restored {
+		return at, nil
+	}
+	restore, err := life.Log.At(life.Base)
+	if err != nil {
+		return AtCut{}, err
+	}
+	if at.absorb(restore); at.Complete {
+		return at, nil
+	}
+	heirs = append(heirs, life)
+	donor, err := r.donor(life, heirs)
+	if donor == nil {
+		return at, err
+	}
+	first, err := life.First()
+	if err != nil {
+		return AtCut{}, err
+	}
+	given, err := r.stateAt(donor, first.Cut, heirs)
+	if err == nil && len(given.Doubtful) == 0 && given.Held() == first.State {
+		at.State, at.Complete = given.State, given.Complete
+	}
+	return at, err
+}
+
+// donor finds a life whose hash at another's first cut is the one that it began with.
+func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range life.Log.Room.Logs {
+		for _, other := range log.Lives(log.End) {
+			if slices.ContainsFunc(heirs, func(heir *timeline.Life) bool { return heir.Log == log && heir.Base == other.Base }) {
+				continue
+			}
+			if spans, err := other.Spans(first.Cut); err != nil {
+				return nil, err
+			} else if !spans {
+				continue
+			}
+			at, err := r.HashAt(other, first.Cut, life.Base)
+			if err != nil {
+				return nil, err
+			}
+			if at.Sure && at.Hash == first.State {
+				return other, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {
+	last, err := life.Last()
+	if err != nil {
+		return AtCut{}, err
+	}
+	at.Pos, at.Hash, at.Sure = from.Pos, from.State, !from.Blind && cut.Contains(from.Cut)
+	applied, projection := from.Cut.Clone(), r.Project()
+	lacking := cut.Intersect(last.Cut).CountOutside(applied)
+	for cursor := life.Log.Cursor(from.Pos+1, life.End); lacking > 0; {
+		e, err := cursor.Next()
+		if e == nil {
+			at.Sure = false
+			return at, err
+		}
+		if at.Pos = e.Pos; e.Kind != history.Event {
+			continue // a check may show a drift that came after the cut
+		}
+		if at.Hash = at.Hash.After(e.Record); len(projection.Keys) > 0 || !cut.Has(e.Dot) {
+			at.doubt(e)
+		}
+		at.absorb(e)
+		if !cut.Has(e.Dot) {
+			projection.LeaveOut(e)
+		} else if applied.Add(e.Dot) {
+			lacking, err = lacking-1, projection.Keep(e)
+		} else if e.Changed() {
+			err = projection.Keep(e)
+		} else {
+			projection.Pass(e)
+		}
+		if err != nil {
+			return AtCut{}, err
+		}
+	}
+	at.Keys = projection.Keys
+	for key, p := range at.Keys {
+		at.Hash, at.Sure = at.Hash.Replace(key, p.recorded, p.Seen), at.Sure && p.Status == Sure && !p.drifted
+		if at.State != nil {
+			if at.State[key] = bytes.Clone(p.Seen); p.Status != Sure || p.drifted {
+				at.Doubtful[key] = true
+			}
+		}
+	}
+	return at, nil
+}
+
+// doubt notes the keys that an entry doesn't find as they were left.
+func (at *AtCut) doubt(e *timeline.Entry) {
+	for i := 0; at.State != nil && i < len(e.Changes); i++ {
+		if left, known := at.State[e.Changes[i].Key]; (known || at.Complete) && !bytes.Equal(left, e.Changes[i].Before) {
+			at.Doubtful[e.Changes[i].Key] = true
+		}
+	}
+}
+
+// absorb copies what it keeps, so that the state doesn't pin the blocks it was read from.
+func (at *AtCut) absorb(e *timeline.Entry) {
+	if at.State == nil {
+		return
+	}
+	if e.Kind != history.Event && e.Extra.Listed {
+		clear(at.State)
+		at.Complete = true
+	}
+	if e.Kind != history.Event {
+		at.Drift = history.StateHash{}
+	}
+	for _, c := range e.Changes {
+		value, known := at.State[c.Key]
+		if (known || at.Complete) && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
+			at.Drift, at.Drifted = at.Drift.Replace(c.Key, value, c.Before), cmp.Or(at.Drifted, e)
+		}
+		if !known || !bytes.Equal(value, c.After) {
+			at.State[strings.Clone(c.Key)] = append(value[:0], c.After...)
+		}
+	}
+}
