@@ -52,6 +52,7 @@ type aligner struct {
 	at      Boundary
 	adrift  bool
 	opening bool
+	even    bool         // see Place.Even
 	done    *history.Cut // the cut at which this run began
 	start   *history.Cut // see Place.Start
 
@@ -78,7 +79,7 @@ type side struct {
 }
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
-	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
+	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, even: from.Even, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}
@@ -211,6 +212,9 @@ func (a *aligner) enqueue(i int, e *timeline.Entry) {
 		a.at.From[i]++ // still on the way to the starting cut
 		return
 	}
+	if it.role == repeat && me.owed > 0 && a.even {
+		it.place = before // the equal hashes include it, so the other side has done the same
+	}
 	me.queue = append(me.queue, it)
 }
 
@@ -331,7 +335,7 @@ func (a *aligner) emit(final bool) *window {
 			it := &me.queue[j]
 			straddling := j > cleared && !final
 			switch {
-			case it.role == prior:
+			case it.role == prior, it.place == before:
 				it.place = before
 			case a.isAfter(it), it.role == lone && straddling, it.role >= repeat && (straddling || a.outOfRange(i, it)):
 				it.place, cleared = after, min(cleared, j)

@@ -1,6 +1,8 @@
 package examine
 
 import (
+	"slices"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
 )
@@ -39,10 +41,10 @@ func (s *Stretch) ProbeEnd(near *Place) (Probe, error) {
 		return Probe{}, err
 	}
 	// Left out, a skipped event would hide its split, and have the other side read everything after it.
-	return s.probe(cut.Filled(), near)
+	return s.probe(cut.Filled(), near, true)
 }
 
-func (s *Stretch) probe(cut *history.Cut, near *Place) (Probe, error) {
+func (s *Stretch) probe(cut *history.Cut, near *Place, final bool) (Probe, error) {
 	var at [2]replay.AtCut
 	err := bothSides(func(side int) (err error) {
 		if life := s.Lives[side]; near != nil {
@@ -50,9 +52,27 @@ func (s *Stretch) probe(cut *history.Cut, near *Place) (Probe, error) {
 		} else {
 			at[side], err = s.Replayer.HashAt(life, cut, min(life.End, s.Stop[side]))
 		}
+		if err == nil && final {
+			err = s.addTrailing(side, cut, &at[side])
+		}
 		return err
 	})
 	return Probe{Cut: cut, Hashes: [2]history.StateHash{at[0].Hash, at[1].Hash}, Sure: at[0].Sure && at[1].Sure}, err
+}
+
+// addTrailing takes in the repeats that follow a side's last event, as the final window does.
+func (s *Stretch) addTrailing(side int, cut *history.Cut, at *replay.AtCut) error {
+	life := s.Lives[side]
+	for e, err := range life.Log.Scan(at.Pos+1, min(life.End, s.Stop[side])) {
+		if err != nil || e.Kind == history.Event && !cut.Has(e.Dot) {
+			return err
+		}
+		if e.Kind == history.Event && e.Changed() {
+			constructed := slices.ContainsFunc(e.Changes, func(c history.Change) bool { return at.Keys[c.Key] != nil })
+			at.Hash, at.Sure = at.Hash.After(e.Record), at.Sure && !constructed
+		}
+	}
+	return nil
 }
 
 // Bisect narrows a stretch whose sides are equal at from, and differ at end, to
@@ -71,7 +91,7 @@ func (s *Stretch) Bisect(from Place, end Probe) (Place, *history.Cut, []Probe, e
 		if high = middle; !found || place.From[0] >= unequalPos {
 			continue // a partition, or the end: step around it
 		}
-		probe, err := s.probe(place.Progress[0].Cut.Union(place.Progress[1].Cut), &place)
+		probe, err := s.probe(place.Progress[0].Cut.Union(place.Progress[1].Cut), &place, false)
 		if err != nil {
 			return Place{}, nil, nil, err
 		}

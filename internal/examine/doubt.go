@@ -126,7 +126,9 @@ func (l *Ledger) Resolve() error {
 			drift := d.trails[side].drift
 			drift.Keys, drift.Damage, drift.HealedBy = f.Keys, f.Damage, f.HealedBy
 			*f = *drift
-			l.merge(f)
+			if err := l.merge(f); err != nil {
+				return err
+			}
 		case d.second:
 			l.dismiss(f) // the known damage changed where it couldn't be seen
 		case d.trails[0].end == untouched || d.trails[1].end == untouched:
@@ -266,24 +268,46 @@ func (t *trail) breakAt(since history.Pos, key string, left []byte) {
 }
 
 // merge folds a key's drift into the whole-state check that had already caught it.
-func (l *Ledger) merge(f *Finding) {
+func (l *Ledger) merge(f *Finding) error {
 	if f.Kind != Drift || f.Skew != (history.StateHash{}) {
-		return
+		return nil
 	}
-	for _, check := range l.skewed {
+	for _, check := range slices.Backward(l.skewed) {
 		at, share := check.At[f.Side], f.Share()
 		if check.Kind != Drift || check.Side != f.Side || at < f.Since || at > f.At[f.Side] {
 			continue
 		}
 		if slices.ContainsFunc(check.Witness, func(w Witness) bool { return w.Key == f.Keys[0] }) {
+			if again, err := l.driftedAgain(f, at); again || err != nil {
+				return err
+			}
 			share = history.StateHash{} // the check listed its state, and has counted this key
 		} else if share != check.Residue() {
 			continue // it may have drifted after the check
 		}
 		check.Since = max(check.Since, f.Since)
 		l.fold(f, check, share)
-		return
+		return nil
 	}
+	return nil
+}
+
+// driftedAgain reports whether a drift found another value than a check had
+// listed for its key. If so it is a new one, which dates from the check.
+func (l *Ledger) driftedAgain(f *Finding, check history.Pos) (bool, error) {
+	e, err := l.stretch.Lives[f.Side].Log.At(check)
+	if err != nil {
+		return false, err
+	}
+	var listed []byte
+	if c := e.Change(f.Keys[0]); c != nil {
+		listed = c.After
+	}
+	if bytes.Equal(listed, f.Witness[1].Value) {
+		return false, nil
+	}
+	f.Since, f.Witness[0].Value = check, bytes.Clone(listed)
+	return true, nil
 }
 
 // fold hands one finding's damage to another, of which it is a part.

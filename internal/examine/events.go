@@ -233,8 +233,8 @@ func (w *window) examineCheck(r ref) error {
 		return err
 	}
 	expected, err := w.Replayer.StateThrough(life, it.Pos-1)
-	if err != nil {
-		return err
+	if err != nil || progress.State.Add(expected.Drift) == it.Extra.State {
+		return err // events have found all that drifted since the last check
 	}
 	expected.Hash = progress.State
 	f, err := w.found(Drift, r)

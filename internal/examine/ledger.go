@@ -161,7 +161,9 @@ func (l *Ledger) Absorb(r *Result) error {
 		}
 	}
 	for _, f := range r.Findings {
-		l.merge(f)
+		if err := l.merge(f); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -221,7 +223,8 @@ func (l *Ledger) take(s step) error {
 			l.Add(c.Finding)
 		}
 		l.wound(c.Finding, s.key, c.mask|fresh)
-	case (s.end != 0 || len(s.causes) > 0) && !sure(s.values[0], s.values[1]) && s.w.opensAtExpiry():
+	case !sure(s.values[0], s.values[1]) && s.w.afterExpiry() && (fresh != 0 || s.w.opening && (s.end != 0 || len(s.causes) > 0)):
+		// A fault may have hidden the key's values at every cut since, not only at the first.
 		if err := l.open(l.clock); err != nil {
 			return err
 		}
@@ -243,7 +246,7 @@ func (l *Ledger) take(s step) error {
 	}
 	if s.endSeen {
 		l.observe(s.key, s.end, by)
-	} else if w := l.keys[s.key]; w != nil && w.left == digest([2]replay.Value{s.ends[1], s.ends[0]}) {
+	} else if w := l.keys[s.key]; w != nil && s.apart() != 0 && w.left == digest([2]replay.Value{s.ends[1], s.ends[0]}) {
 		l.observe(s.key, 0, by) // one side alone has gone from its own value to the other's
 	} else if s.w.adrift && s.from[0] < s.to[0] && s.from[1] < s.to[1] && len(s.causes) == 0 {
 		l.narrow(s.key, s.apart(), by) // unequal values say nothing here, but equal ones do
@@ -323,15 +326,28 @@ func (l *Ledger) wound(f *Finding, key string, mask Mask) {
 // observe takes note of how the sides were seen to differ on a key.
 func (l *Ledger) observe(key string, mask Mask, by history.ID) {
 	l.narrow(key, mask, by)
-	if w := l.keys[key]; w != nil && w.tentative {
-		for _, f := range w.owners {
-			if f.Standing == Tentative {
-				f.Standing = Firm
-				l.changed(f)
-			}
-		}
-		w.tentative = false
+	w := l.keys[key]
+	if w == nil || !w.tentative {
+		return
 	}
+	suspect := func(f *Finding) bool { return f.Standing == Tentative && f.Kind == Misapplied }
+	var explained Mask
+	for _, f := range w.owners {
+		if !suspect(f) {
+			explained |= f.openDamage(key).Mask
+		}
+	}
+	for _, f := range slices.Clone(w.owners) {
+		switch {
+		case suspect(f) && f.openDamage(key).Mask&^explained == 0:
+			l.erase(f, key, by) // as it would have been cleared, had one slot held both
+			l.changed(f)
+		case f.Standing == Tentative:
+			f.Standing = Firm
+			l.changed(f)
+		}
+	}
+	w.tentative = false
 }
 
 // narrow heals the damage to a key that lies outside a mask.

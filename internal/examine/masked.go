@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/timeline"
 )
@@ -12,13 +13,13 @@ import (
 // apart is how a slot's ends differ, even where one side has no touch of the key in the window.
 func (s *slot) apart() Mask { return differ(s.ends[0], s.ends[1]) }
 
-// findMaskedSkips blames a skipped event that changed nothing where it was
+// findMaskedSkips blames a skipped event that left a key unchanged where it was
 // applied only because of a write from outside the range.
 func (w *window) findMaskedSkips(s *slot) error {
 	for side := 0; side < 2 && w.Final; side++ {
 		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
 			it := &w.items[side][t.item]
-			if it.role != lone || it.place != inside || it.Changed() || it.Whole() {
+			if c := it.Changes[t.change]; it.role != lone || it.place != inside || it.Whole() || !bytes.Equal(c.Before, c.After) {
 				continue
 			}
 			before := replay.Before(it.Entry)
@@ -31,15 +32,17 @@ func (w *window) findMaskedSkips(s *slot) error {
 			if mask == 0 {
 				continue
 			}
-			f, err := w.found(Skipped, ref{side, t.item})
-			if err != nil {
-				return err
+			f := w.known(Skipped, it.ID)
+			if f == nil {
+				if f, err = w.found(Skipped, ref{side, t.item}); err != nil {
+					return err
+				}
+				for i, value := range before {
+					f.Witness = append(f.Witness, Witness{Key: it.Changes[i].Key, Value: bytes.Clone(value.Seen)})
+				}
+				f.Side, w.Findings = 1-side, append(w.Findings, f)
 			}
-			f.Side, f.Keys = 1-side, []string{w.keys[s.key]}
-			for i, value := range before {
-				f.Witness = append(f.Witness, Witness{Key: it.Changes[i].Key, Value: bytes.Clone(value.Seen)})
-			}
-			s.causes, w.Findings = append(s.causes, cause{Finding: f, key: f.Keys[0], mask: mask}), append(w.Findings, f)
+			s.blame(f, w.keys[s.key], mask)
 		}
 	}
 	return nil
@@ -47,7 +50,7 @@ func (w *window) findMaskedSkips(s *slot) error {
 
 // findMaskedContent does the same for an event with two payloads.
 func (w *window) findMaskedContent(s *slot) error {
-	for side := 0; side < 2 && w.Final && s.apart()&^s.start != 0; side++ {
+	for side := 0; side < 2 && w.Final; side++ {
 		for _, t := range w.touches[side][s.from[side]:s.to[side]] {
 			it, r := &w.items[side][t.item], ref{0, t.item}
 			if it.role != shared || it.place != inside || it.Whole() {
@@ -68,8 +71,8 @@ func (w *window) findMaskedContent(s *slot) error {
 func (w *window) unmaskContent(s *slot, r ref) error {
 	key, it := w.keys[s.key], w.item(r)
 	entries := []*timeline.Entry{it.Entry, w.items[1][it.mate].Entry}
-	same := func(f *Finding) bool { return f.Kind == Content && f.ID == it.ID }
-	if bytes.Equal(entries[0].Payload, entries[1].Payload) || slices.ContainsFunc(s.causes, func(c cause) bool { return same(c.Finding) }) {
+	f := w.known(Content, it.ID)
+	if bytes.Equal(entries[0].Payload, entries[1].Payload) || slices.ContainsFunc(s.causes, func(c cause) bool { return c.Finding == f }) {
 		return nil
 	}
 	state := map[string]replay.Value{}
@@ -93,19 +96,30 @@ func (w *window) unmaskContent(s *slot, r ref) error {
 	if mask == 0 {
 		return nil
 	}
-	i := slices.IndexFunc(w.Findings, same)
-	if i < 0 {
-		f, err := w.found(Content, r)
-		if err != nil {
+	if f == nil {
+		var err error
+		if f, err = w.found(Content, r); err != nil {
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(state)) {
 			f.Witness = append(f.Witness, Witness{Key: name, Value: bytes.Clone(state[name].Seen)})
 		}
-		f.Standing, i, w.Findings = Faint, len(w.Findings), append(w.Findings, f)
+		f.Standing, w.Findings = Faint, append(w.Findings, f)
 	}
-	f := w.Findings[i]
+	s.blame(f, key, mask)
+	return nil
+}
+
+// known returns the window's finding of one kind about an event, or nil.
+func (w *window) known(kind Kind, id history.ID) *Finding {
+	if i := slices.IndexFunc(w.Findings, func(f *Finding) bool { return f.Kind == kind && f.ID == id }); i >= 0 {
+		return w.Findings[i]
+	}
+	return nil
+}
+
+// blame adds the slot's key to what a finding damaged.
+func (s *slot) blame(f *Finding, key string, mask Mask) {
 	f.Keys = slices.Compact(slices.Sorted(slices.Values(append(f.Keys, key))))
 	s.causes = append(s.causes, cause{Finding: f, key: key, mask: mask})
-	return nil
 }

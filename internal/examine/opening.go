@@ -78,7 +78,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		if base, _ := s.Lives[opening.Side].First(); opening.Standing == Firm && !base.Cut.Contains(start) {
 			opening.Standing = Faint // the order in which it caught up with the other's snapshot may be to blame
 		}
-	} else if same, err := s.HoldSame(start); same || err != nil {
+	} else if place.Even, err = s.HoldSame(start); place.Even || err != nil {
 		return place, nil, err
 	}
 	if opening.Standing == Void {

@@ -217,6 +217,12 @@ func (w *window) advance(tracks *[2]track, key int32) (mixed bool) {
 			tracks[0].next++
 			tracks[1].next++
 		}
+		// A side catches up with the window's first cut alone. In step, the other would pass a match.
+		for side := range tracks {
+			for t := &tracks[side]; t.next < t.must && !w.paired(side, t.next, key); {
+				t.next++
+			}
+		}
 		if tracks[0].next > tracks[0].stop || tracks[1].next > tracks[1].stop {
 			tracks[0].next, tracks[1].next = tracks[0].end, tracks[1].end
 			return true

@@ -84,7 +84,7 @@ type Place struct {
 	Adrift bool
 	// Opening marks the first boundary, where one side may have yet to reach the other's base.
 	Opening bool
-	// Even says that Begin found the sides' state hashes equal.
+	// Even says that Begin found the sides' states equal.
 	Even bool
 }
 

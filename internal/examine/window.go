@@ -56,10 +56,10 @@ func newCause(key string, a, b replay.Value) cause {
 
 func (w *window) item(r ref) *item { return &w.items[r.side][r.index] }
 
-// opensAtExpiry reports whether the window's first cut has expired events on a
-// side, so that a key whose value there is unknown may have differed already.
-func (w *window) opensAtExpiry() bool {
-	return w.opening && (w.Lives[0].Start == timeline.AfterExpiry || w.Lives[1].Start == timeline.AfterExpiry)
+// afterExpiry reports whether the stretch's first cut has expired events on a
+// side, so that a key whose value is unknown may have differed already.
+func (s *Stretch) afterExpiry() bool {
+	return s.Lives[0].Start == timeline.AfterExpiry || s.Lives[1].Start == timeline.AfterExpiry
 }
 
 func (w *window) examine() error {

@@ -24,7 +24,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes:
 		return errors.New("it agrees, though the replicas differ at the end")
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit()):
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit() && !r.hasBlindDrift()):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
 	}
 	return nil
@@ -63,6 +63,23 @@ func (r *Ruling) hasOrderSplit() bool {
 				if len(p.orderSplits(key, i)) > 0 {
 					return true
 				}
+			}
+		}
+	}
+	return false
+}
+
+// hasBlindDrift reports whether replicas drifted alike, though the retained
+// records can't show it. The recorded hash of one then differs for good from that
+// of a copy, just as it would after an expired split of a key that is never touched again.
+func (r *Ruling) hasBlindDrift() bool {
+	for _, p := range r.pairs {
+		for i, side := range p.sides {
+			unseen := func(s *step) bool {
+				return s.what == drifting && p.recorded(i, s) && r.Expired[s.replica] > 0 && s.since <= r.Expired[s.replica]
+			}
+			if p.final() && slices.ContainsFunc(side.steps, unseen) {
+				return true
 			}
 		}
 	}

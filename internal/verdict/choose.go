@@ -109,6 +109,13 @@ func (t *thread) inRange(f *examine.Finding) bool {
 	if f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored || t.expired(f) {
 		return false
 	}
+	// A side that is adrift may lack an event of the starting cut, and so be only behind its repeat.
+	if f.Kind == examine.Duplicate && t.from.Adrift && t.start == nil {
+		other, err := t.Lives[1-f.Side].Last()
+		if t.failure = cmp.Or(t.failure, err); err != nil || !other.Cut.Reaches(x.room.Origins.Dot(f.ID)) {
+			return false
+		}
+	}
 	for side, l := range t.logs {
 		own := side == f.Side || f.Kind != examine.Opening && f.Kind != examine.Drift
 		if own && l.first > 0 && f.At[side] > 0 {

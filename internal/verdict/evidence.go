@@ -155,6 +155,8 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 		switch {
 		case err == nil && previous.Kind == history.Restore && len(f.Witness) > 0:
 			left = f.Witness[0].Value // the other replica's: the restore gives only a hash
+		case err == nil && previous.Kind == history.Check && previous.Extra.Listed:
+			left = afterOf(previous.Change(f.Keys[0]))
 		case err != nil || previous.Change(f.Keys[0]) == nil:
 			return nil, unproved(err, "the earlier record doesn't touch the key")
 		default:

@@ -58,20 +58,24 @@ func (in *inquiry) refuseUnseen() error {
 			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
 				"replicas %q and %q can't be compared: one lacks events that have expired on the other", t.logs[0].Replica, t.logs[1].Replica)}
 		}
+		// Sides that began equal can hide nothing, whatever traces their running hashes pick up later.
+		first, _, err := t.Begin()
+		if compared = true; err != nil {
+			return err
+		} else if first.Even {
+			continue
+		}
 		end, err := t.ProbeEnd(nil)
 		same := !end.Sure || !end.Differs()
-		if compared = true; err == nil && !same {
+		if err == nil && !same {
 			same, err = t.HoldSame(end.Cut)
 		}
 		if err != nil || !same {
 			return alreadyDiffered(t, []*examine.Finding{{}}, err, source.Expired, "where retention begins")
 		}
-		if end.Sure {
-			continue
-		}
-		if first, _, err := t.Begin(); err != nil || !first.Even {
-			return cmp.Or[error](err, &refusal{reason: source.Expired, detail: fmt.Sprintf(
-				"replicas %q and %q can be compared neither where retention begins nor at the end", t.logs[0].Replica, t.logs[1].Replica)})
+		if !end.Sure {
+			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"replicas %q and %q can be compared neither where retention begins nor at the end", t.logs[0].Replica, t.logs[1].Replica)}
 		}
 	}
 	if !compared {

@@ -31,6 +31,20 @@ func TestRareRooms(t *testing.T) {
 		{"a later write masks other content", "content_names_another_key", []uint64{101127, 101245, 101902}},
 		{"that at a ragged end, and no cut to compare after retention", "very_hot_key_ragged", []uint64{100150, 101394}},
 		{"a shared bug that a later write masks on some replicas", "shared_faults_of_any_kind", []uint64{100348}},
+		{"a restore at a cut that no other replica held", "a_fault_among_lives", []uint64{300858, 100521, 220075}},
+		{"a snapshot lacks the trace that a drift left in its source's hash", "a_fault_among_lives", []uint64{300735, 100320, 300036, 300667, 301249, 302275, 302442}},
+		{"a snapshot may hold a split from before retention", "a_fault_among_lives", []uint64{300060, 301009}},
+		{"a restart keeps a drift of a life that can't be compared", "bad_restore", []uint64{301940}},
+		{"a snapshot's values come from a constructed cut", "a_fault_among_lives", []uint64{300493, 300525}},
+		{"a key's only match comes just after a window's edge", "merge_bug_here_and_there", []uint64{301175}},
+		{"a fault is masked on one of its keys", "one_bug_many_times", []uint64{300131, 302056}},
+		{"other content is masked on a key that already differs", "merge_bug_here_and_there", []uint64{102017}},
+		{"skips that are masked, past the bound, or seen by one pair only", "a_run_of_skipped_events", []uint64{300319, 301463, 300248}},
+		{"a repeat of an event that the other replica never gets", "very_hot_key_ragged", []uint64{302540}},
+		{"a key drifts again after a check, or under trailing repeats", "one_bug_many_times", []uint64{301982, 301364}},
+		{"a check that shows nothing new", "many_faults", []uint64{300356, 302451}},
+		{"a drift hides an expired split for a window", "many_faults", []uint64{101828}},
+		{"a window's edge between a shared bug and a real one", "all_wrong_alike_then_a_split", []uint64{300840, 301314}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -52,7 +52,7 @@ func (in *inquiry) earliest(want filter) (*lead, error) {
 			rivals := firsts[i]
 			if first := rivals[0].Rank.Pos; through < first {
 				continue
-			} else if through > first && through < history.MaxPos {
+			} else if through > first { // a life that never comes to the best may have its ancestors anywhere
 				if rivals, err = t.find(want, through); err != nil {
 					return nil, err
 				}

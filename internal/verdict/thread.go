@@ -260,12 +260,20 @@ func (t *thread) resume() (done bool, err error) {
 // boundaryInside finds the sweeper's last boundary within two positions and a cut, if one is given.
 func (t *thread) boundaryInside(cut *history.Cut, within [2]history.Pos) (examine.Boundary, bool, error) {
 	if cut != nil {
-		outside, found, err := t.Lives[0].FirstOutside(cut, min(within[0], within[1], history.Pos(cut.Size())))
-		if err != nil {
-			return examine.Boundary{}, false, err
+		// Side 1 counts too, since a window takes in the events that side 0 will only later be seen to skip.
+		hint := min(within[0], within[1], history.Pos(cut.Size()))
+		var group errgroup.Group
+		for side, life := range t.Lives {
+			group.Go(func() error {
+				outside, found, err := life.FirstOutside(cut, hint)
+				if found {
+					within[side] = min(within[side], outside-1)
+				}
+				return err
+			})
 		}
-		if found {
-			within[0] = min(within[0], outside-1)
+		if err := group.Wait(); err != nil {
+			return examine.Boundary{}, false, err
 		}
 	}
 	return t.in.book.BoundaryBefore(t.in.ctx, t.saved, within)
