@@ -212,7 +212,7 @@ func (a *aligner) enqueue(i int, e *timeline.Entry) {
 		a.at.From[i]++ // still on the way to the starting cut
 		return
 	}
-	if it.role == repeat && me.owed > 0 && a.even {
+	if it.role == repeat && me.owed > 0 && a.even && a.done.Has(e.Dot) {
 		it.place = before // the equal hashes include it, so the other side has done the same
 	}
 	me.queue = append(me.queue, it)

@@ -121,9 +121,8 @@ func (l *Ledger) Resolve() error {
 	}
 	for _, d := range l.doubts {
 		f := d.finding
-		switch side := slices.IndexFunc(d.trails[:], func(t trail) bool { return t.end == broken }); {
-		case side >= 0:
-			drift := d.trails[side].drift
+		switch drift := d.firstDrift(); {
+		case drift != nil:
 			drift.Keys, drift.Damage, drift.HealedBy = f.Keys, f.Damage, f.HealedBy
 			*f = *drift
 			if err := l.merge(f); err != nil {
@@ -144,6 +143,16 @@ func (l *Ledger) Resolve() error {
 	}
 	l.doubts = nil
 	return nil
+}
+
+// firstDrift returns the finding of a broken trail, and the earlier if both are.
+func (d *doubt) firstDrift() (first *Finding) {
+	for _, t := range d.trails {
+		if t.end == broken && (first == nil || t.drift.Compare(first) < 0) {
+			first = t.drift
+		}
+	}
+	return first
 }
 
 // open makes sure that there is a finding for what the sides differed in from the start.

@@ -21,7 +21,8 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 		for i := s.from[side]; i < s.to[side]; i++ {
 			it, c := w.touched(side, i)
 			// The next window may never see the first touch from there, if one from here overwrites it.
-			owned := it.place == inside || it.place == after && !ahead
+			// And no window comes before the first, whose cut a drift may have kept from being compared.
+			owned := it.place == inside || it.place == after && !ahead || it.place == before && w.opening && s.end != 0
 			if ahead = ahead || it.place == after; i == t.begin || !owned {
 				continue
 			}
@@ -48,9 +49,12 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 				explained |= mask
 			}
 		}
+	}
+	for side := range breaks {
 		// An event of the starting cut that came later may have overwritten what the first touch found.
 		covered := w.opening && s.start == 0 && tracks[side].must > s.from[side]
-		if s.first && (!s.startSeen || covered) {
+		// One side's drift accounts for the unequal starts, and so would hide the other's.
+		if s.first && (!s.startSeen || covered || explained != 0) {
 			if err := w.lookBack(s, side); err != nil {
 				return err
 			}

@@ -58,7 +58,7 @@ func (w *window) explain() error {
 		if err == nil && s.open && s.apart() != 0 {
 			err = cmp.Or(w.findMaskedSkips(s), w.findMaskedContent(s))
 		}
-		if err == nil && s.start != 0 && (len(s.causes) > 0 || !s.endSeen) && len(own.items[0]) > 0 {
+		if err == nil && (s.start != 0 || !sure(s.values[0], s.values[1])) && (len(s.causes) > 0 || !s.endSeen) && len(own.items[0]) > 0 {
 			trial.knot = own
 			err = trial.findSurvivors()
 		}

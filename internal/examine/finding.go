@@ -135,6 +135,14 @@ func (f *Finding) Share() history.StateHash {
 	return history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value)
 }
 
+// OwnSkew is Skew as a change to the state of the side at fault. An opening's is side 1's hash less side 0's.
+func (f *Finding) OwnSkew() history.StateHash {
+	if f.Kind == Opening && f.Side == 0 {
+		return history.StateHash{}.Sub(f.Skew)
+	}
+	return f.Skew
+}
+
 // Residue is the part of Skew that no known key accounts for.
 func (f *Finding) Residue() history.StateHash {
 	residue := f.Skew

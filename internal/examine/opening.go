@@ -140,12 +140,7 @@ func (s *Stretch) faithful(life *timeline.Life, first *history.Progress) (bool, 
 	if life.Previous == nil {
 		return false, nil
 	}
-	last, err := life.Previous.Last()
-	if err != nil || !last.Cut.Contains(first.Cut) {
-		return false, err
-	}
-	had, err := s.Replayer.HashAt(life.Previous, first.Cut, life.Base)
-	return had.Sure && had.Hash == first.State, err
+	return s.Replayer.Had(life.Previous, first)
 }
 
 // nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.

@@ -84,9 +84,15 @@ func (t *trial) findOrder() error {
 
 // findSurvivors works out how much of the target's first difference its events would have left.
 func (t *trial) findSurvivors() error {
-	_, own, _ := t.orders(0)
-	var ends [2]replay.Value
+	s := &t.slots[t.target]
+	// A side whose first value is unknown has its last to go by, which came of its own order.
+	order := max(0, slices.IndexFunc(s.values[:], func(v replay.Value) bool { return v.Status != replay.Sure }))
+	_, own, _ := t.orders(order)
+	ends := s.ends
 	for side := range ends {
+		if s.values[side].Status != replay.Sure {
+			continue
+		}
 		t.start = t.atEntry(side)
 		state, err := t.run(own)
 		if err != nil {
@@ -95,7 +101,7 @@ func (t *trial) findSurvivors() error {
 		ends[side] = t.value(state, t.target)
 	}
 	if sure(ends[0], ends[1]) {
-		t.slots[t.target].survives = differ(ends[0], ends[1])
+		s.survives = differ(ends[0], ends[1])
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if past == nil {
 		return nil, nil
 	}
-	if had, err := s.Replayer.HashAt(past, first.Cut, life.Base); err != nil || had.Sure && had.Hash == first.State {
+	if same, err := s.Replayer.Had(past, first); same || err != nil {
 		return nil, err
 	}
 	had, err := s.Replayer.StateAt(past, first.Cut)
@@ -38,7 +38,7 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if sound, err := s.sound(past, had.Pos); !sound {
 		return nil, err // the restore may have mended it
 	}
-	f := &Finding{Kind: Opening, Side: side, At: [2]history.Pos{s.Lives[0].Base, s.Lives[1].Base}, Skew: first.State.Sub(had.Held())}
+	f := &Finding{Kind: Opening, Side: side, At: [2]history.Pos{s.Lives[0].Base, s.Lives[1].Base}}
 	if f.Rank.Pos, _, err = s.Lives[0].LastInside(first.Cut, s.Lives[0].Base); err != nil {
 		return nil, err
 	}
@@ -46,12 +46,16 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if had.Drifted != nil {
 		return f, s.placeDrift(f, past, had.Drifted)
 	}
-	if f.Skew == (history.StateHash{}) {
+	var states [2]replay.AtCut
+	if states[side], err = s.Replayer.StateAt(life, first.Cut); err != nil {
+		return nil, err
+	}
+	states[1-side] = had
+	if f.Skew = states[1].Held().Sub(states[0].Held()); f.Skew == (history.StateHash{}) {
 		return nil, nil
 	}
-	restored, err := s.Replayer.StateThrough(life, life.Base)
-	f.nameKeys([2]replay.AtCut{had, restored}, 0, 0)
-	return f, err
+	f.nameKeys(states, 1-side, 0)
+	return f, nil
 }
 
 // sound reports whether a life applied each event up to a position once, and as the reducer does.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
 )
@@ -22,9 +23,9 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		if _, err := r.recognize(report.Culprit, report.Quick); err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
-	case report.Outcome == verdict.Agree && r.differAtEnd == yes:
+	case report.Outcome == verdict.Agree && r.differAtEnd == yes && slices.ContainsFunc(r.pairs, r.showsDifference):
 		return errors.New("it agrees, though the replicas differ at the end")
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit() && !r.hasBlindDrift()):
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit() && !slices.ContainsFunc(r.pairs, r.unevenAtExpiry)):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
 	}
 	return nil
@@ -40,6 +41,45 @@ func (r *Ruling) expiredDamage() *split {
 		}
 	}
 	return nil
+}
+
+// unevenAtExpiry reports whether a fault that a pair shares may part it just where
+// retention begins: one side has made a repeat by that cut and the other not, or a
+// drift has left a trace in a running hash that only an expired record explains.
+func (r *Ruling) unevenAtExpiry(p *pair) bool {
+	start, traced := &bound{events: events{}, replica: "retention"}, false
+	for _, side := range p.sides {
+		for _, s := range side.steps {
+			start.events[s.ID] = start.events[s.ID] || s.what == applying && s.Pos <= r.Expired[s.replica]
+			traced = traced || s.what == drifting && r.Expired[s.replica] > 0 && s.since <= r.Expired[s.replica]
+		}
+	}
+	return r.Expired != nil && (traced || p.differAt(p.cutAt(start)) != no)
+}
+
+// showsDifference reports whether a pair differs at the end in a way that retention leaves any sign of.
+func (r *Ruling) showsDifference(p *pair) bool {
+	return p.final() && slices.ContainsFunc(p.keys, func(key string) bool {
+		return p.matchAt(p.end, key).differs() == yes && !r.traceless(p, 0, key) && !r.traceless(p, 1, key)
+	})
+}
+
+// traceless reports whether a key differs only by a drift that is in no hash,
+// since no event or check came upon it to any effect, and that no two retained records show.
+func (r *Ruling) traceless(p *pair, side int, key string) bool {
+	kept := func(t *touch) bool { return t.Pos > r.Expired[t.replica] }
+	own := p.sides[side]
+	for _, t := range slices.Backward(own.keys[key]) {
+		if t.before == t.after {
+			continue
+		} else if t.what != drifting {
+			break
+		}
+		checked := slices.ContainsFunc(own.entries[slices.Index(own.entries, t.entry):], func(e entry) bool { return e.Kind != history.Event })
+		compared := slices.ContainsFunc(own.keys[key], kept) && slices.ContainsFunc(p.sides[1-side].keys[key], kept)
+		return t.before == p.sides[1-side].value(key) && t.since <= r.Expired[t.replica] && r.Expired != nil && !checked && !compared
+	}
+	return false
 }
 
 // retained reports whether a pair's last cut holds all that has expired, and so can still be constructed.
@@ -63,23 +103,6 @@ func (r *Ruling) hasOrderSplit() bool {
 				if len(p.orderSplits(key, i)) > 0 {
 					return true
 				}
-			}
-		}
-	}
-	return false
-}
-
-// hasBlindDrift reports whether replicas drifted alike, though the retained
-// records can't show it. The recorded hash of one then differs for good from that
-// of a copy, just as it would after an expired split of a key that is never touched again.
-func (r *Ruling) hasBlindDrift() bool {
-	for _, p := range r.pairs {
-		for i, side := range p.sides {
-			unseen := func(s *step) bool {
-				return s.what == drifting && p.recorded(i, s) && r.Expired[s.replica] > 0 && s.since <= r.Expired[s.replica]
-			}
-			if p.final() && slices.ContainsFunc(side.steps, unseen) {
-				return true
 			}
 		}
 	}

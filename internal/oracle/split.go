@@ -86,7 +86,7 @@ func (p *pair) ownFault(side int, at *step) *split {
 		return nil
 	}
 	s := &split{step: at, pair: p, side: side, kind: kinds[at.what], real: p.inRange(side, at)}
-	if at.Kind == history.Event && (at.what != drifting || !at.floats) {
+	if at.Kind == history.Event && (at.what != drifting || !at.floats && !p.checkedFirst(side, at)) {
 		s.events = []history.ID{at.ID}
 	}
 	for _, t := range at.touches {
@@ -114,6 +114,15 @@ func (p *pair) ownFault(side int, at *step) *split {
 		s.real = maybe
 	}
 	return s
+}
+
+// checkedFirst reports whether a check had caught just this drift before the event that names its key.
+func (p *pair) checkedFirst(side int, drift *step) bool {
+	t := drift.touches[0]
+	share := history.StateHash{}.Replace(t.key, []byte(t.before), []byte(t.after))
+	return slices.ContainsFunc(p.sides[side].steps[:drift.index], func(check *step) bool {
+		return check.what == hiding && check.Pos > drift.since && check.hidden == share
+	})
 }
 
 // recorded reports whether a step is in the side's own log, not in a snapshot from another's.

@@ -131,21 +131,23 @@ func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline
 			if slices.ContainsFunc(heirs, func(heir *timeline.Life) bool { return heir.Log == log && heir.Base == other.Base }) {
 				continue
 			}
-			if spans, err := other.Spans(first.Cut); err != nil {
+			if had, err := r.Had(other, first); err != nil {
 				return nil, err
-			} else if !spans {
-				continue
-			}
-			at, err := r.HashAt(other, first.Cut, life.Base)
-			if err != nil {
-				return nil, err
-			}
-			if at.Sure && at.Hash == first.State {
+			} else if had {
 				return other, nil
 			}
 		}
 	}
 	return nil, nil
+}
+
+// Had reports whether a life had the same hash as a progress, at its cut.
+func (r *Replayer) Had(life *timeline.Life, p *history.Progress) (bool, error) {
+	if spans, err := life.Spans(p.Cut); !spans {
+		return false, err
+	}
+	at, err := r.HashAt(life, p.Cut, p.Pos)
+	return err == nil && at.Sure && at.Hash == p.State, err
 }
 
 func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {

@@ -52,7 +52,7 @@ func TestSkimmingAgainstOracle(t *testing.T) {
 			t.Error("no visit took the short way")
 		}
 	})
-	eachRoom(t, func(tr *trial, s scenario) error {
+	eachRoom(t, scenarios, func(tr *trial, s scenario) error {
 		return tr.examine(t.Context(), func(ctx context.Context, tr *trial, s setup) (*verdict.Report, error) {
 			if s.Sweeping != following && s.Sweeping != behind || s.Exhaustive || s.Quick || s.Expired != nil {
 				return bisect(ctx, tr, s)

@@ -70,7 +70,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 	standing := examine.Firm
 	for {
 		first, err := in.earliest(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Last >= t.rangeFrom && (!lasting || p.Healed >= t.upTo) },
+			page: func(t *thread, p marks.Page) bool { return (p.Last >= t.rangeFrom || in.anywhere) && (!lasting || p.Healed >= t.upTo) },
 			finding: func(t *thread, f *examine.Finding) bool {
 				mustLast := lasting || standing == examine.Faint
 				// Two events that don't commute are a split, even if a drift keeps the last cut from showing it.
@@ -87,6 +87,9 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 			continue
 		}
 		pass, err := in.inherited(first)
+		if err == nil && !pass {
+			pass, err = first.driftedAlike()
+		}
 		if err == nil && !pass && (lasting || standing == examine.Faint) {
 			pass, err = in.healed(first)
 		}
@@ -115,6 +118,9 @@ func (t *thread) inRange(f *examine.Finding) bool {
 		if t.failure = cmp.Or(t.failure, err); err != nil || !other.Cut.Reaches(x.room.Origins.Dot(f.ID)) {
 			return false
 		}
+	}
+	if t.in.anywhere {
+		return true
 	}
 	for side, l := range t.logs {
 		own := side == f.Side || f.Kind != examine.Opening && f.Kind != examine.Drift

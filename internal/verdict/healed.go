@@ -3,6 +3,7 @@ package verdict
 import (
 	"bytes"
 	"cmp"
+	"iter"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
@@ -134,18 +135,20 @@ func (l *lead) overwritten() (bool, error) {
 		return false, err
 	}
 	life := t.Lives[side]
-	for e, err := range life.Log.Scan(from, min(life.End, from+overwriteReach)) {
-		if err != nil {
-			return false, err
+	return erases(t.Replayer, life.Log.Scan(from, min(life.End, from+overwriteReach)), end, values)
+}
+
+// erases reports whether the entries that lie in a cut make each key's two values equal.
+func erases(replayer *replay.Replayer, entries iter.Seq2[*timeline.Entry, error], cut *history.Cut, values map[string][2]replay.Value) (bool, error) {
+	for e, err := range entries {
+		if err == nil && e.Kind == history.Event && cut.Has(e.Dot) && !e.Whole() {
+			err = advance(replayer, e, values)
 		}
-		if e.Kind != history.Event || !end.Has(e.Dot) || e.Whole() {
-			continue
-		}
-		if err := advance(t.Replayer, e, values); err != nil || len(values) == 0 {
+		if err != nil || len(values) == 0 {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	return len(values) == 0, nil
 }
 
 // wounds returns each key that a lead still damages, with and without the

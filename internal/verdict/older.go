@@ -155,6 +155,12 @@ func (in *inquiry) refuseEarlier() error {
 		return err
 	}
 	lasting, err := past.firstSplit(true)
+	if lasting == nil && err == nil {
+		// A fault comes before a time or a position even if the other replica gets its event only afterwards.
+		past = in
+		in.anywhere = true
+		lasting, err = in.firstSplit(true)
+	}
 	if lasting == nil {
 		return err
 	}

@@ -196,8 +196,14 @@ func (t *trial) narrowed() (s setup) {
 }
 
 func (s setup) String() string {
-	return fmt.Sprintf("replicas %v, since %s:%d, until %s:%d, interval %d, span size %d, window %d, exhaustive %v, quick %v, expired %v, %v",
-		s.Replicas, s.Since.Replica, s.Since.Pos, s.Until.Replica, s.Until.Pos, s.Interval, s.SpanSize, s.Window, s.Exhaustive, s.Quick, s.Expired, s.Sweeping)
+	bound := func(b verdict.Bound) string {
+		if !b.Time.IsZero() {
+			return b.Time.Format(time.RFC3339Nano)
+		}
+		return fmt.Sprint(b.Replica, ":", b.Pos)
+	}
+	return fmt.Sprintf("replicas %v, since %s, until %s, interval %d, span size %d, window %d, exhaustive %v, quick %v, expired %v, %v",
+		s.Replicas, bound(s.Since), bound(s.Until), s.Interval, s.SpanSize, s.Window, s.Exhaustive, s.Quick, s.Expired, s.Sweeping)
 }
 
 // gist is the part of a report that no circumstance may change.
@@ -227,7 +233,7 @@ func (s scenario) testName() string {
 }
 
 // eachRoom runs a check on the rooms that the flags ask for, and prints a command for each failure.
-func eachRoom(t *testing.T, check func(*trial, scenario) error) {
+func eachRoom(t *testing.T, scenarios []scenario, check func(*trial, scenario) error) {
 	const enough = 10 // failures to print for one scenario
 	test := t.Name()
 	for _, s := range scenarios {
@@ -288,5 +294,5 @@ func (t *trial) keep(name string) error {
 
 func TestAgainstOracle(t *testing.T) {
 	t.Logf("%d rooms for each of %d scenarios", *roomsFlag, len(scenarios))
-	eachRoom(t, func(trial *trial, s scenario) error { return trial.examine(t.Context(), bisect, s.want) })
+	eachRoom(t, scenarios, func(trial *trial, s scenario) error { return trial.examine(t.Context(), bisect, s.want) })
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
@@ -59,7 +60,11 @@ func (in *inquiry) lone(life *timeline.Life) (bool, error) {
 
 func (in *inquiry) examineAlone(life *timeline.Life) error {
 	threads := in.compared(life)
-	t := in.threads[slices.IndexFunc(in.threads, func(t *thread) bool { return slices.Contains(t.Lives[:], life) })]
+	i := slices.IndexFunc(in.threads, func(t *thread) bool { return slices.Contains(t.Lives[:], life) })
+	if i < 0 {
+		return nil // the range ends before any other replica begins
+	}
+	t := in.threads[i]
 	if len(threads) > 0 {
 		t = threads[len(threads)-1]
 	}
@@ -78,18 +83,47 @@ func (in *inquiry) examineAlone(life *timeline.Life) error {
 			return err
 		}
 	}
-	if t.own = append(t.own, f); len(threads) == 0 {
-		return nil
+	if len(threads) > 0 {
+		if shown, err := (&lead{f, t}).followToStart(); !shown {
+			return err
+		}
 	}
-	// It lasts as long as the difference that the thread began with.
-	lasting, err := t.find(filter{
-		page:    func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
-		finding: func(_ *thread, g *examine.Finding) bool { return g != f && g.Kind == examine.Opening && !g.Healed() },
+	t.own = append(t.own, f)
+	return nil
+}
+
+// followToStart heals a lone restore's finding unless the difference that its thread
+// begins with lasts. It reports false if the other replica has taken the same change over.
+func (l *lead) followToStart() (bool, error) {
+	openings, err := l.thread.find(filter{
+		page:    func(*thread, marks.Page) bool { return true },
+		finding: func(_ *thread, f *examine.Finding) bool { return f.Kind == examine.Opening && f.Standing != examine.Void },
 	}, 0)
-	if len(lasting) == 0 {
-		f.Skew, f.Damage = history.StateHash{}, nil
+	if err != nil || len(openings) > 0 && !openings[0].Healed() {
+		return err == nil, err
 	}
-	return err
+	l.Skew, l.Damage = history.StateHash{}, nil
+	if len(openings) > 0 || l.Kind == examine.Drift {
+		return len(openings) > 0, nil
+	}
+	life := l.life()
+	restored, err := l.thread.Replayer.StateThrough(life, life.Base)
+	if err != nil {
+		return false, err
+	}
+	values := map[string][2]replay.Value{}
+	for _, w := range l.Witness {
+		values[w.Key] = [2]replay.Value{{Seen: w.Value}, {Seen: restored.State[w.Key]}}
+	}
+	start, _, _, err := l.thread.Bounds()
+	if err != nil {
+		return false, err
+	}
+	end, _, err := life.LastInside(start, life.Base)
+	if err != nil {
+		return false, err
+	}
+	return erases(l.thread.Replayer, life.Log.Scan(life.Base+1, end), start, values)
 }
 
 // refuseOlderSnapshot refuses to blame a restore whose snapshot may hold a split
@@ -141,6 +175,9 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 	if drifted, err := in.driftedSince(l); drifted || err != nil {
 		return drifted, err
 	}
+	if copied, err := in.copied(l); copied || err != nil {
+		return copied, err
+	}
 	other := l.thread.logs[1-l.Side]
 	start, _, _, err := l.thread.Bounds()
 	if err != nil {
@@ -173,6 +210,37 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
 				return err == nil, err
 			}
+		}
+	}
+	return false, nil
+}
+
+// copied reports whether a restore took its difference from a life in which that is judged:
+// one whose check shows the same change, or that had the restore's very hash while it was compared.
+func (in *inquiry) copied(l *lead) (bool, error) {
+	life, other := l.life(), l.thread.Lives[1-l.Side]
+	drifted, err := in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Standing == examine.Firm && t.Lives[f.Side].Log != life.Log && l.Skew != (history.StateHash{}) &&
+			(f.Skew == l.OwnSkew() || f.Skew == (history.StateHash{}) && len(f.Witness) == 2 && f.Share() == l.OwnSkew())
+	})
+	if drifted || err != nil || !l.Healed() {
+		return drifted, err
+	}
+	first, err := life.First()
+	if err != nil {
+		return false, err
+	}
+	for _, t := range in.compared(other) {
+		source := t.Lives[1-slices.Index(t.Lives[:], other)]
+		start, _, _, err := t.Bounds()
+		if err != nil {
+			return false, err
+		}
+		if start.Contains(first.Cut) || !first.Cut.Contains(start) {
+			continue
+		}
+		if same, err := in.replayer.Had(source, first); same || err != nil {
+			return same, err
 		}
 	}
 	return false, nil

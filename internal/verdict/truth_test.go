@@ -14,7 +14,7 @@ import (
 // The generator knows what it planted and the oracle knows only the records, so
 // each checks the other.
 func TestOracleAgreesWithThePlantedTruth(t *testing.T) {
-	eachRoom(t, func(trial *trial, s scenario) error {
+	eachRoom(t, scenarios, func(trial *trial, s scenario) error {
 		ruling := oracle.Judge(oracle.Case{Logs: trial.logs})
 		if ruling.MustSplit() != (s.want == aSplit) && s.want != anything {
 			return fmt.Errorf("the scenario belies its name: must split is %v", ruling.MustSplit())

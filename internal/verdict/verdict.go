@@ -70,6 +70,8 @@ type inquiry struct {
 	places  map[placeKey]history.Pos // where events were applied
 	ranks   map[placeKey]history.Pos // where they rank, which for a skipped one is no record's position
 	report  *Report
+
+	anywhere bool // findings from before --since count too
 }
 
 // refusal is an error that ends in a report.

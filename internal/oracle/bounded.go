@@ -1,0 +1,42 @@
+package oracle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/verdict"
+)
+
+// CheckBounded holds a query with bounds to the ruling on the whole room, for
+// bounds that a Case can't take: times, and any among restores. It must name no
+// false culprit, refuse no healthy room, and miss no split between two positions of the replica at fault.
+func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound) error {
+	switch report.Outcome {
+	case verdict.Split:
+		culprit := *report.Culprit
+		culprit.Healed, culprit.Unfollowed = false, true // it is judged at another end
+		if _, err := r.recognize(&culprit, true); err != nil {
+			return fmt.Errorf("the culprit %w", err)
+		}
+		return nil
+	case verdict.Refused:
+		if report.Reason != source.Earlier || len(r.splits) == 0 && !r.hasOrderSplit() {
+			return fmt.Errorf("it refuses a whole history: %s", report.Reason)
+		}
+	default:
+		if until.IsZero() && r.differAtEnd == yes {
+			return errors.New("it agrees, though the replicas differ at the end")
+		}
+	}
+	inside := func(s *split) bool {
+		own := s.kind == verdict.Misapplied || s.kind == verdict.Duplicate
+		return own && s.real == yes && (since.IsZero() || since.Replica == s.replica && since.Pos <= s.Pos) &&
+			(until.IsZero() || until.Replica == s.replica && until.Pos >= s.Pos)
+	}
+	if i := slices.IndexFunc(r.splits, inside); i >= 0 {
+		return fmt.Errorf("it misses %v", r.splits[i])
+	}
+	return nil
+}
