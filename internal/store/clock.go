@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,11 +32,34 @@ func (s *Store) startClock() error {
 		in := field.NewReader(saved)
 		steady, then := time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
 		s.clock.steady = steady.Add(min(max(wall.Sub(then), 0), s.options.Retention/mostDowntime))
+	} else if err == nil {
+		err = s.resumeFromBlocks()
 	}
 	if err != nil {
 		return err
 	}
 	return s.saveClock()
+}
+
+// resumeFromBlocks is for an index that has lost its reading. The wall clock may
+// have leapt by now, so the clock goes on from when the newest file was begun.
+func (s *Store) resumeFromBlocks() error {
+	found := errors.New("found")
+	for _, f := range slices.Backward(s.shelf.list()) {
+		info, err := s.options.FS.Stat(s.shelf.path(f.id))
+		if err == nil {
+			err = s.shelf.scan(f.id, 0, info.Size(), func(_ location, b Block) error {
+				s.clock.steady = b.Arrived
+				return found
+			})
+		}
+		if errors.Is(err, found) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // saveClock has the reading made durable often enough that a crash holds the clock back by little.

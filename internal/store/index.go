@@ -28,6 +28,7 @@ const (
 	metaKeys  = 'n' // a key of the node's own
 
 	versionKey = "v" // indexVersion
+	probeKey   = "u" // only ever deleted: see checkNumbering
 	clockKey   = "t" // readings of the two clocks (clock.go)
 	replayKey  = "w" // the first commit of the write-ahead log that isn't wholly in the index
 
@@ -68,8 +69,27 @@ func (s *Store) openIndex() error {
 	db, err := pebble.Open(s.path(indexDir), options)
 	if s.index.db = db; s.Err() != nil {
 		return s.Err()
+	} else if err != nil {
+		return classify(err)
 	}
-	return classify(err)
+	return s.index.checkNumbering()
+}
+
+// checkNumbering finds a manifest that has rotted just after its list of tables.
+// Pebble takes that for a torn end and numbers its writes from the start, so old values would hide them.
+func (x index) checkNumbering() error {
+	levels, err := x.db.SSTables()
+	probe := x.db.NewBatch()
+	defer probe.Close()
+	if err = errors.Join(err, probe.Delete([]byte(probeKey), nil), probe.Commit(pebble.NoSync)); err != nil {
+		return classify(err)
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return fmt.Errorf("%w: its manifest has lost the count of writes", ErrIndex)
+		}
+	}
+	return nil
 }
 
 // classify marks Pebble's errors that mean a rotten, missing or shortened

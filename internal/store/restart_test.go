@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -123,4 +125,38 @@ func TestALeapOfTheWallClockExpiresNothing(t *testing.T) {
 		Equal(t, "expired", holdingOf(s, l, 1).Expired, l.End())
 		Check(s.Close())
 	})
+}
+
+func TestAnIndexBuiltAgainAfterALeapExpiresNothing(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		l := packtest.NewLog("r", "a", 1, 10)
+		options := Options{Dir: "data", FS: vfs.NewMem(), Memory: 1 << 20, Retention: time.Hour}
+		s := Must(Open(options))
+		put(t, s, l.Run(1, 1, 10))
+		Check(errors.Join(s.Close(), options.FS.RemoveAll("data/index")))
+
+		options.Now = func() time.Time { return time.Now().Add(100 * time.Hour) }
+		s = Must(Open(options))
+		time.Sleep(time.Minute)
+		wantWhole(t, s, l, 1)
+		Check(s.Close())
+	})
+}
+
+// Pebble takes rot in its manifest for a torn end, and may then number new writes below old ones.
+func TestRotInTheManifestHidesNoLaterWrite(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	for range 2 {
+		s := openOn(t, sound)
+		Check(errors.Join(s.SetMeta("key", []byte("old")), s.Close()))
+	}
+	manifests := slices.DeleteFunc(Must(sound.List("data/index")), func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })
+	for at := 0.0; at < 1; at += 0.05 {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(fs, "data/index", slices.Max(manifests), flip(at))
+		s := openOn(t, fs)
+		Check(s.SetMeta("key", []byte("new")))
+		Check(s.index.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+		Equal(t, "the value", string(Must(s.Meta("key"))), "new")
+	}
 }
