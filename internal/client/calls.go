@@ -7,8 +7,10 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -80,6 +82,27 @@ func askAny[T any](ctx context.Context, c *Client, nodes []string, ask call[T]) 
 	}
 	var none T
 	return none, errors.Join(append(failures, errNoCopy)...)
+}
+
+// askHolders is askAny for something that a view places on some nodes, and that
+// others may have. Once a holder denies having it the view is out of date, and a
+// new one is quicker than waiting for a node that may be dead.
+func askHolders[T any](ctx context.Context, c *Client, holders, others []string, ask call[T]) (T, error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var failed atomic.Int64
+	return askAny(ctx, c, slices.Concat(holders, others), func(ctx context.Context, node *wire.Peer) (T, error) {
+		value, err := ask(ctx, node)
+		if err != nil && ctx.Err() == nil && slices.Contains(holders, node.Name()) {
+			if all := failed.Add(1) == int64(len(holders)); all || errors.Is(err, errNoCopy) {
+				go func() {
+					_ = wait.For(ctx, max(patience/4, c.pace.patience()))
+					giveUp()
+				}()
+			}
+		}
+		return value, err
+	})
 }
 
 var errNoCopy = errors.New("no node had it")

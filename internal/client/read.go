@@ -53,11 +53,17 @@ func (c *Client) withView(ctx context.Context, room string, try func(*view) erro
 		if v, err = c.look(ctx, room, want); err != nil {
 			return err
 		}
-		if err = try(v); err == nil || ctx.Err() != nil || v.level == everyone {
+		if err = try(v); err == nil || ctx.Err() != nil || v.level == everyone || onlyExpired(err) {
 			break
 		}
 	}
 	return err
+}
+
+// onlyExpired reports whether all that a read lacks is past retention, which is no reason to wait for a silent node.
+func onlyExpired(err error) bool {
+	lacking, ok := errors.AsType[*source.MissingError](err)
+	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
 }
 
 func (c *Client) read(ctx context.Context, v *view, ranges []source.Range) ([]history.Span, error) {
@@ -161,7 +167,8 @@ func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetche
 		parts = append(parts, n.left.Parts(protocol.LogID{Room: room, Replica: n.replica}, n.run.Epoch)...)
 	}
 	first := needs[0]
-	blocks, err := askAny(ctx, c, c.holders(room, first), func(ctx context.Context, node *wire.Peer) ([]fetched, error) {
+	holders, others := c.holders(room, first)
+	blocks, err := askHolders(ctx, c, holders, others, func(ctx context.Context, node *wire.Peer) ([]fetched, error) {
 		reply, err := protocol.Read.Call(ctx, node, parts)
 		if err != nil {
 			return nil, err
@@ -212,20 +219,13 @@ func (n need) covered(blocks []fetched) lineage.Set {
 
 // holders orders the nodes to ask for a need: those known to hold its start,
 // in a random order that spreads a scan, and then any others that may.
-func (c *Client) holders(room string, n need) []string {
-	var nodes []string
+func (c *Client) holders(room string, n need) (nodes, others []string) {
 	for _, i := range rand.Perm(len(n.run.Copies)) {
 		if held := n.run.Copies[i]; held.Held.Has(n.left[0].From) {
 			nodes = append(nodes, held.Node)
 		}
 	}
-	nodes = c.pace.quickFirst(nodes)
-	for _, node := range c.candidates(room) {
-		if !slices.Contains(nodes, node) {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
+	return c.pace.quickFirst(nodes), slices.DeleteFunc(c.candidates(room), func(node string) bool { return slices.Contains(nodes, node) })
 }
 
 // settleRivals marks the logs that two writers have forked.

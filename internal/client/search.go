@@ -123,7 +123,7 @@ func consult[T any](ctx context.Context, c *Client, s *search, ask call[T]) (fou
 		limited, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		found = make([]T, 1)
-		found[0], err = askAny(limited, c, c.pace.quickFirst(s.complete), ask)
+		found[0], err = askHolders(limited, c, c.pace.quickFirst(s.complete), nil, ask)
 	default:
 		for r := range askAll(ctx, c, s.partial, quorumTimeout, ask) {
 			if r.err == nil {

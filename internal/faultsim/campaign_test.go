@@ -82,6 +82,18 @@ func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
 	return o
 }
 
+// TestSchedulesThatFailedOnce keeps the seeds that have found a bug. Some found it in only one run of several.
+func TestSchedulesThatFailedOnce(t *testing.T) {
+	for _, seed := range []uint64{237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if o := runApart(t, seed); len(o.Violations) > 0 {
+				t.Error(o.Violations)
+			}
+		})
+	}
+}
+
 func TestSchedules(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
