@@ -69,14 +69,15 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
 	readers.SetLimit(tailReaders)
-	if err := c.screen(ctx, request, reply.Logs); err != nil {
+	spent, err := c.screen(ctx, request, reply.Logs)
+	if err != nil {
 		return reply, err
 	}
 	var claims []protocol.LogClaim
 	var answers []*protocol.Opened
 	for i, o := range request.Logs {
 		if reply.Logs[i].Outcome.Done() {
-			claim := protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members}
+			claim := protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members, Spent: spent[i]}
 			claims, answers = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim}), append(answers, &reply.Logs[i])
 		}
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // screen answers the openings that must not fence their log's writer, before
-// anything is claimed.
-func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) error {
+// anything is claimed. For each of the others it finds the runs that are spent.
+func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) ([]protocol.Spent, error) {
 	p := poll{want: whole, accept: majority}
 	places := map[string]int{}
 	for _, o := range request.Logs {
@@ -27,16 +27,20 @@ func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answe
 	}
 	tallies, err := p.run(ctx, c)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	rooms := make([][]*lineage.Log, len(tallies))
 	for i, t := range tallies {
 		rooms[i] = lineage.Resolve(t.answers)
 	}
 	contested := map[protocol.Session][]int{} // the openings that yield if that session is alive
+	spent := make([]protocol.Spent, len(request.Logs))
 	for i, o := range request.Logs {
 		place, outcome := places[o.Log.Room], &answers[i].Outcome
 		log := lineage.Find(rooms[place], o.Log.Replica)
+		if log != nil && tallies[place].level >= whole && log.Newest().Epoch < o.Epoch {
+			spent[i] = log.Spent(c.Map().SaveCount())
+		}
 		switch {
 		case tallies[place].level < majority:
 			outcome.Retry = tallies[place].err().Error()
@@ -61,7 +65,7 @@ func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answe
 			return ctx.Err()
 		})
 	}
-	return pokes.Wait()
+	return spent, pokes.Wait()
 }
 
 // usedAfter reports whether a run above an epoch has done more than claim the log.

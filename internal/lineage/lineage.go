@@ -39,6 +39,7 @@ type Log struct {
 	Rivals []Piece
 
 	broken Set
+	oldest uint64 // see protocol.Spent
 }
 
 // Piece is the stretch of a log that one run supplies.
@@ -104,6 +105,7 @@ func (l *Log) trace() {
 		if r.begun() {
 			run = r
 		}
+		l.oldest = max(l.oldest, r.Spent.Oldest)
 	}
 	if run == nil {
 		return
@@ -134,6 +136,10 @@ func (l *Log) trace() {
 			l.findRivals(run)
 		}
 		if base.Pos == 0 {
+			break
+		}
+		if base.Epoch < l.oldest {
+			l.Expired = max(l.Expired, to)
 			break
 		}
 		to, run = min(to, base.Pos), l.run(base.Epoch)

@@ -86,6 +86,9 @@ func TestResolve(t *testing.T) {
 		"damage with no other copy": {
 			nodes{{with(run(1, 0, 0, 1, 10), func(r *protocol.Run) { r.Damaged = Between(3, 6) })}, {run(1, 0, 0, 1, 4)}}, "1:1-10 chain5-6 end 10",
 		},
+		"forgotten runs have expired, also for a node that has yet to expire the next": {
+			nodes{{run(2, 1, 10, 11, 20), with(run(3, 2, 20, 21, 22), func(r *protocol.Run) { r.Claim.Spent.Oldest = 2 })}}, "2:11-20 3:21-22 end 22 expired 20",
+		},
 		"one node's clock expires too much": {
 			nodes{{with(run(1, 0, 0, 9, 10), func(r *protocol.Run) { r.Expired = 8 })}, {with(run(1, 0, 0, 5, 10), func(r *protocol.Run) { r.Expired = 4 })}, {run(1, 0, 0)}},
 			"1:1-10 end 10 expired 4",
@@ -123,13 +126,17 @@ func FuzzResolve(f *testing.F) {
 		}
 		for _, log := range resolve(nodes) {
 			next := history.Pos(1)
-			for _, p := range log.Pieces {
+			for i, p := range log.Pieces {
+				if i == 0 && p.From <= log.Expired+1 {
+					next = p.From
+				}
 				if p.From != next || p.To < p.From {
 					t.Fatalf("the pieces %v don't tile the log", log.Pieces)
 				}
 				next = p.To + 1
 			}
 			log.Describe(true)
+			log.Spent(2)
 		}
 	})
 }

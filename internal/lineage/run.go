@@ -26,6 +26,8 @@ type Copy struct {
 	Node    string
 	Held    Set
 	Expired history.Pos
+
+	base, end history.Pos // by the node's claim
 }
 
 // link is someone's word on the chain hash after a position.
@@ -37,7 +39,7 @@ type link struct {
 func (r *Run) add(node string, held *protocol.Run) {
 	r.Claim = r.Merge(held.Claim)
 	readable := Readable(held)
-	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired})
+	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired, base: held.Claim.Base.Pos, end: held.Claim.End})
 	r.Held = r.Held.Union(readable)
 	r.damaged = r.damaged.Union(held.Damaged)
 	r.restores = append(r.restores, held.Restores...)

@@ -123,13 +123,22 @@ func (n *Node) summary(room string) (protocol.Summary, error) {
 	return summarize(room, stored), err
 }
 
+// findLog returns one log of a holding, or an empty one.
+func findLog(holding protocol.Holding, replica string) protocol.Log {
+	for _, log := range holding.Logs {
+		if log.Replica == replica {
+			return log
+		}
+	}
+	return protocol.Log{Replica: replica}
+}
+
 // findRun returns one run of a holding, or an empty one.
 func findRun(holding protocol.Holding, replica string, epoch uint64) *protocol.Run {
-	for _, log := range holding.Logs {
-		for i := range log.Runs {
-			if log.Replica == replica && log.Runs[i].Claim.Epoch == epoch {
-				return &log.Runs[i]
-			}
+	runs := findLog(holding, replica).Runs
+	for i := range runs {
+		if runs[i].Claim.Epoch == epoch {
+			return &runs[i]
 		}
 	}
 	return &protocol.Run{Claim: protocol.Claim{Epoch: epoch}}

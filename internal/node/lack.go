@@ -16,9 +16,13 @@ type lack struct {
 func lacking(room string, here, there protocol.Holding) (l lack) {
 	for _, log := range there.Logs {
 		id := protocol.LogID{Room: room, Replica: log.Replica}
+		myLog := findLog(here, log.Replica)
 		for i := range log.Runs {
 			theirs := &log.Runs[i]
 			epoch := theirs.Claim.Epoch
+			if log.IsSpent(epoch) || myLog.IsSpent(epoch) {
+				continue
+			}
 			mine := findRun(here, log.Replica, epoch)
 			if !mine.Claim.Includes(theirs.Claim) {
 				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})

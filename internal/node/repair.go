@@ -233,6 +233,9 @@ func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
 	var expiries []protocol.Part
 	for i, room := range rooms {
 		mine, err := r.holding(room, nil)
+		if err == nil {
+			err = r.forgetSpent(room, mine)
+		}
 		if err != nil {
 			return err
 		}

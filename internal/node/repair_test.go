@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/membership"
@@ -322,4 +323,50 @@ func TestAClusterWithAFullDiskIsNotWhole(t *testing.T) {
 			Equal(r.T, "whole", Must(r.reader.Health(r.Context(), time.Minute)).Whole, !full)
 		}
 	})
+}
+
+func TestSpentRunsAreForgotten(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		withCluster(t, size, func(r *rig) {
+			const retention = 8 * time.Second
+			r.change(func(m *cluster.Map) { m.Retention = retention })
+			r.awaitWhole()
+			order, end := r.order("r"), 0
+			expectRuns := func(most int) {
+				r.Helper()
+				r.awaitWhole()
+				for _, name := range order {
+					if runs := len(Must(r.hosts[name].node.Store().Room("r")).Logs[0].Runs); runs > most {
+						r.Fatalf("%s holds %d runs", name, runs)
+					}
+				}
+			}
+			for i := range 10 {
+				r.kill(order[i%size])
+				r.record("r", end+1, end+10, "x")
+				r.start(order[i%size])
+				end += 10
+				time.Sleep(retention / 2)
+			}
+			time.Sleep(3 * retention)
+			r.change(func(m *cluster.Map) { m.Retention = time.Hour })
+			r.record("r", 1, 0, "x")
+			expectRuns(3)
+			for range 10 { // restarts that add nothing
+				r.record("r", 1, 0, "x")
+			}
+			r.awaitWhole()
+			r.record("r", end+1, end+10, "y")
+			expectRuns(3)
+			for _, name := range order {
+				r.kill(name)
+				r.hosts[name].fs = vfs.NewCrashableMem()
+				r.start(name)
+				r.awaitReady(name)
+				r.expect("r", "expired1-100 y101-110 closed")
+			}
+			expectRuns(3)
+			Equal(r.T, "the checkpoint where retention begins", Must(r.reader.Checkpoint(r.soon(), "r", "a", 100)).Pos, history.Pos(100))
+		})
+	}
 }

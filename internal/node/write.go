@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -64,7 +65,7 @@ func checkClaim(c *protocol.LogClaim) error {
 	if len(c.Log.Room) > history.MaxNameBytes || len(c.Log.Replica) > history.MaxNameBytes {
 		return fmt.Errorf("%w: a name is longer than %d bytes", protocol.ErrMalformed, history.MaxNameBytes)
 	}
-	if c.Claim.Epoch == 0 || max(c.Claim.End, c.Claim.Base.Pos) > history.MaxPos {
+	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.Base.Pos) > history.MaxPos {
 		return fmt.Errorf("%w: a claim's epoch or position is out of range", protocol.ErrMalformed)
 	}
 	return nil
@@ -98,6 +99,18 @@ func (n *Node) putClaims(_ context.Context, _ *wire.Session, claims []protocol.L
 	return holdings, nil
 }
 
+// forgetSpent drops the spent runs that a crash has brought back, or that still held records when their time came.
+func (n *Node) forgetSpent(room string, held protocol.Holding) error {
+	for _, log := range held.Logs {
+		if slices.ContainsFunc(log.Runs, func(r protocol.Run) bool { return log.IsSpent(r.Claim.Epoch) }) {
+			if err := n.store.Forget(room, log.Replica, log.IsSpent); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // tooLate reports whether a claim opens a run below the log's newest. Most
 // restarts begin with such a guess, and storing it would only lengthen every Head.
 func (n *Node) tooLate(c protocol.LogClaim) (bool, error) {
@@ -122,7 +135,13 @@ func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 		updates[i] = store.Claim{RunID: runID(c.Log, c.Claim.Epoch), Value: protocol.Encode(protocol.Claim{}.Merge(c.Claim))}
 	}
 	defer n.wear.note()
-	return n.store.Claim(updates)
+	err := n.store.Claim(updates)
+	for _, c := range claims {
+		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
+			err = n.store.Forget(c.Log.Room, c.Log.Replica, spent.Covers)
+		}
+	}
+	return err
 }
 
 func (n *Node) putMarks(_ context.Context, _ *wire.Session, request protocol.RoomMarks) (protocol.None, error) {

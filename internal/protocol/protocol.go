@@ -52,7 +52,7 @@
 //  2. Once a run is claimed, refuse spans of earlier runs from recorders.
 //  3. Open first looks whether the epoch Succeeds the newest. Then it fences all
 //     candidates but one, so that the old writer can save nothing more, and sees
-//     to it that the Tail is on two nodes.
+//     to it that the Tail is on two nodes. Its claim names the runs that are Spent.
 //  4. After a start, call a partition Ready only once its peers' copies have
 //     been fetched; after a change of map, call it Settled only then.
 //  5. Drop a copy only on receipts from all its homes under the same map.

@@ -11,14 +11,15 @@ import (
 
 func TestClaimsMergeInAnyOrder(t *testing.T) {
 	updates := []Claim{
-		{Epoch: 5, Session: Session{1}, Members: []string{"b", "a"}},
-		{Epoch: 5, Session: Session{1}, Members: []string{"c"}, Unfenced: true},
+		{Epoch: 5, Session: Session{1}, Members: []string{"b", "a"}, Spent: Spent{Oldest: 2, After: 2, Before: 3}},
+		{Epoch: 5, Session: Session{1}, Members: []string{"c"}, Unfenced: true, Spent: Spent{Oldest: 1, After: 2, Before: 4}},
 		{Epoch: 5, Base: Base{Pos: 10, Chain: history.ChainHash{7}, Epoch: 2}},
 		{Epoch: 5, Base: Base{Pos: 20, Epoch: 5}}, // its own records
 		{Epoch: 5, End: 30},
 		{Epoch: 5, End: 40, Closed: true},
 	}
 	want := Claim{Epoch: 5, Session: Session{1}, Members: []string{"a", "b", "c"}, Base: updates[2].Base, End: 40, Closed: true, Unfenced: true}
+	want.Spent = Spent{Oldest: 2, After: 2, Before: 4}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100 {
 		var merged Claim

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -20,6 +21,30 @@ type Claim struct {
 	// Unfenced says that the run was opened without all candidates but one, so
 	// an earlier run may have saved records beyond Base.
 	Unfenced bool
+	Spent    Spent
+}
+
+// Spent names earlier runs of a log that no reader will need again. Nodes forget
+// them, or every restart of a recorder would lengthen the log's Head for ever.
+type Spent struct {
+	_ struct{} `cbor:",toarray"`
+	// The log has expired up to where it leaves the run Oldest, so earlier runs are spent.
+	Oldest uint64
+	// The runs between these two added nothing.
+	After, Before uint64
+}
+
+// Covers reports whether a run is spent.
+func (s Spent) Covers(epoch uint64) bool {
+	return epoch < s.Oldest || (s.After < epoch && epoch < s.Before)
+}
+
+func (s Spent) merge(other Spent) Spent {
+	if cmp.Or(cmp.Compare(other.Before, s.Before), cmp.Compare(s.After, other.After)) > 0 {
+		s.After, s.Before = other.After, other.Before
+	}
+	s.Oldest = max(s.Oldest, other.Oldest)
+	return s
 }
 
 // Merge returns all that two claims of one run say. Order and repeats don't
@@ -36,7 +61,7 @@ func (c Claim) Merge(other Claim) Claim {
 	if other.Base.Epoch < c.Epoch && other.Base.Pos > c.Base.Pos {
 		c.Base = other.Base
 	}
-	c.End = max(c.End, other.End)
+	c.End, c.Spent = max(c.End, other.End), c.Spent.merge(other.Spent)
 	c.Closed, c.Sealed, c.Unfenced = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Unfenced || other.Unfenced
 	return c
 }
@@ -74,6 +99,16 @@ type Log struct {
 	_       struct{} `cbor:",toarray"`
 	Replica string
 	Runs    []Run // in order of epoch
+}
+
+// IsSpent reports whether any of the log's claims says that a run is spent.
+func (l Log) IsSpent(epoch uint64) bool {
+	for i := len(l.Runs) - 1; i >= 0 && l.Runs[i].Claim.Epoch > epoch; i-- {
+		if l.Runs[i].Claim.Spent.Covers(epoch) {
+			return true
+		}
+	}
+	return false
 }
 
 // Standing says how far a node's word on a partition can be trusted.
