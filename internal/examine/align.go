@@ -52,9 +52,9 @@ type aligner struct {
 	at      Boundary
 	adrift  bool
 	opening bool
-	even    bool         // see Place.Even
-	done    *history.Cut // the cut at which this run began
-	start   *history.Cut // see Place.Start
+	counted [2]history.Pos // see Place.Counted
+	done    *history.Cut   // the cut at which this run began
+	start   *history.Cut   // see Place.Start
 
 	unmatched int                      // shared events read on side 0 and not yet on side 1
 	late      map[history.Dot]struct{} // parents that side 0 has yet to apply, and will
@@ -79,7 +79,7 @@ type side struct {
 }
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
-	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, even: from.Even, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
+	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}
@@ -208,12 +208,12 @@ func (a *aligner) enqueue(i int, e *timeline.Entry) {
 		}
 		it.role = a.classify(i, e)
 	}
-	if len(me.queue) == 0 && (it.role == prior || it.role >= repeat && me.owed > 0) {
+	if it.role == repeat && e.Pos <= a.counted[i] && a.done.Has(e.Dot) {
+		it.place = before
+	}
+	if len(me.queue) == 0 && (it.role == prior || it.place == before || it.role >= repeat && me.owed > 0) {
 		a.at.From[i]++ // still on the way to the starting cut
 		return
-	}
-	if it.role == repeat && me.owed > 0 && a.even && a.done.Has(e.Dot) {
-		it.place = before // the equal hashes include it, so the other side has done the same
 	}
 	me.queue = append(me.queue, it)
 }

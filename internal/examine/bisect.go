@@ -69,7 +69,7 @@ func (s *Stretch) addTrailing(side int, cut *history.Cut, at *replay.AtCut) erro
 		}
 		if e.Kind == history.Event && e.Changed() {
 			constructed := slices.ContainsFunc(e.Changes, func(c history.Change) bool { return at.Keys[c.Key] != nil })
-			at.Hash, at.Sure = at.Hash.After(e.Record), at.Sure && !constructed
+			at.Pos, at.Hash, at.Sure = e.Pos, at.Hash.After(e.Record), at.Sure && !constructed
 		}
 	}
 	return nil

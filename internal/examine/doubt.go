@@ -223,7 +223,7 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 				return err
 			}
 			for i := range e.Changes {
-				if key := e.Changes[i].Key; e.Kind == history.Event && active[key] != nil {
+				if key := e.Changes[i].Key; active[key] != nil {
 					if active[key] = slices.DeleteFunc(active[key], func(d *doubt) bool { return d.trails[side].follow(e, &e.Changes[i]) }); len(active[key]) == 0 {
 						delete(active, key)
 					}
@@ -257,14 +257,14 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 }
 
 // follow takes the key's previous touch, and reports whether the trail ends
-// there. It goes on past one that changed nothing, such as a harmless repeat,
-// which the other side has no record to compare with.
+// there. It goes on past one that changed nothing, such as a check or a harmless
+// repeat, which the other side has no record to compare with.
 func (t *trail) follow(e *timeline.Entry, c *history.Change) bool {
 	if !bytes.Equal(c.After, t.found) {
 		t.breakAt(e.Pos, c.Key, c.After)
 		return true
 	}
-	if !bytes.Equal(c.Before, c.After) {
+	if e.Kind == history.Event && !bytes.Equal(c.Before, c.After) {
 		return true
 	}
 	t.pos = e.Pos

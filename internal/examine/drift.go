@@ -31,14 +31,21 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 			}
 		}
 	}
-	alike := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0 &&
+	mutual := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0 &&
 		(s.start == 0 || breaks[0][0] != s.from[0] || breaks[1][0] != s.from[1])
 	var explained Mask
 	for side := range breaks {
 		for _, i := range breaks[side] {
 			_, c := w.touched(side, i)
-			if alike || i == s.from[side] && w.foundAlike(s, tracks, side, c.Before) {
+			if i == s.from[side] && w.foundAlike(s, tracks, side, c.Before) {
 				continue
+			}
+			if mutual {
+				if alike, err := w.driftedAlike(s, side, i, breaks[1-side]); err != nil {
+					return err
+				} else if alike {
+					continue
+				}
 			}
 			previous, left := w.touched(side, i-1)
 			mask, err := w.blameDrift(s, side, i, previous.Pos, left.After)
@@ -66,6 +73,22 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 	s.doubt = w.newDoubt(s.key, s.start&^explained)
 	s.doubt.values = [2][]byte{s.values[0].Seen, s.values[1].Seen}
 	return nil
+}
+
+// driftedAlike reports whether the other side made the same drift, in a slot
+// that ends equal. That end proves it only of a drift that wasn't overwritten.
+func (w *window) driftedAlike(s *slot, side int, t int32, others []int32) (bool, error) {
+	_, left := w.touched(side, t-1)
+	_, found := w.touched(side, t)
+	drift := newCause(found.Key, replay.Value{Seen: left.After}, replay.Value{Seen: found.Before})
+	for _, i := range others {
+		if _, c := w.touched(1-side, i); difference(c.Before, found.Before)&drift.mask == 0 {
+			return true, nil
+		}
+	}
+	drift.Finding, drift.side, drift.next = &Finding{Kind: Drift}, side, t
+	err := w.findErased(s, &drift)
+	return !drift.erased, err
 }
 
 // newDoubt starts from the window's own first touches of a key, since any others up to its first slot have been compared already.

@@ -23,6 +23,8 @@ func (w *window) examineEvents() error {
 				if it.Kind == history.Check && (side == 0 || it.Pos > w.From.Seen) && (w.Limit == nil || it.Pos <= w.Stop[side]) {
 					err = w.examineCheck(r)
 				}
+			case it.role == prior && w.opensAtSnapshot():
+				err = w.suspectPrior(r)
 			case it.place != inside:
 			case it.role == shared && side == 0:
 				w.Events++
@@ -67,23 +69,39 @@ func (w *window) compareRecords(refs ...ref) error {
 		if verdicts[side] != replay.Wrong {
 			continue
 		}
-		f, err := w.found(Misapplied, r)
-		if err != nil {
-			return err
-		}
-		_, expected, err := w.Replayer.Check(w.item(r).Entry)
-		if err != nil {
-			return err
-		}
-		var damage []cause
-		for i, c := range w.item(r).Changes {
-			if c := newCause(c.Key, expected[i], replay.Value{Seen: c.After}); c.mask != 0 {
-				damage = append(damage, c)
-			}
-		}
 		// Both wrong from different values may be one bug, which splits nothing.
-		w.note(f, r, verdicts[1-side] != replay.Right && (!sameKeys || !sameBefore), damage)
+		if err := w.blameMisapplied(r, verdicts[1-side] != replay.Right && (!sameKeys || !sameBefore)); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// suspectPrior replays an event that the other side has only in a snapshot. If
+// it is wrong, it has kept the sides from being compared where the stretch begins.
+func (w *window) suspectPrior(r ref) error {
+	if verdict, err := w.Replayer.Verify(w.item(r).Entry); verdict != replay.Wrong {
+		return err
+	}
+	return w.blameMisapplied(r, true)
+}
+
+func (w *window) blameMisapplied(r ref, suspect bool) error {
+	f, err := w.found(Misapplied, r)
+	if err != nil {
+		return err
+	}
+	_, expected, err := w.Replayer.Check(w.item(r).Entry)
+	if err != nil {
+		return err
+	}
+	var damage []cause
+	for i, c := range w.item(r).Changes {
+		if c := newCause(c.Key, expected[i], replay.Value{Seen: c.After}); c.mask != 0 {
+			damage = append(damage, c)
+		}
+	}
+	w.note(f, r, suspect, damage)
 	return nil
 }
 
@@ -236,7 +254,6 @@ func (w *window) examineCheck(r ref) error {
 	if err != nil || progress.State.Add(expected.Drift) == it.Extra.State {
 		return err // events have found all that drifted since the last check
 	}
-	expected.Hash = progress.State
 	f, err := w.found(Drift, r)
 	if f.Skew = it.Extra.State.Sub(expected.Held()); err != nil || f.Skew == (history.StateHash{}) {
 		return err

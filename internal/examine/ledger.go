@@ -119,14 +119,14 @@ func (l *Ledger) watch(f *Finding) {
 		l.skewed = append(l.skewed, f)
 	}
 	// The twin of a faint repeat may lie past where the examination resumes, and be found again.
-	if f.Standing != Firm && (f.Standing != Faint || f.Kind != Duplicate) || f.Kind != Duplicate && !skewed {
+	if f.Standing != Firm && (f.Standing != Faint || f.Kind != Duplicate) || f.Kind != Duplicate && (f.Kind != Drift || !skewed) {
 		return
 	}
-	theirs := twin{1 - f.Side, f.ID, f.OwnSkew()}
+	theirs := twin{1 - f.Side, f.ID, f.Skew}
 	waiting := slices.DeleteFunc(l.twins[theirs], (*Finding).Healed)
 	if len(waiting) == 0 {
 		delete(l.twins, theirs)
-		mine := twin{f.Side, f.ID, f.OwnSkew()}
+		mine := twin{f.Side, f.ID, f.Skew}
 		l.twins[mine] = append(l.twins[mine], f)
 		return
 	}

@@ -65,7 +65,11 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 	if s.afterGap() {
 		place.Start = start
 	}
-	if place.Even = at[0].Sure && at[1].Sure && at[0].Hash == at[1].Hash; place.Even || !at[0].Sure || !at[1].Sure {
+	if !at[0].Sure || !at[1].Sure {
+		return place, nil, nil
+	}
+	if place.Even = at[0].Hash == at[1].Hash; place.Even {
+		place.Counted = [2]history.Pos{at[0].Pos, at[1].Pos}
 		return place, nil, nil
 	}
 	opening, err := s.newOpening()
@@ -161,6 +165,35 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 		return s.nameByPast(f, start, at)
 	}
 	return nil
+}
+
+// Unaccounted returns a finding if the sides differ at the end, for a stretch
+// with a restore that couldn't be compared where it begins and has shown no cause since.
+func (s *Stretch) Unaccounted() (*Finding, error) {
+	end, err := s.ProbeEnd(nil)
+	if err != nil || !end.Sure || !end.Differs() {
+		return nil, err
+	}
+	if first, opening, err := s.Begin(); first.Even || opening != nil || err != nil {
+		return nil, err
+	}
+	at, err := s.statesAt(end.Cut)
+	if err != nil || at[0].Held() == at[1].Held() {
+		return nil, err
+	}
+	f, err := s.newOpening()
+	if err != nil {
+		return nil, err
+	}
+	f.Standing, f.Skew = Faint, at[1].Held().Sub(at[0].Held())
+	f.nameKeys(at, 1-f.Side, 0)
+	for side, life := range s.Lives {
+		if by := at[side].Drifted; by != nil && slices.ContainsFunc(by.Changes, func(c history.Change) bool { return slices.Contains(f.Keys, c.Key) }) {
+			f.Side = side
+			return f, s.placeDrift(f, life, by)
+		}
+	}
+	return f, nil
 }
 
 // nameByPast names the keys that the other side has no record of, by what the

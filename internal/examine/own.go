@@ -98,7 +98,7 @@ func (s *Stretch) placeDrift(f *Finding, life *timeline.Life, by *timeline.Entry
 		f.Standing = Void // a check showed it first
 		return nil
 	}
-	f.Kind, f.ID, f.At[f.Side], f.Since, f.Skew = Drift, by.ID, by.Pos, life.Base, f.Share()
+	f.Kind, f.ID, f.At[f.Side], f.Since, f.Skew, f.Damage = Drift, by.ID, by.Pos, life.Base, f.Share(), nil
 	for e, err := range life.Log.Backward(life.Base+1, by.Pos-1) {
 		if err != nil {
 			return err

@@ -86,6 +86,8 @@ type Place struct {
 	Opening bool
 	// Even says that Begin found the sides' states equal.
 	Even bool
+	// Counted is how far each side's repeats are part of that equality, and so no split.
+	Counted [2]history.Pos
 }
 
 // Result is what one window showed.

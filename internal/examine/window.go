@@ -62,6 +62,11 @@ func (s *Stretch) afterExpiry() bool {
 	return s.Lives[0].Start == timeline.AfterExpiry || s.Lives[1].Start == timeline.AfterExpiry
 }
 
+// opensAtSnapshot reports whether the window's first cut is one that a side was restored to.
+func (w *window) opensAtSnapshot() bool {
+	return w.opening && !w.adrift && !w.afterExpiry() && !w.afterGap()
+}
+
 func (w *window) examine() error {
 	w.join()
 	if err := w.examineEvents(); err != nil {

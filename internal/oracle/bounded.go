@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
 )
@@ -30,10 +31,11 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 			return errors.New("it agrees, though the replicas differ at the end")
 		}
 	}
+	isRestore := func(record history.Record) bool { return record.Kind == history.Restore } // a rollback may take it out of the last cut
 	inside := func(s *split) bool {
 		own := s.kind == verdict.Misapplied || s.kind == verdict.Duplicate
 		return own && s.real == yes && (since.IsZero() || since.Replica == s.replica && since.Pos <= s.Pos) &&
-			(until.IsZero() || until.Replica == s.replica && until.Pos >= s.Pos)
+			(until.IsZero() || until.Replica == s.replica && until.Pos >= s.Pos && !slices.ContainsFunc(r.Logs[s.replica][s.Pos:until.Pos], isRestore))
 	}
 	if i := slices.IndexFunc(r.splits, inside); i >= 0 {
 		return fmt.Errorf("it misses %v", r.splits[i])

@@ -25,6 +25,8 @@ type AtCut struct {
 	Doubtful map[string]bool
 	// Drift is what the running hash has missed since the last check, because events found keys changed.
 	Drift history.StateHash
+	// Hidden is what checks have shown to have changed, in keys that no record has named since.
+	Hidden history.StateHash
 	// Drifted is the first event to find a key changed, if any did.
 	Drifted *timeline.Entry
 }
@@ -35,7 +37,7 @@ func (at *AtCut) Held() history.StateHash {
 	if !at.Complete {
 		return at.Hash.Add(at.Drift)
 	}
-	var sum history.StateHash
+	sum := at.Hidden
 	for key, value := range at.State {
 		sum = sum.Add(history.KeyHash(key, value))
 	}
@@ -76,8 +78,12 @@ func (r *Replayer) stateAt(life *timeline.Life, cut *history.Cut, heirs []*timel
 
 // StateThrough returns the values that a life's records up to pos left.
 func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, error) {
+	first, err := life.First()
+	if err != nil {
+		return AtCut{}, err
+	}
 	at, err := r.base(life, nil)
-	if at.Pos = pos; err != nil {
+	if at.Pos, at.Hash = pos, first.State; err != nil {
 		return AtCut{}, err
 	}
 	for e, err := range life.Log.Scan(life.Base+1, pos) {
@@ -101,6 +107,7 @@ func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, err
 	if err != nil {
 		return AtCut{}, err
 	}
+	at.Hash = restore.Extra.State
 	if at.absorb(restore); at.Complete {
 		return at, nil
 	}
@@ -115,7 +122,7 @@ func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, err
 	}
 	given, err := r.stateAt(donor, first.Cut, heirs)
 	if err == nil && len(given.Doubtful) == 0 && given.Held() == first.State {
-		at.State, at.Complete = given.State, given.Complete
+		at.State, at.Complete, at.Hidden = given.State, given.Complete, given.Hidden
 	}
 	return at, err
 }
@@ -157,7 +164,7 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 	}
 	at.Pos, at.Hash, at.Sure = from.Pos, from.State, !from.Blind && cut.Contains(from.Cut)
 	applied, projection := from.Cut.Clone(), r.Project()
-	lacking := cut.Intersect(last.Cut).CountOutside(applied)
+	lacking, departed := cut.Intersect(last.Cut).CountOutside(applied), false
 	for cursor := life.Log.Cursor(from.Pos+1, life.End); lacking > 0; {
 		e, err := cursor.Next()
 		if e == nil {
@@ -165,9 +172,12 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 			return at, err
 		}
 		if at.Pos = e.Pos; e.Kind != history.Event {
-			continue // a check may show a drift that came after the cut
+			if !departed { // or it may show a drift that came after the cut
+				at.absorb(e)
+			}
+			continue
 		}
-		if at.Hash = at.Hash.After(e.Record); len(projection.Keys) > 0 || !cut.Has(e.Dot) {
+		if departed = departed || !cut.Has(e.Dot); departed {
 			at.doubt(e)
 		}
 		at.absorb(e)
@@ -207,23 +217,31 @@ func (at *AtCut) doubt(e *timeline.Entry) {
 
 // absorb copies what it keeps, so that the state doesn't pin the blocks it was read from.
 func (at *AtCut) absorb(e *timeline.Entry) {
-	if at.State == nil {
-		return
+	if at.State != nil && e.Kind != history.Event {
+		at.Hidden, at.Drift = at.Hidden.Add(e.Extra.State.Sub(at.Held())), history.StateHash{}
+		if e.Extra.Listed {
+			clear(at.State)
+			at.Complete, at.Hidden = true, history.StateHash{}
+		}
 	}
-	if e.Kind != history.Event && e.Extra.Listed {
-		clear(at.State)
-		at.Complete = true
-	}
-	if e.Kind != history.Event {
-		at.Drift = history.StateHash{}
-	}
-	for _, c := range e.Changes {
+	at.Hash = at.Hash.After(e.Record)
+	for i := 0; at.State != nil && i < len(e.Changes); i++ {
+		c := &e.Changes[i]
 		value, known := at.State[c.Key]
 		if (known || at.Complete) && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
-			at.Drift, at.Drifted = at.Drift.Replace(c.Key, value, c.Before), cmp.Or(at.Drifted, e)
+			at.find(e, history.StateHash{}.Replace(c.Key, value, c.Before))
 		}
 		if !known || !bytes.Equal(value, c.After) {
 			at.State[strings.Clone(c.Key)] = append(value[:0], c.After...)
 		}
+	}
+}
+
+// find notes that an event found a key changed, unless a check has put just that into the running hash.
+func (at *AtCut) find(by *timeline.Entry, change history.StateHash) {
+	if change == at.Hidden {
+		at.Hidden = history.StateHash{}
+	} else {
+		at.Drift, at.Drifted = at.Drift.Add(change), cmp.Or(at.Drifted, by)
 	}
 }

@@ -70,7 +70,9 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 	standing := examine.Firm
 	for {
 		first, err := in.earliest(filter{
-			page: func(t *thread, p marks.Page) bool { return (p.Last >= t.rangeFrom || in.anywhere) && (!lasting || p.Healed >= t.upTo) },
+			page: func(t *thread, p marks.Page) bool {
+				return (p.Last >= t.rangeFrom || in.anywhere) && (!lasting || p.Healed >= t.upTo)
+			},
 			finding: func(t *thread, f *examine.Finding) bool {
 				mustLast := lasting || standing == examine.Faint
 				// Two events that don't commute are a split, even if a drift keeps the last cut from showing it.

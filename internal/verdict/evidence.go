@@ -140,7 +140,7 @@ func showDrift(log *timeline.Log, f *examine.Finding, c *Culprit) ([]Value, erro
 		}
 		var values []Value
 		for _, expected := range f.Witness {
-			if change := found.Change(expected.Key); change != nil || found.Extra.Listed {
+			if change := found.Change(expected.Key); (change != nil || found.Extra.Listed) && !bytes.Equal(expected.Value, afterOf(change)) {
 				values = append(values, newValue(expected.Key, expected.Value, expected.Value, afterOf(change)))
 			}
 		}

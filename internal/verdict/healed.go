@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
@@ -101,7 +102,7 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 		opening, err := later.find(filter{
 			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
 			finding: func(_ *thread, other *examine.Finding) bool {
-				shows := other.Kind == examine.Opening || other.Kind == examine.Unexplained && shareKey(f, other)
+				shows := other.Kind == examine.Opening || (other.Kind == examine.Unexplained || slices.Contains(later.own, other)) && shareKey(f, other)
 				return shows && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)

@@ -45,6 +45,17 @@ func TestRareRooms(t *testing.T) {
 		{"a check that shows nothing new", "many_faults", []uint64{300356, 302451}},
 		{"a drift hides an expired split for a window", "many_faults", []uint64{101828}},
 		{"a window's edge between a shared bug and a real one", "all_wrong_alike_then_a_split", []uint64{300840, 301314}},
+		{"a snapshot holds a drift or a repeat that its source shows only later", "a_fault_among_lives", []uint64{210261, 500569, 501476, 503497, 513928, 515626}},
+		{"a drift that no other replica was there to differ by", "a_fault_among_lives", []uint64{501988, 514085}},
+		{"a fault keeps a snapshot's cut from being compared", "a_fault_among_lives", []uint64{500386, 501652, 514549}},
+		{"a rollback to a cut that only a faint order split parts", "a_fault_among_lives", []uint64{502529, 502598, 502634}},
+		{"a repeat of a later event, on the way to a snapshot's cut", "a_fault_among_lives", []uint64{500593, 501095}},
+		{"bisection meets a drift that a check had listed", "a_fault_among_lives", []uint64{501863}},
+		{"shared repeats on either side of retention", "shared_faults_of_any_kind", []uint64{300770, 301671, 301969, 101554, 100807}},
+		{"shared drifts on either side of a window's edge", "shared_faults_of_any_kind", []uint64{300741, 302260, 302310, 302405}},
+		{"a drift that retention leaves no sign of", "shared_faults_of_any_kind", []uint64{101301}},
+		{"an order split heals just after a value that can't be constructed", "merge_bug_here_and_there", []uint64{400082}},
+		{"two unlike drifts that one write erases", "many_faults", []uint64{400336}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

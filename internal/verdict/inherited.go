@@ -1,0 +1,201 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/timeline"
+)
+
+// inherited reports whether a lead is a restore that only shows damage done
+// earlier, to the restored replica or to the one that it is compared with.
+func (in *inquiry) inherited(l *lead) (bool, error) {
+	if l.Kind != examine.Opening {
+		if taken, err := l.takenOver(); taken || err != nil {
+			return taken, err
+		}
+		return in.onlyTrace(l)
+	}
+	if drifted, err := in.driftedSince(l); drifted || err != nil {
+		return drifted, err
+	}
+	if copied, err := in.copied(l); copied || err != nil {
+		return copied, err
+	}
+	other := l.thread.logs[1-l.Side]
+	start, _, _, err := l.thread.Bounds()
+	if err != nil {
+		return false, err
+	}
+	for _, t := range in.threads {
+		if t == l.thread || !slices.Contains(t.logs[:], other) {
+			continue
+		}
+		found, err := t.find(filter{
+			page: func(*thread, marks.Page) bool { return true },
+			finding: func(t *thread, f *examine.Finding) bool {
+				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
+				// Two restores of one replica would each excuse the other.
+				later := f.Kind == examine.Opening && t.logs[f.Side] == l.thread.logs[l.Side] && t.turns[f.Side] > l.thread.turns[l.Side]
+				return f.Standing == examine.Firm && blamed && !later && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
+			},
+		}, 0)
+		if err != nil {
+			return false, err
+		}
+		if len(found) > 0 {
+			// A replica that lags may meet an event of the snapshot long after the restore.
+			if id := found[0].ID; id.Seq > 0 && found[0].After.Seq == 0 && start.Has(start.Origins().Dot(id)) {
+				return true, nil
+			}
+			if side := found[0].Side; t.logs[side] == l.thread.logs[l.Side] && t.turns[side] < l.thread.turns[l.Side] {
+				return true, nil
+			}
+			if order, err := in.compare(&lead{found[0], t}, l); order < 0 || err != nil {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// echoes reports whether an opening is the very change that a drift or a repeat
+// made. No event places those in a cut, so a snapshot can hold one that shows only later.
+func (l *lead) echoes(cause *lead) bool {
+	var change history.StateHash
+	switch {
+	case cause.Kind == examine.Drift && len(cause.Witness) == 2 && cause.ID.Seq > 0:
+		change = cause.Share()
+	case cause.Kind == examine.Drift:
+		change = cause.Skew
+	case cause.Kind == examine.Duplicate && cause.thread == l.thread:
+		start, _, _, err := l.thread.Bounds()
+		if err == nil && start.Has(start.Origins().Dot(cause.After)) {
+			var e *timeline.Entry
+			if e, err = cause.life().Log.At(cause.At[cause.Side]); err == nil {
+				change = change.After(e.Record)
+			}
+		}
+		l.thread.failure = cmp.Or(l.thread.failure, err)
+	}
+	return change != history.StateHash{} && change == l.OwnSkew()
+}
+
+// takenOver reports whether the other side began with a lead's change, so that the two are wrong alike.
+func (l *lead) takenOver() (bool, error) {
+	if l.thread.Lives[1-l.Side].Start != timeline.Restored || l.Kind != examine.Drift && l.Kind != examine.Duplicate {
+		return false, nil
+	}
+	openings, err := l.thread.openings()
+	return len(openings) > 0 && openings[0].Side != l.Side && (&lead{openings[0], l.thread}).echoes(l), err
+}
+
+// openings returns the thread's first finding of a difference at its start, if it has one.
+func (t *thread) openings() ([]*examine.Finding, error) {
+	return t.find(filter{
+		page: func(*thread, marks.Page) bool { return true },
+		finding: func(_ *thread, f *examine.Finding) bool {
+			return f.Kind == examine.Opening && f.Standing != examine.Void
+		},
+	}, 0)
+}
+
+// foundOnOtherSide reports whether a restore's one wrong key healed because the
+// other side was found to hold the same, though its own log had left something else there.
+func (l *lead) foundOnOtherSide() (bool, error) {
+	if len(l.Keys) != 1 || len(l.Damage) == 0 || l.HealedBy.Seq == 0 {
+		return false, nil
+	}
+	key, other := l.Keys[0], l.thread.Lives[1-l.Side]
+	restore, err := l.life().Log.At(l.life().Base)
+	if err != nil || !restore.Extra.Listed {
+		return false, err
+	}
+	healed, applied, err := other.Locate(l.HealedBy, l.Rank.Pos, false)
+	if !applied {
+		return false, err
+	}
+	restored := afterOf(restore.Change(key))
+	var next []byte
+	same, uses := false, 0
+	for e, err := range other.Log.BackwardFor(other.Base+1, healed, func() ([]string, history.Pos) { return l.Keys, 0 }) {
+		if err != nil {
+			return false, err
+		}
+		c := e.Change(key)
+		if c == nil || e.Kind != history.Event {
+			continue
+		}
+		if same && !bytes.Equal(c.After, next) {
+			return true, nil
+		}
+		if uses++; uses > slotReach {
+			return false, nil
+		}
+		next, same = c.Before, l.Damage[0].Ever.Agree(c.Before, restored)
+	}
+	return same && len(next) > 0 && other.Start == timeline.Born, nil
+}
+
+// slotReach is how many uses of a key foundOnOtherSide looks through.
+const slotReach = 64
+
+// copied reports whether a restore took its difference from a life in which that is judged:
+// one whose check shows the same change, or that had the restore's very hash while it was compared.
+func (in *inquiry) copied(l *lead) (bool, error) {
+	life, other := l.life(), l.thread.Lives[1-l.Side]
+	echoed, err := in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Standing == examine.Firm && t.Lives[f.Side].Log != life.Log && l.echoes(&lead{f, t})
+	})
+	if echoed || err != nil || !l.Healed() {
+		return echoed, err
+	}
+	if found, err := l.foundOnOtherSide(); found || err != nil {
+		return found, err
+	}
+	first, err := life.First()
+	if err != nil {
+		return false, err
+	}
+	for _, t := range in.compared(other) {
+		source := t.Lives[1-slices.Index(t.Lives[:], other)]
+		start, _, _, err := t.Bounds()
+		if err != nil {
+			return false, err
+		}
+		if start.Contains(first.Cut) || !first.Cut.Contains(start) {
+			continue
+		}
+		if same, err := in.replayer.Had(source, first); same || err != nil {
+			return same, err
+		}
+	}
+	return false, nil
+}
+
+// onlyTrace reports whether a lead is a check that saw no more than what a known
+// drift left in the running hash, which goes by the values that events found.
+func (in *inquiry) onlyTrace(l *lead) (bool, error) {
+	if l.Kind != examine.Drift || l.Skew == (history.StateHash{}) || len(l.Damage) > 0 {
+		return false, nil
+	}
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Standing == examine.Firm && t.Lives[f.Side] == l.life() && f.At[f.Side] < l.At[l.Side] &&
+			f.Skew == (history.StateHash{}) && f.Share() == l.Skew
+	})
+}
+
+// driftedSince reports whether a difference that was put down to a restore for
+// want of an earlier touch is a drift that another pair of lives could place.
+func (in *inquiry) driftedSince(l *lead) (bool, error) {
+	if l.Skew != (history.StateHash{}) {
+		return false, nil
+	}
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Standing == examine.Firm && slices.Contains(l.thread.Lives[:], t.Lives[f.Side]) && shareKey(f, l.Finding)
+	})
+}
