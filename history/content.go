@@ -18,8 +18,10 @@ import (
 //	parents          count, then origin seq
 //	payload
 //	changes          count, then key, before, 0 if unchanged or 1+length and after
-//	time             if hasTime; a recorder's stamp is no content, and travels beside it
 //	extra            if hasExtra: flags build ownHash snapshot cut state(16)
+//	time             if hasTime: 8 bytes, little-endian. A recorder's stamp is no content, and travels beside it
+//
+// All before the time is the body, which is mostly the same on every replica.
 const (
 	kindMask = 3
 	hasTime  = 4
@@ -27,6 +29,8 @@ const (
 
 	extraWhole  = 1
 	extraListed = 2
+
+	timeBytes = 8
 )
 
 // ErrMalformed reports bytes that are not a record, a cut or a checkpoint.
@@ -57,13 +61,30 @@ func (r *Record) AppendContent(b []byte) []byte {
 			b = append(binary.AppendUvarint(b, uint64(len(c.After))+1), c.After...)
 		}
 	}
-	if !r.Stamped {
-		b = binary.AppendVarint(b, r.Time)
-	}
 	if r.Extra != nil {
 		b = r.Extra.append(b)
 	}
+	if !r.Stamped {
+		b = binary.LittleEndian.AppendUint64(b, uint64(r.Time))
+	}
 	return b
+}
+
+// SplitContent returns a content's body, and its time, which is empty if the
+// record is Stamped. It takes any bytes.
+func SplitContent(content []byte) (body, time []byte) {
+	end := len(content)
+	if end > 0 && content[0]&hasTime != 0 {
+		end = max(end-timeBytes, 0)
+	}
+	return content[:end], content[end:]
+}
+
+// SetTime changes the time in a well-formed content, unless the record is Stamped.
+func SetTime(content []byte, nanoseconds int64) {
+	if _, time := SplitContent(content); len(time) > 0 {
+		binary.LittleEndian.PutUint64(time, uint64(nanoseconds))
+	}
 }
 
 func (x *Extra) append(b []byte) []byte {
@@ -82,7 +103,8 @@ func (x *Extra) append(b []byte) []byte {
 // stamped Time to the caller. Text and values alias content, which must not
 // change while r is in use. The room in r.Parents and r.Changes is reused.
 func (r *Record) ReadContent(content []byte) error {
-	in := newReader(content)
+	body, time := SplitContent(content)
+	in := newReader(body)
 	flags := in.Byte()
 	r.Kind, r.Stamped, r.ID = Kind(flags&kindMask), flags&hasTime == 0, in.id()
 	r.Parents, r.Changes, r.Extra = r.Parents[:0], r.Changes[:0], nil
@@ -98,8 +120,8 @@ func (r *Record) ReadContent(content []byte) error {
 		}
 		r.Changes = append(r.Changes, c)
 	}
-	if !r.Stamped {
-		r.Time = in.Int()
+	if len(time) == timeBytes {
+		r.Time = int64(binary.LittleEndian.Uint64(time))
 	}
 	if flags&hasExtra != 0 {
 		flags := in.Byte()

@@ -78,30 +78,41 @@ func ChainStart(room, replica string) ChainHash {
 	return ChainHash(sum[:16])
 }
 
+// BodyHash stands for a record's body in its chain. It is SHA-256, cut to 128
+// bits. Hashing the body apart lets a node do it once for all the replicas.
+type BodyHash [16]byte
+
+// HashBody takes the first result of SplitContent.
+func HashBody(body []byte) BodyHash {
+	sum := sha256.Sum256(body)
+	return BodyHash(sum[:16])
+}
+
+// Link returns the chain hash after the record at pos, given the one before it.
+// Time is the second result of SplitContent. All of it fits one block of SHA-256.
+func (h ChainHash) Link(pos Pos, body BodyHash, time []byte) ChainHash {
+	var link [40 + timeBytes]byte
+	*(*ChainHash)(link[:]), *(*BodyHash)(link[16:]) = h, body
+	binary.LittleEndian.PutUint64(link[32:], uint64(pos))
+	sum := sha256.Sum256(link[:40+copy(link[40:], time)])
+	return ChainHash(sum[:16])
+}
+
 // Chainer extends chains. It only holds scratch space, so one serves any
 // number of logs, on one goroutine.
 type Chainer struct{ scratch []byte }
 
 // Next returns the chain hash after the record at pos, whose content is as
 // Record.AppendContent wrote it.
-func (c *Chainer) Next(prev ChainHash, pos Pos, content []byte) ChainHash {
-	c.scratch = append(c.begin(prev, pos), content...)
-	return c.finish()
+func (*Chainer) Next(prev ChainHash, pos Pos, content []byte) ChainHash {
+	body, time := SplitContent(content)
+	return prev.Link(pos, HashBody(body), time)
 }
 
 // NextRecord is Next for a decoded record.
 func (c *Chainer) NextRecord(prev ChainHash, r *Record) ChainHash {
-	c.scratch = r.AppendContent(c.begin(prev, r.Pos))
-	return c.finish()
-}
-
-func (c *Chainer) begin(prev ChainHash, pos Pos) []byte {
-	return binary.AppendUvarint(append(c.scratch[:0], prev[:]...), uint64(pos))
-}
-
-func (c *Chainer) finish() ChainHash {
-	sum := sha256.Sum256(c.scratch)
-	return ChainHash(sum[:16])
+	c.scratch = r.AppendContent(c.scratch[:0])
+	return c.Next(prev, r.Pos, c.scratch)
 }
 
 func (h ChainHash) String() string { return hex.EncodeToString(h[:]) }

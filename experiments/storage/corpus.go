@@ -81,7 +81,6 @@ func (l *log) add(chainer *history.Chainer, r *history.Record) error {
 	if len(l.run.Contents) == 0 {
 		l.run.First, l.run.Prev = r.Pos, l.run.Chain
 	}
-	r.Stamped = true
 	content := r.AppendContent(make([]byte, 0, 256))
 	l.run.Contents, l.run.Times = append(l.run.Contents, content), append(l.run.Times, r.Time)
 	l.run.Chain = chainer.Next(l.run.Chain, r.Pos, content)

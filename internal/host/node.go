@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/splitpoint/internal/cacheline"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
 	"example.com/splitpoint/internal/disk"
@@ -69,8 +70,9 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	}
 	// A node's heap is mostly records, with few pointers, so collecting it sooner costs little.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(60)
+		debug.SetGCPercent(50)
 	}
+	cacheline.UseHugePages(2 << 30)
 	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
 	if err != nil {
 		return err

@@ -110,12 +110,6 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 func (n *Node) inventory(_ context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
 	m := n.view.Map()
 	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
-	// The peer will take its round to cover all that was saved before it began.
-	if since.From == "" {
-		if err := n.store.UpdateFeed(); err != nil {
-			return reply, err
-		}
-	}
 	rooms, next, err := n.Changed(since)
 	if err != nil {
 		return reply, err

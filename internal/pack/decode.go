@@ -2,6 +2,7 @@ package pack
 
 import (
 	"crypto/subtle"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -14,13 +15,17 @@ import (
 // Decoder opens packs. The zero value is ready. What it returns, names and
 // cuts included, is valid only until its next use, and may alias the pack.
 type Decoder struct {
+	// Memo, if set, spares it the bodies that it or another Decoder has just checked.
+	Memo *Memo
+
 	body     []byte
 	runs     []Run
 	contents [][]byte
 	times    []int64
 	chains   []history.ChainHash
+	bodies   []history.BodyHash
 	record   history.Record
-	chainer  history.Chainer
+	prints   []uint64
 }
 
 // Decode returns a pack's runs, having checked every record and chain.
@@ -30,14 +35,11 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 		return nil, err
 	}
 	seal := history.ChainHash(pack[1:])
-	for i := range runs {
-		if err := d.complete(&runs[i]); err != nil {
-			return nil, err
-		}
-		subtle.XORBytes(seal[:], seal[:], runs[i].Chain[:])
+	if err = d.check(seal, d.Memo); err != nil && d.Memo != nil {
+		err = d.check(seal, nil) // the memo may have taken one body for another
 	}
-	if seal != (history.ChainHash{}) {
-		return nil, ErrChain
+	if err != nil {
+		return nil, err
 	}
 	return runs, nil
 }
@@ -58,13 +60,13 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	d.contents, d.times, d.chains = d.contents[:0], d.times[:0], d.chains[:0]
+	d.contents, d.times = d.contents[:0], d.times[:0]
 	d.runs = slices.Grow(d.runs[:0], count)[:count]
 	contents := field.NewReader(body)
 	heads := field.NewReader(contents.Bytes())
 	var stamp int64
 	for i := range d.runs {
-		d.runs[i] = Run{Prev: prevs.Hash()}
+		d.runs[i].Prev, d.runs[i].Checkpoints = prevs.Hash(), nil
 		if !d.readRun(&d.runs[i], &heads, &contents, &stamp) {
 			return nil, ErrMalformed
 		}
@@ -107,26 +109,53 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 	return true
 }
 
-// complete reads the records of a run from open, and computes its chain.
-func (d *Decoder) complete(r *Run) error {
+// check reads the records of the runs from open, and computes their chains.
+func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
+	count := len(d.contents)
+	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
+	d.prints = memo.fingerprints(d.prints[:0], d.contents)
+	start := 0
+	for i := range d.runs {
+		r := &d.runs[i]
+		end := start + len(r.Contents)
+		r.Chains, r.Bodies = d.chains[start:end:end], d.bodies[start:end:end]
+		if err := d.checkRun(r, memo, d.prints[start:end]); err != nil {
+			return err
+		}
+		subtle.XORBytes(seal[:], seal[:], r.Chain[:])
+		start = end
+	}
+	if seal != (history.ChainHash{}) {
+		return ErrChain
+	}
+	return nil
+}
+
+func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
 		return ErrChain
 	}
 	r.Chain, r.Restores = r.Prev, nil
-	checkpoints, start := r.Checkpoints, len(d.chains)
+	checkpoints := r.Checkpoints
 	for i, content := range r.Contents {
 		pos := r.First + history.Pos(i)
-		if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
-			return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
+		body, time := history.SplitContent(content)
+		hash, known := memo.find(prints[i])
+		if !known {
+			if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
+				return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
+			}
+			if hash = history.HashBody(body); d.record.Kind == history.Restore {
+				r.Restores = append(r.Restores, pos)
+			} else {
+				memo.note(prints[i], hash)
+			}
 		}
-		if !d.record.Stamped {
-			r.Times[i] = d.record.Time
+		if len(time) > 0 {
+			r.Times[i] = int64(binary.LittleEndian.Uint64(time))
 		}
-		if d.record.Kind == history.Restore {
-			r.Restores = append(r.Restores, pos)
-		}
-		r.Chain = d.chainer.Next(r.Chain, pos, content)
-		d.chains = append(d.chains, r.Chain)
+		r.Chain = r.Chain.Link(pos, hash, time)
+		r.Chains[i], r.Bodies[i] = r.Chain, hash
 		if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
 			if checkpoints[0].Chain != r.Chain {
 				return ErrChain
@@ -134,6 +163,5 @@ func (d *Decoder) complete(r *Run) error {
 			checkpoints = checkpoints[1:]
 		}
 	}
-	r.Chains = slices.Clip(d.chains[start:])
 	return nil
 }

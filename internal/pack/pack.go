@@ -62,6 +62,7 @@ type Run struct {
 	// Decoder fills these in.
 	Restores []history.Pos       // where its Restore records are
 	Chains   []history.ChainHash // after each record
+	Bodies   []history.BodyHash  // of each record
 }
 
 // Slice returns the part of a decoded run at the positions from..to.
@@ -71,7 +72,7 @@ func (r *Run) Slice(from, to history.Pos) Run {
 	if i > 0 {
 		part.Gap, part.Prev = 0, r.Chains[i-1]
 	}
-	part.Contents, part.Times, part.Chains = r.Contents[i:j], r.Times[i:j], r.Chains[i:j]
+	part.Contents, part.Times, part.Chains, part.Bodies = r.Contents[i:j], r.Times[i:j], r.Chains[i:j], r.Bodies[i:j]
 	part.Restores = within(r.Restores, from, to, func(p *history.Pos) history.Pos { return *p })
 	part.Checkpoints = within(r.Checkpoints, from, to, func(c *history.Checkpoint) history.Pos { return c.Pos })
 	return part

@@ -48,9 +48,8 @@ func (s *Store) awaitMemory(ctx context.Context) error {
 // intake is scratch space for one pack.
 type intake struct {
 	pack.Decoder
-	runs   []pack.Run
-	hashes []logHash
-	rest   []int
+	logs []uint64 // each run's, as tips knows it
+	tips []*piece
 }
 
 var intakes = sync.Pool{New: func() any { return new(intake) }}
@@ -62,67 +61,62 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	defer s.admitting.take()()
 	in := intakes.Get().(*intake)
 	defer intakes.Put(in)
-	if in.runs, invalid = in.Decode(packed); invalid != nil {
+	in.Memo = s.memo
+	runs, invalid := in.Decode(packed)
+	if invalid != nil {
 		return nil, invalid, nil
 	}
 	var records, bytes int
-	in.hashes = in.hashes[:0]
-	for i := range in.runs {
-		r := &in.runs[i]
-		in.hashes, records = append(in.hashes, hashLog(r.Room, r.Replica)), records+len(r.Contents)
-		for _, content := range r.Contents {
+	for i := range runs {
+		records += len(runs[i].Contents)
+		for _, content := range runs[i].Contents {
 			bytes += len(content)
 		}
 	}
 	s.records.Add(int64(records))
 	s.backlog.arrived.Add(int64(bytes + records*recordCost))
-	in.rest = s.stage.offer(in.runs, in.hashes, pin, replayed, in.rest[:0])
-	for _, i := range in.rest {
-		refusal, err := s.acceptInRoom(&in.runs[i], in.hashes[i], pin, replayed)
+	s.findTips(in, runs)
+	for i := range runs {
+		if s.extend(in.tips[i], &runs[i], pin) {
+			continue
+		}
+		refusal, err := s.acceptInRoom(&runs[i], in.logs[i], pin, replayed)
 		if err != nil {
 			return nil, nil, err
 		} else if refusal != nil {
 			refused = append(refused, Refusal{Index: i, Err: refusal})
 		}
 	}
-	for full := true; full && err == nil; {
-		full, err = s.drain(true)
-	}
-	return refused, nil, err
+	return refused, nil, nil
 }
 
-// acceptInRoom is the long way, for a run that can't be staged.
-func (s *Store) acceptInRoom(arrived *pack.Run, h logHash, pin uint64, replayed bool) (refusal, err error) {
-	if err := s.settle(arrived.Room); err != nil {
-		return nil, err
-	}
+// acceptInRoom is the long way, for a run that doesn't simply continue a tip.
+func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) (refusal, err error) {
 	r, err := s.lock(arrived.Room)
 	if err != nil {
 		return nil, err
 	}
 	defer r.mu.Unlock()
-	fenced := r.fenced(arrived.Replica, arrived.Epoch)
-	if fenced && !replayed {
+	if !replayed && r.fenced(arrived.Replica, arrived.Epoch) {
 		return ErrFenced, nil
 	}
-	if refusal = s.take(r, arrived, pin); refusal == nil && !fenced {
-		// Not the arrived run's own end: packs may overtake each other.
-		if extents := r.run(arrived.Replica, arrived.Epoch).held.Extents; len(extents) > 0 {
-			last := &extents[len(extents)-1]
-			s.stage.changeTips(func(t tips) { t.set(h, h.tip(arrived.Epoch, last.To, &last.Chain)) })
-		}
+	last, refusal := s.take(r, arrived, pin)
+	if last != nil && !last.draft.sealed && last.to%windowPositions != 0 {
+		s.tips.set(log, last)
 	}
+	s.checkTips(r)
 	return refusal, nil
 }
 
 // take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
-func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
+// It returns the piece that it added to last.
+func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ error) {
 	if len(r.runs) == 0 { // so that Rooms lists it
 		defer func() { _ = s.fail(s.index.save(r, nil)) }()
 	}
 	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
 	if run.held.contradicts(&whole, arrived.Chains) {
-		return ErrConflict
+		return nil, ErrConflict
 	}
 	var buffer [2]Stretch
 	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {
@@ -133,7 +127,8 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
 				sliced := arrived.Slice(from, to)
 				part = &sliced
 			}
-			s.draft(r, run.replica, part, pin)
+			last = s.draftFor(r, windowOf(from), pin).pieceFor(run.replica, part)
+			s.addToPiece(last, part)
 			run.held.add(extentOfRun(part))
 			if from = part.Last() + 1; from > windowEnd {
 				s.sealPassed(r)
@@ -142,12 +137,11 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) error {
 		s.feed.note(r)
 		s.milestones.note(r.name, lacked.From, lacked.To)
 	}
-	return nil
+	return last, nil
 }
 
-// draft adds records of one window to the draft that suits them.
-func (s *Store) draft(r *room, replica string, part *pack.Run, pin uint64) {
-	window := windowOf(part.First)
+// draftFor returns the draft that suits records of a window.
+func (s *Store) draftFor(r *room, window, pin uint64) *draft {
 	var d *draft
 	for _, candidate := range slices.Backward(r.drafts) {
 		if candidate.sealed {
@@ -162,26 +156,16 @@ func (s *Store) draft(r *room, replica string, part *pack.Run, pin uint64) {
 		}
 	}
 	if d == nil {
-		d = &draft{room: r, pieces: make([]piece, 0, min(len(r.runs), 5)), low: window, high: window, pin: pin}
-		if len(part.Contents) >= smallDraft/8 { // a hot room's drafts are all alike, and growing them holds up its other writers
-			d.data, d.models = newBuffer(r.lastDraft.bytes), make([]uint64, r.lastDraft.models)
-		} else {
-			d.data = newBuffer(min(r.lastDraft.bytes/2, 64<<10))
-		}
+		d = &draft{room: r, serial: s.drafts.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window, pin: pin}
+		d.tape.chunks = make([]*chunk, 0, r.lastChunks*5/4)
+		d.users.Store(1)
 		r.drafts = append(r.drafts, d)
 		s.backlog.enlist(d)
 	} else if pin < d.pin {
 		s.backlog.repin(d, pin)
 	}
 	d.low, d.high = min(d.low, window), max(d.high, window)
-	d.add(replica, part)
-	if size := d.size(); size != d.counted {
-		s.backlog.bytes.Add(size - d.counted)
-		d.counted = size
-	}
-	if d.full() {
-		s.backlog.seal(d)
-	}
+	return d
 }
 
 // sealPassed seals the drafts whose windows every replica has passed. Waiting
@@ -190,15 +174,15 @@ func (s *Store) sealPassed(r *room) {
 	slowest := history.Pos(history.MaxPos)
 	for i := range r.runs {
 		newest := r.isNewest(i)
-		if extents := r.runs[i].held.Extents; newest && len(extents) > 0 {
-			slowest = min(slowest, extents[len(extents)-1].To)
+		if last := r.runs[i].held.last(); newest && last != nil {
+			slowest = min(slowest, last.To)
 		} else if newest {
 			return
 		}
 	}
 	for _, d := range r.drafts {
 		if d.high < windowOf(slowest+1) && d.records >= smallDraft {
-			s.backlog.seal(d)
+			s.seal(d)
 		}
 	}
 }

@@ -18,7 +18,7 @@ const recordCost = 300
 // A draft comes due by a clock that both time and arriving records advance,
 // so that a restart has a bounded amount to replay at any load.
 type backlog struct {
-	limit   int64         // bytes: appends wait above it, and drafts come due early above half of it
+	limit   int64         // bytes: appends wait above it, and drafts come due early above three quarters of it
 	horizon int64         // how far the clock may run before a draft is due, in bytes of records and their recordCost
 	maxAge  time.Duration // how long that takes if no record arrives
 	began   time.Time
@@ -41,7 +41,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory * 5 / 8, horizon: options.Memory * 7 / 2, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory * 5 / 8, horizon: options.Memory * 9 / 2, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -89,12 +89,17 @@ func (b *backlog) oldestPin(next func() uint64) uint64 {
 	return oldest
 }
 
-// enlist adds a new draft. Rooms that begin together don't all come due together.
+// enlist adds a new draft. A room's first may come due much sooner, so that rooms
+// which begin together fall out of step. It needs the room's lock.
 func (b *backlog) enlist(d *draft) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pins[d.pin]++
-	heap.Push(&b.waiting, due{b.clock() + b.horizon/2 + b.jitter.Int64N(b.horizon/2), d})
+	spread := b.horizon / 8
+	if d.room.lastChunks == 0 {
+		spread = b.horizon * 7 / 8
+	}
+	heap.Push(&b.waiting, due{b.clock() + b.horizon - b.jitter.Int64N(spread), d})
 }
 
 // repin makes a draft depend on an earlier commit. It needs the room's lock.
@@ -106,33 +111,22 @@ func (b *backlog) repin(d *draft, commit uint64) {
 	b.pins[commit]++
 }
 
-// seal ends a draft and queues it. It needs the room's lock.
-func (b *backlog) seal(d *draft) {
-	if d.sealed {
-		return
-	}
-	d.room.lastDraft.bytes, d.room.lastDraft.models = len(d.data), len(d.models)
-	d.sealed, d.models = true, nil
+// queue lines up a sealed draft. It needs the room's lock.
+func (b *backlog) queue(d *draft) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.ready, b.leaving, b.sealed = append(b.ready, d), b.leaving+d.counted, b.sealed+1
 	b.poke()
 }
 
-// sealDue seals the drafts whose time has come or whose memory is needed, or all.
-func (b *backlog) sealDue(all bool) {
-	for now := b.clock(); ; {
-		b.mu.Lock()
-		if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit/2) {
-			b.mu.Unlock()
-			return
-		}
-		d := heap.Pop(&b.waiting).(due).draft
-		b.mu.Unlock()
-		d.room.mu.Lock()
-		b.seal(d)
-		d.room.mu.Unlock()
+// nextDue returns a draft whose time has come or whose memory is needed, or with all any draft. Else nil.
+func (b *backlog) nextDue(now int64, all bool) *draft {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit*3/4) {
+		return nil
 	}
+	return heap.Pop(&b.waiting).(due).draft
 }
 
 // takeReady returns sealed drafts, of about the given size in all.
@@ -154,8 +148,6 @@ func (b *backlog) discharge(drafts []*draft) {
 		b.release(d.pin)
 		b.leaving -= d.counted
 		b.bytes.Add(-d.counted)
-		d.setData(nil)
-		d.pieces = nil // it may stay among the waiting for a while
 	}
 	b.gone += len(drafts)
 	close(b.freed)

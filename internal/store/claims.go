@@ -42,9 +42,6 @@ func (s *Store) applyClaims(entry []byte) error {
 			return err
 		}
 		run := r.run(replica, epoch)
-		if run.claim == nil {
-			s.stage.changeTips(func(t tips) { t.forget(hashLog(name, replica)) })
-		}
 		if merged := s.options.MergeClaims(run.claim, update); !bytes.Equal(merged, run.claim) {
 			run.claim = bytes.Clone(merged)
 			s.feed.note(r)

@@ -72,9 +72,6 @@ func (s *Store) Import(blocks []Block) error {
 
 // needs reports whether a block holds anything that is lacking here.
 func (s *Store) needs(b *block.Block) (bool, error) {
-	if err := s.settle(b.Room); err != nil {
-		return false, err
-	}
 	r, err := s.lock(b.Room)
 	if err != nil {
 		return false, err
@@ -132,9 +129,6 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, err
 	}
 	defer s.leave()
-	if err := s.settle(name); err != nil {
-		return false, err
-	}
 	r, err := s.lock(name)
 	if err != nil {
 		return false, err

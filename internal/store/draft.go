@@ -2,16 +2,12 @@ package store
 
 import (
 	"encoding/binary"
-	"iter"
-	"math/bits"
 	"slices"
-	"time"
+	"sync/atomic"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/cacheline"
 	"example.com/splitpoint/internal/pack"
 )
 
@@ -32,264 +28,150 @@ func windowOf(pos history.Pos) uint64 { return uint64(pos-1) / windowPositions }
 // draft is a future block: one room's newest records, in the order they came.
 //
 // The longer a quiet room's records can wait, the fewer and denser its blocks,
-// so drafts are kept small. A record is mostly what another replica has just
-// sent for the same event, and is then kept as a reference to that one:
+// so drafts are kept small. Most records have the body that another replica has
+// just sent, and only refer to that model. A record on the tape is:
 //
-//	piece    varint
-//	stamp    varint, in milliseconds from the previous record's
-//	model    varint: 0, or how far back the first record of the same event lies
-//	shared   varint, if there is a model: how many leading bytes are the model's
-//	rest     length and bytes
-//
-// Data only grows, so a copy of a draft can be read without the room's lock.
+//	piece    2 bytes
+//	model    2 bytes: models are numbered as they come
+//	time     8 bytes
+//	content  if the model is new: 4 bytes of size, and then the bytes
 type draft struct {
-	data      []byte
-	models    []uint64 // open addressing: an event's hash, then where its first record is
-	pieces    []piece
+	tape    tape
+	serial  uint64
+	pin     uint64
+	records int32
+	models  int32
+	bytes   int   // of content and cuts
+	counted int64 // what the backlog was last told of its size
+	beside  int   // bytes that it holds beside the tape
+
+	pieces    []*piece
 	low, high uint64 // its windows
-	stamp     int64
-	records   int
-	events    int
-	bytes     int // of content and cuts
-	cuts      int
-	waypoints int
-	counted   int64 // what the backlog was last told of its size
-	pin       uint64
-	sealed    bool
-	lent      bool // a reader may hold data
 	room      *room
+	sealed    bool
+	users     atomic.Int32 // its room, and views: the last frees the tape
 }
+
+const (
+	draftHotBytes   = int(unsafe.Offsetof(draft{}.pieces)) // all that extend touches
+	pieceHotBytes   = int(unsafe.Offsetof(piece{}.log))
+	recordHeadBytes = 12
+	modelHeadBytes  = recordHeadBytes + 4
+)
 
 // piece is a span in the making.
 type piece struct {
-	to          history.Pos
-	epoch       uint64
+	room   *room
+	draft  *draft
+	epoch  uint64
+	to     history.Pos
+	limit  history.Pos // while it is a tip: the last position that extend may add
+	chain  history.ChainHash
+	time   int64 // of the record at to
+	number uint16
+	ahead  bool // of its run's holding
+
+	log         uint64 // its hash among the tips
 	replica     string
-	chain, prev history.ChainHash
 	from        history.Pos
 	gap         uint64
+	prev        history.ChainHash
 	checkpoints []history.Checkpoint
-	start       place
 	waypoints   []waypoint
 }
 
-// place is where in a draft's data to start reading.
-type place struct {
-	offset int
-	stamp  int64 // of the record before
-}
-
-// waypoint is a later start for a piece. The sweeper keeps asking for a draft's
-// newest records, and would otherwise be sent all the others again each time.
+// waypoint is a later start for a piece, so that a read of a draft's newest
+// records needn't encode all the others.
 type waypoint struct {
-	from  history.Pos
-	prev  history.ChainHash
-	start place
+	from history.Pos
+	prev history.ChainHash
 }
 
-// startNear drops records before pos, as far as a waypoint allows.
-func (p *piece) startNear(pos history.Pos) {
-	for _, w := range slices.Backward(p.waypoints) {
-		if w.from <= pos {
-			p.from, p.prev, p.start, p.gap = w.from, w.prev, w.start, 0
-			for len(p.checkpoints) > 0 && p.checkpoints[0].Pos < p.from {
-				p.checkpoints = p.checkpoints[1:]
-			}
-			return
+// pieceFor returns the piece that a run continues, or a new one. Replica is in memory that lasts.
+func (d *draft) pieceFor(replica string, r *pack.Run) *piece {
+	for _, p := range slices.Backward(d.pieces) {
+		if p.to+1 == r.First && p.epoch == r.Epoch && p.replica == replica {
+			return p
 		}
 	}
+	p := &piece{room: d.room, draft: d, number: uint16(len(d.pieces)), replica: replica, epoch: r.Epoch, from: r.First, gap: r.Gap, prev: r.Prev}
+	d.pieces, d.beside = append(d.pieces, p), d.beside+int(unsafe.Sizeof(*p))
+	return p
 }
 
-func (d *draft) size() int64 {
-	return int64(cap(d.data) + 8*len(d.models) + d.cuts + d.waypoints*int(unsafe.Sizeof(waypoint{})) + cap(d.pieces)*int(unsafe.Sizeof(piece{})) + int(unsafe.Sizeof(*d)))
-}
-
-// setData needs the room's lock, or a draft that has left its room.
-func (d *draft) setData(data []byte) {
-	if !d.lent {
-		freeBuffer(d.data)
+// addToPiece copies a decoded run of one window to the end of a piece. It needs the room's lock.
+func (s *Store) addToPiece(p *piece, r *pack.Run) {
+	d := p.draft
+	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {
+		p.waypoints, d.beside = append(p.waypoints, waypoint{r.First, r.Prev}), d.beside+int(unsafe.Sizeof(waypoint{}))
 	}
-	d.data, d.lent = data, false
-}
-
-func (d *draft) full() bool { return d.records >= draftRecords || d.bytes >= draftBytes }
-
-// add copies a decoded run. Replica is its name, in memory that lasts.
-func (d *draft) add(replica string, r *pack.Run) {
-	i, here := len(d.pieces)-1, place{len(d.data), d.stamp}
-	for i >= 0 && (d.pieces[i].to+1 != r.First || d.pieces[i].epoch != r.Epoch || d.pieces[i].replica != replica) {
-		i--
-	}
-	if i < 0 {
-		i, d.pieces = len(d.pieces), append(d.pieces, piece{replica: replica, epoch: r.Epoch, from: r.First, gap: r.Gap, prev: r.Prev, start: here})
-	}
-	p := &d.pieces[i]
-	if r.First > p.from && (r.First-1)/waypointEvery != r.Last()/waypointEvery {
-		p.waypoints, d.waypoints = append(p.waypoints, waypoint{r.First, r.Prev, here}), d.waypoints+1
-	}
-	p.to, p.chain = r.Last(), r.Chain
+	p.to, p.chain, p.time = r.Last(), r.Chain, r.Times[len(r.Times)-1]
 	for _, c := range r.Checkpoints {
-		p.checkpoints, d.cuts, d.bytes = append(p.checkpoints, c), d.cuts+len(c.Cut), d.bytes+len(c.Cut)
+		p.checkpoints, d.beside, d.bytes = append(p.checkpoints, c), d.beside+len(c.Cut), d.bytes+len(c.Cut)
 	}
-	for n, content := range r.Contents {
-		if need := len(content) + 4*binary.MaxVarintLen64; cap(d.data)-len(d.data) < need {
-			d.setData(append(newBuffer(len(d.data)*5/4+need), d.data...))
+	var head [modelHeadBytes]byte
+	binary.LittleEndian.PutUint16(head[:], p.number)
+	for i, content := range r.Contents {
+		model, known := s.models.find(d, r.Bodies[i])
+		binary.LittleEndian.PutUint16(head[2:], model)
+		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
+		if d.bytes += len(content); known {
+			d.tape.write(head[:recordHeadBytes], &s.chunks)
+			continue
 		}
-		stamp := r.Times[n] / int64(time.Millisecond)
-		d.data = binary.AppendVarint(binary.AppendUvarint(d.data, uint64(i)), stamp-d.stamp)
-		d.stamp, d.bytes = stamp, d.bytes+len(content)
-		d.addContent(content)
+		binary.LittleEndian.PutUint32(head[recordHeadBytes:], uint32(len(content)))
+		d.tape.write(head[:], &s.chunks)
+		d.tape.write(content, &s.chunks)
 	}
-	d.records += len(r.Contents)
-}
-
-func (d *draft) addContent(content []byte) {
-	if 4*d.events >= 3*len(d.models) {
-		d.growModels()
+	d.records += int32(len(r.Contents))
+	if size := int64(len(d.tape.chunks)*chunkBytes + d.beside); size != d.counted {
+		s.backlog.bytes.Add(size - d.counted)
+		d.counted = size
 	}
-	// Content starts with flags and the event's id. A poor guess at its end only costs memory.
-	hash := xxh3.Hash(content[:min(len(content), int(content[1])+12)]) >> 32
-	slot := d.slot(hash)
-	if *slot == 0 {
-		*slot, d.events = hash<<32|uint64(len(d.data)+1), d.events+1
-		d.data = field.Text(append(d.data, 0), content)
-		return
-	}
-	offset := int(uint32(*slot))
-	shared := commonPrefix(textAt(d.data, offset), content)
-	d.data = field.Text(field.Uints(d.data, uint64(len(d.data)-offset), uint64(shared)), content[shared:])
-}
-
-func (d *draft) slot(hash uint64) *uint64 {
-	for i, mask := hash, uint64(len(d.models)-1); ; i++ {
-		if slot := &d.models[i&mask]; *slot == 0 || *slot>>32 == hash {
-			return slot
-		}
+	if d.records >= draftRecords || d.bytes >= draftBytes {
+		s.seal(d)
 	}
 }
 
-func (d *draft) growModels() {
-	old := d.models
-	d.models = make([]uint64, max(2*len(old), 16))
-	for _, model := range old {
-		if model != 0 {
-			*d.slot(model >> 32) = model
+// seal ends a draft, and queues it to become a block. It needs the room's lock.
+func (s *Store) seal(d *draft) {
+	if !d.sealed {
+		for _, p := range d.pieces {
+			s.tips.unset(p)
 		}
+		d.sealed, d.room.lastChunks = true, len(d.tape.chunks)
+		s.backlog.queue(d)
 	}
 }
 
-func textAt(data []byte, offset int) []byte {
-	in := field.NewReader(data[offset:])
-	return in.Bytes()
-}
-
-func commonPrefix(a, b []byte) (n int) {
-	if len(a) == len(b) && string(a) == string(b) {
-		return len(a)
-	}
-	for limit := min(len(a), len(b)); n+8 <= limit; n += 8 {
-		if diff := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); diff != 0 {
-			return n + bits.TrailingZeros64(diff)/8
-		}
-	}
-	return n
-}
-
-// view is some of a draft's pieces, as they were at one moment.
-type view struct {
-	data   []byte
-	pieces []piece // those that aren't wanted are zero
-}
-
-// view returns the pieces that are wanted, if there are any. It needs the room's lock.
-func (d *draft) view(wanted func(*piece) bool) (v view, ok bool) {
-	for i := range d.pieces {
-		if wanted(&d.pieces[i]) {
-			if !ok {
-				v, ok, d.lent = view{data: d.data, pieces: make([]piece, len(d.pieces))}, true, true
-			}
-			v.pieces[i] = d.pieces[i]
-		}
-	}
-	return v, ok
-}
-
-// drafted is one record of a draft. Its content is shared and then rest.
-type drafted struct {
-	piece        uint64
-	stamp        int64
-	shared, rest []byte
-}
-
-// records yields the wanted pieces' records, in the order they came.
-func (v view) records() iter.Seq[drafted] {
-	return func(yield func(drafted) bool) {
-		start := place{offset: len(v.data)}
-		for i := range v.pieces {
-			if v.pieces[i].to > 0 && v.pieces[i].start.offset < start.offset {
-				start = v.pieces[i].start
-			}
-		}
-		r := drafted{stamp: start.stamp}
-		for in := field.NewReader(v.data[start.offset:]); len(in.Rest()) > 0; {
-			begins := len(v.data) - len(in.Rest())
-			r.piece, r.stamp, r.shared = in.Uint(), r.stamp+in.Int(), nil
-			offset := len(v.data) - len(in.Rest())
-			if back := int(in.Uint()); back > 0 {
-				r.shared = textAt(v.data, offset-back)[:in.Uint()]
-			}
-			r.rest = in.Bytes()
-			if p := &v.pieces[r.piece]; p.to > 0 && begins >= p.start.offset && !yield(r) {
-				return
-			}
-		}
+// letGo ends one use of a draft.
+func (s *Store) letGo(d *draft) {
+	if d.users.Add(-1) == 0 {
+		s.chunks.put(d.tape.chunks)
+		d.tape.chunks, d.pieces = nil, nil // it may stay among the waiting for a while
 	}
 }
 
-// expander turns drafts into spans, in memory that it uses again.
-type expander struct {
-	spans    []history.Span
-	records  []history.Record
-	next     []int
-	contents []byte
+// models finds the drafts' models by their bodies. It is a cache of fixed size,
+// and a body that it has forgotten only becomes a model again.
+type models []modelSlot
+
+// A slot needs no lock, since each half must match. The second has the draft
+// and the model's number XORed into it.
+type modelSlot [2]atomic.Uint64
+
+func (m models) slot(body history.BodyHash) *modelSlot {
+	return cacheline.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
-// expand returns spans that are valid until the next call.
-func (x *expander) expand(v view) ([]history.Span, error) {
-	total := 0
-	x.next = x.next[:0]
-	for i := range v.pieces {
-		if x.next = append(x.next, total); v.pieces[i].to > 0 {
-			total += int(v.pieces[i].to + 1 - v.pieces[i].from)
-		}
+// find returns the number of a draft's model with this body, or else numbers a new one.
+func (m models) find(d *draft, body history.BodyHash) (model uint16, known bool) {
+	slot, low, high := m.slot(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])
+	if owner := slot[1].Load() ^ high; slot[0].Load() == low && owner>>16 == d.serial {
+		return uint16(owner), true
 	}
-	x.records, x.spans, x.contents = slices.Grow(x.records[:0], total)[:total], x.spans[:0], x.contents[:0]
-	for i := range v.pieces {
-		if p := &v.pieces[i]; p.to > 0 {
-			records := x.records[x.next[i]:][:p.to+1-p.from]
-			for n := range records {
-				records[n].Pos = p.from + history.Pos(n)
-			}
-			x.spans = append(x.spans, history.Span{
-				Replica: p.replica, Epoch: p.epoch, Gap: p.gap, Prev: p.prev, Chain: p.chain,
-				Records: records, Checkpoints: p.checkpoints,
-			})
-		}
-	}
-	for r := range v.records() {
-		content := r.rest
-		if len(content) == 0 {
-			content = r.shared
-		} else if start := len(x.contents); len(r.shared) > 0 {
-			x.contents = append(append(x.contents, r.shared...), content...)
-			content = x.contents[start:]
-		}
-		record := &x.records[x.next[r.piece]]
-		x.next[r.piece]++
-		record.Time = r.stamp * int64(time.Millisecond)
-		if err := record.ReadContent(content); err != nil {
-			return nil, err
-		}
-	}
-	return x.spans, nil
+	model, d.models = uint16(d.models), d.models+1
+	slot[0].Store(low)
+	slot[1].Store(high ^ (d.serial<<16 | uint64(model)))
+	return model, false
 }

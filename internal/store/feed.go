@@ -37,18 +37,8 @@ func (f *feed) note(r *room) {
 	r.noted = f.dropped + uint64(len(f.rooms))
 }
 
-// UpdateFeed has Changed cover every record that was accepted before the call.
-func (s *Store) UpdateFeed() error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.leave()
-	return s.drainAll()
-}
-
 // Changed lists the rooms that gained records, claims or damage since a
-// cursor, each once. Records that continue a log may take two seconds to show,
-// unless UpdateFeed comes first. If complete is false the cursor was too old or
+// cursor, each once. If complete is false the cursor was too old or
 // from before a restart, and any room may have changed.
 func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete bool) {
 	f := &s.feed

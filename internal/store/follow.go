@@ -21,10 +21,8 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int) (blocks []Blo
 		return nil, nil, err
 	}
 	defer s.leave()
-	views, err := s.views(room, wants...)
-	if err != nil {
-		return nil, nil, err
-	}
+	views := s.views(room, wants...)
+	defer s.closeViews(views)
 	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
 		return nil, nil, err
 	}
@@ -43,20 +41,22 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int) (blocks []Blo
 
 // loose returns what is wanted of each piece.
 func (v view) loose(wants []Want) []Loose {
-	loose, next := make([]Loose, len(v.pieces)), make([]history.Pos, len(v.pieces))
+	loose := make([]Loose, len(v.pieces))
 	for i := range v.pieces {
-		p := &v.pieces[i]
+		p := &v.pieces[i].piece
 		if w := slices.IndexFunc(wants, func(w Want) bool { return w.meets(p) }); w >= 0 {
-			p.startNear(wants[w].From)
-			// A guess at the size: most of a draft is one replica's records, and references to them.
-			loose[i], next[i] = Loose{w, max(p.from, wants[w].From), make([]byte, 0, min(len(v.data)-p.start.offset, 1<<16))}, p.from
+			from := max(p.from, wants[w].From)
+			// A guess at the size: most of a tape is one replica's records, and references to them.
+			loose[i] = Loose{w, from, make([]byte, 0, v.tape.size*int(p.to+1-from)/int(p.to+1-p.from))}
 		}
 	}
-	for r := range v.records() {
-		if l, pos := &loose[r.piece], next[r.piece]; pos >= l.From && pos <= wants[l.Want].To {
-			l.Contents = append(append(field.Uints(l.Contents, uint64(len(r.shared)+len(r.rest))), r.shared...), r.rest...)
+	x := expanders.Get().(*expander)
+	defer expanders.Put(x)
+	for r := range x.read(v) {
+		if l := &loose[r.piece]; r.pos >= l.From && r.pos <= wants[l.Want].To {
+			l.Contents = field.Text(l.Contents, x.contents[r.model])
+			history.SetTime(l.Contents[len(l.Contents)-len(x.contents[r.model]):], r.time)
 		}
-		next[r.piece]++
 	}
 	return loose
 }

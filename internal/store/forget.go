@@ -14,9 +14,6 @@ func (s *Store) Forget(room, replica string, spent func(epoch uint64) bool) erro
 		return err
 	}
 	defer s.leave()
-	if err := s.settle(room); err != nil {
-		return err
-	}
 	r, err := s.lock(room)
 	if err != nil {
 		return err

@@ -50,6 +50,14 @@ func (h *Holding) clone() Holding {
 	return Holding{Expired: h.Expired, Extents: slices.Clone(h.Extents), Damaged: slices.Clone(h.Damaged)}
 }
 
+// last returns the last extent, or nil.
+func (h *Holding) last() *Extent {
+	if len(h.Extents) == 0 {
+		return nil
+	}
+	return &h.Extents[len(h.Extents)-1]
+}
+
 // reaching returns the index of the first extent that ends at pos or later.
 func (h *Holding) reaching(pos history.Pos) int {
 	return sort.Search(len(h.Extents), func(i int) bool { return h.Extents[i].To >= pos })

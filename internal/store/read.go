@@ -22,26 +22,6 @@ func (w Want) meets(p *piece) bool {
 	return p.to >= w.From && p.from <= w.To && p.epoch == w.Epoch && p.replica == w.Replica
 }
 
-// views returns the wanted pieces of a room's drafts. A reader looks at drafts
-// first and at the index second, since records move from one to the other.
-func (s *Store) views(room string, wants ...Want) (views []view, err error) {
-	if err := s.settle(room); err != nil {
-		return nil, err
-	}
-	r := s.resident(room, false)
-	if r == nil {
-		return nil, nil
-	}
-	defer r.mu.Unlock()
-	for _, d := range r.drafts {
-		v, ok := d.view(func(p *piece) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.meets(p) }) })
-		if ok {
-			views = append(views, v)
-		}
-	}
-	return views, nil
-}
-
 // fetch reads an entry's block. If that is damaged it notes so, and returns no data.
 func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
 	b, err := s.shelf.get(h, e.at)
@@ -66,10 +46,8 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 }
 
 func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
-	views, err := s.views(room, wants...)
-	if err != nil {
-		return nil, err
-	}
+	views := s.views(room, wants...)
+	defer s.closeViews(views)
 	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
 		return nil, err
 	}
@@ -80,13 +58,13 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 		for i := range v.pieces {
 			first := v.pieces[i].to
 			for _, w := range wants {
-				if w.meets(&v.pieces[i]) {
+				if w.meets(&v.pieces[i].piece) {
 					first = min(first, w.From)
 				}
 			}
 			v.pieces[i].startNear(first)
 		}
-		data, err := encode(nil, room, v)
+		data, err := v.encode(nil)
 		if err != nil {
 			return nil, err
 		}
@@ -149,7 +127,7 @@ func passOver(wants []Want, data []byte) error {
 func inViews(views []view, w Want) bool {
 	for _, v := range views {
 		for i := range v.pieces {
-			if p := &v.pieces[i]; w.meets(p) && p.from <= w.From {
+			if p := &v.pieces[i].piece; w.meets(p) && p.from <= w.From {
 				w.From = p.to + 1
 			}
 		}

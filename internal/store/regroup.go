@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,10 +16,7 @@ import (
 	"example.com/splitpoint/internal/frame"
 )
 
-const (
-	regroupEvery = 250 * time.Millisecond
-	stageTime    = 2 * time.Second // the longest that a run stays staged
-)
+const regroupEvery = 250 * time.Millisecond
 
 // shelved is a block that has been written, and what the index needs to know of it.
 type shelved struct {
@@ -45,7 +41,7 @@ func (s *Store) regroup() {
 	ticker := time.NewTicker(regroupEvery)
 	defer ticker.Stop()
 	for s.Err() == nil && s.stopped.Err() == nil {
-		s.backlog.sealDue(false)
+		s.sealDue(false)
 		if drafts := s.backlog.takeReady(s.options.Memory / 32); len(drafts) > 0 {
 			if batch, err := s.shelveDrafts(drafts); s.fail(err) == nil {
 				batches <- batch
@@ -60,17 +56,14 @@ func (s *Store) regroup() {
 	}
 }
 
-var expanders = sync.Pool{New: func() any { return new(expander) }}
-
-// encode appends a block that holds a view.
-func encode(b []byte, room string, v view) ([]byte, error) {
-	x := expanders.Get().(*expander)
-	defer expanders.Put(x)
-	spans, err := x.expand(v)
-	if err != nil {
-		return nil, err
+// sealDue seals the drafts that are due, or all.
+func (s *Store) sealDue(all bool) {
+	now := s.backlog.clock()
+	for d := s.backlog.nextDue(now, all); d != nil; d = s.backlog.nextDue(now, all) {
+		d.room.mu.Lock()
+		s.seal(d)
+		d.room.mu.Unlock()
 	}
-	return block.Append(b, room, spans)
 }
 
 func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
@@ -83,7 +76,10 @@ func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
 			var framed []byte
 			for i := next.Add(1) - 1; i < int64(len(drafts)); i = next.Add(1) - 1 {
 				d := drafts[i]
-				if framed, err = encode(frame.Begin(framed[:0]), d.room.name, view{d.data, d.pieces}); err != nil {
+				d.room.mu.Lock()
+				whole, _ := d.view(func(*piece) bool { return true })
+				d.room.mu.Unlock()
+				if framed, err = whole.encode(frame.Begin(framed[:0])); err != nil {
 					return err
 				}
 				opened, err := block.Open(framed[frame.HeadSize:])
@@ -112,6 +108,8 @@ func (s *Store) fileBatch(batch []shelved) error {
 		r := b.draft.room
 		drafts[i] = b.draft
 		r.mu.Lock()
+		r.catchUp()
+		r.disturbed = true
 		var err error
 		if !r.gone {
 			err = s.file(r, b)
@@ -124,6 +122,7 @@ func (s *Store) fileBatch(batch []shelved) error {
 			return err
 		}
 		s.shelf.filed(b.at)
+		s.letGo(b.draft)
 	}
 	s.backlog.discharge(drafts)
 	return nil
@@ -172,8 +171,7 @@ func (s *Store) trimIfDue() {
 // trim frees the part of the write-ahead log that the index has taken in.
 func (s *Store) trim() error {
 	defer s.trimming.take()()
-	// Records move from calls to the stage to drafts, so that is the order to look in.
-	needed := min(s.backlog.oldestPin(s.nextCommit), s.stage.oldestPin(), s.backlog.oldestPin(s.nextCommit))
+	needed := s.backlog.oldestPin(s.nextCommit)
 	if needed == s.trimmed && !s.unflushed.Swap(false) {
 		return nil
 	}
@@ -197,10 +195,7 @@ func (s *Store) Flush(ctx context.Context) error {
 }
 
 func (s *Store) flush(ctx context.Context) error {
-	if err := s.drainAll(); err != nil {
-		return err
-	}
-	s.backlog.sealDue(true)
+	s.sealDue(true)
 	if err := s.backlog.awaitSealed(ctx, s.failed); err != nil {
 		return err
 	}

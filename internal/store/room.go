@@ -39,17 +39,19 @@ type RunID struct {
 
 // room is a room that is being written to. Others are only in the index.
 type room struct {
-	mu     sync.Mutex
-	runs   []run    // in order of replica and epoch
-	drafts []*draft // until their blocks are in the index
-	noted  uint64   // its last place in the feed of changes
-	loaded bool
-	used   bool // since the last eviction
-	gone   bool // evicted or dropped: whoever waited for the lock must look again
-	name   string
+	mu        sync.Mutex
+	noted     uint64 // its last place in the feed of changes
+	ahead     bool   // its tips have records that its runs don't show yet (tips.go)
+	disturbed bool   // it may have changed since its tips were checked
+	loaded    bool
+	used      bool     // since the last eviction
+	gone      bool     // evicted or dropped: whoever waited for the lock must look again
+	runs      []run    // in order of replica and epoch
+	drafts    []*draft // until their blocks are in the index
+	name      string
 
-	past      uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
-	lastDraft struct{ bytes, models int }
+	past       uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
+	lastChunks int    // of the last draft that was sealed
 }
 
 type run struct {
@@ -92,6 +94,7 @@ func (s *Store) resident(name string, create bool) *room {
 		}
 		r.mu.Lock()
 		if !r.gone && (r.loaded || create) {
+			r.catchUp()
 			return r
 		}
 		gone := r.gone
@@ -105,7 +108,7 @@ func (s *Store) resident(name string, create bool) *room {
 // lock returns a room for writing. The caller unlocks it.
 func (s *Store) lock(name string) (*room, error) {
 	r := s.resident(name, true)
-	if r.used = true; !r.loaded {
+	if r.used, r.disturbed = true, true; !r.loaded {
 		var err error
 		if r.runs, err = s.index.runs(name); err != nil {
 			r.mu.Unlock()
@@ -182,9 +185,6 @@ func (s *Store) Room(name string) (Room, error) {
 }
 
 func (s *Store) summary(name string) (Room, error) {
-	if err := s.settle(name); err != nil {
-		return Room{}, err
-	}
 	if r := s.resident(name, false); r != nil {
 		defer r.mu.Unlock()
 		return summarize(r.runs), nil

@@ -48,7 +48,8 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			best = c
 		}
 	}
-	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos})
+	views := s.views(id.Room, Want{id.Replica, id.Epoch, 1, pos})
+	defer s.closeViews(views)
 	for _, v := range views {
 		for i := range v.pieces {
 			for _, c := range v.pieces[i].checkpoints {
@@ -56,8 +57,8 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			}
 		}
 	}
-	room, failure := s.summary(id.Room)
-	held, err = room.run(id), cmp.Or(err, failure)
+	room, err := s.summary(id.Room)
+	held = room.run(id)
 	after := best.Pos
 	if pos >= held.Expired { // the floor there beats any earlier checkpoint
 		after = max(after, held.Expired)
@@ -131,10 +132,8 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 			}
 		}
 	}
-	views, err := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
-	if err != nil {
-		return 0, err
-	}
+	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
+	defer s.closeViews(views)
 	walkErr := s.index.entries(id, from, walk{filter: notBefore(secondOf(sought))}, func(e entry) bool {
 		if e.From > to || e.latest < secondOf(sought) {
 			return e.From <= to
@@ -152,7 +151,7 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 	}
 	var x expander
 	for _, v := range views {
-		if slices.ContainsFunc(v.pieces, func(p piece) bool { return p.to > 0 && p.from <= to }) {
+		if slices.ContainsFunc(v.pieces, func(p cutting) bool { return p.to > 0 && p.from <= to }) {
 			spans, err := x.expand(v)
 			if err != nil {
 				return 0, err

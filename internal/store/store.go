@@ -1,9 +1,9 @@
 // Package store is one capture node's storage. It knows logs, runs and chains,
 // but nothing of other nodes or of what a claim says.
 //
-// A pack is appended to the write-ahead log as it came, checked, and then sorted
-// by room (stage.go) into drafts (draft.go), which readers see. A draft becomes a block once
-// it is full or old. The order of writes follows from three invariants:
+// A pack is appended to the write-ahead log as it came, checked, and then added
+// to its rooms' drafts (draft.go, tips.go), which readers see. A draft becomes a block
+// once it is full or old. The order of writes follows from three invariants:
 //
 //  1. What a call has acknowledged, or Room has shown, is in the write-ahead
 //     log or in a block that the durable index points at.
@@ -26,6 +26,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/disk"
+	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/store/wal"
 )
 
@@ -72,7 +73,11 @@ type Store struct {
 	wal        *wal.Log
 	index      index
 	shelf      *shelf
-	stage      *stage
+	memo       *pack.Memo
+	tips       tips
+	models     models
+	chunks     chunkPool
+	drafts     atomic.Uint64 // made so far
 	backlog    *backlog
 	feed       feed
 	milestones milestones
@@ -127,7 +132,6 @@ func Open(options Options) (*Store, error) {
 	s.checkSpace()
 	s.every(regroupEvery, s.trimIfDue)
 	s.every(time.Second, s.checkSpace)
-	s.every(regroupEvery, s.drainSome)
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
 		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {

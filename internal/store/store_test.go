@@ -247,13 +247,12 @@ func TestMarksRoomsAndFeed(t *testing.T) {
 	Equal(t, "changed again", changed, names[2:3])
 }
 
-func TestAnUpdatedFeedHasStagedRecords(t *testing.T) {
+func TestTheFeedHasRecordsThatContinueATip(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 2)
 		put(t, s, l.Run(1, 1, 1))
 		_, cursor, _ := s.Changed(Cursor{})
 		put(t, s, l.Run(1, 2, 2))
-		Check(s.UpdateFeed())
 		changed, _, _ := s.Changed(cursor)
 		Equal(t, "changed", changed, []string{"r"})
 	})

@@ -1,69 +1,163 @@
 package store
 
 import (
-	"encoding/binary"
-	"math/bits"
+	"hash/maphash"
+	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
-	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/pack"
 )
 
-// tips remembers where the busy logs end, so that a run that simply continues
-// one can be accepted with one look at memory. It is a cache of fixed size:
-// a log that isn't in it takes the long way, through its room.
-//
-// A bucket is one cache line. A slot is 16 bits of the log's hash, and 48 of a
-// hash of the log, its epoch, its last position and its chain there.
-type tips [][8]uint64
+// A log's tip is the piece that holds its last record. At the usual load a run
+// is a record or two, and finding its room, its run and its draft by name costs
+// some twenty cache misses, each waiting for the one before. So a run that
+// simply continues a tip is added to it directly, and leaves the room's account
+// of what it holds to be brought up to date by whoever next locks the room.
 
-const tipBits = 48
-
-// logHash identifies a log. Its high half comes from the room alone.
-type logHash uint64
-
-func hashRoom(room string) logHash { return logHash(xxh3.HashString(room)) }
-
-func hashLog(room, replica string) logHash {
-	h := hashRoom(room)
-	return h>>32<<32 | logHash(uint32(xxh3.HashStringSeed(replica, uint64(h))))
+// tips finds tips. It is a cache of fixed size: a log that isn't in it takes the long way.
+type tips struct {
+	seed    maphash.Seed
+	buckets []tipBucket
 }
 
-// tip is a slot's value.
-func (h logHash) tip(epoch uint64, last history.Pos, chain *history.ChainHash) uint64 {
-	high, low := bits.Mul64(epoch^uint64(h), uint64(last)*0x9e3779b97f4a7c15|1)
-	return h.tag()<<tipBits | (high^low^binary.LittleEndian.Uint64(chain[:]))>>(64-tipBits)
+type tipBucket [cacheline.Bytes / 16]struct {
+	log   atomic.Uint64
+	piece atomic.Pointer[piece]
 }
 
-// tag is never zero, which is an empty slot's.
-func (h logHash) tag() uint64 { return uint64(uint16(h)) | 1 }
+func newTips(bytes int64) tips { return tips{maphash.MakeSeed(), cacheline.Table[tipBucket](bytes)} }
 
-func (t tips) bucket(h logHash) *[8]uint64 { return &t[uint32(h>>16)%uint32(len(t))] }
+// hash identifies a log. Two that share one are told apart by their chains, which start from their names.
+func (t *tips) hash(room, replica string) uint64 {
+	return maphash.String(t.seed, room)*3 + maphash.String(t.seed, replica)
+}
 
-// advance replaces a log's tip, if it is the one expected.
-func (t tips) advance(h logHash, expected, next uint64) bool {
-	bucket := t.bucket(h)
+func (t *tips) bucket(log uint64) *tipBucket { return cacheline.Slot(t.buckets, log) }
+
+// find returns a piece that was the log's tip a moment ago, or nil.
+func (t *tips) find(log uint64) *piece {
+	bucket := t.bucket(log)
 	for i := range bucket {
-		if bucket[i] == expected {
-			bucket[i] = next
-			return true
+		if bucket[i].log.Load() == log {
+			return bucket[i].piece.Load()
 		}
 	}
-	return false
+	return nil
 }
 
-// forget makes the log's next run take the long way.
-func (t tips) forget(h logHash) {
-	bucket := t.bucket(h)
+// set makes a piece its log's tip, until the next milestone. It needs the room's lock.
+func (t *tips) set(log uint64, p *piece) {
+	p.log, p.limit = log, p.to|(milestonePositions-1)
+	bucket := t.bucket(log)
+	slot := &bucket[log%uint64(len(bucket))]
 	for i := range bucket {
-		if bucket[i]>>tipBits == h.tag() {
-			bucket[i] = 0
+		if bucket[i].log.Load() == log {
+			slot = &bucket[i]
+			break
+		} else if bucket[i].piece.Load() == nil {
+			slot = &bucket[i]
+		}
+	}
+	slot.log.Store(log)
+	slot.piece.Store(p)
+}
+
+// unset ends a piece's time as a tip. It needs the room's lock.
+func (t *tips) unset(p *piece) {
+	if p.limit > 0 {
+		bucket := t.bucket(p.log)
+		for i := range bucket {
+			bucket[i].piece.CompareAndSwap(p, nil)
+		}
+	}
+	p.limit = 0
+}
+
+// findTips looks up a pack's runs. Each step fetches for all of them what the
+// next step needs, so that their cache misses overlap.
+func (s *Store) findTips(in *intake, runs []pack.Run) {
+	in.logs, in.tips = in.logs[:0], in.tips[:0]
+	for i := range runs {
+		in.logs = append(in.logs, s.tips.hash(runs[i].Room, runs[i].Replica))
+		cacheline.Prefetch(s.tips.bucket(in.logs[i]))
+	}
+	for _, log := range in.logs {
+		p := s.tips.find(log)
+		if in.tips = append(in.tips, p); p != nil {
+			cacheline.PrefetchBytes(p, pieceHotBytes)
+		}
+	}
+	for i, p := range in.tips {
+		if p != nil {
+			cacheline.PrefetchBytes(p.draft, draftHotBytes)
+			cacheline.Prefetch(p.room)
+		}
+		for _, body := range runs[i].Bodies {
+			cacheline.Prefetch(s.models.slot(body))
+		}
+	}
+	for _, p := range in.tips {
+		if p != nil {
+			p.draft.tape.prefetch(3 * cacheline.Bytes)
 		}
 	}
 }
 
-func (t tips) set(h logHash, tip uint64) {
-	if t.forget(h); !t.advance(h, 0, tip) {
-		t.bucket(h)[tip%8] = tip
+// extend adds a run to a tip, and reports false if it does anything but continue that.
+func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {
+	if p == nil || run.Gap > 0 || len(run.Checkpoints)+len(run.Restores) > 0 {
+		return false
 	}
+	r, d := p.room, p.draft
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.disturbed {
+		s.checkTips(r)
+	}
+	if run.First != p.to+1 || run.Last() > p.limit || run.Prev != p.chain || run.Epoch != p.epoch || pin < d.pin {
+		return false
+	}
+	r.used, r.ahead, p.ahead = true, true, true
+	s.addToPiece(p, run)
+	s.feed.note(r)
+	return true
+}
+
+// catchUp enters in a locked room's runs what their tips have taken.
+func (r *room) catchUp() {
+	if !r.ahead {
+		return
+	}
+	r.ahead = false
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			if p.ahead {
+				last := r.run(p.replica, p.epoch).held.last()
+				p.ahead, last.To, last.Chain, last.Time = false, p.to, p.chain, p.time
+			}
+		}
+	}
+}
+
+// checkTips unsets a locked room's tips that no longer are such, after any
+// change to the room: a claim, an import, expiry or a drop.
+func (s *Store) checkTips(r *room) {
+	r.disturbed = false
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			if p.limit > 0 && !r.endsWith(p) {
+				s.tips.unset(p)
+			}
+		}
+	}
+}
+
+// endsWith reports whether a piece holds the last record of a run that may go on.
+func (r *room) endsWith(p *piece) bool {
+	i, found := r.find(p.replica, p.epoch)
+	if r.gone || !found || r.fenced(p.replica, p.epoch) {
+		return false
+	}
+	last := r.runs[i].held.last()
+	return last != nil && last.To == p.to
 }
