@@ -1,17 +1,25 @@
 package history
 
 import (
-	"strings"
 	"sync"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/prefetch"
 )
 
 // Origins numbers a room's origins, so that a cut can be a plain slice. Only
 // cuts and dots from the same Origins can be used together. The zero value is
 // ready, and safe for concurrent use.
+//
+// A recorder has one for each log, seldom in the cache. So it is three flat
+// arrays, which can be fetched together, and not a map of strings.
 type Origins struct {
-	mu      sync.RWMutex
-	numbers map[string]uint32
-	names   []string
+	mu    sync.RWMutex
+	slots []uint32 // 1 plus a number, or 0; open addressing, a power of two of them, at most half used
+	ends  []int    // where each name ends
+	names []byte   // never written over
 }
 
 // Dot is an ID whose origin is a number in some Origins.
@@ -22,34 +30,71 @@ type Dot struct {
 
 // Dot numbers an id.
 func (o *Origins) Dot(id ID) Dot {
+	var next uint32
 	o.mu.RLock()
-	number, known := o.numbers[id.Origin]
-	o.mu.RUnlock()
-	if !known {
-		number = o.add(id.Origin)
+	if len(o.slots) > 0 {
+		next = *o.slot(id.Origin)
 	}
-	return Dot{Origin: number, Seq: id.Seq}
+	o.mu.RUnlock()
+	if next == 0 {
+		next = o.add(id.Origin)
+	}
+	return Dot{Origin: next - 1, Seq: id.Seq}
 }
 
 // ID is the inverse of Dot.
 func (o *Origins) ID(dot Dot) ID {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return ID{Origin: o.names[dot.Origin], Seq: dot.Seq}
+	return ID{Origin: o.name(dot.Origin), Seq: dot.Seq}
+}
+
+func (o *Origins) name(number uint32) string {
+	name := o.names[:o.ends[number]]
+	if number > 0 {
+		name = name[o.ends[number-1]:]
+	}
+	return unsafe.String(unsafe.SliceData(name), len(name))
+}
+
+// slot returns the slot that holds a name, or the free one where it belongs.
+func (o *Origins) slot(name string) *uint32 {
+	for i := xxh3.HashString(name); ; i++ {
+		if slot := &o.slots[i&uint64(len(o.slots)-1)]; *slot == 0 || o.name(*slot-1) == name {
+			return slot
+		}
+	}
 }
 
 func (o *Origins) add(name string) uint32 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	number, known := o.numbers[name]
-	if known {
-		return number
+	if 2*len(o.ends) >= len(o.slots) {
+		o.slots = make([]uint32, max(16, 2*len(o.slots)))
+		for number := range uint32(len(o.ends)) {
+			*o.slot(o.name(number)) = number + 1
+		}
 	}
-	if o.numbers == nil {
-		o.numbers = map[string]uint32{}
+	slot := o.slot(name)
+	if *slot == 0 {
+		o.names = append(o.names, name...)
+		o.ends = append(o.ends, len(o.names))
+		*slot = uint32(len(o.ends))
 	}
-	name = strings.Clone(name) // the caller's may alias a large or reused buffer
-	number = uint32(len(o.names))
-	o.numbers[name], o.names = number, append(o.names, name)
-	return number
+	return *slot
+}
+
+// Prefetch hints that p is about to advance, for a caller that follows so many
+// logs that none stays in the cache. It does nothing for a cut of many origins.
+func (p *Progress) Prefetch() {
+	const few = 64
+	o := p.Cut.origins
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	if len(o.ends) <= few {
+		prefetch.Slice(o.slots)
+		prefetch.Slice(o.ends)
+		prefetch.Slice(o.names)
+		prefetch.Slice(p.Cut.top)
+	}
 }

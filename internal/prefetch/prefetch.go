@@ -1,0 +1,42 @@
+// Package prefetch asks the processor to bring memory into its cache, and goes
+// on at once. Code that visits many cold objects in turn would take their misses
+// one at a time; asked for a little earlier, they overlap.
+//
+// A hint is no access: it can't fault or race, and changes no result.
+package prefetch
+
+import (
+	"iter"
+	"unsafe"
+)
+
+// maxBytes is where the processor's own look-ahead takes over.
+const maxBytes = 1024
+
+// Value fetches what p points to.
+func Value[T any](p *T) { lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), maxBytes)) }
+
+// Slice fetches the start of a slice.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), maxBytes))
+	}
+}
+
+// String fetches the start of a string.
+func String(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
+
+// Chunks yields a list in parts, and gives each item to fetch one part earlier.
+func Chunks[T any](list []T, fetch func(*T)) iter.Seq[[]T] {
+	const size = 16
+	return func(yield func([]T) bool) {
+		for from, fetched := 0, 0; from < len(list); from += size {
+			for ; fetched < min(from+2*size, len(list)); fetched++ {
+				fetch(&list[fetched])
+			}
+			if !yield(list[from:min(from+size, len(list))]) {
+				return
+			}
+		}
+	}
+}
