@@ -1,123 +1,111 @@
 package recorder
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
 )
 
+// About what a batch needs for each of these, besides contents and cuts.
 const (
-	// readBytes is how much is copied out of the spool at a time: little enough to stay in the cache.
-	readBytes = 32 << 10
-	// checkpointBytes is about the size of a checkpoint without its cut.
-	checkpointBytes = 40
+	bytesOfRun        = 320
+	bytesOfRecord     = 32
+	bytesOfCheckpoint = 80
 )
 
-// batch turns spooled entries into runs, for one shipment. It has at most one
-// run for each log, and keeps its memory from one use to the next.
+// batch is the runs of one shipment, at most one for each log.
+//
+// A recorder that is pushed back holds dozens of small batches for seconds. If
+// their memory were reused whole, each would grow to the largest that was ever
+// needed. So contents lie in chunks of one size, and only modest lists are kept.
 type batch struct {
 	runs     []pack.Run
 	receipts []receipt // one for each run
-	flaws    []*Error  // records that had to be dropped
+	bytes    int       // the receipts' sum
 
-	bytes    []byte // the runs' contents
 	contents [][]byte
 	times    []int64
-
-	read    []byte
-	record  history.Record
-	canon   canonicaliser
-	chainer history.Chainer
+	chunks   []*chunk
+	free     []byte // the rest of the last chunk
 }
+
+type chunk [16 << 10]byte
 
 // receipt is what becomes true of a log once some of its entries are dealt with.
 type receipt struct {
 	writer *writer
 	pos    history.Pos // is saved
 	offset uint64      // the spool may release what lies before it
-	bytes  int
+	bytes  int         // the memory that its run takes
 }
 
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var (
+	chunks = sync.Pool{New: func() any { return new(chunk) }}
+	// The lists of a round's batch and of a stream's are of quite different sizes.
+	roundBatches  = sync.Pool{New: func() any { return new(batch) }}
+	streamBatches = sync.Pool{New: func() any { return new(batch) }}
+)
 
-func newBatch() *batch {
-	b := batches.Get().(*batch)
-	b.runs, b.receipts, b.flaws = b.runs[:0], b.receipts[:0], nil
-	b.bytes, b.contents, b.times = b.bytes[:0], b.contents[:0], b.times[:0]
-	return b
+// release gives up the batch, and its memory.
+func (b *batch) release(to *sync.Pool) {
+	for _, c := range b.chunks {
+		chunks.Put(c)
+	}
+	if lists := cap(b.runs)*bytesOfRun + cap(b.contents)*bytesOfRecord; lists > max(keptBytes, 2*b.bytes) {
+		return
+	}
+	*b = batch{runs: emptied(b.runs), receipts: emptied(b.receipts), contents: emptied(b.contents), times: b.times[:0], chunks: emptied(b.chunks)}
+	to.Put(b)
 }
 
-// scan offers a log's unread entries to take, in order, until that reports
-// false. An entry is valid only during the call, and one not taken stays unread.
-func (b *batch) scan(w *writer, take func(pos history.Pos, e *entry) bool) {
-	for more := true; more; {
-		var next uint64
-		b.read, next = w.log.read(b.read, w.unread)
-		for raw, after := range spool.Entries(b.read) {
-			e := readEntry(raw)
-			if !take(w.position(e.number), &e) {
-				return
-			}
-			w.unread = next - after
+// emptied leaves nothing for a list's spare room to keep alive.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
+// keep copies a record's content into the batch.
+func (b *batch) keep(content []byte) []byte {
+	if len(content) > len(b.free) {
+		if len(content) > len(chunk{})/4 {
+			return slices.Clone(content)
 		}
-		more = len(b.read) >= readBytes
+		c := chunks.Get().(*chunk)
+		b.chunks, b.free = append(b.chunks, c), c[:]
 	}
-}
-
-// decode leaves an entry's record in b.record, and appends its content to b.bytes.
-func (b *batch) decode(pos history.Pos, e *entry) (content []byte, err error) {
-	r, start := &b.record, len(b.bytes)
-	r.Pos, r.Time = pos, e.stamp*int64(time.Millisecond)
-	if r.ReadContent(e.content) != nil {
-		return nil, invalid("it is malformed")
-	}
-	if r.Kind == history.Restore {
-		if _, err := history.ReadCut(new(history.Origins), r.Extra.Cut); err != nil {
-			return nil, invalid("its cut is malformed")
-		}
-	}
-	if e.canonical {
-		b.bytes = append(b.bytes, e.content...)
-		return b.bytes[start:], nil
-	}
-	if err := b.canon.rewrite(r); err != nil {
-		return nil, err
-	}
-	b.bytes = r.AppendContent(b.bytes)
-	return b.bytes[start:], checkShape(r, len(b.bytes)-start)
+	kept := b.free[:copy(b.free, content)]
+	b.free = b.free[len(kept):]
+	return kept
 }
 
 // add makes a log's next new records a run of about maxBytes at most, all but
 // its chain. It stops before a jump, and before a position that was given already.
-func (b *batch) add(w *writer, maxBytes int) (added bool) {
+func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
-	first, size := len(b.contents), 0
+	first, size, progress := len(b.contents), bytesOfRun, &w.progress
 	interval := w.log.recorder.options.CheckpointInterval
-	b.scan(w, func(pos history.Pos, e *entry) bool {
+	r.scan(w, func(pos history.Pos, e entry) bool {
 		begun := len(b.contents) > first
-		if pos <= w.progress.Pos || (begun && (pos != w.progress.Pos+1 || size >= maxBytes)) {
-			w.repeats = pos <= w.progress.Pos
+		if pos <= progress.Pos || (begun && (pos != progress.Pos+1 || size >= maxBytes)) {
+			w.repeats = pos <= progress.Pos
 			return false
 		}
-		content, err := b.decode(pos, e)
-		if err != nil {
-			b.flaws = append(b.flaws, w.errorAt(pos, e.tag, err))
+		content := r.decode(w, pos, &e)
+		if content == nil {
 			return true
 		}
 		if !begun {
-			run.First, run.Gap = pos, uint64(pos-w.progress.Pos-1)
+			run.First, run.Gap = pos, uint64(pos-progress.Pos-1)
 		}
-		_, _ = w.progress.Advance(&b.record) // it fails only on a cut, which decode has read
-		if w.progress.CheckpointDue(&b.record, interval) {
-			checkpoint := w.progress.Checkpoint(history.ChainHash{})
-			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+checkpointBytes+len(checkpoint.Cut)
+		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
+		if progress.CheckpointDue(&r.record, interval) {
+			checkpoint := progress.Checkpoint(history.ChainHash{})
+			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
 		}
-		size += len(content)
-		b.contents, b.times = append(b.contents, content), append(b.times, b.record.Time)
+		size += bytesOfRecord + len(content)
+		b.contents, b.times = append(b.contents, b.keep(content)), append(b.times, r.record.Time)
 		return true
 	})
 	if len(b.contents) == first {
@@ -125,7 +113,7 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 	}
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
-	b.runs = append(b.runs, run)
+	b.runs, b.bytes = append(b.runs, run), b.bytes+size
 	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: size})
 	return true
 }
@@ -133,39 +121,18 @@ func (b *batch) add(w *writer, maxBytes int) (added bool) {
 // chain fills in the runs' chain hashes. It is apart from add so that it can run
 // on another goroutine.
 func (b *batch) chain() {
+	var chainer history.Chainer
 	for i := range b.runs {
 		run, w := &b.runs[i], b.receipts[i].writer
 		checkpoints := run.Checkpoints
 		run.Prev, run.Chain = w.chain, w.chain
 		for j, content := range run.Contents {
 			pos := run.First + history.Pos(j)
-			run.Chain = b.chainer.Next(run.Chain, pos, content)
+			run.Chain = chainer.Next(run.Chain, pos, content)
 			if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
 				checkpoints[0].Chain, checkpoints = run.Chain, checkpoints[1:]
 			}
 		}
 		w.chain = run.Chain
 	}
-}
-
-// repeats digests a log's next entries, for as long as they are at consecutive
-// positions that were given already.
-func (b *batch) repeats(w *writer) (request protocol.CompareRequest, tags []uint64) {
-	request.Log = w.log.id
-	b.scan(w, func(pos history.Pos, e *entry) bool {
-		n := len(request.Digests)
-		if pos > w.progress.Pos || n == protocol.MaxDigests || (n > 0 && pos != request.From+history.Pos(n)) {
-			return false
-		}
-		b.bytes = b.bytes[:0]
-		content, err := b.decode(pos, e)
-		if err != nil { // it may be the very record that left a gap here
-			b.flaws = append(b.flaws, w.errorAt(pos, e.tag, err))
-			return true
-		}
-		request.From, request.Digests = pos-history.Pos(n), append(request.Digests, protocol.DigestOf(content))
-		tags = append(tags, e.tag)
-		return true
-	})
-	return request, tags
 }

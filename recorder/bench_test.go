@@ -101,7 +101,7 @@ func BenchmarkAppend(b *testing.B) {
 	}
 }
 
-func openLogs(b *testing.B, options recorder.Options, count int) (*recorder.Recorder, []*recorder.Log) {
+func openLogs(b testing.TB, options recorder.Options, count int) (*recorder.Recorder, []*recorder.Log) {
 	options.Spool = b.TempDir()
 	rec, err := recorder.Open(options)
 	logs := make([]*recorder.Log, count)

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -98,6 +97,7 @@ func (r *round) open(w *writer, n *news) bool {
 	if w.epoch == 0 {
 		w.epoch = protocol.NextEpoch(0)
 	}
+	w.telling = n.roster
 	session := bit(w.unvouched())
 	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && !w.awaited()}
 	if w.resuming {
@@ -135,7 +135,7 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	case w.phase == unopened && w.begin(answer) != nil:
 		return true
 	default:
-		w.members = append(slices.Clone(w.members), asked.Members...)
+		w.roster = w.telling
 	}
 	p.resume(w)
 	return false
@@ -152,8 +152,8 @@ func (w *writer) outbids(later uint64) bool {
 }
 
 // begin starts the run from the log's tail.
-func (w *writer) begin(opened *protocol.Opened) (err error) {
-	if w.progress, err = history.Resume(new(history.Origins), opened.Tail); err != nil {
+func (w *writer) begin(opened *protocol.Opened) error {
+	if err := w.resume(opened.Tail); err != nil {
 		return err
 	}
 	w.log.remember(wordEpoch, w.epoch)

@@ -28,12 +28,12 @@ const (
 type Log struct {
 	// What Append touches comes first: among many logs, its cost is cache misses.
 	recorder *Recorder
-	mu       sync.Mutex   // guards the fields down to lost
-	queue    *spool.Queue // nil once the pump has finished with the log
-	err      error        // why the log takes no more records
-	dirty    bool         // the pump has been told of news, and has not yet looked
+	mu       sync.Mutex // guards the fields down to lost
+	err      error      // why the log takes no more records
+	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	lost uint64 // as wordLost
+	queue spool.Queue // removed once the pump has finished with the log
+	lost  uint64      // as wordLost
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -45,11 +45,12 @@ type intake struct {
 	last    uint64 // the highest number accepted, whether its record was kept or lost
 	counted bool   // numbers count this run's records; otherwise they are positions
 	ending  ending
+	roster  uint32 // counts the lists of members that were given
 	members []string
 }
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
-	l := &Log{recorder: r, id: id, queue: queue}
+	l := &Log{recorder: r, id: id, queue: *queue}
 	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
 	return l
 }
@@ -188,7 +189,7 @@ func (l *Log) announce(members []string) error {
 	for i := range members {
 		members[i] = strings.Clone(members[i])
 	}
-	l.members = members
+	l.members, l.roster = members, l.roster+1
 	l.touch()
 	return l.queue.SetLabel(label(l.id, members))
 }

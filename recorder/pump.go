@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -30,13 +32,15 @@ type pump struct {
 	results  chan func()
 
 	first     map[protocol.LogID]*writer // the run whose turn it is
-	unsettled map[*writer]struct{}       // those that may have work left
+	unsettled writerSet                  // those that may have work left
 	ready     []*writer                  // for the next round
+	spare     []*writer                  // an empty list, to take the place of the next one that is worked through
 	hurry     bool                       // that round is not to wait
 	barriers  []*barrier
 	recovery  recovery
 
-	shippingBytes, streams, calls int // in progress
+	shippingBytes, calls int          // in progress
+	streams              atomic.Int64 // in progress; they read it too
 
 	mu  sync.Mutex
 	err error // the first that Flush has not returned
@@ -46,7 +50,7 @@ func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, link: uplink.New(r.options.Destination),
 		wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
-		first: map[protocol.LogID]*writer{}, unsettled: map[*writer]struct{}{},
+		first: map[protocol.LogID]*writer{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	rand.Read(p.session[:])
@@ -124,12 +128,15 @@ func (p *pump) flushInterval() time.Duration {
 func (p *pump) gather() {
 	r := p.recorder
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, l := range r.dirty {
-		p.admit(&l.writer)
+	dirty := r.dirty
+	r.dirty = p.spare
+	r.mu.Unlock()
+	for writers := range prefetch.Chunks(dirty, func(w **writer) { (*w).prefetch() }) {
+		for _, w := range writers {
+			p.admit(w)
+		}
 	}
-	clear(r.dirty)
-	r.dirty = r.dirty[:0]
+	p.spare = emptied(dirty)
 }
 
 // admit lists a run that has news. A new one waits behind earlier runs of its log.
@@ -137,7 +144,7 @@ func (p *pump) admit(w *writer) {
 	if w.phase == finished {
 		return
 	}
-	p.unsettled[w] = struct{}{}
+	p.unsettled.add(w)
 	if !w.admitted {
 		w.admitted = true
 		p.admitLent(w.log.id)
@@ -165,33 +172,18 @@ func (p *pump) resume(w *writer) {
 	p.list(w)
 }
 
-// round starts the next step of each ready log, and reports whether it shipped
-// anything. Logs for which there is no room stay first in line.
-func (p *pump) round() (shipped bool) {
-	r := round{pump: p}
-	ready := p.ready
-	p.ready = make([]*writer, 0, len(ready))
-	for _, w := range ready {
-		if w.listed = false; !r.step(w) {
-			p.list(w)
-		}
-	}
-	r.flush()
-	return r.shipped
-}
-
 // finish forgets a run, and lets the next run of its log begin.
 func (p *pump) finish(w *writer) {
 	l := w.log
 	l.mu.Lock()
 	l.queue.Remove()
-	l.queue, l.dirty = nil, true
+	l.dirty = true
 	l.mu.Unlock()
 	if w.next != nil && w.phase != unopened {
 		w.next.follow(w)
 	}
-	w.phase, w.progress = finished, nil
-	delete(p.unsettled, w)
+	w.phase, w.tracker = finished, tracker{}
+	p.unsettled.remove(w)
 	if delete(p.first, l.id); w.next != nil {
 		p.first[l.id], p.hurry = w.next, true
 		p.resume(w.next)

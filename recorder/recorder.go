@@ -20,7 +20,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,7 +79,7 @@ type Recorder struct {
 
 	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
-	dirty  []*Log                  // those with news for the pump
+	dirty  []*writer               // those with news for the pump
 	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
 	finish sync.Once
 }
@@ -174,7 +173,8 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	if l := r.logs[id]; l != nil {
 		return l, nil
 	}
-	id.Room, id.Replica = strings.Clone(id.Room), strings.Clone(id.Replica)
+	names := id.Room + id.Replica // a copy, and one cache miss for the two
+	id.Room, id.Replica = names[:len(id.Room)], names[len(id.Room):]
 	queue, err := r.spool.NewQueue(label(id, nil))
 	if err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 
 // tell gives the pump a log to look at. It needs r.mu.
 func (r *Recorder) tell(l *Log) {
-	if r.dirty = append(r.dirty, l); len(r.dirty) == 1 {
+	if r.dirty = append(r.dirty, &l.writer); len(r.dirty) == 1 {
 		r.pump.wake()
 	}
 }

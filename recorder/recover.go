@@ -125,7 +125,7 @@ func (p *pump) revive(q spool.Leftover) *writer {
 	id, members := readLabel(q.Label)
 	l := newLog(p.recorder, id, q.Queue)
 	l.lost = q.Word(wordLost)
-	l.intake = intake{last: l.lost, counted: q.Word(wordCounted) == 1, members: members, ending: left}
+	l.intake = intake{last: l.lost, counted: q.Word(wordCounted) == 1, members: members, roster: uint32(bit(len(members) > 0)), ending: left}
 	if q.Newest != nil {
 		l.last = max(l.last, readEntry(q.Newest).number)
 	}

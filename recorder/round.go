@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -18,10 +19,38 @@ const (
 // round gathers many logs' steps into few calls.
 type round struct {
 	*pump
+	reader       *reader
 	batch        *batch
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[protocol.Declaration]
 	shipped      bool
+}
+
+// round starts the next step of each ready log, and reports whether it shipped
+// anything. Logs for which there is no room stay first in line.
+//
+// A quiet log has left the cache since its last record, and misses would be most
+// of its cost. So logs are fetched ahead, and then what they point to.
+func (p *pump) round() (shipped bool) {
+	r, ready := round{pump: p, reader: newReader()}, p.ready
+	p.ready = p.spare
+	for writers := range prefetch.Chunks(ready, func(w **writer) { (*w).prefetch() }) {
+		for _, w := range writers {
+			w.prefetchStep()
+		}
+		for _, w := range writers {
+			if w.listed = false; !r.step(w) {
+				p.list(w)
+			}
+		}
+	}
+	p.spare = emptied(ready)
+	r.ship()
+	r.sendOpenings(0)
+	r.sendOpenings(1)
+	r.sendDeclarations()
+	r.reader.close()
+	return r.shipped
 }
 
 // step starts what a log needs next, and reports false if it has to wait for room.
@@ -50,7 +79,7 @@ func (r *round) step(w *writer) bool {
 	case n.ending == left:
 		r.finish(w)
 	default:
-		delete(r.unsettled, w)
+		r.unsettled.remove(w)
 	}
 	return true
 }
@@ -63,24 +92,18 @@ func (r *round) write(w *writer, backlog uint64) bool {
 		return false
 	}
 	if r.batch == nil {
-		r.batch = newBatch()
+		r.batch = roundBatches.Get().(*batch)
 	}
-	if !r.batch.add(w, streamBacklog) {
+	added := r.batch.add(r.reader, w, 2*streamBacklog)
+	if r.reportFlaws(r.reader.takeFlaws()); !added {
 		return r.step(w) // it met a repeat, or only flawed entries
 	}
 	w.busy = true
 	r.shippingBytes += r.batch.receipts[len(r.batch.receipts)-1].bytes
-	if len(r.batch.bytes) >= maxBatchBytes {
+	if r.batch.bytes >= maxBatchBytes {
 		r.ship()
 	}
 	return true
-}
-
-func (r *round) flush() {
-	r.ship()
-	r.sendOpenings(0)
-	r.sendOpenings(1)
-	r.sendDeclarations()
 }
 
 func (r *round) ship() {
@@ -89,14 +112,13 @@ func (r *round) ship() {
 		return
 	}
 	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
-	p.reportFlaws(b.flaws)
 	p.running.Go(func() {
 		b.chain()
 		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
 			p.post(func() { p.landed(b, outcomes) })
 		})
 		if err == nil {
-			p.post(func() { batches.Put(b) })
+			p.post(func() { b.release(&roundBatches) })
 		}
 	})
 }
@@ -105,18 +127,31 @@ func (r *round) ship() {
 func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
 	// Logs that had to wait for room have waited long enough.
 	p.hurry = p.hurry || p.shippingBytes >= maxShippingBytes
-	for _, outcome := range outcomes {
-		receipt := b.receipts[outcome.Run]
-		p.shippingBytes -= receipt.bytes
-		if w := receipt.writer; outcome.Err != nil {
-			p.refused(w, w.errorAt(0, 0, outcome.Err))
-		} else {
-			p.hurry = p.hurry || w.next != nil
-			p.acknowledge(receipt)
-			p.resume(w)
+	for outcomes := range prefetch.Chunks(outcomes, func(o *uplink.Outcome) { b.receipts[o.Run].writer.prefetch() }) {
+		for _, outcome := range outcomes {
+			b.receipts[outcome.Run].writer.log.queue.PrefetchWords()
+		}
+		for _, outcome := range outcomes {
+			p.land(b.receipts[outcome.Run], outcome.Err)
 		}
 	}
 	p.recorder.wakeWaiters()
+}
+
+func (p *pump) land(r receipt, err error) {
+	w := r.writer
+	if p.shippingBytes -= r.bytes; err != nil {
+		p.refused(w, w.errorAt(0, 0, err))
+		return
+	}
+	p.hurry = p.hurry || w.next != nil
+	p.acknowledge(r)
+	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't fetch them again
+		w.busy = false
+		p.unsettled.remove(w)
+	} else {
+		p.resume(w)
+	}
 }
 
 func (p *pump) acknowledge(r receipt) {

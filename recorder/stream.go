@@ -2,9 +2,9 @@ package recorder
 
 import (
 	"cmp"
-	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
 
@@ -20,16 +20,17 @@ const (
 // startStream gives a log a goroutine of its own, for work that would hold up
 // the others: a large backlog, or positions that have to be compared.
 func (p *pump) startStream(w *writer) bool {
-	if p.streams == maxStreams {
+	if p.streams.Load() == maxStreams {
 		return false
 	}
-	p.streams++
+	p.streams.Add(1)
 	w.busy = true
-	s := stream{pump: p, writer: w, runBytes: min(streamBytes/p.streams, maxRunBytes)}
+	s := stream{pump: p, writer: w}
 	p.running.Go(func() {
 		failure := s.run()
 		p.post(func() {
-			p.streams, p.hurry = p.streams-1, true
+			p.streams.Add(-1)
+			p.hurry = true
 			if failure != nil {
 				p.refused(w, failure)
 			} else {
@@ -45,7 +46,6 @@ func (p *pump) startStream(w *writer) bool {
 type stream struct {
 	pump                     *pump
 	writer                   *writer
-	runBytes                 int
 	oldest, previous, latest *flight
 }
 
@@ -85,17 +85,16 @@ func (s *stream) run() *Error {
 }
 
 func (s *stream) ship() {
-	p, w, b := s.pump, s.writer, newBatch()
-	b.bytes = slices.Grow(b.bytes, min(int(w.log.backlog(w.unread)), s.runBytes)+readBytes)
-	added := b.add(w, s.runBytes)
-	if s.reportFlaws(b); !added {
+	p, w, b := s.pump, s.writer, streamBatches.Get().(*batch)
+	var added bool
+	if s.read(func(r *reader) { added = b.add(r, w, min(streamBytes/int(p.streams.Load()), maxRunBytes)) }); !added {
 		return
 	}
 	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
 	s.oldest, s.previous, s.latest = s.previous, before, f
 	p.running.Go(func() {
 		defer close(f.over)
-		defer batches.Put(b)
+		defer b.release(&streamBatches)
 		if before != nil {
 			<-before.chained
 		}
@@ -113,8 +112,12 @@ func (s *stream) ship() {
 	})
 }
 
-func (s *stream) reportFlaws(b *batch) {
-	if flaws := b.flaws; flaws != nil {
+// read lends a reader, and reports the flaws that it finds.
+func (s *stream) read(use func(*reader)) {
+	r := newReader()
+	use(r)
+	flaws := r.takeFlaws()
+	if r.close(); flaws != nil {
 		s.pump.post(func() { s.pump.reportFlaws(flaws) })
 	}
 }
@@ -128,10 +131,12 @@ func (s *stream) acknowledge(r receipt) {
 
 // compare checks positions that were given again against what is saved.
 func (s *stream) compare() *Error {
-	w, b := s.writer, newBatch()
-	defer batches.Put(b)
-	request, tags := b.repeats(w)
-	s.reportFlaws(b)
+	var (
+		w       = s.writer
+		request protocol.CompareRequest
+		tags    []uint64
+	)
+	s.read(func(r *reader) { request, tags = r.repeats(w) })
 	if w.repeats = false; len(tags) == 0 {
 		return nil
 	}

@@ -1,10 +1,11 @@
 package recorder
 
 import (
-	"slices"
+	"unsafe"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 )
@@ -20,11 +21,12 @@ const (
 )
 
 // writer is one run of a log, as the pump sees it. It belongs to the pump's
-// goroutine, except that a stream borrows the fields from progress down.
+// goroutine, except that a stream borrows the fields from tracker down.
 type writer struct {
 	log       *Log
 	partition cluster.Partition
 	next      *writer // a later run of the same log, which waits for this one
+	slot      int     // 1 plus its place among the unsettled, or 0
 	admitted  bool    // it is the first in line for its log, or has a place in line
 	busy      bool    // it waits for a call, or for its turn
 	listed    bool    // it is on the pump's list for the next round
@@ -37,7 +39,8 @@ type writer struct {
 	epoch     uint64
 	granted   uint64 // the last epoch that was, or 0
 	base      protocol.Base
-	members   []string    // as last told to the nodes
+	roster    uint32      // the last of the log's that the nodes were told
+	telling   uint32      // the one in the call that is in progress
 	wasClosed bool        // the run before it closed the log
 	closedAt  history.Pos // where, if that is known
 	closed    bool        // this run has closed it
@@ -46,11 +49,63 @@ type writer struct {
 	placed    bool        // offset is known
 	released  uint64      // the spool offset before which all is saved
 
-	progress *history.Progress
-	chain    history.ChainHash
-	unread   uint64 // the spool offset of the next entry
-	repeats  bool   // that entry is at a position that was given already
-	wrote    bool
+	tracker
+	chain   history.ChainHash
+	unread  uint64 // the spool offset of the next entry
+	repeats bool   // that entry is at a position that was given already
+	wrote   bool
+}
+
+// tracker is a log's progress, in one piece with what that points to.
+type tracker struct {
+	progress history.Progress
+	cut      history.Cut
+	origins  history.Origins
+}
+
+func (t *tracker) resume(at history.Checkpoint) error {
+	*t = tracker{}
+	progress, err := history.Resume(&t.origins, at)
+	if err == nil {
+		t.progress, t.cut = *progress, *progress.Cut
+		t.progress.Cut = &t.cut
+	}
+	return err
+}
+
+// writerSet is a set in no order, which costs no memory access but its members' own.
+type writerSet []*writer
+
+func (s *writerSet) add(w *writer) {
+	if w.slot == 0 {
+		*s = append(*s, w)
+		w.slot = len(*s)
+	}
+}
+
+func (s *writerSet) remove(w *writer) {
+	if set, last := *s, len(*s)-1; w.slot > 0 {
+		set[w.slot-1], set[last].slot = set[last], w.slot
+		set[last], w.slot, *s = nil, 0, set[:last]
+	}
+}
+
+// prefetch asks for the Log that w is the end of, without reading w.log.
+func (w *writer) prefetch() {
+	prefetch.Value((*Log)(unsafe.Add(unsafe.Pointer(w), -int(unsafe.Offsetof(w.log.writer)))))
+}
+
+// prefetchStep asks for what shipping the log's next records will read.
+func (w *writer) prefetchStep() {
+	if w.phase != writing {
+		return
+	}
+	l := w.log
+	prefetch.String(l.id.Room)
+	w.progress.Prefetch()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.Prefetch(w.unread)
 }
 
 // news is a log's state at one moment.
@@ -155,9 +210,9 @@ func (w *writer) covers(n *news) bool {
 	return w.released >= n.end && (n.last == 0 || w.placed) && w.end >= w.lastPosition(n) && !w.owesMembers(n)
 }
 
-// owesMembers reports whether the nodes have yet to hear of a member.
+// owesMembers reports whether the nodes have yet to hear of the latest list of members.
 func (w *writer) owesMembers(n *news) bool {
-	return slices.ContainsFunc(n.members, func(member string) bool { return !slices.Contains(w.members, member) })
+	return n.roster > w.roster
 }
 
 func (w *writer) errorAt(pos history.Pos, tag uint64, err error) *Error {

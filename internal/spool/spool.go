@@ -223,7 +223,7 @@ func (s *Spool) shrink(st *stream, n int) {
 	}
 	st.first += uint64(n)
 	if n == len(st.pages) {
-		st.pages = st.pages[:0]
+		st.pages = st.few[:0]
 	} else {
 		st.pages = st.pages[n:]
 	}

@@ -14,8 +14,9 @@ type stream struct {
 	spool *Spool
 	id    uint64
 	pages []uint32
-	first uint64 // the index in the stream of pages[0]
-	end   uint64 // the offset of the next byte
+	first uint64    // the index in the stream of pages[0]
+	end   uint64    // the offset of the next byte
+	few   [4]uint32 // holds pages while they fit, which spares a cache miss
 }
 
 func (st *stream) entries() bool { return st.id%2 == 1 }

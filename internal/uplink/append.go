@@ -2,14 +2,15 @@ package uplink
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 )
 
@@ -32,67 +33,107 @@ const (
 	refused
 )
 
-// cargo is a run on its way.
-type cargo struct {
-	candidates []cluster.Node
-	copies     []copyState // one for each candidate
-	done       bool
+// place is one candidate of one run.
+type place struct {
+	node  uint16 // its number in the map
+	state copyState
 }
-
-// place names one copy of one run.
-type place struct{ run, candidate int }
 
 // Shipment is some runs, of different logs, on their way to being saved. Each
 // node gets one pack with all its runs, however many sets of homes they have.
 type Shipment struct {
-	link  *Link
-	runs  []pack.Run
-	m     *cluster.Map // that chose the candidates
-	cargo []cargo
-	packs map[string][]byte // by the runs in them: nodes often get the same
-	left  int
+	link   *Link
+	runs   []pack.Run
+	done   []bool
+	left   int
+	routes *routes // that chose the candidates
+	places []place // routes.width for each run
+	packs  []packed
 	// heldBack says that the last plan wanted a copy on a node that took no packs.
 	heldBack bool
 }
 
+// packed is the pack of some of a shipment's runs. Nodes often get the same.
+type packed struct {
+	runs []int32
+	body []byte
+}
+
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
-	s := &Shipment{link: l, runs: runs, cargo: make([]cargo, len(runs)), packs: map[string][]byte{}, left: len(runs)}
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs)}
 	s.route(l.to.Map())
-	for _, places := range s.plan() {
-		s.pack(places)
+	for _, runs := range s.plan() {
+		if len(runs) > 0 {
+			s.pack(runs)
+		}
 	}
 	return s
 }
 
 // route starts afresh under a map: copies made under another count for nothing.
 func (s *Shipment) route(m *cluster.Map) {
-	s.m = m
-	states := make([]copyState, len(s.runs)*(m.HomeCount()+2))
-	for i := range s.cargo {
-		c := &s.cargo[i]
-		c.candidates = protocol.Candidates(m, cluster.PartitionOf(s.runs[i].Room))
-		c.copies, states = states[:len(c.candidates)], states[len(c.candidates):]
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	r := s.link.currentRoutes(m)
+	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
+	for runs := range prefetch.Chunks(s.runs, func(run *pack.Run) { prefetch.Slice(r.row(cluster.PartitionOf(run.Room))) }) {
+		for i := range runs {
+			partition := cluster.PartitionOf(runs[i].Room)
+			if r.row(partition)[0] == 0 {
+				r.fill(partition)
+			}
+			for _, next := range r.row(partition) {
+				s.places = append(s.places, place{node: next - 1})
+			}
+		}
 	}
 }
 
-// plan says what to send where now: each run to its homes, and on down its
-// candidates until enough of them can be counted on.
-func (s *Shipment) plan() map[string][]place {
+func (s *Shipment) candidates(run int32) []place {
+	return s.places[int(run)*s.routes.width:][:s.routes.width]
+}
+
+// placeOn returns a run's place on a node that is one of its candidates.
+func (s *Shipment) placeOn(run int32, node int) *place {
+	candidates := s.candidates(run)
+	return &candidates[slices.IndexFunc(candidates, func(p place) bool { return int(p.node) == node })]
+}
+
+// outlook is what can be expected of a node for now.
+type outlook struct{ takesPacks, stalled bool }
+
+func (s *Shipment) outlooks() []outlook {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
-	plan, now := map[string][]place{}, time.Now()
-	homes, enough := s.m.HomeCount(), s.m.SaveCount()
+	outlooks, now, least := make([]outlook, len(s.routes.health)), time.Now(), minStall
+	if s.routes.homes <= s.routes.enough {
+		least = minStallOfNeeded
+	}
+	for node, h := range s.routes.health {
+		outlooks[node] = outlook{h.takesPacks(now), s.link.stalled(h, now, least)}
+	}
+	return outlooks
+}
+
+// plan says which runs to send to each node now: each to its homes, and on down
+// its candidates until enough of them can be counted on.
+func (s *Shipment) plan() [][]int32 {
+	r, outlooks := s.routes, s.outlooks()
+	plan := make([][]int32, len(outlooks))
 	s.heldBack = false
-	for run, c := range s.cargo {
-		for i, likely := 0, 0; !c.done && i < len(c.copies) && (i < homes || likely < enough); i++ {
-			node := c.candidates[i].Name
-			h, state := s.link.health(node), c.copies[i]
-			if state == unsent && h.takesPacks(now) {
-				plan[node], state = append(plan[node], place{run, i}), sent
+	for run := range int32(len(s.runs)) {
+		candidates := s.candidates(run)
+		for i, likely := 0, 0; !s.done[run] && i < len(candidates) && (i < r.homes || likely < r.enough); i++ {
+			node, state := candidates[i].node, candidates[i].state
+			if state == unsent && outlooks[node].takesPacks {
+				if plan[node] == nil {
+					plan[node] = make([]int32, 0, min(s.left, 2*s.left*r.homes/len(plan)))
+				}
+				plan[node], state = append(plan[node], run), sent
 			}
 			s.heldBack = s.heldBack || state == unsent
-			if state == synced || (state == sent && !s.link.stalled(h, now)) {
+			if state == synced || (state == sent && !outlooks[node].stalled) {
 				likely++
 			}
 		}
@@ -103,46 +144,47 @@ func (s *Shipment) plan() map[string][]place {
 // mayLack reports whether a plan could find something to send. In an overload
 // hundreds of shipments wait, and walking all their runs would add to it.
 func (s *Shipment) mayLack() bool {
-	if s.heldBack {
-		return true
-	}
-	s.link.mu.Lock()
-	defer s.link.mu.Unlock()
-	now, spares := time.Now(), len(s.m.Nodes) > s.m.HomeCount()
-	for _, h := range s.link.nodes {
-		if spares && s.link.stalled(h, now) {
-			return true
-		}
-	}
-	return false
+	return s.heldBack || (s.routes.width > s.routes.homes && slices.ContainsFunc(s.outlooks(), func(o outlook) bool { return o.stalled }))
 }
 
-var builders = sync.Pool{New: func() any { return new(pack.Builder) }}
+// packer is scratch space, so that a pack which waits takes no more than its size.
+type packer struct {
+	pack.Builder
+	body []byte
+}
 
-func (s *Shipment) pack(places []place) []byte {
-	key := make([]byte, 0, 2*len(places))
-	for _, p := range places {
-		key = binary.AppendUvarint(key, uint64(p.run))
-	}
-	if s.packs[string(key)] == nil {
-		builder := builders.Get().(*pack.Builder)
-		for _, p := range places {
-			builder.Add(&s.runs[p.run])
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+func (s *Shipment) pack(runs []int32) []byte {
+	for _, made := range s.packs {
+		if slices.Equal(made.runs, runs) {
+			return made.body
 		}
-		if _, inProcess := s.link.to.(singleNode); inProcess {
-			s.packs[string(key)] = builder.FinishPlain(nil)
-		} else {
-			s.packs[string(key)] = builder.Finish(make([]byte, 0, builder.Size()/3))
-		}
-		builders.Put(builder)
 	}
-	return s.packs[string(key)]
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	for _, run := range runs {
+		p.Add(&s.runs[run])
+	}
+	if _, inProcess := s.link.to.(singleNode); inProcess {
+		p.body = p.FinishPlain(p.body[:0])
+	} else {
+		p.body = p.Finish(p.body[:0])
+	}
+	// Retries during a long outage make packs of ever other runs.
+	if len(s.packs) >= 2*len(s.routes.health) {
+		s.packs = slices.Delete(s.packs, 0, 1)
+	}
+	body := slices.Clone(p.body)
+	s.packs = append(s.packs, packed{runs, body})
+	return body
 }
 
 // answer is a node's answer to one pack.
 type answer struct {
-	m      *cluster.Map
-	places []place
+	routes *routes
+	node   int
+	runs   []int32
 	reply  protocol.AppendReply
 	err    error
 }
@@ -156,13 +198,15 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 	retry := time.NewTicker(RetryDelay)
 	defer retry.Stop()
 	for send := true; s.left > 0; {
-		if m := s.link.to.Map(); m != s.m {
+		if m := s.link.to.Map(); m != s.routes.m {
 			s.route(m)
 			send = true
 		}
 		if send {
-			for node, places := range s.plan() {
-				s.send(node, places, answers, over)
+			for node, runs := range s.plan() {
+				if len(runs) > 0 {
+					s.send(node, runs, answers, over)
+				}
 			}
 		}
 		select {
@@ -184,22 +228,22 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 }
 
 // send starts a call that outlives the shipment: the third copy is not waited for.
-func (s *Shipment) send(node string, places []place, answers chan<- answer, over <-chan struct{}) {
-	for _, p := range places {
-		s.cargo[p.run].copies[p.candidate] = sent
+func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-chan struct{}) {
+	for _, run := range runs {
+		s.placeOn(run, node).state = sent
 	}
-	l, body, a := s.link, s.pack(places), answer{m: s.m, places: places}
+	l, body, a := s.link, s.pack(runs), answer{routes: s.routes, node: node, runs: runs}
+	h, size, sentAt := s.routes.health[node], len(body)+bytesOfCall, time.Now()
 	l.mu.Lock()
-	h, sentAt := l.health(node), time.Now()
 	if h.owedBytes == 0 {
 		h.heardAt = sentAt
 	}
-	h.owedBytes += len(body)
+	h.owedBytes += size
 	l.mu.Unlock()
 	l.running.Go(func() {
-		a.err = l.call(l.ctx, node, protocol.Append, body, &a.reply)
+		a.err = l.call(l.ctx, a.routes.m.Nodes[node].Name, protocol.Append, body, &a.reply)
 		l.mu.Lock()
-		if h.owedBytes -= len(body); a.err == nil {
+		if h.owedBytes -= size; a.err == nil {
 			h.heardAt = time.Now()
 			l.latency += (h.heardAt.Sub(sentAt) - l.latency) / 8
 		} else {
@@ -215,45 +259,45 @@ func (s *Shipment) send(node string, places []place, answers chan<- answer, over
 
 // count takes in an answer, and returns the runs that it decides.
 func (s *Shipment) count(a answer) (outcomes []Outcome) {
-	if a.m != s.m {
+	if a.routes.m != s.routes.m {
 		return nil
 	}
 	refusals := map[int]protocol.Refusal{}
 	for _, refusal := range a.reply.Refused {
 		refusals[refusal.Span] = refusal
 	}
-	enough := s.m.SaveCount()
-	for i, p := range a.places {
-		c := &s.cargo[p.run]
+	enough := s.routes.enough
+	for i, run := range a.runs {
+		candidates, here := s.candidates(run), s.placeOn(run, a.node)
 		refusal, isRefused := refusals[i]
 		var err error
 		switch {
-		case c.done:
+		case s.done[run]:
 			continue
-		case a.err != nil || a.reply.Map > s.m.Version:
-			c.copies[p.candidate] = unsent
+		case a.err != nil || a.reply.Map > s.routes.m.Version:
+			here.state = unsent
 			continue
 		case !isRefused:
-			if c.copies[p.candidate] = synced; c.tally(synced) < enough {
+			if here.state = synced; tally(candidates, synced) < enough {
 				continue
 			}
 		case refusal.Fenced:
 			err = ErrFenced
 		default: // one node's copy may be damaged, so its word alone doesn't end the log
-			if c.copies[p.candidate] = refused; c.tally(refused) < enough && len(c.copies)-c.tally(refused) >= enough {
+			if here.state = refused; tally(candidates, refused) < enough && len(candidates)-tally(candidates, refused) >= enough {
 				continue
 			}
 			err = fmt.Errorf("the nodes refuse the records: %s", refusal.Detail)
 		}
-		c.done, outcomes = true, append(outcomes, Outcome{p.run, err})
+		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err})
 		s.left--
 	}
 	return outcomes
 }
 
-func (c *cargo) tally(state copyState) (n int) {
-	for _, other := range c.copies {
-		if other == state {
+func tally(candidates []place, state copyState) (n int) {
+	for _, p := range candidates {
+		if p.state == state {
 			n++
 		}
 	}

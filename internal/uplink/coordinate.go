@@ -116,7 +116,8 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 	}
 }
 
-const minPatience = 150 * time.Millisecond
+// minPatience is about what a paused node adds to the opening of a log.
+const minPatience = 60 * time.Millisecond
 
 // patience grows with the calls in progress, which slow each other down. Asking
 // more nodes then would only have the same work done again.
@@ -132,7 +133,7 @@ func (l *Link) coordinators(room string) []string {
 	var good, doubtful []string
 	for i := range candidates {
 		node := candidates[(i+l.turn)%len(candidates)].Name
-		if h := l.health(node); h.answering && !l.stalled(h, time.Now()) {
+		if h := l.health(node); h.answering && !l.stalled(h, time.Now(), minStall) {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)
