@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	pollEvery = time.Millisecond // bounds what the measurement itself adds to a wait
+	pollEvery = time.Millisecond // or a hundredth of the longest wait: what the measurement itself may add
 	patience  = 2 * time.Minute  // for one acknowledgement
 )
 
@@ -35,6 +35,9 @@ type ackTimer struct {
 	unsaved atomic.Int64 // records
 	held    atomic.Int64 // nanoseconds, summed over players that waited for unsaved to fall
 
+	adding sync.Mutex // apart from mu, so that players never wait for a poll
+	added  []sample
+
 	mu      sync.Mutex
 	pending []sample
 	saved   []sample // in order of saved
@@ -44,16 +47,17 @@ func (t *ackTimer) now() time.Duration { return time.Since(t.start) }
 
 func (t *ackTimer) add(s sample) {
 	t.unsaved.Add(s.records)
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.adding.Lock()
+	defer t.adding.Unlock()
 	s.sent = t.now()
-	t.pending = append(t.pending, s)
+	t.added = append(t.added, s)
 }
 
 // watch notes acknowledgements until the context ends.
 func (t *ackTimer) watch(ctx context.Context) error {
-	for t.now()-t.poll() < patience {
-		if err := wait.For(ctx, pollEvery); err != nil {
+	for waited := time.Duration(0); waited < patience; waited = t.now() - t.poll() {
+		// Long waits mean many samples to poll, and need less precision.
+		if err := wait.For(ctx, min(max(pollEvery, waited/100), 50*pollEvery)); err != nil {
 			return err
 		}
 	}
@@ -64,12 +68,15 @@ func (t *ackTimer) watch(ctx context.Context) error {
 func (t *ackTimer) poll() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.adding.Lock()
 	now := t.now()
+	t.pending, t.added = append(t.pending, t.added...), t.added[:0]
+	t.adding.Unlock()
 	t.pending = slices.DeleteFunc(t.pending, func(s sample) bool {
 		if s.log.Saved() < s.pos {
 			return false
 		}
-		s.saved = now
+		s.saved, s.log = now, nil
 		t.saved = append(t.saved, s)
 		t.unsaved.Add(-s.records)
 		return true

@@ -3,7 +3,6 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -93,7 +92,7 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	if traffic.Rate > 0 {
 		offered = fmt.Sprintf("offered %.0f records/s", traffic.Rate/float64(traffic.Shards))
 	}
-	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), len(l.sent), offered)
+	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), l.logs, offered)
 	capture.print(out)
 	if traffic.Rate > 0 {
 		out.figure("of the waits, in the generator", "%s", formatTimes(capture.Delays))
@@ -115,36 +114,4 @@ func printStored(ctx context.Context, out Output, meter Meter, before int64, rec
 			float64(after-before)/float64(records)/float64(copies), megabytes(after-before), copies)
 	}
 	return err
-}
-
-// check reads everything back after stop, and returns the number of records retained.
-func (l *load) check(ctx context.Context, out Output) (records uint64, err error) {
-	start := time.Now()
-	read, err := l.target.ReadBack(ctx, l.rooms)
-	if err != nil {
-		return 0, fmt.Errorf("reading back: %w", err)
-	}
-	var wrong []error
-	expired := 0
-	for name, log := range l.sent {
-		got, want := Tally{}, log.tally
-		if read[name] != nil {
-			got = *read[name]
-		}
-		if got.Expired > 0 { // the digest of what is left wasn't kept
-			want = Tally{Expired: got.Expired, Records: want.Records - uint64(got.Expired), Digest: got.Digest}
-			expired++
-		}
-		if records += got.Records; got != want {
-			wrong = append(wrong, fmt.Errorf("replica %s of room %s: sent %+v, read %+v", name.Replica, name.Room, want, got))
-		}
-	}
-	if len(wrong) > 0 {
-		return 0, fmt.Errorf("%d logs have gaps or differ from what was sent:\n%w", len(wrong), errors.Join(wrong[:min(5, len(wrong))]...))
-	}
-	out.figure("read back", "%d records in %.1f s, all as sent, no gaps", records, time.Since(start).Seconds())
-	if expired > 0 {
-		out.figure("partly expired, so checked by count", "%d logs", expired)
-	}
-	return records, nil
 }

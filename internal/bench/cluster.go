@@ -15,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/launch"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -23,6 +24,7 @@ type Cluster struct {
 	Recorders recorder.Options
 	Source    source.Source
 	Nodes     []*launch.Process // if the benchmark started them
+	config    *cluster.Config
 	dir       string
 	copies    int
 }
@@ -33,9 +35,12 @@ func NewCluster(options recorder.Options, src source.Source) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := cluster.NewView(config).Map()
+	if config.Role&cluster.RoleRecorder == 0 {
+		return nil, fmt.Errorf("the credential in %s may not record", options.Cluster)
+	}
+	m := config.Map
 	options.WaitWhenFull = true // an overload then shows as waits, and no record is left unchecked
-	c := &Cluster{Recorders: options, Source: src, copies: len(m.Homes(0))}
+	c := &Cluster{Recorders: options, Source: src, config: config, copies: len(m.Homes(0))}
 	// What only some of the nodes use would understate the cost of a record.
 	if local := (Meter{Dir: filepath.Dir(options.Cluster)}); len(local.pids("node")) == len(m.Nodes) {
 		c.dir = local.Dir
@@ -49,9 +54,12 @@ func (c *Cluster) Meter() Meter { return Meter{Dir: c.dir, Nodes: c.Nodes} }
 // Copies implements Target.
 func (c *Cluster) Copies() int { return c.copies }
 
-// NewSender opens a recorder.
+// NewSender opens a recorder. All share one reading of the cluster file, whose
+// placement of the rooms takes megabytes in a large cluster.
 func (c *Cluster) NewSender() (Sender, error) {
-	r, err := recorder.Open(c.Recorders)
+	options := c.Recorders
+	options.Destination = uplink.Cluster(c.config, nil)
+	r, err := recorder.Open(options)
 	return recorderSender{r}, err
 }
 

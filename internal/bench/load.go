@@ -18,7 +18,8 @@ type load struct {
 	target  Target
 	senders []Sender
 	rooms   []string
-	sent    map[LogName]*sentLog
+	tracks  []*track // one for each room
+	logs    int
 	timer   ackTimer
 
 	ctx  context.Context // ends early, with a cause, if the load fails
@@ -33,7 +34,7 @@ func startLoad(ctx context.Context, traffic Traffic, target Target, narration io
 	if err := traffic.validate(); err != nil {
 		return nil, err
 	}
-	l := &load{Traffic: traffic, target: target, sent: map[LogName]*sentLog{}}
+	l := &load{Traffic: traffic, target: target}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	generating, halt := context.WithCancel(l.ctx)
 	l.halt = halt
@@ -70,21 +71,21 @@ func (l *load) open() ([]*player, error) {
 	}
 	random := rand.New(rand.NewPCG(l.Seed, uint64(l.Shard)))
 	for i, config := range l.Traffic.rooms(start) {
-		room, err := sim.NewRoom(config)
+		room, err := sim.NewLean(config)
 		if err != nil {
 			return nil, err
 		}
 		// A room's replicas lie on different senders, if there are enough.
 		sender, stride := random.IntN(len(l.senders)), 1+random.IntN(max(1, len(l.senders)/sim.MaxReplicas))
-		logs := &players[i%len(players)].add(room).logs
+		p, t := players[i%len(players)], &track{config: config, room: room}
 		for r, replica := range room.Replicas() {
-			name := LogName{Room: room.Name(), Replica: replica}
-			if logs[r].Log, err = l.senders[(sender+r*stride)%len(l.senders)].Log(name, room.Replicas()); err != nil {
+			name := LogName{Room: config.Room, Replica: replica}
+			if t.logs[r].Log, err = l.senders[(sender+r*stride)%len(l.senders)].Log(name, room.Replicas()); err != nil {
 				return nil, err
 			}
-			l.sent[name] = &logs[r]
+			l.logs++
 		}
-		l.rooms = append(l.rooms, room.Name())
+		p.tracks, l.tracks, l.rooms = append(p.tracks, t), append(l.tracks, t), append(l.rooms, config.Room)
 	}
 	var preparing sync.WaitGroup
 	for _, p := range players {

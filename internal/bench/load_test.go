@@ -15,17 +15,18 @@ import (
 
 // slowTarget saves each record after a fixed delay, and can spoil one.
 type slowTarget struct {
-	delay time.Duration
-	spoil func(*Tally)
-	logs  map[LogName]*slowLog
+	delay   time.Duration
+	expired history.Pos // in the log that is spoilt
+	spoil   func(*Tally)
+	logs    map[LogName]*slowLog
 }
 
 type slowLog struct {
-	delay time.Duration
-	tally Tally
-	mu    sync.Mutex
-	saved history.Pos
-	due   []time.Time
+	delay    time.Duration
+	contents [][]byte
+	mu       sync.Mutex
+	saved    history.Pos
+	due      []time.Time
 }
 
 func (s *slowTarget) NewSender() (Sender, error)  { return s, nil }
@@ -39,17 +40,24 @@ func (s *slowTarget) Log(name LogName, _ []string) (Log, error) {
 
 func (s *slowTarget) ReadBack(_ context.Context, rooms []string) (map[LogName]*Tally, error) {
 	tallies := map[LogName]*Tally{}
+	chosen := LogName{Room: rooms[0], Replica: "b"}
 	for name, log := range s.logs {
-		tallies[name] = &log.tally
+		tally := new(Tally)
+		if tallies[name] = tally; name == chosen {
+			tally.Expired = s.expired
+		}
+		for pos := tally.Expired + 1; int(pos) <= len(log.contents); pos++ {
+			tally.Add(pos, log.contents[pos-1])
+		}
 	}
 	if s.spoil != nil {
-		s.spoil(tallies[LogName{Room: rooms[0], Replica: "b"}])
+		s.spoil(tallies[chosen])
 	}
 	return tallies, nil
 }
 
 func (l *slowLog) AppendRecord(r *history.Record) error {
-	l.tally.Add(r.Pos, r.AppendContent(nil))
+	l.contents = append(l.contents, r.AppendContent(nil))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.due = append(l.due, time.Now().Add(l.delay))
@@ -89,17 +97,20 @@ func TestLoadMeasuresTheRateAndTheWait(t *testing.T) {
 
 func TestLoadFailsUnlessEverythingReadsBack(t *testing.T) {
 	for name, c := range map[string]struct {
-		spoil func(*Tally)
-		fails bool
+		expired history.Pos
+		spoil   func(*Tally)
+		fails   bool
 	}{
-		"whole":            {nil, false},
-		"a lost record":    {func(t *Tally) { t.Records-- }, true},
-		"a changed record": {func(t *Tally) { t.Digest++ }, true},
-		"expiry":           {func(t *Tally) { t.Expired, t.Records, t.Digest = 5, t.Records-5, 0 }, false},
-		"expiry and loss":  {func(t *Tally) { t.Expired, t.Records = 5, t.Records-6 }, true},
+		"whole":                        {0, nil, false},
+		"a lost record":                {0, func(t *Tally) { t.Records-- }, true},
+		"a changed record":             {0, func(t *Tally) { t.Digest++ }, true},
+		"expiry":                       {50, nil, false},
+		"expiry and loss":              {50, func(t *Tally) { t.Records-- }, true},
+		"expiry and a changed record":  {50, func(t *Tally) { t.Digest++ }, true},
+		"expiry of more than was sent": {history.MaxPos, nil, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			target := &slowTarget{spoil: c.spoil, logs: map[LogName]*slowLog{}}
+			target := &slowTarget{expired: c.expired, spoil: c.spoil, logs: map[LogName]*slowLog{}}
 			_, err := Load(t.Context(), Output{io.Discard, io.Discard}, testTraffic, target, Meter{})
 			if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "replica b") {
 				t.Errorf("%s: got %v", name, err)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/wait"
 )
@@ -26,14 +27,19 @@ const (
 
 // track is a room and its logs.
 type track struct {
+	sending
+	config sim.Config
+	room   *sim.Lean
+	buffer []byte
+}
+
+// sending is the part of a track that each record touches.
+type sending struct {
 	// ahead holds the records that are simulated but not sent: for each, the
 	// tick when it is due, its replica, its position and its content.
 	ahead field.Reader
 	due   uint64 // the tick of the first, which has been read off
 	logs  [sim.MaxReplicas]sentLog
-
-	room   *sim.Room
-	buffer []byte
 }
 
 type sentLog struct {
@@ -51,7 +57,6 @@ type player struct {
 
 	record  history.Record
 	content []byte
-	touched uint64 // keeps prefetch from being compiled away
 	// Samples are a random number of records apart, so that they don't keep to one replica.
 	sampleEvery, sampled, untilSample int64
 }
@@ -60,12 +65,6 @@ func newPlayer(t Traffic, timer *ackTimer, start time.Time) *player {
 	p := &player{timer: timer, start: start.UnixNano(), flatOut: t.Rate == 0, sampled: 1, untilSample: 1}
 	p.sampleEvery = 1 + int64(t.simulatedRate())/int64(t.Shards)/samplesPerSecond
 	return p
-}
-
-func (p *player) add(room *sim.Room) *track {
-	t := &track{room: room}
-	p.tracks = append(p.tracks, t)
-	return t
 }
 
 // prepare simulates the first stretch of every room.
@@ -87,16 +86,12 @@ func (p *player) simulate(t *track, bytes int) {
 	if t.buffer = t.buffer[:0]; cap(t.buffer) != capacity { // new, or stretched by a rare large payload
 		t.buffer = make([]byte, 0, capacity)
 	}
-	keep := func(replica int, r *history.Record) error {
+	t.room.Generate(func(replica int, r *history.Record) bool {
 		due := uint64(time.Duration(r.Time-p.start) / tick)
 		p.content = r.AppendContent(p.content[:0])
 		t.buffer = field.Text(field.Uints(t.buffer, due, uint64(replica), uint64(r.Pos)), p.content)
-		return nil
-	}
-	for len(t.buffer) < bytes {
-		next, _ := t.room.Next()
-		_ = t.room.Advance(next, keep)
-	}
+		return len(t.buffer) >= bytes
+	})
 	t.ahead = field.NewReader(t.buffer)
 	t.due = t.ahead.Uint()
 }
@@ -110,32 +105,31 @@ func (p *player) play(ctx context.Context) error {
 		}
 		slot := &p.wheel[now%wheelSlots]
 		visiting, *slot = *slot, visiting[:0]
-		p.prefetch(visiting)
-		for _, t := range visiting {
-			for t.due <= now {
-				if err := p.send(t); err != nil {
-					return err
-				}
+		for tracks := range prefetch.Chunks(visiting, func(t **track) { prefetch.Value(&(*t).sending) }) {
+			if err := p.visit(tracks, now); err != nil {
+				return err
 			}
-			p.schedule(t)
 		}
 	}
 	return nil
 }
 
-// prefetch touches what send will read. These loads don't depend on each other,
-// so their cache misses overlap, where send would take them one at a time.
-func (p *player) prefetch(tracks []*track) {
-	const cacheLine, reach = 64, 256
-	for _, t := range tracks {
-		p.touched += t.due + t.logs[1].tally.Records + t.logs[3].tally.Records
-	}
+// visit sends the records that are due.
+func (p *player) visit(tracks []*track, now uint64) error {
+	const usualRecord = 512
 	for _, t := range tracks {
 		ahead := t.ahead.Rest()
-		for i := 0; i < min(reach, len(ahead)); i += cacheLine {
-			p.touched += uint64(ahead[i])
-		}
+		prefetch.Slice(ahead[:min(usualRecord, len(ahead))])
 	}
+	for _, t := range tracks {
+		for t.due <= now {
+			if err := p.send(t); err != nil {
+				return err
+			}
+		}
+		p.schedule(t)
+	}
+	return nil
 }
 
 func (p *player) await(ctx context.Context, now uint64) (err error) {

@@ -57,3 +57,10 @@ func (t *Tally) Add(pos history.Pos, content []byte) {
 	t.Records++
 	t.Digest += xxh3.HashSeed(content, uint64(pos))
 }
+
+// expire takes the oldest record out again.
+func (t *Tally) expire(pos history.Pos, content []byte) {
+	var gone Tally
+	gone.Add(pos, content)
+	t.Expired, t.Records, t.Digest = pos, t.Records-1, t.Digest-gone.Digest
+}

@@ -100,13 +100,7 @@ func (r *replica) begin(s *step, kind history.Kind) *history.Record {
 func (r *replica) read(s *step) {
 	record := r.begin(s, history.Event)
 	r.writer.write(r.config, r.zipf, &s.event, 0)
-	record.ID, record.Payload = r.id(s.event.dot), r.writer.payload
-	for _, parent := range s.event.parents {
-		if parent.seq > 0 {
-			record.Parents = append(record.Parents, r.id(parent))
-		}
-	}
-	slices.SortFunc(record.Parents, history.ID.Compare)
+	record.ID, record.Payload, record.Parents = r.truth.id(s.event.dot), r.writer.payload, r.truth.appendParents(record.Parents, &s.event)
 	slices.SortFunc(r.writer.keys, bytes.Compare)
 	r.touched, r.values = r.touched[:0], reuse(r.values)
 	r.state.reserve(len(r.writer.keys))
@@ -117,8 +111,18 @@ func (r *replica) read(s *step) {
 	}
 }
 
-func (r *replica) id(d dot) history.ID {
-	return history.ID{Origin: r.truth.origin(d.origin), Seq: uint64(d.seq)}
+func (t *Truth) id(d dot) history.ID {
+	return history.ID{Origin: t.origin(d.origin), Seq: uint64(d.seq)}
+}
+
+func (t *Truth) appendParents(parents []history.ID, e *event) []history.ID {
+	for _, parent := range e.parents {
+		if parent.seq > 0 {
+			parents = append(parents, t.id(parent))
+		}
+	}
+	slices.SortFunc(parents, history.ID.Compare)
+	return parents
 }
 
 func (r *replica) reduce(payload []byte, keys []history.Change) {
