@@ -6,6 +6,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -39,9 +40,13 @@ func newRoot() *cobra.Command {
 	flags.IntVar(&s.copies, "copies", 3, "copies of a stream")
 	flags.DurationVar(&s.flushEvery, "flush", 100*time.Millisecond, "how long records gather before they are sent")
 	flags.DurationVar(&s.spillAfter, "spill-after", 10*time.Second, "how long a pack waits before it goes to another stream; 250ms is best when a server fails, but adds to an overload")
+	flags.DurationVar(&s.retention, "retention", 0, "how long the streams keep a pack (default: for ever)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *nodes < 1 || s.streams < 1 || s.flushEvery <= 0 {
 			return errors.New("--nodes, --streams and --flush must be positive")
+		}
+		if s.retention != 0 && s.retention < duplicateWindow {
+			return fmt.Errorf("--retention must be at least %v", duplicateWindow)
 		}
 		if len(*servers) == 0 {
 			var err error
@@ -75,9 +80,10 @@ func newServer() *cobra.Command {
 		index   = flags.Int("index", 0, "this server's place in the two lists, from 0")
 		servers = flags.StringSlice("servers", nil, "every server's address for clients")
 		routes  = flags.StringSlice("routes", nil, "every server's address for the other servers")
+		listen  = flags.String("listen", "", "the host to listen on, such as 0.0.0.0 (default: that of its own address)")
 	)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return runServer(cmd.Context(), *dir, *index, *servers, *routes)
+		return runServer(cmd.Context(), *dir, *listen, *index, *servers, *routes)
 	}
 	return cmd
 }

@@ -14,12 +14,16 @@ import (
 	"example.com/splitpoint/internal/bench"
 )
 
+// duplicateWindow is how long a stream remembers messages' ids. It can't exceed the retention.
+const duplicateWindow = 20 * time.Second
+
 // settings are how the senders use the servers.
 type settings struct {
 	streams    int
 	copies     int
 	flushEvery time.Duration
 	spillAfter time.Duration
+	retention  time.Duration
 }
 
 // peer is a JetStream cluster as a bench.Target.
@@ -28,7 +32,7 @@ type peer struct {
 	servers []string
 	run     string // sets this process's messages apart from other shards' and earlier runs'
 	encoder *zstd.Encoder
-	senders int
+	senders []*sender
 }
 
 // openPeer creates the streams, and waits until the servers have elected their leaders.
@@ -57,10 +61,7 @@ func (p *peer) createStreams(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	for i := range p.streams {
-		config := jetstream.StreamConfig{
-			Name: streamName(i), Subjects: []string{streamName(i) + ".*"}, Storage: jetstream.FileStorage, Replicas: p.copies,
-		}
-		stream, err := js.CreateStream(ctx, config)
+		stream, err := js.CreateOrUpdateStream(ctx, p.streamConfig(i))
 		if err != nil {
 			return err
 		}
@@ -69,6 +70,13 @@ func (p *peer) createStreams(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (p *peer) streamConfig(stream int) jetstream.StreamConfig {
+	return jetstream.StreamConfig{
+		Name: streamName(stream), Subjects: []string{streamName(stream) + ".*"}, Storage: jetstream.FileStorage,
+		Replicas: p.copies, MaxAge: p.retention, Duplicates: duplicateWindow,
+	}
 }
 
 // placeLeader spreads the streams' leaders over the servers, and puts each where its senders connect.
@@ -102,63 +110,13 @@ func (p *peer) connect(preferred int) (jetstream.JetStream, error) {
 }
 
 func (p *peer) NewSender() (bench.Sender, error) {
-	number := p.senders
-	p.senders++
+	number := len(p.senders)
 	js, err := p.connect(number % p.streams)
 	if err != nil {
 		return nil, err
 	}
-	return startSender(p, number, js), nil
-}
-
-// ReadBack reads all of this run's messages, since a stream can't find one room.
-func (p *peer) ReadBack(ctx context.Context, _ []string) (map[bench.LogName]*bench.Tally, error) {
-	js, err := p.connect(0)
-	if err != nil {
-		return nil, err
-	}
-	defer js.Conn().Close()
-	decoder, err := zstd.NewReader(nil)
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	seen, tallies := map[[2]uint64]bool{}, map[bench.LogName]*bench.Tally{}
-	for stream := range p.streams {
-		err := p.readStream(ctx, js, stream, func(message []byte) error { return unpack(decoder, message, seen, tallies) })
-		if err != nil {
-			return nil, err
-		}
-	}
-	return tallies, nil
-}
-
-func (p *peer) readStream(ctx context.Context, js jetstream.JetStream, stream int, take func([]byte) error) error {
-	consumer, err := js.OrderedConsumer(ctx, streamName(stream), jetstream.OrderedConsumerConfig{FilterSubjects: []string{p.subject(stream)}})
-	if err != nil {
-		return err
-	}
-	left := consumer.CachedInfo().NumPending
-	messages, err := consumer.Messages(jetstream.PullMaxBytes(maxMessageBytes))
-	if err != nil {
-		return err
-	}
-	defer messages.Stop()
-	for left > 0 {
-		message, err := messages.Next(jetstream.NextContext(ctx))
-		if err != nil {
-			return err
-		}
-		metadata, err := message.Metadata()
-		if err != nil {
-			return err
-		}
-		if err := take(message.Data()); err != nil {
-			return err
-		}
-		left = metadata.NumPending
-	}
-	return nil
+	p.senders = append(p.senders, startSender(p, number, js))
+	return p.senders[number], nil
 }
 
 func (p *peer) Copies() int { return p.copies }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/nats-io/nats.go/jetstream"
 
 	"example.com/splitpoint/history"
@@ -31,9 +30,9 @@ type sender struct {
 	stop   chan struct{}
 	done   chan struct{}
 
-	mu      sync.Mutex
-	dirty   []*log
-	content []byte
+	mu          sync.Mutex
+	logs, dirty []*log
+	content     []byte
 }
 
 type log struct {
@@ -41,8 +40,9 @@ type log struct {
 	name   bench.LogName
 	saved  atomic.Uint64
 
-	records      []byte // these three under sender.mu
+	records      []byte // these under sender.mu
 	packed, last history.Pos
+	stamp        int64 // of its last message
 }
 
 // flight is a message on its way, with the position that it saves of each log.
@@ -66,7 +66,10 @@ func startSender(p *peer, number int, js jetstream.JetStream) *sender {
 }
 
 func (s *sender) Log(name bench.LogName, _ []string) (bench.Log, error) {
-	return &log{sender: s, name: name}, nil
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.logs = append(s.logs, &log{sender: s, name: name})
+	return s.logs[len(s.logs)-1], nil
 }
 
 func (s *sender) Close(ctx context.Context) error {
@@ -104,7 +107,7 @@ func (s *sender) send(ctx context.Context, flights chan<- flight) {
 			last = true
 		}
 		f := flight{saved: make(chan bool, 1)}
-		plain, f.ends = s.pack(field.Uints(plain[:0], uint64(s.number), serial, uint64(time.Now().UnixMilli())))
+		plain, f.ends = s.pack(plain[:0], serial)
 		if len(f.ends) == 0 {
 			continue
 		}
@@ -114,14 +117,15 @@ func (s *sender) send(ctx context.Context, flights chan<- flight) {
 	}
 }
 
-func (s *sender) pack(b []byte) ([]byte, []end) {
+func (s *sender) pack(b []byte, serial uint64) ([]byte, []end) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ends := make([]end, len(s.dirty))
+	ends, stamp := make([]end, len(s.dirty)), time.Now().UnixMilli()
+	b = field.Uints(b, uint64(s.number), serial, uint64(stamp))
 	for i, l := range s.dirty {
 		b = field.Text(field.Text(b, l.name.Room), l.name.Replica)
 		b = append(field.Uints(b, uint64(l.packed+1), uint64(l.last-l.packed)), l.records...)
-		l.records, l.packed, ends[i] = l.records[:0], l.last, end{l, l.last}
+		l.records, l.packed, l.stamp, ends[i] = l.records[:0], l.last, stamp, end{l, l.last}
 	}
 	s.dirty = s.dirty[:0]
 	return b, ends
@@ -153,32 +157,4 @@ func (s *sender) acknowledge(flights <-chan flight) {
 			}
 		}
 	}
-}
-
-// unpack adds a message's records to the tallies, unless it was seen on another stream.
-func unpack(decoder *zstd.Decoder, message []byte, seen map[[2]uint64]bool, tallies map[bench.LogName]*bench.Tally) error {
-	plain, err := decoder.DecodeAll(message, nil)
-	if err != nil {
-		return err
-	}
-	in := field.NewReader(plain)
-	id := [2]uint64{in.Uint(), in.Uint()}
-	if seen[id] {
-		return nil
-	}
-	seen[id] = true
-	for in.Uint(); len(in.Rest()) > 0 && !in.Failed(); {
-		name := bench.LogName{Room: in.Text(), Replica: in.Text()}
-		if tallies[name] == nil {
-			tallies[name] = new(bench.Tally)
-		}
-		tally, first := tallies[name], history.Pos(in.Uint())
-		for i := range history.Pos(in.Count()) {
-			tally.Add(first+i, in.Bytes())
-		}
-	}
-	if !in.Done() {
-		return history.ErrMalformed
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ func serverName(index int) string { return fmt.Sprintf("node-%d", index+1) }
 
 // runServer runs one of the servers until the context ends. Each takes clients
 // on its address in servers, and other servers on its address in routes.
-func runServer(ctx context.Context, dir string, index int, servers, routes []string) error {
+func runServer(ctx context.Context, dir, listen string, index int, servers, routes []string) error {
 	if index < 0 || index >= len(servers) || len(routes) != len(servers) {
 		return errors.New("give an address and a route for each server, and this one's index among them")
 	}
@@ -35,8 +36,8 @@ func runServer(ctx context.Context, dir string, index int, servers, routes []str
 		return err
 	}
 	options := &server.Options{
-		ServerName: serverName(index), Host: host, Port: port, NoSigs: true,
-		Cluster:   server.ClusterOpts{Name: "peer", Host: routeHost, Port: routePort},
+		ServerName: serverName(index), Host: cmp.Or(listen, host), Port: port, NoSigs: true,
+		Cluster:   server.ClusterOpts{Name: "peer", Host: cmp.Or(listen, routeHost), Port: routePort, Advertise: routes[index], NoAdvertise: true},
 		JetStream: true, StoreDir: filepath.Join(folder, "data"),
 		SyncAlways: true, // without it an acknowledgement promises nothing after a power loss
 		MaxPayload: maxMessageBytes, MaxPending: 8 * maxMessageBytes,

@@ -90,7 +90,7 @@ func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter
 	}
 	offered := "flat out"
 	if traffic.Rate > 0 {
-		offered = fmt.Sprintf("offered %.0f records/s", traffic.Rate/float64(traffic.Shards))
+		offered = fmt.Sprintf("offered %.0f records/s", l.share())
 	}
 	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), l.logs, offered)
 	capture.print(out)

@@ -95,6 +95,14 @@ func (l *load) open() ([]*player, error) {
 	return players, nil
 }
 
+// share is this shard's part of the rate, which depends on the rooms that it has.
+func (l *load) share() (rate float64) {
+	for _, t := range l.tracks {
+		rate += t.config.Rate * float64(t.config.Replicas)
+	}
+	return rate
+}
+
 // stop ends the traffic, and closes the senders once all of it is saved.
 func (l *load) stop() error {
 	defer l.watching.Wait()

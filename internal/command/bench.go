@@ -81,6 +81,7 @@ func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
 
 func addBenchRecorderFlags(cmd *cobra.Command, options *recorder.Options) {
 	cmd.Flags().StringVar(&options.Spool, "spools", "", "make the recorders' temporary spools in `DIR` (default $TMPDIR)")
+	cmd.Flags().Int64Var(&options.SpoolBytes, "spool-bytes", recorder.DefaultSpoolBytes, "the limit of each recorder's spool; at the limit the load waits")
 	cmd.Flags().DurationVar(&options.FlushInterval, "flush", 0, "how long a recorder's records gather before they are sent (default: the recorder's own)")
 }
 

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/nats-io/nats.go/jetstream"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/bench"
+	"example.com/splitpoint/internal/field"
+)
+
+// reading is what has been read back of one sender's messages.
+type reading struct {
+	mu      sync.Mutex
+	seen    map[uint64]bool // serials: a message may lie on two streams
+	tallies map[bench.LogName]*bench.Tally
+}
+
+// ReadBack reads all of this run's messages, since a stream can't find one room.
+func (p *peer) ReadBack(ctx context.Context, _ []string) (map[bench.LogName]*bench.Tally, error) {
+	js, err := p.connect(0)
+	if err != nil {
+		return nil, err
+	}
+	defer js.Conn().Close()
+	retained, err := p.stopExpiry(ctx, js)
+	if err != nil {
+		return nil, err
+	}
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	readings := make([]reading, len(p.senders))
+	for i, s := range p.senders {
+		readings[i].seen, readings[i].tallies = map[uint64]bool{}, s.talliesFrom(retained)
+	}
+	var streams, unpacking errgroup.Group
+	unpacking.SetLimit(runtime.GOMAXPROCS(0))
+	for stream := range p.streams {
+		streams.Go(func() error {
+			return p.readStream(ctx, stream, func(message []byte) {
+				unpacking.Go(func() error { return unpack(decoder, message, retained, readings) })
+			})
+		})
+	}
+	if err := cmp.Or(streams.Wait(), unpacking.Wait()); err != nil {
+		return nil, err
+	}
+	tallies := map[bench.LogName]*bench.Tally{}
+	for i := range readings {
+		maps.Copy(tallies, readings[i].tallies)
+	}
+	return tallies, nil
+}
+
+// stopExpiry returns the stamp from which on every message is still there. A
+// message is stored after it is stamped, so this compares no two machines' clocks.
+func (p *peer) stopExpiry(ctx context.Context, js jetstream.JetStream) (retained int64, err error) {
+	if p.retention == 0 {
+		return 0, nil
+	}
+	for stream := range p.streams {
+		config := p.streamConfig(stream)
+		config.MaxAge = 0
+		if _, err := js.UpdateStream(ctx, config); err != nil {
+			return 0, err
+		}
+	}
+	const lag = 2 * time.Second // of the streams' followers
+	return time.Now().Add(lag - p.retention).UnixMilli(), nil
+}
+
+// talliesFrom starts a tally for each log, with all of it expired if its last message is.
+func (s *sender) talliesFrom(retained int64) map[bench.LogName]*bench.Tally {
+	tallies := map[bench.LogName]*bench.Tally{}
+	for _, l := range s.logs {
+		tallies[l.name] = new(bench.Tally)
+		if l.stamp < retained {
+			tallies[l.name].Expired = l.packed
+		}
+	}
+	return tallies
+}
+
+func (p *peer) readStream(ctx context.Context, stream int, take func([]byte)) error {
+	js, err := p.connect(stream)
+	if err != nil {
+		return err
+	}
+	defer js.Conn().Close()
+	consumer, err := js.OrderedConsumer(ctx, streamName(stream), jetstream.OrderedConsumerConfig{FilterSubjects: []string{p.subject(stream)}})
+	if err != nil {
+		return err
+	}
+	left := consumer.CachedInfo().NumPending
+	messages, err := consumer.Messages(jetstream.PullMaxBytes(maxMessageBytes))
+	if err != nil {
+		return err
+	}
+	defer messages.Stop()
+	for left > 0 {
+		message, err := messages.Next(jetstream.NextContext(ctx))
+		if err != nil {
+			return err
+		}
+		metadata, err := message.Metadata()
+		if err != nil {
+			return err
+		}
+		take(message.Data())
+		left = metadata.NumPending
+	}
+	return nil
+}
+
+// unpack adds a message's records to its sender's tallies.
+func unpack(decoder *zstd.Decoder, message []byte, retained int64, readings []reading) error {
+	plain, err := decoder.DecodeAll(message, nil)
+	if err != nil {
+		return err
+	}
+	in := field.NewReader(plain)
+	sender, serial, stamp := in.Uint(), in.Uint(), int64(in.Uint())
+	if sender >= uint64(len(readings)) {
+		return history.ErrMalformed
+	}
+	r := &readings[sender]
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.seen[serial] || stamp < retained {
+		return nil
+	}
+	r.seen[serial] = true
+	for len(in.Rest()) > 0 {
+		tally, first := r.tallies[bench.LogName{Room: in.View(), Replica: in.View()}], history.Pos(in.Uint())
+		if tally == nil {
+			return history.ErrMalformed
+		}
+		if retained > 0 && (tally.Records == 0 || first <= tally.Expired) {
+			tally.Expired = first - 1
+		}
+		for i := range history.Pos(in.Count()) {
+			tally.Add(first+i, in.Bytes())
+		}
+	}
+	if !in.Done() {
+		return history.ErrMalformed
+	}
+	return nil
+}
