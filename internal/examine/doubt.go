@@ -121,11 +121,9 @@ func (l *Ledger) Resolve() error {
 	}
 	for _, d := range l.doubts {
 		f := d.finding
-		switch drift := d.firstDrift(); {
-		case drift != nil:
-			drift.Keys, drift.Damage, drift.HealedBy = f.Keys, f.Damage, f.HealedBy
-			*f = *drift
-			if err := l.merge(f); err != nil {
+		switch {
+		case d.trails[0].end == broken || d.trails[1].end == broken:
+			if err := l.blameTrails(d); err != nil {
 				return err
 			}
 		case d.second:
@@ -145,14 +143,26 @@ func (l *Ledger) Resolve() error {
 	return nil
 }
 
-// firstDrift returns the finding of a broken trail, and the earlier if both are.
-func (d *doubt) firstDrift() (first *Finding) {
+// blameTrails makes a doubt's finding the drift of a broken trail, and adds another if both are.
+func (l *Ledger) blameTrails(d *doubt) error {
+	f := d.finding
+	var drifts []*Finding
 	for _, t := range d.trails {
-		if t.end == broken && (first == nil || t.drift.Compare(first) < 0) {
-			first = t.drift
+		if t.end != broken {
+			continue
+		}
+		t.drift.Keys, t.drift.Damage, t.drift.HealedBy = slices.Clone(f.Keys), slices.Clone(f.Damage), f.HealedBy
+		drifts = append(drifts, t.drift)
+	}
+	*f = *drifts[0]
+	if len(drifts) > 1 {
+		l.Add(drifts[1])
+		l.ownAll(drifts[1])
+		if err := l.merge(drifts[1]); err != nil {
+			return err
 		}
 	}
-	return first
+	return l.merge(f)
 }
 
 // open makes sure that there is a finding for what the sides differed in from the start.
@@ -261,6 +271,9 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 // repeat, which the other side has no record to compare with.
 func (t *trail) follow(e *timeline.Entry, c *history.Change) bool {
 	if !bytes.Equal(c.After, t.found) {
+		if e.Kind != history.Event {
+			return false // as in a window, a drift dates from the last event
+		}
 		t.breakAt(e.Pos, c.Key, c.After)
 		return true
 	}

@@ -31,15 +31,10 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 			}
 		}
 	}
-	mutual := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0 &&
-		(s.start == 0 || breaks[0][0] != s.from[0] || breaks[1][0] != s.from[1])
+	mutual := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0
 	var explained Mask
 	for side := range breaks {
 		for _, i := range breaks[side] {
-			_, c := w.touched(side, i)
-			if i == s.from[side] && w.foundAlike(s, tracks, side, c.Before) {
-				continue
-			}
 			if mutual {
 				if alike, err := w.driftedAlike(s, side, i, breaks[1-side]); err != nil {
 					return err
@@ -82,7 +77,7 @@ func (w *window) driftedAlike(s *slot, side int, t int32, others []int32) (bool,
 	_, found := w.touched(side, t)
 	drift := newCause(found.Key, replay.Value{Seen: left.After}, replay.Value{Seen: found.Before})
 	for _, i := range others {
-		if _, c := w.touched(1-side, i); difference(c.Before, found.Before)&drift.mask == 0 {
+		if _, c := w.touched(1-side, i); Difference(c.Before, found.Before)&drift.mask == 0 {
 			return true, nil
 		}
 	}
@@ -147,24 +142,6 @@ func (w *window) lookBack(s *slot, side int) error {
 		return err
 	}
 	return nil
-}
-
-// foundAlike reports whether the other side's next touch finds the same value.
-func (w *window) foundAlike(s *slot, tracks *[2]track, side int, value []byte) bool {
-	other := 1 - side
-	if w.adrift || s.from[other] >= tracks[other].limit {
-		return false
-	}
-	_, c := w.touched(other, s.from[other])
-	if s.from[other] == s.to[other] || !bytes.Equal(c.Before, value) {
-		return bytes.Equal(c.Before, value)
-	}
-	if s.from[other] > tracks[other].begin {
-		if _, previous := w.touched(other, s.from[other]-1); bytes.Equal(previous.After, value) {
-			return false // this side alone drifted, and undid an earlier split
-		}
-	}
-	return s.start == 0
 }
 
 func (w *window) driftAt(side int, t int32) (*Finding, error) {

@@ -120,7 +120,7 @@ func compareChanges(a, b []history.Change) (sameKeys, sameBefore, sameAfter bool
 	return true, sameBefore, sameAfter
 }
 
-// differ is difference for replayed values. Nothing can be said of unsure ones.
+// differ is Difference for replayed values. Nothing can be said of unsure ones.
 func differ(a, b replay.Value) Mask {
 	switch {
 	case a.Status == replay.Unsure || b.Status == replay.Unsure:
@@ -128,7 +128,7 @@ func differ(a, b replay.Value) Mask {
 	case a.Status != b.Status:
 		return everything
 	}
-	return difference(a.Seen, b.Seen)
+	return Difference(a.Seen, b.Seen)
 }
 
 // compareContent blames an event that has two payloads, if their effects differ.

@@ -191,9 +191,10 @@ type Mask uint64
 const everything = ^Mask(0)
 
 // Agree reports whether two values are equal in the mask's fields.
-func (m Mask) Agree(a, b []byte) bool { return difference(a, b)&m == 0 }
+func (m Mask) Agree(a, b []byte) bool { return Difference(a, b)&m == 0 }
 
-func difference(a, b []byte) Mask {
+// Difference returns the fields in which two values differ.
+func Difference(a, b []byte) Mask {
 	if bytes.Equal(a, b) {
 		return 0
 	}

@@ -124,9 +124,9 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		case timeline.AfterExpiry:
 			sizes[side] = first.Cut.Size() + 1
 		case timeline.Restored:
-			if faithful, err := s.faithful(life, first); err != nil {
+			if past, err := s.rolledBackInto(life); err != nil {
 				return nil, err
-			} else if sizes[side] = 1; !faithful {
+			} else if sizes[side] = 1; past == nil {
 				sizes[side] = first.Cut.Size() + 2
 			}
 		case timeline.Born:
@@ -137,14 +137,6 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		f.Side = 1
 	}
 	return f, nil
-}
-
-// faithful reports whether a life began by rolling back to a state that its replica really had.
-func (s *Stretch) faithful(life *timeline.Life, first *history.Progress) (bool, error) {
-	if life.Previous == nil {
-		return false, nil
-	}
-	return s.Replayer.Had(life.Previous, first)
 }
 
 // nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.
@@ -237,7 +229,7 @@ func (f *Finding) nameKeys(states [2]replay.AtCut, expected int, from Clock) {
 	f.Keys = slices.Clone(f.Keys[:min(len(f.Keys), maxNamedKeys)])
 	for _, key := range f.Keys {
 		a, b := states[0].State[key], states[1].State[key]
-		mask, share := difference(a, b), history.StateHash{}.Replace(key, a, b)
+		mask, share := Difference(a, b), history.StateHash{}.Replace(key, a, b)
 		f.Witness = append(f.Witness, Witness{Key: key, Value: states[expected].State[key]})
 		f.Damage = append(f.Damage, Damage{Key: strings.Clone(key), Mask: mask, Ever: mask, From: from, Until: Never, Share: share})
 	}

@@ -219,23 +219,11 @@ func (t *trial) newOrder(lead []ref, pair [2]ref) (*Finding, error) {
 			}
 		}
 	}
-	outcomes, err := Diverge(t.Replayer, state, entries[:], []*timeline.Entry{entries[1], entries[0]})
-	if len(outcomes) == 0 {
-		return nil, err
-	}
 	slices.SortFunc(both[:], (*Finding).Compare)
 	f := both[0]
 	f.Side, f.Standing, f.With, f.WithAt = 0, Tentative, both[1].ID, both[1].At
-	for _, o := range outcomes {
-		f.Keys = append(f.Keys, o.Key)
+	if err := t.contrastOrders(f, state, entries); err != nil || len(f.Keys) == 0 {
+		return nil, err
 	}
-	for key, value := range state {
-		whole, _, err := t.Replayer.State(value)
-		if err != nil {
-			return nil, err
-		}
-		f.Witness = append(f.Witness, Witness{Key: key, Value: bytes.Clone(value.Seen), State: whole})
-	}
-	slices.SortFunc(f.Witness, func(x, y Witness) int { return cmp.Compare(x.Key, y.Key) })
 	return f, nil
 }

@@ -28,7 +28,7 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if past == nil {
 		return nil, nil
 	}
-	if same, err := s.Replayer.Had(past, first); same || err != nil {
+	if same, err := s.rolledBackInto(life); same != nil || err != nil {
 		return nil, err
 	}
 	had, err := s.Replayer.StateAt(past, first.Cut)

@@ -112,7 +112,7 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 	}
 	if it := w.item(r); it.role == shared || it.role == prior {
 		if pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], false); found || err != nil {
-			return Rank{Pos: pos}, err
+			return Rank{Pos: pos, Sub: inTurn}, err
 		}
 	}
 	// It has no place on side 0, so it follows all that its own side had applied.

@@ -3,6 +3,7 @@ package oracle
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -18,6 +19,7 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 	case verdict.Split:
 		culprit := *report.Culprit
 		culprit.Healed, culprit.Unfollowed = false, true // it is judged at another end
+		culprit.Positions = r.completePositions(&culprit, until)
 		if _, err := r.recognize(&culprit, true); err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
@@ -31,7 +33,7 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 			return errors.New("it agrees, though the replicas differ at the end")
 		}
 	}
-	isRestore := func(record history.Record) bool { return record.Kind == history.Restore } // a rollback may take it out of the last cut
+	// A rollback may take a split out of the last cut.
 	inside := func(s *split) bool {
 		own := s.kind == verdict.Misapplied || s.kind == verdict.Duplicate
 		return own && s.real == yes && (since.IsZero() || since.Replica == s.replica && since.Pos <= s.Pos) &&
@@ -41,4 +43,16 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 		return fmt.Errorf("it misses %v", r.splits[i])
 	}
 	return nil
+}
+
+// completePositions adds the replicas that may have applied a culprit only in a life after the range.
+func (r *Ruling) completePositions(c *verdict.Culprit, until verdict.Bound) map[string]history.Pos {
+	positions := maps.Clone(c.Positions)
+	for replica, log := range r.Logs {
+		i := slices.IndexFunc(log, func(record history.Record) bool { return c.ID != nil && record.ID == *c.ID })
+		if _, named := positions[replica]; !named && i >= 0 && !until.IsZero() && replica != c.Replica && slices.ContainsFunc(log[:i], isRestore) {
+			positions[replica] = log[i].Pos
+		}
+	}
+	return positions
 }

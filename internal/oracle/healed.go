@@ -23,7 +23,7 @@ func (s *split) healed() answer {
 	p := s.pair
 	if s.what == inheriting {
 		stillDiffer := func(key string) bool { return p.matchAt(p.end, key).differs() != no }
-		return max(maybe, answerOf(!slices.ContainsFunc(s.keys(), stillDiffer)))
+		return max(maybe, answerOf(len(s.wounds) > 0 && !slices.ContainsFunc(s.keys(), stillDiffer)))
 	}
 	if s.what == hiding && slices.ContainsFunc(p.sides[1-s.side].steps, func(o *step) bool { return o.hidden == s.hidden }) {
 		return yes // the other side has come by the same change, as from a snapshot

@@ -56,6 +56,8 @@ type Ruling struct {
 	graph  graph
 	pairs  []*pair
 	splits []*split // all but those of order, which are too many to list
+	// rollbacks bring back a replica's own damage. They are no splits while its cause is on record.
+	rollbacks []*split
 	// duties are the splits that can't go unreported. Of each, at least one is real.
 	duties [][]*split
 
@@ -106,9 +108,12 @@ func Judge(c Case) *Ruling {
 func (r *Ruling) study(p *pair) {
 	r.pairs = append(r.pairs, p)
 	splits := p.splits()
-	r.splits = append(r.splits, splits...)
 	for _, s := range splits {
-		if s.real == yes {
+		if s.from > 0 {
+			r.rollbacks = append(r.rollbacks, s)
+			continue
+		}
+		if r.splits = append(r.splits, s); s.real == yes {
 			r.duties = append(r.duties, []*split{s})
 		}
 	}

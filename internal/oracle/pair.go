@@ -92,6 +92,8 @@ func (p *pair) inRange(side int, s *step) answer {
 func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) {
 	for _, t := range p.sides[side].keys[key] {
 		switch held := c.holds(side, t.step); {
+		case held == no && t.what == drifting && t.index < c.lastIn[side] && p.bothMeddle(key):
+			return "", false // an event outside the cut found it, but it may have matched the other side's inside
 		case held == no:
 		case held == maybe && (t.faulty() || t.what == skipping):
 			return "", false
@@ -169,7 +171,11 @@ func (m match) differs() answer {
 
 func (p *pair) differAt(c *cut) (differ answer) {
 	for _, key := range p.keys {
-		differ = max(differ, p.matchAt(c, key).differs())
+		differs := p.matchAt(c, key).differs()
+		if c.bound != nil && p.bothMeddle(key) { // a bound may fall between their moments
+			differs = min(differs, maybe)
+		}
+		differ = max(differ, differs)
 	}
 	for i, side := range p.sides {
 		for _, s := range side.steps {

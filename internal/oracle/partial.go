@@ -17,11 +17,12 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 	whole := !slices.ContainsFunc(r.pairs, func(p *pair) bool { return p.final() && !r.retained(p) })
 	switch {
 	case report.Outcome == verdict.Split:
-		if older := r.expiredDamage(); older != nil {
-			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
-		}
-		if _, err := r.recognize(report.Culprit, report.Quick); err != nil {
+		culprit, err := r.recognize(report.Culprit, report.Quick)
+		if err != nil {
 			return fmt.Errorf("the culprit %w", err)
+		}
+		if older := r.expiredDamage(); older != nil && culprit.from == 0 {
+			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes && slices.ContainsFunc(r.pairs, r.showsDifference):
 		return errors.New("it agrees, though the replicas differ at the end")
@@ -42,6 +43,17 @@ func (r *Ruling) expiredDamage() *split {
 	}
 	return nil
 }
+
+// blindRollbacks lists the retained rollbacks into a life that an expired restore
+// had ended. Nothing is left to say that the replica ever held their cuts.
+func (r *Ruling) blindRollbacks() []*split {
+	return slices.DeleteFunc(slices.Clone(r.rollbacks), func(s *split) bool {
+		expired := r.Expired[s.replica]
+		return s.Pos <= expired || s.from >= expired || !slices.ContainsFunc(r.Logs[s.replica][s.from:expired], isRestore)
+	})
+}
+
+func isRestore(record history.Record) bool { return record.Kind == history.Restore }
 
 // unevenAtExpiry reports whether a fault that a pair shares may part it just where
 // retention begins: one side has made a repeat by that cut and the other not, or a

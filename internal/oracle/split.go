@@ -17,6 +17,7 @@ type split struct {
 	real   answer
 	events []history.ID // that rank it; none for a drift that a check or a repeat found
 	wounds []wound
+	from   history.Pos // inheriting: the replica's own position that it rolled back to, if it did
 }
 
 // wound is one key's value just after a split, and the value without the split.
@@ -54,12 +55,13 @@ func (p *pair) splits() (splits []*split) {
 }
 
 // inheritedDamage lists the restores that brought in a peer's snapshot in which
-// a key differs from the other side's. They are the first sign of it in this
-// log, and so may stand for a culprit that the compared logs don't show.
+// a key differs from the other side's, or a check had shown a change. They are the
+// first sign of it in this log, and so may stand for a culprit that the compared
+// logs don't show. So may a rollback into a life that has wholly expired.
 func (p *pair) inheritedDamage(side int) (splits []*split) {
 	own := p.sides[side]
 	for i, e := range own.entries {
-		if e.Kind != history.Restore || e.replica != own.replica || i == 0 || own.entries[i-1].replica == own.replica {
+		if e.Kind != history.Restore || e.replica != own.replica || i == 0 {
 			continue
 		}
 		snapshot := &bound{events: events{}, replica: e.replica, pos: e.Pos}
@@ -67,13 +69,17 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 			snapshot.events[inherited.ID] = true
 		}
 		s := &split{step: &step{entry: e, what: inheriting}, pair: p, side: side, kind: verdict.Drift, real: maybe}
+		if source := own.entries[i-1]; source.replica == own.replica {
+			s.from = source.Pos
+		}
+		hidden := slices.ContainsFunc(own.steps, func(o *step) bool { return o.what == hiding && slices.Contains(own.entries[:i], o.entry) })
 		at := p.cutAt(snapshot)
 		for _, key := range p.keys {
 			if p.matchAt(at, key).differs() != no {
 				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
 			}
 		}
-		if len(s.wounds) > 0 {
+		if len(s.wounds) > 0 || hidden {
 			splits = append(splits, s)
 		}
 	}

@@ -1,59 +1,81 @@
 package verdict
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/timeline"
 )
 
 // alikeReach is how many positions to either side of a drift driftedAlike reads.
-const alikeReach = examine.DefaultWindow
+const alikeReach = 512
 
-// use is one event's use of the key that drifted.
+// use is what one record says of a key that drifted.
 type use struct {
 	*timeline.Entry
+	left          []byte // by the previous use
 	before, after []byte
-	drifted       bool
-	repeat        bool
+	extra         bool // a repeat or a check, which the other side needn't have
 }
+
+func (u use) drift() examine.Mask { return examine.Difference(u.left, u.before) }
 
 // driftedAlike reports whether a lead is a drift that the other side matched
 // before the two next held the same events for its key. A window sees that by
-// itself only if no edge falls nearby, so this goes by the logs alone.
+// itself only if no edge or bound falls nearby, so this goes by the logs alone.
 func (l *lead) driftedAlike() (bool, error) {
-	if l.Kind != examine.Drift || l.ID.Seq == 0 || !l.Healed() {
+	if l.Kind != examine.Drift || len(l.Keys) == 0 || l.Residue() != (history.StateHash{}) {
 		return false, nil
 	}
-	var uses [2][]use
-	for side, life := range l.thread.Lives {
-		var err error
-		if uses[side], err = l.usesNear(life); err != nil {
+	for _, key := range l.Keys {
+		own, err := l.usesNear(l.life(), key)
+		other, otherErr := l.usesNear(l.thread.Lives[1-l.Side], key)
+		if err = cmp.Or(err, otherErr); err != nil {
+			return false, err
+		}
+		slot, closed := slotAround([2][]use{own, other}, l.At[l.Side])
+		if matched, err := l.matched(key, slot, closed); !matched || err != nil {
 			return false, err
 		}
 	}
-	end, err := l.thread.End()
-	if err != nil {
-		return false, err
-	}
-	slot, closed := slotAround(uses, end, l.Side, l.At[l.Side])
-	own, other := slot[l.Side], slot[1-l.Side]
-	if len(own) == 0 || !slices.ContainsFunc(other, func(u use) bool { return u.drifted }) {
-		return false, nil
-	}
-	if own[0].drifted && other[0].drifted && !bytes.Equal(own[0].before, other[0].before) {
-		return false, nil // they were seen to differ
-	}
-	return !closed || bytes.Equal(own[len(own)-1].after, other[len(other)-1].after), nil
+	return true, nil
 }
 
-// usesNear lists a life's uses of a drift's key, around the event that found it.
-func (l *lead) usesNear(life *timeline.Life) (uses []use, err error) {
+// matched reports whether a slot's second side drifted to the same effect as its first.
+func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
+	first := slices.IndexFunc(slot[0], func(u use) bool { return u.drift() != 0 })
+	if first < 0 {
+		return false, nil
+	}
+	own := slot[0][first]
+	twin := slices.IndexFunc(slot[1], func(u use) bool { return u.drift()&own.drift() != 0 })
+	same := own.drift().Agree
+	if twin < 0 || !same(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) && (closed || !l.Healed()) {
+		return false, nil
+	}
+	if same(own.before, slot[1][twin].before) {
+		return true, nil
+	}
+	// They drifted to different values. Equal ends show that they did alike only if nothing overwrote them.
+	values := map[string][2]replay.Value{key: {{Seen: own.left}, {Seen: own.before}}}
+	for _, u := range slot[0][first:] {
+		if !u.extra && !u.Whole() {
+			if err := advance(l.thread.Replayer, u.Entry, values); err != nil {
+				return false, err
+			}
+		}
+	}
+	return len(values) > 0, nil
+}
+
+// usesNear lists a life's uses of a key, around where a drift was found.
+func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error) {
 	at, found := l.At[l.Side], true
-	if life != l.life() {
-		if at, found, err = life.Locate(l.ID, at, true); err != nil {
+	if near := cmp.Or(l.After, l.ID); life != l.life() && near.Seq > 0 {
+		if at, found, err = life.Locate(near, at, true); err != nil {
 			return nil, err
 		} else if !found {
 			at = life.End
@@ -66,45 +88,52 @@ func (l *lead) usesNear(life *timeline.Life) (uses []use, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if c := e.Change(l.Keys[0]); c != nil && e.Kind == history.Event {
-			uses = append(uses, use{e, c.Before, c.After, known && !bytes.Equal(left, c.Before), seen[e.Dot]})
-			left, known, seen[e.Dot] = c.After, true, true
+		c, whole := e.Change(key), e.Kind != history.Event
+		if c == nil && (!whole || !e.Extra.Listed) {
+			continue
 		}
+		u := use{Entry: e, extra: whole || seen[e.Dot]}
+		if c != nil {
+			u.before, u.after = c.Before, c.After
+		}
+		if whole {
+			u.before = u.after
+		}
+		if u.left = left; !known {
+			u.left = u.before
+		}
+		uses, left, known, seen[e.Dot] = append(uses, u), u.after, true, true
 	}
 	return uses, nil
 }
 
-// slotAround returns the shortest runs of uses that hold one side's position and the
-// same events of a cut. They are closed if they hold no other events, so that their ends compare.
-func slotAround(uses [2][]use, cut *history.Cut, side int, pos history.Pos) (slot [2][]use, closed bool) {
+// slotAround returns the shortest runs of uses that hold the same events, and reach a position
+// on the first side. They are closed unless they hold events that one side alone has.
+func slotAround(uses [2][]use, pos history.Pos) (slot [2][]use, closed bool) {
 	sides := map[history.Dot]int{}
 	for _, u := range slices.Concat(uses[:]...) {
-		if !u.repeat && cut.Has(u.Dot) {
+		if !u.extra {
 			sides[u.Dot]++
 		}
 	}
-	paired := func(u use) bool { return !u.repeat && sides[u.Dot] == 2 }
+	paired := func(u use) bool { return !u.extra && sides[u.Dot] == 2 }
 	waiting := map[history.Dot]bool{}
-	for closed = true; ; {
-		for i := range uses {
-			next := slices.IndexFunc(uses[i], paired)
-			if next < 0 {
-				return [2][]use{append(slot[0], uses[0]...), append(slot[1], uses[1]...)}, false
-			}
-			closed = closed && !slices.ContainsFunc(uses[i][:next], func(u use) bool { return !u.repeat })
-			if dot := uses[i][next].Dot; waiting[dot] {
+	for len(waiting) > 0 || len(slot[0]) == 0 || slot[0][len(slot[0])-1].Pos < pos {
+		if len(waiting) == 0 {
+			slot = [2][]use{}
+		}
+		if !slices.ContainsFunc(uses[0], paired) {
+			return uses, false
+		}
+		for side := range uses {
+			next := slices.IndexFunc(uses[side], paired)
+			if dot := uses[side][next].Dot; waiting[dot] {
 				delete(waiting, dot)
 			} else {
 				waiting[dot] = true
 			}
-			slot[i], uses[i] = append(slot[i], uses[i][:next+1]...), uses[i][next+1:]
+			slot[side], uses[side] = append(slot[side], uses[side][:next+1]...), uses[side][next+1:]
 		}
-		if len(waiting) > 0 {
-			continue
-		}
-		if slot[side][len(slot[side])-1].Pos >= pos {
-			return slot, closed
-		}
-		slot, closed = [2][]use{}, true
 	}
+	return slot, !slices.ContainsFunc(slices.Concat(slot[:]...), func(u use) bool { return !u.extra && !paired(u) })
 }

@@ -48,7 +48,11 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		if twin.Healed() {
 			continue
 		}
-		if gone, err := twin.overwritten(); err != nil {
+		gone, err := twin.takenOver()
+		if err == nil && !gone {
+			gone, err = twin.overwritten()
+		}
+		if err != nil {
 			return false, err
 		} else if gone {
 			continue
@@ -103,7 +107,8 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
 			finding: func(_ *thread, other *examine.Finding) bool {
 				shows := other.Kind == examine.Opening || (other.Kind == examine.Unexplained || slices.Contains(later.own, other)) && shareKey(f, other)
-				return shows && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
+				copied := other.Kind == examine.Opening && f.Kind == examine.Drift && samePair && other.Side != f.Side && (&lead{other, later}).echoes(&lead{f, t})
+				return shows && !copied && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)
 		// A rollback can bring back what an earlier restore had mended.

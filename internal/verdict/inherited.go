@@ -72,6 +72,11 @@ func (l *lead) echoes(cause *lead) bool {
 		change = cause.Share()
 	case cause.Kind == examine.Drift:
 		change = cause.Skew
+	case cause.Kind == examine.Opening:
+		// Of two restores with the same change, it began at one that could have come from its replica's own past.
+		if cause.withinOwnPast() && !l.withinOwnPast() {
+			change = cause.OwnSkew()
+		}
 	case cause.Kind == examine.Duplicate && cause.thread == l.thread:
 		start, _, _, err := l.thread.Bounds()
 		if err == nil && start.Has(start.Origins().Dot(cause.After)) {
@@ -83,6 +88,17 @@ func (l *lead) echoes(cause *lead) bool {
 		l.thread.failure = cmp.Or(l.thread.failure, err)
 	}
 	return change != history.StateHash{} && change == l.OwnSkew()
+}
+
+// withinOwnPast reports whether a restore is to a cut that the replica had reached before.
+func (l *lead) withinOwnPast() (within bool) {
+	life := l.life()
+	first, err := life.First()
+	if err == nil && life.Previous != nil {
+		within, err = life.Previous.Spans(first.Cut)
+	}
+	l.thread.failure = cmp.Or(l.thread.failure, err)
+	return within
 }
 
 // takenOver reports whether the other side began with a lead's change, so that the two are wrong alike.

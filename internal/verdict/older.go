@@ -159,6 +159,7 @@ func (in *inquiry) refuseEarlier() error {
 		// A fault comes before a time or a position even if the other replica gets its event only afterwards.
 		past = in
 		in.anywhere = true
+		defer func() { in.anywhere = false }() // the verdict is sought again if the marks prove unusable
 		lasting, err = in.firstSplit(true)
 	}
 	if lasting == nil {

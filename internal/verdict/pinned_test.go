@@ -56,6 +56,10 @@ func TestRareRooms(t *testing.T) {
 		{"a drift that retention leaves no sign of", "shared_faults_of_any_kind", []uint64{101301}},
 		{"an order split heals just after a value that can't be constructed", "merge_bug_here_and_there", []uint64{400082}},
 		{"two unlike drifts that one write erases", "many_faults", []uint64{400336}},
+		{"a listed check between a key's last use and its drift", "a_fault_among_lives", []uint64{521031, 521204, 526113}},
+		{"one hidden drift shows at several restores and checks", "a_fault_among_lives", []uint64{521614, 522256, 522674, 527005}},
+		{"both replicas roll back between two events that don't commute", "a_fault_among_lives", []uint64{520581, 524067}},
+		{"a rollback into a life that has wholly expired", "a_fault_among_lives", []uint64{523452}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,13 +37,39 @@ func (in *inquiry) examineLoneRestores() error {
 			}
 		}
 	}
-	return in.eachThread((*thread).account)
+	for _, t := range in.threads {
+		if t.empty || t.from.Adrift || t.from.Even || t.start != nil || t.Lives[0].Start != timeline.Restored && t.Lives[1].Start != timeline.Restored {
+			continue
+		}
+		if err := cmp.Or(t.findOrderBehind(), t.account()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findOrderBehind explains an opening that no other finding does, if an order split can.
+func (t *thread) findOrderBehind() error {
+	openings, err := t.openings()
+	if len(openings) == 0 {
+		return err
+	}
+	explained, err := t.in.anyFinding(func(_ *thread, f *examine.Finding) bool {
+		return f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained && shareKey(f, openings[0])
+	})
+	if explained || err != nil {
+		return err
+	}
+	f, err := t.OrderBehind(openings[0])
+	if f != nil && err == nil {
+		t.own = append(t.own, f)
+	}
+	return err
 }
 
 // account makes sure that a last thread which begins at a restore has a finding if its sides end unequal.
 func (t *thread) account() error {
-	restored := t.Lives[0].Start == timeline.Restored || t.Lives[1].Start == timeline.Restored
-	if !restored || !t.last() || t.empty || t.from.Adrift || t.from.Even || t.start != nil {
+	if !t.last() {
 		return nil
 	}
 	lasting, err := t.find(filter{
