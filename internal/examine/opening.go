@@ -159,33 +159,27 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 	return nil
 }
 
-// Unaccounted returns a finding if the sides differ at the end, for a stretch
+// Unaccounted returns a finding and the last cut if the sides differ there, for a stretch
 // with a restore that couldn't be compared where it begins and has shown no cause since.
-func (s *Stretch) Unaccounted() (*Finding, error) {
+func (s *Stretch) Unaccounted() (*Finding, *history.Cut, error) {
 	end, err := s.ProbeEnd(nil)
 	if err != nil || !end.Sure || !end.Differs() {
-		return nil, err
+		return nil, nil, err
 	}
 	if first, opening, err := s.Begin(); first.Even || opening != nil || err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	at, err := s.statesAt(end.Cut)
 	if err != nil || at[0].Held() == at[1].Held() {
-		return nil, err
+		return nil, nil, err
 	}
 	f, err := s.newOpening()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	f.Standing, f.Skew = Faint, at[1].Held().Sub(at[0].Held())
 	f.nameKeys(at, 1-f.Side, 0)
-	for side, life := range s.Lives {
-		if by := at[side].Drifted; by != nil && slices.ContainsFunc(by.Changes, func(c history.Change) bool { return slices.Contains(f.Keys, c.Key) }) {
-			f.Side = side
-			return f, s.placeDrift(f, life, by)
-		}
-	}
-	return f, nil
+	return f, end.Cut, nil
 }
 
 // nameByPast names the keys that the other side has no record of, by what the

@@ -3,6 +3,7 @@ package examine
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -226,4 +227,23 @@ func (t *trial) newOrder(lead []ref, pair [2]ref) (*Finding, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// contrastOrders replays two events in both orders, and gives a finding the keys that they leave unequal.
+func (s *Stretch) contrastOrders(f *Finding, state map[string]replay.Value, pair [2]*timeline.Entry) error {
+	outcomes, err := Diverge(s.Replayer, state, pair[:], []*timeline.Entry{pair[1], pair[0]})
+	if len(outcomes) == 0 {
+		return err
+	}
+	for _, o := range outcomes {
+		f.Keys = append(f.Keys, o.Key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(state)) {
+		whole, _, err := s.Replayer.State(state[key])
+		if err != nil {
+			return err
+		}
+		f.Witness = append(f.Witness, Witness{Key: key, Value: bytes.Clone(state[key].Seen), State: whole})
+	}
+	return nil
 }

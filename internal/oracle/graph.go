@@ -79,6 +79,7 @@ type entry struct {
 // run that starts with a restore inherits the history of the snapshot.
 type run struct {
 	replica string
+	log     []history.Record // all the replica's
 	entries []entry
 	last    bool
 }
@@ -93,7 +94,7 @@ func traceRuns(logs map[string][]history.Record) map[string][]*run {
 		for i := range logs[replica] {
 			record := &logs[replica][i]
 			if i == 0 || record.Kind == history.Restore {
-				runs[replica] = append(runs[replica], &run{replica: replica})
+				runs[replica] = append(runs[replica], &run{replica: replica, log: logs[replica]})
 			}
 			current := runs[replica][len(runs[replica])-1]
 			current.entries, current.last = append(current.entries, entry{record, replica}), i == len(logs[replica])-1

@@ -103,8 +103,6 @@ func (s *split) is(c *verdict.Culprit) bool {
 	case c.Between == nil || c.Between[1] != s.Pos || c.Between[0] >= s.Pos:
 		return false
 	default: // a check or a restore touches every key
-		return s.Kind != history.Event || c.Between[0] == s.since || c.Between[0] > s.since && slices.ContainsFunc(side.entries, func(e entry) bool {
-			return e.replica == side.replica && e.Pos == c.Between[0] && e.Kind != history.Event
-		})
+		return s.Kind != history.Event || c.Between[0] == s.since || c.Between[0] > s.since && side.log[c.Between[0]-1].Kind != history.Event
 	}
 }

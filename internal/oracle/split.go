@@ -75,7 +75,13 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 		hidden := slices.ContainsFunc(own.steps, func(o *step) bool { return o.what == hiding && slices.Contains(own.entries[:i], o.entry) })
 		at := p.cutAt(snapshot)
 		for _, key := range p.keys {
-			if p.matchAt(at, key).differs() != no {
+			// A sound snapshot doesn't stand for a fault that the other side's own log shows.
+			spoils := func(t *touch) bool { return t.faulty() || t.what == skipping }
+			shown := func(t *touch) bool {
+				return t.faulty() && t.what != skipping && p.recorded(1-side, t.step) && t.Kind == history.Event
+			}
+			innocent := !slices.ContainsFunc(own.keys[key], spoils) && slices.ContainsFunc(p.sides[1-side].keys[key], shown)
+			if p.matchAt(at, key).differs() != no && !innocent {
 				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
 			}
 		}
@@ -178,6 +184,8 @@ func (s *split) alike() answer {
 		switch {
 		case twin == nil || p.matchAfter(1-s.side, twin) != next:
 			alike = min(alike, maybe)
+		case s.Kind == history.Restore && !p.recorded(1-s.side, twin.step) && p.erased(w, p.matches[w.at.key][len(p.matches[w.at.key])-1]):
+			alike = min(alike, maybe) // once it is overwritten, a snapshot doesn't show whether it came from here
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))
 		case before.differs() == no && after.differs() == yes && p.faults(w.at.key, next) == 2 && len(p.orderSplits(w.at.key, next)) == 0:

@@ -26,7 +26,8 @@ type AtCut struct {
 	// Drift is what the running hash has missed since the last check, because events found keys changed.
 	Drift history.StateHash
 	// Hidden is what checks have shown to have changed, in keys that no record has named since.
-	Hidden history.StateHash
+	Hidden   history.StateHash
+	HiddenBy *timeline.Entry // the first of those checks
 	// Drifted is the first event to find a key changed, if any did.
 	Drifted *timeline.Entry
 }
@@ -121,8 +122,8 @@ func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, err
 		return AtCut{}, err
 	}
 	given, err := r.stateAt(donor, first.Cut, heirs)
-	if err == nil && len(given.Doubtful) == 0 && given.Held() == first.State {
-		at.State, at.Complete, at.Hidden = given.State, given.Complete, given.Hidden
+	if err == nil && len(given.Doubtful) == 0 && given.Hidden == (history.StateHash{}) && given.Held() == first.State {
+		at.State, at.Complete = given.State, given.Complete
 	}
 	return at, err
 }
@@ -218,7 +219,11 @@ func (at *AtCut) doubt(e *timeline.Entry) {
 // absorb copies what it keeps, so that the state doesn't pin the blocks it was read from.
 func (at *AtCut) absorb(e *timeline.Entry) {
 	if at.State != nil && e.Kind != history.Event {
-		at.Hidden, at.Drift = at.Hidden.Add(e.Extra.State.Sub(at.Held())), history.StateHash{}
+		unexplained := e.Extra.State.Sub(at.Held())
+		if at.Hidden == (history.StateHash{}) && unexplained != at.Hidden {
+			at.HiddenBy = e
+		}
+		at.Hidden, at.Drift = at.Hidden.Add(unexplained), history.StateHash{}
 		if e.Extra.Listed {
 			clear(at.State)
 			at.Complete, at.Hidden = true, history.StateHash{}

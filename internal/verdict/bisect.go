@@ -63,9 +63,15 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || len(f.Keys) == 0 || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
 		})
 		if len(found) > 0 {
+			first := &lead{slices.MinFunc(found, (*examine.Finding).Compare), t}
+			if alike, err := first.driftedAlike(); err != nil {
+				return false, err
+			} else if alike {
+				continue
+			}
 			in.threads = []*thread{t}
 			in.report.Outcome, in.report.Quick = Split, true
-			if in.report.Culprit, err = in.name(&lead{slices.MinFunc(found, (*examine.Finding).Compare), t}); err == nil {
+			if in.report.Culprit, err = in.name(first); err == nil {
 				// It may heal past its window, while another split keeps the hashes apart.
 				in.report.Culprit.Healed, in.report.Culprit.Unfollowed = false, true
 			}

@@ -60,6 +60,8 @@ func TestRareRooms(t *testing.T) {
 		{"one hidden drift shows at several restores and checks", "a_fault_among_lives", []uint64{521614, 522256, 522674, 527005}},
 		{"both replicas roll back between two events that don't commute", "a_fault_among_lives", []uint64{520581, 524067}},
 		{"a rollback into a life that has wholly expired", "a_fault_among_lives", []uint64{523452}},
+		{"the cause of a difference lies before the other replica joined", "a_fault_among_lives", []uint64{531007, 532842, 533522, 536167}},
+		{"a rollback brings back a hidden drift", "a_fault_among_lives", []uint64{532557, 536524, 536753}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -41,49 +40,108 @@ func (in *inquiry) examineLoneRestores() error {
 		if t.empty || t.from.Adrift || t.from.Even || t.start != nil || t.Lives[0].Start != timeline.Restored && t.Lives[1].Start != timeline.Restored {
 			continue
 		}
-		if err := cmp.Or(t.findOrderBehind(), t.account()); err != nil {
+		if err := t.explainOpening(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// findOrderBehind explains an opening that no other finding does, if an order split can.
-func (t *thread) findOrderBehind() error {
+// explainOpening looks for the cause of a difference that a thread begins with, if no finding is one.
+// A last thread that couldn't be compared at its start is compared at its end instead.
+func (t *thread) explainOpening() error {
 	openings, err := t.openings()
-	if len(openings) == 0 {
+	if err != nil {
 		return err
 	}
-	explained, err := t.in.anyFinding(func(_ *thread, f *examine.Finding) bool {
-		return f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained && shareKey(f, openings[0])
-	})
-	if explained || err != nil {
+	cut, _, _, err := t.Bounds()
+	if len(openings) == 0 && err == nil {
+		var opening *examine.Finding
+		if opening, cut, err = t.unaccounted(); opening != nil {
+			openings, t.own = append(openings, opening), append(t.own, opening)
+		}
+	}
+	if len(openings) == 0 || err != nil {
 		return err
 	}
-	f, err := t.OrderBehind(openings[0])
-	if f != nil && err == nil {
-		t.own = append(t.own, f)
+	opening := &lead{openings[0], t}
+	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
+		return err
 	}
-	return err
+	for f, err := range t.Behind(opening.Finding, cut) {
+		if err != nil {
+			return err
+		}
+		if cause, err := (&lead{f, t}).accountsFor(opening.Finding, cut); cause || err != nil {
+			t.own = append(t.own, f)
+			return err
+		}
+	}
+	return nil
 }
 
-// account makes sure that a last thread which begins at a restore has a finding if its sides end unequal.
-func (t *thread) account() error {
+func (t *thread) unaccounted() (*examine.Finding, *history.Cut, error) {
 	if !t.last() {
-		return nil
+		return nil, nil, nil
 	}
 	lasting, err := t.find(filter{
-		page:    func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
-		finding: func(_ *thread, f *examine.Finding) bool { return f.Standing != examine.Void && !f.Healed() },
+		page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
+		finding: func(_ *thread, f *examine.Finding) bool {
+			return (f.Standing == examine.Firm || f.Standing == examine.Faint) && !f.Healed()
+		},
 	}, 0)
 	if len(lasting) > 0 || err != nil {
-		return err
+		return nil, nil, err
 	}
-	f, err := t.Unaccounted()
-	if f != nil {
-		t.own = append(t.own, f)
+	return t.Unaccounted()
+}
+
+// judgedElsewhere reports whether another thread has had its say on what lies behind an opening:
+// it has a finding on the same keys, or it compared the other side up to the restore's own cut.
+func (in *inquiry) judgedElsewhere(opening *lead) (bool, error) {
+	found, err := in.anyFinding(func(_ *thread, f *examine.Finding) bool {
+		return f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained && shareKey(f, opening.Finding)
+	})
+	if found || err != nil || opening.Standing != examine.Firm {
+		return found, err
 	}
-	return err
+	start, _, _, err := opening.thread.Bounds()
+	if err != nil {
+		return false, err
+	}
+	for _, t := range in.compared(opening.thread.Lives[1-opening.Side]) {
+		if earlier, _, _, err := t.Bounds(); err != nil || !earlier.Contains(start) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// accountsFor reports whether a lead's damage is still there at an opening's cut, and if so lets it heal when that does.
+func (l *lead) accountsFor(opening *examine.Finding, cut *history.Cut) (bool, error) {
+	if len(l.Keys) == 0 {
+		if opening.Healed() {
+			l.Skew = history.StateHash{}
+		}
+		return true, nil
+	}
+	key := opening.Keys[0]
+	l.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
+	if l.Kind != examine.Order {
+		side, from, values, err := l.wounds()
+		if len(values) == 0 {
+			return false, err
+		}
+		life := l.thread.Lives[side]
+		if gone, err := erases(l.thread.Replayer, life.Log.Scan(from, min(life.End, from+overwriteReach)), cut, values); gone || err != nil {
+			return false, err
+		}
+	}
+	l.Damage = slices.DeleteFunc(slices.Clone(opening.Damage), func(d examine.Damage) bool { return !slices.Contains(l.Keys, d.Key) })
+	for i := range l.Damage {
+		l.Damage[i].Share = history.StateHash{}
+	}
+	return true, nil
 }
 
 func (in *inquiry) lone(life *timeline.Life) (bool, error) {

@@ -1,0 +1,220 @@
+package examine
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/timeline"
+)
+
+const (
+	orderReach  = 64      // how many of a key's last uses orderBehind compares on each side
+	repeatReach = 1 << 16 // how many are remembered, to tell a repeat from its original
+)
+
+// Behind yields what the sides' own logs show that may have left them unequal
+// where the stretch begins, latest first. No stretch need hold it: the other side
+// may have those events only in a snapshot, or from another life.
+func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding, error] {
+	return func(yield func(*Finding, error) bool) {
+		offer := func(f *Finding, err error) bool {
+			if f != nil {
+				f.Rank, f.Clock = Rank{Pos: s.Lives[0].Base}, opening.Clock
+			}
+			return f == nil && err == nil || yield(f, err) && err == nil
+		}
+		for side := range s.Lives {
+			if !offer(s.checkBehind(opening, side, cut)) {
+				return
+			}
+		}
+		if len(opening.Keys) == 0 {
+			return
+		}
+		var recent [2][]*timeline.Entry
+		for side := range s.Lives {
+			var next *timeline.Entry
+			repeats := map[history.Dot]*timeline.Entry{}
+			for e, err := range s.lineage(side, opening.Keys[0], cut) {
+				if !offer(nil, err) || !offer(driftBetween(side, opening.Keys[0], e, next), nil) || !offer(s.faultAt(side, e, repeats[e.Dot])) {
+					return
+				}
+				if next = e; cut.Has(e.Dot) && len(recent[side]) < orderReach {
+					recent[side] = append(recent[side], e)
+				}
+				if len(repeats) == repeatReach {
+					clear(repeats)
+				}
+				if e.Changed() {
+					repeats[e.Dot] = e
+				}
+			}
+		}
+		offer(s.orderBehind(opening.Keys[0], recent))
+	}
+}
+
+// checkBehind finds a check that had shown the very change which the sides differ by.
+func (s *Stretch) checkBehind(opening *Finding, side int, cut *history.Cut) (*Finding, error) {
+	if opening.Residue() == (history.StateHash{}) {
+		return nil, nil
+	}
+	at, err := s.Replayer.StateAt(s.Lives[side], cut)
+	seen := Finding{Kind: Opening, Side: side, Skew: opening.Skew}
+	if err != nil || at.HiddenBy == nil || at.Hidden != seen.OwnSkew() {
+		return nil, err
+	}
+	f := &Finding{Kind: Drift, Side: side, Since: s.Lives[side].Base, Skew: at.Hidden}
+	f.At[side] = at.HiddenBy.Pos
+	return f, nil
+}
+
+// driftBetween compares two uses of a key that follow each other in one life.
+func driftBetween(side int, key string, previous, next *timeline.Entry) *Finding {
+	if next == nil || slices.ContainsFunc(next.Log.Restores, func(pos history.Pos) bool { return previous.Pos < pos && pos < next.Pos && !next.Log.Restarts[pos] }) {
+		return nil
+	}
+	left, found := previous.Change(key).After, next.Change(key).Before
+	if bytes.Equal(left, found) {
+		return nil
+	}
+	f := &Finding{Kind: Drift, Side: side, ID: next.ID, Since: previous.Pos, Keys: []string{key}, Witness: []Witness{{Key: key, Value: left}, {Key: key, Value: found}}}
+	f.At[side] = next.Pos
+	return f
+}
+
+// faultAt reports an event that its side repeated or misapplied, or that the other side skipped.
+func (s *Stretch) faultAt(side int, e, repeat *timeline.Entry) (*Finding, error) {
+	other, err := s.Lives[1-side].Last()
+	if err != nil {
+		return nil, err
+	}
+	f, without := &Finding{Side: side, ID: e.ID}, replay.Before(e)
+	switch {
+	case repeat != nil:
+		f.Kind, f.Since, e, without = Duplicate, e.Pos, repeat, replay.Before(repeat)
+	case !other.Cut.Has(e.Dot) && other.Cut.Reaches(e.Dot):
+		f.Kind, f.Side = Skipped, 1-side
+	default:
+		var verdict replay.Verdict
+		if verdict, without, err = s.Replayer.Check(e); verdict != replay.Wrong || !e.Changed() && repeated(e) {
+			return nil, err
+		}
+		f.Kind = Misapplied
+	}
+	f.At[side] = e.Pos
+	for i, c := range e.Changes {
+		if differ(without[i], replay.Value{Seen: c.After}) != 0 {
+			f.Keys = append(f.Keys, c.Key)
+		}
+	}
+	if slices.Sort(f.Keys); len(f.Keys) == 0 {
+		return nil, nil
+	}
+	return f, nil
+}
+
+// repeated reports whether an entry's event was already in its replica's cut, or that can't be ruled out.
+func repeated(e *timeline.Entry) bool {
+	before, err := e.Log.ProgressAt(e.Pos - 1)
+	return err != nil || before.Cut.Has(e.Dot)
+}
+
+// orderBehind finds two of a key's recent uses that the sides applied in different orders, and that don't commute.
+func (s *Stretch) orderBehind(key string, recent [2][]*timeline.Entry) (*Finding, error) {
+	var places [2]map[history.Dot]history.Pos
+	var all []*timeline.Entry
+	for side, uses := range recent {
+		places[side] = map[history.Dot]history.Pos{}
+		for _, e := range uses {
+			if places[side][e.Dot] = e.Pos; !slices.ContainsFunc(all, func(other *timeline.Entry) bool { return other.Dot == e.Dot }) {
+				all = append(all, e)
+			}
+		}
+	}
+	for side, life := range s.Lives {
+		first, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		// An event that only a snapshot holds came before all that was applied to it.
+		for _, e := range all {
+			older := slices.ContainsFunc(recent[side], func(use *timeline.Entry) bool { return use.Pos < life.Base })
+			if places[side][e.Dot] == 0 && first.Cut.Has(e.Dot) && life.Start == timeline.Restored && !older {
+				places[side][e.Dot] = life.Base
+			}
+		}
+	}
+	for i, x := range all {
+		for _, y := range all[i+1:] {
+			f := &Finding{Kind: Order, ID: y.ID, With: x.ID}
+			for side := range places {
+				f.At[side], f.WithAt[side] = places[side][y.Dot], places[side][x.Dot]
+			}
+			unknown := func(side int) bool { return min(f.At[side], f.WithAt[side]) == 0 || f.At[side] == f.WithAt[side] }
+			if unknown(0) || unknown(1) || f.At[0] < f.WithAt[0] == (f.At[1] < f.WithAt[1]) {
+				continue
+			}
+			state := map[string]replay.Value{}
+			for _, e := range []*timeline.Entry{x, y} {
+				for i, c := range e.Changes {
+					state[c.Key] = replay.BeforeKey(e, i)
+				}
+			}
+			if err := s.contrastOrders(f, state, [2]*timeline.Entry{y, x}); err != nil || slices.Contains(f.Keys, key) {
+				return f, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// lineage yields, last first, the events of a cut that gave a side its value of a key, through its rollbacks.
+func (s *Stretch) lineage(side int, key string, cut *history.Cut) iter.Seq2[*timeline.Entry, error] {
+	sought := func() ([]string, history.Pos) { return []string{key}, 0 }
+	return func(yield func(*timeline.Entry, error) bool) {
+		for life, cut := s.Lives[side], cut; life != nil; {
+			last, err := life.Last()
+			var end history.Pos
+			if err == nil {
+				end, _, err = life.LastInside(cut.Intersect(last.Cut), life.Base)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for e, err := range life.Log.BackwardFor(life.Base+1, end, sought) {
+				if (err != nil || e.Kind == history.Event && e.Change(key) != nil) && (!yield(e, err) || err != nil) {
+					return
+				}
+			}
+			first, err := life.First()
+			if err == nil {
+				cut = first.Cut
+				life, err = s.rolledBackInto(life)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// rolledBackInto returns the replica's own earlier life that had the state which a life began with, or nil.
+func (s *Stretch) rolledBackInto(life *timeline.Life) (*timeline.Life, error) {
+	if life.Start != timeline.Restored {
+		return nil, nil
+	}
+	first, err := life.First()
+	for past := life.Previous; past != nil && err == nil; past = past.Previous {
+		var had bool
+		if had, err = s.Replayer.Had(past, first); had {
+			return past, nil
+		}
+	}
+	return nil, err
+}
