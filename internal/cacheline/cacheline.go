@@ -18,6 +18,13 @@ func Prefetch[T any](p *T) { prefetch(unsafe.Pointer(p), 1) }
 // PrefetchBytes is Prefetch for so many bytes from p on.
 func PrefetchBytes[T any](p *T, bytes int) { prefetch(unsafe.Pointer(p), bytes) }
 
+// PrefetchEnd is Prefetch for a slice's last element.
+func PrefetchEnd[T any](s []T) {
+	if len(s) > 0 {
+		Prefetch(&s[len(s)-1])
+	}
+}
+
 // Table returns a slice of about the given size, and at least one element.
 func Table[T any](bytes int64) []T {
 	var element T

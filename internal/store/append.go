@@ -77,6 +77,9 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	s.backlog.arrived.Add(int64(bytes + records*recordCost))
 	s.findTips(in, runs)
 	for i := range runs {
+		if ahead := i + 4; ahead < len(runs) {
+			s.prefetchTape(in.tips[ahead], &runs[ahead])
+		}
 		if s.extend(in.tips[i], &runs[i], pin) {
 			continue
 		}
@@ -127,8 +130,8 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ err
 				sliced := arrived.Slice(from, to)
 				part = &sliced
 			}
-			last = s.draftFor(r, windowOf(from), pin).pieceFor(run.replica, part)
-			s.addToPiece(last, part)
+			last = s.draftFor(r, windowOf(from)).pieceFor(run.replica, part)
+			s.addToPiece(last, part, pin)
 			run.held.add(extentOfRun(part))
 			if from = part.Last() + 1; from > windowEnd {
 				s.sealPassed(r)
@@ -141,7 +144,7 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ err
 }
 
 // draftFor returns the draft that suits records of a window.
-func (s *Store) draftFor(r *room, window, pin uint64) *draft {
+func (s *Store) draftFor(r *room, window uint64) *draft {
 	var d *draft
 	for _, candidate := range slices.Backward(r.drafts) {
 		if candidate.sealed {
@@ -156,15 +159,9 @@ func (s *Store) draftFor(r *room, window, pin uint64) *draft {
 		}
 	}
 	if d == nil {
-		d = &draft{room: r, serial: s.drafts.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window, pin: pin}
-		d.tape.chunks = make([]*chunk, 0, r.lastChunks*5/4)
-		d.users.Store(1)
-		r.drafts = append(r.drafts, d)
-		s.backlog.enlist(d)
-	} else if pin < d.pin {
-		s.backlog.repin(d, pin)
+		d = s.newDraft(r, window, 0)
 	}
-	d.low, d.high = min(d.low, window), max(d.high, window)
+	d.cover(window)
 	return d
 }
 

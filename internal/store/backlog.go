@@ -89,14 +89,15 @@ func (b *backlog) oldestPin(next func() uint64) uint64 {
 	return oldest
 }
 
-// enlist adds a new draft. A room's first may come due much sooner, so that rooms
+// enlist adds a draft as it takes its first record. A room's first may come due much sooner, so that rooms
 // which begin together fall out of step. It needs the room's lock.
-func (b *backlog) enlist(d *draft) {
+func (b *backlog) enlist(d *draft, commit uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pins[d.pin]++
+	d.pin = commit
+	b.pins[commit]++
 	spread := b.horizon / 8
-	if d.room.lastChunks == 0 {
+	if !d.room.sealedOne {
 		spread = b.horizon * 7 / 8
 	}
 	heap.Push(&b.waiting, due{b.clock() + b.horizon - b.jitter.Int64N(spread), d})

@@ -59,7 +59,7 @@ const (
 	modelHeadBytes  = recordHeadBytes + 4
 )
 
-// piece is a span in the making.
+// piece is a span in the making. One that was handed on has no records at first.
 type piece struct {
 	room   *room
 	draft  *draft
@@ -94,14 +94,35 @@ func (d *draft) pieceFor(replica string, r *pack.Run) *piece {
 			return p
 		}
 	}
-	p := &piece{room: d.room, draft: d, number: uint16(len(d.pieces)), replica: replica, epoch: r.Epoch, from: r.First, gap: r.Gap, prev: r.Prev}
-	d.pieces, d.beside = append(d.pieces, p), d.beside+int(unsafe.Sizeof(*p))
+	p := &piece{room: d.room, replica: replica, epoch: r.Epoch, from: r.First, prev: r.Prev, gap: r.Gap}
+	d.adopt(p)
 	return p
 }
 
+func (d *draft) adopt(p *piece) {
+	p.draft, p.number = d, uint16(len(d.pieces))
+	d.pieces, d.beside = append(d.pieces, p), d.beside+int(unsafe.Sizeof(*p))
+}
+
+func (d *draft) cover(window uint64) { d.low, d.high = min(d.low, window), max(d.high, window) }
+
+// newDraft adds a draft to a locked room, and expects it to take so many chunks.
+func (s *Store) newDraft(r *room, window uint64, chunks int) *draft {
+	d := &draft{room: r, serial: s.drafts.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window}
+	d.tape.chunks = make([]*chunk, 0, chunks*5/4+2)
+	d.users.Store(1)
+	r.drafts = append(r.drafts, d)
+	return d
+}
+
 // addToPiece copies a decoded run of one window to the end of a piece. It needs the room's lock.
-func (s *Store) addToPiece(p *piece, r *pack.Run) {
+func (s *Store) addToPiece(p *piece, r *pack.Run, pin uint64) {
 	d := p.draft
+	if d.records == 0 {
+		s.backlog.enlist(d, pin)
+	} else if pin < d.pin {
+		s.backlog.repin(d, pin)
+	}
 	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {
 		p.waypoints, d.beside = append(p.waypoints, waypoint{r.First, r.Prev}), d.beside+int(unsafe.Sizeof(waypoint{}))
 	}
@@ -139,7 +160,7 @@ func (s *Store) seal(d *draft) {
 		for _, p := range d.pieces {
 			s.tips.unset(p)
 		}
-		d.sealed, d.room.lastChunks = true, len(d.tape.chunks)
+		d.sealed, d.room.sealedOne = true, true
 		s.backlog.queue(d)
 	}
 }
@@ -162,6 +183,10 @@ type modelSlot [2]atomic.Uint64
 
 func (m models) slot(body history.BodyHash) *modelSlot {
 	return cacheline.Slot(m, binary.LittleEndian.Uint64(body[:]))
+}
+
+func (m models) mayHave(body history.BodyHash) bool {
+	return m.slot(body)[0].Load() == binary.LittleEndian.Uint64(body[:])
 }
 
 // find returns the number of a draft's model with this body, or else numbers a new one.

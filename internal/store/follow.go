@@ -47,7 +47,7 @@ func (v view) loose(wants []Want) []Loose {
 		if w := slices.IndexFunc(wants, func(w Want) bool { return w.meets(p) }); w >= 0 {
 			from := max(p.from, wants[w].From)
 			// A guess at the size: most of a tape is one replica's records, and references to them.
-			loose[i] = Loose{w, from, make([]byte, 0, v.tape.size*int(p.to+1-from)/int(p.to+1-p.from))}
+			loose[i] = Loose{w, from, make([]byte, 0, v.tape.size()*int(p.to+1-from)/int(p.to+1-p.from))}
 		}
 	}
 	x := expanders.Get().(*expander)

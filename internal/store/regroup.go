@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -61,12 +62,17 @@ func (s *Store) sealDue(all bool) {
 	now := s.backlog.clock()
 	for d := s.backlog.nextDue(now, all); d != nil; d = s.backlog.nextDue(now, all) {
 		d.room.mu.Lock()
+		if !d.sealed && !all {
+			s.handOn(d)
+		}
 		s.seal(d)
 		d.room.mu.Unlock()
 	}
 }
 
 func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
+	// In the order of the index, whose next insertion is then close to the last.
+	slices.SortStableFunc(drafts, func(a, b *draft) int { return strings.Compare(a.room.name, b.room.name) })
 	batch, now := make([]shelved, len(drafts)), s.Now()
 	var next atomic.Int64
 	var encoders errgroup.Group

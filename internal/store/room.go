@@ -43,6 +43,7 @@ type room struct {
 	noted     uint64 // its last place in the feed of changes
 	ahead     bool   // its tips have records that its runs don't show yet (tips.go)
 	disturbed bool   // it may have changed since its tips were checked
+	sealedOne bool   // since it was loaded
 	loaded    bool
 	used      bool     // since the last eviction
 	gone      bool     // evicted or dropped: whoever waited for the lock must look again
@@ -50,8 +51,7 @@ type room struct {
 	drafts    []*draft // until their blocks are in the index
 	name      string
 
-	past       uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
-	lastChunks int    // of the last draft that was sealed
+	past uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
 }
 
 type run struct {
@@ -126,6 +126,7 @@ func (s *Store) forget(r *room) {
 	defer sh.mu.Unlock()
 	delete(sh.rooms, r.name)
 	r.gone = true
+	s.checkTips(r)
 }
 
 // evict forgets the rooms that nothing has written to since the last call.
@@ -141,7 +142,7 @@ func (s *Store) evict() {
 		sh.mu.Unlock()
 		for _, r := range rooms {
 			r.mu.Lock()
-			if !r.used && !r.gone && len(r.drafts) == 0 {
+			if !r.used && !r.gone && !slices.ContainsFunc(r.drafts, func(d *draft) bool { return d.records > 0 }) {
 				s.forget(r)
 			}
 			r.used = false

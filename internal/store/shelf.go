@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"maps"
@@ -17,7 +18,10 @@ import (
 	"example.com/splitpoint/internal/frame"
 )
 
-const blockFileBytes = 1 << 30
+const (
+	blockFileBytes = 1 << 30
+	writeBytes     = 128 << 10 // most blocks are too small for a system call each
+)
 
 // shelf is the folder of block files.
 type shelf struct {
@@ -37,7 +41,8 @@ type shelf struct {
 
 type blockFile struct {
 	id      fileID
-	handle  disk.File // while it is open for writing
+	handle  disk.File     // while it is open for writing
+	buffer  *bufio.Writer // in front of handle
 	size    int64
 	durable int64
 	bad     int64 // bytes whose loss the index already knows of
@@ -93,13 +98,16 @@ func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
 		if f.handle, err = disk.Create(sh.fs, sh.path(f.id)); err != nil {
 			return location{}, err
 		}
+		f.buffer = bufio.NewWriterSize(f.handle, writeBytes)
 		sh.files[f.id], sh.writing[period], sh.open = f, f, append(sh.open, f)
 	}
 	at := location{file: f.id, offset: f.size, size: len(framed) - frame.HeadSize}
 	frame.Seal(framed, at.offset, uint64(arrived.UnixNano()))
-	n, err := f.handle.Write(framed)
-	f.size, f.unfiled, f.idle = f.size+int64(n), f.unfiled+1, 0
-	return at, err
+	f.size, f.unfiled, f.idle = f.size+int64(len(framed)), f.unfiled+1, 0
+	if _, err := f.buffer.Write(framed); err != nil {
+		return location{}, err
+	}
+	return at, nil
 }
 
 // filed says that a block is in the index now, or never will be.
@@ -120,15 +128,14 @@ func (sh *shelf) sync() error {
 	sh.mu.Unlock()
 	for _, f := range open {
 		sh.mu.Lock()
-		size, unsynced := f.size, f.size > f.durable
+		size, unsynced, err := f.size, f.size > f.durable, f.buffer.Flush()
 		f.idle++
 		done := sh.writing[f.id.period] != f || f.idle > patience
 		if done {
 			sh.retire(f)
 		}
 		sh.mu.Unlock()
-		var err error
-		if unsynced {
+		if unsynced && err == nil {
 			if err = f.handle.SyncData(); err == nil {
 				err = sh.update(f.id, func(f *blockFile) { f.durable = size })
 			}
@@ -176,6 +183,7 @@ func (sh *shelf) retire(f *blockFile) bool {
 		delete(sh.writing, f.id.period)
 	}
 	open := len(sh.open)
+	f.buffer = nil
 	sh.open = slices.DeleteFunc(sh.open, func(other *blockFile) bool { return other == f })
 	return len(sh.open) < open
 }

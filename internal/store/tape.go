@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
 	"example.com/splitpoint/internal/cacheline"
 )
@@ -15,40 +16,47 @@ type chunk [chunkBytes]byte
 // tens of thousands of tapes leave little unused, copy nothing as they grow,
 // and give the collector no work.
 type tape struct {
-	last   *chunk
-	size   int
+	free   []byte // the rest of the last chunk
 	chunks []*chunk
 }
 
+func (t *tape) size() int { return len(t.chunks)*chunkBytes - len(t.free) }
+
 func (t *tape) write(b []byte, from *chunkPool) {
 	for len(b) > 0 {
-		if t.size%chunkBytes == 0 {
-			t.last = from.get()
-			t.chunks = append(t.chunks, t.last)
+		if len(t.free) == 0 {
+			next := from.get()
+			t.free, t.chunks = next[:], append(t.chunks, next)
 		}
-		n := copy(t.last[t.size%chunkBytes:], b)
-		t.size, b = t.size+n, b[n:]
+		n := copy(t.free, b)
+		t.free, b = t.free[n:], b[n:]
 	}
 }
 
-// prefetch fetches the place of the next write. It may race with a write, which only makes it miss.
+// prefetch fetches what the next write will touch. It may race with a write, which only makes it miss.
 //
 //go:norace
 func (t *tape) prefetch(bytes int) {
-	if last, used := t.last, uint(t.size)%chunkBytes; last != nil && used > 0 {
-		cacheline.PrefetchBytes(&last[used], min(bytes, chunkBytes-int(used)))
+	free, chunks := t.free, t.chunks
+	cacheline.PrefetchBytes(unsafe.SliceData(free), min(bytes, len(free)))
+	if bytes > len(free) {
+		cacheline.PrefetchEnd(chunks)
 	}
 }
 
 // appendTo appends all that was written.
 func (t *tape) appendTo(b []byte) []byte {
 	const ahead = 2
-	b = slices.Grow(b, t.size)
+	start, size := len(b), t.size()
+	b = slices.Grow(b, len(t.chunks)*chunkBytes)
+	for _, c := range t.chunks[:min(ahead, len(t.chunks))] {
+		cacheline.PrefetchBytes(c, chunkBytes)
+	}
 	for i, c := range t.chunks {
 		if i+ahead < len(t.chunks) {
 			cacheline.PrefetchBytes(t.chunks[i+ahead], chunkBytes)
 		}
-		b = append(b, c[:min(t.size-i*chunkBytes, chunkBytes)]...)
+		b = append(b, c[:min(start+size-len(b), chunkBytes)]...)
 	}
 	return b
 }
@@ -71,8 +79,8 @@ func (p *chunkPool) get() *chunk {
 		}
 	}
 	last := len(p.free) - 1
-	if last > 0 {
-		cacheline.PrefetchBytes(p.free[last-1], chunkBytes/4)
+	if last > 1 { // for the call after the next, which is soon
+		cacheline.PrefetchBytes(p.free[last-2], chunkBytes/4)
 	}
 	c := p.free[last]
 	p.free = p.free[:last]

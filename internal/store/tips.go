@@ -89,38 +89,70 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 	}
 	for i, p := range in.tips {
 		if p != nil {
-			cacheline.PrefetchBytes(p.draft, draftHotBytes)
+			cacheline.PrefetchBytes(p.likelyDraft(), draftHotBytes)
 			cacheline.Prefetch(p.room)
 		}
 		for _, body := range runs[i].Bodies {
 			cacheline.Prefetch(s.models.slot(body))
 		}
 	}
-	for _, p := range in.tips {
-		if p != nil {
-			p.draft.tape.prefetch(3 * cacheline.Bytes)
-		}
-	}
 }
+
+// prefetchTape is the last step of findTips, which is taken shortly before extend.
+func (s *Store) prefetchTape(p *piece, run *pack.Run) {
+	if p == nil {
+		return
+	}
+	bytes := len(run.Bodies) * modelHeadBytes
+	if !s.models.mayHave(run.Bodies[0]) {
+		bytes += len(run.Contents[0])
+	}
+	p.likelyDraft().tape.prefetch(bytes)
+}
+
+// likelyDraft is for prefetching, and needs no lock.
+//
+//go:norace
+func (p *piece) likelyDraft() *draft { return p.draft }
 
 // extend adds a run to a tip, and reports false if it does anything but continue that.
 func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {
-	if p == nil || run.Gap > 0 || len(run.Checkpoints)+len(run.Restores) > 0 {
+	if p == nil || run.Gap > 0 || len(run.Restores) > 0 {
 		return false
 	}
-	r, d := p.room, p.draft
+	r := p.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.disturbed {
 		s.checkTips(r)
 	}
-	if run.First != p.to+1 || run.Last() > p.limit || run.Prev != p.chain || run.Epoch != p.epoch || pin < d.pin {
+	if run.First != p.to+1 || run.Last() > p.limit || run.Prev != p.chain || run.Epoch != p.epoch {
 		return false
 	}
 	r.used, r.ahead, p.ahead = true, true, true
-	s.addToPiece(p, run)
+	s.addToPiece(p, run, pin)
 	s.feed.note(r)
 	return true
+}
+
+// handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
+// in their places. That spares each log the long way. It needs the room's lock.
+func (s *Store) handOn(d *draft) {
+	var next *draft
+	copies := make([]piece, len(d.pieces))
+	for i, p := range d.pieces {
+		if p.limit == 0 {
+			continue
+		}
+		if next == nil {
+			next = s.newDraft(d.room, windowOf(p.to), len(d.tape.chunks))
+		}
+		copies[i], d.pieces[i] = *p, &copies[i]
+		copies[i].limit, copies[i].ahead = 0, false
+		p.from, p.gap, p.prev, p.checkpoints, p.waypoints = p.to+1, 0, p.chain, nil, nil
+		next.adopt(p)
+		next.cover(windowOf(p.to))
+	}
 }
 
 // catchUp enters in a locked room's runs what their tips have taken.

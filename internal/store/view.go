@@ -27,7 +27,7 @@ type cutting struct {
 // view returns the pieces that are wanted, if there are any. It needs the room's lock.
 func (d *draft) view(wanted func(*piece) bool) (v view, ok bool) {
 	for i, p := range d.pieces {
-		if wanted(p) {
+		if p.from <= p.to && wanted(p) {
 			if !ok {
 				v, ok = view{draft: d, tape: d.tape, pieces: make([]cutting, len(d.pieces))}, true
 			}
