@@ -29,7 +29,11 @@ func compareCodecs(path string) error {
 		in := field.NewReader(packs[i])
 		in.Take(17)
 		in.Take(16 * in.Count())
-		body, err := squeeze.Expand(nil, in.Rest(), pack.MaxBytes)
+		const byZstd = 2
+		if in.Byte() != byZstd {
+			continue
+		}
+		body, err := squeeze.Expand(nil, in.Rest()[:len(in.Rest())-4], pack.MaxBytes)
 		if err != nil {
 			return err
 		}

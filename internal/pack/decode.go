@@ -4,8 +4,11 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -46,17 +49,22 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 
 // open returns runs that lack their chains, Restores and own times.
 func (d *Decoder) open(pack []byte) ([]Run, error) {
-	in := field.NewReader(pack)
+	end := max(len(pack)-checksumBytes, 0)
+	in := field.NewReader(pack[:end])
 	if v := in.Byte(); v != version {
 		return nil, fmt.Errorf("%w: version %d, where this program reads %d", ErrMalformed, v, version)
+	}
+	if crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
 	}
 	in.Hash()
 	count := in.Count()
 	prevs := field.NewReader(in.Take(count * len(history.ChainHash{})))
+	codec := in.Byte()
 	if in.Failed() || count > MaxRecords {
 		return nil, ErrMalformed
 	}
-	body, err := d.expand(in.Rest())
+	body, err := d.expand(codec, in.Rest())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
@@ -77,11 +85,23 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 	return d.runs, nil
 }
 
-func (d *Decoder) expand(body []byte) (_ []byte, err error) {
-	if len(body) > 0 && len(body) <= MaxBytes && body[0] == plain {
-		return body[1:], nil
+func (d *Decoder) expand(codec byte, body []byte) (_ []byte, err error) {
+	switch codec {
+	case plain:
+		if len(body) > MaxBytes {
+			return nil, squeeze.ErrTooLarge
+		}
+		return body, nil
+	case byS2:
+		if size, _ := s2.DecodedLen(body); size > MaxBytes { // Decode meets the same error
+			return nil, squeeze.ErrTooLarge
+		}
+		d.body, err = s2.Decode(d.body[:cap(d.body)], body)
+	case byZstd:
+		d.body, err = squeeze.Expand(d.body, body, MaxBytes)
+	default:
+		err = fmt.Errorf("unknown codec %d", codec)
 	}
-	d.body, err = squeeze.Expand(d.body, body, MaxBytes)
 	return d.body, err
 }
 

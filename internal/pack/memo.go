@@ -40,9 +40,10 @@ func (m *Memo) fingerprints(prints []uint64, contents [][]byte) []uint64 {
 	}
 	for _, content := range contents {
 		body, _ := history.SplitContent(content)
-		fingerprint := maphash.Bytes(m.seed, body)
+		prints = append(prints, maphash.Bytes(m.seed, body))
+	}
+	for _, fingerprint := range prints { // only a tight loop overlaps the walks of the page table
 		cacheline.Prefetch(cacheline.Slot(m.slots, fingerprint))
-		prints = append(prints, fingerprint)
 	}
 	return prints
 }

@@ -10,19 +10,24 @@
 //	seal      16 bytes: the XOR of every run's closing chain hash
 //	runs      varint
 //	prev      16 bytes a run, outside the compressor, which could only lose on them
-//	body      one zstd frame, or a zero byte and then as it is:
+//	codec     1 byte: how the body is compressed
+//	body
 //	  size      varint, of heads
 //	  heads     for each run: room, replica, epoch, first, gap, records, checkpoints,
 //	            then each record's size and its stamp's distance from the one
 //	            before in milliseconds, then each checkpoint
 //	  contents  every record, as history.Record.AppendContent writes it
+//	checksum  CRC-32C of all the above, 4 bytes, little-endian
 package pack
 
 import (
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -31,7 +36,14 @@ import (
 
 const (
 	version = 1
-	plain   = 0 // no zstd frame starts with it
+
+	// zstd makes a quarter fewer bytes than S2, in two to five times the time. That
+	// pays only for large records, which could outrun a node's disk, and only in a
+	// body that repays the tables which zstd builds.
+	zstdFromBytes       = 24 << 10
+	zstdFromRecordBytes = 224
+
+	checksumBytes = 4
 
 	// MaxBytes bounds a pack, compressed or not. It leaves room for the largest
 	// record and a checkpoint as large. Senders do well to stop at a few megabytes.
@@ -39,6 +51,15 @@ const (
 	// MaxRecords bounds the records in a pack.
 	MaxRecords = 1 << 20
 )
+
+// The codecs.
+const (
+	plain = iota
+	byS2
+	byZstd
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Errors of Decoder.
 var (
@@ -163,18 +184,31 @@ func (b *Builder) Records() int { return b.records }
 func (b *Builder) Size() int { return len(b.prevs) + len(b.heads) + len(b.contents) }
 
 // Finish appends the pack to dst, and empties the builder.
-func (b *Builder) Finish(dst []byte) []byte { return b.finish(dst, squeeze.Append) }
-
-// FinishPlain is Finish without compression, for a pack that stays in the process.
-func (b *Builder) FinishPlain(dst []byte) []byte {
-	return b.finish(dst, func(dst, body []byte) []byte { return append(append(dst, plain), body...) })
+func (b *Builder) Finish(dst []byte) []byte {
+	if len(b.contents) < max(zstdFromBytes, b.records*zstdFromRecordBytes) {
+		return b.finish(dst, byS2)
+	}
+	return b.finish(dst, byZstd)
 }
 
-func (b *Builder) finish(dst []byte, appendBody func(dst, body []byte) []byte) []byte {
+// FinishPlain is Finish without compression, for a pack that stays in the process.
+func (b *Builder) FinishPlain(dst []byte) []byte { return b.finish(dst, plain) }
+
+func (b *Builder) finish(dst []byte, codec byte) []byte {
+	start := len(dst)
 	dst = append(append(dst, version), b.seal[:]...)
-	dst = append(binary.AppendUvarint(dst, uint64(b.Runs())), b.prevs...)
+	dst = append(append(binary.AppendUvarint(dst, uint64(b.Runs())), b.prevs...), codec)
 	b.body = append(field.Text(b.body[:0], b.heads), b.contents...)
-	dst = appendBody(dst, b.body)
+	switch codec {
+	case plain:
+		dst = append(dst, b.body...)
+	case byS2:
+		b.contents = s2.Encode(b.contents[:cap(b.contents)], b.body)
+		dst = append(dst, b.contents...)
+	case byZstd:
+		dst = squeeze.Append(dst, b.body)
+	}
+	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 	*b = Builder{prevs: b.prevs[:0], heads: b.heads[:0], contents: b.contents[:0], body: b.body}
 	return dst
 }

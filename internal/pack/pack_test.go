@@ -1,7 +1,9 @@
 package pack_test
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"reflect"
 	"slices"
 	"strings"
@@ -10,7 +12,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
-	"example.com/splitpoint/internal/squeeze"
 )
 
 var logs = []*packtest.Log{packtest.NewLog("r", "a", 1, 5000), packtest.NewLog("", "b/é", 2, 2)}
@@ -79,14 +80,50 @@ func TestNoFlippedOrMissingByteChangesARun(t *testing.T) {
 	}
 }
 
-// FuzzBody gets past the compressor's checksum, which would stop nearly all of a fuzzer's input.
-func FuzzBody(f *testing.F) {
-	const headBytes = 1 + 16 + 1 + 16
-	packed := packtest.Pack(logs[0].Run(1, 63, 65))
-	body, _ := squeeze.Expand(nil, packed[headBytes:], pack.MaxBytes)
-	f.Add(packed[:headBytes], body)
-	f.Fuzz(func(t *testing.T, head, body []byte) {
-		runs, _ := new(pack.Decoder).Decode(squeeze.Append(slices.Clip(head), body))
+func withChecksum(b []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clip(b), crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+}
+
+func TestAMemoChangesNoAnswer(t *testing.T) {
+	twin := packtest.NewLog("r", "b", 1, 5000) // the same events, and some of the same bodies
+	remembering := pack.Decoder{Memo: pack.NewMemo(1 << 20)}
+	for _, l := range []*packtest.Log{logs[0], twin, logs[0]} {
+		packed := packtest.Pack(l.Run(1, 1, 5000))
+		want, _ := new(pack.Decoder).Decode(packed)
+		if got, err := remembering.Decode(packed); err != nil || !reflect.DeepEqual(got, want) {
+			t.Fatalf("replica %s: the runs differ, or %v", l.Replica, err)
+		}
+	}
+	forged := logs[0].Run(1, 1, 70)
+	forged.Contents[0] = forged.Contents[1]
+	if _, err := remembering.Decode(packtest.Pack(forged)); !errors.Is(err, pack.ErrChain) {
+		t.Errorf("a known body in the wrong place gave %v", err)
+	}
+
+	// A body that needs a time must not pass without one because it is known.
+	content := (&history.Record{ID: history.ID{Seq: 1}}).AppendContent(nil)
+	body, _ := history.SplitContent(content)
+	for i, want := range []error{nil, pack.ErrMalformed} {
+		run := pack.Run{Room: "r", Replica: "a", First: 1, Prev: logs[0].After[0].Chain, Contents: [][]byte{content, body}[i : i+1]}
+		run.Chain = new(history.Chainer).Next(run.Prev, 1, run.Contents[0])
+		if _, err := remembering.Decode(packtest.Pack(run)); !errors.Is(err, want) {
+			t.Errorf("content %d gave %v, want %v", i, err, want)
+		}
+	}
+}
+
+// FuzzPack gets past the checksum, which would stop nearly all of a fuzzer's input.
+func FuzzPack(f *testing.F) {
+	var builder pack.Builder
+	for _, finish := range []func([]byte) []byte{builder.Finish, builder.FinishPlain} {
+		run := logs[0].Run(1, 63, 65)
+		builder.Add(&run)
+		packed := finish(nil)
+		f.Add(packed[:len(packed)-4])
+	}
+	decoder := pack.Decoder{Memo: pack.NewMemo(1 << 10)}
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		runs, _ := decoder.Decode(withChecksum(packed))
 		for _, run := range runs {
 			if _, err := run.Span(); err != nil {
 				t.Fatal(err)

@@ -77,9 +77,6 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	s.backlog.arrived.Add(int64(bytes + records*recordCost))
 	s.findTips(in, runs)
 	for i := range runs {
-		if ahead := i + 4; ahead < len(runs) {
-			s.prefetchTape(in.tips[ahead], &runs[ahead])
-		}
 		if s.extend(in.tips[i], &runs[i], pin) {
 			continue
 		}

@@ -96,18 +96,15 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 			cacheline.Prefetch(s.models.slot(body))
 		}
 	}
-}
-
-// prefetchTape is the last step of findTips, which is taken shortly before extend.
-func (s *Store) prefetchTape(p *piece, run *pack.Run) {
-	if p == nil {
-		return
+	for i, p := range in.tips {
+		if run := &runs[i]; p != nil {
+			bytes := len(run.Bodies) * modelHeadBytes
+			if !s.models.mayHave(run.Bodies[0]) {
+				bytes += len(run.Contents[0])
+			}
+			p.likelyDraft().tape.prefetch(bytes)
+		}
 	}
-	bytes := len(run.Bodies) * modelHeadBytes
-	if !s.models.mayHave(run.Bodies[0]) {
-		bytes += len(run.Contents[0])
-	}
-	p.likelyDraft().tape.prefetch(bytes)
 }
 
 // likelyDraft is for prefetching, and needs no lock.
