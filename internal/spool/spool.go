@@ -29,6 +29,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/splitpoint/internal/prefetch"
 )
 
 const (
@@ -184,6 +186,7 @@ func (s *Spool) extend(st *stream, n int) error {
 	for range n {
 		number := s.free[len(s.free)-1]
 		s.free = s.free[:len(s.free)-1]
+		prefetch.Slice(s.page(number))
 		binary.LittleEndian.PutUint64(s.page(number)[8:], st.first+uint64(len(st.pages)))
 		binary.LittleEndian.PutUint64(s.page(number), st.id)
 		st.pages = append(st.pages, number)
