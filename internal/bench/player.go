@@ -37,9 +37,9 @@ type track struct {
 type sending struct {
 	// ahead holds the records that are simulated but not sent: for each, the
 	// tick when it is due, its replica, its position and its content.
-	ahead field.Reader
-	due   uint64 // the tick of the first, which has been read off
-	logs  [sim.MaxReplicas]sentLog
+	ahead        field.Reader
+	due, replica uint64 // of the first, and read off already
+	logs         [sim.MaxReplicas]sentLog
 }
 
 type sentLog struct {
@@ -93,8 +93,10 @@ func (p *player) simulate(t *track, bytes int) {
 		return len(t.buffer) >= bytes
 	})
 	t.ahead = field.NewReader(t.buffer)
-	t.due = t.ahead.Uint()
+	t.readOff()
 }
+
+func (s *sending) readOff() { s.due, s.replica = s.ahead.Uint(), s.ahead.Uint() }
 
 // play sends records until the context ends.
 func (p *player) play(ctx context.Context) error {
@@ -120,6 +122,7 @@ func (p *player) visit(tracks []*track, now uint64) error {
 	for _, t := range tracks {
 		ahead := t.ahead.Rest()
 		prefetch.Slice(ahead[:min(usualRecord, len(ahead))])
+		prefetch.Inside(t.logs[t.replica].Log)
 	}
 	for _, t := range tracks {
 		for t.due <= now {
@@ -145,7 +148,7 @@ func (p *player) await(ctx context.Context, now uint64) (err error) {
 }
 
 func (p *player) send(t *track) error {
-	log, pos, content := &t.logs[t.ahead.Uint()], history.Pos(t.ahead.Uint()), t.ahead.Bytes()
+	log, pos, content := &t.logs[t.replica], history.Pos(t.ahead.Uint()), t.ahead.Bytes()
 	if err := p.record.ReadContent(content); err != nil {
 		return err
 	}
@@ -166,7 +169,7 @@ func (p *player) send(t *track) error {
 	if len(t.ahead.Rest()) == 0 {
 		p.simulate(t, bytesAhead)
 	} else {
-		t.due = t.ahead.Uint()
+		t.readOff()
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ package prefetch
 
 import (
 	"iter"
+	"reflect"
 	"unsafe"
 )
 
@@ -15,6 +16,13 @@ const maxBytes = 1024
 
 // Value fetches what p points to.
 func Value[T any](p *T) { lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), maxBytes)) }
+
+// Inside fetches the start of what an interface's value points to, if it is a pointer.
+func Inside(value any) {
+	if v := reflect.ValueOf(value); v.Kind() == reflect.Pointer {
+		lines(v.UnsafePointer(), 192)
+	}
+}
 
 // Slice fetches the start of a slice.
 func Slice[T any](s []T) {
