@@ -29,7 +29,7 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 		}
 		request := protocol.FollowRequest{Room: room, Logs: make([]protocol.Bookmark, len(sequels))}
 		for i := range sequels {
-			request.Logs[i] = protocol.Bookmark{Replica: sequels[i].Replica, Epoch: sequels[i].Epoch, From: sequels[i].Next()}
+			request.Logs[i] = protocol.Bookmark{Replica: sequels[i].Replica, Epoch: sequels[i].Epoch, From: sequels[i].Next(), To: sequels[i].From + source.MaxSequel - 1}
 		}
 		home := homes[(first+turn)%len(homes)].Name
 		reply, err := c.courierTo(home).ask(ctx, c.wire.Peer(home), request)
@@ -46,9 +46,7 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 
 func fill(sequels []source.Sequel, room string, reply *protocol.FollowReply) error {
 	for i, end := range reply.Ends {
-		if !sequels[i].Extend(end.Pos, end.Chain) {
-			return source.ErrNotPlain
-		}
+		sequels[i].Extend(end.Pos, end.Chain)
 	}
 	for _, encoded := range reply.Blocks {
 		b, err := block.Open(encoded)

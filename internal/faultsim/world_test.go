@@ -189,10 +189,7 @@ func (w *world) sweep() {
 	examiner.Window = window
 	sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Webhook: w.checkFinding,
-		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
-			swept, err := examiner.Sweep(ctx, room)
-			return sweep.Swept{Split: swept.Split, More: swept.Behind, Again: swept.Again}, err
-		},
+		Visit: examiner.Sweep,
 	}).Run(w.ctx)
 }
 

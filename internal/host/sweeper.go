@@ -46,10 +46,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
-		Visit: func(ctx context.Context, room string) (sweep.Swept, error) {
-			swept, err := examiner.Sweep(ctx, room)
-			return sweep.Swept{Split: swept.Split, Events: swept.Examined, Replayed: swept.Replayed, More: swept.Behind, Again: swept.Again, Skimmed: swept.Skimmed}, err
-		},
+		Visit: examiner.Sweep,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

@@ -45,13 +45,13 @@ func (n *Node) followRoom(request *protocol.FollowRequest, budget *int) (reply p
 			continue
 		}
 		last := &run.Extents[len(run.Extents)-1]
-		if ends[i] = (protocol.End{Pos: last.To, Chain: last.Chain}); last.To < mark.From {
+		if ends[i] = (protocol.End{Pos: last.To, Chain: last.Chain}); min(last.To, mark.To) < mark.From {
 			continue
 		}
-		if last.From > mark.From || last.To-mark.From >= source.MaxSequel {
+		if last.From > mark.From || mark.To-mark.From >= source.MaxSequel {
 			return reply, nil
 		}
-		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: last.To}), append(wanted, uint(i))
+		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, uint(i))
 	}
 	if reply.Ends = ends; len(wants) == 0 {
 		return reply, nil

@@ -15,12 +15,12 @@ type FollowRequest struct {
 	Logs []Bookmark
 }
 
-// Bookmark is the first position that is wanted of a log's newest run.
+// Bookmark is the positions that are wanted of a log's newest run.
 type Bookmark struct {
-	_       struct{} `cbor:",toarray"`
-	Replica string
-	Epoch   uint64
-	From    history.Pos
+	_        struct{} `cbor:",toarray"`
+	Replica  string
+	Epoch    uint64
+	From, To history.Pos
 }
 
 // FollowReply answers for one room. It is empty if the node isn't ready, knows

@@ -3,15 +3,17 @@
 //
 // It makes package examine's comparisons, but only to the point of "all is
 // well": it explains nothing, and gives up at anything else than new events in
-// causal order. It constructs no cuts either. It stops at boundaries where none
-// is needed, because side 1 has applied the cut's events to each key before any
-// later ones:
+// causal order. Each event is checked once for all replicas (reading.go). What
+// is left for each pair of them is a walk over numbers and hashes (walk.go).
+//
+// A walk prefers boundaries at which no cut has to be constructed, because side
+// 1 has applied the cut's events to each key before any later ones:
 //
 //	side 0:    a1 b1 a2 | c1 b2        letters are keys
 //	side 1:    a2 a1 c1 b1 b2          c1 straddles the boundary, but tangles no key
 //
-// What is left is one pass over each log, and a walk over numbers for each pair.
-// The places that it reaches are ones that examine can go on from.
+// A busy room has none, so there it constructs one now and then, as examine
+// does. Either way the places that it reaches are ones that examine can go on from.
 package skim
 
 import (
@@ -40,7 +42,7 @@ type Room struct {
 	size int // of its last reading, as an index of readings
 }
 
-// Log is how far a log has been read.
+// Log is how far a log is known to go.
 type Log struct {
 	Replica string
 	Epoch   uint64
@@ -62,6 +64,7 @@ type Pair struct {
 type Skimmed struct {
 	Events int64 // once for each pair
 	Grew   bool  // there were new records
+	More   bool  // some are still to be read
 	// Ragged says that some events which both logs of a pair hold lie past its place.
 	Ragged bool
 }
@@ -74,107 +77,110 @@ func CanStart(p examine.Place) bool {
 
 // readings recycles the memory of records, which is most of what a visit would
 // allocate. They are kept by size, or each would grow to suit the busiest room.
-var readings [12]sync.Pool
+var readings [8]sync.Pool
 
 // Advance reads the room's new records, and moves each pair as far as it can.
 // After an error the Room is of no further use.
 func (r *Room) Advance(ctx context.Context, src source.Source, replayer *replay.Replayer) (Skimmed, error) {
 	x, recycled := readings[r.size].Get().(*reading)
 	if !recycled {
-		x = &reading{events: map[history.ID]int32{}, keys: map[string]int32{}}
+		x = newReading()
 	}
 	defer func() {
 		r.size = min(bits.Len(uint(len(x.events)))/2, len(readings)-1)
 		x.size = max(x.size, r.size)
 		readings[x.size].Put(x)
 	}()
-	active := slices.DeleteFunc(r.pairs(), r.parked)
-	bases := make([]*history.Progress, len(r.Logs))
-	for _, p := range active {
-		for side, log := range p.Logs {
-			if bases[log] == nil || p.From[side] < bases[log].Pos {
-				bases[log] = p.Progress[side]
-			}
+	var active, parked []*Pair
+	for i := range r.Pairs {
+		if p := &r.Pairs[i]; r.parks(p) {
+			parked = append(parked, p)
+		} else {
+			active = append(active, p)
 		}
 	}
-	if err := x.read(ctx, src, r, bases); err != nil {
+	if err := x.read(ctx, src, r, active, replayer); err != nil {
 		return Skimmed{}, err
 	}
-
-	var skimmed Skimmed
-	for i, sequel := range x.sequels {
-		if end := sequel.Next() - 1; end < r.Logs[i].End {
-			return Skimmed{}, ErrNotCalm // the nodes that answered are behind
-		} else if end > r.Logs[i].End {
-			skimmed.Grew = true
-		}
-	}
-	for _, p := range r.pairs() {
-		if r.parked(p) && p.From[0] < x.sequels[p.Logs[0]].Next()-1 && p.From[1] < x.sequels[p.Logs[1]].Next()-1 {
-			return Skimmed{}, ErrNotCalm
-		}
+	skimmed, err := r.lengthen(x.sequels)
+	if err != nil {
+		return Skimmed{}, err
 	}
 	for _, p := range active {
 		from := p.From[0]
-		ragged, err := x.walk(p, r.Window, replayer)
+		ragged, err := x.walk(p, r.Window)
 		if err != nil {
 			return Skimmed{}, err
 		}
-		if ragged && p.From[0] == from {
+		if p.From[0] == from && (ragged || (x.sequels[p.Logs[0]].More || x.sequels[p.Logs[1]].More) && !r.parks(p)) {
 			return Skimmed{}, ErrNotCalm // waiting longer might hide a split
 		}
 		events := int64(p.From[0] - from)
 		p.Events, skimmed.Events, skimmed.Ragged = p.Events+events, skimmed.Events+events, skimmed.Ragged || ragged
 	}
-	for i, sequel := range x.sequels {
-		if len(sequel.Records) == 0 {
-			continue
-		}
-		if bases[i] != nil && !follow(*bases[i], sequel.Records, i, active) {
+	for log := range x.logs {
+		if !x.follow(log, active) {
 			return Skimmed{}, ErrNotCalm
 		}
-		r.Logs[i].End, r.Logs[i].Chain = sequel.Next()-1, sequel.Chain
+	}
+	skimmed.More = skimmed.More || slices.ContainsFunc(parked, func(p *Pair) bool { return !r.parks(p) })
+	return skimmed, nil
+}
+
+// lengthen notes how far the logs go now.
+func (r *Room) lengthen(sequels []source.Sequel) (skimmed Skimmed, err error) {
+	for i, sequel := range sequels {
+		log, end := &r.Logs[i], sequel.Next()-1
+		if skimmed.More = skimmed.More || sequel.More; end > log.End {
+			log.End, log.Chain, skimmed.Grew = end, sequel.Chain, true
+		} else if end < log.End && !sequel.More {
+			return Skimmed{}, ErrNotCalm // the nodes that answered are behind
+		}
 	}
 	return skimmed, nil
 }
 
-func (r *Room) pairs() []*Pair {
-	pairs := make([]*Pair, len(r.Pairs))
-	for i := range pairs {
-		pairs[i] = &r.Pairs[i]
-	}
-	return pairs
-}
-
-// parked reports whether one of a pair's logs has gone on far without the
+// parks reports whether one of a pair's logs has gone on far without the
 // other. What it holds isn't read again on every visit, while the other stands still.
-func (r *Room) parked(p *Pair) bool {
-	return max(r.Logs[p.Logs[0]].End-p.From[0], r.Logs[p.Logs[1]].End-p.From[1]) > 2*r.Window
+func (r *Room) parks(p *Pair) bool {
+	left := [2]history.Pos{r.Logs[p.Logs[0]].End - p.From[0], r.Logs[p.Logs[1]].End - p.From[1]}
+	return min(left[0], left[1]) == 0 && max(left[0], left[1]) > 2*r.Window
 }
 
 // follow gives the pairs their new progress on one log. It reports whether
 // every record is a new event that comes after its parents.
-func follow(progress history.Progress, records []history.Record, log int, pairs []*Pair) bool {
-	var stops []history.Pos
+func (x *reading) follow(log int, pairs []*Pair) bool {
+	l := &x.logs[log]
+	if l.base == nil {
+		return true
+	}
+	stops := make([]history.Pos, 0, 8)
 	for _, p := range pairs {
 		if side := slices.Index(p.Logs[:], log); side >= 0 && p.From[side] > p.Progress[side].Pos {
 			stops = append(stops, p.From[side])
 		}
 	}
 	slices.Sort(stops)
-	stops, progress.Cut = slices.Compact(stops), progress.Cut.Clone()
-	for i := range records {
-		if repeat, err := progress.Advance(&records[i]); repeat || err != nil || progress.Cut.HasHoles() {
+	stops = slices.Compact(stops)
+	state, cut := l.base.State, l.base.Cut.Clone()
+	for i := range int32(len(l.notes)) {
+		e := &x.events[l.notes[i].event]
+		if !cut.Apply(e.dot, x.parents[e.firstParent:][:len(e.model.Parents)]) || cut.HasHoles() {
 			return false
 		}
-		if len(stops) == 0 || progress.Pos < stops[0] {
+		for _, t := range l.touchesOf(i) {
+			state = state.Sub(t.before).Add(t.after)
+		}
+		if len(stops) == 0 || l.first+history.Pos(i) < stops[0] {
 			continue
 		}
-		here := progress
-		stops, here.Cut = stops[1:], progress.Cut.Clone()
+		here := &history.Progress{Pos: stops[0], State: state, Cut: cut, Blind: l.base.Blind}
+		if stops = stops[1:]; int(i+1) < len(l.notes) {
+			here.Cut = cut.Clone()
+		}
 		for _, p := range pairs {
 			if side := slices.Index(p.Logs[:], log); side >= 0 && p.From[side] == here.Pos {
-				p.Progress[side] = &here
+				p.Progress[side] = here
 			}
 		}
 	}

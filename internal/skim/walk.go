@@ -1,134 +1,204 @@
 package skim
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/replay"
-	"example.com/splitpoint/internal/timeline"
+	"example.com/splitpoint/internal/source"
 )
 
-// walk compares a pair's sides in side 0's order, and moves its boundary to the
-// last place where no key is tangled. It reports whether shared events lie past that.
+// A record of side 1 whose event side 0 has no index for is one of these.
+const (
+	prior  = -1            // in the cut at which the walk began
+	beyond = math.MaxInt32 // yet to come
+)
+
+// walker compares one pair's sides, in side 0's order.
 //
 // Side 0's n-th touch of a key is set against side 1's n-th. Where the furthest
 // event that side 1 has then applied to the key is side 0's present one, both
-// have applied the same, and their values must be equal.
-func (x *reading) walk(p *Pair, window history.Pos, replayer *replay.Replayer) (ragged bool, err error) {
-	a, b := &x.logs[p.Logs[0]], &x.logs[p.Logs[1]]
-	i, cleared, seen := int32(p.From[0]+1-a.first), int32(p.From[1]+1-b.first), int32(p.Seen+1-b.first)
-	began := p.Progress[0].Cut
-	prior := func(j int32) bool { return began.Has(began.Origins().Dot(b.records[j].ID)) }
-	if !x.link(b, cleared, seen, prior) {
-		return false, ErrNotCalm
-	}
-	x.reach = blank(x.reach, len(x.keys))
-	for reach, priorsEnd := int32(none), seen; int(i) < len(a.records); i++ {
-		j := b.index[a.notes[i].event]
-		if j == none {
-			break
-		}
-		if err := compareRecords(a, b, i, j, replayer); err != nil {
-			return false, err
-		}
-		for c := range a.records[i].Changes {
-			key := a.touches[int(a.notes[i].firstTouch)+c].key
-			t := x.latest[key]
-			if t == none {
-				return false, ErrNotCalm
-			}
-			mate := a.index[b.notes[b.touches[t].record].event]
-			if mate == none {
-				mate = math.MaxInt32
-			}
-			opens := x.reach[key] < i
-			x.latest[key], x.reach[key], reach = x.later[t], max(x.reach[key], mate), max(reach, mate)
-			mine, theirs := &a.records[i].Changes[c], b.change(t)
-			if opens && !bytes.Equal(mine.Before, theirs.Before) || x.reach[key] <= i && !bytes.Equal(mine.After, theirs.After) {
-				return false, ErrNotCalm
-			}
-		}
+// have applied the same, and their values must be equal. Until then the key is tangled.
+type walker struct {
+	*reading
+	a, b    *numbered
+	mates   []int32 // by record of side 1: its index on side 0
+	later   []int32 // by touch of side 1: the next of its key
+	keys    []track
+	tangled int                // keys
+	start   *replay.Projection // side 1 at the first cut, if any key is tangled there
 
-		for seen = max(seen, j+1); cleared < seen; cleared++ {
-			if mate := a.index[b.notes[cleared].event]; mate > i || mate == none && (cleared >= priorsEnd || !prior(cleared)) {
-				break
-			}
-		}
-		pos := a.first + history.Pos(i)
-		if reach > i || history.Pos(seen-cleared) > window/2 {
-			if pos-p.From[0] > 2*window {
-				return false, ErrNotCalm // a query needs boundaries closer than this
-			}
-			continue
-		}
-		at := examine.Boundary{From: [2]history.Pos{pos, b.first + history.Pos(cleared) - 1}, Seen: b.first + history.Pos(seen) - 1}
-		if pos/window > p.From[0]/window {
-			p.Passed = append(p.Passed, at)
-		}
-		p.Boundary = at
-	}
-	return slices.ContainsFunc(a.notes[p.From[0]+1-a.first:], func(n note) bool { return b.index[n.event] != none }), nil
+	// The cut holds side 0's records through at, and side 1's before cleared and some before seen.
+	at, cleared, seen int32
 }
 
-// link chains side 1's touches of each key, from latest on through later. It
-// leaves out those of prior events, which lie before the record at priorsEnd,
-// and reports false if one of them follows another touch of its key.
-func (x *reading) link(b *numbered, from, priorsEnd int32, prior func(int32) bool) bool {
-	if int(priorsEnd) > len(b.records) {
-		return false
+// track is how far one key has been walked.
+type track struct {
+	last      int32 // side 0's last touch
+	next      int32 // side 1's next
+	lastPrior int32 // side 1's last touch by a prior event
+	reach     int32 // the furthest of side 0's records that side 1 has applied to it
+	tangled   bool
+}
+
+// walk moves a pair's boundary as far as it can, and reports whether shared events lie past that.
+func (x *reading) walk(p *Pair, window history.Pos) (ragged bool, err error) {
+	w := &x.walker
+	if err := w.begin(x, p); err != nil {
+		return false, err
 	}
-	x.latest, x.reach, x.later = blank(x.latest, len(x.keys)), blank(x.reach, len(x.keys)), resized(x.later, len(b.touches))
-	for t := int32(len(b.touches) - 1); t >= 0 && b.touches[t].record >= from; t-- {
-		switch touch := b.touches[t]; {
-		case touch.record < priorsEnd && prior(touch.record):
-			x.reach[touch.key] = t
-		case x.reach[touch.key] != none:
-			return false
-		default:
-			x.later[t], x.latest[touch.key] = x.latest[touch.key], t
+	from := p.From[0]
+	for int(w.at+1) < len(w.a.notes) && w.shared(w.at+1, p) != none {
+		if !w.step(w.shared(w.at+1, p)) {
+			return false, ErrNotCalm
 		}
+		// A query that ends in the past starts from the last recorded boundary, and replays what straddles that.
+		straddle, pos := history.Pos(w.seen-w.cleared), w.pos()
+		if w.tangled == 0 && straddle <= window/2 || pos%window == 0 && straddle <= max(window, pos-p.From[0])/2 {
+			if err := w.stop(p, window); err != nil {
+				return false, err
+			}
+		}
+	}
+	if left := w.pos() - p.From[0]; (left > window/8 || left > 0 && p.From[0] == from) && w.seen-w.cleared <= source.MaxSequel/4 {
+		if err := w.stop(p, window); err != nil {
+			return false, err
+		}
+	}
+	return slices.ContainsFunc(w.a.notes[p.From[0]+1-w.a.first:], func(n note) bool { return x.recordsOf(n.event)[p.Logs[1]] != none }), nil
+}
+
+func (w *walker) pos() history.Pos { return w.a.first + history.Pos(w.at+1) - 1 }
+
+// shared returns side 1's index of a record of side 0, or none.
+func (w *walker) shared(record int32, p *Pair) int32 {
+	return w.recordsOf(w.a.notes[record].event)[p.Logs[1]]
+}
+
+// begin chains side 1's touches of each key.
+func (w *walker) begin(x *reading, p *Pair) (err error) {
+	w.reading, w.a, w.b, w.tangled, w.start = x, &x.logs[p.Logs[0]], &x.logs[p.Logs[1]], 0, nil
+	w.at, w.cleared, w.seen = int32(p.From[0]+1-w.a.first)-1, int32(p.From[1]+1-w.b.first), int32(p.Seen+1-w.b.first)
+	if int(w.at) >= len(w.a.notes) || int(max(w.seen, w.cleared)) > len(w.b.notes) {
+		return ErrNotCalm
+	}
+	w.mates, w.later, w.keys = resized(w.mates, len(w.b.notes)), resized(w.later, len(w.b.touches)), resized(w.keys, len(x.latest))
+	for key := range w.keys {
+		w.keys[key] = track{last: none, next: none, lastPrior: none, reach: none}
+	}
+	startsTangled := false
+	for j := int32(len(w.b.notes)) - 1; j >= w.cleared; j-- {
+		n := w.b.notes[j]
+		if j < w.seen && p.Progress[0].Cut.Has(x.events[n.event].dot) {
+			w.mates[j] = prior
+		} else if w.mates[j] = x.recordsOf(n.event)[p.Logs[0]]; w.mates[j] <= w.at {
+			w.mates[j] = beyond
+		}
+		for t := n.firstTouch; t < n.endTouch; t++ {
+			key := &w.keys[w.b.touches[t].key]
+			if w.later[t], key.next = key.next, t; w.mates[j] == prior {
+				key.lastPrior = max(key.lastPrior, t)
+			} else if key.lastPrior != none {
+				startsTangled = true
+			}
+		}
+	}
+	if startsTangled {
+		w.start, err = w.project()
+	}
+	return err
+}
+
+// step takes side 0's next record, and reports whether all is well.
+func (w *walker) step(mate int32) bool {
+	w.at++
+	for t, end := w.a.notes[w.at].firstTouch, w.a.notes[w.at].endTouch; t < end; t++ {
+		mine := &w.a.touches[t]
+		key := &w.keys[mine.key]
+		if key.last == none && !w.startsEqual(t, key) || key.next == none {
+			return false
+		}
+		theirs := key.next
+		key.last, key.next, key.reach = t, w.later[theirs], max(key.reach, w.mates[w.b.touches[theirs].record])
+		for theirs < key.lastPrior && w.isPrior(key.next) {
+			theirs, key.next = key.next, w.later[key.next]
+		}
+		tangled := key.reach > w.at || theirs < key.lastPrior
+		if !tangled && mine.after != w.b.touches[theirs].after {
+			return false
+		}
+		if tangled && !key.tangled {
+			w.tangled++
+		} else if !tangled && key.tangled {
+			w.tangled--
+		}
+		key.tangled = tangled
+	}
+	for w.seen = max(w.seen, mate+1); w.cleared < w.seen && w.mates[w.cleared] <= w.at; {
+		w.cleared++
 	}
 	return true
 }
 
-// compareRecords accepts an event's two records if they are alike, or if they
-// differ only in their values, and the reducer gives both.
-func compareRecords(a, b *numbered, i, j int32, replayer *replay.Replayer) error {
-	mine, theirs := &a.records[i], &b.records[j]
-	if len(mine.Changes) != len(theirs.Changes) || !bytes.Equal(mine.Payload, theirs.Payload) {
-		return ErrNotCalm
+func (w *walker) isPrior(t int32) bool { return t != none && w.mates[w.b.touches[t].record] == prior }
+
+// startsEqual compares the sides' values of a key before side 0's first touch.
+func (w *walker) startsEqual(t int32, key *track) bool {
+	for w.isPrior(key.next) {
+		key.next = w.later[key.next]
 	}
-	alike := true
-	for c := range mine.Changes {
-		x, y := &mine.Changes[c], &theirs.Changes[c]
-		if x.Key != y.Key {
-			return ErrNotCalm
-		}
-		alike = alike && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
+	switch {
+	case key.next == none:
+		return false
+	case key.next < key.lastPrior:
+		c := w.a.change(t)
+		return holds(w.start.Keys[c.Key], c.Before)
+	default:
+		return w.a.touches[t].before == w.b.touches[key.next].before
 	}
-	if alike {
-		return nil
-	}
-	if err := a.reproduce(i, replayer); err != nil {
-		return err
-	}
-	return b.reproduce(j, replayer)
 }
 
-func (l *numbered) reproduce(i int32, replayer *replay.Replayer) error {
-	if l.notes[i].reproduced {
-		return nil
+func holds(p *replay.Projected, value []byte) bool {
+	return p.Status == replay.Sure && string(p.Seen) == string(value)
+}
+
+// stop makes the cut the pair's boundary, if the sides are equal there.
+func (w *walker) stop(p *Pair, window history.Pos) error {
+	if w.tangled > 0 {
+		projection, err := w.project()
+		if err != nil {
+			return err
+		}
+		for name, projected := range projection.Keys {
+			if last := w.keys[w.keyNumbers[name]].last; last != none && !holds(projected, w.a.change(last).After) {
+				return ErrNotCalm
+			}
+		}
 	}
-	record := &l.records[i]
-	if record.Whole() {
-		return ErrNotCalm // its replay starts from a snapshot further back
+	at := examine.Boundary{From: [2]history.Pos{w.pos(), w.b.first + history.Pos(w.cleared) - 1}, Seen: w.b.first + history.Pos(w.seen) - 1}
+	if at.From[0]/window > p.From[0]/window {
+		p.Passed = append(p.Passed, at)
 	}
-	verdict, _, err := replayer.Check(&timeline.Entry{Record: record, Dot: history.Dot{Seq: record.ID.Seq}})
-	if l.notes[i].reproduced = verdict == replay.Right; err == nil && verdict != replay.Right {
-		return ErrNotCalm
+	p.Boundary = at
+	return nil
+}
+
+// project constructs side 1's values at the cut.
+func (w *walker) project() (*replay.Projection, error) {
+	projection := w.replayer.Project()
+	for j := w.cleared; j < w.seen; j++ {
+		e, err := w.entryOf(w.b, j)
+		if err != nil {
+			return nil, err
+		}
+		if w.mates[j] > w.at {
+			projection.LeaveOut(e)
+		} else if err := projection.Keep(e); err != nil {
+			return nil, err
+		}
+		w.b.notes[j].reproduced = e.Reproduced.Load()
 	}
-	return err
+	return projection, nil
 }

@@ -9,10 +9,10 @@ import (
 )
 
 // MaxSequel is the most records of one log that Follow returns.
-const MaxSequel = 1 << 14
+const MaxSequel = 1 << 13
 
-// ErrNotPlain says that more has happened to a room than that its logs grew a
-// little. Head and Read can tell what.
+// ErrNotPlain says that more has happened to a room than that its logs grew. Head
+// and Read can tell what.
 var ErrNotPlain = errors.New("the room's logs have not simply grown")
 
 // Sequel is the newest records of a log that its reader knows up to there.
@@ -21,10 +21,11 @@ type Sequel struct {
 	Epoch   uint64 // as in Log
 	From    history.Pos
 
-	// Records run from From to the log's end, and Chain follows the last of
-	// them, if there are any. They may lack their times. Their memory is used again.
+	// Records run from From to the log's end, or as far as MaxSequel allows if
+	// More is set. They may lack their times. Their memory is used again.
 	Records []history.Record
-	Chain   history.ChainHash
+	More    bool
+	Chain   history.ChainHash // after the last record, if there are any
 }
 
 // Follower is a Source that has a cheaper way to Follow than Head and Read.
@@ -35,7 +36,7 @@ type Follower interface {
 // Follow fills in a sequel for each of a room's logs, in order of replica.
 func Follow(ctx context.Context, src Source, room string, sequels []Sequel) error {
 	for i := range sequels {
-		sequels[i].Records = sequels[i].Records[:0]
+		sequels[i].Records, sequels[i].More = sequels[i].Records[:0], false
 	}
 	follow := func(ctx context.Context, room string, sequels []Sequel) error {
 		return followByHead(ctx, src, room, sequels)
@@ -47,6 +48,9 @@ func Follow(ctx context.Context, src Source, room string, sequels []Sequel) erro
 		return err
 	}
 	for i := range sequels {
+		if sequels[i].More && sequels[i].Chain == (history.ChainHash{}) {
+			return ErrNotPlain
+		}
 		for n := range sequels[i].Records {
 			if sequels[i].Records[n].Pos == 0 {
 				return ErrNotPlain
@@ -67,9 +71,8 @@ func followByHead(ctx context.Context, src Source, room string, sequels []Sequel
 	var ranges []Range
 	for i, l := range head.Logs {
 		if s := &sequels[i]; l.End >= s.From {
-			if ranges = append(ranges, Range{s.Replica, s.From, l.End}); !s.Extend(l.End, l.Chain) {
-				return ErrNotPlain
-			}
+			s.Extend(l.End, l.Chain)
+			ranges = append(ranges, Range{s.Replica, s.From, s.Next() - 1})
 		}
 	}
 	spans, err := src.Read(ctx, room, ranges)
@@ -83,20 +86,21 @@ func followByHead(ctx context.Context, src Source, room string, sequels []Sequel
 func (s *Sequel) Next() history.Pos { return s.From + history.Pos(len(s.Records)) }
 
 // Extend makes empty places, whose Pos is zero, for the records through end.
-// It reports false if that would be too many.
-func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) bool {
-	if end < s.Next() {
-		return true
+// If that would be too many, it leaves Chain for Fill to find.
+func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) {
+	if end < s.Next() || s.More {
+		return
 	}
-	if end-s.From >= MaxSequel {
-		return false
+	if s.More = end-s.From >= MaxSequel; s.More {
+		if end, chain = s.From+MaxSequel-1, (history.ChainHash{}); end < s.Next() {
+			return
+		}
 	}
 	had, more := len(s.Records), int(end+1-s.Next())
 	s.Records, s.Chain = slices.Grow(s.Records, more)[:had+more], chain
 	for i := had; i < had+more; i++ {
 		s.Records[i].Pos = 0
 	}
-	return true
 }
 
 // Fill copies in the records that it has places for.
@@ -107,7 +111,9 @@ func (s *Sequel) Fill(spans []history.Span) {
 			// A span's records share their lists, and a place must own its own, to use them again.
 			place, record := &s.Records[pos-s.From], span.Records[pos-span.First()]
 			record.Parents, record.Changes = append(place.Parents[:0], record.Parents...), append(place.Changes[:0], record.Changes...)
-			*place = record
+			if *place = record; s.More && pos == s.Next()-1 {
+				s.Chain = span.ChainAt(pos)
+			}
 		}
 	}
 }

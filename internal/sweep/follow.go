@@ -22,6 +22,8 @@ const (
 type follower struct {
 	roster heard[[]string]
 	listed uint64 // the takeover since which the node has listed all its rooms
+	// Its feed has told of every change between these times.
+	unbrokenSince, fed time.Time
 }
 
 func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
@@ -129,6 +131,7 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 	var (
 		cursor   protocol.Cursor
 		takeover uint64
+		take     func(rooms []string)
 	)
 	for {
 		s.mu.Lock()
@@ -140,14 +143,16 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 
 		if takeover > 0 {
 			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
-				listing := cursor.From != "" || reply.Next.From != "" || cursor.Life != reply.Next.Life
-				s.note(reply.Rooms, listing)
+				if cursor.From == "" {
+					take = s.takerFor(f, takeover, reply.Next.From != "" || cursor.Life != reply.Next.Life)
+				}
+				take(reply.Rooms)
 				s.hasten(reply.Busy)
 				if cursor = reply.Next; cursor.From != "" {
 					continue
 				}
 				s.mu.Lock()
-				f.listed = takeover
+				f.listed, f.fed = takeover, time.Now()
 				s.mu.Unlock()
 			}
 		}
@@ -155,6 +160,27 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 			return
 		}
 	}
+}
+
+// takerFor says what to do with a feed's reply, and with any further pages of it.
+//
+// A node lists all its rooms when it has restarted. But each saved record is on
+// another node too, so if no other feed has had a break, the listing is no news.
+func (s *Sweeper) takerFor(f *follower, takeover uint64, listing bool) func(rooms []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, m := time.Now(), s.options.Cluster.Map()
+	covered := listing && f.listed == takeover && m.SaveCount() > 1 && len(s.followers) == len(m.Nodes)
+	for other := range s.followers {
+		covered = covered && (other == f || other.unbrokenSince.Before(f.fed) && now.Sub(other.fed) < rosterTTL)
+	}
+	if listing {
+		f.unbrokenSince = now
+	}
+	if covered {
+		return s.check
+	}
+	return func(rooms []string) { s.note(rooms, listing) }
 }
 
 // allListed reports whether the nodes that answer have listed their rooms since the last takeover.

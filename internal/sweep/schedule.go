@@ -12,9 +12,10 @@ import (
 // until it has eventsPerVisit to show, or until the pace for quiet rooms is up.
 // That pace is as quick as quietVisitsPerSecond allows, within these bounds.
 const (
-	minPace              = 500 * time.Millisecond // keeps a query's unswept tail short
-	maxPace              = 20 * time.Second       // keeps a split from going unnoticed
-	eventsPerVisit       = 600                    // counted once for each pair of replicas
+	minPace              = 500 * time.Millisecond
+	maxPace              = 20 * time.Second // keeps a split from going unnoticed
+	busyPace             = 2 * time.Second  // a room with this pace of its own, or a quicker, is busy
+	eventsPerVisit       = 1200             // counted once for each pair of replicas; keeps a query's unswept tail short
 	quietVisitsPerSecond = 200
 	// hastenGap is longer than a node goes on listing a room as busy.
 	hastenGap = 4 * time.Second
@@ -24,6 +25,8 @@ const (
 
 	// firstVisitGap spreads out the visits to listed rooms, most of which need nothing.
 	firstVisitGap = time.Second / 4000
+	// checkGap is the same for rooms that can have lost nothing but marks.
+	checkGap = time.Second / 250
 	// forgetAfter is how long an idle room is remembered.
 	forgetAfter = 2 * time.Minute
 	maxRetry    = time.Minute
@@ -40,10 +43,10 @@ type room struct {
 	visited  time.Time // when the last good visit began; zero if none since it became ours
 	hastened time.Time // when its turn was last brought forward
 	rate     float64   // events a second
-	examined int64     // events, in the last good visit
+	held     int64     // as in verdict.Swept, of the last good visit
 
 	timer    *time.Timer // until it joins a lane
-	due      time.Time   // of timer
+	due      time.Time   // of timer, and so when it joined its lane
 	inLane   bool        // waiting there, or being visited
 	failures int         // in a row
 	slices   int         // visits in a row that left a backlog
@@ -84,9 +87,26 @@ func (s *Sweeper) note(names []string, listing bool) {
 		case r.inLane || r.failures > 0:
 		case !listing:
 			s.scheduleChanged(r, now)
-		case r.timer == nil || r.due.Sub(now) > maxPace && !r.visited.IsZero():
+		case r.timer == nil || r.due.Sub(now) > maxPace && (!r.visited.IsZero() || r.due.After(s.nextFirst)):
 			s.nextFirst = later(s.nextFirst, now).Add(firstVisitGap)
 			s.schedule(r, &s.quiet, s.nextFirst)
+		}
+	}
+}
+
+// check takes in a page of a listing that can tell of no new record. Its rooms are visited at leisure.
+func (s *Sweeper) check(names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, name := range names {
+		r := s.rooms[name]
+		if r == nil {
+			r = &room{name: name, partition: cluster.PartitionOf(name)}
+		}
+		if s.owned[r.partition] && r.timer == nil && !r.inLane {
+			s.rooms[name], s.nextCheck = r, later(s.nextCheck, now).Add(checkGap)
+			s.schedule(r, &s.quiet, s.nextCheck.Truncate(beat))
 		}
 	}
 }
@@ -129,7 +149,7 @@ func (s *Sweeper) reassign(r *room) {
 
 func (s *Sweeper) scheduleChanged(r *room, now time.Time) {
 	own, lane := paceNear(eventsPerVisit/r.rate), &s.quiet
-	if own <= 2*minPace {
+	if own <= busyPace {
 		lane = &s.busy
 	}
 	if pace := min(own, s.pace); r.timer == nil || r.due.Sub(now) > pace {
@@ -139,12 +159,12 @@ func (s *Sweeper) scheduleChanged(r *room, now time.Time) {
 
 // paceNear rounds down to one of a few paces, so that a room's turns stay put while rates wander.
 func paceNear(seconds float64) time.Duration {
-	for _, pace := range []time.Duration{maxPace, 10 * time.Second, 5 * time.Second, 2 * time.Second, time.Second} {
+	for _, pace := range []time.Duration{maxPace, 10 * time.Second, 5 * time.Second, 2 * time.Second, time.Second, minPace, 2 * beat} {
 		if seconds >= pace.Seconds() {
 			return pace
 		}
 	}
-	return minPace
+	return beat
 }
 
 // turnAfter returns the room's next turn. Turns are a pace apart, at an offset
@@ -194,7 +214,7 @@ func (s *Sweeper) takeStock() {
 			delete(s.rooms, name)
 		}
 	}
-	s.pace = paceNear(float64(active) / quietVisitsPerSecond)
+	s.pace = max(minPace, paceNear(float64(active)/quietVisitsPerSecond))
 
 	status.Splits = 0
 	for room, r := range s.reports {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,20 +27,11 @@ type Cluster interface {
 	Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error)
 }
 
-// Swept is the outcome of a visit.
-type Swept struct {
-	Split            *verdict.Culprit // the room's earliest so far
-	Events, Replayed int64            // in this visit; an event counts once for each pair of replicas
-	More             bool             // a backlog is left
-	Again            bool             // some work is put off until its next turn, whether or not it changes
-	Skimmed          bool             // nothing was amiss, and the visit took the short way
-}
-
 // Options configure a Sweeper. Webhook and Log are optional.
 type Options struct {
 	Cluster Cluster
 	// Visit does a bounded slice of the work on one room.
-	Visit   func(ctx context.Context, room string) (Swept, error)
+	Visit   func(ctx context.Context, room string) (verdict.Swept, error)
 	Reducer string // its name, for Status
 	// Webhook is told of each new split at least once. It is retried until it succeeds.
 	Webhook func(context.Context, Finding) error
@@ -64,6 +56,7 @@ type Sweeper struct {
 	takeovers uint64        // how often it has gained partitions
 	pace      time.Duration // between visits to a quiet room
 	nextFirst time.Time     // when the next listed room may have its first visit
+	nextCheck time.Time     // and the next that is only checked
 	stuck     int           // visits that lost their place in a lane
 	reports   map[string]*report
 	serial    uint64 // of the last change to reports
@@ -77,9 +70,9 @@ func New(options Options) *Sweeper {
 	return &Sweeper{
 		options:     options,
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		busy:        newLane(16),
+		busy:        newLane(max(16, 2*runtime.GOMAXPROCS(0))),
 		quiet:       newLane(96),
-		backlog:     newLane(2),
+		backlog:     newLane(4),
 		unannounced: make(chan struct{}, 1),
 		status:      Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},
 		rooms:       map[string]*room{},

@@ -112,6 +112,57 @@ func TestRoomsThatGrowBusyDoNotWaitForTheirQuietTurns(t *testing.T) {
 	})
 }
 
+func TestWithItsCoresFullItKeepsTailsShortInEventsAndListsInTime(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.cores = make(chan struct{}, 2)
+		w.startSweeper()
+		rooms := roomNames(4500)
+		busy := rooms[:100] // with the others, they would take 2.1 cores at their own paces
+		for tick := range 600 {
+			for i := tick % 50; i < len(rooms); i += 50 {
+				w.write(rooms[i], 1)
+			}
+			for _, name := range busy {
+				w.write(name, 190)
+			}
+			if w.write("busiest", 1000); tick == 300 {
+				w.split(rooms[4000])
+			}
+			time.Sleep(100 * time.Millisecond)
+			for _, name := range []string{"busiest", busy[tick%len(busy)]} {
+				if r := w.room(name); tick > 400 && r.events-r.swept > 10_000 {
+					t.Fatalf("%s has %d events unswept", name, r.events-r.swept)
+				}
+			}
+		}
+		w.wantSplits(rooms[4000])
+	})
+}
+
+func TestOneNodesRestartSetsOffNoRushOfVisitsButTwoDo(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		rooms := roomNames(10_000)
+		w.chatter(rooms, 2*time.Second)
+		restart := func(nodes ...int) (visits uint64) {
+			time.Sleep(2 * forgetAfter)
+			before := s.Status().Visits
+			for _, i := range nodes {
+				w.stop[i]()
+				w.startNode(i)
+			}
+			time.Sleep(maxPace + 2*time.Second)
+			return s.Status().Visits - before
+		}
+		if visits, status := restart(0), s.Status(); visits == 0 || visits > 6000 || status.Lag > 0 {
+			t.Errorf("%d visits after one node's restart, and %+v", visits, status)
+		}
+		if visits := restart(1, 2); visits < uint64(len(rooms)) {
+			t.Errorf("%d visits after two nodes' restart", visits)
+		}
+	})
+}
+
 func TestARaggedTailDoesNotKeepAnIdleRoomBusy(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/verdict"
 )
 
 const (
@@ -16,19 +17,10 @@ const (
 	stuckAfter = 10 * time.Second
 	maxStuck   = 256
 	// shortBacklog is in visits.
-	shortBacklog = 4
+	shortBacklog = 8
 	// visitTimeout is generous, since a visit that is always cut off would never get anywhere.
 	visitTimeout = 10 * time.Minute
 )
-
-// lane is a queue of rooms that are due. Sweeper.mu guards the queue.
-type lane struct {
-	workers int
-	queue   []*room
-	ready   chan struct{}
-}
-
-func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
 
 // work holds one of a lane's places, and either calls done or hands the place on.
 func (s *Sweeper) work(ctx context.Context, l *lane, done func()) {
@@ -75,22 +67,6 @@ func (s *Sweeper) countStuck(change int) bool {
 	return s.stuck <= maxStuck
 }
 
-// next takes a room that is still ours, and says since when it has needed a visit.
-func (s *Sweeper) next(l *lane) (*room, time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for len(l.queue) > 0 {
-		r := l.queue[0]
-		if l.queue = l.queue[1:]; len(l.queue) > 0 {
-			signal(l.ready)
-		}
-		if r.inLane = s.owned[r.partition]; r.inLane {
-			return r, r.unswept
-		}
-	}
-	return nil, time.Time{}
-}
-
 func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	began := time.Now()
 	visiting, cancel := context.WithTimeout(ctx, visitTimeout)
@@ -106,10 +82,10 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.status.Visits++
-	s.status.Events += uint64(swept.Events)
+	s.status.Events += uint64(swept.Examined)
 	if swept.Skimmed {
 		s.status.Skims++
-		s.status.SkimmedEvents += uint64(swept.Events)
+		s.status.SkimmedEvents += uint64(swept.Examined)
 	}
 	s.status.Replayed += uint64(swept.Replayed)
 	r.inLane = false
@@ -129,22 +105,19 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	if since.IsZero() {
 		since = unswept
 	}
-	// A ragged tail can't be marked as done, so every visit examines it again. That is no activity.
-	fresh := swept.Events
-	if fresh == r.examined && r.heardOf.Before(since) {
-		fresh = 0
-	}
-	r.examined = swept.Events
-	// A rate falls by halves, so that one lull doesn't demote a busy room.
-	r.rate = max(float64(fresh)/max(began.Sub(since), minPace).Seconds(), r.rate/2)
+	fresh := max(swept.Examined-r.held, 0)
+	r.held = swept.Held
+	// A rate falls slowly, so that one lull doesn't demote a busy room.
+	elapsed := max(began.Sub(since), beat).Seconds()
+	r.rate = max(float64(fresh)/elapsed, r.rate*max(0.5, 1-elapsed/4))
 	hastened := r.visited.Before(r.hastened)
 	r.visited, r.failures = began, 0
-	if swept.More {
+	if swept.Behind {
 		if r.unswept.IsZero() {
 			r.unswept = began
 		}
 		// A short backlog is cleared at once. Queued behind long ones, a busy room might never catch up.
-		lane := &s.quiet
+		lane := &s.busy
 		if r.slices++; r.slices > shortBacklog {
 			lane = &s.backlog
 		}
@@ -156,24 +129,24 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case !r.heardOf.Before(began):
 		r.unswept = began
 		s.scheduleChanged(r, now)
-	case swept.Again, fresh > 0 && r.rate*minPace.Seconds() >= eventsPerVisit/4: // sooner than the feed would say so
+	case swept.Again, fresh > 0 && r.rate*busyPace.Seconds() >= eventsPerVisit: // sooner than the feed would say so
 		s.scheduleChanged(r, now)
 	case swept.Split != nil:
 		s.schedule(r, &s.quiet, now.Add(refreshEvery))
 	}
-	if hastened { // the rate so far is mostly that of its quiet time
+	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) { // the rate so far is mostly that of its quiet time
 		s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 	}
 }
 
-func (s *Sweeper) sweep(ctx context.Context, room string) (swept Swept, err error) {
+func (s *Sweeper) sweep(ctx context.Context, room string) (swept verdict.Swept, err error) {
 	defer recoverAs(&err, "sweeping")
 	swept, err = s.options.Visit(ctx, room)
 	if errors.Is(err, source.ErrNoRoom) {
-		swept, err = Swept{}, nil
+		swept, err = verdict.Swept{}, nil
 	}
 	// With a backlog left, a split may just not have been found again yet.
-	if swept.Split != nil || err == nil && !swept.More {
+	if swept.Split != nil || err == nil && !swept.Behind {
 		err = errors.Join(err, s.record(ctx, findingOf(room, swept.Split)))
 	}
 	return swept, err

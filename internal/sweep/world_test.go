@@ -32,8 +32,9 @@ type world struct {
 	serial uint64
 	rooms  map[string]*counters
 	marks  map[string]source.Mark
-	hooked []string // rooms, as the webhook took them
-	hook   error    // what it answers
+	hooked []string      // rooms, as the webhook took them
+	hook   error         // what it answers
+	cores  chan struct{} // if set, a visit takes one for its time
 }
 
 type counters struct {
@@ -161,7 +162,7 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 	nodes := client.New(w.connect())
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
-		Visit:   func(_ context.Context, name string) (Swept, error) { return w.visit(s, name), nil },
+		Visit:   func(_ context.Context, name string) (verdict.Swept, error) { return w.visit(s, name), nil },
 		Webhook: func(_ context.Context, f Finding) error {
 			w.mu.Lock()
 			defer w.mu.Unlock()
@@ -183,7 +184,7 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 	return s, crash
 }
 
-func (w *world) visit(by *Sweeper, name string) Swept {
+func (w *world) visit(by *Sweeper, name string) verdict.Swept {
 	if trouble := w.room(name).trouble; trouble != nil {
 		trouble()
 	}
@@ -192,11 +193,16 @@ func (w *world) visit(by *Sweeper, name string) Swept {
 	events := min(r.events-r.swept, slice)
 	r.swept += events
 	r.visits[by]++
-	swept := Swept{Events: int64(events + r.ragged), More: r.swept < r.events}
+	swept := verdict.Swept{Examined: int64(events + r.ragged), Held: int64(r.ragged), Behind: r.swept < r.events}
 	if r.splitAt != 0 && r.swept >= r.splitAt {
 		swept.Split = &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: r.splitAt}, Replica: "b"}
 	}
+	cores := w.cores
 	w.mu.Unlock()
+	if cores != nil {
+		cores <- struct{}{}
+		defer func() { <-cores }()
+	}
 	time.Sleep(time.Millisecond + time.Duration(events)*time.Second/slice/10)
 	return swept
 }

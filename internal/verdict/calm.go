@@ -13,33 +13,36 @@ import (
 	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/skim"
-	"example.com/splitpoint/internal/source"
 )
 
 const (
 	// unsavedReplays bounds, along with one window of events, the work that a
 	// query may have to repeat because the sweeper has yet to save it.
 	unsavedReplays = 256
-	// calmBytes bounds the memory of calm rooms. Those beyond it get full visits.
+	// calmBytes bounds the memory of calm rooms. Those beyond it are opened anew on each visit.
 	calmBytes = 512 << 20
-	// A calm room is forgotten once it is idle, and gets a full visit now and then for the sake of retention.
+	// A calm room is forgotten once it is idle, and is opened anew now and then for the sake of retention.
 	calmIdle, calmLife = 5 * time.Minute, time.Hour
+	// A room that is saved less often than this reads its book again for each save, since that far outweighs the rest.
+	keepBook = 10 * time.Second
 )
 
 // calmRoom is a room with no unhealed finding, which can be skimmed.
 type calmRoom struct {
 	skim.Room
-	book      *marks.Book
-	stretches []*marks.Stretch // for each pair
-	replayed  int64            // since the book was saved
+	book      *marks.Book // or nil, if the nodes have it as version
+	version   uint64
+	stretches []uint64 // each pair's generation
+	split     *Culprit
+	replayed  int64 // since the book was saved
 	weight    int
 
-	since, visited time.Time
+	since, visited, saved time.Time
 }
 
-// calm returns the room as a full visit leaves it, if it can be skimmed from there.
+// calm returns the room as its book has it, if it can be skimmed from there.
 func (v *visit) calm() *calmRoom {
-	if v.stirred || v.behind {
+	if v.stirred || v.moved || slices.ContainsFunc(v.threads, (*thread).troubled) {
 		return nil
 	}
 	c := v.newCalmRoom()
@@ -50,26 +53,32 @@ func (v *visit) calm() *calmRoom {
 		}
 	}
 	for _, t := range v.threads {
-		s := t.saved
-		if s == nil {
-			return nil
-		}
-		if s.Done {
+		if t.saved.Done {
 			continue
 		}
-		if !t.last() || !skim.CanStart(t.from) || slices.ContainsFunc(s.Pages, func(p marks.Page) bool { return p.Healed == examine.Never }) {
+		place, err := t.saved.Place(v.extent.room.Origins)
+		if err != nil || !skim.CanStart(place) {
 			return nil
 		}
-		c.add(t)
+		c.add(t, place)
+	}
+	if v.book.Split != nil && json.Unmarshal(v.book.Split, &c.split) != nil {
+		return nil
 	}
 	return c
+}
+
+// troubled reports whether a thread has work ahead that only a full visit can do.
+func (t *thread) troubled() bool {
+	unhealed := func(p marks.Page) bool { return p.Healed == examine.Never }
+	return t.saved == nil || !t.saved.Done && (!t.last() || slices.ContainsFunc(t.saved.Pages, unhealed))
 }
 
 // newborn returns a room at its very beginning, if it has no marks and can be
 // skimmed from there. That spends the visit.
 func (v *visit) newborn() *calmRoom {
 	if len(v.book.Stretches) > 0 || len(v.threads) == 0 || slices.ContainsFunc(v.extent.logs, func(l *log) bool {
-		return l.Expired > 0 || l.End > source.MaxSequel || len(l.Missing)+len(l.Restores) > 0
+		return l.Expired > 0 || len(l.Missing)+len(l.Restores) > 0
 	}) {
 		return nil
 	}
@@ -78,30 +87,32 @@ func (v *visit) newborn() *calmRoom {
 		c.Logs = append(c.Logs, skim.Log{Replica: l.Replica, Epoch: l.Epoch})
 	}
 	for _, t := range v.threads {
-		t.saved, t.from = v.begin(t), examine.Place{Progress: [2]*history.Progress{start, start}}
-		c.add(t)
+		t.saved = v.begin(t)
+		c.add(t, examine.Place{Progress: [2]*history.Progress{start, start}})
 	}
+	c.book = v.book
 	return c
 }
 
 func (v *visit) newCalmRoom() *calmRoom {
-	return &calmRoom{Room: skim.Room{Name: v.Room, Window: history.Pos(v.Window)}, book: v.book, since: time.Now()}
+	return &calmRoom{Room: skim.Room{Name: v.Room, Window: history.Pos(v.Window)}, version: v.book.Version, since: time.Now()}
 }
 
-func (c *calmRoom) add(t *thread) {
+func (c *calmRoom) add(t *thread, place examine.Place) {
 	logs := t.in.extent.logs
-	pair := skim.Pair{Logs: [2]int{slices.Index(logs, t.logs[0]), slices.Index(logs, t.logs[1])}, Place: t.from}
-	c.Pairs, c.stretches = append(c.Pairs, pair), append(c.stretches, t.saved)
+	pair := skim.Pair{Logs: [2]int{slices.Index(logs, t.logs[0]), slices.Index(logs, t.logs[1])}, Place: place}
+	c.Pairs, c.stretches = append(c.Pairs, pair), append(c.stretches, t.saved.Generation)
 }
 
 // weigh estimates the room's memory. An origin is in each cut, saved and not.
 func (c *calmRoom) weigh() int {
-	weight := 1024 + len(c.book.Split)
-	for _, s := range c.book.Stretches {
-		weight += 512 + 2*len(s.Progress[0]) + 128*len(s.Pages) + 32*len(s.Recent)
-	}
+	weight := 1024
 	if len(c.Pairs) > 0 {
-		weight += (64 + 16*len(c.Pairs)) * c.Pairs[0].Progress[0].Cut.Weight()
+		weight += 256*len(c.Pairs) + (64+16*len(c.Pairs))*c.Pairs[0].Progress[0].Cut.Weight()
+	}
+	for i := 0; c.book != nil && i < len(c.book.Stretches); i++ {
+		s := c.book.Stretches[i]
+		weight += 256 + 2*len(s.Progress[0]) + 128*len(s.Pages) + 32*len(s.Recent)
 	}
 	return weight
 }
@@ -109,44 +120,58 @@ func (c *calmRoom) weigh() int {
 // skim visits a calm room, and keeps it. It reports false if that takes a full
 // visit, which goes on from the saved book, and meets any lasting error again.
 func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (swept Swept, ok bool) {
-	replayer := replay.New(s.reducer, unsavedReplays)
+	replayer := replay.New(s.reducer, 0)
 	skimmed, err := c.Advance(ctx, s.src, replayer)
 	var unsaved int64
 	for _, p := range c.Pairs {
 		unsaved = max(unsaved, p.Events)
 	}
 	// A visit for no new record may be for marks that a node has lost.
-	if err != nil || !skimmed.Grew && unsaved == 0 {
+	if err != nil || !skimmed.Grew && !skimmed.More && unsaved == 0 {
 		return Swept{}, false
 	}
 	if c.replayed += replayer.Calls(); mustSave || !skimmed.Grew || unsaved >= int64(c.Window) || c.replayed >= unsavedReplays {
-		unsaved, err = 0, s.save(ctx, c)
+		if unsaved = 0; s.save(ctx, c) != nil {
+			return Swept{}, false
+		}
 	}
-	swept = Swept{Again: unsaved > 0 || skimmed.Ragged, Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls()}
-	if err == nil && c.book.Split != nil {
-		err = json.Unmarshal(c.book.Split, &swept.Split)
-	}
-	if err == nil {
-		s.calm.keep(c)
-	}
-	return swept, err == nil
+	s.calm.keep(c)
+	return Swept{
+		Split: c.split, Behind: skimmed.More, Again: unsaved > 0 || skimmed.Ragged,
+		Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls(),
+	}, true
 }
 
-func (s *Sweeper) save(ctx context.Context, c *calmRoom) error {
-	for i, stretch := range c.stretches {
-		p := &c.Pairs[i]
-		if err := c.book.Move(stretch, p.Place, p.Passed); err != nil {
+func (s *Sweeper) save(ctx context.Context, c *calmRoom) (err error) {
+	book := c.book
+	if book == nil {
+		if book, err = marks.Load(ctx, s.src, c.Name, s.reducer, c.Window); err != nil {
+			return err
+		}
+	}
+	for i, generation := range c.stretches {
+		at := slices.IndexFunc(book.Stretches, func(s *marks.Stretch) bool { return s.Generation == generation })
+		if at < 0 || book.Version != c.version {
+			return marks.ErrUnusable
+		}
+		p, stretch := &c.Pairs[i], book.Stretches[at]
+		if err := book.Move(stretch, p.Place, p.Passed); err != nil {
 			return err
 		}
 		stretch.Examined, p.Events, p.Passed = stretch.Examined+p.Events, 0, nil
 	}
 	for _, l := range c.Logs {
-		anchor := c.book.Anchors[l.Replica]
+		anchor := book.Anchors[l.Replica]
 		anchor.Pos, anchor.Chain = l.End, l.Chain
-		c.book.Anchors[l.Replica] = anchor
+		book.Anchors[l.Replica] = anchor
 	}
-	c.book.Replayed, c.replayed = c.book.Replayed+c.replayed, 0
-	return c.book.Save(ctx, s.writer)
+	book.Replayed, c.replayed = book.Replayed+c.replayed, 0
+	err = book.Save(ctx, s.writer)
+	if c.book, c.version = book, book.Version; time.Since(c.saved) > keepBook {
+		c.book = nil
+	}
+	c.saved = time.Now()
+	return err
 }
 
 // calmRooms keeps calm rooms between visits. When it is full it takes no more:

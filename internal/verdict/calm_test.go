@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/expect"
+	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/source/memory"
 	"example.com/splitpoint/internal/verdict"
@@ -69,4 +72,59 @@ func TestSkimmingAgainstOracle(t *testing.T) {
 			return report, err
 		}, s.want)
 	})
+}
+
+// A room this busy has no untangled boundary, and its backlog takes several readings.
+func TestABusyRoomIsSkimmedAndItsMergeBugFound(t *testing.T) {
+	for _, puts := range []float64{0, 1} {
+		logs, truth, _ := sim.Generate(sim.Config{Room: room, Events: 3 * source.MaxSequel, Rate: 5000, Keys: 3, Batches: 0.1, Puts: puts})
+		src := new(memory.Source)
+		sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+		var last verdict.Swept
+		for sent, step := 0, 2*source.MaxSequel; sent < len(logs[0]); sent, step = sent+step, source.MaxSequel/8 {
+			for i, replica := range truth.Replicas {
+				Check(src.Append(room, replica, logs[i][sent:sent+step]...))
+				src.SetTail(room, replica, source.Live)
+			}
+			for more := true; more && last.Split == nil; more = last.Behind {
+				if last = Must(sweeper.Sweep(t.Context(), room)); puts == 0 && !last.Skimmed {
+					t.Fatalf("a full visit after %d events", sent)
+				}
+			}
+		}
+		if found := last.Split != nil; found != (puts > 0) {
+			t.Errorf("with %v of puts, the sweeper lists %+v", puts, last.Split)
+		}
+		for until := history.Pos(1000); puts == 0 && until < 3*source.MaxSequel; until += 3001 {
+			report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Until: verdict.Bound{Replica: "b", Pos: until}}))
+			if report.Outcome != verdict.Agree || report.Examined > 3*2048 {
+				t.Errorf("until %d: %s, after examining %d events", until, gist(report), report.Examined)
+			}
+		}
+	}
+}
+
+// failingWriter refuses the n-th write.
+type failingWriter struct {
+	source.MarkWriter
+	n int
+}
+
+func (w *failingWriter) PutMarks(ctx context.Context, room string, marks []source.Mark) error {
+	if w.n--; w.n == 0 {
+		return source.ErrUnavailable
+	}
+	return w.MarkWriter.PutMarks(ctx, room, marks)
+}
+
+func TestAHealedSplitIsListedThoughTheVisitThatFoundItFailed(t *testing.T) {
+	r := newRegister(t)
+	r.put(100, func(n int) bool { return n == 50 })
+	sweeper := verdict.NewSweeper(r, &failingWriter{r, 2}, kv.Reducer{})
+	if _, err := sweeper.Sweep(t.Context(), room); err == nil {
+		t.Fatal("the listing was not the second write")
+	}
+	if split := r.sweep(sweeper).Split; split == nil || split.ID.Seq != 50 {
+		t.Errorf("listed %+v", split)
+	}
 }

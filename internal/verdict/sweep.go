@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,10 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/replay"
+	"example.com/splitpoint/internal/skim"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 	"example.com/splitpoint/reducer"
@@ -25,6 +29,13 @@ const (
 	rejudgeAfter = 10 * time.Second
 	// keptPages is how many pages of unhealed findings are worth keeping in memory between visits.
 	keptPages = 8
+
+	// Many visits run at once, so each examines a little and caches little. A
+	// few at a time may take on a backlog, with all the cores and more memory.
+	lightEvents, lightCacheBytes = 1 << 13, 16 << 20
+	heavyVisits, heavyCacheBytes = 2, 384 << 20
+	// skimmedBacklog is the most that is left to a skim, which has one core.
+	skimmedBacklog = 1 << 20
 )
 
 var errSliceOver = errors.New("the slice is over")
@@ -39,6 +50,7 @@ type Sweeper struct {
 	reducer reducer.Reducer
 	kept    sync.Map // of room to *keptRoom
 	calm    calmRooms
+	heavy   *semaphore.Weighted
 }
 
 // keptRoom is the unhealed findings of a room that has very many, as of one version of its book.
@@ -53,12 +65,13 @@ type Swept struct {
 	Behind             bool     // there is more to do already
 	Again              bool     // some work is put off, and needs another call even if no record comes
 	Skimmed            bool     // it took the short way
-	Examined, Replayed int64
+	Examined, Replayed int64    // an event is examined once for each pair of replicas
+	Held               int64    // of Examined, the events that the marks can't take yet
 }
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
-	return &Sweeper{src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}}}
+	return &Sweeper{src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}}, heavy: semaphore.NewWeighted(heavyVisits)}
 }
 
 // visit is one call of Sweep.
@@ -66,11 +79,14 @@ type visit struct {
 	*inquiry
 	deadline time.Time
 	live     bool
+	backlog  history.Pos // about how many events some pair has yet to compare
+	heavy    bool
 
 	turn    chan struct{} // guards the book and what follows; not a mutex, since the book reads marks meanwhile
 	tallies map[uint64]*tally
 	moved   bool
-	stirred bool // something was seen that may change the earliest split
+	passed  int64 // events
+	stirred bool  // something was seen that may change the earliest split
 	behind  bool
 }
 
@@ -82,42 +98,57 @@ func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
 			return swept, nil
 		}
 	}
+	swept, err := s.visit(ctx, room, known == nil)
+	if errors.Is(err, skim.ErrNotCalm) {
+		return s.visit(ctx, room, false)
+	}
+	return swept, err
+}
+
+// visit starts from the room's book and head.
+func (s *Sweeper) visit(ctx context.Context, room string, maySkim bool) (Swept, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	v, err := s.open(ctx, room)
-	if err == nil && known == nil {
-		if c := v.newborn(); c != nil {
-			if swept, ok := s.skim(ctx, c, !v.live); ok {
-				return swept, nil
-			}
-			v, err = s.open(ctx, room)
-		}
-	}
+	q := Query{Room: room, Reducer: s.reducer, Window: s.Window}
+	v := &visit{inquiry: newInquiry(ctx, s.src, q), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
+	logs, err := v.open()
 	if err != nil {
 		return Swept{}, err
 	}
-	return s.sweepFully(ctx, v)
-}
-
-func (s *Sweeper) open(ctx context.Context, room string) (*visit, error) {
-	q := Query{Room: room, Reducer: s.reducer, Window: s.Window}
-	v := &visit{inquiry: newInquiry(ctx, s.src, q), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
-	return v, v.open()
-}
-
-func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
+	if logs.CacheBytes = lightCacheBytes; v.backlog > lightEvents && s.heavy.TryAcquire(1) {
+		defer s.heavy.Release(1)
+		logs.CacheBytes, v.heavy = heavyCacheBytes, true
+	}
+	if err := v.survey(logs); err != nil {
+		return Swept{}, err
+	}
 	if kept, ok := s.kept.LoadAndDelete(v.Room); ok && kept.(*keptRoom).version == v.book.Version {
 		v.tallies = kept.(*keptRoom).tallies
 	}
 	if err := v.expire(); err != nil {
 		return Swept{}, err
 	}
+	if maySkim && v.backlog > 0 && (v.backlog <= skimmedBacklog || !v.heavy) {
+		if c := cmp.Or(v.calm(), v.newborn()); c != nil {
+			if swept, ok := s.skim(ctx, c, !v.live); ok {
+				return swept, nil
+			}
+			return Swept{}, skim.ErrNotCalm
+		}
+	}
+	return s.sweepFully(ctx, v)
+}
+
+func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
 	if err := v.eachThread(v.advance); err != nil {
 		return Swept{}, err
 	}
+	if v.stirred && v.book.Split == nil {
+		v.book.Judged = 0 // so that the next visit lists what this one found, if this one can't
+	}
 	err := v.anchor()
 	if err == nil && (v.moved || v.book.TrashDue()) {
-		v.book.Replayed += v.replayer.Calls()
+		v.book.Replayed, v.moved = v.book.Replayed+v.replayer.Calls(), false
 		err = v.book.Save(ctx, s.writer)
 	}
 	if err == nil && (v.stirred && (v.book.Split == nil || !v.live || time.Since(time.UnixMilli(v.book.Judged)) > rejudgeAfter)) {
@@ -136,41 +167,53 @@ func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
 	if len(v.tallies) > 0 {
 		s.kept.Store(v.Room, &keptRoom{v.book.Version, v.tallies})
 	}
-	if c := v.calm(); c != nil {
+	if c := v.calm(); c != nil && v.backlog <= skimmedBacklog {
 		s.calm.keep(c)
 	}
 	swept := Swept{Behind: v.behind, Examined: v.examined.Load(), Replayed: v.replayer.Calls() + v.prover.Calls()}
-	if v.book.Split != nil {
+	if swept.Held = swept.Examined - v.passed; v.book.Split != nil {
 		err = json.Unmarshal(v.book.Split, &swept.Split)
 	}
 	return swept, err
 }
 
 // open reads the book and the head. Gaps and silence don't stop a sweep: it examines what there is.
-func (v *visit) open() (err error) {
+func (v *visit) open() (room *timeline.Room, err error) {
 	if v.book, err = marks.Load(v.ctx, v.src, v.Room, v.Reducer, history.Pos(v.Window)); err != nil {
-		return err
+		return nil, err
 	}
-	room, err := timeline.Open(v.ctx, v.src, v.Room)
-	if err != nil {
-		return err
+	if room, err = timeline.Open(v.ctx, v.src, v.Room); err != nil {
+		return nil, err
 	}
-	var unswept history.Pos
+	ends := map[string]history.Pos{}
 	for _, l := range room.Logs {
 		anchor := v.book.Anchors[l.Replica].Pos
 		// Work must not be thrown away over a record that is only out of reach for now.
 		if i := slices.IndexFunc(l.Missing, func(m source.Missing) bool { return m.Reason == source.Unavailable }); i >= 0 {
-			return &source.MissingError{Missing: l.Missing[i : i+1]}
+			return nil, &source.MissingError{Missing: l.Missing[i : i+1]}
 		}
 		if anchor > l.End && l.Tail != source.Closed && l.Tail != source.Sealed {
-			return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: l.End + 1, To: anchor}, Reason: source.Unflushed}}}
+			return nil, &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: l.End + 1, To: anchor}, Reason: source.Unflushed}}}
 		}
-		v.live, unswept = v.live || l.Tail == source.Live, max(unswept, l.End-min(anchor, l.End))
+		if v.live, ends[l.Replica] = v.live || l.Tail == source.Live, l.End; anchor == 0 {
+			v.backlog = max(v.backlog, l.End-l.Expired)
+		}
 	}
+	for _, s := range v.book.Stretches {
+		if left := func(side int) history.Pos { return max(ends[s.Replicas[side]], s.At[side]) - s.At[side] }; !s.Done {
+			v.backlog = max(v.backlog, min(left(0), left(1)))
+		}
+		v.stirred = v.stirred || v.book.Judged == 0 && len(s.Pages) > 0
+	}
+	return room, nil
+}
+
+// survey matches the book to the logs.
+func (v *visit) survey(room *timeline.Room) (err error) {
 	if v.extent, err = measure(room, v.Query, v.book); err != nil {
 		return err
 	}
-	v.replayer, v.tallies = replay.New(v.Reducer, int(min(4*unswept+64, 1<<16))), map[uint64]*tally{}
+	v.replayer, v.tallies = replay.New(v.Reducer, int(min(4*v.backlog+64, 1<<16))), map[uint64]*tally{}
 	v.weave()
 	v.book.Discard(func(s *marks.Stretch) bool {
 		return !slices.ContainsFunc(v.threads, func(t *thread) bool { return t.saved == s })
@@ -245,7 +288,7 @@ func (v *visit) advanceFromMarks(t *thread) error {
 			if at, events = r.To, events+int64(r.Events); !r.Final {
 				passed = append(passed, at)
 			}
-			if err := tally.ledger.Absorb(r); err != nil || r.Final || time.Now().Before(v.deadline) {
+			if err := tally.ledger.Absorb(r); err != nil || r.Final || time.Now().Before(v.deadline) && (v.heavy || events < lightEvents) {
 				return err
 			}
 			return errSliceOver
@@ -270,7 +313,7 @@ func (v *visit) advanceFromMarks(t *thread) error {
 	v.turn <- struct{}{}
 	defer func() { <-v.turn }()
 	v.stirred, v.behind, v.moved = v.stirred || stirred || len(tally.ledger.Found) > 0, v.behind || behind, v.moved || moved
-	if !moved {
+	if v.passed += events; !moved {
 		return nil
 	}
 	if t.saved == nil {

@@ -1,0 +1,62 @@
+package sweep
+
+import (
+	"slices"
+	"time"
+)
+
+// maxGivingWay is how long a quiet room that is due gives way to busy ones.
+// With maxPace it must leave time to list a split within 30 seconds.
+const maxGivingWay = 3 * time.Second
+
+// lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
+type lane struct {
+	workers int
+	queue   []*room
+	ready   chan struct{}
+}
+
+func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
+
+// next takes a room that is still ours, and says since when it has needed a visit.
+func (s *Sweeper) next(l *lane) (*room, time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for now := time.Now(); s.mayTake(l, now); {
+		r := l.queue[0]
+		if l == &s.busy {
+			r = l.takeMostBehind(now)
+		} else {
+			l.queue = l.queue[1:]
+		}
+		for _, waiting := range []*lane{l, &s.quiet} {
+			if s.mayTake(waiting, now) {
+				signal(waiting.ready)
+			}
+		}
+		if r.inLane = s.owned[r.partition]; r.inLane {
+			return r, r.unswept
+		}
+	}
+	return nil, time.Time{}
+}
+
+// mayTake holds quiet rooms back while busy ones wait. All visits under way share
+// the cores equally, so the only way to put some first is not to start the others.
+func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
+	return len(l.queue) > 0 && (l != &s.quiet || len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay)
+}
+
+// takeMostBehind takes the room with the most unswept events, which is what a
+// query pays for, unless one has waited as long as a quiet room would.
+func (l *lane) takeMostBehind(now time.Time) *room {
+	best, most := 0, 0.0
+	for i := 0; i < len(l.queue) && now.Sub(l.queue[0].due) < maxPace; i++ {
+		if events := l.queue[i].rate * now.Sub(l.queue[i].visited).Seconds(); events > most {
+			best, most = i, events
+		}
+	}
+	r := l.queue[best]
+	l.queue = slices.Delete(l.queue, best, best+1)
+	return r
+}
