@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/cluster"
@@ -23,6 +24,8 @@ type Client struct {
 	wire  *wire.Client
 	views *lru.Cache[string, *view]
 	pace  pace
+	// coordinating admits openings and declarations by their logs: see admit.
+	coordinating *semaphore.Weighted
 
 	couriers sync.Map // of node to *courier
 }
@@ -35,7 +38,7 @@ var (
 
 // New takes over the connections, which Close closes.
 func New(connections *wire.Client) *Client {
-	c := &Client{wire: connections}
+	c := &Client{wire: connections, coordinating: semaphore.NewWeighted(protocol.MaxBatch)}
 	c.views, _ = lru.New[string, *view](rememberedRooms) // fails only for a size below one
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,17 @@ type claimed struct {
 	protocol.Outcome
 	view    *view // of that log alone
 	answers []lineage.Answer
+}
+
+// admit waits for the turn of a call about so many logs. When a whole fleet
+// starts at once, calls that all ran together would all time out, be made again,
+// and never end. One that waits here costs nothing, also if it is cancelled.
+func (c *Client) admit(ctx context.Context, logs int) (done func(), err error) {
+	weight := int64(min(logs, protocol.MaxBatch))
+	if err := c.coordinating.Acquire(ctx, weight); err != nil {
+		return nil, err
+	}
+	return sync.OnceFunc(func() { c.coordinating.Release(weight) }), nil
 }
 
 // putClaims saves claims on their candidates.
@@ -52,6 +64,11 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 
 // Declare saves what writers say about their runs.
 func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (protocol.DeclareReply, error) {
+	done, err := c.admit(ctx, len(request.Logs))
+	if err != nil {
+		return protocol.DeclareReply{}, err
+	}
+	defer done()
 	claims := make([]protocol.LogClaim, len(request.Logs))
 	for i, d := range request.Logs {
 		claims[i] = protocol.LogClaim{Log: d.Log, Claim: protocol.Claim{Epoch: d.Epoch, Base: d.Base, End: d.End, Closed: d.Closed}}
@@ -69,9 +86,24 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
 	readers.SetLimit(tailReaders)
-	spent, err := c.screen(ctx, request, reply.Logs)
+	done, err := c.admit(ctx, len(request.Logs))
 	if err != nil {
 		return reply, err
+	}
+	defer done()
+	spent, contested, err := c.screen(ctx, request, reply.Logs)
+	if err != nil {
+		return reply, err
+	}
+	if len(contested) > 0 {
+		done() // a dead writer is waited for, which takes seconds and no work
+		if err := c.yieldToLive(ctx, request, contested, reply.Logs); err != nil {
+			return reply, err
+		}
+		if done, err = c.admit(ctx, len(request.Logs)); err != nil {
+			return reply, err
+		}
+		defer done()
 	}
 	var claims []protocol.LogClaim
 	var answers []*protocol.Opened

@@ -11,39 +11,36 @@ import (
 	"example.com/splitpoint/internal/wire"
 )
 
+// contests lists, for each session, the openings that yield if it is alive.
+type contests map[protocol.Session][]int
+
 // screen answers the openings that must not fence their log's writer, before
 // anything is claimed. For each of the others it finds the runs that are spent.
-func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) ([]protocol.Spent, error) {
+func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answers []protocol.Opened) ([]protocol.Spent, contests, error) {
 	p := poll{want: whole, accept: majority}
-	places := map[string]int{}
-	for _, o := range request.Logs {
-		if _, known := places[o.Log.Room]; !known {
-			places[o.Log.Room], p.rooms = len(p.rooms), append(p.rooms, o.Log.Room)
-		}
+	replicas := make([]string, len(request.Logs))
+	for i, o := range request.Logs {
+		p.rooms, replicas[i] = append(p.rooms, o.Log.Room), o.Log.Replica
 	}
 	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
-		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes)})
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes)})
 		return reply.Rooms, err
 	}
 	tallies, err := p.run(ctx, c)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	rooms := make([][]*lineage.Log, len(tallies))
-	for i, t := range tallies {
-		rooms[i] = lineage.Resolve(t.answers)
-	}
-	contested := map[protocol.Session][]int{} // the openings that yield if that session is alive
+	contested := contests{}
 	spent := make([]protocol.Spent, len(request.Logs))
 	for i, o := range request.Logs {
-		place, outcome := places[o.Log.Room], &answers[i].Outcome
-		log := lineage.Find(rooms[place], o.Log.Replica)
-		if log != nil && tallies[place].level >= whole && log.Newest().Epoch < o.Epoch {
+		outcome := &answers[i].Outcome
+		log := lineage.Find(lineage.Resolve(tallies[i].answers), o.Log.Replica)
+		if log != nil && tallies[i].level >= whole && log.Newest().Epoch < o.Epoch {
 			spent[i] = log.Spent(c.Map().SaveCount())
 		}
 		switch {
-		case tallies[place].level < majority:
-			outcome.Retry = tallies[place].err().Error()
+		case tallies[i].level < majority:
+			outcome.Retry = tallies[i].err().Error()
 		case log == nil || log.Newest().Epoch == o.Epoch:
 		case o.Resumes != 0 && usedAfter(log, o.Resumes):
 			outcome.Later = o.Epoch
@@ -53,6 +50,10 @@ func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answe
 			contested[log.Newest().Session] = append(contested[log.Newest().Session], i)
 		}
 	}
+	return spent, contested, nil
+}
+
+func (c *Client) yieldToLive(ctx context.Context, request protocol.OpenRequest, contested contests, answers []protocol.Opened) error {
 	var pokes errgroup.Group
 	pokes.SetLimit(tailReaders)
 	for session, indexes := range contested {
@@ -65,7 +66,7 @@ func (c *Client) screen(ctx context.Context, request protocol.OpenRequest, answe
 			return ctx.Err()
 		})
 	}
-	return spent, pokes.Wait()
+	return pokes.Wait()
 }
 
 // usedAfter reports whether a run above an epoch has done more than claim the log.

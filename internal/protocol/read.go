@@ -26,7 +26,10 @@ var (
 const MaxLag = 10 * time.Second
 
 // HeadRequest asks what a node holds of at most MaxBatch rooms.
-type HeadRequest struct{ Rooms []string }
+type HeadRequest struct {
+	Rooms    []string
+	Replicas []string // if given, the one log that is wanted of each room
+}
 
 // HeadReply answers for each room, in order.
 type HeadReply struct {
