@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,55 +22,50 @@ import (
 
 const partsPerRead = 8192
 
+// spell is how long imports go on before they rest for a third as long. So repair
+// takes at most three quarters of the disk's time, whatever its speed.
+const spell = 300 * time.Millisecond
+
 // copier fetches blocks from peers and stores them as they are.
 type copier struct {
 	node *Node
-	// turns keeps the rounds of two peers from fetching the same records.
-	turns [groups]*semaphore.Weighted
-	// disk admits one import at a time, and then rests: repair takes at most
-	// three quarters of the disk's time, whatever its speed.
-	disk *semaphore.Weighted
+	// These keep the rounds of two peers from fetching the same claims, or the same records.
+	comparing, copying [groups]turn
+	// Repair has half of the cores for importing, and as many for its peers' reads.
+	cores              int64
+	importing, serving *semaphore.Weighted
+	spellBegan         atomic.Pointer[time.Time] // nil between spells
 
 	bytes atomic.Uint64
 }
 
 func newCopier(n *Node) *copier {
-	c := &copier{node: n, disk: semaphore.NewWeighted(1)}
-	for g := range c.turns {
-		c.turns[g] = semaphore.NewWeighted(1)
-	}
-	return c
-}
-
-// copyGroup fetches those of a group's parts that the node still lacks.
-func (c *copier) copyGroup(ctx context.Context, peer *wire.Peer, g int, parts []protocol.Part) error {
-	if len(parts) == 0 {
-		return nil
-	}
-	if err := c.turns[g].Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer c.turns[g].Release(1)
-	return c.copy(ctx, peer, parts, c.importGently)
+	cores := int64(max(runtime.GOMAXPROCS(0)/2, 1))
+	return &copier{node: n, cores: cores, importing: semaphore.NewWeighted(cores), serving: semaphore.NewWeighted(cores)}
 }
 
 // fetch is for a log that is being opened, which waits for no turn.
 func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.None, error) {
 	defer n.wear.note()
-	return protocol.None{}, n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), request.Parts,
+	parts, err := n.copier.stillLacking(request.Parts)
+	if err != nil {
+		return protocol.None{}, err
+	}
+	return protocol.None{}, n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), protocol.Read, parts,
 		func(_ context.Context, blocks []store.Block) error { return n.store.Import(blocks) })
 }
 
+type readMethod = protocol.Method[[]protocol.Part, protocol.ReadReply]
+
 // copy reads the next blocks while it stores the last.
-func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, save func(context.Context, []store.Block) error) error {
-	parts, err := c.stillLacking(parts)
+func (c *copier) copy(ctx context.Context, peer *wire.Peer, method readMethod, parts []protocol.Part, save func(context.Context, []store.Block) error) (err error) {
 	saver, ctx := errgroup.WithContext(ctx)
 	saver.SetLimit(1)
 	for len(parts) > 0 && err == nil {
 		asked := parts[:min(len(parts), partsPerRead)]
 		var blocks []store.Block
 		var rest []protocol.Part
-		if blocks, rest, err = c.read(ctx, peer, asked); err == nil {
+		if blocks, rest, err = c.read(ctx, peer, method, asked); err == nil {
 			parts = slices.Concat(rest, parts[len(asked):])
 			saver.Go(func() error { return save(ctx, blocks) })
 		}
@@ -78,22 +74,27 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 }
 
 func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
-	var held protocol.Holding
+	var held store.Room
 	for i, p := range parts {
 		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
-			if held, err = c.node.holding(p.Log.Room, nil); err != nil {
+			if held, err = c.node.store.Room(p.Log.Room); err != nil {
 				return nil, err
 			}
 		}
-		run := findRun(held, p.Log.Replica, p.Epoch)
-		lacking = append(lacking, lineage.Between(max(p.From, run.Expired+1), p.To).Without(lineage.Readable(run)).Parts(p.Log, p.Epoch)...)
+		run := &store.Run{}
+		for _, log := range held.Logs {
+			if at := slices.IndexFunc(log.Runs, func(r store.Run) bool { return r.Epoch == p.Epoch }); at >= 0 && log.Replica == p.Log.Replica {
+				run = &log.Runs[at]
+			}
+		}
+		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
 	}
 	return lacking, nil
 }
 
 // read returns some blocks, and the parts that they leave.
-func (c *copier) read(ctx context.Context, peer *wire.Peer, parts []protocol.Part) (blocks []store.Block, rest []protocol.Part, err error) {
-	reply, err := ask(ctx, peer, protocol.Read, parts)
+func (c *copier) read(ctx context.Context, peer *wire.Peer, method readMethod, parts []protocol.Part) (blocks []store.Block, rest []protocol.Part, err error) {
+	reply, err := ask(ctx, peer, method, parts)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -126,12 +127,79 @@ func (c *copier) read(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 }
 
 func (c *copier) importGently(ctx context.Context, blocks []store.Block) error {
-	if err := c.disk.Acquire(ctx, 1); err != nil {
+	if err := c.importing.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer c.disk.Release(1)
 	began := time.Now()
+	c.spellBegan.CompareAndSwap(nil, &began)
 	err := c.node.store.Import(blocks)
-	_ = wait.For(ctx, time.Since(began)/3)
+	c.importing.Release(1)
+	if spellBegan := c.spellBegan.Load(); spellBegan != nil && time.Since(*spellBegan) >= spell && c.spellBegan.CompareAndSwap(spellBegan, nil) {
+		// A spell that began long ago was mostly idle.
+		busy := min(time.Since(*spellBegan), spell+time.Since(began))
+		if c.importing.Acquire(ctx, c.cores) == nil {
+			_ = wait.For(ctx, busy/3)
+			c.spellBegan.Store(nil)
+			c.importing.Release(c.cores)
+		}
+	}
 	return err
+}
+
+// copy fetches the records, and reports each group as soon as it has them.
+func (r *round) copy(ctx context.Context) error {
+	r.standing.update(r.peer.Name(), func(p *progress) {
+		for g, parts := range r.parts {
+			p.missing[g] = 0
+			for _, part := range parts {
+				p.missing[g] += uint64(part.To-part.From) + 1
+			}
+		}
+	})
+	return r.eachGroup(func(g int) error {
+		if err := r.copyGroup(ctx, g); err != nil {
+			return err
+		}
+		r.standing.update(r.peer.Name(), func(p *progress) {
+			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
+				p.settled[g] = r.m.Version
+			}
+		})
+		return nil
+	})
+}
+
+// copyGroup fetches those of a group's parts that the node still lacks.
+func (r *round) copyGroup(ctx context.Context, g int) error {
+	if len(r.parts[g]) == 0 {
+		return nil
+	}
+	return r.inTurn(ctx, &r.copier.copying[g], func() error {
+		parts, err := r.copier.stillLacking(r.parts[g])
+		if r.parts[g] = nil; err != nil {
+			return err
+		}
+		for _, p := range parts {
+			r.copied[g] = append(r.copied[g], p.Log.Room)
+		}
+		r.copied[g] = slices.Compact(r.copied[g])
+		return r.copier.copy(ctx, r.peer, protocol.Copy, parts, r.copier.importGently)
+	})
+}
+
+// copyMarks does its best: marks can be recomputed, so repair goes on without them.
+func (r *round) copyMarks(ctx context.Context, rooms []string) {
+	for len(rooms) > 0 {
+		listed, err := ask(ctx, r.peer, protocol.ListMarks, rooms[:min(len(rooms), roomsPerCall)])
+		for _, room := range listed {
+			if len(room.Marks) > 0 {
+				err = errors.Join(err, r.store.PutMarks(room.Room, room.Marks))
+			}
+		}
+		if err != nil || len(listed) == 0 || len(listed) > len(rooms) {
+			r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
+			return
+		}
+		rooms = rooms[len(listed):]
+	}
 }

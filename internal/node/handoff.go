@@ -27,7 +27,7 @@ type strays map[string]stray
 // isStray is for a room that the node is no home to. A candidate keeps the
 // claims, since it may be asked to take the room's records at any time.
 func (n *Node) isStray(m *cluster.Map, held protocol.Summary) bool {
-	return held.Records != 0 || (held.Claims != 0 && !isCandidate(m, held.Room, n.name))
+	return held.Held != "" || (held.Runs != 0 && !isCandidate(m, held.Room, n.name))
 }
 
 // handOff drops the strays for which all homes have given receipts, twice.

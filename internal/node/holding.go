@@ -2,9 +2,6 @@ package node
 
 import (
 	"bytes"
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
@@ -86,41 +83,6 @@ func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, er
 		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: last.Chain, Chain: last.Chain}}
 	}
 	return run, nil
-}
-
-// summarize digests a room, so that two nodes which hold the same say the same.
-func summarize(name string, room store.Room) protocol.Summary {
-	summary := protocol.Summary{Room: name}
-	var positions []byte
-	add := func(from, to history.Pos) {
-		positions = binary.AppendUvarint(binary.AppendUvarint(positions, uint64(from)), uint64(to))
-	}
-	for _, log := range room.Logs {
-		for i := range log.Runs {
-			run := &log.Runs[i]
-			seed := xxh3.HashStringSeed(log.Replica, run.Epoch)
-			if run.Claim != nil {
-				summary.Claims += xxh3.HashSeed(run.Claim, seed)
-			}
-			if len(run.Extents) == 0 && run.Expired == 0 {
-				continue
-			}
-			positions = binary.AppendUvarint(positions[:0], uint64(run.Expired))
-			for _, e := range run.Extents {
-				add(e.From, e.To)
-			}
-			for _, d := range run.Damaged {
-				add(d.To+1, d.From) // backwards, unlike any extent
-			}
-			summary.Records += xxh3.HashSeed(positions, seed)
-		}
-	}
-	return summary
-}
-
-func (n *Node) summary(room string) (protocol.Summary, error) {
-	stored, err := n.store.Room(room)
-	return summarize(room, stored), err
 }
 
 // findLog returns one log of a holding, or an empty one.

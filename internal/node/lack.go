@@ -1,6 +1,7 @@
 package node
 
 import (
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 )
@@ -10,6 +11,12 @@ type lack struct {
 	claims   []protocol.LogClaim
 	parts    []protocol.Part
 	expiries []protocol.Part // what has expired there, and never came here
+}
+
+// adopts reports whether a peer's expiry of a run is to be taken over. Its clock
+// may be wrong, so its word never expires records that are here.
+func adopts(theirs, mine history.Pos, held lineage.Set) bool {
+	return theirs > mine && (len(held) == 0 || held[0].From > theirs)
 }
 
 // lacking says what repair would copy from there to here.
@@ -28,8 +35,7 @@ func lacking(room string, here, there protocol.Holding) (l lack) {
 				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
 			}
 			held := lineage.Readable(mine)
-			// A peer's clock may be wrong, so its word never expires records that are here.
-			if theirs.Expired > mine.Expired && (len(held) == 0 || held[0].From > theirs.Expired) {
+			if adopts(theirs.Expired, mine.Expired, held) {
 				for _, later := range log.Runs[i+1:] { // readers need a checkpoint where each one begins
 					if base := later.Claim.Base; base.Epoch == epoch && base.Pos > mine.Expired && base.Pos < theirs.Expired {
 						l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: base.Pos})

@@ -5,7 +5,9 @@
 //	vouch.go           which recorders are alive
 //	wear.go            whether the disk is the one that the node last had
 //	standing.go        for which partitions the node may vote
-//	repair.go, copy.go finding and fetching what peers have
+//	repair.go          following each peer, round after round
+//	compare.go         finding what a peer has and this node lacks
+//	copy.go            fetching it
 //	handoff.go         letting go of rooms that belong elsewhere
 //	upkeep.go          looking for those, and for damage
 package node
@@ -122,6 +124,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.PutMarks.Handle(server, n.putMarks)
 
 	protocol.Fetch.Handle(server, n.fetch)
+	protocol.Copy.Handle(server, n.readForRepair)
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.Witness.Handle(server, n.witness)

@@ -1,8 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"runtime"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -16,16 +17,22 @@ import (
 const (
 	replyBytes   = 8 << 20 // a reply of blocks or marks ends once it has passed this
 	roomsPerPage = 8192
+	// repairReadTime ends a reply whose blocks have to be made first, so that the asker can tell work from a stall.
+	repairReadTime = 100 * time.Millisecond
 )
 
-func (n *Node) head(_ context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
+func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
 	if err := checkBatch(len(request.Rooms), protocol.MaxBatch); err != nil {
 		return reply, err
 	}
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
 	for i, room := range request.Rooms {
-		if reply.Rooms[i], err = n.holding(room, nil); err != nil {
-			return reply, err
+		var only *string
+		if i < len(request.Replicas) {
+			only = &request.Replicas[i]
+		}
+		if reply.Rooms[i], err = n.holding(room, only); err != nil || ctx.Err() != nil {
+			return reply, cmp.Or(err, ctx.Err())
 		}
 	}
 	if len(reply.Rooms) == 1 {
@@ -34,8 +41,27 @@ func (n *Node) head(_ context.Context, _ *wire.Session, request protocol.HeadReq
 	return reply, nil
 }
 
-func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part) (reply protocol.ReadReply, err error) {
-	for budget := replyBytes; len(parts) > 0 && budget > 0 && ctx.Err() == nil; {
+func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part) (protocol.ReadReply, error) {
+	return n.readWhile(ctx, parts, func() bool { return true })
+}
+
+// readForRepair is read in the background. While a node catches up, every
+// acknowledgement needs both of its peers, so they keep most of their cores for that.
+func (n *Node) readForRepair(ctx context.Context, _ *wire.Session, parts []protocol.Part) (protocol.ReadReply, error) {
+	if err := n.copier.serving.Acquire(ctx, 1); err != nil {
+		return protocol.ReadReply{}, err
+	}
+	defer n.copier.serving.Release(1)
+	began := time.Now()
+	return n.readWhile(ctx, parts, func() bool {
+		runtime.Gosched()
+		return time.Since(began) < repairReadTime
+	})
+}
+
+// readWhile reads the first room's parts, and the next room's as long as more approves.
+func (n *Node) readWhile(ctx context.Context, parts []protocol.Part, more func() bool) (reply protocol.ReadReply, err error) {
+	for budget := replyBytes; len(parts) > 0 && budget > 0 && ctx.Err() == nil && (len(reply.Blocks) == 0 || more()); {
 		room := parts[0].Log.Room
 		var wants []store.Want
 		for ; len(parts) > 0 && parts[0].Log.Room == room; parts = parts[1:] {
@@ -105,24 +131,6 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 		next.From = rooms[len(rooms)-1] + "\x00"
 	}
 	return rooms, next, err
-}
-
-func (n *Node) inventory(_ context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
-	m := n.view.Map()
-	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
-	rooms, next, err := n.Changed(since)
-	if err != nil {
-		return reply, err
-	}
-	reply.Next = next
-	for _, room := range slices.DeleteFunc(rooms, func(room string) bool { return !isCandidate(m, room, from.Name) }) {
-		summary, err := n.summary(room)
-		if err != nil {
-			return reply, err
-		}
-		reply.Rooms = append(reply.Rooms, summary)
-	}
-	return reply, nil
 }
 
 func (n *Node) mark(_ context.Context, _ *wire.Session, request protocol.MarkRequest) (source.Mark, error) {

@@ -26,61 +26,75 @@ const (
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 
-	roomsPerCall  = 512
 	urgentWorkers = 8
 	peerTimeout   = time.Minute // for one call to a peer whose disk may hang
 )
 
-var errMapChanged = errors.New("the map has changed")
+var (
+	errMapChanged = errors.New("the map has changed")
+	errLostPlace  = errors.New("the disk may lack what the node had when it noted its place")
+)
+
+// place is how far the node has followed one peer. It outlasts a restart.
+type place struct {
+	Map    uint64
+	Cursor protocol.Cursor
+}
+
+// follower repairs the node from one peer, round after round.
+type follower struct {
+	*Node
+	peer *wire.Peer
+	place
+	noted     place
+	rescanned uint64    // the rescans that the place has taken in
+	listed    time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
+	// outOfTouch says that the node may have missed marks, as well as records.
+	outOfTouch bool
+}
 
 // round copies what one peer has and this node lacks, of the rooms that changed
 // on the peer since the last round.
 type round struct {
-	*Node
-	peer   *wire.Peer
+	*follower
 	m      *cluster.Map
 	cursor protocol.Cursor
-	// urgent says that the node has been out of touch: what it lacks isn't on its
-	// way, and it has missed marks too.
+	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
 
 	peerBehind bool
-	rooms      [groups][]string
 	parts      [groups][]protocol.Part
-	compared   int // rooms
+	copied     [groups][]string // rooms
+	compared   int              // rooms
 }
 
-// follow repairs the node from one peer, round after round.
 func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 	if peer.Name() == n.name {
 		return
 	}
-	var cursor protocol.Cursor
-	var version, rescans uint64
-	var listed time.Time
+	f := &follower{Node: n, peer: peer, outOfTouch: true}
+	if n.store.Stats().DamagedBlocks == 0 {
+		f.place, _ = loadMeta[place](n.store, placeKey+peer.Name()) // without it, all rooms are listed
+	}
 	for failures := 0; ctx.Err() == nil; {
-		m, began := n.view.Map(), time.Since(n.standing.started)
-		if now := n.rescans.Load(); m.Version != version || now != rescans || time.Since(listed) > fullRoundInterval {
-			cursor, version, rescans, listed = protocol.Cursor{}, m.Version, now, time.Now()
-		}
-		r := &round{Node: n, peer: peer, m: m, cursor: cursor, urgent: failures > 0 || cursor == protocol.Cursor{}}
+		r, began := f.nextRound(), time.Since(n.standing.started)
 		err := r.run(ctx)
+		for g := 0; g < groups && f.outOfTouch; g++ {
+			r.copyMarks(ctx, r.copied[g])
+		}
 		pause := r.rest()
-		if err == nil {
-			cursor, failures = r.cursor, 0
+		if f.outOfTouch = err != nil; err == nil {
+			f.Cursor, failures = r.cursor, 0
+		} else if errors.Is(err, errLostPlace) {
+			f.place, pause = place{}, 0
 		} else if ctx.Err() == nil {
-			if failures++; failures == 1 && !errors.Is(err, errMapChanged) {
-				n.log.Info("can't repair from a peer for now", "peer", peer.Name(), "error", err)
-				n.wantRounds(0) // what it shared with only one other node now has one copy
-			}
-			// A node with no room for what it missed can still answer for what it has.
-			excused := errors.Is(err, store.ErrFull) && !n.wear.behind.Load()
-			n.standing.update(peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
+			failures++
+			f.failed(err, failures == 1)
 			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for ; pause > 0 && wait.For(ctx, min(pause, minRoundPause)) == nil; pause -= minRoundPause {
-			if n.view.Map().Version != version || n.rescans.Load() != rescans || time.Duration(n.wantedSince.Load()) >= began {
+			if f.outdated(n.view.Map()) || time.Duration(n.wantedSince.Load()) >= began {
 				break
 			}
 			// The peer's memory of this disk must stay fresh, however long the rest.
@@ -89,6 +103,31 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			}
 		}
 	}
+}
+
+// outdated reports whether rooms that haven't changed have to be compared again.
+func (f *follower) outdated(m *cluster.Map) bool {
+	return m.Version != f.Map || f.rescans.Load() != f.rescanned
+}
+
+// nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
+func (f *follower) nextRound() *round {
+	m, ready := f.view.Map(), f.standing.isReady()
+	if f.outdated(m) || (ready && time.Since(f.listed) > fullRoundInterval) {
+		f.outOfTouch = f.outOfTouch || m.Version != f.Map
+		f.place, f.rescanned, f.listed = place{Map: m.Version}, f.rescans.Load(), time.Now()
+	}
+	return &round{follower: f, m: m, cursor: f.Cursor, urgent: !ready || !f.standing.isSettled(m)}
+}
+
+func (f *follower) failed(err error, first bool) {
+	if first && !errors.Is(err, errMapChanged) {
+		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
+		f.wantRounds(0) // what it shared with only one other node now has one copy
+	}
+	// A node with no room for what it missed can still answer for what it has.
+	excused := errors.Is(err, store.ErrFull) && !f.wear.behind.Load()
+	f.standing.update(f.peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
 }
 
 // rest is the pause before the next round. It grows with the peers, since each
@@ -132,6 +171,14 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.witnessed = true })
+	if r.listed.IsZero() && r.wear.behind.Load() {
+		return errLostPlace
+	}
+	// Only now does the peer know of all the writes that the place stands for, and so would notice their loss.
+	if r.Cursor != (protocol.Cursor{}) && r.place != r.noted {
+		r.noted = r.place
+		_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(r.place)) // an older one only lists more
+	}
 	began := time.Now()
 	if err := r.compare(ctx); err != nil {
 		return err
@@ -152,43 +199,17 @@ func (r *round) run(ctx context.Context) error {
 	return nil
 }
 
-// compare saves the claims that the node lacks, and lists the records.
-func (r *round) compare(ctx context.Context) error {
-	var offered [groups][]protocol.Summary
-	for more := true; more; more = r.cursor.From != "" {
-		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
-		if err != nil {
-			return err
-		}
-		if reply.Map != r.m.Version {
-			return errMapChanged
-		}
-		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
-		r.compared += len(reply.Rooms)
-		for _, summary := range reply.Rooms {
-			g := groupOf(cluster.PartitionOf(summary.Room))
-			offered[g] = append(offered[g], summary)
-		}
-	}
-	return r.eachGroup(func(g int) error {
-		differing, err := r.differing(offered[g])
-		for rooms := range slices.Chunk(differing, roomsPerCall) {
-			if err == nil {
-				err = r.compareRooms(ctx, g, rooms)
-			}
-		}
-		return err
-	})
-}
-
-// eachGroup works on several groups at once only if the round is urgent.
+// eachGroup works on several groups at once only if the round is urgent. The
+// rounds of different peers begin at different groups, and so share the work.
 func (r *round) eachGroup(work func(g int) error) error {
 	var workers errgroup.Group
 	if workers.SetLimit(1); r.urgent {
 		workers.SetLimit(urgentWorkers)
 	}
 	var failed atomic.Bool
-	for g := 0; g < groups && !failed.Load(); g++ {
+	first := groups * slices.IndexFunc(r.m.Nodes, func(n cluster.Node) bool { return n.Name == r.peer.Name() }) / len(r.m.Nodes)
+	for i := 0; i < groups && !failed.Load(); i++ {
+		g := (groups + first + i) % groups
 		workers.Go(func() error {
 			err := errMapChanged
 			if r.view.Map().Version == r.m.Version {
@@ -199,108 +220,4 @@ func (r *round) eachGroup(work func(g int) error) error {
 		})
 	}
 	return workers.Wait()
-}
-
-func (r *round) differing(offered []protocol.Summary) (rooms []string, err error) {
-	for _, theirs := range offered {
-		mine, err := r.summary(theirs.Room)
-		if err != nil {
-			return nil, err
-		}
-		if theirs.Claims != mine.Claims || (theirs.Records != mine.Records && theirs.Records != 0 && r.isHome(theirs.Room)) {
-			rooms = append(rooms, theirs.Room)
-		}
-	}
-	return rooms, nil
-}
-
-func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
-
-func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.Holding, error) {
-	reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: rooms})
-	if err == nil && len(reply.Rooms) != len(rooms) {
-		err = protocol.ErrMalformed
-	}
-	return reply.Rooms, err
-}
-
-func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
-	theirs, err := holdings(ctx, r.peer, rooms)
-	if err != nil {
-		return err
-	}
-	var claims []protocol.LogClaim
-	var expiries []protocol.Part
-	for i, room := range rooms {
-		mine, err := r.holding(room, nil)
-		if err == nil {
-			err = r.forgetSpent(room, mine)
-		}
-		if err != nil {
-			return err
-		}
-		lacks := lacking(room, mine, theirs[i])
-		if claims = append(claims, lacks.claims...); !r.isHome(room) {
-			continue
-		}
-		r.rooms[g], r.parts[g] = append(r.rooms[g], room), append(r.parts[g], lacks.parts...)
-		expiries = append(expiries, lacks.expiries...)
-	}
-	// Claims go first: the store keeps a run's older checkpoints only for later runs that it knows.
-	err = r.saveClaims(claims)
-	for i := 0; i < len(expiries) && err == nil; i++ {
-		err = r.adoptExpiry(ctx, expiries[i])
-	}
-	return err
-}
-
-func (r *round) adoptExpiry(ctx context.Context, expired protocol.Part) error {
-	at, err := ask(ctx, r.peer, protocol.Checkpoint, []protocol.Part{expired})
-	if err != nil || at.Pos == 0 {
-		return err
-	}
-	return r.store.Expire(runID(expired.Log, expired.Epoch), at)
-}
-
-// copy fetches the records, and reports each group as soon as it has them.
-func (r *round) copy(ctx context.Context) error {
-	r.standing.update(r.peer.Name(), func(p *progress) {
-		for g, parts := range r.parts {
-			p.missing[g] = 0
-			for _, part := range parts {
-				p.missing[g] += uint64(part.To-part.From) + 1
-			}
-		}
-	})
-	return r.eachGroup(func(g int) error {
-		if err := r.copier.copyGroup(ctx, r.peer, g, r.parts[g]); err != nil {
-			return err
-		}
-		if r.urgent {
-			r.copyMarks(ctx, r.rooms[g])
-		}
-		r.standing.update(r.peer.Name(), func(p *progress) {
-			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
-				p.settled[g] = r.m.Version
-			}
-		})
-		return nil
-	})
-}
-
-// copyMarks does its best: marks can be recomputed, so repair goes on without them.
-func (r *round) copyMarks(ctx context.Context, rooms []string) {
-	for len(rooms) > 0 {
-		listed, err := ask(ctx, r.peer, protocol.ListMarks, rooms[:min(len(rooms), roomsPerCall)])
-		for _, room := range listed {
-			if len(room.Marks) > 0 {
-				err = errors.Join(err, r.store.PutMarks(room.Room, room.Marks))
-			}
-		}
-		if err != nil || len(listed) == 0 || len(listed) > len(rooms) {
-			r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
-			return
-		}
-		rooms = rooms[len(listed):]
-	}
 }

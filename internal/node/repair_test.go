@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wire"
 )
 
 func TestANodeFetchesWhatItMissed(t *testing.T) {
@@ -369,4 +370,36 @@ func TestSpentRunsAreForgotten(t *testing.T) {
 			Equal(r.T, "the checkpoint where retention begins", Must(r.reader.Checkpoint(r.soon(), "r", "a", 100)).Pos, history.Pos(100))
 		})
 	}
+}
+
+func (r *rig) bytesServed(method wire.Method, names ...string) (bytes uint64) {
+	for _, name := range names {
+		for _, m := range r.hosts[name].server.Stats().Methods {
+			if m.Name == method.Name {
+				bytes += m.BytesOut
+			}
+		}
+	}
+	return bytes
+}
+
+func TestARestartPassesOverIdleRooms(t *testing.T) {
+	const idle = 1000
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		for i := range idle {
+			give(rec, fmt.Sprint("room ", i), 1, 1, "x")
+		}
+		r.save(rec, "r", 1, 10, "x")
+		time.Sleep(30 * time.Second)
+		r.kill("n0")
+		r.save(rec, "r", 11, 20, "x")
+		before := r.bytesServed(protocol.Inventory.Method, "n1", "n2")
+		r.start("n0")
+		r.awaitReady("n0")
+		Equal(r.T, "records", r.holds("n0", "r"), 20)
+		if listed := r.bytesServed(protocol.Inventory.Method, "n1", "n2") - before; listed > idle {
+			r.Errorf("its peers listed %d bytes of rooms", listed)
+		}
+	})
 }

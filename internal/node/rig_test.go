@@ -45,6 +45,7 @@ type host struct {
 	fs     *vfs.MemFS
 	full   atomic.Bool
 	node   *node.Node // nil while down
+	server *wire.Server
 	conns  chan net.Conn
 	down   <-chan struct{}
 	stop   func()
@@ -126,7 +127,7 @@ func (r *rig) start(names ...string) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
 		r.mu.Lock()
-		h.node, h.conns, h.down = n, make(chan net.Conn), ctx.Done()
+		h.node, h.server, h.conns, h.down = n, server, make(chan net.Conn), ctx.Done()
 		l := listener{h.conns, h.down}
 		r.mu.Unlock()
 		serving.Go(func() { _ = server.Serve(ctx, l) })

@@ -24,6 +24,7 @@ const (
 	generationKey = "generation"
 	settledKey    = "settled"
 	witnessKey    = "witness/"
+	placeKey      = "place/"
 )
 
 // witnessInterval is how often what a peer has shown is written down.

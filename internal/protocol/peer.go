@@ -3,6 +3,8 @@ package protocol
 import (
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/source"
 )
@@ -14,6 +16,8 @@ var (
 	// PutClaims saves claims, and then says what the node holds of each one's log.
 	PutClaims = method[[]LogClaim, []Holding](40, "put claims", coordinators, maxBatchBytes)
 	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
+	// Copy is Read for repair, which gives way to all other work.
+	Copy      = method[[]Part, ReadReply](48, "copy", cluster.RoleNode, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Witness has a peer note the caller's wear, and returns the most that it has seen.
@@ -52,11 +56,16 @@ type InventoryReply struct {
 	Next   Cursor // if it has a From, ask again at once
 }
 
-// Summary digests what a node holds of a room. A digest of nothing is zero.
+// Summary says in short what a node holds of a room. Under load two nodes never
+// hold the same records, so a digest of those would tell nothing.
 type Summary struct {
-	_               struct{} `cbor:",toarray"`
-	Room            string
-	Claims, Records uint64
+	_    struct{} `cbor:",toarray"`
+	Room string
+	// Runs digests the room's runs and their claims. It is zero if there are none.
+	Runs uint64
+	// Held has varints, for each run with records or an expiry: the run's place in
+	// the room, Run.Expired, a count, and the bounds of each stretch that can be read.
+	Held cbor.ByteString
 }
 
 // Wear tells states of one node's disk apart: a later one has more. A node that

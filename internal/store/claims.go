@@ -65,7 +65,15 @@ func (s *Store) Meta(key string) ([]byte, error) {
 }
 
 // SetMeta durably stores a small value of the node's own. It takes a flush of the index.
-func (s *Store) SetMeta(key string, value []byte) error {
+func (s *Store) SetMeta(key string, value []byte) error { return s.setMeta(key, value, s.flushIndex) }
+
+// NoteMeta is SetMeta for a value that a crash may lose. If it is kept, so is all that was done before it.
+func (s *Store) NoteMeta(key string, value []byte) error {
+	defer s.unflushed.Store(true)
+	return s.setMeta(key, value, s.Err)
+}
+
+func (s *Store) setMeta(key string, value []byte, finish func() error) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -76,5 +84,5 @@ func (s *Store) SetMeta(key string, value []byte) error {
 	if err := s.index.set(namedKey(metaKeys, key), value); err != nil {
 		return err
 	}
-	return s.flushIndex()
+	return finish()
 }

@@ -33,6 +33,7 @@ type Peer struct {
 	failure   error  // why the last link ended; nil once another is connected
 	backoff   time.Duration
 	retryAt   time.Time
+	owedSince time.Time // its last answer, or when it began to owe one
 }
 
 type call struct {
@@ -57,6 +58,16 @@ func (p *Peer) Err() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.failure
+}
+
+// Silence returns how long calls have been waiting without any of them being answered.
+func (p *Peer) Silence() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.pending) == 0 {
+		return 0
+	}
+	return time.Since(p.owedSince)
 }
 
 // Connect starts to connect if need be, and doesn't wait.
@@ -104,6 +115,9 @@ func (p *Peer) Go(ctx context.Context, m Method, request []byte, done func(reply
 	for p.lastCall++; p.pending[p.lastCall] != nil; { // the numbers wrap
 		p.lastCall++
 	}
+	if len(p.pending) == 0 {
+		p.owedSince = time.Now()
+	}
 	id, c := p.lastCall, &call{done: done}
 	p.pending[id] = c
 	if ctx.Done() != nil {
@@ -125,6 +139,14 @@ func (p *Peer) remove(id uint32) *call {
 	c := p.pending[id]
 	delete(p.pending, id)
 	return c
+}
+
+// answered is remove, for a call whose reply has come.
+func (p *Peer) answered(id uint32) *call {
+	p.mu.Lock()
+	p.owedSince = time.Now()
+	p.mu.Unlock()
+	return p.remove(id)
 }
 
 func (c *call) finish(reply []byte, err error) {
@@ -249,9 +271,9 @@ func (p *Peer) receive(l *link, h header) error {
 	case err != nil:
 		return err
 	case h.kind == frameReply:
-		p.remove(h.call).finish(body, nil)
+		p.answered(h.call).finish(body, nil)
 	case h.kind == frameError:
-		p.remove(h.call).finish(nil, fmt.Errorf("node %s: %w", p.name, &Error{h.code, string(body)}))
+		p.answered(h.call).finish(nil, fmt.Errorf("node %s: %w", p.name, &Error{h.code, string(body)}))
 	case h.kind == frameLongReply && h.length == 4 && binary.BigEndian.Uint32(body) <= MaxMessage:
 		if c := p.find(h.call); c != nil {
 			c.long = make([]byte, 0, binary.BigEndian.Uint32(body))
@@ -286,7 +308,7 @@ func (p *Peer) receivePart(l *link, h header) error {
 		return err
 	}
 	if len(c.long) == cap(c.long) {
-		p.remove(h.call).finish(c.long, nil)
+		p.answered(h.call).finish(c.long, nil)
 	}
 	return nil
 }

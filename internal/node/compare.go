@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wire"
+)
+
+const roomsPerCall = 512
+
+// compare saves the claims that the node lacks, and lists the records.
+func (r *round) compare(ctx context.Context) error {
+	var offered [groups][]protocol.Summary
+	for more := true; more; more = r.cursor.From != "" {
+		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
+		if err != nil {
+			return err
+		}
+		if reply.Map != r.m.Version {
+			return errMapChanged
+		}
+		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
+		r.compared += len(reply.Rooms)
+		for _, summary := range reply.Rooms {
+			g := groupOf(cluster.PartitionOf(summary.Room))
+			offered[g] = append(offered[g], summary)
+		}
+	}
+	return r.eachGroup(func(g int) error {
+		if len(offered[g]) == 0 {
+			return nil
+		}
+		return r.inTurn(ctx, &r.copier.comparing[g], func() error { return r.compareGroup(ctx, g, offered[g]) })
+	})
+}
+
+func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summary) (err error) {
+	var unclear []string
+	for _, theirs := range offered {
+		mine, err := r.store.Room(theirs.Room)
+		if err != nil {
+			return err
+		}
+		if digestRuns(mine) != theirs.Runs {
+			unclear = append(unclear, theirs.Room)
+		} else if !r.isHome(theirs.Room) {
+			continue
+		} else if parts, ok := lackedBySummary(theirs, mine); ok {
+			r.parts[g] = append(r.parts[g], parts...)
+		} else {
+			unclear = append(unclear, theirs.Room)
+		}
+	}
+	for rooms := range slices.Chunk(unclear, roomsPerCall) {
+		if err == nil {
+			err = r.compareRooms(ctx, g, rooms)
+		}
+	}
+	return err
+}
+
+func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
+
+func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.Holding, error) {
+	reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: rooms})
+	if err == nil && len(reply.Rooms) != len(rooms) {
+		err = protocol.ErrMalformed
+	}
+	return reply.Rooms, err
+}
+
+func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
+	theirs, err := holdings(ctx, r.peer, rooms)
+	if err != nil {
+		return err
+	}
+	var claims []protocol.LogClaim
+	var expiries []protocol.Part
+	for i, room := range rooms {
+		mine, err := r.holding(room, nil)
+		if err == nil {
+			err = r.forgetSpent(room, mine)
+		}
+		if err != nil {
+			return err
+		}
+		lacks := lacking(room, mine, theirs[i])
+		if claims = append(claims, lacks.claims...); r.isHome(room) {
+			r.parts[g], expiries = append(r.parts[g], lacks.parts...), append(expiries, lacks.expiries...)
+		}
+	}
+	// Claims go first: the store keeps a run's older checkpoints only for later runs that it knows.
+	err = r.saveClaims(claims)
+	for i := 0; i < len(expiries) && err == nil; i++ {
+		err = r.adoptExpiry(ctx, expiries[i])
+	}
+	return err
+}
+
+func (r *round) adoptExpiry(ctx context.Context, expired protocol.Part) error {
+	at, err := ask(ctx, r.peer, protocol.Checkpoint, []protocol.Part{expired})
+	if err != nil || at.Pos == 0 {
+		return err
+	}
+	return r.store.Expire(runID(expired.Log, expired.Epoch), at)
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wire"
+)
+
+func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+	m := n.view.Map()
+	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
+	rooms, next, err := n.Changed(since)
+	reply.Next = next
+	for i := 0; i < len(rooms) && err == nil; i, err = i+1, ctx.Err() {
+		if !isCandidate(m, rooms[i], from.Name) {
+			continue
+		}
+		room, err := n.store.Room(rooms[i])
+		if err != nil {
+			return reply, err
+		}
+		reply.Rooms = append(reply.Rooms, summarize(rooms[i], room))
+	}
+	return reply, err
+}
+
+func summarize(name string, room store.Room) protocol.Summary {
+	held, place := make([]byte, 0, 128), uint64(0)
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			if run := &log.Runs[i]; len(run.Extents) > 0 || run.Expired > 0 {
+				stretches := readable(run)
+				held = field.Uints(held, place, uint64(run.Expired), uint64(len(stretches)))
+				for _, s := range stretches {
+					held = field.Uints(held, uint64(s.From), uint64(s.To))
+				}
+			}
+			place++
+		}
+	}
+	return protocol.Summary{Room: name, Runs: digestRuns(room), Held: cbor.ByteString(held)}
+}
+
+func digestRuns(room store.Room) (digest uint64) {
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			digest += xxh3.HashSeed(log.Runs[i].Claim, xxh3.HashStringSeed(log.Replica, log.Runs[i].Epoch))
+		}
+	}
+	return digest
+}
+
+// readable returns the positions of a run that this node can serve.
+func readable(run *store.Run) lineage.Set {
+	held := make([]protocol.Interval, len(run.Extents))
+	for i := range run.Extents {
+		held[i] = protocol.Interval{From: run.Extents[i].From, To: run.Extents[i].To}
+	}
+	set := lineage.SetOf(held)
+	for _, d := range run.Damaged {
+		set = set.Without(lineage.Between(d.From, d.To))
+	}
+	return set
+}
+
+// lackedOf returns those of some positions that have neither expired here nor are held.
+func lackedOf(run *store.Run, from, to history.Pos) lineage.Set {
+	if e := run.Extents; len(e) == 1 && len(run.Damaged) == 0 && e[0].From <= from && to <= e[0].To {
+		return nil
+	}
+	return lineage.Between(max(from, run.Expired+1), to).Without(readable(run))
+}
+
+// lackedBySummary lists the records that a peer has and this node lacks. It
+// reports false if there may be more to copy than records, which takes a Head.
+func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol.Part, ok bool) {
+	in, place := field.NewReader([]byte(theirs.Held)), uint64(0)
+	for _, log := range mine.Logs {
+		for i := range log.Runs {
+			peek := in
+			if place++; in.Done() || peek.Uint() != place-1 {
+				continue
+			}
+			in = peek
+			run, expired := &log.Runs[i], history.Pos(in.Uint())
+			if expired > run.Expired && adopts(expired, run.Expired, readable(run)) {
+				return nil, false
+			}
+			for range in.Count() {
+				lacked := lackedOf(run, history.Pos(in.Uint()), min(history.Pos(in.Uint()), history.MaxPos))
+				parts = append(parts, lacked.Parts(protocol.LogID{Room: theirs.Room, Replica: log.Replica}, run.Epoch)...)
+			}
+		}
+	}
+	return parts, in.Done()
+}
