@@ -52,6 +52,9 @@ func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding,
 					repeats[e.Dot] = e
 				}
 			}
+			if next != nil && !offer(s.driftSinceBase(side, opening.Keys[0], next)) {
+				return
+			}
 		}
 		offer(s.orderBehind(opening.Keys[0], recent))
 	}
@@ -77,11 +80,29 @@ func driftBetween(side int, key string, previous, next *timeline.Entry) *Finding
 	if next == nil || slices.ContainsFunc(next.Log.Restores, func(pos history.Pos) bool { return previous.Pos < pos && pos < next.Pos && !next.Log.Restarts[pos] }) {
 		return nil
 	}
-	left, found := previous.Change(key).After, next.Change(key).Before
+	return driftOf(side, key, previous.Pos, previous.Change(key).After, next)
+}
+
+// driftSinceBase compares a life's first use of a key with what the life began with.
+func (s *Stretch) driftSinceBase(side int, key string, first *timeline.Entry) (*Finding, error) {
+	life := s.Lives[side]
+	for life.Base >= first.Pos {
+		life = life.Previous
+	}
+	base, err := s.Replayer.StateThrough(life, life.Base)
+	if left, known := base.State[key]; err == nil && (known || base.Complete) {
+		return driftOf(side, key, life.Base, left, first), nil
+	}
+	return nil, err
+}
+
+// driftOf returns a finding if an event didn't find what was left at an earlier position.
+func driftOf(side int, key string, since history.Pos, left []byte, next *timeline.Entry) *Finding {
+	found := next.Change(key).Before
 	if bytes.Equal(left, found) {
 		return nil
 	}
-	f := &Finding{Kind: Drift, Side: side, ID: next.ID, Since: previous.Pos, Keys: []string{key}, Witness: []Witness{{Key: key, Value: left}, {Key: key, Value: found}}}
+	f := &Finding{Kind: Drift, Side: side, ID: next.ID, Since: since, Keys: []string{key}, Witness: []Witness{{Key: key, Value: left}, {Key: key, Value: found}}}
 	f.At[side] = next.Pos
 	return f
 }
@@ -210,11 +231,22 @@ func (s *Stretch) rolledBackInto(life *timeline.Life) (*timeline.Life, error) {
 		return nil, nil
 	}
 	first, err := life.First()
-	for past := life.Previous; past != nil && err == nil; past = past.Previous {
-		var had bool
-		if had, err = s.Replayer.Had(past, first); had {
-			return past, nil
+	if err != nil {
+		return nil, err
+	}
+	return s.source(first, life.Previous)
+}
+
+// source returns one of some lives, or of those before them, that had a progress's state at its cut.
+func (s *Stretch) source(p *history.Progress, lives ...*timeline.Life) (*timeline.Life, error) {
+	for _, life := range lives {
+		for ; life != nil; life = life.Previous {
+			if had, err := s.Replayer.Had(life, p); err != nil {
+				return nil, err
+			} else if had {
+				return life, nil
+			}
 		}
 	}
-	return nil, err
+	return nil, nil
 }

@@ -124,9 +124,9 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		case timeline.AfterExpiry:
 			sizes[side] = first.Cut.Size() + 1
 		case timeline.Restored:
-			if past, err := s.rolledBackInto(life); err != nil {
+			if source, err := s.source(first, life.Previous, s.Lives[1-side].Previous); err != nil {
 				return nil, err
-			} else if sizes[side] = 1; past == nil {
+			} else if sizes[side] = 1; source == nil {
 				sizes[side] = first.Cut.Size() + 2
 			}
 		case timeline.Born:

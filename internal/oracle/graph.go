@@ -129,6 +129,7 @@ func (r *run) snapshotFor(restore entry) (prefix []entry, score int) {
 	origins := new(history.Origins)
 	want, _ := history.ReadCut(origins, restore.Extra.Cut)
 	size, held, state := want.Size(), events{}, history.StateHash{}
+	values := map[string][]byte{}
 	for i := 0; ; i++ {
 		if uint64(len(held)) == size {
 			likely := 1 + int(answerOf(r.replica == restore.replica)) + 2*int(answerOf(state == restore.Extra.State))
@@ -143,8 +144,14 @@ func (r *run) snapshotFor(restore entry) (prefix []entry, score int) {
 		if e.replica == restore.replica && e.Pos >= restore.Pos || e.Kind == history.Event && !want.Has(origins.Dot(e.ID)) {
 			return prefix, score
 		}
-		if state = state.After(e.Record); e.Kind == history.Event {
+		for _, c := range e.Changes {
+			// By the value that was left, not the one found: a drift leaves no trace in a snapshot's hash.
+			state, values[c.Key] = state.Replace(c.Key, values[c.Key], c.After), c.After
+		}
+		if e.Kind == history.Event {
 			held[e.ID] = true
+		} else {
+			state = e.Extra.State
 		}
 	}
 }

@@ -90,10 +90,14 @@ func (p *pair) inRange(side int, s *step) answer {
 // valueAt returns a key's value had one side applied just the cut's events, in
 // its own order. What a bug would have done from another input is unknown.
 func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) {
-	for _, t := range p.sides[side].keys[key] {
+	touches := p.sides[side].keys[key]
+	inside := func(t *touch) bool { return c.holds(side, t.step) == yes }
+	for i, t := range touches {
 		switch held := c.holds(side, t.step); {
 		case held == no && t.what == drifting && t.index < c.lastIn[side] && p.bothMeddle(key):
 			return "", false // an event outside the cut found it, but it may have matched the other side's inside
+		case held == no && t.what == drifting && slices.ContainsFunc(touches[i:], inside):
+			return "", false // it came before a touch inside the cut, and only what found it lies outside
 		case held == no:
 		case held == maybe && (t.faulty() || t.what == skipping):
 			return "", false

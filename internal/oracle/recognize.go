@@ -37,7 +37,7 @@ func (r *Ruling) recognize(c *verdict.Culprit, quick bool) (*split, error) {
 		return nil, fmt.Errorf("has the keys %q, not %q", views[0].keys(), c.Keys)
 	}
 	for _, key := range c.Keys {
-		if !slices.ContainsFunc(views, func(s *split) bool { return s.what == hiding || slices.Contains(s.keys(), key) }) {
+		if !slices.ContainsFunc(views, func(s *split) bool { return s.hidden != history.StateHash{} || slices.Contains(s.keys(), key) }) {
 			return nil, fmt.Errorf("has nothing to do with the key %q", key)
 		}
 	}

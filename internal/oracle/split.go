@@ -72,7 +72,11 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 		if source := own.entries[i-1]; source.replica == own.replica {
 			s.from = source.Pos
 		}
-		hidden := slices.ContainsFunc(own.steps, func(o *step) bool { return o.what == hiding && slices.Contains(own.entries[:i], o.entry) })
+		for _, o := range own.steps {
+			if o.what == hiding && slices.Contains(own.entries[:i], o.entry) {
+				s.hidden = o.hidden
+			}
+		}
 		at := p.cutAt(snapshot)
 		for _, key := range p.keys {
 			// A sound snapshot doesn't stand for a fault that the other side's own log shows.
@@ -85,7 +89,7 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
 			}
 		}
-		if len(s.wounds) > 0 || hidden {
+		if len(s.wounds) > 0 || s.hidden != (history.StateHash{}) {
 			splits = append(splits, s)
 		}
 	}
@@ -113,6 +117,11 @@ func (p *pair) ownFault(side int, at *step) *split {
 		return check.what == hiding && check.Pos > at.since && p.base.holds(side, check) != no
 	}) {
 		s.real = min(s.real, maybe) // a check before the range may have shown it already
+	}
+	if at.what == drifting && at.since == 0 && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
+		return o.what == applying && !p.recorded(side, o) && !p.end.events[o.ID]
+	}) {
+		s.real = min(s.real, maybe) // only a peer's snapshot says what the key should hold, and the other side never has its cut
 	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))

@@ -66,7 +66,21 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 // echoes reports whether an opening is the very change that a drift or a repeat
 // made. No event places those in a cut, so a snapshot can hold one that shows only later.
 func (l *lead) echoes(cause *lead) bool {
-	var change history.StateHash
+	change := l.changeBy(cause)
+	return change != history.StateHash{} && change == l.OwnSkew()
+}
+
+// mirrors reports whether an opening is no more than a change that the other side made.
+func (l *lead) mirrors(cause *lead) bool {
+	if cause.Kind != examine.Drift || cause.life().Log != l.thread.Lives[1-l.Side].Log {
+		return false
+	}
+	change := l.changeBy(cause)
+	return change != history.StateHash{} && change.Add(l.OwnSkew()) == history.StateHash{}
+}
+
+// changeBy is what a finding did to its replica's hash, if it may be behind an opening.
+func (l *lead) changeBy(cause *lead) (change history.StateHash) {
 	switch {
 	case cause.Kind == examine.Drift && len(cause.Witness) == 2 && cause.ID.Seq > 0:
 		change = cause.Share()
@@ -87,7 +101,7 @@ func (l *lead) echoes(cause *lead) bool {
 		}
 		l.thread.failure = cmp.Or(l.thread.failure, err)
 	}
-	return change != history.StateHash{} && change == l.OwnSkew()
+	return change
 }
 
 // withinOwnPast reports whether a restore is to a cut that the replica had reached before.
@@ -165,7 +179,7 @@ const slotReach = 64
 func (in *inquiry) copied(l *lead) (bool, error) {
 	life, other := l.life(), l.thread.Lives[1-l.Side]
 	echoed, err := in.anyFinding(func(t *thread, f *examine.Finding) bool {
-		return f.Standing == examine.Firm && t.Lives[f.Side].Log != life.Log && l.echoes(&lead{f, t})
+		return f.Standing == examine.Firm && t.Lives[f.Side].Log != life.Log && (l.echoes(&lead{f, t}) || l.mirrors(&lead{f, t}))
 	})
 	if echoed || err != nil || !l.Healed() {
 		return echoed, err

@@ -60,8 +60,11 @@ func TestRareRooms(t *testing.T) {
 		{"one hidden drift shows at several restores and checks", "a_fault_among_lives", []uint64{521614, 522256, 522674, 527005}},
 		{"both replicas roll back between two events that don't commute", "a_fault_among_lives", []uint64{520581, 524067}},
 		{"a rollback into a life that has wholly expired", "a_fault_among_lives", []uint64{523452}},
-		{"the cause of a difference lies before the other replica joined", "a_fault_among_lives", []uint64{531007, 532842, 533522, 536167}},
+		{"the cause of a difference lies before the other replica joined", "a_fault_among_lives", []uint64{531007, 532842, 533522, 536167, 543056, 549779, 551521, 551866}},
 		{"a rollback brings back a hidden drift", "a_fault_among_lives", []uint64{532557, 536524, 536753}},
+		{"which of two restores brought the damage", "a_fault_among_lives", []uint64{543955, 551999, 550125, 551174}},
+		{"snapshots that the oracle has to trace", "a_fault_among_lives", []uint64{545570, 551283}},
+		{"a drift just before --since, found after it", "very_hot_key_ragged", []uint64{402724}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -166,7 +166,7 @@ func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
 func (in *inquiry) positions(l *lead, id history.ID, at [2]history.Pos) (map[string]history.Pos, error) {
 	positions := map[string]history.Pos{}
 	for _, log := range in.extent.logs {
-		if side := slices.Index(l.thread.logs[:], log); side >= 0 && at[side] > l.thread.Lives[side].Base {
+		if side := slices.Index(l.thread.logs[:], log); side >= 0 && at[side] > 0 && at[side] != l.thread.Lives[side].Base {
 			positions[log.Replica] = at[side]
 			continue
 		} else if side == l.Side && l.Kind == examine.Skipped {

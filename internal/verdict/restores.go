@@ -110,11 +110,24 @@ func (in *inquiry) judgedElsewhere(opening *lead) (bool, error) {
 		return false, err
 	}
 	for _, t := range in.compared(opening.thread.Lives[1-opening.Side]) {
-		if earlier, _, _, err := t.Bounds(); err != nil || !earlier.Contains(start) {
-			return err == nil, err
+		if covers, err := t.covers(start); covers || err != nil {
+			return covers, err
 		}
 	}
 	return false, nil
+}
+
+// covers reports whether a thread begins equal before a cut, and goes on through it.
+func (t *thread) covers(cut *history.Cut) (bool, error) {
+	start, _, _, err := t.Bounds()
+	if err != nil || start.Contains(cut) || !cut.Contains(start) {
+		return false, err
+	}
+	if end, err := t.End(); err != nil || !end.Filled().Contains(cut) {
+		return false, err
+	}
+	first, _, err := t.Begin()
+	return first.Even, err
 }
 
 // accountsFor reports whether a lead's damage is still there at an opening's cut, and if so lets it heal when that does.
