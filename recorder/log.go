@@ -100,6 +100,9 @@ func (l *Log) AppendRecord(r *history.Record) error { return l.append(r, 0, true
 // number, that comes back in an Error about the record.
 func (l *Log) AppendTagged(r *history.Record, tag uint64) error { return l.append(r, tag, true) }
 
+// keptBufferBytes keeps a rare huge record from leaving its size in use for good.
+const keptBufferBytes = 4 << 20
+
 var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 1024)) }}
 
 func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
@@ -124,7 +127,9 @@ func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
 			}
 		}
 	}
-	buffers.Put(buffer)
+	if cap(*buffer) <= keptBufferBytes {
+		buffers.Put(buffer)
+	}
 	return err
 }
 

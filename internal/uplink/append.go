@@ -153,6 +153,9 @@ type packer struct {
 	body []byte
 }
 
+// keptPackBytes keeps a rare huge record from leaving its size in use for good.
+const keptPackBytes = 8 << 20
+
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
 func (s *Shipment) pack(runs []int32) []byte {
@@ -162,10 +165,10 @@ func (s *Shipment) pack(runs []int32) []byte {
 		}
 	}
 	p := packers.Get().(*packer)
-	defer packers.Put(p)
 	for _, run := range runs {
 		p.Add(&s.runs[run])
 	}
+	size := p.Size()
 	if _, inProcess := s.link.to.(singleNode); inProcess {
 		p.body = p.FinishPlain(p.body[:0])
 	} else {
@@ -176,6 +179,9 @@ func (s *Shipment) pack(runs []int32) []byte {
 		s.packs = slices.Delete(s.packs, 0, 1)
 	}
 	body := slices.Clone(p.body)
+	if size <= keptPackBytes {
+		packers.Put(p)
+	}
 	s.packs = append(s.packs, packed{runs, body})
 	return body
 }
