@@ -11,7 +11,7 @@ import (
 const (
 	streamBacklog    = 256 << 10 // a log with this much waiting gets a stream of its own
 	maxBatchBytes    = 1 << 20
-	maxShippingBytes = 16 << 20
+	maxShippingBytes = 8 << 20
 	maxStreams       = 32
 	maxCalls         = 8
 )

@@ -33,6 +33,7 @@ type sample struct {
 type ackTimer struct {
 	start   time.Time
 	unsaved atomic.Int64 // records
+	through atomic.Int64 // the moment up to which every sample is saved
 	held    atomic.Int64 // nanoseconds, summed over players that waited for unsaved to fall
 
 	adding sync.Mutex // apart from mu, so that players never wait for a poll
@@ -55,11 +56,12 @@ func (t *ackTimer) add(s sample) {
 
 // watch notes acknowledgements until the context ends.
 func (t *ackTimer) watch(ctx context.Context) error {
-	for waited := time.Duration(0); waited < patience; waited = t.now() - t.poll() {
+	for waited := time.Duration(0); waited < patience; waited = t.now() - time.Duration(t.through.Load()) {
 		// Long waits mean many samples to poll, and need less precision.
 		if err := wait.For(ctx, min(max(pollEvery, waited/100), 50*pollEvery)); err != nil {
 			return err
 		}
+		t.through.Store(int64(t.poll()))
 	}
 	return errors.New("a record has waited two minutes for its acknowledgement")
 }
@@ -90,7 +92,7 @@ func (t *ackTimer) poll() time.Duration {
 // between waits until all that was sent before to is saved. It returns the
 // records that were saved between the two moments, and the waits of those sent between them.
 func (t *ackTimer) between(ctx context.Context, from, to time.Duration) (Capture, error) {
-	for t.poll() < to {
+	for time.Duration(t.through.Load()) < to {
 		if err := wait.For(ctx, 20*pollEvery); err != nil {
 			return Capture{}, err
 		}
