@@ -47,6 +47,8 @@ func main() {
 	flag.BoolVar(&t.mixed, "mixed", false, "payloads of 20-200 bytes, not about 48")
 	var r run
 	flag.StringVar(&r.dir, "dir", "", "the store's `folder`")
+	flag.StringVar(&r.cluster, "cluster", "", "send to the first node of this cluster `file` instead, whose process is -pid")
+	flag.IntVar(&r.pid, "pid", 0, "see -cluster")
 	flag.BoolVar(&r.lsm, "lsm", false, "use Pebble for everything")
 	flag.Float64Var(&r.speed, "speed", 1, "how much faster than real time to send; 0 is flat out")
 	flag.IntVar(&r.inFlight, "in-flight", 1200, "packs that may await an answer")
@@ -78,6 +80,8 @@ func main() {
 		err = r.expirePeriods(*periods, *expire)
 	case *periods > 0:
 		err = r.fillPeriods(*corpus, *periods)
+	case r.cluster != "":
+		err = r.measureNode(*corpus, t.senders)
 	case r.dir == "":
 		err = t.generate(*corpus)
 	default:
@@ -91,7 +95,8 @@ func main() {
 }
 
 type run struct {
-	dir                 string
+	dir, cluster        string
+	pid                 int
 	lsm, crash, restart bool
 	speed               float64
 	retention           time.Duration
@@ -128,10 +133,8 @@ func (r run) measure(path string) error {
 		return err
 	}
 	took, loaded, count := time.Since(began), cpu(), float64(records)
-	slices.Sort(waits)
-	fmt.Printf("%.2fM records/s, packs %.1f B a record, answers p50 %v p99 %v, memory %d MB, CPU %.0f ns a record so far\n",
-		count/took.Seconds()/1e6, float64(len(corpus))/count, waits[len(waits)/2].Round(time.Millisecond),
-		waits[len(waits)*99/100].Round(time.Millisecond), memory>>10, float64(loaded-before)/count)
+	fmt.Printf("%.2fM records/s, packs %.1f B a record, answers %s, memory %d MB, CPU %.0f ns a record so far\n",
+		count/took.Seconds()/1e6, float64(len(corpus))/count, spread(waits), memory>>10, float64(loaded-before)/count)
 	if r.crash {
 		return nil
 	}
@@ -139,6 +142,13 @@ func (r run) measure(path string) error {
 	fmt.Printf("closed: CPU %.0f ns a record in all, %.0f B a record written, %.1f at rest, of which index %.1f\n",
 		float64(cpu()-before)/count, float64(proc("io", "wchar"))/count, float64(size(r.dir))/count, float64(size(filepath.Join(r.dir, "index")))/count)
 	return err
+}
+
+// spread leaves out the first quarter, in which every room and log is new.
+func spread(waits []time.Duration) string {
+	waits = waits[len(waits)/4:]
+	slices.Sort(waits)
+	return fmt.Sprintf("p50 %v p99 %v", waits[len(waits)/2].Round(time.Millisecond), waits[len(waits)*99/100].Round(time.Millisecond))
 }
 
 // load returns the peak of anonymous memory in KB, since the corpus is mapped too.

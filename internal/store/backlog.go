@@ -41,7 +41,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory * 5 / 8, horizon: options.Memory * 9 / 2, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory * 5 / 8, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }

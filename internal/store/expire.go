@@ -48,6 +48,21 @@ func (s *Store) resting() bool {
 	return time.Since(s.lastPass.ended) < rest && !s.crowded.Load()
 }
 
+// expiryPace leaves most of the disk and the cores to capture, unless space is short.
+// Files are read twice as fast as they were written, so that a pass always keeps up.
+func (s *Store) expiryPace(old []blockFile) (bytesPerSecond int64, workers int) {
+	const leastBytesPerSecond = 32 << 20
+	if s.crowded.Load() {
+		return 0, max(runtime.GOMAXPROCS(0)/2, 1)
+	}
+	byPeriod := map[int64]int64{}
+	for _, f := range old {
+		byPeriod[f.id.period] += f.durable
+		bytesPerSecond = max(bytesPerSecond, 2*byPeriod[f.id.period]/s.shelf.period.Load())
+	}
+	return max(bytesPerSecond, leastBytesPerSecond), max(runtime.GOMAXPROCS(0)/4, 1)
+}
+
 // expireOld frees the block files that are past retention. Each run that they
 // hold is first cut at a checkpoint, its floor, which stays in the index.
 func (s *Store) expireOld() error {
@@ -60,7 +75,8 @@ func (s *Store) expireOld() error {
 		return nil
 	}
 	began := time.Now()
-	ends := map[string]map[RunID]history.Pos{}
+	bytesPerSecond, workers := s.expiryPace(old)
+	pace, ends := pacer(s.closing, bytesPerSecond), map[string]map[RunID]history.Pos{}
 	for _, f := range old {
 		err := s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
 			opened, err := block.Open(b.Data)
@@ -74,14 +90,14 @@ func (s *Store) expireOld() error {
 				id := RunID{opened.Room, span.Replica, span.Epoch}
 				ends[id.Room][id] = max(ends[id.Room][id], span.Last)
 			}
-			return s.closing.Err()
+			return pace(len(b.Data))
 		})
 		if err != nil {
 			return err
 		}
 	}
 	cutters, ctx := errgroup.WithContext(s.closing)
-	cutters.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	cutters.SetLimit(workers)
 	for _, room := range slices.Sorted(maps.Keys(ends)) { // in order, the index is read a table at a time
 		cutters.Go(func() error {
 			if err := ctx.Err(); err != nil {

@@ -166,10 +166,10 @@ func (s *Store) file(r *room, b shelved) error {
 	})
 }
 
-// trimIfDue waits for a sixth of the backlog's horizon, since each trim adds a table to the index.
+// trimIfDue waits for an eighth of the backlog's horizon, since each trim adds a table to the index.
 func (s *Store) trimIfDue() {
 	if now := s.backlog.clock(); now >= s.trimDue {
-		s.trimDue = now + s.backlog.horizon/6
+		s.trimDue = now + s.backlog.horizon/8
 		_ = s.trim() // it has failed the store
 	}
 }

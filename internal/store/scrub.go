@@ -30,15 +30,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
-	began, paced := time.Now(), int64(0)
-	pace := func(bytes int) error {
-		if paced += int64(bytes); bytesPerSecond > 0 {
-			if ahead := time.Duration(float64(paced)/float64(bytesPerSecond)*float64(time.Second)) - time.Since(began); ahead > 10*time.Millisecond {
-				return wait.For(ctx, ahead)
-			}
-		}
-		return ctx.Err()
-	}
+	pace := pacer(ctx, bytesPerSecond)
 	suspects := map[fileID]int64{}
 	for _, f := range s.shelf.list() {
 		bad := f.durable
@@ -64,6 +56,20 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.bad = bad }))
 	}
 	return result, err
+}
+
+// pacer returns a function that counts bytes, and waits while they are ahead of
+// the rate, unless that is zero. It fails once ctx has ended.
+func pacer(ctx context.Context, bytesPerSecond int64) func(bytes int) error {
+	began, paced := time.Now(), int64(0)
+	return func(bytes int) error {
+		if paced += int64(bytes); bytesPerSecond > 0 {
+			if ahead := time.Duration(float64(paced)/float64(bytesPerSecond)*float64(time.Second)) - time.Since(began); ahead > 10*time.Millisecond {
+				return wait.For(ctx, ahead)
+			}
+		}
+		return ctx.Err()
+	}
 }
 
 // checkIndex reads the whole index, which has Pebble check its checksums, and
