@@ -54,8 +54,10 @@ func (c Claim) Merge(other Claim) Claim {
 	if slices.Compare(other.Session[:], c.Session[:]) > 0 {
 		c.Session = other.Session
 	}
-	if len(other.Members) > 0 {
-		c.Members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Members, other.Members))))
+	if len(other.Members) > 0 && !slices.Equal(c.Members, other.Members) {
+		c.Members = slices.Concat(c.Members, other.Members)
+		slices.Sort(c.Members)
+		c.Members = slices.Compact(c.Members)
 	}
 	// A run that is opened again finds its own records, which are no base for it.
 	if other.Base.Epoch < c.Epoch && other.Base.Pos > c.Base.Pos {

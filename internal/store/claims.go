@@ -33,26 +33,37 @@ func (s *Store) Claim(claims []Claim) error {
 
 func (s *Store) applyClaims(entry []byte) error {
 	for in := field.NewReader(entry); !in.Done(); {
-		name, replica, epoch, update := in.View(), in.View(), in.Uint(), in.Bytes()
-		if in.Failed() {
-			return errors.New("malformed claims")
-		}
-		r, err := s.lock(name)
+		peek := in
+		r, err := s.lock(peek.View())
 		if err != nil {
 			return err
 		}
-		run := r.run(replica, epoch)
-		if merged := s.options.MergeClaims(run.claim, update); !bytes.Equal(merged, run.claim) {
-			run.claim = bytes.Clone(merged)
-			s.feed.note(r)
-			err = s.index.save(r, nil)
-		}
-		r.mu.Unlock()
-		if err != nil {
+		err = s.mergeClaims(r, &in)
+		if r.mu.Unlock(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mergeClaims takes in claims for as long as they are of one room, since each save writes all of that.
+func (s *Store) mergeClaims(r *room, in *field.Reader) error {
+	changed := false
+	for peek := *in; !in.Done() && peek.View() == r.name; peek = *in {
+		_, replica, epoch, update := in.View(), in.View(), in.Uint(), in.Bytes()
+		if in.Failed() {
+			return errors.New("malformed claims")
+		}
+		run := r.run(replica, epoch)
+		if merged := s.options.MergeClaims(run.claim, update); !bytes.Equal(merged, run.claim) {
+			run.claim, changed = bytes.Clone(merged), true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	s.feed.note(r)
+	return s.index.save(r, nil)
 }
 
 // Meta returns what SetMeta stored, or nil. It is lost if the index is built again.
