@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,7 +46,7 @@ func NewServer(view *cluster.View, log *slog.Logger) *Server {
 	return &Server{view: view, log: log, tls: tlsConfig(view)}
 }
 
-// Handle has each call of m answered on a goroutine of its own.
+// Handle has each call of m answered on a goroutine that has no other.
 func (s *Server) Handle(m Method, h Handler) { s.add(&route{Method: m, concurrent: h}) }
 
 // HandleOrdered passes calls of m to h on the goroutine that reads their
@@ -65,9 +64,9 @@ func (s *Server) add(r *route) {
 // Serve answers connections until ctx ends or the listener is closed. It closes
 // the listener and the connections, and waits for the handlers to return.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	var running sync.WaitGroup
-	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
+	running := &workers{ctx: ctx, idle: make(chan func())}
+	defer running.Wait()
 	defer cancel()
 	defer listener.Close()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -75,7 +74,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			running.Go(func() { s.serve(ctx, raw, &running) })
+			running.Go(func() { s.serve(ctx, raw, running) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -87,7 +86,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) serve(ctx context.Context, raw net.Conn, running *sync.WaitGroup) {
+func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 	l := newLink(ctx, s.view)
 	if err := l.handshake(raw, tls.Server, s.tls); err != nil {
 		if errors.Is(err, errRevoked) {
@@ -103,7 +102,7 @@ func (s *Server) serve(ctx context.Context, raw net.Conn, running *sync.WaitGrou
 	}
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
-	session := &Session{Identity: l.remote, server: s, link: l, running: running, cancels: map[uint32]context.CancelFunc{}}
+	session := &Session{Identity: l.remote, server: s, link: l, workers: running, cancels: map[uint32]context.CancelFunc{}}
 	l.run(session.receive)
 	if err := context.Cause(l.ctx); ctx.Err() == nil && !hungUp(err) {
 		s.log.Warn("dropped a connection", "from", raw.RemoteAddr(), "credential", l.remote.Name, "error", err)

@@ -23,7 +23,7 @@ type Session struct {
 
 	server  *Server
 	link    *link
-	running *sync.WaitGroup
+	workers *workers
 
 	openCalls, openBytes atomic.Int64
 
@@ -130,7 +130,7 @@ func (s *Session) receiveRequest(h header) error {
 	s.mu.Lock()
 	s.cancels[h.call] = cancel
 	s.mu.Unlock()
-	s.running.Go(func() {
+	s.workers.do(func() {
 		defer s.cancel(request.call)
 		defer request.recover()
 		request.Reply(route.concurrent(ctx, s, body))
