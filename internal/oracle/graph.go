@@ -27,6 +27,19 @@ func newGraph(logs map[string][]history.Record) graph {
 	return g
 }
 
+// shownBy keeps the events that some replicas have. A link that only another's log holds can't show them a skip.
+func (g graph) shownBy(runs map[string][]*run, replicas []string) graph {
+	shown := graph{}
+	for _, replica := range replicas {
+		for _, r := range runs[replica] {
+			for _, e := range r.entries {
+				shown[e.ID] = g[e.ID]
+			}
+		}
+	}
+	return shown
+}
+
 // addAncestors adds an event's ancestors to a set that holds the ancestors of
 // all its members, and returns those that were new, each after its parents.
 func (g graph) addAncestors(to events, of history.ID) (added []history.ID) {

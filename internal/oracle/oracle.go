@@ -93,11 +93,12 @@ func Judge(c Case) *Ruling {
 		until = r.boundAt(c.Until.Replica, c.Until.Pos)
 	}
 	runs := traceRuns(c.Logs)
+	shown := r.graph.shownBy(runs, c.Replicas)
 	for i, a := range c.Replicas {
 		for _, b := range c.Replicas[i+1:] {
 			for _, runA := range runs[a] {
 				for _, runB := range runs[b] {
-					r.study(newPair(r.graph, runA, runB, since, until))
+					r.study(newPair(shown, runA, runB, since, until))
 				}
 			}
 		}

@@ -44,6 +44,20 @@ func newPair(g graph, a, b *run, since, until *bound) *pair {
 
 func (p *pair) final() bool { return p.sides[0].last && p.sides[1].last }
 
+// adrift reports whether a restore ends the pair before one side has all of the snapshot that the other began with.
+func (p *pair) adrift() bool {
+	for _, side := range p.sides {
+		behind := false
+		for _, e := range side.entries {
+			if e.Kind == history.Restore && behind {
+				return !p.final()
+			}
+			behind = behind || e.Kind == history.Event && !p.end.events[e.ID]
+		}
+	}
+	return false
+}
+
 func (p *pair) cutAt(b *bound) *cut {
 	c := &cut{events: events{}, bound: b}
 	for id := range p.sides[0].event {
@@ -90,14 +104,10 @@ func (p *pair) inRange(side int, s *step) answer {
 // valueAt returns a key's value had one side applied just the cut's events, in
 // its own order. What a bug would have done from another input is unknown.
 func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) {
-	touches := p.sides[side].keys[key]
-	inside := func(t *touch) bool { return c.holds(side, t.step) == yes }
-	for i, t := range touches {
+	for _, t := range p.sides[side].keys[key] {
 		switch held := c.holds(side, t.step); {
-		case held == no && t.what == drifting && t.index < c.lastIn[side] && p.bothMeddle(key):
-			return "", false // an event outside the cut found it, but it may have matched the other side's inside
-		case held == no && t.what == drifting && slices.ContainsFunc(touches[i:], inside):
-			return "", false // it came before a touch inside the cut, and only what found it lies outside
+		case held == no && t.what == drifting && t.index < c.lastIn[side]:
+			return "", false // an event outside the cut found it, but it may have come inside
 		case held == no:
 		case held == maybe && (t.faulty() || t.what == skipping):
 			return "", false
@@ -197,7 +207,7 @@ func (p *pair) differAt(c *cut) (differ answer) {
 func (p *pair) differedInRange() bool {
 	for _, key := range p.keys {
 		matches := p.matches[key]
-		if p.bothMeddle(key) {
+		if p.bothMeddle(key) || p.adrift() {
 			continue
 		}
 		for i := len(matches) - 1; i > 0; i-- {

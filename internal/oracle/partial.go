@@ -21,7 +21,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		if err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
-		if older := r.expiredDamage(); older != nil && culprit.from == 0 {
+		if older := r.expiredDamage(); older != nil && culprit.from == 0 && !(older.kind == verdict.Content && older.ID == culprit.ID) {
 			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes && slices.ContainsFunc(r.pairs, r.showsDifference):

@@ -118,10 +118,14 @@ func (p *pair) ownFault(side int, at *step) *split {
 	}) {
 		s.real = min(s.real, maybe) // a check before the range may have shown it already
 	}
-	if at.what == drifting && at.since == 0 && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
-		return o.what == applying && !p.recorded(side, o) && !p.end.events[o.ID]
+	if at.what == drifting && at.since == 0 && p.adrift() {
+		s.real = min(s.real, maybe) // only a peer's snapshot says what the key should hold
+	}
+	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
+		twin := p.sides[1-side].event[o.ID]
+		return o.what == applying && twin != nil && !p.recorded(1-side, twin)
 	}) {
-		s.real = min(s.real, maybe) // only a peer's snapshot says what the key should hold, and the other side never has its cut
+		s.real = min(s.real, maybe) // as with an event's faults, the other side's log begins after it
 	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))
@@ -181,7 +185,7 @@ func (s *split) alike() answer {
 		// The other may have gone wrong too: in another key, by skipping what this side ignored, or in hiding.
 		twin := other.event[s.ID]
 		if s.what == applying {
-			return min(maybe, answerOf(slices.ContainsFunc(twin.touches, (*touch).faulty) && (twin.what == applying || !s.Changed())))
+			return min(maybe, answerOf(twin.what == applying && slices.ContainsFunc(twin.touches, (*touch).faulty) || twin.what == skipping && !s.Changed()))
 		}
 		return min(maybe, answerOf(s.what == drifting && slices.ContainsFunc(other.steps, func(o *step) bool { return o.what == hiding })))
 	}
@@ -191,7 +195,7 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
-		case twin == nil || p.matchAfter(1-s.side, twin) != next:
+		case twin == nil || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case s.Kind == history.Restore && !p.recorded(1-s.side, twin.step) && p.erased(w, p.matches[w.at.key][len(p.matches[w.at.key])-1]):
 			alike = min(alike, maybe) // once it is overwritten, a snapshot doesn't show whether it came from here

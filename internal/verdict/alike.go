@@ -46,7 +46,7 @@ func (l *lead) driftedAlike() (bool, error) {
 
 // matched reports whether a slot's second side drifted to the same effect as its first.
 func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
-	first := slices.IndexFunc(slot[0], func(u use) bool { return u.drift() != 0 })
+	first := slices.IndexFunc(slot[0], func(u use) bool { return u.Pos >= l.At[l.Side] && u.drift() != 0 })
 	if first < 0 {
 		return false, nil
 	}

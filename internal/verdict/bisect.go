@@ -60,7 +60,7 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
 		// A check that names no key may have seen only that, from before the window.
 		found := slices.DeleteFunc(ledger.Found, func(f *examine.Finding) bool {
-			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || len(f.Keys) == 0 || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
+			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || f.Kind == examine.Opening || len(f.Keys) == 0 || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
 		})
 		if len(found) > 0 {
 			first := &lead{slices.MinFunc(found, (*examine.Finding).Compare), t}

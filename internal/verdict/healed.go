@@ -3,7 +3,6 @@ package verdict
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -107,7 +106,7 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
 			finding: func(_ *thread, other *examine.Finding) bool {
 				shows := other.Kind == examine.Opening || (other.Kind == examine.Unexplained || slices.Contains(later.own, other)) && shareKey(f, other)
-				copied := other.Kind == examine.Opening && f.Kind == examine.Drift && samePair && other.Side != f.Side && (&lead{other, later}).echoes(&lead{f, t})
+				copied := other.Kind == examine.Opening && f.Kind == examine.Drift && later.logs[1-other.Side] == t.logs[f.Side] && (&lead{other, later}).echoes(&lead{f, t})
 				return shows && !copied && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
 			},
 		}, 0)
@@ -122,12 +121,12 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 }
 
 // overwritten reports whether later events erase all of a lead's damage. The
-// sides' values can't show that while another split keeps the same key unequal,
-// so in that case the key is replayed with and without the fault.
+// sides' values can't show that while another split keeps the same key unequal or
+// unknown, so in that case the key is replayed with and without the fault.
 func (l *lead) overwritten() (bool, error) {
 	t := l.thread
 	overlaps := func(f *examine.Finding) bool {
-		return f.Standing == examine.Firm && !f.Healed() && f.Compare(l.Finding) != 0 && shareKey(f, l.Finding)
+		return f.Standing == examine.Firm && f.Compare(l.Finding) != 0 && shareKey(f, l.Finding)
 	}
 	if l.Kind == examine.Order || l.Kind == examine.Content || l.Skew != (history.StateHash{}) || t.inHand(overlaps) == nil {
 		return false, nil
@@ -141,13 +140,18 @@ func (l *lead) overwritten() (bool, error) {
 		return false, err
 	}
 	life := t.Lives[side]
-	return erases(t.Replayer, life.Log.Scan(from, min(life.End, from+overwriteReach)), end, values)
+	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end, values)
 }
 
-// erases reports whether the entries that lie in a cut make each key's two values equal.
-func erases(replayer *replay.Replayer, entries iter.Seq2[*timeline.Entry, error], cut *history.Cut, values map[string][2]replay.Value) (bool, error) {
-	for e, err := range entries {
-		if err == nil && e.Kind == history.Event && cut.Has(e.Dot) && !e.Whole() {
+// erases reports whether a cut's events between two positions make each key's two values equal. Repeats do nothing.
+func erases(replayer *replay.Replayer, log *timeline.Log, from, to history.Pos, cut *history.Cut, values map[string][2]replay.Value) (bool, error) {
+	before, err := log.ProgressAt(from - 1)
+	if err != nil {
+		return false, err
+	}
+	applied := before.Cut.Clone()
+	for e, err := range log.Scan(from, to) {
+		if err == nil && e.Kind == history.Event && applied.Add(e.Dot) && cut.Has(e.Dot) && !e.Whole() {
 			err = advance(replayer, e, values)
 		}
 		if err != nil || len(values) == 0 {

@@ -193,14 +193,11 @@ func (in *inquiry) copied(l *lead) (bool, error) {
 	}
 	for _, t := range in.compared(other) {
 		source := t.Lives[1-slices.Index(t.Lives[:], other)]
-		start, _, _, err := t.Bounds()
-		if err != nil {
-			return false, err
+		same, err := t.covers(first.Cut)
+		if same {
+			same, err = in.replayer.Had(source, first)
 		}
-		if start.Contains(first.Cut) || !first.Cut.Contains(start) {
-			continue
-		}
-		if same, err := in.replayer.Had(source, first); same || err != nil {
+		if same || err != nil {
 			return same, err
 		}
 	}

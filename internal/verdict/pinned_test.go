@@ -63,7 +63,10 @@ func TestRareRooms(t *testing.T) {
 		{"the cause of a difference lies before the other replica joined", "a_fault_among_lives", []uint64{531007, 532842, 533522, 536167, 543056, 549779, 551521, 551866}},
 		{"a rollback brings back a hidden drift", "a_fault_among_lives", []uint64{532557, 536524, 536753}},
 		{"which of two restores brought the damage", "a_fault_among_lives", []uint64{543955, 551999, 550125, 551174}},
-		{"snapshots that the oracle has to trace", "a_fault_among_lives", []uint64{545570, 551283}},
+		{"snapshots that the oracle has to trace", "a_fault_among_lives", []uint64{545570, 551283, 560494, 563102, 566387, 573465}},
+		{"two copies of a bad snapshot must not excuse each other", "a_fault_among_lives", []uint64{562119, 566419, 570573}},
+		{"a copied drift heals, or lasts only between restores", "a_fault_among_lives", []uint64{562847, 572306, 568846}},
+		{"bisection or retention meets a restore that can't be judged", "a_fault_among_lives", []uint64{560778, 571594}},
 		{"a drift just before --since, found after it", "very_hot_key_ragged", []uint64{402724}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]

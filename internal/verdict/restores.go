@@ -77,6 +77,11 @@ func (t *thread) explainOpening() error {
 			return err
 		}
 	}
+	// No order is to blame, and later records show the difference too.
+	if opening.Standing == examine.Faint && slices.ContainsFunc(opening.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 }) {
+		firm := *opening.Finding
+		firm.Standing, t.own = examine.Firm, append(t.own, &firm)
+	}
 	return nil
 }
 
@@ -146,7 +151,7 @@ func (l *lead) accountsFor(opening *examine.Finding, cut *history.Cut) (bool, er
 			return false, err
 		}
 		life := l.thread.Lives[side]
-		if gone, err := erases(l.thread.Replayer, life.Log.Scan(from, min(life.End, from+overwriteReach)), cut, values); gone || err != nil {
+		if gone, err := erases(l.thread.Replayer, life.Log, from, min(life.End, from+overwriteReach), cut, values); gone || err != nil {
 			return false, err
 		}
 	}
@@ -246,7 +251,7 @@ func (l *lead) followToStart() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return erases(l.thread.Replayer, life.Log.Scan(life.Base+1, end), start, values)
+	return erases(l.thread.Replayer, life.Log, life.Base+1, end, start, values)
 }
 
 // refuseOlderSnapshot refuses to blame a restore whose snapshot may hold a split
@@ -270,11 +275,27 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 			return err
 		}
 		older := !first.Cut.Contains(kept.Cut) && (log == l.thread.logs[l.Side] || last.Cut.Contains(first.Cut))
-		if older || life != l.life() && last.Cut.Contains(first.Cut) && len(in.compared(life)) == 0 {
+		if !older && life != l.life() && last.Cut.Contains(first.Cut) {
+			sound, err := in.beganEven(life)
+			if older = !sound; err != nil {
+				return err
+			}
+		}
+		if older {
 			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
 				"replica %q differs from its restore at %d on, but the snapshot may owe that to what has expired on %q",
 				l.life().Log.Replica, l.life().Base, log.Replica)}
 		}
 	}
 	return nil
+}
+
+// beganEven reports whether a life was equal to some other where their comparison begins.
+func (in *inquiry) beganEven(life *timeline.Life) (bool, error) {
+	for _, t := range in.compared(life) {
+		if first, _, err := t.Begin(); first.Even || err != nil {
+			return first.Even, err
+		}
+	}
+	return false, nil
 }
