@@ -49,11 +49,13 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		}
 		if start.Size() > 0 {
 			hint := history.Pos(start.Size()-place.Progress[side].Cut.Size()) + life.Base
-			if place.Progress[side], err = life.Seek(hint, func(c *history.Cut) bool { return !start.Contains(c) }); err != nil {
+			// A checkpoint at the very cut may lie past a repeat, which would then go unseen.
+			reached := func(c *history.Cut) bool { return !start.Contains(c) || c.Contains(start) }
+			if place.Progress[side], err = life.Seek(hint, reached); err != nil {
 				return Place{}, nil, err
 			}
 			if !adrift && !s.afterGap() {
-				if at[side], err = s.Replayer.HashAt(life, start, hint); err != nil {
+				if at[side], err = s.Replayer.HashFrom(life, place.Progress[side], start); err != nil {
 					return Place{}, nil, err
 				}
 			}
@@ -95,6 +97,15 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 func (s *Stretch) HoldSame(cut *history.Cut) (bool, error) {
 	at, err := s.statesAt(cut)
 	return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
+}
+
+// EndEqual reports whether the sides are known to hold the same at the end.
+func (s *Stretch) EndEqual() (bool, error) {
+	end, err := s.ProbeEnd(nil)
+	if err != nil || !end.Sure || !end.Differs() {
+		return err == nil && end.Sure, err
+	}
+	return s.HoldSame(end.Cut)
 }
 
 func (s *Stretch) statesAt(cut *history.Cut) (at [2]replay.AtCut, err error) {

@@ -25,8 +25,9 @@ func (s *split) healed() answer {
 		stillDiffer := func(key string) bool { return p.matchAt(p.end, key).differs() != no }
 		return max(maybe, answerOf(len(s.wounds) > 0 && !slices.ContainsFunc(s.keys(), stillDiffer)))
 	}
-	if s.what == hiding && slices.ContainsFunc(p.sides[1-s.side].steps, func(o *step) bool { return o.hidden == s.hidden }) {
-		return yes // the other side has come by the same change, as from a snapshot
+	other := p.sides[1-s.side].steps
+	if i := slices.IndexFunc(other, func(o *step) bool { return o.hidden == s.hidden }); s.what == hiding && i >= 0 {
+		return max(maybe, p.end.holds(1-s.side, other[i])) // the other side has come by the same change, as from a snapshot
 	}
 	if s.what == hiding {
 		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))

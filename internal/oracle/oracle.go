@@ -56,8 +56,9 @@ type Ruling struct {
 	graph  graph
 	pairs  []*pair
 	splits []*split // all but those of order, which are too many to list
-	// rollbacks bring back a replica's own damage. They are no splits while its cause is on record.
-	rollbacks []*split
+	// excused are no splits while the records that excuse them are kept: rollbacks
+	// that bring back a replica's own damage, and faults that the other side shares.
+	excused []*split
 	// duties are the splits that can't go unreported. Of each, at least one is real.
 	duties [][]*split
 
@@ -110,8 +111,8 @@ func (r *Ruling) study(p *pair) {
 	r.pairs = append(r.pairs, p)
 	splits := p.splits()
 	for _, s := range splits {
-		if s.from > 0 {
-			r.rollbacks = append(r.rollbacks, s)
+		if s.from > 0 || s.shared {
+			r.excused = append(r.excused, s)
 			continue
 		}
 		if r.splits = append(r.splits, s); s.real == yes {

@@ -108,6 +108,8 @@ func (p *pair) valueAt(c *cut, side int, key string) (value string, known bool) 
 		switch held := c.holds(side, t.step); {
 		case held == no && t.what == drifting && t.index < c.lastIn[side]:
 			return "", false // an event outside the cut found it, but it may have come inside
+		case held == no && t.what == drifting && c == p.base && c.bound.replica == t.replica && t.Pos <= c.bound.pos:
+			return "", false // it came before --since on that very replica
 		case held == no:
 		case held == maybe && (t.faulty() || t.what == skipping):
 			return "", false

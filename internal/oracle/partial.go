@@ -44,10 +44,13 @@ func (r *Ruling) expiredDamage() *split {
 	return nil
 }
 
-// blindRollbacks lists the retained rollbacks into a life that an expired restore
-// had ended. Nothing is left to say that the replica ever held their cuts.
-func (r *Ruling) blindRollbacks() []*split {
-	return slices.DeleteFunc(slices.Clone(r.rollbacks), func(s *split) bool {
+// unexcused lists what retention has left no excuse for: a fault whose twin has
+// expired, and a rollback into a life that an expired restore had ended.
+func (r *Ruling) unexcused() []*split {
+	return slices.DeleteFunc(slices.Clone(r.excused), func(s *split) bool {
+		if s.shared {
+			return s.twin == nil || s.twin.Pos > r.Expired[s.twin.replica]
+		}
 		expired := r.Expired[s.replica]
 		return s.Pos <= expired || s.from >= expired || !slices.ContainsFunc(r.Logs[s.replica][s.from:expired], isRestore)
 	})

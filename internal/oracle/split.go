@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,8 @@ type split struct {
 	real   answer
 	events []history.ID // that rank it; none for a drift that a check or a repeat found
 	wounds []wound
+	shared bool        // it is no split only because the other side went wrong alike
+	twin   *touch      // where it did
 	from   history.Pos // inheriting: the replica's own position that it rolled back to, if it did
 }
 
@@ -44,7 +47,7 @@ func (p *pair) splits() (splits []*split) {
 				candidates = append(candidates, p.otherContent(at))
 			}
 			for _, s := range candidates {
-				if s != nil && s.real != no {
+				if s != nil && (s.real != no || s.shared) {
 					splits = append(splits, s)
 				}
 			}
@@ -118,8 +121,9 @@ func (p *pair) ownFault(side int, at *step) *split {
 	}) {
 		s.real = min(s.real, maybe) // a check before the range may have shown it already
 	}
-	if at.what == drifting && at.since == 0 && p.adrift() {
-		s.real = min(s.real, maybe) // only a peer's snapshot says what the key should hold
+	// Only a peer's snapshot says what the key should hold, and the other side may have no life that spans its cut.
+	if at.what == drifting && at.since == 0 && (p.adrift() || p.sides[1-side].restored() && !p.recorded(side, p.sides[side].steps[0]) && s.healed() == yes) {
+		s.real = min(s.real, maybe)
 	}
 	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
 		twin := p.sides[1-side].event[o.ID]
@@ -134,6 +138,7 @@ func (p *pair) ownFault(side int, at *step) *split {
 		}
 	} else if s.real != no {
 		s.real = min(s.real, s.alike().not())
+		s.shared = s.real == no
 	}
 	if twin := p.sides[1-side].event[at.ID]; s.real == yes && (!p.recorded(side, at) || twin != nil && !p.recorded(1-side, twin)) {
 		s.real = maybe
@@ -192,6 +197,7 @@ func (s *split) alike() answer {
 	alike := yes
 	for i, w := range s.wounds {
 		twin, next := twins[i], p.matchAfter(s.side, w.at)
+		s.twin = cmp.Or(s.twin, twin)
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {

@@ -18,6 +18,7 @@ type use struct {
 	*timeline.Entry
 	left          []byte // by the previous use
 	before, after []byte
+	first         bool // nothing says what was left, so that it may have drifted, or come so in a snapshot
 	extra         bool // a repeat or a check, which the other side needn't have
 }
 
@@ -51,8 +52,8 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 		return false, nil
 	}
 	own := slot[0][first]
-	twin := slices.IndexFunc(slot[1], func(u use) bool { return u.drift()&own.drift() != 0 })
 	same := own.drift().Agree
+	twin := slices.IndexFunc(slot[1], func(u use) bool { return u.drift()&own.drift() != 0 || u.first && same(own.before, u.before) })
 	if twin < 0 || !same(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) && (closed || !l.Healed()) {
 		return false, nil
 	}
@@ -92,7 +93,7 @@ func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error)
 		if c == nil && (!whole || !e.Extra.Listed) {
 			continue
 		}
-		u := use{Entry: e, extra: whole || seen[e.Dot]}
+		u := use{Entry: e, first: !known, extra: whole || seen[e.Dot]}
 		if c != nil {
 			u.before, u.after = c.Before, c.After
 		}

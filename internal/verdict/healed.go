@@ -35,6 +35,9 @@ func (in *inquiry) twins(l *lead) []*lead {
 
 // healed reports whether a split's damage is gone between every pair of replicas.
 func (in *inquiry) healed(l *lead) (bool, error) {
+	if l.Kind == examine.Misapplied && in.lastsUnderSkip(l) {
+		return false, nil
+	}
 	twins := in.twins(l)
 	if l.Kind == examine.Order {
 		kin, err := in.orderKin(l)
@@ -51,6 +54,9 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		if err == nil && !gone {
 			gone, err = twin.overwritten()
 		}
+		if err == nil && !gone && twin.Kind == examine.Opening && len(twin.Keys) == 0 && twin.thread.last() {
+			gone, err = twin.thread.EndEqual() // with no key to follow, only the whole states can show that it went
+		}
 		if err != nil {
 			return false, err
 		} else if gone {
@@ -61,6 +67,19 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// lastsUnderSkip reports whether what a misapplied event damaged still differs
+// from a replica that skipped the event. That pair has a finding for the skip alone.
+func (in *inquiry) lastsUnderSkip(l *lead) bool {
+	lasts := func(d examine.Damage) bool {
+		return d.Until == examine.Never && slices.ContainsFunc(l.Damage, func(own examine.Damage) bool { return own.Key == d.Key && own.Ever&d.Mask != 0 })
+	}
+	return slices.ContainsFunc(in.threads, func(t *thread) bool {
+		return t.last() && t.inHand(func(f *examine.Finding) bool {
+			return f.Kind == examine.Skipped && f.ID == l.ID && t.Lives[1-f.Side] == l.life() && slices.ContainsFunc(f.Damage, lasts)
+		}) != nil
+	})
 }
 
 // orderKin finds unhealed order splits that share an event with a lead, between

@@ -149,10 +149,18 @@ func (l *lead) foundOnOtherSide() (bool, error) {
 	if !applied {
 		return false, err
 	}
+	start, _, _, err := l.thread.Bounds()
+	if err != nil {
+		return false, err
+	}
+	reached, _, err := other.LastInside(start, healed) // a repeat may have found it, long after its original
+	if err != nil {
+		return false, err
+	}
 	restored := afterOf(restore.Change(key))
 	var next []byte
 	same, uses := false, 0
-	for e, err := range other.Log.BackwardFor(other.Base+1, healed, func() ([]string, history.Pos) { return l.Keys, 0 }) {
+	for e, err := range other.Log.BackwardFor(other.Base+1, min(max(healed, reached)+slotReach, other.End), func() ([]string, history.Pos) { return l.Keys, 0 }) {
 		if err != nil {
 			return false, err
 		}

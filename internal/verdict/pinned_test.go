@@ -66,8 +66,11 @@ func TestRareRooms(t *testing.T) {
 		{"snapshots that the oracle has to trace", "a_fault_among_lives", []uint64{545570, 551283, 560494, 563102, 566387, 573465}},
 		{"two copies of a bad snapshot must not excuse each other", "a_fault_among_lives", []uint64{562119, 566419, 570573}},
 		{"a copied drift heals, or lasts only between restores", "a_fault_among_lives", []uint64{562847, 572306, 568846}},
-		{"bisection or retention meets a restore that can't be judged", "a_fault_among_lives", []uint64{560778, 571594}},
-		{"a drift just before --since, found after it", "very_hot_key_ragged", []uint64{402724}},
+		{"bisection or retention meets a restore that can't be judged", "a_fault_among_lives", []uint64{560778, 571594, 589759}},
+		{"a repeat just after the cut where comparison begins", "a_fault_among_lives", []uint64{588615}},
+		{"a fault that one snapshot copied and the next did not", "a_fault_among_lives", []uint64{584995, 580444, 590616, 591718}},
+		{"a drift just before --since, found after it", "very_hot_key_ragged", []uint64{402724, 420019}},
+		{"three faults on one counter", "many_faults", []uint64{421947}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

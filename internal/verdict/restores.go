@@ -114,7 +114,12 @@ func (in *inquiry) judgedElsewhere(opening *lead) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	for _, t := range in.compared(opening.thread.Lives[1-opening.Side]) {
+	other := opening.thread.Lives[1-opening.Side]
+	for _, t := range in.compared(other) {
+		// A replica that joined it later may have begun with a copy of its fault.
+		if t.Lives[1-slices.Index(t.Lives[:], other)].Start == timeline.Restored && other.Start != timeline.Restored {
+			continue
+		}
 		if covers, err := t.covers(start); covers || err != nil {
 			return covers, err
 		}
@@ -260,6 +265,12 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 	first, err := l.life().First()
 	if err != nil {
 		return err
+	}
+	if other := l.thread.Lives[1-l.Side]; other.Start == timeline.AfterExpiry && l.Skew == (history.StateHash{}) && len(l.Keys) > 0 {
+		// The restore's hash was right, so one of the two drifted since, and only expired records could say which.
+		if start, _, err := l.thread.Begin(); start.Even || err != nil {
+			return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, err, source.Expired, "when the key was first used since retention began")
+		}
 	}
 	for _, log := range in.extent.logs {
 		if log.Expired == 0 {

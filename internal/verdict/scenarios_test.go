@@ -106,6 +106,18 @@ var scenarios = []scenario{
 	{"content names another key", anything, func(p *plan) { p.rewrite(p.misdirect) }},
 	{"a run of skipped events", anything, func(p *plan) { p.rewrite(p.skipRun) }},
 	{"gaps", anything, func(p *plan) { p.fault(p.event()); p.edit = p.cutGaps }},
+	{"one key drifts on most replicas", anything, func(p *plan) { p.share(sim.Drift, pick(p, "k0", "k1", "k4")) }},
+	{"most replicas repeat an event", anything, func(p *plan) { p.share(sim.Duplicate, "") }},
+	{"a shared fault inside a partition", anything, func(p *plan) {
+		p.Keys = 5
+		p.share(pick(p, sim.Misapplied, sim.Skipped, sim.Duplicate, sim.Drift), pick(p, "", "k0"))
+		p.partition()
+	}},
+	{"a shared fault and another on its key", anything, func(p *plan) {
+		p.Keys = 5
+		p.share(pick(p, sim.Misapplied, sim.Skipped, sim.Duplicate, sim.Drift), "k0")
+		p.fault(p.event()).Key = "k0"
+	}},
 }
 
 // newPlan throws the dice for a scenario's room.
@@ -193,6 +205,13 @@ func (p *plan) sure(event uint64, key string) *sim.Fault {
 		p.CheckEvery = p.Events // the only record that will look at the key
 	}
 	return f
+}
+
+// share plants one fault on all the replicas of a small room, or on all but one.
+func (p *plan) share(kind sim.Kind, key string) {
+	p.Replicas, p.Events = min(p.Replicas, 3), min(p.Events, 90)
+	f := p.fault(p.event())
+	f.Kind, f.Key, f.Replicas = kind, key, p.Perm(p.Replicas)[p.IntN(4)/3:]
 }
 
 func (p *plan) allWrong(event uint64) *sim.Fault {
