@@ -19,7 +19,8 @@ const (
 //
 // A recorder that is pushed back holds dozens of small batches for seconds. If
 // their memory were reused whole, each would grow to the largest that was ever
-// needed. So contents lie in chunks of one size, and only modest lists are kept.
+// needed. So contents lie in chunks of one size, and lists are kept only while
+// they are well used.
 type batch struct {
 	runs     []pack.Run
 	receipts []receipt // one for each run
@@ -42,22 +43,22 @@ type receipt struct {
 }
 
 var (
-	chunks = sync.Pool{New: func() any { return new(chunk) }}
-	// The lists of a round's batch and of a stream's are of quite different sizes.
-	roundBatches  = sync.Pool{New: func() any { return new(batch) }}
-	streamBatches = sync.Pool{New: func() any { return new(batch) }}
+	chunks  = sync.Pool{New: func() any { return new(chunk) }}
+	batches = sync.Pool{New: func() any { return new(batch) }}
 )
 
+func newBatch() *batch { return batches.Get().(*batch) }
+
 // release gives up the batch, and its memory.
-func (b *batch) release(to *sync.Pool) {
+func (b *batch) release() {
 	for _, c := range b.chunks {
 		chunks.Put(c)
 	}
-	if lists := cap(b.runs)*bytesOfRun + cap(b.contents)*bytesOfRecord; lists > max(keptBytes, 2*b.bytes) {
+	if cap(b.runs) > 4*len(b.runs) || cap(b.contents) > 4*len(b.contents) {
 		return
 	}
 	*b = batch{runs: emptied(b.runs), receipts: emptied(b.receipts), contents: emptied(b.contents), times: b.times[:0], chunks: emptied(b.chunks)}
-	to.Put(b)
+	batches.Put(b)
 }
 
 // emptied leaves nothing for a list's spare room to keep alive.

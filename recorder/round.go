@@ -92,7 +92,7 @@ func (r *round) write(w *writer, backlog uint64) bool {
 		return false
 	}
 	if r.batch == nil {
-		r.batch = roundBatches.Get().(*batch)
+		r.batch = newBatch()
 	}
 	added := r.batch.add(r.reader, w, 2*streamBacklog)
 	if r.reportFlaws(r.reader.takeFlaws()); !added {
@@ -118,7 +118,7 @@ func (r *round) ship() {
 			p.post(func() { p.landed(b, outcomes) })
 		})
 		if err == nil {
-			p.post(func() { b.release(&roundBatches) })
+			p.post(b.release)
 		}
 	})
 }

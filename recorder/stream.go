@@ -85,7 +85,7 @@ func (s *stream) run() *Error {
 }
 
 func (s *stream) ship() {
-	p, w, b := s.pump, s.writer, streamBatches.Get().(*batch)
+	p, w, b := s.pump, s.writer, newBatch()
 	var added bool
 	if s.read(func(r *reader) { added = b.add(r, w, min(streamBytes/int(p.streams.Load()), maxRunBytes)) }); !added {
 		return
@@ -94,7 +94,7 @@ func (s *stream) ship() {
 	s.oldest, s.previous, s.latest = s.previous, before, f
 	p.running.Go(func() {
 		defer close(f.over)
-		defer b.release(&streamBatches)
+		defer b.release()
 		if before != nil {
 			<-before.chained
 		}

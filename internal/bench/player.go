@@ -17,7 +17,7 @@ const (
 	// record at a time costs more in cache misses than a recorder costs in all.
 	bytesAhead = 8 << 10
 	tick       = 2 * time.Millisecond
-	wheelSlots = 1 << 13
+	wheelSlots = 1 << 10
 
 	samplesPerSecond = 5000
 	// maxUnsaved holds back a load that runs flat out. Without it the senders'
