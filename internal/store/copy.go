@@ -61,10 +61,15 @@ func (s *Store) Import(blocks []Block) error {
 		return err
 	}
 	return s.logged(importEntry, entry, func(uint64) error {
-		for _, b := range imported {
-			if err := s.fileImported(b); err != nil {
+		for rest := imported; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].room == rest[0].room {
+				n++
+			}
+			if err := s.fileImported(rest[:n]...); err != nil {
 				return err
 			}
+			rest = rest[n:]
 		}
 		return nil
 	})
@@ -83,14 +88,15 @@ func (s *Store) needs(b *block.Block) (bool, error) {
 	}), nil
 }
 
-func (s *Store) fileImported(b shelved) error {
-	r, err := s.lock(b.room)
+// fileImported takes blocks of one room.
+func (s *Store) fileImported(blocks ...shelved) error {
+	r, err := s.lock(blocks[0].room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
 	s.feed.note(r)
-	return s.file(r, b)
+	return s.file(r, blocks...)
 }
 
 // adopt files a durable block that was found on the shelf.

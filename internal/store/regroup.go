@@ -134,36 +134,42 @@ func (s *Store) fileBatch(batch []shelved) error {
 	return nil
 }
 
-// file enters what is new in a durable block in the index. It needs the room's lock.
-func (s *Store) file(r *room, b shelved) error {
-	s.blocks.Add(1)
+// file enters what is new in a room's durable blocks in the index. It needs the room's lock.
+func (s *Store) file(r *room, blocks ...shelved) error {
+	s.blocks.Add(int64(len(blocks)))
 	return s.index.save(r, func(batch *pebble.Batch) {
-		for i := range b.extents {
-			span := &b.extents[i]
-			run, extent := r.run(span.Replica, span.Epoch), extentOfSpan(span)
-			if run.held.contradicts(&extent, nil) {
-				s.options.Logger.Error("a block contradicts what is held", "room", r.name, "replica", span.Replica, "from", span.First, "to", span.Last)
-				continue
-			}
-			for _, part := range run.filed.lacks(nil, span.First, span.Last) {
-				e := entry{Stretch: part, at: b.at, latest: secondOf(span.MaxTime)}
-				if first := slices.IndexFunc(span.Checkpoints, func(pos history.Pos) bool { return pos >= part.From }); first >= 0 && span.Checkpoints[first] <= part.To {
-					e.checkpoint = span.Checkpoints[first]
-				}
-				e.put(batch, RunID{r.name, span.Replica, span.Epoch})
-			}
-			for _, pos := range span.Checkpoints {
-				run.checkpointed = max(run.checkpointed, pos)
-			}
-			run.filed.add(extent)
-			run.held.add(extent)
-			if span.First <= run.filed.Expired && span.Last > run.filed.Expired {
-				floor, _ := s.index.floor(RunID{r.name, span.Replica, span.Epoch}, run.filed.Expired)
-				run.filed.expire(run.filed.Expired, floor.Chain)
-				run.held.expire(run.filed.Expired, floor.Chain)
-			}
+		for _, b := range blocks {
+			s.enterBlock(batch, r, b)
 		}
 	})
+}
+
+func (s *Store) enterBlock(batch *pebble.Batch, r *room, b shelved) {
+	for i := range b.extents {
+		span := &b.extents[i]
+		run, extent := r.run(span.Replica, span.Epoch), extentOfSpan(span)
+		if run.held.contradicts(&extent, nil) {
+			s.options.Logger.Error("a block contradicts what is held", "room", r.name, "replica", span.Replica, "from", span.First, "to", span.Last)
+			continue
+		}
+		for _, part := range run.filed.lacks(nil, span.First, span.Last) {
+			e := entry{Stretch: part, at: b.at, latest: secondOf(span.MaxTime)}
+			if first := slices.IndexFunc(span.Checkpoints, func(pos history.Pos) bool { return pos >= part.From }); first >= 0 && span.Checkpoints[first] <= part.To {
+				e.checkpoint = span.Checkpoints[first]
+			}
+			e.put(batch, RunID{r.name, span.Replica, span.Epoch})
+		}
+		for _, pos := range span.Checkpoints {
+			run.checkpointed = max(run.checkpointed, pos)
+		}
+		run.filed.add(extent)
+		run.held.add(extent)
+		if span.First <= run.filed.Expired && span.Last > run.filed.Expired {
+			floor, _ := s.index.floor(RunID{r.name, span.Replica, span.Epoch}, run.filed.Expired)
+			run.filed.expire(run.filed.Expired, floor.Chain)
+			run.held.expire(run.filed.Expired, floor.Chain)
+		}
+	}
 }
 
 // trimIfDue waits for an eighth of the backlog's horizon, since each trim adds a table to the index.
