@@ -132,9 +132,7 @@ func (l *Log) trace() {
 		if from := run.firstBreak(); from > 0 {
 			l.broken = l.broken.Union(Between(from, max(from, to)))
 		}
-		if run.Unfenced {
-			l.findRivals(run)
-		}
+		l.findRivals(run)
 		if base.Pos == 0 {
 			break
 		}
@@ -148,11 +146,18 @@ func (l *Log) trace() {
 	slices.Reverse(l.Pieces)
 }
 
+// findRivals looks past a run's base, if that was chosen while an earlier writer
+// could still save: by the run itself, or by one before it that it took the base from.
 func (l *Log) findRivals(later *Run) {
-	for _, r := range l.Runs {
-		if r.Epoch >= later.Base.Epoch && r.Epoch < later.Epoch && r.Last.To > later.Base.Pos {
+	unfenced := false
+	for _, r := range slices.Backward(l.Runs) {
+		if r.Epoch < later.Base.Epoch || r.Epoch > later.Epoch {
+			continue
+		}
+		if unfenced && r.Last.To > later.Base.Pos {
 			l.Rivals = append(l.Rivals, Piece{Run: r, From: later.Base.Pos + 1, To: r.Last.To})
 		}
+		unfenced = unfenced || (r.Unfenced && r.Base == later.Base && r.begun())
 	}
 }
 

@@ -116,6 +116,18 @@ func TestResolve(t *testing.T) {
 	}
 }
 
+func TestAnUnfencedBaseKeepsItsRivalsWhenItIsHandedOn(t *testing.T) {
+	unfenced := with(run(2, 1, 10), func(r *protocol.Run) { r.Claim.Unfenced = true })
+	runs := []protocol.Run{run(1, 0, 0, 1, 15), unfenced, run(3, 1, 10), run(4, 1, 10, 11, 12)}
+	log := resolve([][]protocol.Run{runs, runs})[0]
+	if len(log.Rivals) != 1 || log.Rivals[0].From != 11 || log.Rivals[0].To != 15 {
+		t.Errorf("the rivals are %v", log.Rivals)
+	}
+	if spent := log.Spent(2); spent.Covers(1) || spent.Covers(2) || !spent.Covers(3) {
+		t.Errorf("the spent runs are %+v", spent)
+	}
+}
+
 // FuzzResolve decodes any bytes as two nodes' answers, which must never crash or hang a reader.
 func FuzzResolve(f *testing.F) {
 	f.Add(protocol.Encode([][]protocol.Run{{run(1, 0, 0, 1, 15), run(3, 1, 15, 16, 20)}, {run(1, 0, 0, 1, 10), run(2, 1, 10, 11, 13)}}))

@@ -29,11 +29,16 @@ func (l *Log) Spent(copies int) (spent protocol.Spent) {
 		}
 	}
 	for _, r := range slices.Backward(l.Runs[:len(l.Runs)-1]) {
-		if r.Epoch <= newest.Base.Epoch || r.Last.To > 0 || r.End > max(newest.Base.Pos, newest.End) || (len(r.Members) > 0 && len(newest.Members) == 0) {
+		if r.Epoch <= newest.Base.Epoch || r.addsTo(newest) {
 			spent.After = r.Epoch
 			break
 		}
 		spent.Before = newest.Epoch
 	}
 	return spent
+}
+
+// addsTo reports whether a run that is off the log's path says anything that the newest doesn't.
+func (r *Run) addsTo(newest *Run) bool {
+	return r.Last.To > 0 || r.Unfenced || r.End > max(newest.Base.Pos, newest.End) || (len(r.Members) > 0 && len(newest.Members) == 0)
 }
