@@ -2,11 +2,12 @@ package store
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 )
 
-// feedLength is how many changes the feed remembers, at least.
+// feedLength is how many rooms the feed remembers, at least.
 const feedLength = 1 << 20
 
 // Cursor is a place in the feed of changes. The zero Cursor is before anything.
@@ -19,22 +20,45 @@ type feed struct {
 	read atomic.Uint64 // the highest serial that was handed out
 
 	mu      sync.Mutex
-	dropped uint64
-	rooms   []string
+	last    uint64   // serial
+	dropped uint64   // the last serial that is forgotten
+	changes []change // in order
+	stale   int      // of those
 }
 
-// note lists a room. It needs the room's lock.
+type change struct {
+	serial uint64
+	room   string
+	stale  bool // the room is listed again later
+}
+
+// note lists a room, in place of its last listing. Otherwise a reader that comes
+// every second would soon push out the cursor of one that comes every minute.
+// It needs the room's lock.
 func (f *feed) note(r *room) {
 	if r.noted > f.read.Load() {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.rooms) == 2*feedLength {
-		f.rooms, f.dropped = slices.Delete(f.rooms, 0, feedLength), f.dropped+feedLength
+	if r.noted > f.dropped {
+		f.changes[f.after(r.noted-1)].stale = true
+		f.stale++
 	}
-	f.rooms = append(f.rooms, r.name)
-	r.noted = f.dropped + uint64(len(f.rooms))
+	if f.stale > len(f.changes)/2 || len(f.changes) == 2*feedLength {
+		f.changes, f.stale = slices.DeleteFunc(f.changes, func(c change) bool { return c.stale }), 0
+		if excess := len(f.changes) - feedLength; excess > 0 {
+			f.dropped = f.changes[excess-1].serial
+			f.changes = slices.Delete(f.changes, 0, excess)
+		}
+	}
+	f.last++
+	f.changes, r.noted = append(f.changes, change{serial: f.last, room: r.name}), f.last
+}
+
+// after returns the index of the first change after a serial.
+func (f *feed) after(serial uint64) int {
+	return sort.Search(len(f.changes), func(i int) bool { return f.changes[i].serial > serial })
 }
 
 // Changed lists the rooms that gained records, claims or damage since a
@@ -43,12 +67,17 @@ func (f *feed) note(r *room) {
 func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete bool) {
 	f := &s.feed
 	f.mu.Lock()
-	next = Cursor{Life: f.life, Serial: f.dropped + uint64(len(f.rooms))}
+	next = Cursor{Life: f.life, Serial: f.last}
 	f.read.Store(next.Serial)
 	if complete = since.Life == f.life && since.Serial >= f.dropped && since.Serial <= next.Serial; complete {
-		rooms = slices.Clone(f.rooms[since.Serial-f.dropped:])
+		for _, c := range f.changes[f.after(since.Serial):] {
+			if !c.stale {
+				rooms = append(rooms, c.room)
+			}
+		}
 	}
 	f.mu.Unlock()
+	// A room that left memory meanwhile has forgotten its last listing.
 	seen := make(map[string]bool, min(len(rooms), 1<<16))
 	return slices.DeleteFunc(rooms, func(name string) bool {
 		again := seen[name]
