@@ -144,22 +144,24 @@ func TestRunsInAnyOrderReadBackWhole(t *testing.T) {
 }
 
 func TestReadOfADraftStartsNearTheWant(t *testing.T) {
-	s := openOn(t, vfs.NewMem())
-	a, b := packtest.NewLog("r", "a", 1, 450), packtest.NewLog("r", "b", 1, 450)
-	for from := history.Pos(1); from < a.End(); from += 3 {
-		put(t, s, a.Run(1, from, from+2), b.Run(1, from, from+2))
-	}
-	for from := history.Pos(1); from <= a.End(); from++ {
-		logs, starts := map[string]*packtest.Log{"a": a, "b": b}, map[string]history.Pos{"a": from, "b": a.End() + 1 - from}
-		for _, stored := range Must(s.Read("r", []Want{{"a", 1, starts["a"], a.End()}, {"b", 1, starts["b"], b.End()}}, 1<<20)) {
-			for _, span := range Must(Must(block.Open(stored.Data)).Spans()) {
-				if start := starts[span.Replica]; span.First() > start || span.First()+2*waypointEvery < start {
-					t.Fatalf("a read from %d starts at %d", start, span.First())
+	bubble(t, func(t *testing.T) {
+		s := openOn(t, vfs.NewMem())
+		a, b := packtest.NewLog("r", "a", 1, 450), packtest.NewLog("r", "b", 1, 450)
+		for from := history.Pos(1); from < a.End(); from += 3 {
+			put(t, s, a.Run(1, from, from+2), b.Run(1, from, from+2))
+		}
+		for from := history.Pos(1); from <= a.End(); from++ {
+			logs, starts := map[string]*packtest.Log{"a": a, "b": b}, map[string]history.Pos{"a": from, "b": a.End() + 1 - from}
+			for _, stored := range Must(s.Read("r", []Want{{"a", 1, starts["a"], a.End()}, {"b", 1, starts["b"], b.End()}}, 1<<20)) {
+				for _, span := range Must(Must(block.Open(stored.Data)).Spans()) {
+					if start := starts[span.Replica]; span.First() > start || span.First()+2*waypointEvery < start {
+						t.Fatalf("a read from %d starts at %d", start, span.First())
+					}
+					Equal(t, "span", span, logs[span.Replica].Span(1, span.First(), a.End()))
 				}
-				Equal(t, "span", span, logs[span.Replica].Span(1, span.First(), a.End()))
 			}
 		}
-	}
+	})
 }
 
 func TestFencesAndConflicts(t *testing.T) {
