@@ -106,7 +106,7 @@ func Open(options Options) (*Node, error) {
 
 // Register has the server answer for the node.
 func (n *Node) Register(server *wire.Server) {
-	server.Handle(protocol.Append, n.append)
+	server.HandleLent(protocol.Append, n.append)
 	protocol.Open.Handle(server, n.open)
 	protocol.Declare.Handle(server, n.declare)
 	protocol.Compare.Handle(server, n.compare)

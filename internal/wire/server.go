@@ -34,6 +34,7 @@ type route struct {
 	Method
 	concurrent Handler
 	ordered    func(*Request)
+	lends      bool
 
 	calls, failures, bytesIn, bytesOut atomic.Uint64
 }

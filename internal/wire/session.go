@@ -112,8 +112,8 @@ func (s *Session) receiveRequest(h header) error {
 		s.refuse(h.call, err)
 		return s.link.skipBody(h)
 	}
-	body, err := s.link.readBody(h)
-	if err != nil {
+	body, handled := route.newBody(h.length)
+	if err := s.link.readFull(body); err != nil {
 		return err
 	}
 	route.calls.Add(1)
@@ -131,6 +131,7 @@ func (s *Session) receiveRequest(h header) error {
 	s.cancels[h.call] = cancel
 	s.mu.Unlock()
 	s.workers.do(func() {
+		defer handled()
 		defer s.cancel(request.call)
 		defer request.recover()
 		request.Reply(route.concurrent(ctx, s, body))
