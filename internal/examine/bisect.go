@@ -1,8 +1,6 @@
 package examine
 
 import (
-	"slices"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
 )
@@ -67,9 +65,8 @@ func (s *Stretch) addTrailing(side int, cut *history.Cut, at *replay.AtCut) erro
 		if err != nil || e.Kind == history.Event && !cut.Has(e.Dot) {
 			return err
 		}
-		if e.Kind == history.Event && e.Changed() {
-			constructed := slices.ContainsFunc(e.Changes, func(c history.Change) bool { return at.Keys[c.Key] != nil })
-			at.Pos, at.Hash, at.Sure = e.Pos, at.Hash.After(e.Record), at.Sure && !constructed
+		if e.Kind == history.Event || len(at.Keys) == 0 && at.State != nil {
+			at.Follow(e)
 		}
 	}
 	return nil

@@ -31,7 +31,9 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 			}
 		}
 	}
-	mutual := len(breaks[0]) > 0 && len(breaks[1]) > 0 && s.endSeen && s.end == 0
+	// A slot that an edge has stretched may hold a match at which the sides differed.
+	natural := !s.open && tracks[0].must <= s.from[0] && tracks[1].must <= s.from[1]
+	mutual := len(breaks[0]) > 0 && len(breaks[1]) > 0 && natural && s.endSeen && s.end == 0
 	var explained Mask
 	for side := range breaks {
 		for _, i := range breaks[side] {

@@ -99,13 +99,23 @@ func (s *Stretch) HoldSame(cut *history.Cut) (bool, error) {
 	return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
 }
 
-// EndEqual reports whether the sides are known to hold the same at the end.
-func (s *Stretch) EndEqual() (bool, error) {
+// EndEqualIn reports whether the sides are known to hold the same at the end in what
+// was damaged, or else in all their keys. Unless the hashes say so, it reads both lives.
+func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
 	end, err := s.ProbeEnd(nil)
-	if err != nil || !end.Sure || !end.Differs() {
-		return err == nil && end.Sure, err
+	if err != nil || !end.Differs() {
+		return err == nil, err
 	}
-	return s.HoldSame(end.Cut)
+	at, err := s.statesAt(end.Cut)
+	if err == nil {
+		err = bothSides(func(side int) error { return s.addTrailing(side, end.Cut, &at[side]) })
+	}
+	if err != nil || len(damage) == 0 {
+		return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
+	}
+	return !slices.ContainsFunc(damage, func(d Damage) bool {
+		return at[0].Doubtful[d.Key] || at[1].Doubtful[d.Key] || !d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key])
+	}), nil
 }
 
 func (s *Stretch) statesAt(cut *history.Cut) (at [2]replay.AtCut, err error) {

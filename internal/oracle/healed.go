@@ -72,7 +72,11 @@ func (r *Ruling) healed(views []*split) answer {
 	}
 	healed := yes
 	for _, s := range views {
-		if healed = min(healed, s.healed()); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
+		own := s.healed()
+		if s.what == applying && s.kind == verdict.Misapplied && s.pair.sides[1-s.side].event[s.ID].what == applying && s.alike() != no {
+			own = max(own, maybe) // the other got it wrong too, so whatever parts these two is something else
+		}
+		if healed = min(healed, own); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
 			healed = maybe
 		}
 	}

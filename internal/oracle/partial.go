@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,12 +45,12 @@ func (r *Ruling) expiredDamage() *split {
 	return nil
 }
 
-// unexcused lists what retention has left no excuse for: a fault whose twin has
-// expired, and a rollback into a life that an expired restore had ended.
+// unexcused lists what retention has left no excuse for: a fault whose twin can no longer be
+// seen, and a rollback into a life that an expired restore had ended.
 func (r *Ruling) unexcused() []*split {
 	return slices.DeleteFunc(slices.Clone(r.excused), func(s *split) bool {
 		if s.shared {
-			return s.twin == nil || s.twin.Pos > r.Expired[s.twin.replica]
+			return s.twin == nil || cmp.Or(s.twin.since, s.twin.Pos) > r.Expired[s.twin.replica]
 		}
 		expired := r.Expired[s.replica]
 		return s.Pos <= expired || s.from >= expired || !slices.ContainsFunc(r.Logs[s.replica][s.from:expired], isRestore)

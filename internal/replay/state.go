@@ -207,6 +207,15 @@ func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *h
 	return at, nil
 }
 
+// Follow takes in a repeat or a check that comes directly after the cut.
+func (at *AtCut) Follow(e *timeline.Entry) {
+	if !slices.ContainsFunc(e.Changes, func(c history.Change) bool { return at.Keys[c.Key] != nil }) {
+		at.absorb(e)
+	} else if e.Changed() {
+		at.Sure = false // it was applied to another value than the cut's
+	}
+}
+
 // doubt notes the keys that an entry doesn't find as they were left.
 func (at *AtCut) doubt(e *timeline.Entry) {
 	for i := 0; at.State != nil && i < len(e.Changes); i++ {

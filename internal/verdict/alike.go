@@ -28,6 +28,9 @@ func (u use) drift() examine.Mask { return examine.Difference(u.left, u.before) 
 // before the two next held the same events for its key. A window sees that by
 // itself only if no edge or bound falls nearby, so this goes by the logs alone.
 func (l *lead) driftedAlike() (bool, error) {
+	if l.Kind == examine.Unexplained {
+		return l.besideDrift()
+	}
 	if l.Kind != examine.Drift || len(l.Keys) == 0 || l.Residue() != (history.StateHash{}) {
 		return false, nil
 	}
@@ -54,7 +57,16 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	own := slot[0][first]
 	same := own.drift().Agree
 	twin := slices.IndexFunc(slot[1], func(u use) bool { return u.drift()&own.drift() != 0 || u.first && same(own.before, u.before) })
-	if twin < 0 || !same(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) && (closed || !l.Healed()) {
+	if twin < 0 {
+		return false, nil
+	}
+	if late, err := l.pastRange(slot[1][:twin]); late || err != nil {
+		return false, err
+	}
+	if same(own.left, slot[1][twin].left) && same(own.before, slot[1][twin].before) {
+		return true, nil
+	}
+	if !same(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) && (closed || !l.Healed()) {
 		return false, nil
 	}
 	if same(own.before, slot[1][twin].before) {
@@ -72,6 +84,48 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	return len(values) > 0, nil
 }
 
+// pastRange reports whether the other side was seen not to have drifted as late as its last event in the range.
+func (l *lead) pastRange(undrifted []use) (bool, error) {
+	if l.thread.Limit == nil || len(undrifted) == 0 {
+		return false, nil
+	}
+	end, err := l.thread.End()
+	if err != nil {
+		return false, err
+	}
+	seen := undrifted[len(undrifted)-1].Pos
+	last, _, err := l.thread.Lives[1-l.Side].LastInside(end, seen)
+	return seen >= last, err
+}
+
+// besideDrift reports whether a lead is a passing difference that replay couldn't explain
+// because a drift lay across a window's edge. That drift is judged by itself.
+func (l *lead) besideDrift() (bool, error) {
+	if !l.Healed() {
+		return false, nil
+	}
+	for _, life := range l.thread.Lives {
+		uses, err := l.usesNear(life, l.Keys[0])
+		if err != nil || slices.ContainsFunc(uses, func(u use) bool { return u.drift() != 0 }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// caughtUp reports whether a drift has healed by a like one on the other side.
+// No window sees that if only a check or a repeat found the second.
+func (l *lead) caughtUp() (bool, error) {
+	t := l.thread
+	answers := func(f *examine.Finding) bool {
+		return f.Kind == examine.Drift && f.Side != l.Side && (len(l.Keys) == 0 || len(f.Keys) == 0 || shareKey(f, l.Finding))
+	}
+	if l.Kind != examine.Drift || t.inHand(answers) == nil {
+		return false, nil
+	}
+	return t.EndEqualIn(l.Damage)
+}
+
 // usesNear lists a life's uses of a key, around where a drift was found.
 func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error) {
 	at, found := l.At[l.Side], true
@@ -83,6 +137,10 @@ func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error)
 		}
 	}
 	from := max(life.Base, at-min(at, alikeReach))
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
 	var left []byte
 	known, seen := from == 0 && life.Start == timeline.Born, map[history.Dot]bool{}
 	for e, err := range life.Log.Scan(from+1, min(life.End, at+alikeReach)) {
@@ -93,7 +151,7 @@ func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error)
 		if c == nil && (!whole || !e.Extra.Listed) {
 			continue
 		}
-		u := use{Entry: e, first: !known, extra: whole || seen[e.Dot]}
+		u := use{Entry: e, first: !known, extra: whole || seen[e.Dot] || first.Cut.Has(e.Dot)}
 		if c != nil {
 			u.before, u.after = c.Before, c.After
 		}

@@ -69,7 +69,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 	passed := map[*thread][]*examine.Finding{}
 	standing := examine.Firm
 	for {
-		first, err := in.earliest(filter{
+		path, err := in.earliest(filter{
 			page: func(t *thread, p marks.Page) bool {
 				return (p.Last >= t.rangeFrom || in.anywhere) && (!lasting || p.Healed >= t.upTo)
 			},
@@ -81,31 +81,45 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
 		})
-		if err != nil || first == nil && standing == examine.Faint {
+		if err != nil || len(path) == 0 && standing == examine.Faint {
 			return nil, err
 		}
-		if first == nil {
+		if len(path) == 0 {
 			standing = examine.Faint
 			continue
 		}
-		pass, err := in.inherited(first)
-		if err == nil && !pass {
-			pass, err = first.driftedAlike()
+		// A finding that doesn't count must not steer the choice either, since other windows may not make it.
+		counts := true
+		for _, l := range path {
+			if pass, err := in.passes(l, lasting, standing); err != nil {
+				return nil, err
+			} else if pass {
+				passed[l.thread], counts = append(passed[l.thread], l.Finding), false
+				break
+			}
 		}
-		if err == nil && !pass && (lasting || standing == examine.Faint) {
-			pass, err = in.healed(first)
+		if counts {
+			return path[len(path)-1], nil
 		}
-		if err == nil && !pass && standing == examine.Faint && first.Kind == examine.Duplicate {
-			// Two like mistakes in different windows cancel unseen, if nothing touches the key again.
-			var end examine.Probe
-			end, err = first.thread.ProbeEnd(nil)
-			pass = !end.Differs()
-		}
-		if err != nil || !pass {
-			return first, err
-		}
-		passed[first.thread] = append(passed[first.thread], first.Finding)
 	}
+}
+
+// passes reports whether a lead is no split of its own, or has healed where only a lasting one counts.
+func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (bool, error) {
+	pass, err := in.inherited(l)
+	if err == nil && !pass {
+		pass, err = l.driftedAlike()
+	}
+	if err == nil && !pass && (lasting || standing == examine.Faint) {
+		pass, err = in.healed(l)
+	}
+	if err == nil && !pass && standing == examine.Faint && l.Kind == examine.Duplicate {
+		// Two like mistakes in different windows cancel unseen, if nothing touches the key again.
+		var end examine.Probe
+		end, err = l.thread.ProbeEnd(nil)
+		pass = !end.Differs()
+	}
+	return pass, err
 }
 
 // inRange reports whether a finding is past --since and retention. Those past --until are never made.

@@ -50,14 +50,7 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		if twin.Healed() {
 			continue
 		}
-		gone, err := twin.takenOver()
-		if err == nil && !gone {
-			gone, err = twin.overwritten()
-		}
-		if err == nil && !gone && twin.Kind == examine.Opening && len(twin.Keys) == 0 && twin.thread.last() {
-			gone, err = twin.thread.EndEqual() // with no key to follow, only the whole states can show that it went
-		}
-		if err != nil {
+		if gone, err := twin.goneUnseen(); err != nil {
 			return false, err
 		} else if gone {
 			continue
@@ -67,6 +60,19 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.
+func (l *lead) goneUnseen() (bool, error) {
+	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.caughtUp} {
+		if gone, err := test(); gone || err != nil {
+			return gone, err
+		}
+	}
+	if l.Kind == examine.Opening && len(l.Keys) == 0 && l.thread.last() {
+		return l.thread.EndEqualIn(nil)
+	}
+	return false, nil
 }
 
 // lastsUnderSkip reports whether what a misapplied event damaged still differs

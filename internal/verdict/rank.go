@@ -20,10 +20,11 @@ type placeKey struct {
 	life *timeline.Life
 }
 
-// earliest returns the first finding of any thread that passes a filter.
-func (in *inquiry) earliest(want filter) (*lead, error) {
+// earliest returns the first finding of any thread that passes a filter, last
+// after those that led the search to it.
+func (in *inquiry) earliest(want filter) (path []*lead, err error) {
 	firsts := make([][]*examine.Finding, len(in.threads))
-	err := in.eachThread(func(t *thread) (err error) {
+	err = in.eachThread(func(t *thread) (err error) {
 		firsts[slices.Index(in.threads, t)], err = t.find(want, 0)
 		return err
 	})
@@ -63,14 +64,17 @@ func (in *inquiry) earliest(want filter) (*lead, error) {
 					return nil, err
 				}
 				if order < 0 && !beaten[f] {
-					beaten[best.Finding] = true
+					beaten[best.Finding], path = true, append(path, best)
 					best, improved = &lead{f, t}, true
 					break
 				}
 			}
 		}
 	}
-	return best, nil
+	if best == nil {
+		return nil, nil
+	}
+	return append(path, best), nil
 }
 
 // remember saves looking up the positions that findings already give.
@@ -142,6 +146,9 @@ func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
 		}
 		return pos + 1, err
 	}
+	if l.Kind == examine.Drift && (l.After.Seq > 0 || l.ID.Seq == 0) {
+		return l.placeAfterOwnPast(life)
+	}
 	id, offset := l.ID, history.Pos(0)
 	if l.Kind != examine.Duplicate && (l.After.Seq > 0 || id.Seq == 0) {
 		if id = l.After; l.Kind != examine.Skipped {
@@ -160,6 +167,23 @@ func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
 		}
 	}
 	return min(cmp.Or(in.places[key], in.ranks[key])+offset, history.MaxPos), nil
+}
+
+// placeAfterOwnPast places a drift that a check or a repeat found: it follows all that its replica had applied by then.
+func (l *lead) placeAfterOwnPast(life *timeline.Life) (history.Pos, error) {
+	if life == l.life() {
+		return l.At[l.Side], nil
+	}
+	own, err := l.life().Log.ProgressAt(l.At[l.Side] - 1)
+	if err != nil {
+		return 0, err
+	}
+	last, err := life.Last()
+	if err != nil {
+		return 0, err
+	}
+	pos, _, err := life.LastInside(own.Cut.Intersect(last.Cut), l.Rank.Pos)
+	return pos + 1, err
 }
 
 // positions says where each replica first applied an event, given where the lead's own pair did.
