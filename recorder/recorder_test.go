@@ -482,7 +482,7 @@ func TestOneFaultyNodeCostsNoWaitAndTwoSpillOver(t *testing.T) {
 		inWorld(t, 6, func(w *world) {
 			rec := w.start(recorder.Options{})
 			homes := w.Map().Homes(cluster.PartitionOf("r"))
-			for faulty, limit := range []time.Duration{time.Second, 2 * time.Millisecond, 1100 * time.Millisecond} {
+			for faulty, limit := range []time.Duration{time.Second, 2 * time.Millisecond, 70 * time.Millisecond} {
 				w.set(f, homes[:faulty]...)
 				start := time.Now()
 				w.write(rec, "r", faulty+1, faulty+1)

@@ -17,10 +17,10 @@ func TestAFaultyNodeAddsAtMost100msToAnyWait(t *testing.T) {
 				inWorld(t, nodes, func(w *world) {
 					w.m.Copies = copies
 					rec := w.start(recorder.Options{})
-					w.longestWait(rec, "warm-up")
-					usual := w.longestWait(rec, "healthy")
+					w.longestWait(rec, "warm-up", 0)
+					usual := w.longestWait(rec, "healthy", 0)
 					w.set(f, w.Map().Nodes[0])
-					if longest := w.longestWait(rec, "faulty"); longest > usual+100*time.Millisecond {
+					if longest := w.longestWait(rec, "faulty", 0); longest > usual+100*time.Millisecond {
 						w.Errorf("%d nodes, %d copies, fault %d: a wait of %v, and usually %v", nodes, copies, f, longest, usual)
 					}
 				})
@@ -29,8 +29,42 @@ func TestAFaultyNodeAddsAtMost100msToAnyWait(t *testing.T) {
 	}
 }
 
-// longestWait writes a record every 5 ms for two seconds, to old logs and to new ones.
-func (w *world) longestWait(rec *recorder.Recorder, prefix string) (longest time.Duration) {
+func TestWithOneNodeDownAHiccupOfAnotherIsNotWaitedOut(t *testing.T) {
+	for _, f := range []fault{down, paused} {
+		inWorld(t, 8, func(w *world) {
+			rec, nodes := w.start(recorder.Options{}), w.Map().Nodes
+			w.longestWait(rec, "room", 0)
+			usual := w.longestWait(rec, "room", 4)
+			w.set(f, nodes[0])
+			time.AfterFunc(300*time.Millisecond, func() { w.set(paused, nodes[1]) })
+			time.AfterFunc(1100*time.Millisecond, func() { w.set(healthy, nodes[1]) })
+			if longest := w.longestWait(rec, "room", 8); longest > usual+100*time.Millisecond {
+				w.Errorf("fault %d: a wait of %v, and usually %v", f, longest, usual)
+			}
+		})
+	}
+}
+
+// More copies can't help where every node is slow.
+func TestAHiccupOfAllNodesMakesNoMoreCopies(t *testing.T) {
+	inWorld(t, 8, func(w *world) {
+		rec := w.start(recorder.Options{})
+		w.longestWait(rec, "room", 0)
+		w.set(paused, w.Map().Nodes...)
+		time.AfterFunc(800*time.Millisecond, func() { w.set(healthy, w.Map().Nodes...) })
+		w.longestWait(rec, "room", 4)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for id, log := range w.logs {
+			if holders := log.records[5].holders; len(holders) > 3 {
+				w.Errorf("%s went to %v", id.Room, holders)
+			}
+		}
+	})
+}
+
+// longestWait writes a record every 5 ms for two seconds: the four after a position, in 100 logs.
+func (w *world) longestWait(rec *recorder.Recorder, prefix string, after int) (longest time.Duration) {
 	type pending struct {
 		log  *recorder.Log
 		pos  int
@@ -38,7 +72,7 @@ func (w *world) longestWait(rec *recorder.Recorder, prefix string) (longest time
 	}
 	var waiting []pending
 	for n := 0; n < 400 || len(waiting) > 0; n++ {
-		if room, pos := fmt.Sprint(prefix, n%100), 1+n/100; n < 400 {
+		if room, pos := fmt.Sprint(prefix, n%100), after+1+n/100; n < 400 {
 			waiting = append(waiting, pending{w.write(rec, room, pos, pos), pos, time.Now()})
 		}
 		time.Sleep(5 * time.Millisecond)

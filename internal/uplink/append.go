@@ -49,6 +49,7 @@ type Shipment struct {
 	routes *routes // that chose the candidates
 	places []place // routes.width for each run
 	packs  []packed
+	pace   pace
 	// heldBack says that the last plan wanted a copy on a node that took no packs.
 	heldBack bool
 }
@@ -76,6 +77,7 @@ func (s *Shipment) route(m *cluster.Map) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	r := s.link.currentRoutes(m)
+	s.pace = pace{nodes: make([]owing, len(m.Nodes))}
 	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
 	for runs := range prefetch.Chunks(s.runs, func(run *pack.Run) { prefetch.Slice(r.row(cluster.PartitionOf(run.Room))) }) {
 		for i := range runs {
@@ -106,12 +108,9 @@ type outlook struct{ takesPacks, stalled bool }
 func (s *Shipment) outlooks() []outlook {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
-	outlooks, now, least := make([]outlook, len(s.routes.health)), time.Now(), minStall
-	if s.routes.homes <= s.routes.enough {
-		least = minStallOfNeeded
-	}
+	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
 	for node, h := range s.routes.health {
-		outlooks[node] = outlook{h.takesPacks(now), s.link.stalled(h, now, least)}
+		outlooks[node] = outlook{h.takesPacks(now), s.link.stalled(h, now) || s.pace.late(node, now)}
 	}
 	return outlooks
 }
@@ -218,10 +217,17 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 		select {
 		case a := <-answers:
 			send = a.err != nil || len(a.reply.Refused) > 0
+			if a.routes != s.routes {
+				continue
+			}
+			if left := s.pace.ended(a.node, a.err != nil, time.Now()); left > 0 {
+				retry.Reset(left)
+			}
 			if outcomes := s.count(a); len(outcomes) > 0 {
 				report(outcomes)
 			}
 		case <-retry.C:
+			retry.Reset(RetryDelay)
 			send = s.mayLack()
 		case <-ctx.Done():
 			return ctx.Err()
@@ -240,6 +246,7 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 	}
 	l, body, a := s.link, s.pack(runs), answer{routes: s.routes, node: node, runs: runs}
 	h, size, sentAt := s.routes.health[node], len(body)+bytesOfCall, time.Now()
+	s.pace.sent(node, sentAt)
 	l.mu.Lock()
 	if h.owedBytes == 0 {
 		h.heardAt = sentAt
@@ -265,9 +272,6 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 
 // count takes in an answer, and returns the runs that it decides.
 func (s *Shipment) count(a answer) (outcomes []Outcome) {
-	if a.routes.m != s.routes.m {
-		return nil
-	}
 	refusals := map[int]protocol.Refusal{}
 	for _, refusal := range a.reply.Refused {
 		refusals[refusal.Span] = refusal

@@ -133,7 +133,7 @@ func (l *Link) coordinators(room string) []string {
 	var good, doubtful []string
 	for i := range candidates {
 		node := candidates[(i+l.turn)%len(candidates)].Name
-		if h := l.health(node); h.answering && !l.stalled(h, time.Now(), minStall) {
+		if h := l.health(node); h.answering && !l.stalled(h, time.Now()) {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)

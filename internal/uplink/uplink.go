@@ -73,8 +73,6 @@ const (
 	// A node that owes answers and has given none for a while is not counted on.
 	// The while grows when all nodes are slow: more copies would only add load.
 	minStall, maxStall = time.Second, 4 * time.Second
-	// minStallOfNeeded takes minStall's place where a run needs all its homes.
-	minStallOfNeeded = RetryDelay * 4 / 5
 	// maxOwedBytes bounds the packs that a slow node has not answered. It
 	// misses the packs beyond that, and repair brings them.
 	maxOwedBytes = 16 << 20
@@ -110,8 +108,8 @@ type health struct {
 }
 
 // stalled needs l.mu.
-func (l *Link) stalled(h *health, now time.Time, least time.Duration) bool {
-	return h.owedBytes > 0 && now.Sub(h.heardAt) > min(max(3*l.latency, least), maxStall)
+func (l *Link) stalled(h *health, now time.Time) bool {
+	return h.owedBytes > 0 && now.Sub(h.heardAt) > min(max(3*l.latency, minStall), maxStall)
 }
 
 func (h *health) takesPacks(now time.Time) bool {
@@ -145,7 +143,7 @@ func (l *Link) owed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range l.nodes {
-		if h.owedBytes > 0 && h.answering && !l.stalled(h, time.Now(), minStall) {
+		if h.owedBytes > 0 && h.answering && !l.stalled(h, time.Now()) {
 			return true
 		}
 	}
