@@ -99,19 +99,26 @@ func (s *Stretch) HoldSame(cut *history.Cut) (bool, error) {
 	return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
 }
 
-// EndEqualIn reports whether the sides are known to hold the same at the end in what
-// was damaged, or else in all their keys. Unless the hashes say so, it reads both lives.
+// EndEqualIn reports whether the sides are known to hold the same at the end in
+// what was damaged, or else in all their keys. It reads both lives.
 func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
-	end, err := s.ProbeEnd(nil)
-	if err != nil || !end.Differs() {
-		return err == nil, err
+	end, err := s.End()
+	if err != nil {
+		return false, err
 	}
-	at, err := s.statesAt(end.Cut)
-	if err == nil {
-		err = bothSides(func(side int) error { return s.addTrailing(side, end.Cut, &at[side]) })
-	}
+	var at, last [2]replay.AtCut
+	err = bothSides(func(side int) (err error) {
+		life := s.Lives[side]
+		if at[side], err = s.Replayer.StateAt(life, end.Filled()); err == nil {
+			err = s.addTrailing(side, end, &at[side])
+		}
+		if err == nil && len(damage) == 0 { // a constructed cut leaves out the checks next to it
+			last[side], err = s.Replayer.StateThrough(life, min(life.End, s.Stop[side]))
+		}
+		return err
+	})
 	if err != nil || len(damage) == 0 {
-		return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held(), err
+		return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held() && last[0].Hidden == last[1].Hidden, err
 	}
 	return !slices.ContainsFunc(damage, func(d Damage) bool {
 		return at[0].Doubtful[d.Key] || at[1].Doubtful[d.Key] || !d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key])

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -116,6 +117,9 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 		}
 	}
 	// It has no place on side 0, so it follows all that its own side had applied.
+	if life := w.Lives[0]; w.item(r).role == beyond && !life.Replaced && life.Log.Tail == source.Live {
+		w.Settled = false // unless side 0 comes to it after all
+	}
 	last := w.From.From[0]
 	for _, it := range w.items[1][:r.index] {
 		switch {

@@ -50,11 +50,12 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 		if in.noteProbes(t, probes...); !name {
 			return false, nil
 		}
+		limit := t.Limit
 		t.Limit = last.Filled()
 		if _, err = t.Examine(in.ctx, from, ledger.Absorb); err == nil {
 			err = ledger.Resolve()
 		}
-		if err != nil {
+		if t.Limit = limit; err != nil {
 			return false, err
 		}
 		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
