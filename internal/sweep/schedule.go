@@ -13,7 +13,7 @@ import (
 // That pace is as quick as quietVisitsPerSecond allows, within these bounds.
 const (
 	minPace              = 500 * time.Millisecond
-	maxPace              = 20 * time.Second // keeps a split from going unnoticed
+	maxPace              = 15 * time.Second // leaves as long again for a takeover, within the 30 s in which a split is listed
 	busyPace             = 2 * time.Second  // a room with this pace of its own, or a quicker, is busy
 	eventsPerVisit       = 1200             // counted once for each pair of replicas; keeps a query's unswept tail short
 	quietVisitsPerSecond = 200
@@ -30,6 +30,8 @@ const (
 	// forgetAfter is how long an idle room is remembered.
 	forgetAfter = 2 * time.Minute
 	maxRetry    = time.Minute
+	// outageRetry is the same for a room whose nodes failed it, since their return is no news in any feed.
+	outageRetry = 3 * time.Second
 )
 
 // room is what a sweeper knows of a room. Sweeper.mu guards it.

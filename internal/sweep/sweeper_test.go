@@ -163,6 +163,20 @@ func TestOneNodesRestartSetsOffNoRushOfVisitsButTwoDo(t *testing.T) {
 	})
 }
 
+func TestASplitIsListedSoonAfterALongOutage(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.down = true
+		w.startSweeper()
+		w.split("room")
+		time.Sleep(5 * time.Minute)
+		w.mu.Lock()
+		w.down = false
+		w.mu.Unlock()
+		time.Sleep(outageRetry + 2*checkInEvery)
+		w.wantSplits("room")
+	})
+}
+
 func TestARaggedTailDoesNotKeepAnIdleRoomBusy(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

@@ -97,7 +97,11 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case err != nil:
 		s.status.Failures++
 		r.failures++
-		s.schedule(r, &s.quiet, now.Add(min(minPace<<min(r.failures, 10), maxRetry)))
+		pace := min(minPace<<min(r.failures, 10), maxRetry)
+		if errors.Is(err, source.ErrUnavailable) || errors.As(err, new(*source.MissingError)) && r.failures < int(maxRetry/outageRetry) {
+			pace = min(pace, outageRetry)
+		}
+		s.schedule(r, &s.quiet, now.Add(pace).Truncate(beat))
 		return
 	}
 

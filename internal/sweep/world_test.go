@@ -34,6 +34,7 @@ type world struct {
 	marks  map[string]source.Mark
 	hooked []string      // rooms, as the webhook took them
 	hook   error         // what it answers
+	down   bool          // visits fail
 	cores  chan struct{} // if set, a visit takes one for its time
 }
 
@@ -162,7 +163,15 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 	nodes := client.New(w.connect())
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
-		Visit:   func(_ context.Context, name string) (verdict.Swept, error) { return w.visit(s, name), nil },
+		Visit: func(_ context.Context, name string) (verdict.Swept, error) {
+			w.mu.Lock()
+			down := w.down
+			w.mu.Unlock()
+			if down {
+				return verdict.Swept{}, source.ErrUnavailable
+			}
+			return w.visit(s, name), nil
+		},
 		Webhook: func(_ context.Context, f Finding) error {
 			w.mu.Lock()
 			defer w.mu.Unlock()
