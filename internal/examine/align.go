@@ -14,13 +14,14 @@ const settleDistance = 4096
 
 // item is a record with its part in a window.
 type item struct {
-	*timeline.Entry
-	role  role
-	place place
+	*timeline.Entry // nil while it is stowed
+	Dot             history.Dot
+	role            role
+	place           place
 	// otherKeys: the two sides' records of this event name different keys.
 	otherKeys bool
 	noted     bool  // it has findings or is a suspect
-	mate      int32 // a shared event's index on the other side
+	mate      int32 // a shared event's index on the other side; while it is stowed, its shard
 }
 
 // role is what a record is to the stretch.
@@ -63,6 +64,11 @@ type aligner struct {
 	unsettled bool
 	presumed  bool        // that an event of this window lies in a gap on the other side
 	quietFrom history.Pos // side 0's position when an event was last presumed
+
+	scouting bool         // it is asked only for a boundary, and keeps no records
+	stowed   *stowage     // nil unless the window is wide
+	widen    func() error // if set, it waits for leave to stow
+	content  []byte       // scratch space for stowing
 }
 
 type side struct {
@@ -131,7 +137,7 @@ func (a *aligner) next() (*window, error) {
 			}
 		}
 		if a.narrow() {
-			return a.emit(false), nil
+			return a.emit(false)
 		}
 	}
 	for other.pending > 0 {
@@ -144,7 +150,7 @@ func (a *aligner) next() (*window, error) {
 			return nil, err
 		}
 	}
-	return a.emit(true), nil
+	return a.emit(true)
 }
 
 // narrow reports whether side 0's position makes a good boundary: one that side
@@ -174,8 +180,7 @@ func (a *aligner) read(i int) error {
 	if e == nil {
 		return a.Lives[i].Log.Inconsistent(a.at.From[i]+1, a.Lives[i].End)
 	}
-	a.enqueue(i, e)
-	return nil
+	return a.enqueue(i, e)
 }
 
 // readTrailing takes in the repeats and checks that follow the last event.
@@ -185,15 +190,17 @@ func (a *aligner) readTrailing(i int) error {
 		if e == nil || e.Kind == history.Event && !me.cut.Has(e.Dot) || a.Limit != nil && e.Pos > a.Stop[i] {
 			return err
 		}
-		a.enqueue(i, e)
+		if err := a.enqueue(i, e); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (a *aligner) enqueue(i int, e *timeline.Entry) {
+func (a *aligner) enqueue(i int, e *timeline.Entry) error {
 	me := &a.sides[i]
 	me.pos++
-	it := item{Entry: e}
+	it := item{Entry: e, Dot: e.Dot}
 	switch {
 	case e.Dot.Seq == 0:
 		it.role = check
@@ -206,16 +213,21 @@ func (a *aligner) enqueue(i int, e *timeline.Entry) {
 		if i == 0 {
 			a.watchParents(e)
 		}
-		it.role = a.classify(i, e)
+		if it.role = a.classify(i, e); it.role == lone {
+			if err := a.skip(i, e); err != nil {
+				return err
+			}
+		}
 	}
 	if it.role == repeat && e.Pos <= a.counted[i] && a.done.Has(e.Dot) {
 		it.place = before
 	}
 	if len(me.queue) == 0 && (it.role == prior || it.place == before || it.role >= repeat && me.owed > 0) {
 		a.at.From[i]++ // still on the way to the starting cut
-		return
+		return nil
 	}
 	me.queue = append(me.queue, it)
+	return a.relieve()
 }
 
 // watchParents keeps boundaries away from an event that came before its parent.
@@ -271,7 +283,6 @@ func (a *aligner) classify(i int, e *timeline.Entry) role {
 		a.assumeAbsent(1 - i)
 		return prior
 	case inRange && other.final.Reaches(e.Dot):
-		a.skip(i, e)
 		return lone
 	}
 	if me.beyond == nil {
@@ -300,7 +311,7 @@ func (a *aligner) mayLieInGap(i int, e *timeline.Entry) bool {
 
 // skip notes that side i's event was skipped on the other side. So then were
 // its ancestors there, which until now looked like events still on their way.
-func (a *aligner) skip(i int, e *timeline.Entry) {
+func (a *aligner) skip(i int, e *timeline.Entry) error {
 	me := &a.sides[i]
 	a.irregular = true
 	a.assumeAbsent(1 - i)
@@ -309,11 +320,15 @@ func (a *aligner) skip(i int, e *timeline.Entry) {
 		for parent := range causes(e) {
 			if pos, waiting := me.beyond[parent]; waiting && !a.sides[1-i].final.Has(parent) {
 				delete(me.beyond, parent)
-				it := &me.queue[pos-a.at.From[i]-1]
-				it.role, stack = lone, append(stack, it.Entry)
+				entry, err := a.Lives[i].Log.At(pos)
+				if err != nil {
+					return err
+				}
+				me.queue[pos-a.at.From[i]-1].role, stack = lone, append(stack, entry)
 			}
 		}
 	}
+	return nil
 }
 
 func (a *aligner) assumeAbsent(i int) {
@@ -324,8 +339,8 @@ func (a *aligner) assumeAbsent(i int) {
 }
 
 // emit closes a window at side 0's position, or at the intersection if it is final.
-func (a *aligner) emit(final bool) *window {
-	w := &window{Stretch: a.Stretch, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
+func (a *aligner) emit(final bool) (*window, error) {
+	w := &window{Stretch: a.Stretch, stowed: a.stowed, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
 	w.Result = &Result{From: a.at, Settled: !a.unsettled, Final: final}
 	for i := range a.sides {
 		me := &a.sides[i]
@@ -337,7 +352,7 @@ func (a *aligner) emit(final bool) *window {
 			switch {
 			case it.role == prior, it.place == before:
 				it.place = before
-			case a.isAfter(it), it.role == lone && straddling, it.role >= repeat && (straddling || a.outOfRange(i, it)):
+			case a.isAfter(it), it.role == lone && straddling, it.role >= repeat && (straddling || a.outOfRange(i, it, j)):
 				it.place, cleared = after, min(cleared, j)
 			default:
 				it.place = inside
@@ -345,7 +360,7 @@ func (a *aligner) emit(final bool) *window {
 		}
 		w.Ragged = w.Ragged || final && cleared < len(me.queue)
 		if j := lastIndex(me.queue[:cleared], func(it *item) bool { return it.role < repeat }); j >= 0 {
-			me.lastNew = me.queue[j].ID
+			me.lastNew = me.cut.Origins().ID(me.queue[j].Dot)
 		}
 		me.queue = append(make([]item, 0, a.Window+a.Window/4), me.queue[cleared:]...)
 		for j := range me.queue {
@@ -357,13 +372,16 @@ func (a *aligner) emit(final bool) *window {
 	}
 	a.at.Seen, a.clear, a.presumed = a.sides[1].pos, 0, false
 	a.irregular = slices.ContainsFunc(a.sides[1].queue, func(it item) bool { return it.role == lone })
-	w.To, a.opening = a.at, false
-	return w
+	w.To, a.opening, a.stowed = a.at, false, nil
+	if w.stowed != nil && !final {
+		return w, a.restock()
+	}
+	return w, nil
 }
 
-func (a *aligner) outOfRange(i int, it *item) bool {
+func (a *aligner) outOfRange(i int, it *item, index int) bool {
 	_, repeatsBeyond := a.sides[i].beyond[it.Dot]
-	return repeatsBeyond || a.Limit != nil && it.Pos > a.Stop[i]
+	return repeatsBeyond || a.Limit != nil && a.at.From[i]+history.Pos(index) >= a.Stop[i]
 }
 
 func lastIndex(items []item, match func(*item) bool) int {

@@ -118,6 +118,7 @@ func (s *Stretch) boundaryAfter(pos history.Pos, within *history.Cut) (Place, bo
 	if err != nil {
 		return Place{}, false, err
 	}
+	a.scouting = true
 	w, err := a.next()
 	if err != nil || w.Final {
 		return Place{}, false, err

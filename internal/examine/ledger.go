@@ -62,11 +62,13 @@ type twin struct {
 
 // NewLedger starts with no findings.
 func NewLedger(s *Stretch) *Ledger {
-	return &Ledger{stretch: s, keys: map[string]*wound{}, twins: map[twin][]*Finding{}}
+	l := &Ledger{keys: map[string]*wound{}, twins: map[twin][]*Finding{}}
+	l.Rebind(s)
+	return l
 }
 
 // Rebind moves the ledger to a later reading of the same stretch.
-func (l *Ledger) Rebind(s *Stretch) { l.stretch = s }
+func (l *Ledger) Rebind(s *Stretch) { l.stretch, s.ledger = s, l }
 
 // Adopt takes on a finding from earlier work.
 func (l *Ledger) Adopt(f *Finding) {

@@ -25,10 +25,12 @@
 package examine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -42,7 +44,7 @@ import (
 // a window on average, and each cut costs some tens of replays.
 const DefaultWindow = 512
 
-// recordsInFlight bounds memory, except that one long partition is one window.
+// recordsInFlight bounds the memory of the windows that are examined at once.
 const recordsInFlight = 1 << 17
 
 // ErrStale says that a replica has applied an event which it was taken to have
@@ -62,6 +64,13 @@ type Stretch struct {
 	// last position for repeats and checks, which no cut can place.
 	Limit *history.Cut
 	Stop  [2]history.Pos
+
+	// MaxRecords, if set, bounds the records in memory, at about 600 bytes each. See ErrTooWide.
+	MaxRecords int
+	// WideTurns, if set, bounds how many of the stretches that share it have a wide window at once.
+	WideTurns *semaphore.Weighted
+
+	ledger *Ledger // the newest made for it
 }
 
 // Boundary is a constructed cut between two windows.
@@ -118,6 +127,20 @@ func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) er
 	if err != nil {
 		return nil, err
 	}
+	if s.WideTurns != nil {
+		var taken bool
+		defer func() {
+			if taken {
+				s.WideTurns.Release(1)
+			}
+		}()
+		a.widen = sync.OnceValue(func() error {
+			s.Pace.leave(s) // whoever has the turn mustn't wait for us
+			err := s.WideTurns.Acquire(ctx, 1)
+			taken = err == nil
+			return err
+		})
+	}
 	w, err := a.next()
 	if err != nil {
 		return nil, err
@@ -130,7 +153,8 @@ func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) er
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	room := semaphore.NewWeighted(recordsInFlight)
+	inFlight := int64(min(recordsInFlight, cmp.Or(s.MaxRecords, recordsInFlight)))
+	room := semaphore.NewWeighted(inFlight)
 	type job struct {
 		*Result
 		weight int64
@@ -141,7 +165,10 @@ func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) er
 		defer close(jobs)
 		defer s.Pace.leave(s)
 		for w, err := w, error(nil); ; {
-			next := job{w.Result, min(int64(len(w.items[0])+len(w.items[1])), recordsInFlight), make(chan error, 1)}
+			next := job{w.Result, min(int64(len(w.items[0])+len(w.items[1])), inFlight), make(chan error, 1)}
+			if w.stowed != nil {
+				next.weight = inFlight // it asks the ledger what is damaged
+			}
 			s.Pace.advance(s, len(w.items[0]))
 			if err := room.Acquire(ctx, next.weight); err != nil {
 				return err

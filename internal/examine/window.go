@@ -2,6 +2,7 @@ package examine
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
@@ -26,6 +27,12 @@ type window struct {
 	firstTouch   [2][]int32 // for each key, and one more
 	slots        []slot
 	ranks, skips map[history.Dot]Rank
+
+	// A wide window's items are those of some shards only (wide.go).
+	stowed      *stowage
+	stowedItems [2][]item
+	whole       func() (*window, error) // nil if it has all its items
+	turn        sync.Mutex              // its parts take, to use the whole
 }
 
 // ref names one item of a window.
@@ -68,6 +75,13 @@ func (w *window) opensAtSnapshot() bool {
 }
 
 func (w *window) examine() error {
+	if w.stowed != nil {
+		return w.examineWide()
+	}
+	return w.examineLoaded()
+}
+
+func (w *window) examineLoaded() error {
 	w.join()
 	if err := w.examineEvents(); err != nil {
 		return err
@@ -146,6 +160,9 @@ func (w *window) projectSide(side int, keep func(place) bool) (*replay.Projectio
 // found starts a finding about an item, placed and ranked by it.
 func (w *window) found(kind Kind, r ref) (*Finding, error) {
 	it := w.item(r)
+	if w.whole != nil && (w.irregular || it.role != shared || it.place != inside) {
+		return w.foundInWhole(kind, r)
+	}
 	f := &Finding{Kind: kind, Side: r.side, ID: it.ID, Clock: w.From.Clock()}
 	f.At[r.side] = it.Pos
 	if it.role == shared && it.place == inside {

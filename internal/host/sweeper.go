@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"fmt"
+	"os"
 	"runtime"
+	"runtime/debug"
 
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
@@ -41,7 +43,11 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 
 	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
 	// A floor costs no memory itself, and unlike a limit can't turn a long partition into endless collection.
-	heapFloor := make([]byte, 256<<20)
+	// It is high so that the heap may grow by little: that is what counts once a long partition has made it large.
+	heapFloor := make([]byte, 1<<30)
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(35))
+	}
 	defer runtime.KeepAlive(heapFloor)
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	sweeper := sweep.New(sweep.Options{

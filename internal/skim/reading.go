@@ -3,6 +3,7 @@ package skim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -98,7 +99,7 @@ func (x *reading) read(ctx context.Context, src source.Source, room *Room, pairs
 		}
 	}
 	if err := source.Follow(ctx, src, room.Name, x.sequels); err != nil {
-		return err
+		return errors.Join(ErrUnread, err)
 	}
 	clear(x.eventNumbers)
 	clear(x.keyNumbers)

@@ -32,6 +32,9 @@ import (
 // ErrNotCalm says that the new records need the full examination.
 var ErrNotCalm = errors.New("the room needs a closer look")
 
+// ErrUnread says that the new records couldn't be had the short way.
+var ErrUnread = errors.New("the room's new records weren't read")
+
 // Room is how far a room is known to be calm.
 type Room struct {
 	Name   string
@@ -80,7 +83,7 @@ func CanStart(p examine.Place) bool {
 var readings [8]sync.Pool
 
 // Advance reads the room's new records, and moves each pair as far as it can.
-// After an error the Room is of no further use.
+// After any error but ErrUnread the Room is of no further use.
 func (r *Room) Advance(ctx context.Context, src source.Source, replayer *replay.Replayer) (Skimmed, error) {
 	x, recycled := readings[r.size].Get().(*reading)
 	if !recycled {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -117,9 +118,9 @@ func (c *calmRoom) weigh() int {
 	return weight
 }
 
-// skim visits a calm room, and keeps it. It reports false if that takes a full
-// visit, which goes on from the saved book, and meets any lasting error again.
-func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (swept Swept, ok bool) {
+// skim visits a calm room, and keeps it. After an error it takes a full visit,
+// which goes on from the saved book, and meets any lasting error again.
+func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (Swept, error) {
 	replayer := replay.New(s.reducer, 0)
 	skimmed, err := c.Advance(ctx, s.src, replayer)
 	var unsaved int64
@@ -128,18 +129,19 @@ func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (swept S
 	}
 	// A visit for no new record may be for marks that a node has lost.
 	if err != nil || !skimmed.Grew && !skimmed.More && unsaved == 0 {
-		return Swept{}, false
+		return Swept{}, cmp.Or(err, skim.ErrNotCalm)
 	}
 	if c.replayed += replayer.Calls(); mustSave || !skimmed.Grew || unsaved >= int64(c.Window) || c.replayed >= unsavedReplays {
-		if unsaved = 0; s.save(ctx, c) != nil {
-			return Swept{}, false
+		if err := s.save(ctx, c); err != nil {
+			return Swept{}, err
 		}
+		unsaved = 0
 	}
 	s.calm.keep(c)
 	return Swept{
 		Split: c.split, Behind: skimmed.More, Again: unsaved > 0 || skimmed.Ragged,
 		Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls(),
-	}, true
+	}, nil
 }
 
 func (s *Sweeper) save(ctx context.Context, c *calmRoom) (err error) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/expect"
@@ -66,7 +68,12 @@ func TestSkimmingAgainstOracle(t *testing.T) {
 				return nil, err
 			}
 			report, err := verdict.Bisect(ctx, src, verdict.Query{Room: room, Replicas: s.Replicas, Since: s.Since, Until: s.Until, Reducer: kv.Reducer{}, Window: s.Window})
-			if err == nil && report.Outcome == verdict.Split && last.Split == nil && !mayBeFaint(report) {
+			if err != nil || last.Split != nil {
+				return report, err
+			}
+			// The sweeper answers for the whole room. Up to a bound, replicas that end up wrong alike may differ.
+			whole, err := verdict.Bisect(ctx, src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: true})
+			if err == nil && whole.Outcome == verdict.Split && !mayBeFaint(whole) {
 				err = errors.New("the sweeper lists no split")
 			}
 			return report, err
@@ -125,6 +132,52 @@ func TestAHealedSplitIsListedThoughTheVisitThatFoundItFailed(t *testing.T) {
 		t.Fatal("the listing was not the second write")
 	}
 	if split := r.sweep(sweeper).Split; split == nil || split.ID.Seq != 50 {
+		t.Errorf("listed %+v", split)
+	}
+}
+
+// At this distance between cuts, the partition's window is stowed.
+func TestASplitInsideALongPartitionIsListed(t *testing.T) {
+	for _, kind := range []sim.Kind{sim.Misapplied, sim.Skipped, sim.Duplicate} {
+		logs, truth, _ := sim.Generate(sim.Config{
+			Room: room, Events: 12_000, Rate: 100, Keys: 500,
+			Partitions: []sim.Partition{{Event: 1000, Lasts: 90 * time.Second, Side: []int{2}}},
+			Faults:     []sim.Fault{{Kind: kind, Event: 5000, Replicas: []int{2}, Add: true}},
+		})
+		src := new(memory.Source)
+		for i, replica := range truth.Replicas {
+			Check(src.Append(room, replica, logs[i]...))
+			src.SetTail(room, replica, source.Closed)
+		}
+		sweeper, last := verdict.NewSweeper(src, src, kv.Reducer{}), verdict.Swept{Behind: true}
+		for sweeper.Window = 64; last.Behind; {
+			last = Must(sweeper.Sweep(t.Context(), room))
+		}
+		whole := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Exhaustive: true}))
+		if last.Split == nil || *last.Split.ID != *truth.Splits[0].ID || !maps.Equal(last.Split.Positions, whole.Culprit.Positions) {
+			t.Errorf("%s: listed %+v, want %s", kind, last.Split, gist(whole))
+		}
+	}
+}
+
+func TestAPartitionTooLongForALightVisitGetsAHeavyOne(t *testing.T) {
+	const apart = 20_000
+	add := func(origin string, seq, count int) history.Record {
+		r := history.Record{ID: history.ID{Origin: origin, Seq: uint64(seq)}, Payload: fmt.Appendf(nil, `{"key":%q,"n":1,"op":"add"}`, origin)}
+		if r.Changes = []history.Change{{Key: origin, After: fmt.Appendf(nil, `{"count":%d}`, count)}}; seq > 1 {
+			r.Changes[0].Before = fmt.Appendf(nil, `{"count":%d}`, seq-1)
+		}
+		return r
+	}
+	src := new(memory.Source)
+	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	Check(errors.Join(src.Append(room, "a", add("a", 1, 1)), src.Append(room, "b", add("a", 1, 1))))
+	Must(sweeper.Sweep(t.Context(), room))
+	for seq := 1; seq <= apart; seq++ { // a never gets these, so the backlog that the two share is one event
+		Check(src.Append(room, "b", add("b", seq, seq)))
+	}
+	Check(errors.Join(src.Append(room, "a", add("a", 2, 2)), src.Append(room, "b", add("a", 2, 7))))
+	if split := Must(sweeper.Sweep(t.Context(), room)).Split; split == nil || split.ID.Seq != 2 {
 		t.Errorf("listed %+v", split)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -33,24 +34,30 @@ const (
 	// Many visits run at once, so each examines a little and caches little. A
 	// few at a time may take on a backlog, with all the cores and more memory.
 	lightEvents, lightCacheBytes = 1 << 13, 16 << 20
-	heavyVisits, heavyCacheBytes = 2, 384 << 20
+	heavyVisits, heavyCacheBytes = 2, 256 << 20
+	// These bound what one pair of replicas holds of a long partition, in records.
+	lightRecords, heavyRecords = 1 << 14, 6 << 20
 	// skimmedBacklog is the most that is left to a skim, which has one core.
 	skimmedBacklog = 1 << 20
 )
 
-var errSliceOver = errors.New("the slice is over")
+var (
+	errSliceOver = errors.New("the slice is over")
+	errUnopened  = errors.New("can't open it")
+	errTooLight  = errors.New("the visit needs more memory")
+)
 
 // Sweeper examines rooms as their data lands, and stores its work as marks.
 // It is safe for concurrent use on different rooms.
 type Sweeper struct {
 	Window uint64 // as in Query
 
-	src     source.Source
-	writer  source.MarkWriter
-	reducer reducer.Reducer
-	kept    sync.Map // of room to *keptRoom
-	calm    calmRooms
-	heavy   *semaphore.Weighted
+	src         source.Source
+	writer      source.MarkWriter
+	reducer     reducer.Reducer
+	kept        sync.Map // of room to *keptRoom
+	calm        calmRooms
+	heavy, wide *semaphore.Weighted
 }
 
 // keptRoom is the unhealed findings of a room that has very many, as of one version of its book.
@@ -71,7 +78,10 @@ type Swept struct {
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
-	return &Sweeper{src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}}, heavy: semaphore.NewWeighted(heavyVisits)}
+	return &Sweeper{
+		src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}},
+		heavy: semaphore.NewWeighted(heavyVisits), wide: semaphore.NewWeighted(1),
+	}
 }
 
 // visit is one call of Sweep.
@@ -92,35 +102,67 @@ type visit struct {
 
 // Sweep advances one room's marks.
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
-	known := s.calm.take(room)
+	how, known := skimming, s.calm.take(room)
 	if known != nil {
-		if swept, ok := s.skim(ctx, known, false); ok {
+		swept, err := s.skim(ctx, known, false)
+		if how = byBacklog; err == nil {
 			return swept, nil
+		} else if !errors.Is(err, skim.ErrUnread) {
+			known = nil
 		}
 	}
-	swept, err := s.visit(ctx, room, known == nil)
+	swept, err := s.visit(ctx, room, how)
+	if known != nil && errors.Is(err, errUnopened) {
+		s.calm.keep(known) // or an outage would cost every room its unsaved work
+	}
 	if errors.Is(err, skim.ErrNotCalm) {
-		return s.visit(ctx, room, false)
+		swept, err = s.visit(ctx, room, byBacklog)
+	}
+	if errors.Is(err, errTooLight) {
+		return s.visit(ctx, room, heavily)
 	}
 	return swept, err
 }
 
+// approach is how a visit goes about its work.
+type approach int
+
+const (
+	skimming  approach = iota // if the book allows
+	byBacklog                 // in full; heavy if there is much to do, and a place for that is free
+	heavily                   // or not at all for now
+)
+
 // visit starts from the room's book and head.
-func (s *Sweeper) visit(ctx context.Context, room string, maySkim bool) (Swept, error) {
+func (s *Sweeper) visit(ctx context.Context, room string, how approach) (Swept, error) {
+	if how == heavily {
+		if !s.heavy.TryAcquire(1) {
+			return Swept{Again: true}, nil
+		}
+		defer s.heavy.Release(1)
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	q := Query{Room: room, Reducer: s.reducer, Window: s.Window}
 	v := &visit{inquiry: newInquiry(ctx, s.src, q), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
 	logs, err := v.open()
 	if err != nil {
-		return Swept{}, err
+		return Swept{}, fmt.Errorf("%w: %w", errUnopened, err)
 	}
-	if logs.CacheBytes = lightCacheBytes; v.backlog > lightEvents && s.heavy.TryAcquire(1) {
+	if v.heavy = how == heavily; !v.heavy && v.backlog > lightEvents && s.heavy.TryAcquire(1) {
 		defer s.heavy.Release(1)
-		logs.CacheBytes, v.heavy = heavyCacheBytes, true
+		v.heavy = true
+	}
+	if logs.CacheBytes = lightCacheBytes; v.heavy {
+		logs.CacheBytes = heavyCacheBytes
 	}
 	if err := v.survey(logs); err != nil {
 		return Swept{}, err
+	}
+	for _, t := range v.threads {
+		if t.MaxRecords = lightRecords; v.heavy {
+			t.MaxRecords, t.WideTurns = heavyRecords, s.wide
+		}
 	}
 	if kept, ok := s.kept.LoadAndDelete(v.Room); ok && kept.(*keptRoom).version == v.book.Version {
 		v.tallies = kept.(*keptRoom).tallies
@@ -128,15 +170,19 @@ func (s *Sweeper) visit(ctx context.Context, room string, maySkim bool) (Swept, 
 	if err := v.expire(); err != nil {
 		return Swept{}, err
 	}
-	if maySkim && v.backlog > 0 && (v.backlog <= skimmedBacklog || !v.heavy) {
+	if how == skimming && v.backlog > 0 && (v.backlog <= skimmedBacklog || !v.heavy) {
 		if c := cmp.Or(v.calm(), v.newborn()); c != nil {
-			if swept, ok := s.skim(ctx, c, !v.live); ok {
+			if swept, err := s.skim(ctx, c, !v.live); err == nil {
 				return swept, nil
 			}
 			return Swept{}, skim.ErrNotCalm
 		}
 	}
-	return s.sweepFully(ctx, v)
+	swept, err := s.sweepFully(ctx, v)
+	if !v.heavy && errors.Is(err, examine.ErrTooWide) {
+		err = errTooLight
+	}
+	return swept, err
 }
 
 func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
