@@ -57,6 +57,7 @@ type Block struct {
 	Room    string
 	Extents []Extent // one for each span, in the order that Append was given
 
+	header      []byte
 	checkpoints section
 	records     []byte
 }
@@ -82,7 +83,7 @@ func Append(b []byte, room string, spans []history.Span) ([]byte, error) {
 
 // Open checks every byte against the checksum and reads the header, which
 // together take about 50 µs a megabyte. The block aliases encoded, but nothing
-// that it returns does.
+// that it returns does, except its Header.
 func Open(encoded []byte) (*Block, error) {
 	end := len(encoded) - checksumBytes
 	if end < 1 || crc32.Checksum(encoded[:end], castagnoli) != binary.LittleEndian.Uint32(encoded[end:]) {
@@ -94,6 +95,7 @@ func Open(encoded []byte) (*Block, error) {
 	in := field.NewReader(encoded[1:end])
 	b := &Block{}
 	b.Room, b.Extents = readHeader(&in)
+	b.header = encoded[1 : end-len(in.Rest())]
 	b.checkpoints = readSection(&in)
 	b.records = in.Rest()
 	if in.Failed() {

@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -144,11 +145,30 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 	return b
 }
 
+// Header returns the part of the block that holds Room and Extents.
+func (b *Block) Header() []byte { return b.header }
+
+// ReadHeader reads what Header returned.
+func ReadHeader(header []byte) (room string, extents []Extent, err error) {
+	in := field.NewReader(header)
+	if room, extents = readHeader(&in); !in.Done() {
+		return "", nil, fmt.Errorf("%w: malformed header", ErrDamaged)
+	}
+	return room, extents, nil
+}
+
+// RoomOf is ReadHeader for the room alone, which aliases the header.
+func RoomOf(header []byte) string {
+	in := field.NewReader(header)
+	return in.View()
+}
+
 func readHeader(in *field.Reader) (room string, extents []Extent) {
 	room = in.Text()
 	var before Extent
 	records := 0
-	for n := in.Count(); n > 0 && !in.Failed(); n-- {
+	n := in.Count()
+	for extents = slices.Grow(extents, min(n, 8)); n > 0 && !in.Failed(); n-- {
 		e := Extent{Replica: in.Text()}
 		flags := in.Byte()
 		e.Epoch = before.Epoch + uint64(in.Int())

@@ -112,7 +112,7 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 // It returns the piece that it added to last.
 func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ error) {
 	if len(r.runs) == 0 { // so that Rooms lists it
-		defer func() { _ = s.fail(s.index.save(r, nil)) }()
+		defer func() { _ = s.fail(s.save(r)) }()
 	}
 	run, whole := r.run(arrived.Replica, arrived.Epoch), extentOfRun(arrived)
 	if run.held.contradicts(&whole, arrived.Chains) {

@@ -63,7 +63,7 @@ func (s *Store) mergeClaims(r *room, in *field.Reader) error {
 		return nil
 	}
 	s.feed.note(r)
-	return s.index.save(r, nil)
+	return s.save(r)
 }
 
 // Meta returns what SetMeta stored, or nil. It is lost if the index is built again.

@@ -48,7 +48,7 @@ func (s *Store) Import(blocks []Block) error {
 			return s.fail(err)
 		}
 		defer s.shelf.filed(at)
-		imported, entry = append(imported, shelved{at: at, room: opened.Room, extents: opened.Extents}), at.append(entry)
+		imported, entry = append(imported, describeBlock(at, opened)), at.append(entry)
 	}
 	if len(imported) == 0 {
 		return nil
@@ -105,7 +105,7 @@ func (s *Store) adopt(at location, b Block) error {
 	if err != nil {
 		return err
 	}
-	return s.fileImported(shelved{at: at, room: opened.Room, extents: opened.Extents})
+	return s.fileImported(describeBlock(at, opened))
 }
 
 func (s *Store) replayImport(entry []byte) error {
@@ -135,7 +135,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, err
 	}
 	defer s.leave()
-	r, err := s.lock(name)
+	r, err := s.lockSaved(name)
 	if err != nil {
 		return false, err
 	}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -21,52 +23,168 @@ type entry struct {
 // secondOf is a time's whole second, counted so that all times are positive and keep their order.
 func secondOf(nanoseconds int64) uint64 { return (uint64(nanoseconds) ^ 1<<63) / 1e9 }
 
-func (e *entry) put(batch *pebble.Batch, id RunID) {
-	var checkpoint history.Pos
-	if e.checkpoint > 0 {
-		checkpoint = e.To + 1 - e.checkpoint
+// A row is entries at consecutive positions, under one key of the index, since
+// that costs by the key. After the run's prefix, the key has the row's last
+// position and its latest second. The value has the row's length in positions,
+// and for each entry its length, how far its checkpoint is from its end, how
+// much earlier its latest second is, and its location.
+const (
+	rowEntries  = 16
+	rowKeyBytes = 16 // after the run's prefix
+)
+
+// putRows writes a run's entries, which are in order.
+func putRows(batch *pebble.Batch, id RunID, entries []entry) {
+	for len(entries) > 0 {
+		count := 1
+		for count < min(len(entries), rowEntries) && entries[count].From == entries[count-1].To+1 {
+			count++
+		}
+		row, latest := entries[:count], latestOf(entries[:count])
+		value := field.Uints(make([]byte, 0, 20*rowEntries), uint64(row[count-1].To-row[0].From))
+		for _, e := range row {
+			var checkpoint history.Pos
+			if e.checkpoint > 0 {
+				checkpoint = e.To + 1 - e.checkpoint
+			}
+			value = e.at.append(field.Uints(value, uint64(e.To-e.From), uint64(checkpoint), latest-e.latest))
+		}
+		_ = batch.Set(rowKey(id, row), value, nil)
+		entries = entries[count:]
 	}
-	value := e.at.append(field.Uints(make([]byte, 0, 32), uint64(e.To-e.From), uint64(checkpoint)))
-	_ = batch.Set(e.key(id), value, nil)
 }
 
-func (e *entry) key(id RunID) []byte {
-	return binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), e.To), e.latest)
-}
-
-// entryKeyBytes is the part of a key that follows the run's prefix.
-const entryKeyBytes = 16
-
-// current returns what the index has in an entry's place now, or the zero entry.
-func (x index) current(id RunID, e entry) (entry, error) {
-	key := e.key(id)
-	value, err := x.get(key)
-	if value == nil {
-		return entry{}, err
+func latestOf(row []entry) (latest uint64) {
+	for i := range row {
+		latest = max(latest, row[i].latest)
 	}
-	return readEntry(key[len(key)-entryKeyBytes:], value), nil
+	return latest
 }
 
-// readEntry takes the last entryKeyBytes of a key.
-func readEntry(key, value []byte) entry {
-	to, in := history.Pos(binary.BigEndian.Uint64(key)), field.NewReader(value)
-	e := entry{latest: binary.BigEndian.Uint64(key[8:]), Stretch: Stretch{From: to - history.Pos(in.Uint()), To: to}}
-	if distance := history.Pos(in.Uint()); distance > 0 {
-		e.checkpoint = to + 1 - distance
+func rowKey(id RunID, row []entry) []byte {
+	return binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), row[len(row)-1].To), latestOf(row))
+}
+
+// appendRow appends a row's entries. It looks at the last rowKeyBytes of the key.
+func appendRow(entries []entry, key, value []byte) []entry {
+	key, in := key[len(key)-rowKeyBytes:], field.NewReader(value)
+	from, latest := history.Pos(binary.BigEndian.Uint64(key)-in.Uint()), binary.BigEndian.Uint64(key[8:])
+	for len(in.Rest()) > 0 {
+		e := entry{Stretch: Stretch{From: from, To: from + history.Pos(in.Uint())}}
+		if distance := history.Pos(in.Uint()); distance > 0 {
+			e.checkpoint = e.To + 1 - distance
+		}
+		e.latest, e.at = latest-in.Uint(), readLocation(&in)
+		entries, from = append(entries, e), e.To+1
 	}
-	e.at = readLocation(&in)
-	return e
+	return entries
 }
 
-// entries visits a run's entries that end at pos or later, or, backward, those that end before it.
-func (x index) entries(id RunID, pos history.Pos, w walk, visit func(entry) bool) error {
+// rows visits a run's rows that end at pos or later, or, backward, those that end before it.
+func (x index) rows(id RunID, pos history.Pos, w walk, visit func(row []entry) bool) error {
 	w.prefix, w.start = runPrefix(entryKeys, id), appendPos(nil, pos)
-	return x.walk(w, func(key, value []byte) bool {
-		return visit(readEntry(key, value))
-	})
+	row := make([]entry, 0, rowEntries)
+	return x.walk(w, func(key, value []byte) bool { return visit(appendRow(row, key, value)) })
 }
 
-// Pebble keeps the range of entries' times for each of its blocks and tables,
+// edit prepares a change to a run's entries that meet a stretch. Change may
+// alter an entry's location, and reports whether to keep it. The room must be saved and locked.
+func (x index) edit(id RunID, s Stretch, change func(*entry) (keep bool)) (func(*pebble.Batch), error) {
+	var keys [][]byte
+	var kept []entry
+	err := x.rows(id, s.From, walk{}, func(row []entry) bool {
+		if row[0].From > s.To {
+			return false
+		}
+		keys = append(keys, rowKey(id, row))
+		for _, e := range row {
+			if e.To < s.From || e.From > s.To || change(&e) {
+				kept = append(kept, e)
+			}
+		}
+		return row[len(row)-1].To < s.To
+	})
+	return func(batch *pebble.Batch) {
+		for _, key := range keys {
+			_ = batch.Delete(key, nil)
+		}
+		putRows(batch, id, kept)
+	}, err
+}
+
+// unsaved returns a run's last entries, which may not be in rows yet, and where they begin.
+// A reader looks at them first and at the rows second, since entries move from one to the other.
+func (s *Store) unsaved(id RunID) (entries []entry, from history.Pos) {
+	if r := s.resident(id.Room, false); r != nil {
+		defer r.mu.Unlock()
+		if i, found := r.find(id.Replica, id.Epoch); found && len(r.runs[i].unsaved) > 0 {
+			return r.runs[i].unsaved, r.runs[i].unsaved[0].From
+		}
+	}
+	return nil, history.MaxPos + 1
+}
+
+func endingFrom(entries []entry, pos history.Pos) []entry {
+	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].To >= pos }):]
+}
+
+// entries visits a run's entries that end at pos or later, until visit returns
+// false. The filter, if any, lets it pass over some.
+func (s *Store) entries(id RunID, pos history.Pos, filter pebble.BlockPropertyFilter, visit func(entry) bool) (err error) {
+	unsaved, border := s.unsaved(id)
+	more := true
+	if pos < border {
+		err = s.index.rows(id, pos, walk{filter: filter}, func(row []entry) bool {
+			for _, e := range endingFrom(row, pos) {
+				if more = more && (e.From >= border || visit(e)); !more {
+					break
+				}
+			}
+			return more && row[len(row)-1].To+1 < border
+		})
+	}
+	for _, e := range endingFrom(unsaved, pos) {
+		if more = more && err == nil && visit(e); !more {
+			break
+		}
+	}
+	return err
+}
+
+// entriesBack visits a run's entries that begin at pos or earlier, last first, until visit returns false.
+func (s *Store) entriesBack(id RunID, pos history.Pos, visit func(entry) bool) (err error) {
+	more := true
+	visitAll := func(entries []entry) bool {
+		for _, e := range slices.Backward(entries[:sort.Search(len(entries), func(i int) bool { return entries[i].From > pos })]) {
+			if more = visit(e); !more {
+				break
+			}
+		}
+		return more
+	}
+	unsaved, border := s.unsaved(id)
+	if !visitAll(unsaved) {
+		return nil
+	}
+	pos = min(pos, border-1)
+	if err = s.index.rows(id, pos, walk{}, func(row []entry) bool { visitAll(row); return false }); err != nil || !more {
+		return err
+	}
+	return s.index.rows(id, pos, walk{backward: true}, visitAll)
+}
+
+// current returns the entry that is in another's place now, or the zero entry.
+func (s *Store) current(id RunID, old entry) (now entry, err error) {
+	err = s.entries(id, old.To, nil, func(e entry) bool {
+		if e.Stretch == old.Stretch {
+			now = e
+		}
+		return false
+	})
+	return now, err
+}
+
+// Pebble keeps the range of rows' times for each of its blocks and tables,
 // which lets a search by time skip them although clocks may have stepped back.
 // The time is in the key, since Pebble doesn't show values to a collector.
 const timesProperty = "splitpoint.times"
@@ -89,7 +207,7 @@ func (entryTimes) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) { re
 
 var everyTime = sstable.BlockInterval{Upper: 1 << 62}
 
-// notBefore skips entries whose records are all before the given second, where it cheaply can.
+// notBefore skips rows whose records are all before the given second, where it cheaply can.
 func notBefore(second uint64) pebble.BlockPropertyFilter {
 	return sstable.NewBlockIntervalFilter(timesProperty, second, everyTime.Upper, nil)
 }

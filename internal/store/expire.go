@@ -165,7 +165,7 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos, cutoff int64
 			continue
 		}
 		var loseErr error
-		err := s.index.entries(id, 0, walk{}, func(e entry) bool {
+		err := s.entries(id, 0, nil, func(e entry) bool {
 			if e.To <= end && e.at.file.period <= cutoff {
 				loseErr = s.lose(id, e)
 			}
@@ -195,30 +195,27 @@ func (s *Store) setFloors(room string, floors map[RunID][]history.Checkpoint) er
 	if len(floors) == 0 {
 		return nil
 	}
-	r, err := s.lock(room)
+	r, err := s.lockSaved(room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
 	held := summarize(r.runs)
 	var spent [][]byte
+	var changes []func(*pebble.Batch)
 	for id, cuts := range floors {
 		expired, last := held.run(id).Expired, cuts[len(cuts)-1].Pos
 		if last > expired && !slices.Contains(s.bases(held, id), expired) {
 			spent = append(spent, appendPos(runPrefix(floorKeys, id), expired))
 		}
 		// Before the old floor there are only tombstones to wade through.
-		err = s.index.entries(id, expired, walk{}, func(e entry) bool {
-			if e.To <= last {
-				spent = append(spent, e.key(id))
-			}
-			return e.To < last
-		})
+		change, err := s.index.edit(id, Stretch{expired, last}, func(e *entry) bool { return e.To > last })
 		if err != nil {
 			return err
 		}
+		changes = append(changes, change)
 	}
-	return s.index.save(r, func(batch *pebble.Batch) {
+	return s.save(r, append(changes, func(batch *pebble.Batch) {
 		for _, key := range spent {
 			_ = batch.Delete(key, nil)
 		}
@@ -231,7 +228,7 @@ func (s *Store) setFloors(room string, floors map[RunID][]history.Checkpoint) er
 			run.held.expire(last.Pos, last.Chain)
 			run.filed.expire(last.Pos, last.Chain)
 		}
-	})
+	})...)
 }
 
 // bases returns the positions of a run after which later runs may begin, by

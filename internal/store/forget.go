@@ -30,7 +30,7 @@ func (s *Store) Forget(room, replica string, spent func(epoch uint64) bool) erro
 	}
 	defer s.unflushed.Store(true)
 	r.past = 0 // so that save writes what is left of them
-	return s.index.save(r, func(batch *pebble.Batch) {
+	return s.save(r, func(batch *pebble.Batch) {
 		_ = batch.Delete(namedKey(pastKeys, room), nil)
 		for _, old := range gone {
 			if prefix := runPrefix(floorKeys, RunID{room, replica, old.epoch}); old.held.Expired > 0 {

@@ -19,18 +19,21 @@ import (
 // The index's keys. Names inside a key have their length in front, and
 // numbers are 8 bytes, big-endian.
 const (
-	roomKeys  = 'r' // room: each log's newest run (runs.go)
-	pastKeys  = 'p' // room: its other runs
-	entryKeys = 'e' // room, replica, epoch, last position, latest second: an entry (entry.go)
-	floorKeys = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
-	markKeys  = 'm' // room, key: version, value
-	fileKeys  = 'f' // a block file's name: its durable size, and how much of it is bad and how much is waste
-	metaKeys  = 'n' // a key of the node's own
+	entryKeys = 'e' // room, replica, epoch, last position, latest second: a row of entries (entry.go)
 
-	versionKey = "v" // indexVersion
+	// These change all the time. As neighbours they give tables that overlap none of the others.
+	journalKeys = 'h' // a serial number: a block's header and location (journal.go)
+	fileKeys    = 'i' // a block file's name: its durable size, and how much of it is bad and how much is waste
+	clockKey    = "k" // readings of the two clocks (clock.go)
+	replayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index
+	markKeys    = 'm' // room, key: version, value
+	metaKeys    = 'n' // a key of the node's own
+
+	pastKeys   = 'p' // room: the runs that others have succeeded
+	roomKeys   = 'r' // room: each log's newest run (runs.go)
 	probeKey   = "u" // only ever deleted: see checkNumbering
-	clockKey   = "t" // readings of the two clocks (clock.go)
-	replayKey  = "w" // the first commit of the write-ahead log that isn't wholly in the index
+	versionKey = "v" // indexVersion
+	floorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
 	indexVersion = 1
 )
@@ -50,7 +53,7 @@ func (s *Store) openIndex() error {
 		FormatMajorVersion: pebble.FormatVirtualSSTables,
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
 		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
-		L0CompactionThreshold:   8,
+		L0CompactionThreshold:   16,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{collectTimes},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = s.fail(err) },

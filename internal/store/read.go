@@ -28,7 +28,7 @@ func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
 	if !errors.Is(err, frame.ErrDamaged) {
 		return b, err
 	}
-	if now, _ := s.index.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
+	if now, _ := s.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
 		return s.fetch(h, id, now)
 	}
 	return Block{}, s.lose(id, e)
@@ -86,7 +86,7 @@ func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes in
 		if inViews(views, w) {
 			continue
 		}
-		walkErr := s.index.entries(w.run(room), w.From, walk{}, func(e entry) bool {
+		walkErr := s.entries(w.run(room), w.From, nil, func(e entry) bool {
 			if e.From <= w.To && !seen[e.at] {
 				var b Block
 				if b, err = s.fetch(&h, w.run(room), e); b.Data != nil {

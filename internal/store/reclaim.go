@@ -1,9 +1,8 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/frame"
@@ -13,8 +12,10 @@ import (
 func (s *Store) noteDropped(room string) error {
 	seen, waste := map[location]bool{}, map[fileID]int64{}
 	err := s.index.walk(walk{prefix: roomPrefix(entryKeys, room)}, func(key, value []byte) bool {
-		if at := readEntry(key[len(key)-entryKeyBytes:], value).at; !seen[at] {
-			seen[at], waste[at.file] = true, waste[at.file]+frame.HeadSize+int64(at.size)
+		for _, e := range appendRow(nil, key, value) {
+			if !seen[e.at] {
+				seen[e.at], waste[e.at.file] = true, waste[e.at.file]+frame.HeadSize+int64(e.at.size)
+			}
 		}
 		return true
 	})
@@ -41,9 +42,9 @@ func (s *Store) reclaim() error {
 
 // copied is a block that has been copied, and the entries that point at the original.
 type copied struct {
-	room    string
-	to      location
-	entries map[RunID][]entry
+	room     string
+	from, to location
+	entries  map[RunID]Stretch // from the first to the last
 }
 
 func (s *Store) rewrite(f blockFile) error {
@@ -94,12 +95,12 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 	if err != nil {
 		return copied{}, err
 	}
-	m := copied{room: opened.Room, entries: map[RunID][]entry{}}
+	m := copied{room: opened.Room, from: at, entries: map[RunID]Stretch{}}
 	for _, span := range opened.Extents {
 		id := RunID{opened.Room, span.Replica, span.Epoch}
-		err = errors.Join(err, s.index.entries(id, span.First, walk{}, func(e entry) bool {
+		err = errors.Join(err, s.entries(id, span.First, nil, func(e entry) bool {
 			if e.at == at {
-				m.entries[id] = append(m.entries[id], e)
+				m.entries[id] = Stretch{min(e.From, cmp.Or(m.entries[id].From, e.From)), max(e.To, m.entries[id].To)}
 			}
 			return e.To < span.Last
 		}))
@@ -108,21 +109,24 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 }
 
 func (s *Store) repoint(m copied) error {
-	r, err := s.lock(m.room)
+	r, err := s.lockSaved(m.room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
-	writeErr := s.index.write(func(batch *pebble.Batch) {
-		for id, entries := range m.entries {
-			for _, e := range entries {
-				now, failure := s.index.current(id, e)
-				if err = errors.Join(err, failure); now == e { // else it was dropped meanwhile
-					e.at = m.to
-					e.put(batch, id)
-				}
+	for id, stretch := range m.entries {
+		change, err := s.index.edit(id, stretch, func(e *entry) bool {
+			if e.at == m.from { // else it was dropped meanwhile
+				e.at = m.to
 			}
+			return true
+		})
+		if err == nil {
+			err = s.index.write(change)
 		}
-	})
-	return errors.Join(err, writeErr)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

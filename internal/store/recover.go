@@ -66,7 +66,7 @@ func open(options Options) (_ *Store, err error) {
 	if err := s.startClock(); err != nil {
 		return nil, err
 	}
-	if err := s.checkVersion(); err != nil {
+	if err := s.completeIndex(); err != nil {
 		return nil, err
 	}
 	s.workers.Go(s.regroup)
@@ -96,13 +96,16 @@ func (s *Store) discardCondemned() error {
 	return errors.Join(fs.Remove(s.path(condemnedFile)), disk.SyncDir(fs, s.options.Dir))
 }
 
-// checkVersion also completes an index that has none yet, from whatever blocks there are.
-func (s *Store) checkVersion() error {
+// completeIndex replays the journal. An index that has no version yet is completed from whatever blocks there are.
+func (s *Store) completeIndex() error {
 	version, err := s.index.get([]byte(versionKey))
-	if err != nil || bytes.Equal(version, []byte{indexVersion}) {
+	if err != nil {
 		return err
-	} else if version != nil {
+	} else if version != nil && !bytes.Equal(version, []byte{indexVersion}) {
 		return fmt.Errorf("its version is %v, where this program reads %d", version, indexVersion)
+	}
+	if err := s.replayJournal(); err != nil || version != nil {
+		return err
 	}
 	if err := s.adoptUnknown(); err != nil {
 		return err
@@ -123,6 +126,7 @@ func (s *Store) adoptUnknown() error {
 		if err != nil {
 			return err
 		}
+		s.saveRoomsIfDue()
 		s.evict()
 	}
 	return nil

@@ -4,28 +4,17 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
 )
 
 const regroupEvery = 250 * time.Millisecond
-
-// shelved is a block that has been written, and what the index needs to know of it.
-type shelved struct {
-	at      location
-	room    string
-	extents []block.Extent
-	draft   *draft // if it was made here
-}
 
 // regroup turns drafts into blocks until the store stops. One batch is
 // encoded while the one before it is synced and filed.
@@ -71,8 +60,6 @@ func (s *Store) sealDue(all bool) {
 }
 
 func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
-	// In the order of the index, whose next insertion is then close to the last.
-	slices.SortStableFunc(drafts, func(a, b *draft) int { return strings.Compare(a.room.name, b.room.name) })
 	batch, now := make([]shelved, len(drafts)), s.Now()
 	var next atomic.Int64
 	var encoders errgroup.Group
@@ -92,10 +79,12 @@ func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
 				if err != nil {
 					return err
 				}
-				batch[i] = shelved{room: opened.Room, extents: opened.Extents, draft: d}
-				if batch[i].at, err = s.shelf.put(framed, now); err != nil {
+				at, err := s.shelf.put(framed, now)
+				if err != nil {
 					return err
 				}
+				batch[i] = describeBlock(at, opened)
+				batch[i].draft = d
 				runtime.Gosched()
 			}
 			return nil
@@ -132,44 +121,6 @@ func (s *Store) fileBatch(batch []shelved) error {
 	}
 	s.backlog.discharge(drafts)
 	return nil
-}
-
-// file enters what is new in a room's durable blocks in the index. It needs the room's lock.
-func (s *Store) file(r *room, blocks ...shelved) error {
-	s.blocks.Add(int64(len(blocks)))
-	return s.index.save(r, func(batch *pebble.Batch) {
-		for _, b := range blocks {
-			s.enterBlock(batch, r, b)
-		}
-	})
-}
-
-func (s *Store) enterBlock(batch *pebble.Batch, r *room, b shelved) {
-	for i := range b.extents {
-		span := &b.extents[i]
-		run, extent := r.run(span.Replica, span.Epoch), extentOfSpan(span)
-		if run.held.contradicts(&extent, nil) {
-			s.options.Logger.Error("a block contradicts what is held", "room", r.name, "replica", span.Replica, "from", span.First, "to", span.Last)
-			continue
-		}
-		for _, part := range run.filed.lacks(nil, span.First, span.Last) {
-			e := entry{Stretch: part, at: b.at, latest: secondOf(span.MaxTime)}
-			if first := slices.IndexFunc(span.Checkpoints, func(pos history.Pos) bool { return pos >= part.From }); first >= 0 && span.Checkpoints[first] <= part.To {
-				e.checkpoint = span.Checkpoints[first]
-			}
-			e.put(batch, RunID{r.name, span.Replica, span.Epoch})
-		}
-		for _, pos := range span.Checkpoints {
-			run.checkpointed = max(run.checkpointed, pos)
-		}
-		run.filed.add(extent)
-		run.held.add(extent)
-		if span.First <= run.filed.Expired && span.Last > run.filed.Expired {
-			floor, _ := s.index.floor(RunID{r.name, span.Replica, span.Epoch}, run.filed.Expired)
-			run.filed.expire(run.filed.Expired, floor.Chain)
-			run.held.expire(run.filed.Expired, floor.Chain)
-		}
-	}
 }
 
 // trimIfDue waits for an eighth of the backlog's horizon, since each trim adds a table to the index.
@@ -211,5 +162,9 @@ func (s *Store) flush(ctx context.Context) error {
 	if err := s.backlog.awaitSealed(ctx, s.failed); err != nil {
 		return err
 	}
+	if err := s.saveRooms(); err != nil {
+		return err
+	}
+	s.unflushed.Store(true)
 	return s.trim()
 }

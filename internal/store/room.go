@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -51,7 +52,8 @@ type room struct {
 	drafts    []*draft // until their blocks are in the index
 	name      string
 
-	past uint64 // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
+	notes []uint64 // its blocks in the journal
+	past  uint64   // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
 }
 
 type run struct {
@@ -60,6 +62,7 @@ type run struct {
 	claim   []byte
 	held    Holding // all that is durable
 	filed   Holding // the part that is in blocks, as the index has it
+	unsaved []entry // its last entries, which only the journal has
 	// checkpointed is the last checkpoint in any block, which spares most searches for one.
 	checkpointed history.Pos
 }
@@ -75,9 +78,9 @@ type shard struct {
 	marking sync.Mutex // orders the writers of its rooms' marks
 }
 
-func (s *Store) shard(name string) *shard {
-	return &s.shards[xxh3.HashString(name)%uint64(len(s.shards))]
-}
+func hashRoom(name string) uint64 { return xxh3.HashString(name) }
+
+func (s *Store) shard(name string) *shard { return &s.shards[hashRoom(name)%uint64(len(s.shards))] }
 
 // resident returns a room, locked, or nil if it isn't in memory.
 func (s *Store) resident(name string, create bool) *room {
@@ -129,25 +132,28 @@ func (s *Store) forget(r *room) {
 	s.checkTips(r)
 }
 
-// evict forgets the rooms that nothing has written to since the last call.
-func (s *Store) evict() {
-	var rooms []*room
+// residents lists the rooms in memory, in order of name.
+func (s *Store) residents() (rooms []*room) {
 	for i := range s.shards {
 		sh := &s.shards[i]
 		sh.mu.Lock()
-		rooms = rooms[:0]
-		for _, r := range sh.rooms {
-			rooms = append(rooms, r)
-		}
+		rooms = slices.AppendSeq(rooms, maps.Values(sh.rooms))
 		sh.mu.Unlock()
-		for _, r := range rooms {
-			r.mu.Lock()
-			if !r.used && !r.gone && !slices.ContainsFunc(r.drafts, func(d *draft) bool { return d.records > 0 }) {
-				s.forget(r)
-			}
-			r.used = false
-			r.mu.Unlock()
+	}
+	slices.SortFunc(rooms, func(a, b *room) int { return strings.Compare(a.name, b.name) })
+	return rooms
+}
+
+// evict forgets the rooms that nothing has written to since the last call.
+func (s *Store) evict() {
+	for _, r := range s.residents() {
+		r.mu.Lock()
+		idle := !r.used && !r.gone && !slices.ContainsFunc(r.drafts, func(d *draft) bool { return d.records > 0 })
+		if idle && s.fail(s.saveNotes(r)) == nil {
+			s.forget(r)
 		}
+		r.used = false
+		r.mu.Unlock()
 	}
 }
 

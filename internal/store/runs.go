@@ -11,27 +11,21 @@ import (
 	"example.com/splitpoint/internal/field"
 )
 
-// save commits a locked room's runs, together with what fill adds. That happens
-// for every block, and each restart of a recorder adds a run. So the runs that
-// have been succeeded lie apart, and are written only when they change.
-func (x index) save(r *room, fill func(*pebble.Batch)) error {
-	return x.write(func(batch *pebble.Batch) {
-		if fill != nil {
-			fill(batch)
+// putRuns writes a locked room's runs. Each restart of a recorder adds one. So
+// those that have been succeeded lie apart, and are written only when they change.
+func (r *room) putRuns(batch *pebble.Batch) {
+	newest, past := make([]byte, 0, 640), []byte(nil)
+	for i := range r.runs {
+		if r.isNewest(i) {
+			newest = appendRuns(newest, r.runs[i:i+1])
+		} else {
+			past = appendRuns(past, r.runs[i:i+1])
 		}
-		newest, past := make([]byte, 0, 640), []byte(nil)
-		for i := range r.runs {
-			if r.isNewest(i) {
-				newest = appendRuns(newest, r.runs[i:i+1])
-			} else {
-				past = appendRuns(past, r.runs[i:i+1])
-			}
-		}
-		_ = batch.Set(namedKey(roomKeys, r.name), newest, nil)
-		if hash := xxh3.Hash(past); past != nil && hash != r.past {
-			r.past, _ = hash, batch.Set(namedKey(pastKeys, r.name), past, nil)
-		}
-	})
+	}
+	_ = batch.Set(namedKey(roomKeys, r.name), newest, nil)
+	if hash := xxh3.Hash(past); past != nil && hash != r.past {
+		r.past, _ = hash, batch.Set(namedKey(pastKeys, r.name), past, nil)
+	}
 }
 
 // isNewest reports whether a run is the last of its log.

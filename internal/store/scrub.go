@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
@@ -76,18 +74,24 @@ func pacer(ctx context.Context, bytesPerSecond int64) func(bytes int) error {
 // checks each entry that points into a suspect file. A bad block's own header
 // can't be trusted to say what it held.
 func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (damaged int64, err error) {
+	if len(suspects) > 0 {
+		if err := s.saveRooms(); err != nil {
+			return 0, err
+		}
+	}
 	lost := map[location]bool{}
-	for _, kind := range []byte{roomKeys, pastKeys, floorKeys, markKeys, entryKeys} {
+	for _, kind := range []byte{journalKeys, roomKeys, pastKeys, floorKeys, markKeys, entryKeys} {
 		listErr := s.list([]byte{kind}, nil, func(key, value []byte) bool {
 			if err = pace(len(value)); err != nil || kind != entryKeys {
 				return err == nil
 			}
 			in := field.NewReader(key)
 			id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
-			e := readEntry(in.Rest(), value)
-			if _, suspect := suspects[e.at.file]; suspect {
-				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
-					lost[e.at], err = true, s.lose(id, e)
+			for _, e := range appendRow(nil, key, value) {
+				if _, suspect := suspects[e.at.file]; suspect && err == nil {
+					if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
+						lost[e.at], err = true, s.lose(id, e)
+					}
 				}
 			}
 			return err == nil
@@ -101,12 +105,17 @@ func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (dam
 
 // lose turns an entry whose block can't be read into a damaged range.
 func (s *Store) lose(id RunID, e entry) error {
-	r, err := s.lock(id.Room)
+	r, err := s.lockSaved(id.Room)
 	if err != nil {
 		return err
 	}
 	defer r.mu.Unlock()
-	if now, err := s.index.current(id, e); now != e {
+	found := false
+	remove, err := s.index.edit(id, e.Stretch, func(now *entry) bool {
+		found = found || *now == e
+		return *now != e
+	})
+	if err != nil || !found {
 		return err // it has expired or been mended meanwhile
 	}
 	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
@@ -117,7 +126,7 @@ func (s *Store) lose(id RunID, e entry) error {
 	s.feed.note(r)
 	defer s.unflushed.Store(true)
 	return errors.Join(
-		s.index.save(r, func(batch *pebble.Batch) { _ = batch.Delete(e.key(id), nil) }),
+		s.save(r, remove),
 		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
 	)
 }

@@ -81,10 +81,7 @@ func (s *Store) filedCheckpoint(id RunID, after, pos history.Pos) (history.Check
 		}
 		return found.To == 0 && e.To > after
 	}
-	err := s.index.entries(id, pos, walk{}, func(e entry) bool { look(e); return false })
-	if err == nil && found.To == 0 {
-		err = s.index.entries(id, pos, walk{backward: true}, look)
-	}
+	err := s.entriesBack(id, pos, look)
 	if err != nil || found.To == 0 {
 		return history.Checkpoint{}, err
 	}
@@ -134,7 +131,7 @@ func (s *Store) SeekTime(id RunID, from, to history.Pos, t time.Time) (found his
 	}
 	views := s.views(id.Room, Want{id.Replica, id.Epoch, from, to})
 	defer s.closeViews(views)
-	walkErr := s.index.entries(id, from, walk{filter: notBefore(secondOf(sought))}, func(e entry) bool {
+	walkErr := s.entries(id, from, notBefore(secondOf(sought)), func(e entry) bool {
 		if e.From > to || e.latest < secondOf(sought) {
 			return e.From <= to
 		}

@@ -83,6 +83,9 @@ type Store struct {
 	milestones milestones
 	shards     [256]shard
 
+	noteSerial atomic.Uint64 // of the journal's last note
+	noteCount  atomic.Int64
+
 	retention atomic.Int64
 	lastPass  pass // only expireOld uses it
 	admitting turn
@@ -131,6 +134,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s.checkSpace()
 	s.every(regroupEvery, s.trimIfDue)
+	s.every(regroupEvery, s.saveRoomsIfDue)
 	s.every(time.Second, s.checkSpace)
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {

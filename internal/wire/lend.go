@@ -1,28 +1,45 @@
 package wire
 
 import (
+	"context"
 	"math/bits"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// HandleLent is Handle for a handler that keeps no part of its request, not
-// even in its reply. The memory is used again, which spares the collector.
+// maxLentBytes bounds the unanswered requests of a lending method, over all
+// connections. Past it their connections aren't read, which pushes back.
+const maxLentBytes = 192 << 20
+
+// HandleLent is Handle for bulk data, whose handler keeps no part of its request,
+// not even in its reply. The memory is used again, which spares the collector.
 func (s *Server) HandleLent(m Method, h Handler) {
-	s.add(&route{Method: m, concurrent: h, lends: true})
+	s.add(&route{Method: m, concurrent: h, lendable: semaphore.NewWeighted(maxLentBytes)})
 }
 
 // lent holds buffers by size: each pool's are a power of two, up to a megabyte.
 var lent [21]sync.Pool
 
-// newBody returns memory for a request, and what to call once it has been handled.
-func (r *route) newBody(size int) (body []byte, done func()) {
+// newBody returns memory for a request, and what to call once that has been handled.
+func (r *route) newBody(ctx context.Context, size int) (body []byte, done func(), err error) {
+	if r.lendable == nil {
+		return make([]byte, size), func() {}, nil
+	}
+	weight := int64(min(size, maxLentBytes/16)) // a huge request on a slow link mustn't hold up all others
+	if err := r.lendable.Acquire(ctx, weight); err != nil {
+		return nil, nil, err
+	}
 	class := bits.Len(uint(max(size, 1) - 1))
-	if !r.lends || class >= len(lent) {
-		return make([]byte, size), func() {}
+	if class >= len(lent) {
+		return make([]byte, size), func() { r.lendable.Release(weight) }, nil
 	}
 	buffer, ok := lent[class].Get().(*[]byte)
 	if !ok {
 		buffer = new(make([]byte, 1<<class))
 	}
-	return (*buffer)[:size:size], func() { lent[class].Put(buffer) }
+	return (*buffer)[:size:size], func() {
+		lent[class].Put(buffer)
+		r.lendable.Release(weight)
+	}, nil
 }

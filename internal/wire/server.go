@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -34,7 +36,7 @@ type route struct {
 	Method
 	concurrent Handler
 	ordered    func(*Request)
-	lends      bool
+	lendable   *semaphore.Weighted // nil unless it lends
 
 	calls, failures, bytesIn, bytesOut atomic.Uint64
 }

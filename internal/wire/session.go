@@ -112,8 +112,12 @@ func (s *Session) receiveRequest(h header) error {
 		s.refuse(h.call, err)
 		return s.link.skipBody(h)
 	}
-	body, handled := route.newBody(h.length)
+	body, handled, err := route.newBody(s.link.ctx, h.length)
+	if err != nil {
+		return err
+	}
 	if err := s.link.readFull(body); err != nil {
+		handled()
 		return err
 	}
 	route.calls.Add(1)
