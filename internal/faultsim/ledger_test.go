@@ -47,7 +47,7 @@ type entry struct {
 	owed        bool      // it is acknowledged, or in a spool that is intact
 	acked       time.Time
 	ackedTwin   bool
-	disputed    bool // both writers were told that theirs is saved
+	disputed    time.Time // when the second of two writers was told that its own is saved
 }
 
 // generateRoom plants no bug, one, or one that heals and then one that lasts.

@@ -195,7 +195,7 @@ func (w *world) checkRecords(l *ledger, log *timeline.Log) error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		e := l.at(min(found.Pos, l.end()))
-		if !e.acked.IsZero() && e.ackedTwin != twin && !e.disputed {
+		if !e.acked.IsZero() && e.ackedTwin != twin && e.disputed.IsZero() {
 			w.violate(promise1, "%v at %d is not what was acknowledged, but another writer's", l, found.Pos)
 		}
 		if l.fork > 0 && found.Pos >= l.fork {

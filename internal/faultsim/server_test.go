@@ -75,9 +75,9 @@ func (s *server) acknowledged(r *run, pos history.Pos) {
 		if e.acked.IsZero() {
 			e.acked, e.ackedTwin, e.owed = time.Now(), twin, true
 			s.tally.Acknowledged++
-		} else if e.ackedTwin != twin {
+		} else if e.ackedTwin != twin && e.disputed.IsZero() {
 			s.tally.Forks++
-			e.disputed = true
+			e.disputed = time.Now()
 		}
 	}
 	s.detail("%s has saved %v up to %d", s.name, w.ledger, pos)

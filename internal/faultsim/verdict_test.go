@@ -163,13 +163,13 @@ func (w *world) checkFinding(_ context.Context, f sweep.Finding) error {
 }
 
 // checkWhole is the checker of promise 4 for a verdict: no recorder has turned
-// away a position in its range, and no two writers were both acknowledged there.
+// away a position in its range, and no two writers were both acknowledged there when it was asked for.
 func (q *question) checkWhole(l *ledger, log verdict.Log) {
 	to := max(log.To, l.highest(ackedBefore(q.asked)))
 	if !q.until.IsZero() {
 		to = min(to, q.room.reach(l, q.until))
 	}
-	if pos := l.lowest(log.From, to, func(e *entry) bool { return !e.accepted || (e.disputed && e.acked.Before(q.asked)) }); pos > 0 {
+	if pos := l.lowest(log.From, to, func(e *entry) bool { return !e.accepted || before(e.disputed, q.asked) }); pos > 0 {
 		q.violate(promise4, "%v is incomplete or forked at %d, but: %v", l, pos, q)
 	}
 	if log.From > 1 {
