@@ -56,7 +56,7 @@ func (s *Store) openIndex() error {
 		L0CompactionThreshold:   16,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{collectTimes},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = s.fail(err) },
+			BackgroundError: s.indexFailed,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.condemnIndex(info.Details) },
 		},
 	}
@@ -76,6 +76,14 @@ func (s *Store) openIndex() error {
 		return classify(err)
 	}
 	return s.index.checkNumbering()
+}
+
+// indexFailed takes an error of Pebble's background work, which doesn't report all the rot that it meets as such.
+func (s *Store) indexFailed(err error) {
+	if errors.Is(classify(err), ErrIndex) {
+		s.condemnIndex(err)
+	}
+	_ = s.fail(err)
 }
 
 // checkNumbering finds a manifest that has rotted just after its list of tables.
