@@ -31,6 +31,7 @@ type copier struct {
 	node *Node
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
 	comparing, copying [groups]turn
+	leisure            turn // lets one round at a time compare, of those that aren't urgent
 	// Repair has half of the cores for importing, and as many for its peers' reads.
 	cores              int64
 	importing, serving *semaphore.Weighted
@@ -159,6 +160,10 @@ func (r *round) copy(ctx context.Context) error {
 	return r.eachGroup(func(g int) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
+		}
+		if r.wear.behind.Load() { // it has lost all its marks, where one that restarted has only missed the newest
+			r.copyMarks(ctx, r.copied[g])
+			r.copied[g] = nil
 		}
 		r.standing.update(r.peer.Name(), func(p *progress) {
 			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {

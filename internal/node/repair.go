@@ -180,7 +180,12 @@ func (r *round) run(ctx context.Context) error {
 		_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(r.place)) // an older one only lists more
 	}
 	began := time.Now()
-	if err := r.compare(ctx); err != nil {
+	if r.urgent {
+		err = r.compare(ctx)
+	} else { // a failure wakes the rounds of all peers, just when acknowledgements have least to spare
+		err = r.inTurn(ctx, &r.copier.leisure, func() error { return r.compare(ctx) })
+	}
+	if err != nil {
 		return err
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
@@ -17,19 +19,34 @@ import (
 func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
 	m := n.view.Map()
 	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
-	rooms, next, err := n.Changed(since)
-	reply.Next = next
-	for i := 0; i < len(rooms) && err == nil; i, err = i+1, ctx.Err() {
-		if !isCandidate(m, rooms[i], from.Name) {
+	if err := n.copier.serving.Acquire(ctx, 1); err != nil {
+		return reply, err
+	}
+	defer n.copier.serving.Release(1)
+	var rooms []string
+	if rooms, reply.Next, err = n.Changed(since); err != nil {
+		return reply, err
+	}
+	for i, name := range rooms {
+		if i%64 == 0 {
+			if runtime.Gosched(); ctx.Err() != nil {
+				return reply, ctx.Err()
+			}
+		}
+		if !isCandidate(m, name, from.Name) {
 			continue
 		}
-		room, err := n.store.Room(rooms[i])
+		room, err := n.store.Room(name)
 		if err != nil {
 			return reply, err
 		}
-		reply.Rooms = append(reply.Rooms, summarize(rooms[i], room))
+		if m.IsHome(cluster.PartitionOf(name), from.Name) {
+			reply.Rooms = append(reply.Rooms, summarize(name, room))
+		} else {
+			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
+		}
 	}
-	return reply, err
+	return reply, nil
 }
 
 func summarize(name string, room store.Room) protocol.Summary {

@@ -65,6 +65,7 @@ type Summary struct {
 	Runs uint64
 	// Held has varints, for each run with records or an expiry: the run's place in
 	// the room, Run.Expired, a count, and the bounds of each stretch that can be read.
+	// A node that is no home to the room gets none.
 	Held cbor.ByteString
 }
 
