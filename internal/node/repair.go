@@ -174,11 +174,6 @@ func (r *round) run(ctx context.Context) error {
 	if r.listed.IsZero() && r.wear.behind.Load() {
 		return errLostPlace
 	}
-	// Only now does the peer know of all the writes that the place stands for, and so would notice their loss.
-	if r.Cursor != (protocol.Cursor{}) && r.place != r.noted {
-		r.noted = r.place
-		_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(r.place)) // an older one only lists more
-	}
 	began := time.Now()
 	if r.urgent {
 		err = r.compare(ctx)
@@ -200,7 +195,24 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.copy(ctx); err != nil {
 		return err
 	}
+	if err := r.notePlace(ctx); err != nil {
+		return err
+	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = began })
+	return nil
+}
+
+// notePlace first has the peer witness the writes that the place stands for, so that it would notice their loss.
+func (r *round) notePlace(ctx context.Context) error {
+	reached := place{r.m.Version, r.cursor}
+	if reached == r.noted || !r.standing.isReady() {
+		return nil
+	}
+	if err := r.showWear(ctx); err != nil {
+		return err
+	}
+	r.noted = reached
+	_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(reached)) // an older one only lists more
 	return nil
 }
 
