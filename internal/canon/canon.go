@@ -32,24 +32,34 @@ func Append(dst, src []byte) ([]byte, error) {
 	if !p.value(0) || !p.end() {
 		return dst, p.err
 	}
+	p.flush()
 	return p.out, nil
 }
 
 // Fields calls visit with each unescaped name of the object in src, and its
 // canonical value. That is quicker than Append and then Members, but the names
 // come in src's order, and repeats among them are the caller's to refuse. They
-// and their values lie in buffer, which Fields returns for another call.
+// and their values lie in src, or in buffer, which Fields returns for another call.
 func Fields(buffer, src []byte, visit func(name, value []byte)) ([]byte, error) {
 	p := parser{src: src, out: buffer[:0]}
 	if !p.take('{') {
 		p.want("an object")
 	}
 	for more := p.err == nil && p.peek() != '}'; more; more = p.take(',') {
-		m, ok := p.member(1)
-		if !ok {
+		name, ok := p.name()
+		p.peek()
+		p.copied = p.at // only the value is wanted
+		start, from := len(p.out), p.at
+		if !ok || !p.value(1) {
 			break
 		}
-		visit(Text(p.out[m.start:m.colon]), p.out[m.colon+1:m.end:m.end])
+		if p.copied == from {
+			visit(name, src[from:p.at:p.at])
+		} else {
+			p.flush()
+			visit(name, slices.Clip(p.out[start:]))
+		}
+		p.copied = p.at
 	}
 	if p.err == nil && p.closeObject() {
 		p.end()
@@ -76,11 +86,22 @@ func Value(src []byte) ([]byte, error) {
 
 // parser rewrites src into out in one pass. Its methods report success, and
 // leave the cause of a failure in err.
+//
+// Most of any text stays as it is, so that is copied in long stretches: the
+// output so far is out, and then src from copied up to at.
 type parser struct {
-	src, out []byte
-	at       int
-	err      error
+	src, out   []byte
+	copied, at int
+	err        error
 }
+
+// size is the length of the output so far.
+func (p *parser) size() int { return len(p.out) + p.at - p.copied }
+
+func (p *parser) flush() { p.drop(p.at) }
+
+// drop brings out up to date, but leaves out what was read from an offset on.
+func (p *parser) drop(from int) { p.out, p.copied = append(p.out, p.src[p.copied:from]...), p.at }
 
 func (p *parser) fail(cause string) bool {
 	p.err = &Error{Offset: p.at, Cause: cause}
@@ -96,12 +117,22 @@ func (p *parser) want(what string) bool {
 
 // peek skips white space and returns the next byte, or 0 at the end.
 func (p *parser) peek() byte {
+	if p.at < len(p.src) && p.src[p.at] > ' ' {
+		return p.src[p.at]
+	}
+	return p.skipSpace()
+}
+
+func (p *parser) skipSpace() (next byte) {
+	from := p.at
 	for ; p.at < len(p.src); p.at++ {
-		if c := p.src[p.at]; c > ' ' || (c != ' ' && c != '\n' && c != '\r' && c != '\t') {
-			return c
+		if c := p.src[p.at]; c != ' ' && c != '\n' && c != '\r' && c != '\t' {
+			next = c
+			break
 		}
 	}
-	return 0
+	p.drop(from)
+	return next
 }
 
 func (p *parser) end() bool {
@@ -109,20 +140,19 @@ func (p *parser) end() bool {
 	return p.at == len(p.src) || p.fail("text after the JSON value")
 }
 
-// take copies the next byte if it is c.
+// take passes the next byte if it is c.
 func (p *parser) take(c byte) bool {
-	if p.peek() != c {
-		return false
+	if p.at < len(p.src) && p.src[p.at] <= ' ' {
+		p.skipSpace()
 	}
-	p.at++
-	p.out = append(p.out, c)
-	return true
+	return p.skip(c, c)
 }
 
 func (p *parser) value(depth int) bool {
 	switch c := p.peek(); {
 	case c == '"':
-		return p.text()
+		_, ok := p.text()
+		return ok
 	case c == '-' || isDigit(c):
 		return p.number()
 	case depth == MaxDepth && (c == '{' || c == '['):
@@ -134,7 +164,7 @@ func (p *parser) value(depth int) bool {
 	}
 	for _, word := range [...]string{"null", "true", "false"} {
 		if end := p.at + len(word); end <= len(p.src) && string(p.src[p.at:end]) == word {
-			p.at, p.out = end, append(p.out, word...)
+			p.at = end
 			return true
 		}
 	}
@@ -142,7 +172,7 @@ func (p *parser) value(depth int) bool {
 }
 
 func (p *parser) array(depth int) bool {
-	if p.take('['); p.take(']') {
+	if p.at++; p.take(']') {
 		return true
 	}
 	for p.value(depth) {
@@ -153,64 +183,67 @@ func (p *parser) array(depth int) bool {
 	return false
 }
 
-// member is where an object's name and value lie in the output.
-type member struct{ start, colon, end int }
+// member is an object's unescaped name, and where that and its value lie in the output.
+type member struct {
+	name       []byte
+	start, end int
+}
 
 func (p *parser) object(depth int) bool {
-	if p.take('{'); p.take('}') {
+	if p.at++; p.take('}') {
 		return true
 	}
-	members, sorted := make([]member, 0, 10), true
+	members, sorted := make([]member, 0, 6), true
 	for more := true; more; more = p.take(',') {
-		m, ok := p.member(depth)
-		if !ok {
+		start := p.size()
+		name, ok := p.name()
+		if !ok || !p.value(depth) {
 			return false
 		}
-		sorted = sorted && (len(members) == 0 || p.compare(members[len(members)-1], m) < 0)
-		members = append(members, m)
+		sorted = sorted && (len(members) == 0 || bytes.Compare(members[len(members)-1].name, name) < 0)
+		members = append(members, member{name, start, p.size()})
 	}
 	return (sorted || p.reorder(members)) && p.closeObject()
 }
 
 func (p *parser) closeObject() bool { return p.take('}') || p.want("',' or '}'") }
 
-func (p *parser) member(depth int) (m member, ok bool) {
-	if m.start = len(p.out); p.peek() != '"' {
-		return m, p.want("a name in double quotes")
+// name reads a member's name, and the colon.
+func (p *parser) name() (name []byte, ok bool) {
+	if name, ok := p.plainName(); ok {
+		return name, true
 	}
-	if !p.text() {
-		return m, false
+	if p.peek() != '"' {
+		return nil, p.want("a name in double quotes")
 	}
-	if m.colon = len(p.out); !p.take(':') {
-		return m, p.want("':'")
+	from := p.at
+	if name, ok = p.text(); ok && name == nil {
+		name = Text(p.src[from:p.at])
 	}
-	ok = p.value(depth)
-	m.end = len(p.out)
-	return m, ok
+	return name, ok && (p.take(':') || p.want("':'"))
 }
 
-// compare orders members by name. Escapes matter only where the names part.
-func (p *parser) compare(a, b member) int {
-	x, y := p.out[a.start:a.colon], p.out[b.start:b.colon]
-	for i := 1; ; i++ {
-		switch {
-		case x[i] == '\\' || y[i] == '\\':
-			return bytes.Compare(Text(x), Text(y))
-		case x[i] == '"' || y[i] == '"':
-			return len(x) - len(y)
-		case x[i] != y[i]:
-			return int(x[i]) - int(y[i])
-		}
+// plainName is name for the usual kind, which is short and needs no rewriting.
+func (p *parser) plainName() (name []byte, ok bool) {
+	rest, end := p.src[p.at:], 1
+	for end < len(rest) && plain[rest[end]] {
+		end++
 	}
+	if end+1 >= len(rest) || rest[0] != '"' || string(rest[end:end+2]) != `":` {
+		return nil, false
+	}
+	p.at += end + 2
+	return rest[1:end], true
 }
 
 // reorder sorts the members that end the output, using the room after them.
 func (p *parser) reorder(members []member) bool {
+	p.flush()
 	start, end := members[0].start, len(p.out)
-	slices.SortFunc(members, p.compare)
+	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.name, b.name) })
 	for i, m := range members {
-		if i > 0 && p.compare(members[i-1], m) == 0 {
-			return p.fail(fmt.Sprintf("the name %.80q occurs twice in the object that ends", Text(p.out[m.start:m.colon])))
+		if i > 0 && bytes.Equal(members[i-1].name, m.name) {
+			return p.fail(fmt.Sprintf("the name %.80q occurs twice in the object that ends", m.name))
 		}
 		p.out = append(append(p.out, p.out[m.start:m.end]...), ',')
 	}

@@ -127,3 +127,17 @@ func BenchmarkLine(b *testing.B) {
 		}
 	})
 }
+
+func TestPlainEndStopsAtEachKindOfByteInEachPlace(t *testing.T) {
+	for c := range 256 {
+		for at := range 20 {
+			text, want := bytes.Repeat([]byte("!"), 20), at
+			if text[at] = byte(c); plain[c] {
+				want = len(text)
+			}
+			if got := plainEnd(text, 0); got != want {
+				t.Fatalf("%q: got %d, want %d", text, got, want)
+			}
+		}
+	}
+}

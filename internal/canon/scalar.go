@@ -1,7 +1,9 @@
 package canon
 
 import (
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"strconv"
 	"unicode/utf8"
 
@@ -28,34 +30,52 @@ func AppendText[T string | []byte](dst []byte, text T) []byte {
 	return append(append(append(dst, '"'), text...), '"')
 }
 
-func (p *parser) text() bool {
-	rest, end := p.src[p.at:], 1
-	for end < len(rest) && plain[rest[end]] {
-		end++
-	}
+// text reads a string, and returns its bytes if they are all plain.
+func (p *parser) text() (plainBytes []byte, ok bool) {
+	rest := p.src[p.at:]
+	end := plainEnd(rest, 1)
 	if end < len(rest) && rest[end] == '"' {
-		p.at, p.out = p.at+end+1, append(p.out, rest[:end+1]...)
-		return true
+		p.at += end + 1
+		return rest[1:end], true
 	}
 	if end = textEnd(rest, end); end > len(rest) {
-		return p.fail("the JSON ends inside the string that starts")
+		return nil, p.fail("the JSON ends inside the string that starts")
 	}
 	// The unescaped text waits after the output while it is escaped again.
+	p.flush()
 	start := len(p.out)
 	out, err := jsontext.AppendUnquote(p.out, rest[:end])
 	if err != nil {
-		return p.fail("invalid UTF-8, a bad escape or a raw control character in the string that starts")
+		return nil, p.fail("invalid UTF-8, a bad escape or a raw control character in the string that starts")
 	}
 	middle := len(out)
 	out = AppendText(out, out[start:])
-	p.at, p.out = p.at+end, append(out[:start], out[middle:]...)
-	return true
+	p.at += end
+	p.out, p.copied = append(out[:start], out[middle:]...), p.at
+	return nil, true
+}
+
+// plainEnd returns the offset of the first byte from at on that isn't plain.
+func plainEnd(b []byte, at int) int {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; at+8 <= len(b); at += 8 {
+		// A byte's high bit ends up set if it was, or if the byte is below a space, a quote
+		// or a backslash. A borrow can mark later bytes too, but only after a true mark.
+		w := binary.LittleEndian.Uint64(b[at:])
+		if marks := (w | (w - ones*' ') | ((w ^ ones*'"') - ones) | ((w ^ ones*'\\') - ones)) & highs; marks != 0 {
+			return at + bits.TrailingZeros64(marks)/8
+		}
+	}
+	for at < len(b) && plain[b[at]] {
+		at++
+	}
+	return at
 }
 
 // textEnd returns the offset after the quote that ends a string, looking from
 // at on. It is past the end of b if there is none.
 func textEnd(b []byte, at int) int {
-	for ; at < len(b) && b[at] != '"'; at++ {
+	for at = plainEnd(b, at); at < len(b) && b[at] != '"'; at++ {
 		if b[at] == '\\' {
 			at++
 		}
@@ -99,9 +119,9 @@ func (p *parser) number() bool {
 	}
 	literal := p.src[start:p.at]
 	if p.at == whole && (!zero || len(literal) == 1) && fitsInt64(literal) {
-		p.out = append(p.out, literal...)
 		return true
 	}
+	p.drop(start)
 	double, err := strconv.ParseFloat(string(literal), 64)
 	switch {
 	case err != nil:

@@ -80,7 +80,8 @@ func (p *Parser) split(text []byte, f *fields) (err error) {
 	return cmp.Or(err, repeat)
 }
 
-// Parse parses one line. The result, strings included, is valid until the next call.
+// Parse parses one line. The result, strings included, may alias the
+// text, and is valid until the next call.
 func (p *Parser) Parse(text []byte) (_ *Line, err error) {
 	var f fields
 	if err := p.split(text, &f); err != nil {

@@ -34,11 +34,29 @@ type Reader struct {
 
 // NewReader reads from in.
 func NewReader(in io.Reader) *Reader {
-	decoded := transform.NewReader(bufio.NewReaderSize(in, 256<<10), unicode.BOMOverride(transform.Nop))
-	r := &Reader{scanner: bufio.NewScanner(decoded)}
-	r.scanner.Buffer(make([]byte, 64<<10), MaxBytes+len("\r\n"))
+	r := &Reader{scanner: bufio.NewScanner(&decoder{in: bufio.NewReader(in)})}
+	r.scanner.Buffer(make([]byte, 128<<10), MaxBytes+len("\r\n"))
 	r.scanner.Split(r.split)
 	return r
+}
+
+// decoder reads UTF-8 as it is, which spares two copies, and transforms UTF-16.
+type decoder struct {
+	in      *bufio.Reader
+	decoded io.Reader
+}
+
+func (d *decoder) Read(b []byte) (int, error) {
+	if d.decoded == nil {
+		first, err := d.in.Peek(1)
+		if err != nil {
+			return 0, err
+		}
+		if d.decoded = d.in; first[0] >= 0xfe { // which UTF-8 never has
+			d.decoded = transform.NewReader(d.in, unicode.BOMOverride(transform.Nop))
+		}
+	}
+	return d.decoded.Read(b)
 }
 
 func (r *Reader) split(data []byte, atEOF bool) (int, []byte, error) {
