@@ -1,11 +1,16 @@
 package recorder_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/wait"
+	"example.com/splitpoint/internal/wire"
 	"example.com/splitpoint/recorder"
 )
 
@@ -59,6 +64,45 @@ func TestAHiccupOfAllNodesMakesNoMoreCopies(t *testing.T) {
 			if holders := log.records[5].holders; len(holders) > 3 {
 				w.Errorf("%s went to %v", id.Room, holders)
 			}
+		}
+	})
+}
+
+// queueing takes one node's packs one at a time, at half the pace at which they come.
+type queueing struct {
+	*model
+	turn          chan struct{}
+	queued, worst atomic.Int64
+}
+
+func (q *queueing) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	if node == "n1" && method == protocol.Append {
+		q.worst.Store(max(q.worst.Load(), q.queued.Add(1)))
+		q.turn <- struct{}{}
+		_ = wait.For(ctx, 150*time.Millisecond)
+		<-q.turn
+		q.queued.Add(-1)
+	}
+	return q.model.Call(ctx, node, method, body)
+}
+
+func TestTheSlowestNodeIsSparedUntilItIsNeeded(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		nodes := &queueing{model: w.model, turn: make(chan struct{}, 1)}
+		rec, err := recorder.Open(recorder.Options{Destination: nodes, Spool: w.spool})
+		w.must(err)
+		defer crash(rec)
+		for round := range 20 {
+			if longest := w.longestWait(rec, "room", 4*round); longest > 100*time.Millisecond {
+				w.Errorf("a wait of %v", longest)
+			}
+		}
+		if worst := nodes.worst.Load(); worst > 40 {
+			w.Errorf("%d packs waited at the slow node", worst)
+		}
+		w.set(down, w.Map().Nodes[1])
+		if longest := w.longestWait(rec, "room", 80); longest > 10*time.Second {
+			w.Errorf("a wait of %v, once the slow node was needed", longest)
 		}
 	})
 }

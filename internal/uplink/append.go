@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 )
 
@@ -54,12 +51,6 @@ type Shipment struct {
 	heldBack bool
 }
 
-// packed is the pack of some of a shipment's runs. Nodes often get the same.
-type packed struct {
-	runs []int32
-	body []byte
-}
-
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
 	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs)}
@@ -70,119 +61,6 @@ func (l *Link) Prepare(runs []pack.Run) *Shipment {
 		}
 	}
 	return s
-}
-
-// route starts afresh under a map: copies made under another count for nothing.
-func (s *Shipment) route(m *cluster.Map) {
-	s.link.mu.Lock()
-	defer s.link.mu.Unlock()
-	r := s.link.currentRoutes(m)
-	s.pace = pace{nodes: make([]owing, len(m.Nodes))}
-	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
-	for runs := range prefetch.Chunks(s.runs, func(run *pack.Run) { prefetch.Slice(r.row(cluster.PartitionOf(run.Room))) }) {
-		for i := range runs {
-			partition := cluster.PartitionOf(runs[i].Room)
-			if r.row(partition)[0] == 0 {
-				r.fill(partition)
-			}
-			for _, next := range r.row(partition) {
-				s.places = append(s.places, place{node: next - 1})
-			}
-		}
-	}
-}
-
-func (s *Shipment) candidates(run int32) []place {
-	return s.places[int(run)*s.routes.width:][:s.routes.width]
-}
-
-// placeOn returns a run's place on a node that is one of its candidates.
-func (s *Shipment) placeOn(run int32, node int) *place {
-	candidates := s.candidates(run)
-	return &candidates[slices.IndexFunc(candidates, func(p place) bool { return int(p.node) == node })]
-}
-
-// outlook is what can be expected of a node for now.
-type outlook struct{ takesPacks, stalled bool }
-
-func (s *Shipment) outlooks() []outlook {
-	s.link.mu.Lock()
-	defer s.link.mu.Unlock()
-	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
-	for node, h := range s.routes.health {
-		outlooks[node] = outlook{h.takesPacks(now), s.link.stalled(h, now) || s.pace.late(node, now)}
-	}
-	return outlooks
-}
-
-// plan says which runs to send to each node now: each to its homes, and on down
-// its candidates until enough of them can be counted on.
-func (s *Shipment) plan() [][]int32 {
-	r, outlooks := s.routes, s.outlooks()
-	plan := make([][]int32, len(outlooks))
-	s.heldBack = false
-	for run := range int32(len(s.runs)) {
-		candidates := s.candidates(run)
-		for i, likely := 0, 0; !s.done[run] && i < len(candidates) && (i < r.homes || likely < r.enough); i++ {
-			node, state := candidates[i].node, candidates[i].state
-			if state == unsent && outlooks[node].takesPacks {
-				if plan[node] == nil {
-					plan[node] = make([]int32, 0, min(s.left, 2*s.left*r.homes/len(plan)))
-				}
-				plan[node], state = append(plan[node], run), sent
-			}
-			s.heldBack = s.heldBack || state == unsent
-			if state == synced || (state == sent && !outlooks[node].stalled) {
-				likely++
-			}
-		}
-	}
-	return plan
-}
-
-// mayLack reports whether a plan could find something to send. In an overload
-// hundreds of shipments wait, and walking all their runs would add to it.
-func (s *Shipment) mayLack() bool {
-	return s.heldBack || (s.routes.width > s.routes.homes && slices.ContainsFunc(s.outlooks(), func(o outlook) bool { return o.stalled }))
-}
-
-// packer is scratch space, so that a pack which waits takes no more than its size.
-type packer struct {
-	pack.Builder
-	body []byte
-}
-
-// keptPackBytes keeps a rare huge record from leaving its size in use for good.
-const keptPackBytes = 8 << 20
-
-var packers = sync.Pool{New: func() any { return new(packer) }}
-
-func (s *Shipment) pack(runs []int32) []byte {
-	for _, made := range s.packs {
-		if slices.Equal(made.runs, runs) {
-			return made.body
-		}
-	}
-	p := packers.Get().(*packer)
-	for _, run := range runs {
-		p.Add(&s.runs[run])
-	}
-	size := p.Size()
-	if _, inProcess := s.link.to.(singleNode); inProcess {
-		p.body = p.FinishPlain(p.body[:0])
-	} else {
-		p.body = p.Finish(p.body[:0])
-	}
-	// Retries during a long outage make packs of ever other runs.
-	if len(s.packs) >= 2*len(s.routes.health) {
-		s.packs = slices.Delete(s.packs, 0, 1)
-	}
-	body := slices.Clone(p.body)
-	if size <= keptPackBytes {
-		packers.Put(p)
-	}
-	s.packs = append(s.packs, packed{runs, body})
-	return body
 }
 
 // answer is a node's answer to one pack.
@@ -200,6 +78,7 @@ type answer struct {
 func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 	answers, over := make(chan answer), make(chan struct{})
 	defer close(over)
+	s.pace.start = time.Now()
 	retry := time.NewTicker(RetryDelay)
 	defer retry.Stop()
 	for send := true; s.left > 0; {
@@ -236,6 +115,7 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	s.link.trouble = nil
+	s.link.saving += (time.Since(s.pace.start) - s.link.saving) / 8
 	return nil
 }
 
@@ -249,7 +129,7 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 	s.pace.sent(node, sentAt)
 	l.mu.Lock()
 	if h.owedBytes == 0 {
-		h.heardAt = sentAt
+		h.heardAt, h.took = sentAt, 0
 	}
 	h.owedBytes += size
 	l.mu.Unlock()
@@ -258,7 +138,8 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 		l.mu.Lock()
 		if h.owedBytes -= size; a.err == nil {
 			h.heardAt = time.Now()
-			l.latency += (h.heardAt.Sub(sentAt) - l.latency) / 8
+			h.took = h.heardAt.Sub(sentAt)
+			l.latency += (h.took - l.latency) / 8
 		} else {
 			h.failedAt = time.Now()
 		}

@@ -26,9 +26,6 @@ type owing struct {
 }
 
 func (p *pace) sent(node int, now time.Time) {
-	if p.start.IsZero() {
-		p.start = now
-	}
 	if p.nodes[node].calls == 0 {
 		p.nodes[node].since = now
 	}

@@ -1,0 +1,87 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/prefetch"
+)
+
+// route starts afresh under a map: copies made under another count for nothing.
+func (s *Shipment) route(m *cluster.Map) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	r := s.link.currentRoutes(m)
+	s.pace = pace{start: time.Now(), nodes: make([]owing, len(m.Nodes))}
+	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
+	for runs := range prefetch.Chunks(s.runs, func(run *pack.Run) { prefetch.Slice(r.row(cluster.PartitionOf(run.Room))) }) {
+		for i := range runs {
+			partition := cluster.PartitionOf(runs[i].Room)
+			if r.row(partition)[0] == 0 {
+				r.fill(partition)
+			}
+			for _, next := range r.row(partition) {
+				s.places = append(s.places, place{node: next - 1})
+			}
+		}
+	}
+}
+
+func (s *Shipment) candidates(run int32) []place {
+	return s.places[int(run)*s.routes.width:][:s.routes.width]
+}
+
+// placeOn returns a run's place on a node that is one of its candidates.
+func (s *Shipment) placeOn(run int32, node int) *place {
+	candidates := s.candidates(run)
+	return &candidates[slices.IndexFunc(candidates, func(p place) bool { return int(p.node) == node })]
+}
+
+// outlook is what can be expected of a node for now.
+type outlook struct{ takesPacks, stalled bool }
+
+func (s *Shipment) outlooks() []outlook {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
+	// A node that is behind is needed after all once saving takes longer than usual.
+	sparing := now.Sub(s.pace.start) < max(minHedge, 2*s.link.saving)
+	for node, h := range s.routes.health {
+		spared := sparing && s.link.behind(h, now)
+		outlooks[node] = outlook{h.takesPacks(now) && !spared, s.link.stalled(h, now) || s.pace.late(node, now)}
+	}
+	return outlooks
+}
+
+// plan says which runs to send to each node now: each to its homes, and on down
+// its candidates until enough of them can be counted on.
+func (s *Shipment) plan() [][]int32 {
+	r, outlooks := s.routes, s.outlooks()
+	plan := make([][]int32, len(outlooks))
+	s.heldBack = false
+	for run := range int32(len(s.runs)) {
+		candidates := s.candidates(run)
+		for i, likely := 0, 0; !s.done[run] && i < len(candidates) && (i < r.homes || likely < r.enough); i++ {
+			node, state := candidates[i].node, candidates[i].state
+			if state == unsent && outlooks[node].takesPacks {
+				if plan[node] == nil {
+					plan[node] = make([]int32, 0, min(s.left, 2*s.left*r.homes/len(plan)))
+				}
+				plan[node], state = append(plan[node], run), sent
+			}
+			s.heldBack = s.heldBack || state == unsent
+			if state == synced || (state == sent && !outlooks[node].stalled) {
+				likely++
+			}
+		}
+	}
+	return plan
+}
+
+// mayLack reports whether a plan could find something to send. In an overload
+// hundreds of shipments wait, and walking all their runs would add to it.
+func (s *Shipment) mayLack() bool {
+	return s.heldBack || (s.routes.width > s.routes.homes && slices.ContainsFunc(s.outlooks(), func(o outlook) bool { return o.stalled }))
+}
