@@ -79,7 +79,7 @@ func (s *Store) rewrite(f blockFile) error {
 		}
 	}
 	if unread > 0 { // what it couldn't read becomes a hole now, not when a reader comes
-		if _, err := s.checkIndex(map[fileID]int64{f.id: unread}, func(int) error { return s.closing.Err() }); err != nil {
+		if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.closing.Err() }); err != nil {
 			return err
 		}
 	}

@@ -160,3 +160,19 @@ func TestRotInTheManifestHidesNoLaterWrite(t *testing.T) {
 		Equal(t, "the value", string(Must(s.Meta("key"))), "new")
 	}
 }
+
+func TestAScrubFindsRotBehindTheIndexsCache(t *testing.T) {
+	for at := 0.0; at < 0.95; at += 0.1 {
+		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 10)
+		s := openOn(t, fs)
+		put(t, s, l.Run(1, 1, 10))
+		Check(s.Flush(t.Context()))
+		Must(s.Scrub(t.Context(), 0))
+		wantWhole(t, s, l, 1)
+		tables := slices.DeleteFunc(Must(fs.List("data/index")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		rewrite(fs, "data/index", slices.Max(tables), flip(at))
+		if _, err := s.Scrub(t.Context(), 0); !errors.Is(err, ErrIndex) || !errors.Is(s.Err(), ErrIndex) {
+			t.Errorf("rot at %.1f of a table gives %v", at, err)
+		}
+	}
+}

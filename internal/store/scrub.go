@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"os"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
@@ -47,7 +50,10 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 			suspects[f.id] = bad
 		}
 	}
-	if result.DamagedBlocks, err = s.checkIndex(suspects, pace); err != nil {
+	if err := s.checkTables(ctx, pace); err != nil || len(suspects) == 0 {
+		return result, err
+	}
+	if result.DamagedBlocks, err = s.checkEntries(suspects, pace); err != nil {
 		return result, err
 	}
 	for id, bad := range suspects {
@@ -70,37 +76,59 @@ func pacer(ctx context.Context, bytesPerSecond int64) func(bytes int) error {
 	}
 }
 
-// checkIndex reads the whole index, which has Pebble check its checksums, and
-// checks each entry that points into a suspect file. A bad block's own header
-// can't be trusted to say what it held.
-func (s *Store) checkIndex(suspects map[fileID]int64, pace func(int) error) (damaged int64, err error) {
-	if len(suspects) > 0 {
-		if err := s.saveRooms(); err != nil {
-			return 0, err
+// checkTables reads the index's files. A walk through the index would pass rot that lies behind its cache.
+func (s *Store) checkTables(ctx context.Context, pace func(int) error) error {
+	levels, err := s.index.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if err == nil {
+			err = errors.Join(s.checkTable(ctx, table.BackingSSTNum.String()+".sst"), pace(int(table.Size)))
 		}
+	}
+	if errors.Is(err, ErrIndex) {
+		s.condemnIndex(err)
+	}
+	return err
+}
+
+func (s *Store) checkTable(ctx context.Context, name string) error {
+	file, err := s.options.FS.Open(s.options.FS.PathJoin(s.path(indexDir), name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // it has been compacted meanwhile
+	} else if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{})
+	if err != nil {
+		return errors.Join(classify(err), readable.Close())
+	}
+	return errors.Join(classify(reader.ValidateBlockChecksums()), reader.Close())
+}
+
+// checkEntries checks each entry that points into a suspect file. A bad block's
+// own header can't be trusted to say what it held.
+func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (damaged int64, err error) {
+	if err := s.saveRooms(); err != nil {
+		return 0, err
 	}
 	lost := map[location]bool{}
-	for _, kind := range []byte{journalKeys, roomKeys, pastKeys, floorKeys, markKeys, entryKeys} {
-		listErr := s.list([]byte{kind}, nil, func(key, value []byte) bool {
-			if err = pace(len(value)); err != nil || kind != entryKeys {
-				return err == nil
-			}
-			in := field.NewReader(key)
-			id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
-			for _, e := range appendRow(nil, key, value) {
-				if _, suspect := suspects[e.at.file]; suspect && err == nil {
-					if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
-						lost[e.at], err = true, s.lose(id, e)
-					}
+	listErr := s.list([]byte{entryKeys}, nil, func(key, value []byte) bool {
+		err = pace(len(value))
+		in := field.NewReader(key)
+		id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
+		for _, e := range appendRow(nil, key, value) {
+			if _, suspect := suspects[e.at.file]; suspect && err == nil {
+				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
+					lost[e.at], err = true, s.lose(id, e)
 				}
 			}
-			return err == nil
-		})
-		if err = errors.Join(err, listErr); err != nil {
-			break
 		}
-	}
-	return int64(len(lost)), err
+		return err == nil
+	})
+	return int64(len(lost)), errors.Join(err, listErr)
 }
 
 // lose turns an entry whose block can't be read into a damaged range.
