@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,9 +44,15 @@ type proof struct {
 	steadySince moment
 }
 
+// straggler is a partition with a proof of its own.
+type straggler struct {
+	partition cluster.Partition
+	proof
+}
+
 type session struct {
-	proof                                  // for every partition but those apart
-	apart      map[cluster.Partition]proof // that a recent vouch has left out
+	proof                  // for every partition but those apart
+	apart      []straggler // that a recent vouch has left out, in order
 	poked      moment
 	touched    moment
 	connection context.Context // nil if it has never called
@@ -74,7 +82,7 @@ func (v *vouches) now() moment {
 func (v *vouches) session(id protocol.Session) *session {
 	s := v.sessions[id]
 	if s == nil {
-		s = &session{apart: map[cluster.Partition]proof{}, changed: make(chan struct{})}
+		s = &session{changed: make(chan struct{})}
 		v.sessions[id] = s
 	}
 	s.touched = v.now()
@@ -100,29 +108,32 @@ func (p proof) renewed(issued, now moment) proof {
 // proofFor returns the proof for a partition, or with none the newest of all.
 func (s *session) proofFor(partition *cluster.Partition) proof {
 	if partition != nil {
-		if p, apart := s.apart[*partition]; apart {
-			return p
+		byPartition := func(a straggler, p cluster.Partition) int { return cmp.Compare(a.partition, p) }
+		if i, apart := slices.BinarySearchFunc(s.apart, *partition, byPartition); apart {
+			return s.apart[i].proof
 		}
 	}
 	return s.proof
 }
 
 // echoed takes in a vouch. Each is true by itself, so their order doesn't matter.
+// In an overload every vouch lists hundreds of partitions, so the lists are merged in one pass.
 func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
-	apart := make(map[cluster.Partition]proof, len(behind))
-	for _, partition := range behind {
-		apart[partition] = s.proofFor(&partition)
-	}
-	s.proof = s.renewed(issued, now)
-	for partition, p := range s.apart {
-		if _, still := apart[partition]; still {
-			continue
+	before, old := s.proof, s.apart
+	s.proof, s.apart = s.renewed(issued, now), make([]straggler, 0, max(len(behind), len(old)))
+	for len(behind) > 0 || len(old) > 0 {
+		switch {
+		case len(old) == 0 || (len(behind) > 0 && behind[0] < old[0].partition):
+			s.apart, behind = append(s.apart, straggler{behind[0], before}), behind[1:]
+		case len(behind) > 0 && behind[0] == old[0].partition:
+			s.apart, behind, old = append(s.apart, old[0]), behind[1:], old[1:]
+		default:
+			if p := old[0].renewed(issued, now); p.vouched < s.vouched || now-p.steadySince < protocol.MaxLag {
+				s.apart = append(s.apart, straggler{old[0].partition, p})
+			}
+			old = old[1:]
 		}
-		if p = p.renewed(issued, now); p.vouched < s.vouched || now-p.steadySince < protocol.MaxLag {
-			apart[partition] = p
-		}
 	}
-	s.apart = apart
 	s.announce()
 }
 
@@ -148,13 +159,14 @@ func (v *vouches) await(ctx context.Context, s *session, limit time.Duration) {
 }
 
 func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
+	slices.Sort(request.Behind)
 	v := n.vouches
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
 	s.connection = from.Context()
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
-		s.echoed(issued, s.touched, request.Behind)
+		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		for now := s.touched; s.poked < issued && now < issued+vouchInterval && ctx.Err() == nil; now = v.now() {
 			v.await(ctx, s, issued+vouchInterval-now)
 		}
