@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 // Errors of Seal.
@@ -32,7 +33,7 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, erro
 		return 0, source.ErrUnavailable
 	case log.Newest().Closed:
 		return log.End, ErrClosed
-	case c.alive(ctx, id.Room, log.Newest().Session):
+	case c.alive(ctx, id.Room, log.Newest().Session) && !c.forsaken(ctx, id, log):
 		return 0, ErrAlive
 	}
 	claim := protocol.Claim{Epoch: protocol.NextEpoch(log.Newest().Epoch), Closed: true, Sealed: true}
@@ -50,6 +51,20 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, erro
 		return 0, err
 	}
 	return claim.End, outcomeError(results[0].Outcome)
+}
+
+// forsaken reports whether a live recorder has given up its claim to a log, as the
+// loser of two writers may. It has saved all that it accepted, and yet hasn't begun the run.
+func (c *Client) forsaken(ctx context.Context, id protocol.LogID, log *lineage.Log) bool {
+	if begun(log) || !c.flushed(ctx, id.Room, log.Newest().Session) || wait.For(ctx, patience) != nil {
+		return false
+	}
+	v, err := c.look(ctx, id.Room, whole)
+	if err != nil || v.level < whole {
+		return false
+	}
+	now := lineage.Find(v.logs, id.Replica)
+	return now != nil && now.Newest().Epoch == log.Newest().Epoch && !begun(now)
 }
 
 func outcomeError(o protocol.Outcome) error {

@@ -135,3 +135,16 @@ func TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts(t *testing.T) {
 		r.expect("stuck", "x1-5 live")
 	})
 }
+
+func TestALogThatALiveRecorderHasGivenUpCanBeSealed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.save(r.recorder("recorder"), "other", 1, 10, "x")
+		session := Must(r.reader.Logs(r.soon(), "other"))[0].Newest().Session
+		claim := protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: logA, Epoch: protocol.NextEpoch(r.newestEpoch())}}}
+		Must(r.reader.Open(r.soon(), claim))
+		r.expect("r", "x1-10 silent")
+		Must(r.reader.Seal(r.soon(), logA))
+		r.expect("r", "x1-10 sealed")
+	})
+}
