@@ -10,7 +10,11 @@ import (
 
 // maxLentBytes bounds the unanswered requests of a lending method, over all
 // connections. Past it their connections aren't read, which pushes back.
-const maxLentBytes = 192 << 20
+const (
+	maxLentBytes = 192 << 20
+	leastWeight  = 48 << 10          // of a request: tens of thousands of waiting goroutines would swamp the collector
+	mostWeight   = maxLentBytes / 16 // a huge request on a slow link mustn't hold up all others
+)
 
 // HandleLent is Handle for bulk data, whose handler keeps no part of its request,
 // not even in its reply. The memory is used again, which spares the collector.
@@ -26,7 +30,7 @@ func (r *route) newBody(ctx context.Context, size int) (body []byte, done func()
 	if r.lendable == nil {
 		return make([]byte, size), func() {}, nil
 	}
-	weight := int64(min(size, maxLentBytes/16)) // a huge request on a slow link mustn't hold up all others
+	weight := int64(min(max(size, leastWeight), mostWeight))
 	if err := r.lendable.Acquire(ctx, weight); err != nil {
 		return nil, nil, err
 	}
