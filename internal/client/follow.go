@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wire"
@@ -19,41 +19,81 @@ var _ source.Follower = (*Client)(nil)
 
 // Follow implements source.Follower. It asks one home for the records, and
 // another for any that come after those, since a saved record is on two.
-func (c *Client) Follow(ctx context.Context, room string, sequels []source.Sequel) error {
+func (c *Client) Follow(ctx context.Context, room string, sequels []source.Sequel) (done func(), err error) {
 	m := c.Map()
 	homes := m.Homes(cluster.PartitionOf(room))
 	needed, first := len(homes)-m.SaveCount()+1, rand.IntN(len(homes))
-	for turn := 0; needed > 0; turn++ {
+	answers := make([]protocol.Followed, 0, 4)
+	for turn := 0; len(answers) < needed; turn++ {
 		if turn == len(homes) {
-			return source.ErrNotPlain
+			return nil, source.ErrNotPlain
 		}
 		request := protocol.FollowRequest{Room: room, Logs: make([]protocol.Bookmark, len(sequels))}
 		for i := range sequels {
-			request.Logs[i] = protocol.Bookmark{Replica: sequels[i].Replica, Epoch: sequels[i].Epoch, From: sequels[i].Next(), To: sequels[i].From + source.MaxSequel - 1}
+			s := &sequels[i]
+			request.Logs[i] = protocol.Bookmark{Replica: s.Replica, Epoch: s.Epoch, From: s.Next(), To: s.From + source.MaxSequel - 1}
 		}
 		home := homes[(first+turn)%len(homes)].Name
-		reply, err := c.courierTo(home).ask(ctx, c.wire.Peer(home), request)
-		if err != nil || len(reply.Ends) != len(sequels) {
+		answer, err := c.courierTo(home).ask(ctx, c.wire.Peer(home), request)
+		if err != nil || answer.Done() {
 			continue
 		}
-		if err := fill(sequels, room, reply); err != nil {
-			return err
+		for i := range sequels {
+			sequels[i].Extend(answer.End())
 		}
-		needed--
+		answers = append(answers, answer)
 	}
-	return nil
+	// Many rooms wait for nodes at once. Only those that are done waiting take memory, which so stays in the cache.
+	records := looseRecords.Get().(*looseBuffer)
+	records.used, done = 0, func() { looseRecords.Put(records) }
+	for i := 0; i < len(answers) && err == nil; i++ {
+		err = records.fill(sequels, room, &answers[i])
+	}
+	return done, err
 }
 
-func fill(sequels []source.Sequel, room string, reply *protocol.FollowReply) error {
-	for i, end := range reply.Ends {
-		sequels[i].Extend(end.Pos, end.Chain)
+// looseBuffer holds records that came in no block, and keeps the room in their lists.
+type looseBuffer struct {
+	records []*history.Record
+	used    int
+}
+
+var looseRecords = sync.Pool{New: func() any { return new(looseBuffer) }}
+
+func (b *looseBuffer) next() *history.Record {
+	if b.used == len(b.records) {
+		more := make([]history.Record, 64)
+		for i := range more {
+			b.records = append(b.records, &more[i])
+		}
 	}
-	for _, encoded := range reply.Blocks {
-		b, err := block.Open(encoded)
-		if err != nil || b.Room != room {
+	b.used++
+	return b.records[b.used-1]
+}
+
+// fill reads what follows an answer's ends.
+func (b *looseBuffer) fill(sequels []source.Sequel, room string, answer *protocol.Followed) error {
+	for first := b.used; ; {
+		log, pos, twin, content, ok := answer.Loose()
+		if !ok {
+			break
+		}
+		if log >= uint64(len(sequels)) || pos < sequels[log].From || pos >= sequels[log].Next() || twin > uint64(b.used-first) {
+			return protocol.ErrMalformed
+		}
+		place := &sequels[log].Records[pos-sequels[log].From]
+		if twin > 0 {
+			*place = b.records[first+int(twin)-1]
+		} else if *place = b.next(); (*place).ReadContent(content) != nil {
+			return protocol.ErrMalformed
+		}
+	}
+	for encoded, ok := answer.Block(); ok; encoded, ok = answer.Block() {
+		opened, err := block.Open(encoded)
+		if err != nil || opened.Room != room {
 			return errors.Join(protocol.ErrMalformed, err)
 		}
-		spans, err := b.Spans()
+		spans, err := opened.Spans()
 		if err != nil {
 			return err
 		}
@@ -61,17 +101,8 @@ func fill(sequels []source.Sequel, room string, reply *protocol.FollowReply) err
 			sequels[i].Fill(spans)
 		}
 	}
-	for _, loose := range reply.Loose {
-		if loose.Log >= uint(len(sequels)) {
-			return protocol.ErrMalformed
-		}
-		s := &sequels[loose.Log]
-		for pos, in := loose.From, field.NewReader(loose.Contents); !in.Done(); pos++ {
-			if pos < s.From || pos >= s.Next() || s.Records[pos-s.From].ReadContent(in.Bytes()) != nil {
-				return protocol.ErrMalformed
-			}
-			s.Records[pos-s.From].Pos = pos
-		}
+	if !answer.Done() {
+		return protocol.ErrMalformed
 	}
 	return nil
 }
@@ -89,7 +120,7 @@ type courier struct {
 // trip is one call.
 type trip struct {
 	requests []protocol.FollowRequest
-	replies  []protocol.FollowReply
+	replies  []protocol.Followed
 	err      error
 	back     chan struct{}
 }
@@ -102,7 +133,7 @@ func (c *Client) courierTo(node string) *courier {
 	return found.(*courier)
 }
 
-func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.FollowRequest) (*protocol.FollowReply, error) {
+func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.FollowRequest) (none protocol.Followed, _ error) {
 	const roomsPerTrip = 64
 	c.mu.Lock()
 	if c.left.IsZero() {
@@ -110,7 +141,7 @@ func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.Fol
 		go c.run(node)
 	} else if time.Since(c.left) > patience {
 		c.mu.Unlock()
-		return nil, errStalled
+		return none, errStalled
 	}
 	if n := len(c.waiting); n == 0 || len(c.waiting[n-1].requests) == roomsPerTrip {
 		c.waiting = append(c.waiting, &trip{back: make(chan struct{})})
@@ -124,22 +155,25 @@ func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.Fol
 	defer impatient.Stop()
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return none, ctx.Err()
 	case <-impatient.C:
-		return nil, errStalled
+		return none, errStalled
 	case <-t.back:
 	}
-	if t.err != nil || len(t.replies) != len(t.requests) {
-		return nil, errors.Join(errNoCopy, t.err)
+	if t.err != nil {
+		return none, errors.Join(errNoCopy, t.err)
 	}
-	return &t.replies[place], nil
+	return t.replies[place], nil
 }
 
 // run makes calls until no room is waiting. Closing the client fails them at once.
 func (c *courier) run(node *wire.Peer) {
 	for t := c.next(); t != nil; t = c.next() {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-		t.replies, t.err = protocol.Follow.Call(ctx, node, t.requests)
+		body, err := node.Call(ctx, protocol.Follow, protocol.Encode(t.requests))
+		if t.err = err; err == nil {
+			t.replies, t.err = protocol.SplitFollowed(body, len(t.requests))
+		}
 		cancel()
 		close(t.back)
 	}

@@ -1,29 +1,37 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 )
 
-// No reply may make the client panic, or put a record in another's place.
+// No reply may make the client panic, or take memory without bound.
 func FuzzFollowReply(f *testing.F) {
 	record := history.Record{ID: history.ID{Origin: "a", Seq: 5}, Payload: []byte("1"), Changes: []history.Change{{Key: "k", After: []byte("2")}}}
-	content := field.Text(nil, record.AppendContent(nil))
-	f.Add(protocol.Encode(protocol.FollowReply{Ends: []protocol.End{{Pos: 6}}, Loose: []protocol.Loose{{From: 5, Contents: append(content, content...)}}}))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var reply protocol.FollowReply
-		sequels := []source.Sequel{{Replica: "a", From: 5}}
-		if protocol.Decode(encoded, &reply) != nil || len(reply.Ends) != 1 || fill(sequels, "r", &reply) != nil {
+	var seed protocol.FollowWriter
+	seed.Reset()
+	seed.Room()
+	seed.End(6, history.ChainHash{})
+	seed.Loose(0, 5, 0, record.AppendContent(nil))
+	seed.Loose(0, 6, 1, nil)
+	seed.Finish()
+	f.Add(seed.Body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		answers, err := protocol.SplitFollowed(body, 1)
+		if err != nil {
 			return
 		}
-		for i, r := range sequels[0].Records {
-			if r.Pos != 0 && r.Pos != history.Pos(5+i) {
-				t.Fatalf("position %d lies at %d", r.Pos, 5+i)
-			}
+		sequels := []source.Sequel{{Replica: "a", From: 5}}
+		sequels[0].Extend(answers[0].End())
+		err = new(looseBuffer).fill(sequels, "r", &answers[0])
+		if records := sequels[0].Records; len(records) > source.MaxSequel {
+			t.Fatalf("room for %d records", len(records))
+		} else if bytes.Equal(body, seed.Body) && (err != nil || records[0].ID != record.ID || records[1] != records[0]) {
+			t.Fatalf("got %v, %v", records, err)
 		}
 	})
 }

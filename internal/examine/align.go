@@ -362,7 +362,11 @@ func (a *aligner) emit(final bool) (*window, error) {
 		if j := lastIndex(me.queue[:cleared], func(it *item) bool { return it.role < repeat }); j >= 0 {
 			me.lastNew = me.cut.Origins().ID(me.queue[j].Dot)
 		}
-		me.queue = append(make([]item, 0, a.Window+a.Window/4), me.queue[cleared:]...)
+		if left := me.queue[cleared:]; final {
+			me.queue = nil
+		} else {
+			me.queue = append(make([]item, 0, a.Window+a.Window/4), left...)
+		}
 		for j := range me.queue {
 			if it := &me.queue[j]; it.place == inside {
 				it.role = prior

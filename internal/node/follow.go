@@ -3,65 +3,69 @@ package node
 import (
 	"context"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/store"
-	"example.com/splitpoint/internal/wire"
 )
 
 // Busy lists the rooms that may be getting many records.
 func (n *Node) Busy() []string { return n.store.Busy() }
 
-func (n *Node) followRooms(ctx context.Context, _ *wire.Session, requests []protocol.FollowRequest) ([]protocol.FollowReply, error) {
+func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowRequest, reply *protocol.FollowWriter) error {
 	if err := checkBatch(len(requests), protocol.MaxBatch); err != nil {
-		return nil, err
+		return err
 	}
-	replies := make([]protocol.FollowReply, len(requests))
-	for i, budget := 0, replyBytes; i < len(requests) && budget > 0 && ctx.Err() == nil; i++ {
-		var err error
-		if replies[i], err = n.followRoom(&requests[i], &budget); err != nil {
-			return nil, err
+	for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
+		reply.Room()
+		if err := n.followRoom(&requests[i], reply); err != nil {
+			return err
 		}
 	}
-	return replies, ctx.Err()
+	return ctx.Err()
 }
 
-func (n *Node) followRoom(request *protocol.FollowRequest, budget *int) (reply protocol.FollowReply, err error) {
+func (n *Node) followRoom(request *protocol.FollowRequest, reply *protocol.FollowWriter) error {
 	standing := n.standing.in(cluster.PartitionOf(request.Room))
 	room, err := n.store.Room(request.Room)
 	if err != nil || !standing.Ready || len(room.Logs) != len(request.Logs) {
-		return reply, err
+		return err
 	}
-	ends := make([]protocol.End, len(room.Logs))
-	var wants []store.Want
-	var wanted []uint // each want's log
+	type end struct {
+		pos   history.Pos
+		chain history.ChainHash
+	}
+	ends, wants, wanted := make([]end, 0, 8), make([]store.Want, 0, 8), make([]int, 0, 8) // wanted has each want's log
 	for i, mark := range request.Logs {
 		run := &room.Logs[i].Runs[len(room.Logs[i].Runs)-1]
-		if room.Logs[i].Replica != mark.Replica || run.Epoch != mark.Epoch {
-			return reply, nil
+		if ends = append(ends, end{}); room.Logs[i].Replica != mark.Replica || run.Epoch != mark.Epoch {
+			return nil
 		}
 		if len(run.Extents) == 0 {
 			continue
 		}
 		last := &run.Extents[len(run.Extents)-1]
-		if ends[i] = (protocol.End{Pos: last.To, Chain: last.Chain}); min(last.To, mark.To) < mark.From {
+		if ends[i] = (end{last.To, last.Chain}); min(last.To, mark.To) < mark.From {
 			continue
 		}
 		if last.From > mark.From || mark.To-mark.From >= source.MaxSequel {
-			return reply, nil
+			return nil
 		}
-		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, uint(i))
+		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, i)
 	}
-	if reply.Ends = ends; len(wants) == 0 {
-		return reply, nil
+	for _, e := range ends {
+		reply.End(e.pos, e.chain)
 	}
-	blocks, loose, err := n.store.ReadLoose(request.Room, wants, *budget)
-	for _, b := range blocks {
-		reply.Blocks, *budget = append(reply.Blocks, b.Data), *budget-len(b.Data)
+	var blocks []store.Block
+	if len(wants) > 0 {
+		// A room gets a whole budget, since half an answer is of no use.
+		blocks, err = n.store.ReadLoose(request.Room, wants, replyBytes, func(l store.Loose) { reply.Loose(wanted[l.Want], l.Pos, l.Twin, l.Content) })
 	}
-	for _, l := range loose {
-		reply.Loose, *budget = append(reply.Loose, protocol.Loose{Log: wanted[l.Want], From: l.From, Contents: l.Contents}), *budget-len(l.Contents)
+	encoded := make([][]byte, len(blocks))
+	for i, b := range blocks {
+		encoded[i] = b.Data
 	}
-	return reply, err
+	reply.Finish(encoded...)
+	return err
 }

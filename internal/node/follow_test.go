@@ -16,8 +16,8 @@ func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
 		sequels := []source.Sequel{{Replica: "a", Epoch: Must(r.reader.Head(r.soon(), "r")).Logs[0].Epoch}}
 		expect := func(from history.Pos) {
 			t.Helper()
-			sequels[0].From = from
-			Check(source.Follow(r.soon(), r.reader, "r", sequels))
+			sequels[0] = source.Sequel{Replica: "a", Epoch: sequels[0].Epoch, From: from}
+			defer Must(source.Follow(r.soon(), r.reader, "r", sequels))()
 			log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
 			if got := sequels[0]; got.Next() != log.End+1 || got.Chain != log.Chain {
 				t.Fatalf("from %d: got as far as %d, want %d", from, got.Next()-1, log.End)
@@ -49,7 +49,7 @@ func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
 
 		Check(rec.Close(r.soon()))
 		r.record("r", end+1, end+5, "y")
-		if err := source.Follow(r.soon(), r.reader, "r", sequels); !errors.Is(err, source.ErrNotPlain) {
+		if _, err := source.Follow(r.soon(), r.reader, "r", sequels); !errors.Is(err, source.ErrNotPlain) {
 			t.Errorf("after a new run: got %v", err)
 		}
 	})

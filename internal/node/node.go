@@ -116,7 +116,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.Head.Handle(server, n.head)
 	protocol.Poke.Handle(server, n.poke)
 	protocol.Read.Handle(server, n.read)
-	protocol.Follow.Handle(server, n.followRooms)
+	protocol.HandleFollow(server, n.followRooms)
 	protocol.Checkpoint.Handle(server, n.checkpoint)
 	protocol.Seek.Handle(server, n.seek)
 	protocol.Rooms.Handle(server, n.rooms)

@@ -60,7 +60,8 @@
 // # Encoding
 //
 // A call is a method's number and a body. A body is Version and then the
-// message in CBOR, except that Append's is a bare pack, with its own version.
+// message in CBOR, except that Append's is a bare pack, with its own version,
+// and that Follow's reply has a layout of its own.
 package protocol
 
 import (

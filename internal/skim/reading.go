@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
@@ -18,23 +20,17 @@ const none = -1
 // reading is a room's new records, with their events and keys numbered and their values hashed.
 type reading struct {
 	replayer *replay.Replayer
-	origins  *history.Origins
-	sequels  []source.Sequel
 	logs     []numbered
 	events   []event
 	parents  []history.Dot
 	records  []int32 // for each event and each log: its record there, or none
-	size     int     // the largest so far, as an index of readings
+	pool     *sync.Pool
 
 	eventNumbers map[history.ID]int32
 	keyNumbers   map[string]int32
 	latest       []int32 // by key: its last touch in the log being numbered
 	entry        timeline.Entry
 	walker       walker
-}
-
-func newReading() *reading {
-	return &reading{eventNumbers: map[history.ID]int32{}, keyNumbers: map[string]int32{}}
 }
 
 // event is what the replicas' records of one event have in common.
@@ -49,7 +45,7 @@ type event struct {
 type numbered struct {
 	base    *history.Progress // just before its records; nil if no pair needs them
 	first   history.Pos
-	records []history.Record
+	records []*history.Record
 	notes   []note  // by record
 	touches []touch // in order
 }
@@ -79,47 +75,67 @@ func (x *reading) recordsOf(event int32) []int32 {
 	return x.records[int(event)*len(x.logs):][:len(x.logs)]
 }
 
-// read fetches each log from the earliest place that a pair has on it, or else from its end.
-func (x *reading) read(ctx context.Context, src source.Source, room *Room, pairs []*Pair, replayer *replay.Replayer) error {
-	x.replayer, x.sequels, x.logs = replayer, resized(x.sequels, len(room.Logs)), resized(x.logs, len(room.Logs))
-	for i, l := range room.Logs {
-		s := &x.sequels[i]
-		s.Replica, s.Epoch, s.From, x.logs[i].base = l.Replica, l.Epoch, l.End+1, nil
+// fetch reads each log from the earliest place that a pair has on it, which it returns, or else from its end.
+func (r *Room) fetch(ctx context.Context, src source.Source, pairs []*Pair) (sequels []source.Sequel, bases []*history.Progress, done func(), err error) {
+	sequels, bases = make([]source.Sequel, len(r.Logs)), make([]*history.Progress, len(r.Logs))
+	for i, l := range r.Logs {
+		sequels[i] = source.Sequel{Replica: l.Replica, Epoch: l.Epoch, From: l.End + 1}
 	}
 	for _, p := range pairs {
 		for side, log := range p.Logs {
-			if l := &x.logs[log]; l.base == nil || p.From[side] < l.base.Pos {
-				l.base, x.sequels[log].From, x.origins = p.Progress[side], p.From[side]+1, p.Progress[side].Cut.Origins()
+			if bases[log] == nil || p.From[side] < bases[log].Pos {
+				bases[log], sequels[log].From = p.Progress[side], p.From[side]+1
 			}
 		}
 	}
 	for _, p := range pairs {
-		if max(p.From[0]-x.logs[p.Logs[0]].base.Pos, p.Seen-x.logs[p.Logs[1]].base.Pos) > source.MaxSequel/2 {
-			return ErrNotCalm // another pair is so far behind that this one would never get its turn
+		if max(p.From[0]-bases[p.Logs[0]].Pos, p.Seen-bases[p.Logs[1]].Pos) > source.MaxSequel/2 {
+			return nil, nil, nil, ErrNotCalm // another pair is so far behind that this one would never get its turn
 		}
 	}
-	if err := source.Follow(ctx, src, room.Name, x.sequels); err != nil {
-		return errors.Join(ErrUnread, err)
+	if done, err = source.Follow(ctx, src, r.Name, sequels); err != nil {
+		err = errors.Join(ErrUnread, err)
+	}
+	return sequels, bases, done, err
+}
+
+// readings recycles memory. They are kept by size, since a map takes as long to clear as it was ever large.
+var readings [8]sync.Pool
+
+// newReading numbers the sequels. The caller recycles it.
+func newReading(sequels []source.Sequel, bases []*history.Progress, replayer *replay.Replayer) (*reading, error) {
+	longest := 0
+	for i := range sequels {
+		longest = max(longest, len(sequels[i].Records))
+	}
+	pool := &readings[min(bits.Len(uint(longest))/2, len(readings)-1)]
+	x, recycled := pool.Get().(*reading)
+	if !recycled {
+		x = &reading{pool: pool, eventNumbers: map[history.ID]int32{}, keyNumbers: map[string]int32{}}
 	}
 	clear(x.eventNumbers)
 	clear(x.keyNumbers)
+	x.replayer, x.logs = replayer, resized(x.logs, len(sequels))
 	x.events, x.parents, x.records, x.latest = x.events[:0], x.parents[:0], x.records[:0], x.latest[:0]
 	for i := range x.logs {
+		l := &x.logs[i]
+		l.base, l.first, l.records, l.notes, l.touches = bases[i], sequels[i].From, sequels[i].Records, l.notes[:0], l.touches[:0]
 		if err := x.number(int32(i)); err != nil {
-			return err
+			return x, err
 		}
 	}
-	return nil
+	return x, nil
 }
+
+func (x *reading) recycle() { x.pool.Put(x) }
 
 // number takes in one log. Each record must be a new event that is like its
 // other records, and must find the values that the last ones left.
 func (x *reading) number(log int32) error {
-	l, s := &x.logs[log], &x.sequels[log]
-	l.first, l.records, l.notes, l.touches = s.From, s.Records, l.notes[:0], l.touches[:0]
+	l := &x.logs[log]
 	x.latest = blank(x.latest, len(x.latest))
 	for i := range int32(len(l.records)) {
-		r := &l.records[i]
+		r := l.records[i]
 		if r.Kind != history.Event {
 			return ErrNotCalm
 		}
@@ -133,7 +149,7 @@ func (x *reading) number(log int32) error {
 		}
 		places[log] = i
 		l.notes = append(l.notes, note{event: number, firstTouch: int32(len(l.touches)), endTouch: int32(len(l.touches) + len(r.Changes))})
-		if e := &x.events[number]; !x.addTouches(l, i, e) {
+		if e := &x.events[number]; !x.addTouches(log, i, e) {
 			return ErrNotCalm
 		} else if err := x.confirm(log, i, e); err != nil {
 			return err
@@ -144,7 +160,7 @@ func (x *reading) number(log int32) error {
 
 func (x *reading) eventOf(log, record int32) int32 {
 	l := &x.logs[log]
-	r := &l.records[record]
+	r := l.records[record]
 	if record > 0 { // replicas mostly apply events in the same order
 		if next := l.notes[record-1].event + 1; int(next) < len(x.events) && x.events[next].model.ID == r.ID {
 			return next
@@ -154,11 +170,11 @@ func (x *reading) eventOf(log, record int32) int32 {
 	if known {
 		return number
 	}
-	number = int32(len(x.events))
+	number, origins := int32(len(x.events)), l.base.Cut.Origins()
 	x.eventNumbers[r.ID] = number
-	x.events = append(x.events, event{model: r, log: log, record: record, firstParent: int32(len(x.parents)), dot: x.origins.Dot(r.ID)})
+	x.events = append(x.events, event{model: r, log: log, record: record, firstParent: int32(len(x.parents)), dot: origins.Dot(r.ID)})
 	for _, parent := range r.Parents {
-		x.parents = append(x.parents, x.origins.Dot(parent))
+		x.parents = append(x.parents, origins.Dot(parent))
 	}
 	for range x.logs {
 		x.records = append(x.records, none)
@@ -167,27 +183,32 @@ func (x *reading) eventOf(log, record int32) int32 {
 }
 
 // addTouches hashes only the values that neither the key's last touch nor the event's model has had hashed.
-func (x *reading) addTouches(l *numbered, record int32, e *event) (ok bool) {
-	r, model := &l.records[record], e.model
+func (x *reading) addTouches(log, record int32, e *event) (ok bool) {
+	l, isModel := &x.logs[log], log == e.log
+	r, model := l.records[record], e.model
 	if r != model && (len(r.Changes) != len(model.Changes) || !bytes.Equal(r.Payload, model.Payload) || !slices.Equal(r.Parents, model.Parents)) {
 		return false
 	}
 	for i := range r.Changes {
 		c, like := &r.Changes[i], &model.Changes[i]
 		var t touch
-		if r == model {
+		if isModel {
 			t.key = x.keyOf(c.Key)
-		} else if t = x.logs[e.log].touchesOf(e.record)[i]; c.Key != like.Key {
+		} else if t = x.logs[e.log].touchesOf(e.record)[i]; r != model && c.Key != like.Key {
 			return false
 		}
-		if last := x.latest[t.key]; last != none {
-			if t.before = l.touches[last].after; !bytes.Equal(l.change(last).After, c.Before) {
-				return false
-			}
-		} else if r == model || !bytes.Equal(c.Before, like.Before) {
+		last := x.latest[t.key]
+		switch {
+		case !isModel && (r == model || bytes.Equal(c.Before, like.Before)):
+		case last != none && bytes.Equal(l.change(last).After, c.Before):
+			t.before = l.touches[last].after
+		default:
 			t.before = history.KeyHash(c.Key, c.Before)
 		}
-		if r == model || !bytes.Equal(c.After, like.After) {
+		if last != none && t.before != l.touches[last].after {
+			return false
+		}
+		if isModel || r != model && !bytes.Equal(c.After, like.After) {
 			t.after = history.KeyHash(c.Key, c.After)
 		}
 		t.record, x.latest[t.key] = record, int32(len(l.touches))
@@ -249,7 +270,7 @@ func (x *reading) entryOf(l *numbered, record int32) (*timeline.Entry, error) {
 	if l.records[record].Whole() {
 		return nil, ErrNotCalm // its replay starts from a snapshot further back
 	}
-	x.entry.Record, x.entry.Dot = &l.records[record], x.events[l.notes[record].event].dot
+	x.entry.Record, x.entry.Dot = l.records[record], x.events[l.notes[record].event].dot
 	x.entry.Reproduced.Store(l.notes[record].reproduced)
 	return &x.entry, nil
 }

@@ -19,9 +19,7 @@ package skim
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
@@ -41,8 +39,6 @@ type Room struct {
 	Window history.Pos
 	Logs   []Log // all the room's, in order of replica
 	Pairs  []Pair
-
-	size int // of its last reading, as an index of readings
 }
 
 // Log is how far a log is known to go.
@@ -61,6 +57,8 @@ type Pair struct {
 	// Passed and Events grow until the caller takes them.
 	Passed []examine.Boundary
 	Events int64
+
+	tangled []history.StateHash // the values of some keys that are tangled at the place, as terms of the state hash
 }
 
 // Skimmed is what one call of Advance did.
@@ -78,23 +76,10 @@ func CanStart(p examine.Place) bool {
 		p.Progress[0].Cut.Contains(p.Progress[1].Cut)
 }
 
-// readings recycles the memory of records, which is most of what a visit would
-// allocate. They are kept by size, or each would grow to suit the busiest room.
-var readings [8]sync.Pool
-
 // Advance reads the room's new records, and moves each pair as far as it can.
 // After any error but ErrUnread the Room is of no further use.
 func (r *Room) Advance(ctx context.Context, src source.Source, replayer *replay.Replayer) (Skimmed, error) {
-	x, recycled := readings[r.size].Get().(*reading)
-	if !recycled {
-		x = newReading()
-	}
-	defer func() {
-		r.size = min(bits.Len(uint(len(x.events)))/2, len(readings)-1)
-		x.size = max(x.size, r.size)
-		readings[x.size].Put(x)
-	}()
-	var active, parked []*Pair
+	active, parked := make([]*Pair, 0, 10), make([]*Pair, 0, 10)
 	for i := range r.Pairs {
 		if p := &r.Pairs[i]; r.parks(p) {
 			parked = append(parked, p)
@@ -102,10 +87,17 @@ func (r *Room) Advance(ctx context.Context, src source.Source, replayer *replay.
 			active = append(active, p)
 		}
 	}
-	if err := x.read(ctx, src, r, active, replayer); err != nil {
+	sequels, bases, done, err := r.fetch(ctx, src, active)
+	if err != nil {
 		return Skimmed{}, err
 	}
-	skimmed, err := r.lengthen(x.sequels)
+	defer done()
+	x, err := newReading(sequels, bases, replayer)
+	defer x.recycle()
+	if err != nil {
+		return Skimmed{}, err
+	}
+	skimmed, err := r.lengthen(sequels)
 	if err != nil {
 		return Skimmed{}, err
 	}
@@ -115,7 +107,7 @@ func (r *Room) Advance(ctx context.Context, src source.Source, replayer *replay.
 		if err != nil {
 			return Skimmed{}, err
 		}
-		if p.From[0] == from && (ragged || (x.sequels[p.Logs[0]].More || x.sequels[p.Logs[1]].More) && !r.parks(p)) {
+		if p.From[0] == from && (ragged || (sequels[p.Logs[0]].More || sequels[p.Logs[1]].More) && !r.parks(p)) {
 			return Skimmed{}, ErrNotCalm // waiting longer might hide a split
 		}
 		events := int64(p.From[0] - from)

@@ -27,12 +27,17 @@ type walker struct {
 	mates   []int32 // by record of side 1: its index on side 0
 	later   []int32 // by touch of side 1: the next of its key
 	keys    []track
-	tangled int                // keys
-	start   *replay.Projection // side 1 at the first cut, if any key is tangled there
+	tangled int // keys
+	cut
 
-	// The cut holds side 0's records through at, and side 1's before cleared and some before seen.
-	at, cleared, seen int32
+	// Side 1's value of a key that is tangled at the first cut is carried from the last walk, or else constructed.
+	first   cut
+	carried []history.StateHash
+	start   *replay.Projection
 }
+
+// cut holds side 0's records through at, and side 1's before cleared and some before seen.
+type cut struct{ at, cleared, seen int32 }
 
 // track is how far one key has been walked.
 type track struct {
@@ -51,12 +56,12 @@ func (x *reading) walk(p *Pair, window history.Pos) (ragged bool, err error) {
 	}
 	from := p.From[0]
 	for int(w.at+1) < len(w.a.notes) && w.shared(w.at+1, p) != none {
-		if !w.step(w.shared(w.at+1, p)) {
-			return false, ErrNotCalm
+		if err := w.step(w.shared(w.at+1, p)); err != nil {
+			return false, err
 		}
 		// A query that ends in the past starts from the last recorded boundary, and replays what straddles that.
 		straddle, pos := history.Pos(w.seen-w.cleared), w.pos()
-		if w.tangled == 0 && straddle <= window/2 || pos%window == 0 && straddle <= max(window, pos-p.From[0])/2 {
+		if w.tangled == 0 && straddle <= window/2 || pos-p.From[0] >= max(window, 2*straddle) {
 			if err := w.stop(p, window); err != nil {
 				return false, err
 			}
@@ -78,7 +83,7 @@ func (w *walker) shared(record int32, p *Pair) int32 {
 }
 
 // begin chains side 1's touches of each key.
-func (w *walker) begin(x *reading, p *Pair) (err error) {
+func (w *walker) begin(x *reading, p *Pair) error {
 	w.reading, w.a, w.b, w.tangled, w.start = x, &x.logs[p.Logs[0]], &x.logs[p.Logs[1]], 0, nil
 	w.at, w.cleared, w.seen = int32(p.From[0]+1-w.a.first)-1, int32(p.From[1]+1-w.b.first), int32(p.Seen+1-w.b.first)
 	if int(w.at) >= len(w.a.notes) || int(max(w.seen, w.cleared)) > len(w.b.notes) {
@@ -88,7 +93,7 @@ func (w *walker) begin(x *reading, p *Pair) (err error) {
 	for key := range w.keys {
 		w.keys[key] = track{last: none, next: none, lastPrior: none, reach: none}
 	}
-	startsTangled := false
+	w.first, w.carried = w.cut, p.tangled
 	for j := int32(len(w.b.notes)) - 1; j >= w.cleared; j-- {
 		n := w.b.notes[j]
 		if j < w.seen && p.Progress[0].Cut.Has(x.events[n.event].dot) {
@@ -100,25 +105,24 @@ func (w *walker) begin(x *reading, p *Pair) (err error) {
 			key := &w.keys[w.b.touches[t].key]
 			if w.later[t], key.next = key.next, t; w.mates[j] == prior {
 				key.lastPrior = max(key.lastPrior, t)
-			} else if key.lastPrior != none {
-				startsTangled = true
 			}
 		}
 	}
-	if startsTangled {
-		w.start, err = w.project()
-	}
-	return err
+	return nil
 }
 
-// step takes side 0's next record, and reports whether all is well.
-func (w *walker) step(mate int32) bool {
+// step takes side 0's next record.
+func (w *walker) step(mate int32) error {
 	w.at++
 	for t, end := w.a.notes[w.at].firstTouch, w.a.notes[w.at].endTouch; t < end; t++ {
 		mine := &w.a.touches[t]
 		key := &w.keys[mine.key]
-		if key.last == none && !w.startsEqual(t, key) || key.next == none {
-			return false
+		if key.last == none {
+			if err := w.compareStarts(t, key); err != nil {
+				return err
+			}
+		} else if key.next == none {
+			return ErrNotCalm
 		}
 		theirs := key.next
 		key.last, key.next, key.reach = t, w.later[theirs], max(key.reach, w.mates[w.b.touches[theirs].record])
@@ -127,7 +131,7 @@ func (w *walker) step(mate int32) bool {
 		}
 		tangled := key.reach > w.at || theirs < key.lastPrior
 		if !tangled && mine.after != w.b.touches[theirs].after {
-			return false
+			return ErrNotCalm
 		}
 		if tangled && !key.tangled {
 			w.tangled++
@@ -139,25 +143,36 @@ func (w *walker) step(mate int32) bool {
 	for w.seen = max(w.seen, mate+1); w.cleared < w.seen && w.mates[w.cleared] <= w.at; {
 		w.cleared++
 	}
-	return true
+	return nil
 }
 
 func (w *walker) isPrior(t int32) bool { return t != none && w.mates[w.b.touches[t].record] == prior }
 
-// startsEqual compares the sides' values of a key before side 0's first touch.
-func (w *walker) startsEqual(t int32, key *track) bool {
+// compareStarts compares the sides' values of a key before side 0's first touch.
+func (w *walker) compareStarts(t int32, key *track) (err error) {
 	for w.isPrior(key.next) {
 		key.next = w.later[key.next]
 	}
+	before := w.a.touches[t].before
 	switch {
 	case key.next == none:
-		return false
-	case key.next < key.lastPrior:
-		c := w.a.change(t)
-		return holds(w.start.Keys[c.Key], c.Before)
+	case key.next > key.lastPrior:
+		if before == w.b.touches[key.next].before {
+			return nil
+		}
+	case before != history.StateHash{} && slices.Contains(w.carried, before):
+		return nil
 	default:
-		return w.a.touches[t].before == w.b.touches[key.next].before
+		if w.start == nil {
+			if w.start, err = w.project(w.first); err != nil {
+				return err
+			}
+		}
+		if c := w.a.change(t); holds(w.start.Keys[c.Key], c.Before) {
+			return nil
+		}
 	}
+	return ErrNotCalm
 }
 
 func holds(p *replay.Projected, value []byte) bool {
@@ -166,14 +181,18 @@ func holds(p *replay.Projected, value []byte) bool {
 
 // stop makes the cut the pair's boundary, if the sides are equal there.
 func (w *walker) stop(p *Pair, window history.Pos) error {
-	if w.tangled > 0 {
-		projection, err := w.project()
+	if p.tangled = nil; w.tangled > 0 {
+		projection, err := w.project(w.cut)
 		if err != nil {
 			return err
 		}
 		for name, projected := range projection.Keys {
-			if last := w.keys[w.keyNumbers[name]].last; last != none && !holds(projected, w.a.change(last).After) {
+			key := &w.keys[w.keyNumbers[name]]
+			if key.last != none && !holds(projected, w.a.change(key.last).After) {
 				return ErrNotCalm
+			}
+			if key.tangled {
+				p.tangled = append(p.tangled, w.a.touches[key.last].after)
 			}
 		}
 	}
@@ -185,15 +204,15 @@ func (w *walker) stop(p *Pair, window history.Pos) error {
 	return nil
 }
 
-// project constructs side 1's values at the cut.
-func (w *walker) project() (*replay.Projection, error) {
+// project constructs side 1's values at a cut.
+func (w *walker) project(c cut) (*replay.Projection, error) {
 	projection := w.replayer.Project()
-	for j := w.cleared; j < w.seen; j++ {
+	for j := c.cleared; j < c.seen; j++ {
 		e, err := w.entryOf(w.b, j)
 		if err != nil {
 			return nil, err
 		}
-		if w.mates[j] > w.at {
+		if w.mates[j] > c.at {
 			projection.LeaveOut(e)
 		} else if err := projection.Keep(e); err != nil {
 			return nil, err

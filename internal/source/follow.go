@@ -22,42 +22,34 @@ type Sequel struct {
 	From    history.Pos
 
 	// Records run from From to the log's end, or as far as MaxSequel allows if
-	// More is set. They may lack their times. Their memory is used again.
-	Records []history.Record
+	// More is set. Their positions and times are arbitrary, since
+	// replicas that have the same content for an event may share one record.
+	Records []*history.Record
 	More    bool
 	Chain   history.ChainHash // after the last record, if there are any
 }
 
 // Follower is a Source that has a cheaper way to Follow than Head and Read.
 type Follower interface {
-	Follow(ctx context.Context, room string, sequels []Sequel) error
+	Follow(ctx context.Context, room string, sequels []Sequel) (done func(), err error)
 }
 
-// Follow fills in a sequel for each of a room's logs, in order of replica.
-func Follow(ctx context.Context, src Source, room string, sequels []Sequel) error {
-	for i := range sequels {
-		sequels[i].Records, sequels[i].More = sequels[i].Records[:0], false
-	}
-	follow := func(ctx context.Context, room string, sequels []Sequel) error {
-		return followByHead(ctx, src, room, sequels)
-	}
+// Follow fills in a new sequel for each of a room's logs, in order of replica.
+// Unless it fails, the records are valid until the caller calls done.
+func Follow(ctx context.Context, src Source, room string, sequels []Sequel) (done func(), err error) {
 	if follower, ok := src.(Follower); ok {
-		follow = follower.Follow
+		done, err = follower.Follow(ctx, room, sequels)
+	} else {
+		done, err = func() {}, followByHead(ctx, src, room, sequels)
 	}
-	if err := follow(ctx, room, sequels); err != nil {
-		return err
+	if err == nil && slices.ContainsFunc(sequels, Sequel.lacks) {
+		err = ErrNotPlain
 	}
-	for i := range sequels {
-		if sequels[i].More && sequels[i].Chain == (history.ChainHash{}) {
-			return ErrNotPlain
-		}
-		for n := range sequels[i].Records {
-			if sequels[i].Records[n].Pos == 0 {
-				return ErrNotPlain
-			}
-		}
-	}
-	return nil
+	return done, err
+}
+
+func (s Sequel) lacks() bool {
+	return slices.Contains(s.Records, nil) || s.More && s.Chain == history.ChainHash{}
 }
 
 func followByHead(ctx context.Context, src Source, room string, sequels []Sequel) error {
@@ -85,7 +77,7 @@ func followByHead(ctx context.Context, src Source, room string, sequels []Sequel
 // Next is the first position that the sequel has no place for.
 func (s *Sequel) Next() history.Pos { return s.From + history.Pos(len(s.Records)) }
 
-// Extend makes empty places, whose Pos is zero, for the records through end.
+// Extend makes empty places for the records through end.
 // If that would be too many, it leaves Chain for Fill to find.
 func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) {
 	if end < s.Next() || s.More {
@@ -96,22 +88,15 @@ func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) {
 			return
 		}
 	}
-	had, more := len(s.Records), int(end+1-s.Next())
-	s.Records, s.Chain = slices.Grow(s.Records, more)[:had+more], chain
-	for i := had; i < had+more; i++ {
-		s.Records[i].Pos = 0
-	}
+	s.Records, s.Chain = append(s.Records, make([]*history.Record, end+1-s.Next())...), chain
 }
 
-// Fill copies in the records that it has places for.
+// Fill puts in the records that it has places for.
 func (s *Sequel) Fill(spans []history.Span) {
 	for i := range spans {
 		span := &spans[i]
 		for pos := max(span.First(), s.From); span.Replica == s.Replica && span.Epoch == s.Epoch && pos <= span.Last() && pos < s.Next(); pos++ {
-			// A span's records share their lists, and a place must own its own, to use them again.
-			place, record := &s.Records[pos-s.From], span.Records[pos-span.First()]
-			record.Parents, record.Changes = append(place.Parents[:0], record.Parents...), append(place.Changes[:0], record.Changes...)
-			if *place = record; s.More && pos == s.Next()-1 {
+			if s.Records[pos-s.From] = &span.Records[pos-span.First()]; s.More && pos == s.Next()-1 {
 				s.Chain = span.ChainAt(pos)
 			}
 		}

@@ -4,59 +4,54 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
 )
 
-// Loose is consecutive records of one want, from a draft.
+// Loose is one record of a draft. It has a Content, or else a Twin.
 type Loose struct {
-	Want     int
-	From     history.Pos
-	Contents []byte // each record's, after its length
+	Want int
+	Pos  history.Pos
+	// Content is valid only during the call, and has any time.
+	Content []byte
+	// Twin is the number, from 1, of an earlier Content that is this record's too, but for the time.
+	Twin int
 }
 
-// ReadLoose is Read for at most one want of each run, except that it makes no
-// blocks of drafts, and so leaves out those records' times and checkpoints.
-func (s *Store) ReadLoose(room string, wants []Want, maxBytes int) (blocks []Block, loose []Loose, err error) {
+// ReadLoose is Read for at most one want of each run, except that it makes no blocks
+// of drafts. It hands their records to take, with no times and no checkpoints.
+func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loose)) (blocks []Block, err error) {
 	if err := s.enter(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer s.leave()
 	views := s.views(room, wants...)
 	defer s.closeViews(views)
 	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
-		return nil, nil, err
-	}
-	for _, v := range views {
-		if maxBytes <= 0 {
-			break
-		}
-		for _, l := range v.loose(wants) {
-			if len(l.Contents) > 0 {
-				loose, maxBytes = append(loose, l), maxBytes-len(l.Contents)
-			}
-		}
-	}
-	return blocks, loose, nil
-}
-
-// loose returns what is wanted of each piece.
-func (v view) loose(wants []Want) []Loose {
-	loose := make([]Loose, len(v.pieces))
-	for i := range v.pieces {
-		p := &v.pieces[i].piece
-		if w := slices.IndexFunc(wants, func(w Want) bool { return w.meets(p) }); w >= 0 {
-			from := max(p.from, wants[w].From)
-			// A guess at the size: most of a tape is one replica's records, and references to them.
-			loose[i] = Loose{w, from, make([]byte, 0, v.tape.size()*int(p.to+1-from)/int(p.to+1-p.from))}
-		}
+		return nil, err
 	}
 	x := expanders.Get().(*expander)
 	defer expanders.Put(x)
-	for r := range x.read(v) {
-		if l := &loose[r.piece]; r.pos >= l.From && r.pos <= wants[l.Want].To {
-			l.Contents = field.Text(l.Contents, x.contents[r.model])
-			history.SetTime(l.Contents[len(l.Contents)-len(x.contents[r.model]):], r.time)
+	for i, contents := 0, 0; i < len(views) && maxBytes > 0; i++ {
+		v, wanted := views[i], make([]int, 0, 8) // by piece
+		for p := range v.pieces {
+			wanted = append(wanted, slices.IndexFunc(wants, func(w Want) bool { return w.meets(&v.pieces[p].piece) }))
 		}
+		twins := x.starts[:0] // by model
+		for r := range x.read(v) {
+			w := wanted[r.piece]
+			if w < 0 || r.pos < wants[w].From || r.pos > wants[w].To {
+				continue
+			}
+			for len(twins) <= r.model {
+				twins = append(twins, 0)
+			}
+			loose := Loose{Want: w, Pos: r.pos, Twin: twins[r.model]}
+			if loose.Twin == 0 {
+				contents++
+				loose.Content, twins[r.model], maxBytes = x.contents[r.model], contents, maxBytes-len(x.contents[r.model])
+			}
+			take(loose)
+		}
+		x.starts = twins
 	}
-	return loose
+	return blocks, nil
 }

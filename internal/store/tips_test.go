@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/block"
 	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/pack"
@@ -93,12 +94,28 @@ func TestReplicasShareBodiesAndKeepTheirOwnTimes(t *testing.T) {
 	if held := s.Stats().HeldBytes; held > int64(len(sent["a"])*3/2) { // the cache of models forgets a few
 		t.Errorf("three copies of %d bytes take %d", len(sent["a"]), held)
 	}
-	blocks, loose, err := s.ReadLoose("r", wants, math.MaxInt)
-	Check(err)
-	Equal(t, "blocks and loose runs", []int{len(blocks), len(loose)}, []int{0, 3})
-	for _, l := range loose {
-		Equal(t, "contents", l.Contents, sent[wants[l.Want].Replica])
+	var bodies [][]byte
+	got := map[string][]byte{}
+	blocks := Must(s.ReadLoose("r", wants, math.MaxInt, func(l Loose) {
+		if l.Twin == 0 {
+			bodies = append(bodies, bytes.Clone(l.Content))
+			l.Twin = len(bodies)
+		}
+		history.SetTime(bodies[l.Twin-1], int64(l.Pos)*10+int64(l.Want))
+		got[wants[l.Want].Replica] = field.Text(got[wants[l.Want].Replica], bodies[l.Twin-1])
+	}))
+	Equal(t, "blocks", len(blocks), 0)
+	Equal(t, "loose contents, given their times", got, sent)
+
+	clear(got)
+	for _, b := range Must(s.Read("r", wants, math.MaxInt)) {
+		for _, span := range Must(block.Decode(b.Data)) {
+			for i := range span.Records {
+				got[span.Replica] = field.Text(got[span.Replica], span.Records[i].AppendContent(nil))
+			}
+		}
 	}
+	Equal(t, "contents", got, sent)
 }
 
 func TestAViewOutlastsItsDraft(t *testing.T) {

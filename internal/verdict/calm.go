@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/skim"
+	"example.com/splitpoint/internal/source"
 )
 
 const (
@@ -33,9 +34,10 @@ type calmRoom struct {
 	skim.Room
 	book      *marks.Book // or nil, if the nodes have it as version
 	version   uint64
-	stretches []uint64 // each pair's generation
+	stretches []uint64 // each pair's generation; nil while the book has none
 	split     *Culprit
 	replayed  int64 // since the book was saved
+	slices    int   // skims in a row that left a backlog
 	weight    int
 
 	since, visited, saved time.Time
@@ -76,9 +78,9 @@ func (t *thread) troubled() bool {
 }
 
 // newborn returns a room at its very beginning, if it has no marks and can be
-// skimmed from there. That spends the visit.
+// skimmed from there.
 func (v *visit) newborn() *calmRoom {
-	if len(v.book.Stretches) > 0 || len(v.threads) == 0 || slices.ContainsFunc(v.extent.logs, func(l *log) bool {
+	if v.book.Version > 0 || len(v.threads) == 0 || slices.ContainsFunc(v.extent.logs, func(l *log) bool {
 		return l.Expired > 0 || len(l.Missing)+len(l.Restores) > 0
 	}) {
 		return nil
@@ -88,21 +90,22 @@ func (v *visit) newborn() *calmRoom {
 		c.Logs = append(c.Logs, skim.Log{Replica: l.Replica, Epoch: l.Epoch})
 	}
 	for _, t := range v.threads {
-		t.saved = v.begin(t)
 		c.add(t, examine.Place{Progress: [2]*history.Progress{start, start}})
 	}
-	c.book = v.book
 	return c
 }
 
 func (v *visit) newCalmRoom() *calmRoom {
-	return &calmRoom{Room: skim.Room{Name: v.Room, Window: history.Pos(v.Window)}, version: v.book.Version, since: time.Now()}
+	room := skim.Room{Name: v.Room, Window: history.Pos(v.Window), Logs: make([]skim.Log, 0, len(v.extent.logs)), Pairs: make([]skim.Pair, 0, len(v.threads))}
+	return &calmRoom{Room: room, version: v.book.Version, since: time.Now()}
 }
 
 func (c *calmRoom) add(t *thread, place examine.Place) {
 	logs := t.in.extent.logs
 	pair := skim.Pair{Logs: [2]int{slices.Index(logs, t.logs[0]), slices.Index(logs, t.logs[1])}, Place: place}
-	c.Pairs, c.stretches = append(c.Pairs, pair), append(c.stretches, t.saved.Generation)
+	if c.Pairs = append(c.Pairs, pair); t.saved != nil {
+		c.stretches = append(c.stretches, t.saved.Generation)
+	}
 }
 
 // weigh estimates the room's memory. An origin is in each cut, saved and not.
@@ -137,7 +140,12 @@ func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (Swept, 
 		}
 		unsaved = 0
 	}
-	s.calm.keep(c)
+	if c.slices++; !skimmed.More {
+		c.slices = 0
+	}
+	if c.slices*source.MaxSequel < skimmedBacklog || unsaved > 0 { // or else the next visit looks how long the backlog is
+		s.calm.keep(c)
+	}
 	return Swept{
 		Split: c.split, Behind: skimmed.More, Again: unsaved > 0 || skimmed.Ragged,
 		Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls(),
@@ -150,6 +158,10 @@ func (s *Sweeper) save(ctx context.Context, c *calmRoom) (err error) {
 		if book, err = marks.Load(ctx, s.src, c.Name, s.reducer, c.Window); err != nil {
 			return err
 		}
+	}
+	for i := len(c.stretches); i < len(c.Pairs); i++ {
+		logs := c.Pairs[i].Logs
+		c.stretches = append(c.stretches, book.Begin([2]string{c.Logs[logs[0]].Replica, c.Logs[logs[1]].Replica}, [2]history.Pos{}).Generation)
 	}
 	for i, generation := range c.stretches {
 		at := slices.IndexFunc(book.Stretches, func(s *marks.Stretch) bool { return s.Generation == generation })

@@ -181,3 +181,16 @@ func TestAPartitionTooLongForALightVisitGetsAHeavyOne(t *testing.T) {
 		t.Errorf("listed %+v", split)
 	}
 }
+
+func TestALongBacklogIsNotLeftToOneCore(t *testing.T) {
+	r := newRegister(t)
+	sweeper := verdict.NewSweeper(r, r, kv.Reducer{})
+	r.put(10, nil)
+	r.sweep(sweeper)
+	r.put(20*source.MaxSequel, nil)
+	for swept := (verdict.Swept{Skimmed: true, Behind: true}); swept.Skimmed; swept = Must(sweeper.Sweep(t.Context(), room)) {
+		if !swept.Behind {
+			t.Fatal("it was all skimmed")
+		}
+	}
+}

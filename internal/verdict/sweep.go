@@ -38,7 +38,7 @@ const (
 	// These bound what one pair of replicas holds of a long partition, in records.
 	lightRecords, heavyRecords = 1 << 14, 6 << 20
 	// skimmedBacklog is the most that is left to a skim, which has one core.
-	skimmedBacklog = 1 << 20
+	skimmedBacklog = 1 << 16
 )
 
 var (
