@@ -112,13 +112,13 @@ func (x index) edit(id RunID, s Stretch, change func(*entry) (keep bool)) (func(
 	}, err
 }
 
-// unsaved returns a run's last entries, which may not be in rows yet, and where they begin.
+// recent returns a run's last entries, which may not be in rows yet, and where they begin.
 // A reader looks at them first and at the rows second, since entries move from one to the other.
-func (s *Store) unsaved(id RunID) (entries []entry, from history.Pos) {
+func (s *Store) recent(id RunID) (entries []entry, from history.Pos) {
 	if r := s.resident(id.Room, false); r != nil {
 		defer r.mu.Unlock()
-		if i, found := r.find(id.Replica, id.Epoch); found && len(r.runs[i].unsaved) > 0 {
-			return r.runs[i].unsaved, r.runs[i].unsaved[0].From
+		if i, found := r.find(id.Replica, id.Epoch); found && len(r.runs[i].recent) > 0 {
+			return r.runs[i].recent, r.runs[i].recent[0].From
 		}
 	}
 	return nil, history.MaxPos + 1
@@ -131,7 +131,7 @@ func endingFrom(entries []entry, pos history.Pos) []entry {
 // entries visits a run's entries that end at pos or later, until visit returns
 // false. The filter, if any, lets it pass over some.
 func (s *Store) entries(id RunID, pos history.Pos, filter pebble.BlockPropertyFilter, visit func(entry) bool) (err error) {
-	unsaved, border := s.unsaved(id)
+	recent, border := s.recent(id)
 	more := true
 	if pos < border {
 		err = s.index.rows(id, pos, walk{filter: filter}, func(row []entry) bool {
@@ -143,7 +143,7 @@ func (s *Store) entries(id RunID, pos history.Pos, filter pebble.BlockPropertyFi
 			return more && row[len(row)-1].To+1 < border
 		})
 	}
-	for _, e := range endingFrom(unsaved, pos) {
+	for _, e := range endingFrom(recent, pos) {
 		if more = more && err == nil && visit(e); !more {
 			break
 		}
@@ -162,8 +162,8 @@ func (s *Store) entriesBack(id RunID, pos history.Pos, visit func(entry) bool) (
 		}
 		return more
 	}
-	unsaved, border := s.unsaved(id)
-	if !visitAll(unsaved) {
+	recent, border := s.recent(id)
+	if !visitAll(recent) {
 		return nil
 	}
 	pos = min(pos, border-1)

@@ -23,7 +23,10 @@ import (
 // A note's key is a serial number. Its value is the block's header and its location.
 
 // memoryPerNote bounds the journal, which a restart reads and whose entries take memory.
-const memoryPerNote = 3 << 10
+const memoryPerNote = 4 << 10
+
+// keptEntries of each run stay in memory once saved, for the sweeper and repair, which read the newest.
+const keptEntries = 3
 
 // shelved is a block that has been written, and what the index needs to know of it.
 type shelved struct {
@@ -81,7 +84,7 @@ func (s *Store) enterBlock(r *room, b shelved, changes []func(*pebble.Batch)) []
 		var buffer [2]Stretch
 		for _, part := range run.filed.lacks(buffer[:0], span.First, span.Last) {
 			if e, last := entryOf(span, part, b.at), run.filed.last(); last == nil || part.From > last.To {
-				run.unsaved = append(run.unsaved, e)
+				run.recent, run.unsaved = append(run.recent, e), run.unsaved+1
 			} else {
 				changes = append(changes, func(batch *pebble.Batch) { putRows(batch, id, []entry{e}) })
 			}
@@ -108,13 +111,17 @@ func entryOf(span *block.Extent, part Stretch, at location) entry {
 	return e
 }
 
-// save commits a locked room in one write: its runs, its unsaved entries in place of its notes, and any other changes.
+// save commits a locked room in one write: its runs, its unsaved entries in place of its notes, and any
+// other changes. Entries in rows may change only through it.
 func (s *Store) save(r *room, changes ...func(*pebble.Batch)) error {
 	return s.index.write(func(batch *pebble.Batch) {
 		for i := range r.runs {
 			run := &r.runs[i]
-			putRows(batch, RunID{r.name, run.replica, run.epoch}, run.unsaved)
-			run.unsaved = nil // readers may still hold them
+			putRows(batch, RunID{r.name, run.replica, run.epoch}, run.recent[len(run.recent)-run.unsaved:])
+			kept := run.recent[max(len(run.recent)-keptEntries, 0):]
+			if run.recent, run.unsaved = nil, 0; len(kept) > 0 && len(changes) == 0 {
+				run.recent = append(make([]entry, 0, 8), kept...) // readers may still hold the old
+			}
 		}
 		for _, serial := range r.notes {
 			_ = batch.Delete(noteKey(serial), nil)

@@ -122,7 +122,7 @@ func (s *Store) repoint(m copied) error {
 			return true
 		})
 		if err == nil {
-			err = s.index.write(change)
+			err = s.save(r, change)
 		}
 		if err != nil {
 			return err

@@ -62,7 +62,8 @@ type run struct {
 	claim   []byte
 	held    Holding // all that is durable
 	filed   Holding // the part that is in blocks, as the index has it
-	unsaved []entry // its last entries, which only the journal has
+	recent  []entry // its last entries
+	unsaved int     // how many of those only the journal has
 	// checkpointed is the last checkpoint in any block, which spares most searches for one.
 	checkpointed history.Pos
 }
@@ -200,14 +201,21 @@ func (s *Store) summary(name string) (Room, error) {
 	return summarize(runs), err
 }
 
+// summarize allocates little, since the sweeper and repair ask about every room in turn.
 func summarize(runs []run) (summary Room) {
-	for i := range runs {
+	all, extents := make([]Run, len(runs)), make([]Extent, 0, len(runs))
+	summary.Logs = slices.Grow(summary.Logs, min(len(runs), 5))
+	for i, first := 0, 0; i < len(runs); i++ {
 		r := &runs[i]
-		if i == 0 || runs[i-1].replica != r.replica {
-			summary.Logs = append(summary.Logs, Log{Replica: r.replica})
+		all[i] = Run{Epoch: r.epoch, Claim: r.claim, checkpointed: r.checkpointed}
+		all[i].Expired, all[i].Damaged = r.held.Expired, slices.Clone(r.held.Damaged)
+		if start := len(extents); len(r.held.Extents) > 0 {
+			extents = append(extents, r.held.Extents...)
+			all[i].Extents = slices.Clip(extents[start:])
 		}
-		log := &summary.Logs[len(summary.Logs)-1]
-		log.Runs = append(log.Runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: r.held.clone(), checkpointed: r.checkpointed})
+		if i+1 == len(runs) || runs[i+1].replica != r.replica {
+			summary.Logs, first = append(summary.Logs, Log{Replica: r.replica, Runs: slices.Clip(all[first : i+1])}), i+1
+		}
 	}
 	return summary
 }
