@@ -68,10 +68,6 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	// A node's heap is mostly records, with few pointers, so collecting it sooner costs little.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
 	cacheline.UseHugePages(2 << 30)
 	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
 	if err != nil {
@@ -84,6 +80,11 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 		options.Log.Info("stopped")
 	}()
 
+	// A node's heap is mostly records, with few pointers, so collecting it sooner costs
+	// little. But not while it grows from nothing, as the write-ahead log is replayed.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 	running := &runningNode{node: n, view: view, board: sweep.NewBoard(), server: wire.NewServer(view, options.Log)}
 	n.Register(running.server)
 	voter.Register(running.server)

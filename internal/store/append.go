@@ -77,7 +77,7 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	s.backlog.arrived.Add(int64(bytes + records*recordCost))
 	s.findTips(in, runs)
 	for i := range runs {
-		if s.extend(in.tips[i], &runs[i], pin) {
+		if (replayed && in.tips[i].passes(&runs[i])) || s.extend(in.tips[i], &runs[i], pin) {
 			continue
 		}
 		refusal, err := s.acceptInRoom(&runs[i], in.logs[i], pin, replayed)
@@ -103,6 +103,8 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 	last, refusal := s.take(r, arrived, pin)
 	if last != nil && !last.draft.sealed && last.to%windowPositions != 0 {
 		s.tips.set(log, last)
+	} else if last == nil && replayed {
+		s.notePassed(r, arrived, log)
 	}
 	s.checkTips(r)
 	return refusal, nil

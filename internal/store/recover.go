@@ -163,6 +163,7 @@ func (s *Store) replay() error {
 		return fmt.Errorf("an entry is of unknown kind %d", kind)
 	})
 	defer s.backlog.running.Store(true)
+	defer s.tips.forgetPassed()
 	if err = errors.Join(err, packs.Wait()); err != nil || lost == 0 {
 		return err
 	}

@@ -48,6 +48,10 @@ func (t *tips) find(log uint64) *piece {
 // set makes a piece its log's tip, until the next milestone. It needs the room's lock.
 func (t *tips) set(log uint64, p *piece) {
 	p.log, p.limit = log, p.to|(milestonePositions-1)
+	t.put(log, p)
+}
+
+func (t *tips) put(log uint64, p *piece) {
 	bucket := t.bucket(log)
 	slot := &bucket[log%uint64(len(bucket))]
 	for i := range bucket {
@@ -97,7 +101,7 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 		}
 	}
 	for i, p := range in.tips {
-		if run := &runs[i]; p != nil {
+		if run := &runs[i]; p != nil && p.likelyDraft() != nil {
 			bytes := len(run.Bodies) * modelHeadBytes
 			if !s.models.mayHave(run.Bodies[0]) {
 				bytes += len(run.Contents[0])
@@ -107,7 +111,7 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 	}
 }
 
-// likelyDraft is for prefetching, and needs no lock.
+// likelyDraft needs no lock. It may be out of date, but not as to whether there is one.
 //
 //go:norace
 func (p *piece) likelyDraft() *draft { return p.draft }
