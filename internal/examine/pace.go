@@ -7,6 +7,7 @@ const paceSlack = 1 << 16
 
 // Pace keeps stretches that are examined at once side by side, so that the
 // records which one has read are still cached when the others come to them.
+// They count from the room's beginning, so those that were saved apart come together again.
 // The zero value is ready.
 type Pace struct {
 	mu    sync.Mutex
@@ -21,7 +22,8 @@ func (p *Pace) advance(s *Stretch, events int) {
 	if p.done == nil {
 		p.done, p.moved.L = map[*Stretch]int{}, &p.mu
 	}
-	p.done[s] += events
+	s.paced += events
+	p.done[s] = s.paced
 	p.moved.Broadcast()
 	for p.ahead(s) {
 		p.moved.Wait()

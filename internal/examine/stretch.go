@@ -70,6 +70,7 @@ type Stretch struct {
 	// WideTurns, if set, bounds how many of the stretches that share it have a wide window at once.
 	WideTurns *semaphore.Weighted
 
+	paced  int     // events, for Pace
 	ledger *Ledger // the newest made for it
 }
 
@@ -123,6 +124,7 @@ func (r *Result) Calm() bool {
 // Examine hands each window's result to take, in order, and returns the cut at
 // which the stretch began, grown by any events presumed to lie in a gap.
 func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) error) (*history.Cut, error) {
+	s.paced = int(from.Progress[0].Cut.Size())
 	a, err := newAligner(s, from)
 	if err != nil {
 		return nil, err
