@@ -292,23 +292,6 @@ func (a *aligner) classify(i int, e *timeline.Entry) role {
 	return beyond
 }
 
-// mayLieInGap reports whether side i, which doesn't show an event, may have
-// applied it in the gap before its life: it follows nothing that came later.
-func (a *aligner) mayLieInGap(i int, e *timeline.Entry) bool {
-	if a.Lives[i].Start != timeline.AfterGap || a.sides[i].final.Has(e.Dot) {
-		return false
-	}
-	if base, err := a.Lives[i].First(); err == nil && !a.sides[i].final.Reaches(e.Dot) && a.start.Size() >= base.Cut.Size()+a.Lives[i].Unseen() {
-		return false // the gap is full, so the side is only behind
-	}
-	for parent := range causes(e) {
-		if !a.start.Has(parent) && (a.sides[0].final.Has(parent) || a.sides[1].final.Has(parent)) {
-			return false
-		}
-	}
-	return true
-}
-
 // skip notes that side i's event was skipped on the other side. So then were
 // its ancestors there, which until now looked like events still on their way.
 func (a *aligner) skip(i int, e *timeline.Entry) error {

@@ -218,6 +218,12 @@ func (l *Ledger) take(s step) error {
 		heirs = w.owners
 	}
 	switch {
+	case !sure(s.values[0], s.values[1]) && s.w.afterExpiry() && (fresh != 0 || s.w.opening && (s.end != 0 || len(s.causes) > 0)):
+		// A fault may have hidden the key's values at every cut since, not only at the first.
+		if err := l.open(l.clock); err != nil {
+			return err
+		}
+		l.wound(l.opening, s.key, cmp.Or(s.end, everything))
 	case suspect >= 0 && (fresh&s.causes[suspect].mask != 0 || len(heirs) == 0) && !s.w.adrift:
 		c := s.causes[suspect]
 		if len(c.Damage) == 0 {
@@ -225,12 +231,6 @@ func (l *Ledger) take(s step) error {
 			l.Add(c.Finding)
 		}
 		l.wound(c.Finding, s.key, c.mask|fresh)
-	case !sure(s.values[0], s.values[1]) && s.w.afterExpiry() && (fresh != 0 || s.w.opening && (s.end != 0 || len(s.causes) > 0)):
-		// A fault may have hidden the key's values at every cut since, not only at the first.
-		if err := l.open(l.clock); err != nil {
-			return err
-		}
-		l.wound(l.opening, s.key, cmp.Or(s.end, everything))
 	case fresh != 0 && len(heirs) == 0:
 		f, err := s.w.found(Unexplained, s.by)
 		if err != nil {

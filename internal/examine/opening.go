@@ -27,7 +27,7 @@ func (s *Stretch) Bounds() (start, common *history.Cut, adrift bool, err error) 
 	start, common = first[0].Cut.Union(first[1].Cut), last[0].Cut.Intersect(last[1].Cut)
 	for side := range 2 {
 		// A side with a gap may have any event without having shown it.
-		adrift = adrift || !first[side].Blind && !last[side].Cut.Filled().Contains(start)
+		adrift = adrift || !first[side].Blind && !s.Lives[side].FollowsGap() && !last[side].Cut.Filled().Contains(start)
 	}
 	if s.Limit != nil {
 		common, adrift = common.Intersect(s.Limit), adrift || !s.Limit.Contains(start)
@@ -54,7 +54,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 			if place.Progress[side], err = life.Seek(hint, reached); err != nil {
 				return Place{}, nil, err
 			}
-			if !adrift && !s.afterGap() {
+			if !adrift && s.Lives[0].Start != timeline.AfterGap && s.Lives[1].Start != timeline.AfterGap {
 				if at[side], err = s.Replayer.HashFrom(life, place.Progress[side], start); err != nil {
 					return Place{}, nil, err
 				}
@@ -134,7 +134,7 @@ func (s *Stretch) statesAt(cut *history.Cut) (at [2]replay.AtCut, err error) {
 }
 
 func (s *Stretch) afterGap() bool {
-	return s.Lives[0].Start == timeline.AfterGap || s.Lives[1].Start == timeline.AfterGap
+	return s.Lives[0].FollowsGap() || s.Lives[1].FollowsGap()
 }
 
 // newOpening puts a difference at the start down to the side that began last,

@@ -115,7 +115,7 @@ func (q *question) checkCulprit() {
 				holders, own = holders+1, own || log.Replica == s.Replica
 			}
 		}
-		if own && holders > 1 && !q.erased(s) && (q.until.IsZero() || s.Positions[sim.ReplicaNumber(q.until.Replica)] <= q.until.Pos) {
+		if own && holders > 1 && (q.until.IsZero() || s.Positions[sim.ReplicaNumber(q.until.Replica)] <= q.until.Pos) {
 			visible = append(visible, s)
 		}
 	}
@@ -134,22 +134,6 @@ func (q *question) checkCulprit() {
 	case c != nil && !slices.ContainsFunc(earliest, named):
 		q.violate(promise3, "a false culprit, or not the earliest: %v", q)
 	}
-}
-
-// erased reports whether a split has expired, and with it a gap in each pair that could show it.
-// No hash covers what a replica did in a gap, so nothing is left to tell by.
-func (q *question) erased(s *sim.Split) bool {
-	var expired, ownGap, witness bool
-	for i, log := range q.report.Logs {
-		expired = expired || s.Positions[i] < log.From
-		gap := q.room.logs[i].lowest(1, log.From-1, unacked) > 0
-		if log.Replica == s.Replica {
-			ownGap = gap
-		} else if !gap && s.Positions[i] <= log.To {
-			witness = true
-		}
-	}
-	return expired && (ownGap || !witness) && q.report.Culprit == nil
 }
 
 // checkFinding holds the sweeper to promise 3 too.

@@ -18,12 +18,8 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 	switch report.Outcome {
 	case verdict.Split:
 		culprit := *report.Culprit
-		culprit.Healed, culprit.Unfollowed = false, true // it is judged at another end
 		culprit.Positions = r.completePositions(&culprit, until)
-		if _, err := r.recognize(&culprit, true); err != nil {
-			return fmt.Errorf("the culprit %w", err)
-		}
-		return nil
+		return r.CheckCulprit(&culprit)
 	case verdict.Refused:
 		if report.Reason != source.Earlier || len(r.splits) == 0 && !r.hasOrderSplit() {
 			return fmt.Errorf("it refuses a whole history: %s", report.Reason)
@@ -41,6 +37,16 @@ func (r *Ruling) CheckBounded(report *verdict.Report, since, until verdict.Bound
 	}
 	if i := slices.IndexFunc(r.splits, inside); i >= 0 {
 		return fmt.Errorf("it misses %v", r.splits[i])
+	}
+	return nil
+}
+
+// CheckCulprit returns nil if a culprit is one of the room's splits. Whether it healed is judged at another end.
+func (r *Ruling) CheckCulprit(c *verdict.Culprit) error {
+	culprit := *c
+	culprit.Healed, culprit.Unfollowed = false, true
+	if _, err := r.recognize(&culprit, true); err != nil {
+		return fmt.Errorf("the culprit %w", err)
 	}
 	return nil
 }

@@ -127,8 +127,22 @@ func (life *Life) Spans(cut *history.Cut) (bool, error) {
 // Expect offers a progress in this life, from which Last may be cheaper than from a checkpoint.
 func (life *Life) Expect(near *history.Progress) { life.near.CompareAndSwap(nil, near) }
 
-// Unseen counts the log's missing positions before this life.
+// FollowsGap reports whether the life may have begun with events that its cut doesn't
+// show. A gap goes on hiding them after it has expired, and once a check has mended
+// the hash, only holes in the cut are left of it. An error is left to First's other callers.
+func (life *Life) FollowsGap() bool {
+	if life.Start != AfterExpiry {
+		return life.Start == AfterGap
+	}
+	first, err := life.First()
+	return err == nil && (first.Blind || first.Cut.Filled().Size() > first.Cut.Size())
+}
+
+// Unseen counts the log's missing positions before this life, or those that may have been.
 func (life *Life) Unseen() (count uint64) {
+	if life.Start == AfterExpiry {
+		return uint64(life.Base)
+	}
 	for _, m := range life.Log.Missing {
 		if m.To != 0 && m.To <= life.Base {
 			count += uint64(m.To + 1 - m.From)

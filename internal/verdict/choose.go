@@ -110,6 +110,9 @@ func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (boo
 	if err == nil && !pass {
 		pass, err = l.driftedAlike()
 	}
+	if err == nil && !pass {
+		pass, err = l.mayRepeatGap()
+	}
 	if err == nil && !pass && (lasting || standing == examine.Faint) {
 		pass, err = in.healed(l)
 	}

@@ -195,3 +195,25 @@ func (in *inquiry) upToRange() (*inquiry, error) {
 	q.Since, q.Progress = Bound{}, nil
 	return &inquiry{Query: q, ctx: in.ctx, src: in.src, replayer: in.replayer, prover: in.prover, book: in.book, extent: x}, nil
 }
+
+// mayRepeatGap reports whether an event that a replica seems to have ignored may be a harmless
+// repeat of one from its gap. It can't be if the replica applied an ancestor, to effect, only afterwards.
+func (l *lead) mayRepeatGap() (bool, error) {
+	life := l.life()
+	if l.Kind != examine.Misapplied || !l.Healed() || l.At[l.Side] <= life.Base || !life.FollowsGap() {
+		return false, nil
+	}
+	ancestors := map[history.Dot]bool{l.thread.in.extent.room.Origins.Dot(l.ID): true}
+	for e, err := range life.Log.Backward(life.Base+1, l.At[l.Side]) {
+		if err != nil || e.Kind == history.Event && ancestors[e.Dot] && e.Changed() {
+			return false, err
+		}
+		if e.Kind == history.Event && ancestors[e.Dot] {
+			ancestors[history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}] = true
+			for _, parent := range e.ParentDots {
+				ancestors[parent] = true
+			}
+		}
+	}
+	return true, nil
+}

@@ -37,7 +37,7 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 	logs := [2]*timeline.Log{l.thread.logs[0].Log, l.thread.logs[1].Log}
 	if l.Kind == examine.Unexplained {
 		reason := source.Reducer
-		if l.thread.start != nil {
+		if l.thread.start != nil && !in.Since.IsZero() {
 			reason = source.Earlier // the cause may lie in the gap
 		} else if logs[0].Expired+logs[1].Expired > 0 {
 			reason = source.Expired
