@@ -29,6 +29,7 @@ var (
 	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
 	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
+	onlyShort = flag.Bool("expiring", false, "pass over the schedules in which nothing expires")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
 	hangAfter = flag.Duration("hang", 2*time.Minute, "the real time after which a schedule counts as hung")
 	oneSeed   = flag.Uint64("seed", 0, "the schedule that TestOne runs")
@@ -84,7 +85,7 @@ func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
 
 // TestSchedulesThatFailedOnce keeps the seeds that have found a bug. Some found it in only one run of several.
 func TestSchedulesThatFailedOnce(t *testing.T) {
-	for _, seed := range []uint64{237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792, 130574, 148224, 156784, 173197, 181034} {
+	for _, seed := range []uint64{237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792, 130574, 148224, 156784, 173197, 181034, 411380} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if o := runApart(t, seed); len(o.Violations) > 0 {
@@ -105,7 +106,7 @@ func TestSchedules(t *testing.T) {
 		t.Fatalf("no kind of fault is named %q", *onlyWith)
 	}
 	for seed, begun := *firstSeed, uint64(0); begun < *schedules; seed++ {
-		if !slices.ContainsFunc(newSchedule(seed).faults, func(f fault) bool { return named(*f.kind) }) {
+		if s := newSchedule(seed); !slices.ContainsFunc(s.faults, func(f fault) bool { return named(*f.kind) }) || (*onlyShort && !s.expiring()) {
 			continue
 		}
 		begun++

@@ -87,10 +87,14 @@ func (s *server) acknowledged(r *run, pos history.Pos) {
 func (s *server) failed(err error) {
 	s.note("%s reports: %v", s.name, err)
 	failure, _ := errors.AsType[*recorder.Error](err)
-	contested := slices.ContainsFunc(s.writers, func(w *writer) bool {
-		return w.contested && w.room.name == failure.Room && w.replica == failure.Replica
+	expected := slices.ContainsFunc(s.writers, func(w *writer) bool {
+		if w.room.name != failure.Room || w.replica != failure.Replica {
+			return false
+		}
+		// A power cut may take a record and spare a later one, which makes it a gap before it can be sent again.
+		return w.contested || (errors.Is(err, recorder.ErrInGap) && w.at(failure.Pos).torn && unacked(w.at(failure.Pos)))
 	})
-	if !contested && (!failure.Recovered || !s.torn) {
+	if !expected && (!failure.Recovered || !s.torn) {
 		s.violate(liveness, "%s fails a log that has no other writer: %v", s.name, err)
 	}
 }
@@ -157,6 +161,11 @@ func (s *server) tearSpool(random *rand.Rand, written map[string][]byte) {
 	const page = 4096
 	s.mu.Lock()
 	s.torn = true
+	for _, w := range s.own() {
+		for pos := w.highest(func(e *entry) bool { return e.accepted }); pos > 1; pos-- {
+			w.at(pos - 1).torn = w.at(pos-1).torn || unacked(w.at(pos-1))
+		}
+	}
 	s.mu.Unlock()
 	for name, content := range s.spoolFiles() {
 		old := append(written[name], make([]byte, len(content))...)
