@@ -161,18 +161,22 @@ func TestRotInTheManifestHidesNoLaterWrite(t *testing.T) {
 	}
 }
 
-func TestAScrubFindsRotBehindTheIndexsCache(t *testing.T) {
-	for at := 0.0; at < 0.95; at += 0.1 {
-		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 10)
-		s := openOn(t, fs)
-		put(t, s, l.Run(1, 1, 10))
-		Check(s.Flush(t.Context()))
-		Must(s.Scrub(t.Context(), 0))
-		wantWhole(t, s, l, 1)
-		tables := slices.DeleteFunc(Must(fs.List("data/index")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-		rewrite(fs, "data/index", slices.Max(tables), flip(at))
-		if _, err := s.Scrub(t.Context(), 0); !errors.Is(err, ErrIndex) || !errors.Is(s.Err(), ErrIndex) {
-			t.Errorf("rot at %.1f of a table gives %v", at, err)
+func TestAScrubFindsRotInTheIndexsFiles(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		for _, kind := range []string{".sst", "MANIFEST"} {
+			for at := 0.0; at < 0.95; at += 0.1 {
+				fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 10)
+				s := openOn(t, fs)
+				put(t, s, l.Run(1, 1, 10))
+				Check(s.Flush(t.Context()))
+				Must(s.Scrub(t.Context(), 0))
+				wantWhole(t, s, l, 1) // which fills the cache
+				names := slices.DeleteFunc(Must(fs.List("data/index")), func(name string) bool { return !strings.HasSuffix(name, kind) && !strings.HasPrefix(name, kind) })
+				rewrite(fs, "data/index", slices.Max(names), flip(at))
+				if _, err := s.Scrub(t.Context(), 0); !errors.Is(err, ErrIndex) || !errors.Is(s.Err(), ErrIndex) {
+					t.Errorf("rot at %.1f of a %s gives %v", at, kind, err)
+				}
+			}
 		}
-	}
+	})
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"os"
 	"slices"
 	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
@@ -50,7 +47,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 			suspects[f.id] = bad
 		}
 	}
-	if err := s.checkTables(ctx, pace); err != nil || len(suspects) == 0 {
+	if err := s.checkIndexFiles(ctx, pace); err != nil || len(suspects) == 0 {
 		return result, err
 	}
 	if result.DamagedBlocks, err = s.checkEntries(suspects, pace); err != nil {
@@ -74,38 +71,6 @@ func pacer(ctx context.Context, bytesPerSecond int64) func(bytes int) error {
 		}
 		return ctx.Err()
 	}
-}
-
-// checkTables reads the index's files. A walk through the index would pass rot that lies behind its cache.
-func (s *Store) checkTables(ctx context.Context, pace func(int) error) error {
-	levels, err := s.index.db.SSTables()
-	for _, table := range slices.Concat(levels...) {
-		if err == nil {
-			err = errors.Join(s.checkTable(ctx, table.BackingSSTNum.String()+".sst"), pace(int(table.Size)))
-		}
-	}
-	if errors.Is(err, ErrIndex) {
-		s.condemnIndex(err)
-	}
-	return err
-}
-
-func (s *Store) checkTable(ctx context.Context, name string) error {
-	file, err := s.options.FS.Open(s.options.FS.PathJoin(s.path(indexDir), name))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil // it has been compacted meanwhile
-	} else if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(file)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{})
-	if err != nil {
-		return errors.Join(classify(err), readable.Close())
-	}
-	return errors.Join(classify(reader.ValidateBlockChecksums()), reader.Close())
 }
 
 // checkEntries checks each entry that points into a suspect file. A bad block's
