@@ -23,9 +23,6 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 // ClientOptions are all optional.
 type ClientOptions struct {
 	Dial Dialer
-	// OnNotice is given each notice, and owns body. It runs on the goroutine
-	// that reads the connection, so it must not block.
-	OnNotice func(from *Peer, id uint8, body []byte)
 }
 
 // Client calls a cluster's nodes. It is safe for concurrent use.

@@ -1,8 +1,8 @@
 // Package wire carries calls between a cluster's programs, over mutual TLS 1.3.
 //
 // A [Client] has a [Peer] for each node, and each Peer one connection that all
-// its calls share. A [Server] answers them, and may send notices back. Bodies
-// are bytes: their formats belong to the packages that define the methods.
+// its calls share. A [Server] answers them. Bodies are bytes:
+// their formats belong to the packages that define the methods.
 //
 //   - Requests reach the server in the order of the calls. Replies come in any
 //     order: a large one is cut into parts, which others pass.
@@ -34,9 +34,9 @@ const (
 	MaxMessage        = 256 << 20
 )
 
-// Method is a kind of call or notice.
+// Method is a kind of call.
 type Method struct {
-	// ID is unique among the methods, and among the notices. Package protocol
+	// ID is unique among the methods. Package protocol
 	// has 1 to 199, package sweep 200 to 239, and package membership the rest.
 	ID         uint8
 	Name       string
@@ -104,7 +104,6 @@ const (
 	frameLongReply                      // 4 bytes: the length of a reply that follows in parts
 	framePart                           // the next bytes of a long reply
 	frameError                          // an error's text
-	frameNotice                         // a whole notice
 )
 
 const (

@@ -26,7 +26,7 @@ func TestOldAddressCostsNothingOnceTheMapIsKnown(t *testing.T) {
 					return r.dial(ctx, addr)
 				}})
 				began := time.Now()
-				client.Peer("a").Connect()
+				_ = client.Peer("a").Go(r.t.Context(), echo, nil, func([]byte, error) {})
 				synctest.Wait()
 
 				next := r.admin.Map.Next()

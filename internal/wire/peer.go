@@ -26,7 +26,6 @@ type Peer struct {
 
 	mu        sync.Mutex
 	link      *link // nil between a failure and the next call
-	connected bool
 	pending   map[uint32]*call
 	lastCall  uint32
 	dialed    string // the address of the last attempt to connect
@@ -45,21 +44,6 @@ type call struct {
 // Name returns the node's name.
 func (p *Peer) Name() string { return p.name }
 
-// Connected reports whether a connection is established. The node may still be paused.
-func (p *Peer) Connected() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.connected
-}
-
-// Err returns why the last connection, or attempt at one, failed. It is nil
-// before the first attempt has ended, and while Connected.
-func (p *Peer) Err() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.failure
-}
-
 // Silence returns how long calls have been waiting without any of them being answered.
 func (p *Peer) Silence() time.Duration {
 	p.mu.Lock()
@@ -68,13 +52,6 @@ func (p *Peer) Silence() time.Duration {
 		return 0
 	}
 	return time.Since(p.owedSince)
-}
-
-// Connect starts to connect if need be, and doesn't wait.
-func (p *Peer) Connect() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_ = p.ensureLink() // the next call meets the same error
 }
 
 // Call sends a request and waits for the reply, which the caller then owns.
@@ -209,7 +186,7 @@ func (p *Peer) run(l *link) {
 		l.fail(err)
 	} else {
 		p.mu.Lock()
-		p.connected, p.failure = true, nil
+		p.failure = nil
 		p.mu.Unlock()
 		l.run(func(h header) error { return p.receive(l, h) })
 	}
@@ -225,7 +202,7 @@ func (p *Peer) endAndUnlock(l *link) {
 	if l.accepted {
 		p.backoff = 0
 	}
-	p.link, p.connected, p.pending = nil, false, nil
+	p.link, p.pending = nil, nil
 	p.failure, p.retryAt = failure, time.Now().Add(p.backoff)
 	p.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(pending)) {
@@ -277,10 +254,6 @@ func (p *Peer) receive(l *link, h header) error {
 	case h.kind == frameLongReply && h.length == 4 && binary.BigEndian.Uint32(body) <= MaxMessage:
 		if c := p.find(h.call); c != nil {
 			c.long = make([]byte, 0, binary.BigEndian.Uint32(body))
-		}
-	case h.kind == frameNotice:
-		if notify := p.client.options.OnNotice; notify != nil {
-			notify(p, h.code, body)
 		}
 	default:
 		return h.unexpected()

@@ -34,21 +34,6 @@ type Session struct {
 // Context ends when the connection closes.
 func (s *Session) Context() context.Context { return s.link.ctx }
 
-// Notify sends a notice, of which it copies the body. It never blocks, and there is no answer.
-func (s *Session) Notify(m Method, body []byte) error {
-	if err := m.checkSize(len(body)); err != nil {
-		return err
-	}
-	if s.link.ctx.Err() != nil {
-		return ErrUnreachable
-	}
-	if s.link.out.full() {
-		return ErrBusy
-	}
-	s.link.out.add(frameNotice, m.ID, 0, body)
-	return nil
-}
-
 // Request is a call that waits for its reply.
 type Request struct {
 	Session *Session

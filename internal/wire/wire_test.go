@@ -99,11 +99,10 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	})
 }
 
-func TestOrderedCallsAndNotices(t *testing.T) {
+func TestOrderedCalls(t *testing.T) {
 	withRig(t, func(r *rig) {
 		var held []*Request
 		r.server.HandleOrdered(write, func(q *Request) {
-			_ = q.Session.Notify(custom, q.Body)
 			if held = append(held, q); len(held) == 100 {
 				for _, q := range held {
 					q.Reply(q.Body, nil)
@@ -111,8 +110,8 @@ func TestOrderedCallsAndNotices(t *testing.T) {
 			}
 		})
 		r.serve()
-		var sent, noticed, replied []byte
-		client := r.client(r.admin, ClientOptions{OnNotice: func(_ *Peer, _ uint8, b []byte) { noticed = append(noticed, b...) }})
+		var sent, replied []byte
+		client := r.client(r.admin, ClientOptions{})
 		for i := range byte(100) {
 			sent = append(sent, i)
 			if err := client.Peer("a").Go(r.t.Context(), write, []byte{i}, func(b []byte, _ error) { replied = append(replied, b...) }); err != nil {
@@ -120,8 +119,8 @@ func TestOrderedCallsAndNotices(t *testing.T) {
 			}
 		}
 		synctest.Wait()
-		if !bytes.Equal(noticed, sent) || !bytes.Equal(replied, sent) {
-			r.t.Fatalf("noticed %v, replied %v", noticed, replied)
+		if !bytes.Equal(replied, sent) {
+			r.t.Fatalf("replied %v", replied)
 		}
 	})
 }
@@ -232,13 +231,14 @@ func TestClientThatStopsReadingIsDropped(t *testing.T) {
 		var answered atomic.Int32
 		r.server.HandleOrdered(custom, func(q *Request) {
 			answered.Add(1)
-			_ = q.Session.Notify(custom, nil)
 			q.Reply(make([]byte, maxQueued*3/4), nil)
 		})
 		r.serve()
 		stuck := make(chan struct{})
 		defer close(stuck)
-		peer := r.client(r.admin, ClientOptions{OnNotice: func(*Peer, uint8, []byte) { <-stuck }}).Peer("a")
+		peer := r.client(r.admin, ClientOptions{}).Peer("a")
+		_ = peer.Go(r.t.Context(), echo, nil, func([]byte, error) { <-stuck })
+		synctest.Wait()
 		for range 10 {
 			_ = peer.Go(r.t.Context(), custom, nil, func([]byte, error) {})
 		}
