@@ -175,12 +175,30 @@ func (w *window) found(kind Kind, r ref) (*Finding, error) {
 		}
 	}
 	var err error
+	if it.role >= repeat && f.After.Seq == 0 { // the examination resumed just before it
+		if f.After, err = lastNewBefore(w.Lives[r.side], it.Pos); err != nil {
+			return nil, err
+		}
+	}
 	if kind == Drift || kind == Unexplained {
 		f.Rank, err = w.rankBefore(r)
 	} else {
 		f.Rank, err = w.rank(it)
 	}
 	return f, err
+}
+
+// lastNewBefore returns the last event that a life applied for the first time before a position, if any.
+func lastNewBefore(life *timeline.Life, pos history.Pos) (history.ID, error) {
+	for e, err := range life.Log.Backward(life.Base+1, pos-1) {
+		if err != nil {
+			return history.ID{}, err
+		}
+		if e.Kind == history.Event && !repeated(e) {
+			return e.ID, nil
+		}
+	}
+	return history.ID{}, nil
 }
 
 // note ties a finding to the keys that it left different, as pairs of values.

@@ -17,6 +17,7 @@ import (
 type extent struct {
 	room     *timeline.Room
 	replicas []string
+	departed []string // not among them: see leaveOutDeparted
 	logs     []*log
 
 	// since holds the events before the range, and through those up to its first.
@@ -51,6 +52,7 @@ func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 		}
 		slices.Sort(x.replicas)
 		x.replicas = slices.Compact(x.replicas)
+		x.leaveOutDeparted()
 	}
 	var together []*timeline.Log
 	for _, replica := range x.replicas {
@@ -105,6 +107,20 @@ func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 	}
 	slices.SortStableFunc(x.missing, func(a, b source.Missing) int { return cmp.Compare(a.Replica, b.Replica) })
 	return x, nil
+}
+
+// leaveOutDeparted drops the replicas whose logs ended, and have since expired
+// whole, if two others remain. Such a replica has nothing in any range.
+func (x *extent) leaveOutDeparted() {
+	var departed []string
+	for _, l := range x.room.Logs {
+		if l.Expired > 0 && l.Expired >= l.End && (l.Tail == source.Closed || l.Tail == source.Sealed) {
+			departed = append(departed, l.Replica)
+		}
+	}
+	if len(x.replicas)-len(departed) >= 2 {
+		x.departed, x.replicas = departed, slices.DeleteFunc(x.replicas, func(replica string) bool { return slices.Contains(departed, replica) })
+	}
 }
 
 // checkAnchors discards work that rests on other records than the logs hold now.

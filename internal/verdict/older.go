@@ -44,7 +44,7 @@ func (in *inquiry) refuseUnseen() error {
 	if !slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
 		return nil
 	}
-	compared := false
+	var equal []*thread
 	for _, t := range in.threads {
 		if !t.last() {
 			continue
@@ -60,7 +60,7 @@ func (in *inquiry) refuseUnseen() error {
 		}
 		// Sides that began equal can hide nothing, whatever traces their running hashes pick up later.
 		first, _, err := t.Begin()
-		if compared = true; err != nil {
+		if equal = append(equal, t); err != nil {
 			return err
 		} else if first.Even {
 			continue
@@ -78,14 +78,24 @@ func (in *inquiry) refuseUnseen() error {
 				"replicas %q and %q can be compared neither where retention begins nor at the end", t.logs[0].Replica, t.logs[1].Replica)}
 		}
 	}
-	if !compared {
-		return &refusal{reason: source.Expired, detail: "every cut at which two replicas could be compared is past retention"}
+	// Each replica must be tied to the first by pairs that were seen equal.
+	tied := map[*log]bool{in.extent.logs[0]: true}
+	for range in.extent.logs {
+		for _, t := range equal {
+			if tied[t.logs[0]] || tied[t.logs[1]] {
+				tied[t.logs[0]], tied[t.logs[1]] = true, true
+			}
+		}
+	}
+	if i := slices.IndexFunc(in.extent.logs, func(l *log) bool { return !tied[l] }); i >= 0 {
+		return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+			"every cut at which replicas %q and %q could be compared is past retention", in.extent.logs[0].Replica, in.extent.logs[i].Replica)}
 	}
 	return nil
 }
 
 // partedByRetention reports whether retention is why a thread has no cut to
-// compare at. A replica whose whole log has expired is no longer compared.
+// compare at.
 func (t *thread) partedByRetention() (bool, error) {
 	if !t.empty {
 		return t.logs[0].Expired+t.logs[1].Expired > 0, nil

@@ -46,6 +46,7 @@ func TestRareRooms(t *testing.T) {
 		{"a drift hides an expired split for a window", "many_faults", []uint64{101828}},
 		{"a window's edge between a shared bug and a real one", "all_wrong_alike_then_a_split", []uint64{300840, 301314}},
 		{"a shared bug beside a fault whose twin record has expired", "all_wrong_alike_then_a_split", []uint64{701376}},
+		{"a repeat just after where the sweeper stopped", "most_replicas_repeat_an_event", []uint64{701421}},
 		{"a snapshot holds a drift or a repeat that its source shows only later", "a_fault_among_lives", []uint64{210261, 500569, 501476, 503497, 513928, 515626}},
 		{"a drift that no other replica was there to differ by", "a_fault_among_lives", []uint64{501988, 514085}},
 		{"a fault keeps a snapshot's cut from being compared", "a_fault_among_lives", []uint64{500386, 501652, 514549}},

@@ -208,6 +208,9 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book)
 	if err == nil {
 		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
+		for _, replica := range in.extent.departed {
+			in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
+		}
 	}
 	return err
 }
@@ -241,7 +244,7 @@ func (in *inquiry) judge() error {
 	}
 	err := in.judgeFully()
 	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
-		in.report.Notes = []string{err.Error() + ", so the history was examined afresh"}
+		in.report.Notes = append(in.report.Notes[:len(in.extent.departed)], err.Error()+", so the history was examined afresh")
 		in.book, in.report.Background, in.report.Probes = in.emptyBook(), Background{}, nil
 		err = in.judgeFully()
 	}
