@@ -84,6 +84,16 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	return len(values) > 0, nil
 }
 
+// repeatedAlike reports whether the other side made a lead's repeat too, about then.
+// The ledger pairs such repeats, but bisection may stop between them.
+func (l *lead) repeatedAlike() (bool, error) {
+	if l.Kind != examine.Duplicate {
+		return false, nil
+	}
+	uses, err := l.usesNear(l.thread.Lives[1-l.Side], l.Keys[0])
+	return slices.ContainsFunc(uses, func(u use) bool { return u.extra && u.ID == l.ID && u.Changed() }), err
+}
+
 // pastRange reports whether the other side was seen not to have drifted as late as its last event in the range.
 func (l *lead) pastRange(undrifted []use) (bool, error) {
 	if l.thread.Limit == nil || len(undrifted) == 0 {

@@ -65,7 +65,11 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 		})
 		if len(found) > 0 {
 			first := &lead{slices.MinFunc(found, (*examine.Finding).Compare), t}
-			if alike, err := first.driftedAlike(); err != nil {
+			alike, err := first.driftedAlike()
+			if err == nil && !alike {
+				alike, err = first.repeatedAlike()
+			}
+			if err != nil {
 				return false, err
 			} else if alike {
 				continue

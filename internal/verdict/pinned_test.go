@@ -76,7 +76,7 @@ func TestRareRooms(t *testing.T) {
 		{"a check or a repeat shows that the other replica drifted too", "one_key_drifts_on_most_replicas", []uint64{600604, 605142, 604687, 601147, 610717, 613939}},
 		{"like drifts on either side of a window's edge", "one_key_drifts_on_most_replicas", []uint64{603815, 610854, 611099, 616920}},
 		{"like drifts in a partition", "a_shared_fault_inside_a_partition", []uint64{604508, 605218}},
-		{"like faults beside another", "a_shared_fault_and_another_on_its_key", []uint64{600609, 602622, 603297, 603750, 605843}},
+		{"like faults beside another", "a_shared_fault_and_another_on_its_key", []uint64{600609, 602622, 603297, 603750, 605843, 700690}},
 		{"the rank of a drift that a check or a repeat found", "shared_faults_of_any_kind", []uint64{601746, 603094}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
