@@ -114,7 +114,10 @@ func Decode(encoded []byte) ([]history.Span, error) {
 }
 
 // Spans decodes the block. The records share memory, and must not be changed.
-func (b *Block) Spans() ([]history.Span, error) {
+func (b *Block) Spans() ([]history.Span, error) { return b.SpansIn(new(Memory)) }
+
+// SpansIn is Spans, with records that are valid until the memory is Reset.
+func (b *Block) SpansIn(m *Memory) ([]history.Span, error) {
 	checkpoints, err := b.readCheckpoints()
 	if err != nil {
 		return nil, err
@@ -123,7 +126,7 @@ func (b *Block) Spans() ([]history.Span, error) {
 	for i, e := range b.Extents {
 		spans[i] = history.Span{Replica: e.Replica, Epoch: e.Epoch, Gap: e.Gap, Prev: e.Prev, Chain: e.Chain, Checkpoints: checkpoints[i]}
 	}
-	if !readRecords(b.records, b.Extents, spans) {
+	if !readRecords(b.records, b.Extents, spans, m) {
 		return nil, fmt.Errorf("%w: malformed records", ErrDamaged)
 	}
 	return spans, nil

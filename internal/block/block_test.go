@@ -154,6 +154,24 @@ func TestArbitraryRecordsComeBack(t *testing.T) {
 	}
 }
 
+func TestBlocksShareAMemoryUntilItIsReset(t *testing.T) {
+	var m Memory
+	for round := range uint64(3) {
+		var want, got [][]history.Span
+		for seed := range uint64(3) {
+			spans := eventful(t, 3*round+seed, 300+100*seed)
+			decoded, err := roundTrip(t, spans).SpansIn(&m)
+			if want, got = append(want, spans), append(got, decoded); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !slices.Equal(spell(slices.Concat(got...)), spell(slices.Concat(want...))) {
+			t.Fatalf("round %d: the records differ", round)
+		}
+		m.Reset()
+	}
+}
+
 func spanOf(payload, before, after []byte) []history.Span {
 	r := history.Record{Pos: 1, ID: history.ID{Origin: "o", Seq: 1}, Payload: payload, Changes: []history.Change{{Key: "k", Before: before, After: after}}}
 	return []history.Span{{Replica: "a", Records: []history.Record{r}}}

@@ -42,17 +42,17 @@ type decoder struct {
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 // readRecords fills in the spans' records, and reports whether they were well formed.
-func readRecords(encoded []byte, extents []Extent, spans []history.Span) bool {
+func readRecords(encoded []byte, extents []Extent, spans []history.Span, m *Memory) bool {
 	count := 0
 	for i := range extents {
 		count += extents[i].Len()
 	}
 	d := decoders.Get().(*decoder)
 	defer d.release()
-	if !d.start(field.NewReader(encoded), count) {
+	if !d.start(field.NewReader(encoded), count, m) {
 		return false
 	}
-	records := make([]history.Record, count)
+	records := carve(&m.records, count)[:count]
 	for i, e := range extents {
 		spans[i].Records, records = records[:e.Len():e.Len()], records[e.Len():]
 		d.span, d.lastEvent = d.span+1, -1
@@ -82,7 +82,7 @@ func (b *Block) MayName(keys []string) bool {
 	return err != nil || in.Failed() || slices.ContainsFunc(keys, func(key string) bool { return bytes.Contains(names, []byte(key)) })
 }
 
-func (d *decoder) start(in field.Reader, records int) bool {
+func (d *decoder) start(in field.Reader, records int, m *Memory) bool {
 	clockWord, events, parents, changes, text := in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	d.clock = clock{unit: int64(clockWord >> 1), followsEvents: clockWord&1 != 0}
 	for i := range d.columns {
@@ -100,8 +100,8 @@ func (d *decoder) start(in field.Reader, records int) bool {
 		return false
 	}
 	d.events = slices.Grow(d.events, int(events))
-	d.parents, d.changes = make([]history.ID, 0, parents), make([]history.Change, 0, changes)
-	d.text, d.textLimit = make([]byte, 0, min(text, 16<<20)), int(text)
+	d.parents, d.changes = carve(&m.parents, int(parents)), carve(&m.changes, int(changes))
+	d.text, d.textLimit = carve(&m.text, int(min(text, 16<<20))), int(text)
 	return true
 }
 

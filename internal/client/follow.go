@@ -44,23 +44,29 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 		answers = append(answers, answer)
 	}
 	// Many rooms wait for nodes at once. Only those that are done waiting take memory, which so stays in the cache.
-	records := looseRecords.Get().(*looseBuffer)
-	records.used, done = 0, func() { looseRecords.Put(records) }
+	memory := followMemories.Get().(*followMemory)
 	for i := 0; i < len(answers) && err == nil; i++ {
-		err = records.fill(sequels, room, &answers[i])
+		err = memory.fill(sequels, room, &answers[i])
 	}
-	return done, err
+	return memory.recycle, err
 }
 
-// looseBuffer holds records that came in no block, and keeps the room in their lists.
-type looseBuffer struct {
-	records []*history.Record
+// followMemory holds one room's records.
+type followMemory struct {
+	blocks  block.Memory
+	records []*history.Record // those that came in no block; each keeps the room in its lists
 	used    int
 }
 
-var looseRecords = sync.Pool{New: func() any { return new(looseBuffer) }}
+var followMemories = sync.Pool{New: func() any { return new(followMemory) }}
 
-func (b *looseBuffer) next() *history.Record {
+func (b *followMemory) recycle() {
+	b.blocks.Reset()
+	b.used = 0
+	followMemories.Put(b)
+}
+
+func (b *followMemory) next() *history.Record {
 	if b.used == len(b.records) {
 		more := make([]history.Record, 64)
 		for i := range more {
@@ -72,7 +78,7 @@ func (b *looseBuffer) next() *history.Record {
 }
 
 // fill reads what follows an answer's ends.
-func (b *looseBuffer) fill(sequels []source.Sequel, room string, answer *protocol.Followed) error {
+func (b *followMemory) fill(sequels []source.Sequel, room string, answer *protocol.Followed) error {
 	for first := b.used; ; {
 		log, pos, twin, content, ok := answer.Loose()
 		if !ok {
@@ -93,7 +99,7 @@ func (b *looseBuffer) fill(sequels []source.Sequel, room string, answer *protoco
 		if err != nil || opened.Room != room {
 			return errors.Join(protocol.ErrMalformed, err)
 		}
-		spans, err := opened.Spans()
+		spans, err := opened.SpansIn(&b.blocks)
 		if err != nil {
 			return err
 		}
