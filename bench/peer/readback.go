@@ -76,7 +76,7 @@ func (p *peer) stopExpiry(ctx context.Context, js jetstream.JetStream) (retained
 			return 0, err
 		}
 	}
-	const lag = 2 * time.Second // of the streams' followers
+	const lag = 2 * time.Second // until a leader has acted on that
 	return time.Now().Add(lag - p.retention).UnixMilli(), nil
 }
 
@@ -98,7 +98,7 @@ func (p *peer) readStream(ctx context.Context, stream int, take func([]byte)) er
 		return err
 	}
 	defer js.Conn().Close()
-	consumer, err := js.OrderedConsumer(ctx, streamName(stream), jetstream.OrderedConsumerConfig{FilterSubjects: []string{p.subject(stream)}})
+	consumer, err := p.consumerOnLeader(ctx, js, stream)
 	if err != nil {
 		return err
 	}
@@ -121,6 +121,26 @@ func (p *peer) readStream(ctx context.Context, stream int, take func([]byte)) er
 		left = metadata.NumPending
 	}
 	return nil
+}
+
+// consumerOnLeader asks until the servers place a consumer with the stream's
+// leader. After an overload a follower may be gigabytes behind.
+func (p *peer) consumerOnLeader(ctx context.Context, js jetstream.JetStream, number int) (jetstream.Consumer, error) {
+	for {
+		stream, err := js.Stream(ctx, streamName(number))
+		if err != nil {
+			return nil, err
+		}
+		consumer, err := stream.OrderedConsumer(ctx, jetstream.OrderedConsumerConfig{FilterSubjects: []string{p.subject(number)}})
+		if err != nil {
+			return nil, err
+		}
+		streams, consumers := stream.CachedInfo().Cluster, consumer.CachedInfo().Cluster
+		if streams == nil || (consumers != nil && consumers.Leader == streams.Leader) {
+			return consumer, nil
+		}
+		_ = stream.DeleteConsumer(ctx, consumer.CachedInfo().Name) // an idle one also goes by itself
+	}
 }
 
 // unpack adds a message's records to its sender's tallies.
