@@ -2,6 +2,9 @@
 // on at once. Code that visits many cold objects in turn would take their misses
 // one at a time; asked for a little earlier, they overlap.
 //
+// The memory is fetched for writing, since most of it is about to be locked or
+// changed, so this is not for what many goroutines read at once.
+//
 // A hint is no access: it can't fault or race, and changes no result.
 package prefetch
 

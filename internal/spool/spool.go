@@ -191,6 +191,9 @@ func (s *Spool) extend(st *stream, n int) error {
 		binary.LittleEndian.PutUint64(s.page(number), st.id)
 		st.pages = append(st.pages, number)
 	}
+	if len(s.free) > 0 { // another processor has read it last, and the next append would wait for it
+		prefetch.Slice(s.page(s.free[len(s.free)-1]))
+	}
 	if st.entries() {
 		s.held += n
 	}

@@ -106,7 +106,8 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 				report(outcomes)
 			}
 		case <-retry.C:
-			retry.Reset(RetryDelay)
+			// In an overload or an outage hundreds of shipments wait, and their waking adds up.
+			retry.Reset(min(max(RetryDelay, time.Since(s.pace.start)/8), 8*RetryDelay))
 			send = s.mayLack()
 		case <-ctx.Done():
 			return ctx.Err()
