@@ -18,6 +18,7 @@ type Cut struct {
 	origins *Origins
 	top     []uint64
 	holes   map[uint32][]hole // sorted, and neither touching nor empty
+	holed   uint64            // has bit origin%64 of each origin with holes, to save most looks in the map
 }
 
 // hole is an inclusive range of one origin's numbers.
@@ -43,18 +44,20 @@ func (c *Cut) Reaches(d Dot) bool { return d.Seq <= c.topOf(d.Origin) }
 
 // Has reports whether the event is in the cut.
 func (c *Cut) Has(d Dot) bool {
-	if !c.Reaches(d) {
-		return false
-	}
-	if len(c.holes) == 0 {
-		return true
-	}
-	_, inHole := findHole(c.holes[d.Origin], d.Seq)
-	return !inHole
+	return c.Reaches(d) && (c.holed>>(d.Origin%64)&1 == 0 || !c.inHole(d))
+}
+
+func (c *Cut) inHole(d Dot) bool {
+	_, in := findHole(c.holes[d.Origin], d.Seq)
+	return in
 }
 
 // Add puts an event in the cut, and reports whether it was new.
 func (c *Cut) Add(d Dot) bool {
+	if int(d.Origin) < len(c.top) && d.Seq == c.top[d.Origin]+1 {
+		c.top[d.Origin]++
+		return true
+	}
 	if !c.Reaches(d) {
 		c.Mention(Dot{Origin: d.Origin, Seq: d.Seq - 1})
 		c.setTop(d)
@@ -281,14 +284,16 @@ func (c *Cut) setTop(d Dot) {
 }
 
 func (c *Cut) setHoles(origin uint32, holes []hole) {
-	switch {
-	case len(holes) == 0:
-		delete(c.holes, origin)
-	case c.holes == nil:
-		c.holes = map[uint32][]hole{origin: holes}
-	default:
-		c.holes[origin] = holes
+	if len(holes) == 0 {
+		if delete(c.holes, origin); len(c.holes) == 0 {
+			c.holed = 0
+		}
+		return
 	}
+	if c.holes == nil {
+		c.holes = map[uint32][]hole{}
+	}
+	c.holes[origin], c.holed = holes, c.holed|1<<(origin%64)
 }
 
 func findHole(holes []hole, seq uint64) (int, bool) {
