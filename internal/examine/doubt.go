@@ -70,30 +70,29 @@ func (l *Ledger) raise(d *doubt) error {
 // The rest can wait until their own, Unexplained for now, are looked at: tracing
 // a key that was never touched before reads the whole history again.
 func (l *Ledger) Urgent() bool {
+	return !l.doubtsStandAlone() && slices.ContainsFunc(l.doubts, func(d *doubt) bool { return !d.second })
+}
+
+func (l *Ledger) doubtsStandAlone() bool {
 	lives := l.stretch.Lives
-	alone := len(l.skewed) == 0 && lives[0].Start == timeline.Born && lives[1].Start == timeline.Born
-	return !alone && slices.ContainsFunc(l.doubts, func(d *doubt) bool { return !d.second })
+	return len(l.skewed) == 0 && lives[0].Start == timeline.Born && lives[1].Start == timeline.Born
 }
 
-// Doubtful reports whether ResolveThrough has work to do.
-func (l *Ledger) Doubtful(through history.Pos) bool {
-	return slices.ContainsFunc(l.doubts, func(d *doubt) bool { return d.finding.Rank.Pos <= through })
-}
-
-// ResolveThrough is Resolve for the doubts that rank no later than a position.
-func (l *Ledger) ResolveThrough(through history.Pos) error {
+// ResolveThrough is Resolve for the doubts that rank no later than a position, and
+// that may last if only those are wanted. It reports whether there were any.
+func (l *Ledger) ResolveThrough(through history.Pos, lasting bool) (bool, error) {
 	var due, later []*doubt
 	for _, d := range l.doubts {
-		if d.finding.Rank.Pos <= through {
-			due = append(due, d)
-		} else {
+		if d.finding.Rank.Pos > through || lasting && d.finding.Healed() && l.doubtsStandAlone() {
 			later = append(later, d)
+		} else {
+			due = append(due, d)
 		}
 	}
 	l.doubts = due
 	err := l.Resolve()
 	l.doubts = later
-	return err
+	return len(due) > 0, err
 }
 
 // Resolve settles the doubts raised so far, with backward scans that serve them all at once.

@@ -70,6 +70,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 	standing := examine.Firm
 	for {
 		path, err := in.earliest(filter{
+			lasting: lasting,
 			page: func(t *thread, p marks.Page) bool {
 				return (p.Last >= t.rangeFrom || in.anywhere) && (!lasting || p.Healed >= t.upTo)
 			},

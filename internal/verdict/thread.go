@@ -314,6 +314,7 @@ func (t *thread) load(pages []int) error {
 type filter struct {
 	page    func(*thread, marks.Page) bool
 	finding func(*thread, *examine.Finding) bool
+	lasting bool // no finding that has healed passes
 }
 
 // earliest returns the findings that pass a filter and rank no later than a
@@ -358,12 +359,13 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 	if t.needsReplay(found) || t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
 		return nil, errPartial
 	}
-	if t.ledger != nil && !t.partial && t.ledger.Doubtful(through) {
-		if err := t.ledger.ResolveThrough(through); err != nil {
+	if t.ledger != nil && !t.partial {
+		if resolved, err := t.ledger.ResolveThrough(through, want.lasting); err != nil {
 			return nil, err
+		} else if resolved {
+			t.fresh = t.ledger.Found
+			return t.earliest(want, asked)
 		}
-		t.fresh = t.ledger.Found
-		return t.earliest(want, asked)
 	}
 	slices.SortFunc(found, (*examine.Finding).Compare)
 	return found, t.failure
