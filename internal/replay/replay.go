@@ -42,8 +42,14 @@ const (
 
 // Replayer counts and remembers a reducer's work. It is safe for concurrent use.
 type Replayer struct {
-	reducer reducer.Reducer
+	*memory
 	calls   atomic.Int64
+	earlier int64 // a branch's: its trunk's calls when it began
+}
+
+// memory is what a replayer shares with its branches.
+type memory struct {
+	reducer reducer.Reducer
 	memo    func() []atomic.Pointer[outcome] // made on first use: most of the sweeper's replayers are never used
 	states  stateCache
 }
@@ -57,9 +63,16 @@ type outcome struct {
 
 // New returns a replayer that remembers about memoSize replays.
 func New(r reducer.Reducer, memoSize int) *Replayer {
-	return &Replayer{reducer: r, memo: sync.OnceValue(func() []atomic.Pointer[outcome] {
+	return &Replayer{memory: &memory{reducer: r, memo: sync.OnceValue(func() []atomic.Pointer[outcome] {
 		return make([]atomic.Pointer[outcome], memoSize)
-	})}
+	})}}
+}
+
+// Branch returns a replayer that keeps its own count until merge is called, so
+// that many cores don't take turns at one counter.
+func (r *Replayer) Branch() (branch *Replayer, merge func()) {
+	branch = &Replayer{memory: r.memory, earlier: r.Calls()}
+	return branch, func() { r.calls.Add(branch.Calls()) }
 }
 
 // Calls counts the reducer calls so far.
@@ -114,16 +127,10 @@ func (r *Replayer) Verify(e *timeline.Entry) (Verdict, error) {
 
 func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
 	// On a long run, a look in the memo costs more than the replays that it saves.
-	if !e.Whole() && r.calls.Load() > longRun {
-		keys := make([]history.Change, len(e.Changes))
-		for i, c := range e.Changes {
-			keys[i] = history.Change{Key: c.Key, Before: c.Before, After: c.Before}
-		}
-		understood, err := r.call(e, keys)
-		if err != nil {
+	if !e.Whole() && (r.earlier+r.Calls() > longRun || len(r.memo()) == 0) {
+		if right, err := r.reproduces(e); err != nil {
 			return Unknown, err
-		}
-		if understood && slices.EqualFunc(keys, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }) {
+		} else if right {
 			return Right, nil
 		}
 	}
@@ -132,6 +139,21 @@ func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
 }
 
 const longRun = 1 << 16
+
+var spareKeys = sync.Pool{New: func() any { return new([]history.Change) }}
+
+// reproduces reports whether the reducer gives a record's very bytes.
+func (r *Replayer) reproduces(e *timeline.Entry) (bool, error) {
+	spare := spareKeys.Get().(*[]history.Change)
+	defer spareKeys.Put(spare)
+	keys := append((*spare)[:0], e.Changes...)
+	for i := range keys {
+		keys[i].After = keys[i].Before
+	}
+	*spare = keys
+	understood, err := r.call(e, keys)
+	return understood && slices.EqualFunc(keys, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }), err
+}
 
 // Verdict is whether a replay reproduces its record.
 type Verdict uint8
@@ -157,6 +179,9 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 	if len(memo) == 0 {
 		return r.applyKeyed(e, before)
 	}
+	if e.Reproduced.Load() && slices.EqualFunc(before, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.Before) }) {
+		return recorded(e), nil
+	}
 	input := digest(e, before)
 	slot := &memo[input.Lo%uint64(len(memo))]
 	if known := slot.Load(); known != nil && known.input == input {
@@ -167,6 +192,14 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 		slot.Store(&outcome{input: input, after: after})
 	}
 	return after, err
+}
+
+func recorded(e *timeline.Entry) []Value {
+	after := make([]Value, len(e.Changes))
+	for i := range after {
+		after[i].Seen = e.Changes[i].After
+	}
+	return after
 }
 
 func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
