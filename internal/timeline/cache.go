@@ -71,6 +71,13 @@ func (l *Log) prefetch(from, to history.Pos, together bool) {
 	}
 }
 
+// Reach estimates how many positions of the logs that are read together fill half the cache.
+func (r *Room) Reach() history.Pos {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return history.Pos(r.CacheBytes / 2 / max(len(r.together), 2) / max(r.weight/max(r.records, 1), recordBytes))
+}
+
 // Preload starts one read of what follows a position on each of some logs.
 func (r *Room) Preload(after map[*Log]history.Pos) {
 	r.mu.Lock()
@@ -154,13 +161,13 @@ func (r *Room) load(claimed []*chunk) {
 		if c.err != nil {
 			c.drop()
 		} else {
-			r.loaded, r.weight = append(r.loaded, c), r.weight+c.weight
+			r.loaded, r.weight, r.records = append(r.loaded, c), r.weight+c.weight, r.records+c.len()
 		}
 		close(c.ready)
 	}
 	for r.weight > r.CacheBytes && len(r.loaded) > len(claimed) {
 		r.loaded[0].drop()
-		r.weight -= r.loaded[0].weight
+		r.weight, r.records = r.weight-r.loaded[0].weight, r.records-r.loaded[0].len()
 		r.loaded[0], r.loaded = nil, r.loaded[1:]
 	}
 }
@@ -195,6 +202,8 @@ func (c *chunk) replaced(span *history.Span) bool {
 	return c.to == c.log.End && span.Last() >= c.to && span.ChainAt(c.to) != c.log.Chain
 }
 
+func (c *chunk) len() int { return int(c.to + 1 - c.from) }
+
 func (c *chunk) drop() {
 	i := c.log.search(c.from)
 	c.log.chunks = slices.Delete(c.log.chunks, i, i+1)
@@ -219,7 +228,7 @@ func (c *chunk) numberEntries() {
 		}
 		return history.Dot{Origin: number, Seq: id.Seq}
 	}
-	c.entries = make([]Entry, c.to+1-c.from)
+	c.entries = make([]Entry, c.len())
 	parents, next := make([]history.Dot, 0, 2*len(c.entries)), c.from
 	for _, span := range c.spans {
 		for ; next <= min(span.Last(), c.to); next++ {

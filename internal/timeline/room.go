@@ -34,6 +34,7 @@ type Room struct {
 	together []*Log
 	loaded   []*chunk // oldest first
 	weight   int
+	records  int
 }
 
 // Log is one replica's log.

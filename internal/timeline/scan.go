@@ -11,8 +11,10 @@ import (
 // Reads start small, for the sake of point queries, and grow as a scan goes on.
 const (
 	firstRead = 1024
-	readBytes = 8 << 20
+	readBytes = 4 << 20
 	longRead  = 16384
+	// scanRead is short enough that a scan's reads keep many cores busy, and ends where blocks do.
+	scanRead = longRead / 2
 )
 
 // Cursor reads a range of a log in order, fetching ahead in parallel.
@@ -48,11 +50,11 @@ func (c *Cursor) refill() error {
 	if err := c.log.Room.ctx.Err(); err != nil {
 		return err
 	}
-	ahead := min((c.next-c.first)/2, c.step*history.Pos(min(runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(8*readBytes))))
+	ahead := min((c.next-c.first)/2, c.step*history.Pos(min(2*runtime.GOMAXPROCS(0), c.log.Room.CacheBytes/(8*readBytes))))
 	for c.asked < min(c.next+ahead, c.end) {
 		to := min(c.asked+c.step, c.end)
-		if c.step == longRead {
-			to = min((c.asked/longRead+1)*longRead, c.end) // cursors that share a log then share reads
+		if c.step == scanRead {
+			to = min((c.asked/scanRead+1)*scanRead, c.end) // cursors that share a log then share reads
 		}
 		c.log.prefetch(c.asked+1, to, true)
 		c.asked = to
@@ -63,7 +65,7 @@ func (c *Cursor) refill() error {
 	}
 	last := min(loaded.to, c.end)
 	c.buffered, c.next = loaded.entries[c.next-loaded.from:last+1-loaded.from], last+1
-	c.step = history.Pos(max(1, min(longRead, int(c.next-c.first)/2+firstRead, readBytes*len(loaded.entries)/loaded.weight)))
+	c.step = history.Pos(max(1, min(scanRead, int(c.next-c.first)/2+firstRead, readBytes*len(loaded.entries)/loaded.weight)))
 	return nil
 }
 
@@ -105,12 +107,7 @@ func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 		return nil, nil
 	}
 	if to-from >= longRead/4 {
-		// Reads end where blocks do, so that scans which share logs share reads, and no block is decoded twice.
-		for first := from; first <= to; {
-			last := min(((first-1)/(longRead/4)+1)*(longRead/4), to)
-			l.prefetch(first, last, true)
-			first = last + 1
-		}
+		l.readAhead(from, to, longRead/4)
 	}
 	entries := make([]*Entry, 0, to+1-from)
 	for from <= to {
@@ -123,6 +120,18 @@ func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 		}
 	}
 	return entries, nil
+}
+
+// ReadAhead starts reading a range that is about to be scanned.
+func (l *Log) ReadAhead(from, to history.Pos) { l.readAhead(from, to, scanRead) }
+
+// readAhead ends its reads where blocks do, so that scans which share logs share reads, and no block is decoded twice.
+func (l *Log) readAhead(from, to, step history.Pos) {
+	for from <= to {
+		last := min(((from-1)/step+1)*step, to)
+		l.prefetch(from, last, true)
+		from = last + 1
+	}
 }
 
 // At reads one entry.
