@@ -20,6 +20,7 @@ type item struct {
 	place           place
 	// otherKeys: the two sides' records of this event name different keys.
 	otherKeys bool
+	confirmed bool  // they change one key, and alike
 	noted     bool  // it has findings or is a suspect
 	mate      int32 // a shared event's index on the other side; while it is stowed, its shard
 }
@@ -49,6 +50,7 @@ const (
 // can run well ahead of the examination.
 type aligner struct {
 	*Stretch
+	space   *space // of the window to come
 	sides   [2]side
 	at      Boundary
 	adrift  bool
@@ -65,6 +67,7 @@ type aligner struct {
 	presumed  bool        // that an event of this window lies in a gap on the other side
 	quietFrom history.Pos // side 0's position when an event was last presumed
 
+	most     int          // see MaxRecords
 	scouting bool         // it is asked only for a boundary, and keeps no records
 	stowed   *stowage     // nil unless the window is wide
 	widen    func() error // if set, it waits for leave to stow
@@ -85,7 +88,7 @@ type side struct {
 }
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
-	a := &aligner{Stretch: s, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
+	a := &aligner{Stretch: s, space: new(space), most: s.MaxRecords, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}
@@ -323,8 +326,9 @@ func (a *aligner) assumeAbsent(i int) {
 
 // emit closes a window at side 0's position, or at the intersection if it is final.
 func (a *aligner) emit(final bool) (*window, error) {
-	w := &window{Stretch: a.Stretch, stowed: a.stowed, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
+	w := &window{Stretch: a.Stretch, space: a.space, stowed: a.stowed, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
 	w.Result = &Result{From: a.at, Settled: !a.unsettled, Final: final}
+	a.space = spaces.Get().(*space)
 	for i := range a.sides {
 		me := &a.sides[i]
 		w.items[i], w.lastNew[i] = me.queue, me.lastNew
@@ -335,6 +339,8 @@ func (a *aligner) emit(final bool) (*window, error) {
 			switch {
 			case it.role == prior, it.place == before:
 				it.place = before
+			case it.role == shared && i == 0:
+				it.place = inside
 			case a.isAfter(it), it.role == lone && straddling, it.role >= repeat && (straddling || a.outOfRange(i, it, j)):
 				it.place, cleared = after, min(cleared, j)
 			default:
@@ -348,7 +354,7 @@ func (a *aligner) emit(final bool) (*window, error) {
 		if left := me.queue[cleared:]; final {
 			me.queue = nil
 		} else {
-			me.queue = append(make([]item, 0, a.Window+a.Window/4), left...)
+			me.queue = append(emptied(&a.space.queues[i], int(a.Window+a.Window/4)), left...)
 		}
 		for j := range me.queue {
 			if it := &me.queue[j]; it.place == inside {

@@ -103,15 +103,14 @@ func (s *Stretch) Bisect(from Place, end Probe) (Place, *history.Cut, []Probe, e
 
 // boundaryAfter finds the first boundary past a position on side 0, and inside a cut. It replays nothing.
 func (s *Stretch) boundaryAfter(pos history.Pos, within *history.Cut) (Place, bool, error) {
-	start := Place{Opening: true}
-	var err error
-	if start.Progress[0], err = s.Lives[0].Log.ProgressAt(pos); err != nil || !within.Contains(start.Progress[0].Cut) {
+	first, err := s.Lives[0].Log.ProgressAt(pos)
+	if err != nil || !within.Contains(first.Cut) {
 		return Place{}, false, err
 	}
-	if start.Progress[1], err = s.Lives[1].Seek(pos, func(c *history.Cut) bool { return !start.Progress[0].Cut.Filled().Contains(c) }); err != nil {
+	start, err := s.placeNear(first)
+	if err != nil {
 		return Place{}, false, err
 	}
-	start.From = [2]history.Pos{pos, start.Progress[1].Pos}
 	limited := *s
 	limited.Limit = within.Filled()
 	a, err := newAligner(&limited, start)
@@ -125,4 +124,14 @@ func (s *Stretch) boundaryAfter(pos history.Pos, within *history.Cut) (Place, bo
 	}
 	place, err := s.PlaceAt(start, w.To)
 	return place, true, err
+}
+
+// placeNear returns a place from which an aligner finds the first boundary past side 0's progress.
+func (s *Stretch) placeNear(first *history.Progress) (Place, error) {
+	cut := first.Cut.Filled()
+	other, err := s.Lives[1].Seek(first.Pos, func(c *history.Cut) bool { return !cut.Contains(c) })
+	if err != nil {
+		return Place{}, err
+	}
+	return Place{Boundary: Boundary{From: [2]history.Pos{first.Pos, other.Pos}}, Progress: [2]*history.Progress{first, other}, Opening: true}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/timeline"
 )
@@ -40,6 +41,19 @@ func (w *window) examineEvents() error {
 	return nil
 }
 
+// prefetch asks for the window's records, one pointer further on each pass.
+// Another core decoded them, and waiting for each in turn took a fifth of a window's time.
+func (w *window) prefetch() {
+	for _, items := range w.items {
+		for i := range items {
+			prefetch.Value(items[i].Record)
+		}
+		for i := range items {
+			prefetch.Slice(items[i].Changes)
+		}
+	}
+}
+
 func (w *window) compareRecords(refs ...ref) error {
 	a, b := w.item(refs[0]), w.item(refs[1])
 	sameKeys, sameBefore, sameAfter := compareChanges(a.Changes, b.Changes)
@@ -49,6 +63,7 @@ func (w *window) compareRecords(refs ...ref) error {
 			return err
 		}
 	} else if sameBefore && sameAfter && !w.Exhaustive {
+		a.confirmed = len(a.Changes) == 1
 		return nil
 	}
 

@@ -22,9 +22,8 @@ type step struct {
 
 // sighting is a key that the sides held equal when a window first touched it.
 type sighting struct {
-	w   *window
 	key int32
-	by  *history.Record
+	by  ref
 }
 
 // Ledger follows the damage of a stretch's findings from window to window. It
@@ -144,7 +143,7 @@ func (l *Ledger) Absorb(r *Result) error {
 	l.clock = r.From.Clock()
 	if len(l.keys) > 0 {
 		for _, s := range r.quiet {
-			if err := l.sight(s); err != nil {
+			if err := l.sight(r.seenIn, s); err != nil {
 				return err
 			}
 		}
@@ -171,14 +170,18 @@ func (l *Ledger) Absorb(r *Result) error {
 }
 
 // sight heals a key that is found equal. If it was last seen unequal, a drift may have done that.
-func (l *Ledger) sight(s sighting) error {
-	key := s.w.keys[s.key]
-	if w := l.keys[key]; w != nil && w.left != 0 {
-		if err := l.raise(s.w.newDoubt(s.key, w.mask)); err != nil {
+func (l *Ledger) sight(in *window, s sighting) error {
+	key := in.keys[s.key]
+	w := l.keys[key]
+	if w == nil {
+		return nil
+	}
+	if w.left != 0 {
+		if err := l.raise(in.newDoubt(s.key, w.mask)); err != nil {
 			return err
 		}
 	}
-	l.observe(key, 0, s.by.ID)
+	l.observe(key, 0, in.item(s.by).ID)
 	return nil
 }
 

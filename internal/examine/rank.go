@@ -11,7 +11,8 @@ import (
 
 // rank places an event in the stretch's causal order.
 func (w *window) rank(it *item) (Rank, error) {
-	if _, onSide0 := w.index[it.Dot]; it.role == lone && !onSide0 {
+	i, onSide0 := w.onSide0(it.Dot)
+	if it.role == lone && !onSide0 {
 		if w.skips == nil {
 			if err := w.rankSkips(); err != nil {
 				return Rank{}, err
@@ -26,7 +27,7 @@ func (w *window) rank(it *item) (Rank, error) {
 		if rank, known := w.ranks[it.Dot]; known {
 			return rank, nil
 		}
-	} else if i, known := w.index[it.Dot]; known {
+	} else if onSide0 {
 		return Rank{Pos: w.items[0][i].Pos, Sub: inTurn}, nil
 	}
 	pos, found, err := w.Lives[0].Locate(it.ID, w.From.From[0], true)

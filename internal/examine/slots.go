@@ -1,6 +1,8 @@
 package examine
 
 import (
+	"bytes"
+	"hash/maphash"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -33,34 +35,16 @@ func (s *slot) amiss() bool { return s.start != 0 || s.end != 0 || !s.endSeen ||
 
 // sortTouches groups each side's touches by key, with a counting sort.
 func (w *window) sortTouches() {
-	numbers := make(map[string]int32, len(w.items[0]))
-	var keys [2][]int32
+	keys := w.numberKeys()
 	for side, items := range w.items {
-		keys[side] = make([]int32, 0, len(items)+len(items)/4)
-		for i := range items {
-			if items[i].role == check {
-				continue
-			}
-			for c := range items[i].Changes {
-				name := items[i].Changes[c].Key
-				key, known := numbers[name]
-				if !known {
-					key = int32(len(w.keys))
-					numbers[name], w.keys = key, append(w.keys, name)
-				}
-				keys[side] = append(keys[side], key)
-			}
-		}
-	}
-	for side, items := range w.items {
-		next := make([]int32, len(w.keys)+2)
+		next := zeroed(&w.space.firstTouches[side], len(w.keys)+2)
 		for _, key := range keys[side] {
 			next[key+2]++
 		}
 		for key := range w.keys {
 			next[key+2] += next[key+1]
 		}
-		w.touches[side] = make([]touch, len(keys[side]))
+		w.touches[side] = zeroed(&w.space.sorted[side], len(keys[side]))
 		n := 0
 		for i := range items {
 			if items[i].role == check {
@@ -75,8 +59,46 @@ func (w *window) sortTouches() {
 		}
 		w.firstTouch[side] = next
 	}
-	w.quiet = make([]sighting, 0, len(w.keys))
+	w.quiet = emptied(&w.space.sightings, len(w.keys))
 }
+
+// numberKeys lists the window's keys, and returns the key of each of a side's touches.
+func (w *window) numberKeys() (keys [2][]int32) {
+	total := 0
+	for _, items := range w.items {
+		for i := range items {
+			if items[i].role != check {
+				total += len(items[i].Changes)
+			}
+		}
+	}
+	numbers, firstKey := w.space.byKey.reset(total), zeroed(&w.space.firstKey, len(w.items[0]))
+	w.keys = emptied(&w.space.names, total/2)
+	for side, items := range w.items {
+		keys[side] = emptied(&w.space.keysOf[side], len(items))
+		for i := range items {
+			it := &items[i]
+			if side == 0 {
+				firstKey[i] = int32(len(keys[0]))
+			} else if it.role == shared && it.place == inside && !it.otherKeys {
+				keys[1] = append(keys[1], keys[0][firstKey[it.mate]:][:len(it.Changes)]...)
+				continue
+			}
+			for c := 0; it.role != check && c < len(it.Changes); c++ {
+				name := it.Changes[c].Key
+				cell := numbers.cell(maphash.String(keySeed, name), func(key int32) bool { return w.keys[key] == name })
+				if *cell == 0 {
+					w.keys = append(w.keys, name)
+					*cell = int32(len(w.keys))
+				}
+				keys[side] = append(keys[side], *cell-1)
+			}
+		}
+	}
+	return keys
+}
+
+var keySeed = maphash.MakeSeed()
 
 func (w *window) touched(side int, t int32) (*item, *history.Change) {
 	it := &w.items[side][w.touches[side][t].item]
@@ -105,7 +127,7 @@ func (w *window) newTrack(side int, key int32) track {
 	t.entry, t.exit = w.entry[side].Keys[w.keys[key]], w.exit[side].Keys[w.keys[key]]
 	t.next, t.must, t.end, t.stop = t.begin, t.begin, t.begin, t.limit
 	for i := t.begin; i < t.limit; i++ {
-		it, _ := w.touched(side, i)
+		it := &w.items[side][w.touches[side][i].item]
 		if it.place == before {
 			if t.must = i + 1; t.next == i && (t.entry == nil || it.Pos < t.entry.Since) {
 				t.next++
@@ -135,8 +157,16 @@ func (w *window) newTrack(side int, key int32) track {
 
 // divide cuts one key's touches into slots, and compares the sides at their ends.
 func (w *window) divide(key int32) error {
+	begin := [2]int32{w.firstTouch[0][key], w.firstTouch[1][key]}
+	if n := w.firstTouch[0][key+1] - begin[0]; n == w.firstTouch[1][key+1]-begin[1] && w.inStep(key, begin, n) == n {
+		w.quiet = append(w.quiet, sighting{key, ref{0, w.touches[0][begin[0]].item}})
+		return nil
+	}
 	tracks := [2]track{w.newTrack(0, key), w.newTrack(1, key)}
 	for first := true; tracks[0].next < tracks[0].end || tracks[1].next < tracks[1].end; first = false {
+		if !first && w.passInStep(&tracks, key) {
+			continue
+		}
 		s := slot{key: key, first: first, survives: everything, from: [2]int32{tracks[0].next, tracks[1].next}}
 		constructed := [2]bool{tracks[0].must > tracks[0].next, tracks[1].must > tracks[1].next}
 		s.mixed = w.advance(&tracks, key) || constructed[0] || constructed[1]
@@ -172,15 +202,48 @@ func (w *window) divide(key int32) error {
 			w.slots = append(w.slots, s)
 		}
 		if first && !s.amiss() {
-			w.quiet = append(w.quiet, sighting{w: w, key: key, by: w.item(w.lastItem(&s)).Record})
+			w.quiet = append(w.quiet, sighting{key, w.lastItem(&s)})
 		}
 	}
 	return nil
 }
 
+// inStep counts how many of a key's next touches are the same on both sides, and
+// find what the last ones left. Each is a slot with nothing to say, as most are.
+func (w *window) inStep(key int32, from [2]int32, most int32) (n int32) {
+	for ; n < most && !w.adrift; n++ {
+		if it := &w.items[0][w.touches[0][from[0]+n].item]; !it.confirmed || it.mate != w.touches[1][from[1]+n].item {
+			return n
+		}
+		for side, t := range from {
+			if t += n; t > w.firstTouch[side][key] && (side == 0 || n == 0) {
+				_, left := w.touched(side, t-1)
+				if _, found := w.touched(side, t); !bytes.Equal(left.After, found.Before) {
+					return n
+				}
+			}
+		}
+	}
+	return n
+}
+
+// passInStep moves the tracks past such slots, and reports whether there were any.
+func (w *window) passInStep(tracks *[2]track, key int32) bool {
+	a, b := &tracks[0], &tracks[1]
+	if a.next < a.must || b.next < b.must || w.followsAmiss(key, len(w.slots)) {
+		return false
+	}
+	n := w.inStep(key, [2]int32{a.next, b.next}, min(a.stop-a.next, b.stop-b.next))
+	if n > 0 {
+		_, c := w.touched(0, a.next+n-1)
+		a.next, b.next, a.value, b.value = a.next+n, b.next+n, replay.Value{Seen: c.After}, replay.Value{Seen: c.After}
+	}
+	return n > 0
+}
+
 // worthKeeping reports whether a slot is amiss, follows one that is, or may be tied to one.
 func (w *window) worthKeeping(s *slot) bool {
-	if s.amiss() || w.followsAmiss(s, len(w.slots)) {
+	if s.amiss() || w.followsAmiss(s.key, len(w.slots)) {
 		return true
 	}
 	for side := range w.touches {
@@ -194,8 +257,8 @@ func (w *window) worthKeeping(s *slot) bool {
 }
 
 // followsAmiss looks at the slot before the i-th.
-func (w *window) followsAmiss(s *slot, i int) bool {
-	return i > 0 && w.slots[i-1].key == s.key && w.slots[i-1].amiss()
+func (w *window) followsAmiss(key int32, i int) bool {
+	return i > 0 && w.slots[i-1].key == key && w.slots[i-1].amiss()
 }
 
 func sure(a, b replay.Value) bool { return a.Status == replay.Sure && b.Status == replay.Sure }
@@ -262,6 +325,7 @@ func (w *window) gatherCauses(s *slot) {
 // report turns the slots into steps for the ledger, in side 0's order.
 func (w *window) report() {
 	var pos history.Pos
+	w.seenIn = w
 	for i := range w.slots {
 		s := &w.slots[i]
 		by := w.lastItem(s)
@@ -270,7 +334,7 @@ func (w *window) report() {
 		} else if i == 0 || w.slots[i-1].key != s.key {
 			pos = 0
 		}
-		if s.amiss() || w.followsAmiss(s, i) {
+		if s.amiss() || w.followsAmiss(s.key, i) {
 			w.steps = append(w.steps, step{slot: s, key: w.keys[s.key], pos: pos, w: w, by: w.lastInside(s)})
 		}
 	}

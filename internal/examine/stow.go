@@ -75,7 +75,7 @@ func (a *aligner) relieve() error {
 		}
 		return nil
 	}
-	held, most := len(a.sides[0].queue)+len(a.sides[1].queue), a.MaxRecords
+	held, most := len(a.sides[0].queue)+len(a.sides[1].queue), a.most
 	if a.stowed == nil && held > int(a.Window*a.Window/2) {
 		if a.stowed = newStowage(); a.widen != nil {
 			if err := a.widen(); err != nil {

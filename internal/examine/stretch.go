@@ -25,14 +25,11 @@
 package examine
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/history"
@@ -43,9 +40,6 @@ import (
 // DefaultWindow is the distance between constructed cuts. A query examines half
 // a window on average, and each cut costs some tens of replays.
 const DefaultWindow = 512
-
-// recordsInFlight bounds the memory of the windows that are examined at once.
-const recordsInFlight = 1 << 17
 
 // ErrStale says that a replica has applied an event which it was taken to have
 // skipped, so that work done up to the starting boundary is void.
@@ -100,7 +94,7 @@ type Place struct {
 	Counted [2]history.Pos
 }
 
-// Result is what one window showed.
+// Result is what one window showed. Only its findings may be kept past the call that it is handed to.
 type Result struct {
 	From, To Boundary
 	// Settled says that more data is not expected to turn a skipped event into a late one.
@@ -112,8 +106,9 @@ type Result struct {
 	Findings []*Finding
 	Alike    []history.ID // some events that both sides got wrong
 
-	steps []step
-	quiet []sighting
+	steps  []step
+	quiet  []sighting
+	seenIn *window // for quiet
 }
 
 // Calm reports whether the window showed nothing amiss.
@@ -153,55 +148,7 @@ func (s *Stretch) Examine(ctx context.Context, from Place, take func(*Result) er
 		}
 		return a.start, take(w.Result)
 	}
-
-	group, ctx := errgroup.WithContext(ctx)
-	inFlight := int64(min(recordsInFlight, cmp.Or(s.MaxRecords, recordsInFlight)))
-	room := semaphore.NewWeighted(inFlight)
-	type job struct {
-		*Result
-		weight int64
-		done   chan error
-	}
-	jobs := make(chan job, 64*runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		defer close(jobs)
-		defer s.Pace.leave(s)
-		for w, err := w, error(nil); ; {
-			next := job{w.Result, min(int64(len(w.items[0])+len(w.items[1])), inFlight), make(chan error, 1)}
-			if w.stowed != nil {
-				next.weight = inFlight // it asks the ledger what is damaged
-			}
-			s.Pace.advance(s, len(w.items[0]))
-			if err := room.Acquire(ctx, next.weight); err != nil {
-				return err
-			}
-			select {
-			case jobs <- next:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			go func(w *window) { next.done <- w.examine() }(w)
-			if w.Final {
-				return nil
-			}
-			if w, err = a.next(); err != nil || w.Ragged && s.SkipRagged {
-				return err
-			}
-		}
-	})
-	group.Go(func() error {
-		for next := range jobs {
-			if err := <-next.done; err != nil {
-				return err
-			}
-			if err := take(next.Result); err != nil {
-				return err
-			}
-			room.Release(next.weight)
-		}
-		return nil
-	})
-	err = group.Wait()
+	err = s.pipeline(ctx, a, w, take)
 	return a.start, err
 }
 

@@ -13,13 +13,16 @@ import (
 type window struct {
 	*Stretch
 	*Result
+	Replayer *replay.Replayer // a branch of the stretch's
+
+	space     *space
 	items     [2][]item
 	lastNew   [2]history.ID // the last new event before items
 	adrift    bool
 	opening   bool // it is the stretch's first
 	irregular bool // side 0's order is not a causal one, or lacks events
 
-	index        map[history.Dot]int32 // side 0's events
+	index        index // of side 0's events
 	notes        map[ref][]cause
 	entry, exit  [2]*replay.Projection
 	keys         []string
@@ -82,6 +85,10 @@ func (w *window) examine() error {
 }
 
 func (w *window) examineLoaded() error {
+	var merge func()
+	w.Replayer, merge = w.Stretch.Replayer.Branch()
+	defer merge()
+	w.prefetch()
 	w.join()
 	if err := w.examineEvents(); err != nil {
 		return err
@@ -106,18 +113,29 @@ func (w *window) examineLoaded() error {
 
 // join pairs the two records of each shared event.
 func (w *window) join() {
-	w.index = make(map[history.Dot]int32, len(w.items[0]))
+	w.index = w.space.byEvent.reset(len(w.items[0]))
 	for i := range w.items[0] {
 		if it := &w.items[0][i]; it.role < repeat {
-			w.index[it.Dot] = int32(i)
+			*w.cellOf(it.Dot) = int32(i) + 1
 		}
 	}
 	for j := range w.items[1] {
 		if it := &w.items[1][j]; it.role == shared && it.place == inside {
-			it.mate = w.index[it.Dot]
+			it.mate, _ = w.onSide0(it.Dot)
 			w.items[0][it.mate].mate = int32(j)
 		}
 	}
+}
+
+func (w *window) cellOf(d history.Dot) *int32 {
+	hash := (d.Seq + uint64(d.Origin)<<20) * 0x9e3779b97f4a7c15 >> 32 // Fibonacci hashing
+	return w.index.cell(hash, func(i int32) bool { return w.items[0][i].Dot == d })
+}
+
+// onSide0 finds an event among side 0's items.
+func (w *window) onSide0(d history.Dot) (i int32, found bool) {
+	cell := *w.cellOf(d)
+	return max(cell-1, 0), cell > 0
 }
 
 // project constructs each side's values at the window's two cuts.
