@@ -84,7 +84,7 @@ func (s *Store) readManifest(path string) (sound int, err error) {
 	defer file.Close()
 	for records := record.NewReader(file, 0); ; sound++ {
 		content, err := records.Next()
-		if err == io.EOF { //nolint:errorlint // a wrapped one is no clean end
+		if errors.Is(err, io.EOF) {
 			return sound, nil
 		} else if err == nil {
 			_, err = io.Copy(io.Discard, content)
