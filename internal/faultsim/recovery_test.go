@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
@@ -15,12 +16,33 @@ func (w *world) awaitWhole(operator *client.Client) bool {
 	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
 	defer cancel()
 	health, err := operator.AwaitWhole(ctx)
+	whole := err == nil || len(health.Nodes) > 0
 	for _, node := range health.Nodes {
-		if err != nil && node.Problem != "" {
+		if err != nil && node.Problem != "" && !w.beyondRepair(operator, node) {
 			w.violate(liveness, "the cluster doesn't become whole: %s: %s: %+v", node.Name, node.Problem, node.Status)
+			whole = false
 		}
 	}
-	return err == nil
+	return whole
+}
+
+// beyondRepair reports whether a node's only trouble is rot in records that were
+// never acknowledged, and that reached no other node.
+func (w *world) beyondRepair(operator *client.Client, node client.NodeHealth) bool {
+	if node.Problem != "holds damaged records" || node.Status.Missing > 0 || node.Status.Lag > mostLag {
+		return false
+	}
+	return !slices.ContainsFunc(node.Status.Damage, func(d protocol.Damage) bool {
+		logs, _ := operator.Logs(w.ctx, d.Room)
+		if log := lineage.Find(logs, d.Replica); log == nil || len(lineage.Between(d.From, d.To).Without(log.Holes())) > 0 {
+			return true
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return slices.ContainsFunc(w.ledgers(), func(l *ledger) bool {
+			return l.room.name == d.Room && l.replica == d.Replica && l.lowest(d.From, d.To, ackedBefore(time.Now())) > 0
+		})
+	})
 }
 
 // recover waits until the recorders have flushed and the cluster says that it is whole, and checks that on the disks.

@@ -51,16 +51,22 @@ func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdi
 		return q.report
 	}
 	w.tally.Answers[string(q.report.Outcome)]++
-	if len(q.report.Logs) != len(r.logs) {
-		w.violate(promise4, "a verdict leaves a replica out: %v", &q)
-		return q.report
-	}
 	q.checkCulprit()
-	for i, l := range r.logs {
-		q.checkWhole(l, q.report.Logs[i])
-		q.checkFresh(l, q.report.Logs[i].To)
+	for _, l := range r.logs {
+		if i := slices.IndexFunc(q.report.Logs, func(log verdict.Log) bool { return log.Replica == l.replica }); i >= 0 {
+			q.checkWhole(l, q.report.Logs[i])
+			q.checkFresh(l, q.report.Logs[i].To)
+		} else if !q.departed(l) || len(q.report.Logs) < 2 {
+			w.violate(promise4, "a verdict leaves a replica out: %v", &q)
+		}
 	}
 	return q.report
+}
+
+// departed reports whether a log has been ended, and all that it saved may have expired.
+func (q *question) departed(l *ledger) bool {
+	retained := func(e *entry) bool { return before(e.acked, q.asked) && !q.mayHaveExpired(e, time.Now()) }
+	return (l.sealed || len(l.closedAt) > 0) && l.highest(retained) == 0
 }
 
 func (q *question) String() string {
@@ -110,8 +116,8 @@ func (q *question) checkCulprit() {
 	var visible, earliest []*sim.Split
 	for _, s := range q.room.truth.Splits {
 		holders, own := 0, false
-		for i, log := range q.report.Logs {
-			if s.Positions[i] <= log.To {
+		for _, log := range q.report.Logs {
+			if s.Positions[sim.ReplicaNumber(log.Replica)] <= log.To {
 				holders, own = holders+1, own || log.Replica == s.Replica
 			}
 		}
