@@ -29,7 +29,7 @@ func (r *round) compare(ctx context.Context) error {
 			offered[g] = append(offered[g], summary)
 		}
 	}
-	return r.eachGroup(func(g int) error {
+	return r.eachGroup(1, func(g int) error {
 		if len(offered[g]) == 0 {
 			return nil
 		}

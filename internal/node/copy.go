@@ -157,7 +157,7 @@ func (r *round) copy(ctx context.Context) error {
 			}
 		}
 	})
-	return r.eachGroup(func(g int) error {
+	return r.eachGroup(int(r.copier.cores), func(g int) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
 		}
@@ -188,6 +188,7 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 			r.copied[g] = append(r.copied[g], p.Log.Room)
 		}
 		r.copied[g] = slices.Compact(r.copied[g])
+		r.lacking.Add(int64(len(r.copied[g])))
 		return r.copier.copy(ctx, r.peer, protocol.Copy, parts, r.copier.importGently)
 	})
 }

@@ -66,6 +66,7 @@ type round struct {
 	parts      [groups][]protocol.Part
 	copied     [groups][]string // rooms
 	compared   int              // rooms
+	lacking    atomic.Int64     // of those
 }
 
 func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
@@ -131,10 +132,15 @@ func (f *follower) failed(err error, first bool) {
 }
 
 // rest is the pause before the next round. It grows with the peers, since each
-// has rounds of its own, and they share one budget.
+// has rounds of its own, and they share one budget. A node that keeps missing
+// records rests less, since each hole takes memory until it is filled.
 func (r *round) rest() time.Duration {
 	peers := time.Duration(len(r.m.Nodes) - 1)
-	return min(max(minRoundPause, minRoundPause*peers/4, restPerRoom*time.Duration(r.compared)*peers/2), maxRoundPause)
+	rest := min(restPerRoom*time.Duration(r.compared)*peers/2, maxRoundPause)
+	if !r.urgent && r.lacking.Load() > int64(r.compared/8) {
+		rest /= 8
+	}
+	return max(minRoundPause, minRoundPause*peers/4, rest)
 }
 
 func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
@@ -216,11 +222,11 @@ func (r *round) notePlace(ctx context.Context) error {
 	return nil
 }
 
-// eachGroup works on several groups at once only if the round is urgent. The
+// eachGroup works on many groups at once only if the round is urgent. The
 // rounds of different peers begin at different groups, and so share the work.
-func (r *round) eachGroup(work func(g int) error) error {
+func (r *round) eachGroup(calmWorkers int, work func(g int) error) error {
 	var workers errgroup.Group
-	if workers.SetLimit(1); r.urgent {
+	if workers.SetLimit(calmWorkers); r.urgent {
 		workers.SetLimit(urgentWorkers)
 	}
 	var failed atomic.Bool

@@ -88,12 +88,23 @@ func readable(run *store.Run) lineage.Set {
 	return set
 }
 
-// lackedOf returns those of some positions that have neither expired here nor are held.
+// nearby is how few records may lie between two holes that are fetched as one. A
+// slow node misses every other pack, and a peer looks up each hole by itself.
+const nearby = 256
+
+// lackedOf returns those of some positions that have neither expired here nor are
+// held, and the short stretches between them.
 func lackedOf(run *store.Run, from, to history.Pos) lineage.Set {
 	if e := run.Extents; len(e) == 1 && len(run.Damaged) == 0 && e[0].From <= from && to <= e[0].To {
 		return nil
 	}
-	return lineage.Between(max(from, run.Expired+1), to).Without(readable(run))
+	holes := lineage.Between(max(from, run.Expired+1), to).Without(readable(run))
+	for i := 1; i < len(holes); i++ {
+		if holes[i].From-holes[i-1].To <= nearby {
+			holes[i-1].To = holes[i].From
+		}
+	}
+	return lineage.SetOf(holes)
 }
 
 // lackedBySummary lists the records that a peer has and this node lacks. It

@@ -31,7 +31,7 @@ func roomOf(runs []byte) store.Room {
 }
 
 func FuzzSummary(f *testing.F) {
-	f.Add([]byte{0xff, 0, 0x3c, 7}, []byte{0x0f, 1, 0, 7})
+	f.Add([]byte{0xff, 0, 0x3c, 7, 0xf7}, []byte{0x0f, 1, 0, 7, 0x62})
 	f.Fuzz(func(t *testing.T, theirs, mine []byte) {
 		lackedBySummary(protocol.Summary{Held: cbor.ByteString(theirs)}, roomOf(mine)) // any bytes will do
 
@@ -44,7 +44,14 @@ func FuzzSummary(f *testing.F) {
 					lacked = lacked.Union(lineage.Between(pos, pos))
 				}
 			}
-			want = append(want, lacked.Parts(protocol.LogID{Room: "r", Replica: "a"}, uint64(i+1))...)
+			// Holes are joined across what both hold.
+			var joined lineage.Set
+			for _, offered := range readable(&roomOf(theirs[i : i+1]).Logs[0].Runs[0]) {
+				if within := lacked.Intersect(lineage.Set{offered}); len(within) > 0 {
+					joined = joined.Union(lineage.Between(within[0].From, within[len(within)-1].To))
+				}
+			}
+			want = append(want, joined.Parts(protocol.LogID{Room: "r", Replica: "a"}, uint64(i+1))...)
 		}
 		if got, ok := lackedBySummary(summarize("r", roomOf(theirs[:runs])), roomOf(mine[:runs])); !ok || !slices.Equal(got, want) {
 			t.Errorf("got %v, %v, want %v", got, ok, want)
