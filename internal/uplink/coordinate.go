@@ -107,12 +107,24 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 			failed[last.node], next = true, true
 		case <-time.After(minPatience / 3):
 			next = time.Since(asked) >= l.patience()*time.Duration(len(waiting))
+			if next {
+				l.doubt(waiting)
+			}
 			if next && len(waiting)+len(failed) >= len(l.coordinators(room)) {
 				clear(failed) // they may be back before a paused one is
 			}
 		case <-ctx.Done():
 			return last.reply, ctx.Err()
 		}
+	}
+}
+
+// doubt notes that some nodes have not answered in time.
+func (l *Link) doubt(nodes map[string]bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for node := range nodes {
+		l.health(node).answering = false
 	}
 }
 

@@ -50,7 +50,9 @@ func (s *Shipment) outlooks() []outlook {
 	sparing := now.Sub(s.pace.start) < max(minHedge, 2*s.link.saving)
 	for node, h := range s.routes.health {
 		spared := sparing && s.link.behind(h, now)
-		outlooks[node] = outlook{h.takesPacks(now) && !spared, s.link.stalled(h, now) || s.pace.late(node, now)}
+		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
+		doubted := !h.answering && s.routes.homes <= s.routes.enough
+		outlooks[node] = outlook{h.takesPacks(now) && !spared, doubted || s.link.stalled(h, now) || s.pace.late(node, now)}
 	}
 	return outlooks
 }
