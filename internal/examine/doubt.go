@@ -119,6 +119,7 @@ func (l *Ledger) Resolve() error {
 		return err
 	}
 	for _, d := range l.doubts {
+		l.settleByCheck(d)
 		f := d.finding
 		switch {
 		case d.trails[0].end == broken || d.trails[1].end == broken:
@@ -162,6 +163,16 @@ func (l *Ledger) blameTrails(d *doubt) error {
 		}
 	}
 	return l.merge(f)
+}
+
+// settleByCheck breaks a trail that runs back to a life's start, if a later check shows that drift's trace on its side.
+func (l *Ledger) settleByCheck(d *doubt) {
+	for _, check := range l.skewed {
+		t, other := &d.trails[check.Side], d.values[1-check.Side]
+		if check.Kind == Drift && t.end == untouched && check.At[check.Side] > t.pos && check.Skew == (history.StateHash{}).Replace(d.key, other, t.found) {
+			t.breakAt(l.stretch.Lives[check.Side].Base, d.key, other)
+		}
+	}
 }
 
 // open makes sure that there is a finding for what the sides differed in from the start.

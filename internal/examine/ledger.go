@@ -204,6 +204,9 @@ func (l *Ledger) take(s step) error {
 			l.watch(c.Finding)
 		}
 	}
+	if s.startSeen && s.start == 0 && s.end != 0 && len(s.causes) == 2 && s.causes[0].ID == s.causes[1].ID && s.causes[0].Kind == Duplicate && s.causes[1].Kind == Duplicate {
+		s.causes[0].Standing, s.causes[1].Standing = Firm, Firm // both made the repeat, but not to the same effect
+	}
 	for _, c := range s.causes {
 		if c.erased && !c.suspect {
 			l.erase(c.Finding, s.key, by)

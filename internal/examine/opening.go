@@ -71,7 +71,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		return place, nil, nil
 	}
 	if place.Even = at[0].Hash == at[1].Hash; place.Even {
-		place.Counted = [2]history.Pos{at[0].Pos, at[1].Pos}
+		place.Counted, place.Start = [2]history.Pos{at[0].Pos, at[1].Pos}, nil // so no gap hides anything
 		return place, nil, nil
 	}
 	opening, err := s.newOpening()
@@ -112,8 +112,11 @@ func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
 		if at[side], err = s.Replayer.StateAt(life, end.Filled()); err == nil {
 			err = s.addTrailing(side, end, &at[side])
 		}
-		if err == nil && len(damage) == 0 { // a constructed cut leaves out the checks next to it
-			last[side], err = s.Replayer.StateThrough(life, min(life.End, s.Stop[side]))
+		if through := min(life.End, s.Stop[side]); err == nil { // a constructed cut leaves out the checks next to it
+			if s.Limit != nil && through == life.End {
+				through = at[side].Pos
+			}
+			last[side], err = s.Replayer.StateThrough(life, through)
 		}
 		return err
 	})
@@ -121,7 +124,8 @@ func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
 		return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held() && last[0].Hidden == last[1].Hidden, err
 	}
 	return !slices.ContainsFunc(damage, func(d Damage) bool {
-		return at[0].Doubtful[d.Key] || at[1].Doubtful[d.Key] || !d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key])
+		constructed := !at[0].Doubtful[d.Key] && !at[1].Doubtful[d.Key] && d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key])
+		return !constructed && !d.Ever.Agree(last[0].State[d.Key], last[1].State[d.Key])
 	}), nil
 }
 

@@ -58,14 +58,14 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	return f, nil
 }
 
-// sound reports whether a life applied each event up to a position once, and as the reducer does.
+// sound reports whether a life applied each event up to a position as the reducer does, and repeated none before the next.
 func (s *Stretch) sound(life *timeline.Life, through history.Pos) (bool, error) {
 	first, err := life.First()
 	if err != nil {
 		return false, err
 	}
 	applied := first.Cut.Clone()
-	for e, err := range life.Log.Scan(life.Base+1, through) {
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
 		switch {
 		case err != nil:
 			return false, err
@@ -74,6 +74,8 @@ func (s *Stretch) sound(life *timeline.Life, through history.Pos) (bool, error) 
 			if e.Changed() {
 				return false, nil
 			}
+		case e.Pos > through:
+			return true, nil
 		default:
 			if verdict, err := s.Replayer.Verify(e); verdict == replay.Wrong || err != nil {
 				return false, err

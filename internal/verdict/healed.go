@@ -96,7 +96,7 @@ func (in *inquiry) orderKin(l *lead) ([]*lead, error) {
 	for _, t := range in.threads {
 		f := t.inHand(func(f *examine.Finding) bool {
 			sharesEvent := f.ID == l.ID || f.ID == l.With || f.With == l.ID || f.With == l.With
-			return f.Kind == examine.Order && f.Standing == examine.Firm && sharesEvent && shareKey(f, l.Finding) && !f.Healed()
+			return f.Kind == examine.Order && f.Standing == examine.Firm && sharesEvent && shareKey(f, l.Finding) && !f.Healed() && t.inRange(f)
 		})
 		if f == nil || t == l.thread {
 			continue
