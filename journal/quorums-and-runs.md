@@ -41,6 +41,22 @@ The recorder picks the epoch, though. If the coordinator did, one that woke from
 
 The price is that a restart's first guess is often too low, and takes a second round. One `record` of 100,000 logs took 4.4 s when they were new and 12.5 s to continue them. A server has 750.
 
+### A fleet that starts at once
+
+Opening 240,000 logs from 40 recorders, with three nodes on six shared cores, saved almost nothing for 40 to 50 s and cost each node 337 CPU-seconds. All calls ran together, so all passed the 8 s limit of a poll together, and were made again.
+A coordinator now admits 4,096 logs at a time. A call that waits costs nothing when a hedge overtakes it. The same load then had its usual waits within three seconds, and the whole run cost a node 51 CPU-seconds.
+
+## Forgetting runs
+
+Each restart of a recorder added a run to each of its logs, and nothing removed one.
+
+| Who decides that a run is spent? | Trouble |
+| --- | --- |
+| Each node, when it expires records | Spares hold claims and no records, so they never would. Homes expire at different moments, so repair would bring the runs back. An idle log's runs have nothing to expire. |
+| **The opening, which writes it in its claim** | A log that is never opened again keeps what it has. But then it doesn't grow. |
+
+The opening has a quorum's view anyway, and claims merge, so every node ends up with the same runs. It names none until the newest run's base is on two nodes: before that, a later opening could still choose another path.
+
 ## What a reader pays
 
 `SPLITPOINT_CLUSTER=... go test ./internal/client -bench Cold` makes a new client for each sample, so the head includes three TLS handshakes, which are most of it. The read is of every replica's newest 1,024 records.

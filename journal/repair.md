@@ -19,6 +19,21 @@ That rest had a cost that I missed: on more than three nodes an emptied node wai
 
 Having the recorder say whom it skipped would be cheaper, but a killed recorder says nothing, so this loop would be needed anyway.
 
+### Digests were the wrong tool
+
+The first check at full load, on eight machines, showed what the table hides. Comparing took about a fifth of a calm node's CPU. When a node was killed the longest wait for an acknowledgement rose from 160 to 650 ms, and when one went silent to 1,950 ms, 13 s after the fault: the moment when its peers gave it up. No recorder was waiting for the dead node. The failure woke every round on every node at once.
+
+| Cause | Change |
+| --- | --- |
+| A busy room's digest never matches, so every round fetched every room's whole Head | The summary holds the positions themselves, a few bytes for each run. Only the claims keep a digest. |
+| A round after a failure counted as urgent: eight workers for each peer, and all marks copied | Urgent only while the node can't vote. Otherwise one peer at a time, and marks only for rooms whose records were missing. |
+| The feed kept a million changes, and the sweeper's reading made each room count once a second. A cursor a minute old was always lost, and the round listed every room. | Each room is in the feed once. |
+| Peers made blocks of their drafts for as many callers as came | Half the cores, yielding after each room |
+
+Afterwards, six nodes on four shared cores under 100,000 records/s in 30,000 rooms waited at most 90 ms when one was killed, 149 ms while it restarted and 141 ms while it refilled, against about 90 ms when calm. That is a tenth of the load, so it shows the storm gone and no more.
+
+A node that is too slow misses packs in turn, and on real machines reached thirty holes in each log and 765 MB of extents. It now fetches nearby holes as one and rests an eighth as long. With a node paused four seconds in seven, its peers' CPU was the same before and after (36 s), so the first of those is unproven.
+
 ## Refilling
 
 Blocks are copied as they are, the next read overlapping the last import.
@@ -32,6 +47,20 @@ Blocks are copied as they are, the next read overlapping the last import.
 
 I had expected bytes to matter. With 240,000 logs of a dozen records the time goes to claims and the index: 15 to 20 s of CPU, half of it before the first block is copied. That row misses the 5 s target on this machine.
 Dropping the rests between imports for a small store gained nothing (6.0 and 6.1 s), so they stay.
+
+Two things brought that row under 5 s. Both peers' rounds had done the same work, so now they take turns at each group, starting from different ones. And one import at a time was bound by one core, not by the disk, so now half the cores import, and rest together. A turn is lost when its peer has been silent for a second: a paused peer used to hold one for eight.
+
+| Three nodes sharing six cores, idle, 60,000 rooms | Until `ready` | The node's CPU |
+| --- | --- | --- |
+| Before: 25 MB, in memory | 5.1 s | 14.9 s |
+| After: 92 MB, on the disk, three runs | 2.9, 3.2 and 3.4 s | 6.7 to 8.7 s |
+| After: 632 MB, in memory, three runs | 7.2 to 8.0 s | 18.6 to 19.9 s |
+
+## Restarting
+
+A node that has only restarted holds all that it acknowledged, so it could vote at once. I kept the catch-up: it is what covers a rollback too short for the witnesses below.
+Instead the node stores its place in each peer's feed, and compares only what has changed since. The place is stored after that peer has witnessed the writes that it stands for, so a disk that has lost any of them is found out by the same peer, and lists everything.
+Feeds live in memory, so after a power cut on all nodes every room is still compared.
 
 ## An old disk looks like a restart
 
