@@ -57,9 +57,22 @@ func (v *view) head(live map[protocol.Session]bool) source.Head {
 		if last := len(log.Missing) - 1; v.level < whole && last >= 0 && log.Missing[last].From > l.Tip.Pos {
 			log.Missing[last].Reason = source.Unavailable
 		}
+		if from := max(l.Exposed, l.Expired+1); v.level < whole && l.Exposed > 0 && from <= log.End {
+			log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
+		}
 		head.Logs = append(head.Logs, log)
 	}
 	return head
+}
+
+// unavailableFrom ends a list with a log's last positions, at which an earlier
+// writer may have saved other records on the nodes that didn't answer.
+func unavailableFrom(missing []source.Missing, last source.Range) []source.Missing {
+	missing = slices.DeleteFunc(missing, func(m source.Missing) bool { return m.From >= last.From })
+	if n := len(missing); n > 0 {
+		missing[n-1].To = min(missing[n-1].To, last.From-1)
+	}
+	return append(missing, source.Missing{Range: last, Reason: source.Unavailable})
 }
 
 // begun reports whether the newest run has taken up the log. Its session's

@@ -37,6 +37,8 @@ type Log struct {
 	// Rivals are records that an earlier writer may have had acknowledged after
 	// a later run took over. Unless they equal the log's own, it is forked there.
 	Rivals []Piece
+	// Exposed is the first position at which there can be such records, or zero.
+	Exposed history.Pos
 
 	broken Set
 	oldest uint64 // see protocol.Spent
@@ -158,6 +160,9 @@ func (l *Log) findRivals(later *Run) {
 			l.Rivals = append(l.Rivals, Piece{Run: r, From: later.Base.Pos + 1, To: r.Last.To})
 		}
 		unfenced = unfenced || (r.Unfenced && r.Base == later.Base && r.begun())
+	}
+	if unfenced {
+		l.Exposed = later.Base.Pos + 1
 	}
 }
 

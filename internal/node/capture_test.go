@@ -245,6 +245,8 @@ func TestWritersOnBothSidesOfAPartition(t *testing.T) {
 			r.save(first, "r", 11, 15, "x")
 			crash(first)
 			r.record("r", 11, 20, letter)
+			r.cut("reader", order[3], order[4])
+			r.expect("r", "x1-10 unavailable11-20 closed")
 			r.heal()
 			r.expect("r", want)
 			if runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs; !slices.Equal(runs[0].Held, lineage.Between(1, 15)) {
