@@ -49,6 +49,7 @@ func main() {
 	flag.StringVar(&r.dir, "dir", "", "the store's `folder`")
 	flag.StringVar(&r.cluster, "cluster", "", "send to the first node of this cluster `file` instead, whose process is -pid")
 	flag.IntVar(&r.pid, "pid", 0, "see -cluster")
+	flag.IntVar(&r.rounds, "rounds", 1, "with -cluster: send the corpus so many times, continuing its logs")
 	flag.BoolVar(&r.lsm, "lsm", false, "use Pebble for everything")
 	flag.Float64Var(&r.speed, "speed", 1, "how much faster than real time to send; 0 is flat out")
 	flag.IntVar(&r.inFlight, "in-flight", 1200, "packs that may await an answer")
@@ -81,7 +82,7 @@ func main() {
 	case *periods > 0:
 		err = r.fillPeriods(*corpus, *periods)
 	case r.cluster != "":
-		err = r.measureNode(*corpus, t.senders)
+		err = r.measureNode(*corpus, t)
 	case r.dir == "":
 		err = t.generate(*corpus)
 	default:
@@ -96,7 +97,7 @@ func main() {
 
 type run struct {
 	dir, cluster        string
-	pid                 int
+	pid, rounds         int
 	lsm, crash, restart bool
 	speed               float64
 	retention           time.Duration
@@ -148,7 +149,7 @@ func (r run) measure(path string) error {
 func spread(waits []time.Duration) string {
 	waits = waits[len(waits)/4:]
 	slices.Sort(waits)
-	return fmt.Sprintf("p50 %v p99 %v", waits[len(waits)/2].Round(time.Millisecond), waits[len(waits)*99/100].Round(time.Millisecond))
+	return fmt.Sprintf("p50 %v p99 %v", percentile(waits, 50), percentile(waits, 99))
 }
 
 // load returns the peak of anonymous memory in KB, since the corpus is mapped too.

@@ -13,16 +13,16 @@ import (
 const Bytes = 64
 
 // Prefetch starts to load the line at p, and doesn't wait for it. Any address will do.
-func Prefetch[T any](p *T) { prefetch(unsafe.Pointer(p), 1) }
+func Prefetch[T any](p *T) { prefetch(unsafe.Pointer(p), 0, 1) }
 
 // PrefetchBytes is Prefetch for so many bytes from p on.
-func PrefetchBytes[T any](p *T, bytes int) { prefetch(unsafe.Pointer(p), bytes) }
+func PrefetchBytes[T any](p *T, bytes int) { prefetch(unsafe.Pointer(p), 0, bytes) }
 
-// PrefetchEnd is Prefetch for a slice's last element.
+// PrefetchEnd is Prefetch for a slice's last element. It makes no pointer to that,
+// so a slice whose length was read in a race can't mislead the collector.
 func PrefetchEnd[T any](s []T) {
-	if len(s) > 0 {
-		Prefetch(&s[len(s)-1])
-	}
+	var element T
+	prefetch(unsafe.Pointer(unsafe.SliceData(s)), max(len(s)-1, 0)*int(unsafe.Sizeof(element)), 1)
 }
 
 // Table returns a slice of about the given size, and at least one element.

@@ -5,4 +5,4 @@ package cacheline
 import "unsafe"
 
 //go:noescape
-func prefetch(p unsafe.Pointer, bytes int)
+func prefetch(p unsafe.Pointer, offset, bytes int)

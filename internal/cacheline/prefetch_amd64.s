@@ -1,9 +1,10 @@
 #include "textflag.h"
 
-// func prefetch(p unsafe.Pointer, bytes int)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func prefetch(p unsafe.Pointer, offset, bytes int)
+TEXT ·prefetch(SB), NOSPLIT, $0-24
 	MOVQ p+0(FP), AX
-	MOVQ bytes+8(FP), CX
+	ADDQ offset+8(FP), AX
+	MOVQ bytes+16(FP), CX
 	ADDQ AX, CX
 	ANDQ $-64, AX
 next:
