@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/wait"
 )
 
 const (
@@ -63,6 +64,15 @@ func (s *Store) expiryPace(old []blockFile) (bytesPerSecond int64, workers int) 
 	return max(bytesPerSecond, leastBytesPerSecond), max(runtime.GOMAXPROCS(0)/4, 1)
 }
 
+// giveWay follows a step of expiry. While packs wait for a core it sleeps several
+// times as long as the step took, so that capture gets the core and expiry still ends.
+func (s *Store) giveWay(began time.Time) {
+	const sleepFactor, longestSleep = 7, time.Second
+	if !s.crowded.Load() && s.strain.felt() {
+		_ = wait.For(s.closing, min(sleepFactor*time.Since(began), longestSleep)) // the next step meets the same error
+	}
+}
+
 // expireOld frees the block files that are past retention. Each run that they
 // hold is first cut at a checkpoint, its floor, which stays in the index.
 func (s *Store) expireOld() error {
@@ -103,6 +113,7 @@ func (s *Store) expireOld() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
+			defer s.giveWay(time.Now())
 			return s.expireRoom(room, ends[room], cutoff)
 		})
 	}
@@ -128,7 +139,10 @@ func (s *Store) expireRoom(room string, ends map[RunID]history.Pos, cutoff int64
 	if err != nil {
 		return err
 	}
-	w := floorFinder{store: s, held: held, decoded: map[string]bool{}, spans: map[RunID][]history.Span{}}
+	memory := floorMemory.Get().(*block.Memory)
+	defer floorMemory.Put(memory)
+	defer memory.Reset()
+	w := floorFinder{store: s, held: held, memory: memory, decoded: map[string]bool{}, spans: map[RunID][]history.Span{}}
 	floors := map[RunID][]history.Checkpoint{}
 	for id, end := range ends {
 		h := held.run(id)

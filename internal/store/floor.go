@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
@@ -14,9 +15,12 @@ import (
 type floorFinder struct {
 	store   *Store
 	held    Room
-	decoded map[string]bool          // by the blocks' bytes
+	memory  *block.Memory
+	decoded map[string]bool          // by the blocks' headers
 	spans   map[RunID][]history.Span // of those blocks: replicas share them, so most runs need no read of their own
 }
+
+var floorMemory = sync.Pool{New: func() any { return new(block.Memory) }}
 
 // at returns the checkpoint after a run's record, unless a hole is in the way.
 func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bool, err error) {
@@ -38,28 +42,36 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 
 // load decodes whatever is held of a run's range and isn't among the spans yet.
 func (w *floorFinder) load(id RunID, from, to history.Pos) error {
+	var wants []Want
 	slices.SortFunc(w.spans[id], byFirst)
 	for _, span := range w.spans[id] {
-		if span.First() <= from {
-			from = max(from, span.Last()+1)
+		if end := min(span.First()-1, to); from <= end {
+			wants = append(wants, Want{id.Replica, id.Epoch, from, end})
 		}
+		from = max(from, span.Last()+1)
 	}
-	if from > to {
+	if from <= to {
+		wants = append(wants, Want{id.Replica, id.Epoch, from, to})
+	}
+	if len(wants) == 0 {
 		return nil
 	}
-	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, from, to}}, math.MaxInt)
+	blocks, err := w.store.read(id.Room, wants, math.MaxInt)
 	if err != nil {
 		return err
 	}
 	for _, b := range blocks {
-		if w.decoded[string(b.Data)] {
+		opened, err := block.Open(b.Data)
+		if err != nil {
+			return err
+		} else if w.decoded[string(opened.Header())] {
 			continue
 		}
-		spans, err := block.Decode(b.Data)
+		spans, err := opened.SpansIn(w.memory)
 		if err != nil {
 			return err
 		}
-		w.decoded[string(b.Data)] = true
+		w.decoded[string(opened.Header())] = true
 		for _, span := range spans {
 			of := RunID{id.Room, span.Replica, span.Epoch}
 			w.spans[of] = append(w.spans[of], span)

@@ -60,6 +60,7 @@ func (s *Store) openIndex() error {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.condemnIndex(info.Details) },
 		},
 	}
+	options.Experimental.SpanPolicyFunc = splitTables
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Pebble's note of its options has no checksum, and a flipped bit there would stop every start.
 	names, _ := s.options.FS.List(s.path(indexDir)) // Pebble meets the same error
@@ -84,6 +85,17 @@ func (s *Store) indexFailed(err error) {
 		s.condemnIndex(err)
 	}
 	_ = s.fail(err)
+}
+
+// splitTables ends a table where the kind of key changes. Saving a few rooms would
+// otherwise give one that spans the index, and compacting that rewrites all between.
+func splitTables(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	for _, border := range []byte{journalKeys, pastKeys, floorKeys} {
+		if len(start) == 0 || start[0] < border {
+			return pebble.SpanPolicy{}, []byte{border}, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // checkNumbering finds a manifest that has rotted just after its list of tables.

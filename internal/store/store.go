@@ -89,6 +89,7 @@ type Store struct {
 	retention atomic.Int64
 	lastPass  pass // only expireOld uses it
 	admitting turn
+	strain    strain
 	trimming  turn
 	trimDue   int64
 	trimmed   uint64
