@@ -121,17 +121,25 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 	if life := w.Lives[0]; w.item(r).role == beyond && !life.Replaced && life.Log.Tail == source.Live {
 		w.Settled = false // unless side 0 comes to it after all
 	}
-	last := w.From.From[0]
+	last, skip := w.From.From[0], Rank{}
 	for _, it := range w.items[1][:r.index] {
 		switch {
 		case it.role == shared && it.place == inside:
 			last = max(last, w.items[0][it.mate].Pos)
+		case it.role == lone:
+			rank, err := w.rank(&it)
+			if skip = slices.MaxFunc([]Rank{skip, rank}, Rank.Compare); err != nil {
+				return Rank{}, err
+			}
 		case it.role == shared:
 			pos, _, err := w.Lives[0].Locate(it.ID, last, false)
 			if last = max(last, pos); err != nil {
 				return Rank{}, err
 			}
 		}
+	}
+	if skip.Pos > last {
+		return Rank{Pos: skip.Pos, Sub: min(skip.Sub, inTurn-1) + 1}, nil
 	}
 	return Rank{Pos: last + 1}, nil
 }

@@ -165,7 +165,7 @@ func (l *lead) overwritten() (bool, error) {
 		return false, err
 	}
 	life := t.Lives[side]
-	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end, values)
+	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end.Filled(), values)
 }
 
 // erases reports whether a cut's events between two positions make each key's two values equal. Repeats do nothing.
