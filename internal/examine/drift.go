@@ -139,11 +139,26 @@ func (w *window) lookBack(s *slot, side int) error {
 			return err
 		}
 	}
-	if floor == 0 && life.Start == timeline.Born && len(found.Before) > 0 {
-		_, err := w.blameDrift(s, side, t, 0, nil)
-		return err
+	if floor != life.Base {
+		return nil
 	}
-	return nil
+	left, known, err := statedAtBase(life, found.Key)
+	if known && !bytes.Equal(left, found.Before) {
+		_, err = w.blameDrift(s, side, t, life.Base, left)
+	}
+	return err
+}
+
+// statedAtBase returns a key's value where a life begins, if its own log says.
+func statedAtBase(life *timeline.Life, key string) (value []byte, known bool, err error) {
+	if life.Start != timeline.Restored {
+		return nil, life.Start == timeline.Born, nil
+	}
+	restore, err := life.Log.At(life.Base)
+	if err != nil || restore.Change(key) == nil {
+		return nil, err == nil && restore.Extra.Listed, err
+	}
+	return restore.Change(key).After, true, nil
 }
 
 func (w *window) driftAt(side int, t int32) (*Finding, error) {

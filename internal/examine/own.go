@@ -54,7 +54,22 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if f.Skew = states[1].Held().Sub(states[0].Held()); f.Skew == (history.StateHash{}) {
 		return nil, nil
 	}
-	f.nameKeys(states, 1-side, 0)
+	if f.nameKeys(states, 1-side, 0); len(f.Keys) != 1 {
+		return f, nil
+	}
+	// A faithful rollback keeps a drift that the life found only after the cut.
+	for e, err := range past.Log.Scan(had.Pos+1, past.End) {
+		if err != nil {
+			return nil, err
+		}
+		if c := e.Change(f.Keys[0]); c != nil && e.Kind == history.Event {
+			if bytes.Equal(c.Before, states[side].State[c.Key]) {
+				f.Keys = nil
+				return f, s.placeDrift(f, past, e)
+			}
+			break
+		}
+	}
 	return f, nil
 }
 
