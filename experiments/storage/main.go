@@ -23,7 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/store"
 )
@@ -62,7 +62,7 @@ func main() {
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
 	profile := flag.String("profile", "", "write a CPU profile to `file`")
 	flag.Parse()
-	cacheline.UseHugePages(2 << 30) // as a node does
+	bulk.UseHugePages(2 << 30) // as a node does
 
 	var err error
 	if *profile != "" {

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
 	"example.com/splitpoint/internal/disk"
@@ -68,7 +68,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	cacheline.UseHugePages(2 << 30)
+	bulk.UseHugePages(2 << 30)
 	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
 	if err != nil {
 		return err

@@ -6,7 +6,8 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
+	"example.com/splitpoint/internal/prefetch"
 )
 
 // Memo remembers the hashes of bodies that were just found well formed. A
@@ -30,7 +31,7 @@ type memoSlot struct {
 
 // NewMemo returns a memo of about the given size.
 func NewMemo(bytes int64) *Memo {
-	return &Memo{seed: maphash.MakeSeed(), slots: cacheline.Table[memoSlot](bytes)}
+	return &Memo{seed: maphash.MakeSeed(), slots: bulk.Table[memoSlot](bytes)}
 }
 
 // fingerprints appends one for each content, and has their slots fetched meanwhile.
@@ -43,7 +44,7 @@ func (m *Memo) fingerprints(prints []uint64, contents [][]byte) []uint64 {
 		prints = append(prints, maphash.Bytes(m.seed, body))
 	}
 	for _, fingerprint := range prints { // only a tight loop overlaps the walks of the page table
-		cacheline.Prefetch(cacheline.Slot(m.slots, fingerprint))
+		prefetch.Value(bulk.Slot(m.slots, fingerprint))
 	}
 	return prints
 }
@@ -52,7 +53,7 @@ func (m *Memo) find(fingerprint uint64) (hash history.BodyHash, ok bool) {
 	if m == nil {
 		return hash, false
 	}
-	slot := cacheline.Slot(m.slots, fingerprint)
+	slot := bulk.Slot(m.slots, fingerprint)
 	low, high := slot.low.Load(), slot.high.Load()
 	binary.LittleEndian.PutUint64(hash[:], low)
 	binary.LittleEndian.PutUint64(hash[8:], high)
@@ -63,7 +64,7 @@ func (m *Memo) note(fingerprint uint64, hash history.BodyHash) {
 	if m == nil {
 		return
 	}
-	slot, low, high := cacheline.Slot(m.slots, fingerprint), binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])
+	slot, low, high := bulk.Slot(m.slots, fingerprint), binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])
 	slot.low.Store(low)
 	slot.high.Store(high)
 	slot.check.Store(fingerprint ^ low ^ high)

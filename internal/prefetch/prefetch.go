@@ -20,6 +20,9 @@ const maxBytes = 1024
 // Value fetches what p points to.
 func Value[T any](p *T) { lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), maxBytes)) }
 
+// Bytes fetches so many bytes from p on.
+func Bytes[T any](p *T, bytes int) { lines(unsafe.Pointer(p), min(uintptr(bytes), maxBytes)) }
+
 // Inside fetches the start of what an interface's value points to, if it is a pointer.
 func Inside(value any) {
 	if v := reflect.ValueOf(value); v.Kind() == reflect.Pointer {

@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/pack"
 )
 
@@ -55,6 +55,7 @@ type draft struct {
 const (
 	draftHotBytes   = int(unsafe.Offsetof(draft{}.pieces)) // all that extend touches
 	pieceHotBytes   = int(unsafe.Offsetof(piece{}.log))
+	roomHotBytes    = int(unsafe.Offsetof(room{}.runs))
 	recordHeadBytes = 12
 	modelHeadBytes  = recordHeadBytes + 4
 )
@@ -182,7 +183,7 @@ type models []modelSlot
 type modelSlot [2]atomic.Uint64
 
 func (m models) slot(body history.BodyHash) *modelSlot {
-	return cacheline.Slot(m, binary.LittleEndian.Uint64(body[:]))
+	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
 func (m models) mayHave(body history.BodyHash) bool {

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/store/wal"
@@ -30,7 +30,7 @@ const condemnedFile = "index-is-damaged"
 func open(options Options) (_ *Store, err error) {
 	s := &Store{
 		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 64), tips: newTips(options.Memory / 64),
-		models: cacheline.Table[modelSlot](options.Memory / 128), chunks: chunkPool{slabBytes: options.Memory / 64},
+		models: bulk.Table[modelSlot](options.Memory / 128), chunks: chunkPool{slabBytes: options.Memory / 64},
 		admitting: make(turn, runtime.GOMAXPROCS(0)), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
 	}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())

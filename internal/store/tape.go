@@ -5,7 +5,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
+	"example.com/splitpoint/internal/prefetch"
 )
 
 const chunkBytes = 1 << 10
@@ -37,11 +38,7 @@ func (t *tape) write(b []byte, from *chunkPool) {
 //
 //go:norace
 func (t *tape) prefetch(bytes int) {
-	free, chunks := t.free, t.chunks
-	cacheline.PrefetchBytes(unsafe.SliceData(free), min(bytes, len(free)))
-	if bytes > len(free) {
-		cacheline.PrefetchEnd(chunks)
-	}
+	prefetch.Bytes(unsafe.SliceData(t.free), min(bytes, len(t.free)))
 }
 
 // appendTo appends all that was written.
@@ -50,11 +47,11 @@ func (t *tape) appendTo(b []byte) []byte {
 	start, size := len(b), t.size()
 	b = slices.Grow(b, len(t.chunks)*chunkBytes)
 	for _, c := range t.chunks[:min(ahead, len(t.chunks))] {
-		cacheline.PrefetchBytes(c, chunkBytes)
+		prefetch.Bytes(c, chunkBytes)
 	}
 	for i, c := range t.chunks {
 		if i+ahead < len(t.chunks) {
-			cacheline.PrefetchBytes(t.chunks[i+ahead], chunkBytes)
+			prefetch.Bytes(t.chunks[i+ahead], chunkBytes)
 		}
 		b = append(b, c[:min(start+size-len(b), chunkBytes)]...)
 	}
@@ -73,14 +70,14 @@ func (p *chunkPool) get() *chunk {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.free) == 0 {
-		slab := cacheline.Table[chunk](p.slabBytes)
+		slab := bulk.Table[chunk](p.slabBytes)
 		for i := range slab {
 			p.free = append(p.free, &slab[i])
 		}
 	}
 	last := len(p.free) - 1
 	if last > 1 { // for the call after the next, which is soon
-		cacheline.PrefetchBytes(p.free[last-2], chunkBytes/4)
+		prefetch.Bytes(p.free[last-2], chunkBytes/4)
 	}
 	c := p.free[last]
 	p.free = p.free[:last]

@@ -4,8 +4,9 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"example.com/splitpoint/internal/cacheline"
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/prefetch"
 )
 
 // A log's tip is the piece that holds its last record. At the usual load a run
@@ -20,19 +21,20 @@ type tips struct {
 	buckets []tipBucket
 }
 
-type tipBucket [cacheline.Bytes / 16]struct {
+// A tipBucket is one cache line.
+type tipBucket [4]struct {
 	log   atomic.Uint64
 	piece atomic.Pointer[piece]
 }
 
-func newTips(bytes int64) tips { return tips{maphash.MakeSeed(), cacheline.Table[tipBucket](bytes)} }
+func newTips(bytes int64) tips { return tips{maphash.MakeSeed(), bulk.Table[tipBucket](bytes)} }
 
 // hash identifies a log. Two that share one are told apart by their chains, which start from their names.
 func (t *tips) hash(room, replica string) uint64 {
 	return maphash.String(t.seed, room)*3 + maphash.String(t.seed, replica)
 }
 
-func (t *tips) bucket(log uint64) *tipBucket { return cacheline.Slot(t.buckets, log) }
+func (t *tips) bucket(log uint64) *tipBucket { return bulk.Slot(t.buckets, log) }
 
 // find returns a piece that was the log's tip a moment ago, or nil.
 func (t *tips) find(log uint64) *piece {
@@ -83,21 +85,21 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 	in.logs, in.tips = in.logs[:0], in.tips[:0]
 	for i := range runs {
 		in.logs = append(in.logs, s.tips.hash(runs[i].Room, runs[i].Replica))
-		cacheline.Prefetch(s.tips.bucket(in.logs[i]))
+		prefetch.Value(s.tips.bucket(in.logs[i]))
 	}
 	for _, log := range in.logs {
 		p := s.tips.find(log)
 		if in.tips = append(in.tips, p); p != nil {
-			cacheline.PrefetchBytes(p, pieceHotBytes)
+			prefetch.Bytes(p, pieceHotBytes)
 		}
 	}
 	for i, p := range in.tips {
 		if p != nil {
-			cacheline.PrefetchBytes(p.likelyDraft(), draftHotBytes)
-			cacheline.Prefetch(p.room)
+			prefetch.Bytes(p.likelyDraft(), draftHotBytes)
+			prefetch.Bytes(p.room, roomHotBytes)
 		}
 		for _, body := range runs[i].Bodies {
-			cacheline.Prefetch(s.models.slot(body))
+			prefetch.Value(s.models.slot(body))
 		}
 	}
 	for i, p := range in.tips {

@@ -1,4 +1,4 @@
-package cacheline
+package bulk
 
 import (
 	"runtime"

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cacheline
+package bulk
 
 // UseHugePages does nothing on this system.
 func UseHugePages(int64) {}
