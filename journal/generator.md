@@ -27,3 +27,15 @@ With many rooms each event wakes a cold room four times, once for each replica. 
 
 - The delays came from one stream of random numbers, so the history depended on how the steps were batched. `Run` and `Play` disagreed at record 31. Each replica now has its own stream.
 - The truth placed a duplicate by its original, so it expected a split in ranges that end before the repeat. The oracle disagreed in eight scenarios. See [oracle.md](oracle.md).
+
+## A truth that must hold for an hour
+
+The verdict benchmark counted six misses that were its truth's.
+
+- **Errors in a counter cancel between two replicas**: by an opposite one on the same replica, or the same one on the other. A shadow sees only the first. Each split now says by how much it miscounted, and `Expect` adds those up for each pair.
+- **The truth is written when the room goes live**, and a later event could show a drift, or heal a register. Letting the judge accept either answer would have been looser, and rewriting the file would race with its reader. So just before the end an ordinary event touches each damaged key. After that none can change anything.
+
+I then held the truth to the debugger on small rooms, where bounds lie close to faults. That found a third mistake: a bound just past a skip held the skipped event, though the replica was then only behind. And on one hot key, errors that cancel and part again within a window have no matching cut between them, so a short room now has fewer faults there.
+`go test ./internal/bench -run TruthAgrees -truth.seeds 9 -truth.events 80000` then agreed on all 1,080 queries.
+
+The 400M room's state is 110.8 MB, by a run of its events on one replica. Recording it was plain CPU: 6.5 µs a record on three nodes and 4.1 in the senders, of which the generator was a third.

@@ -86,8 +86,56 @@ Marks were bound to the reducer's name, and a command's name was its text. Editi
 
 The default is slow for commands, and never wrong. `kv` is known by its type, so the built-in reducer keeps its marks across releases.
 
+## Busy rooms
+
+The first skim gave up on a room with no untangled boundary. I had called those "the very busiest", but with 200 keys a room of a few hundred events a second is one. In a load of 60 such rooms, three quarters of the events took the full path. So did any room that had fallen behind, or had just been opened, so an overloaded sweeper grew dearer the further it lagged.
+
+These figures are from three cores of the shared machine, which the nodes and the generator had too. Each is one run of `bench load --small`, with CPU taken from `/proc`. The rooms have four replicas.
+
+| µs a record | 60 rooms, 100,000/s, one node | 60,000 rooms, 200,000 to 250,000/s, one node |
+| --- | --- | --- |
+| Before | 9.4 | 11.1, on three nodes and other cores |
+| A skim constructs a cut where it must, and checks an event once for all replicas (`72f0e46`) | 3.2 | 3.9 |
+| A body is sent once and read in place; memory is taken after the nodes answer (`6012e31`) | | 2.0 |
+| Blocks are decoded into memory that is used again | **2.5** | **1.7** |
+
+The nodes' read path was being made cheaper meanwhile, and the machine's load wandered, so the steps are only a guide.
+
+| The final code, on three nodes at 100,000 records a second | Sweeper | Nodes | Nodes with no sweeper | Sweeper over nodes |
+| --- | --- | --- | --- | --- |
+| 6,000 rooms, each as busy as at 1M/s in 60,000 | 1.2 | 7.2 | 6.3 | 17% |
+| 60 rooms, each as busy as at 1M/s in 600 | 2.2 | 5.7 | 4.5 | 37% |
+
+- **The pools were the garbage.** A visit took its memory and then waited for a node, so a hundred sets were in use, cold, and each grew to suit the largest room that it met. Taken after the wait, about one for each core is.
+- **A book outweighs the rest of a room's state.** By arithmetic, its recent boundaries would have reached 25 kB a room within a day, and pushed most of 60,000 rooms out of the 512 MB. No run was long enough to show it. A quiet room now reads its book again for each save.
+- **A skim has one core.** I let it take backlogs in slices and forgot to let it give up. On separate machines it then sat on the big room at 100,000 events a second, with seven cores idle.
+- **Pairs drift apart.** Each stops where its slice ends, and pacing counted from a visit's start. Pairs that had parted never met again, and each decoded every block for itself. Counting from the room's start took 6 million events from 146 to 107 CPU-s.
+
+Two other designs were weighed, and not built.
+
+| Option | Why not |
+| --- | --- |
+| Tail the nodes' write-ahead logs, with no visits | A pack holds all of a sender's rooms, so every sweeper would open every pack. |
+| Compare digests on the nodes, and decode nothing | Healthy replicas' records differ wherever they applied events in another order, and only the reducer can confirm those. Twins are the part of this that is true, and they cost three numbers. |
+
+## A long partition
+
+A partition is one window, and an hour of it took a sweeper to 25 GB: two pairs held five million records each, and each record pinned its whole block.
+
+Cutting the window would construct a cut across a million events each time. Copying the records out of their blocks would by my estimate have left 4 GB. But keys are examined independently. So a wide window is stowed, compressed, in 256 shards by key. Each is examined alone, and only those that show something are loaded together, so the ledger still gets one result. The threshold follows the distance between cuts, which makes the oracle's small rooms take this path too.
+
+| Sweeping `--shape long-partition --events 4000000` on three cores | Peak memory | Time |
+| --- | --- | --- |
+| Stowed | 6.7 GB | 29 s |
+| ... with smaller items, a smaller cache, and a heap that may grow by 35% above a higher floor | 4.9 GB | 24 s |
+| **... and one pair at a time** | **2.5 GB** | 25 s |
+
+The first version used zstd, which was over a quarter of the profile; S2 replaced it. Bisection's search for a boundary also stowed all that it passed, and now keeps nothing.
+Memory still grows with the partition, at about 130 bytes a record, so a sweeper refuses one past 25 million. Events that touch several keys tie their shards together, and one key that takes every write is one shard. Then it is 600 bytes a record, and the limit 6 million.
+
 ## What is left
 
-A room that is too busy to have untangled boundaries, or that has an unhealed split, or whose replicas are partitioned, takes the full path on every visit. So does one with a gap within retention.
-A room that has fallen back to it returns to skimming only when all its pairs happen to stop at untangled boundaries.
-In the skim's own profile the largest part, 13%, is decoding whole blocks for their last few records, where a draft was shelved between two visits.
+- Busy rooms miss the aim of 1.5 µs. A third of their cost is replays, half a replay for each record.
+- A room with an unhealed split takes the full path on every visit. So does one with a gap within retention, and one visit is full for each repeat, check or restore.
+- A room with very many unhealed splits keeps them all in memory, with no bound.
+- Where a draft was shelved between two visits, its whole block is decoded for the last few records: 14% in busy rooms.

@@ -53,3 +53,22 @@ What remained had no peak, but much of it was the scheduler. So I ran four build
 Waking idle cores cost more than the work. The beat is kept. The third row wasn't worth a second code path, and the fourth would slow a backlog, but it says that several small sweepers are cheaper than one on a large machine.
 
 That still missed the aim of a third of the nodes' CPU. In a room of four events a second a visit covers 80 events, and its fixed cost was large: seven calls to nodes, their CBOR, and the marks of six pairs. [What sweeping costs](sweeper-cost.md) goes on from here.
+
+## Short tails, and the 30 seconds
+
+With its cores full the sweeper fell seconds behind on the big room, and a query replayed up to 8,000 events. On separate machines it also missed its 30 s twice: 30.4 s when one of two sweepers was killed, and by 16 s after a power loss had ended.
+
+**Priority.** My first version had the quiet lane's 96 workers help the busy lane. But visits under way share the cores equally, so more workers only make each slower. Now quiet rooms aren't started while busy ones wait, for three seconds at most, and the busy room with the most unswept events goes first. The pace goes down to 100 ms, where it had stopped at 500.
+
+**A wrong guess of ours.** Two visits in a row that examined equally many events were taken for an idle room's ragged tail, which halved the room's rate. Full visits advance by whole windows, so a busy room can look just so. A visit now says how many events it held back.
+
+| A live room of 1M events beside 170,000 records a second, all on three cores; one run of 100 queries | Replays for a split, p50 / worst | Lag at the end |
+| --- | --- | --- |
+| Before | 515 / 1,408 | 2.3 s |
+| After, with [the cheaper skim](sweeper-cost.md#busy-rooms) | 368 / 874 | 0.4 s |
+
+**Slack.** A quiet room's turn came each 20 s, and noticing a dead sweeper takes up to 6. It is now 15 s, for a third more visits. A failing room backed off to a minute, and no feed says that its nodes are back; it is now tried each 3 s, and keeps its unsaved work meanwhile.
+
+**A restarted node lists all its rooms.** That is news only if a record could be on no other node whose feed was unbroken. Otherwise the listing can only show lost marks, and its rooms are checked at 250 a second where it had been 4,000.
+
+**A split that was never listed.** Findings are saved before the earliest is worked out. If that second step failed and the split had healed, no later visit had a reason to try again. The book now says that it awaits a listing.
