@@ -90,7 +90,7 @@ func (s *Stretch) driftSinceBase(side int, key string, first *timeline.Entry) (*
 		life = life.Previous
 	}
 	base, err := s.Replayer.StateThrough(life, life.Base)
-	if left, known := base.State[key]; err == nil && (known || base.Complete) {
+	if left, known := base.Value(key); err == nil && known {
 		return driftOf(side, key, life.Base, left, first), nil
 	}
 	return nil, err

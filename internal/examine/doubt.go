@@ -266,8 +266,9 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 	}
 	for key, doubts := range active {
 		for _, d := range doubts {
-			if t := &d.trails[side]; base.Complete && !bytes.Equal(base.State[key], t.found) {
-				t.breakAt(life.Base, key, base.State[key])
+			t := &d.trails[side]
+			if left, known := base.Value(key); known && !bytes.Equal(left, t.found) {
+				t.breakAt(life.Base, key, left)
 			} else if life.Start != timeline.Born {
 				t.end = untouched
 			}

@@ -151,8 +151,8 @@ func (w *window) lookBack(s *slot, side int) error {
 
 // statedAtBase returns a key's value where a life begins, if its own log says.
 func statedAtBase(life *timeline.Life, key string) (value []byte, known bool, err error) {
-	if life.Start != timeline.Restored {
-		return nil, life.Start == timeline.Born, nil
+	if life.Start != timeline.Restored || key == history.WholeKey {
+		return nil, life.Start == timeline.Born && key != history.WholeKey, nil
 	}
 	restore, err := life.Log.At(life.Base)
 	if err != nil || restore.Change(key) == nil {

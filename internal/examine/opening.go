@@ -244,8 +244,8 @@ func (f *Finding) nameKeys(states [2]replay.AtCut, expected int, from Clock) {
 	maps.Copy(all, states[1].State)
 	for key := range all {
 		sure := func(at replay.AtCut) bool {
-			_, known := at.State[key]
-			return (known || at.Complete) && !at.Doubtful[key]
+			_, known := at.Value(key)
+			return known && !at.Doubtful[key]
 		}
 		if sure(states[0]) && sure(states[1]) && !bytes.Equal(states[0].State[key], states[1].State[key]) {
 			f.Keys = append(f.Keys, key)

@@ -107,7 +107,7 @@ func (s *Stretch) placeDrift(f *Finding, life *timeline.Life, by *timeline.Entry
 		return err
 	}
 	for _, c := range by.Changes {
-		if value, known := left.State[c.Key]; (known || left.Complete) && !bytes.Equal(value, c.Before) {
+		if value, known := left.Value(c.Key); known && !bytes.Equal(value, c.Before) {
 			f.Keys, f.Witness = []string{c.Key}, []Witness{{Key: c.Key, Value: value}, {Key: c.Key, Value: c.Before}}
 		}
 	}

@@ -32,6 +32,12 @@ type AtCut struct {
 	Drifted *timeline.Entry
 }
 
+// Value returns a key's value, if that is known. No log states the hash of a whole state that is still empty.
+func (at *AtCut) Value(key string) (value []byte, known bool) {
+	value, known = at.State[key]
+	return value, known || at.Complete && key != history.WholeKey
+}
+
 // Held is the hash of what the life really held. The running hash goes by the
 // values that events found, so it keeps a trace of each drift for good.
 func (at *AtCut) Held() history.StateHash {
@@ -219,7 +225,7 @@ func (at *AtCut) Follow(e *timeline.Entry) {
 // doubt notes the keys that an entry doesn't find as they were left.
 func (at *AtCut) doubt(e *timeline.Entry) {
 	for i := 0; at.State != nil && i < len(e.Changes); i++ {
-		if left, known := at.State[e.Changes[i].Key]; (known || at.Complete) && !bytes.Equal(left, e.Changes[i].Before) {
+		if left, known := at.Value(e.Changes[i].Key); known && !bytes.Equal(left, e.Changes[i].Before) {
 			at.Doubtful[e.Changes[i].Key] = true
 		}
 	}
@@ -241,8 +247,8 @@ func (at *AtCut) absorb(e *timeline.Entry) {
 	at.Hash = at.Hash.After(e.Record)
 	for i := 0; at.State != nil && i < len(e.Changes); i++ {
 		c := &e.Changes[i]
-		value, known := at.State[c.Key]
-		if (known || at.Complete) && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
+		value, known := at.Value(c.Key)
+		if known && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
 			at.find(e, history.StateHash{}.Replace(c.Key, value, c.Before))
 		}
 		if !known || !bytes.Equal(value, c.After) {

@@ -64,7 +64,8 @@ func (r *Replayer) step(e *timeline.Entry, state []byte) (Value, error) {
 }
 
 // stateBefore replays forward from the nearest snapshot or remembered state.
-// It is blind past a record that doesn't reproduce, until the next snapshot.
+// It passes over a record that the replica ignored, such as a repeat. Past any
+// other that doesn't reproduce it is blind, until the next snapshot.
 func (r *Replayer) stateBefore(target *timeline.Entry) ([]byte, bool, error) {
 	if target.Extra.Snapshot != nil {
 		return target.Extra.Snapshot, true, nil
@@ -82,12 +83,11 @@ func (r *Replayer) stateBefore(target *timeline.Entry) ([]byte, bool, error) {
 		if !e.Whole() {
 			continue
 		}
-		if after, known := r.states.get(e); known {
+		if after, known := r.states.get(e); known && bytes.Equal(after.Seen, e.Changes[0].After) {
 			current = after
-			if !bytes.Equal(after.Seen, e.Changes[0].After) {
-				return nil, false, nil
-			}
 			break
+		} else if known && e.Changed() {
+			return nil, false, nil
 		}
 		if path = append(path, e); e.Extra.Snapshot != nil {
 			current = WholeValue(e.Changes[0].Before, e.Extra.Snapshot)
@@ -98,11 +98,13 @@ func (r *Replayer) stateBefore(target *timeline.Entry) ([]byte, bool, error) {
 		if current.whole == nil || !bytes.Equal(current.Seen, e.Changes[0].Before) {
 			return nil, false, nil
 		}
-		var err error
-		if current, err = r.step(e, current.whole.state); err != nil {
+		after, err := r.step(e, current.whole.state)
+		if err != nil {
 			return nil, false, err
 		}
-		if r.states.put(e, current); !bytes.Equal(current.Seen, e.Changes[0].After) {
+		if r.states.put(e, after); bytes.Equal(after.Seen, e.Changes[0].After) {
+			current = after
+		} else if e.Changed() {
 			return nil, false, nil
 		}
 	}

@@ -138,8 +138,9 @@ func (l *lead) caughtUp() (bool, error) {
 
 // usesNear lists a life's uses of a key, around where a drift was found.
 func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error) {
-	at, found := l.At[l.Side], true
+	at := l.At[l.Side]
 	if near := cmp.Or(l.After, l.ID); life != l.life() && near.Seq > 0 {
+		var found bool
 		if at, found, err = life.Locate(near, at, true); err != nil {
 			return nil, err
 		} else if !found {
@@ -168,7 +169,7 @@ func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error)
 		if whole {
 			u.before = u.after
 		}
-		if u.left = left; !known {
+		if u.left = left; !known || len(uses) == 0 && e.Whole() { // even an empty whole state has a hash
 			u.left = u.before
 		}
 		uses, left, known, seen[e.Dot] = append(uses, u), u.after, true, true
