@@ -71,13 +71,16 @@ func TestAHiccupOfAllNodesMakesNoMoreCopies(t *testing.T) {
 // queueing takes one node's packs one at a time, at half the pace at which they come.
 type queueing struct {
 	*model
-	turn          chan struct{}
-	queued, worst atomic.Int64
+	turn                  chan struct{}
+	queued, worst, spells atomic.Int64
 }
 
 func (q *queueing) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	if node == "n1" && method == protocol.Append {
-		q.worst.Store(max(q.worst.Load(), q.queued.Add(1)))
+		queued := q.queued.Add(1)
+		if q.worst.Store(max(q.worst.Load(), queued)); queued == 1 {
+			q.spells.Add(1)
+		}
 		q.turn <- struct{}{}
 		_ = wait.For(ctx, 150*time.Millisecond)
 		<-q.turn
@@ -99,6 +102,9 @@ func TestTheSlowestNodeIsSparedUntilItIsNeeded(t *testing.T) {
 		}
 		if worst := nodes.worst.Load(); worst > 40 {
 			w.Errorf("%d packs waited at the slow node", worst)
+		}
+		if spells := nodes.spells.Load(); spells > 3 {
+			w.Errorf("it got packs in %d spells, with a hole between each two", spells)
 		}
 		w.set(down, w.Map().Nodes[1])
 		if longest := w.longestWait(rec, "room", 80); longest > 10*time.Second {

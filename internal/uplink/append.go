@@ -132,7 +132,7 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 	if h.owedBytes == 0 {
 		h.heardAt, h.took = sentAt, 0
 	}
-	h.owedBytes += size
+	h.owedBytes, h.restsUntil = h.owedBytes+size, time.Time{}
 	l.mu.Unlock()
 	l.running.Go(func() {
 		a.err = l.call(l.ctx, a.routes.m.Nodes[node].Name, protocol.Append, body, &a.reply)

@@ -47,9 +47,9 @@ func (s *Shipment) outlooks() []outlook {
 	defer s.link.mu.Unlock()
 	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
 	// A node that is behind is needed after all once saving takes longer than usual.
-	sparing := now.Sub(s.pace.start) < max(minHedge, 2*s.link.saving)
+	sparing := now.Sub(s.pace.start) < s.link.sparingFor()
 	for node, h := range s.routes.health {
-		spared := sparing && s.link.behind(h, now)
+		spared := s.link.spares(h, now) && sparing
 		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		doubted := !h.answering && s.routes.homes <= s.routes.enough
 		outlooks[node] = outlook{h.takesPacks(now) && !spared, doubted || s.link.stalled(h, now) || s.pace.late(node, now)}

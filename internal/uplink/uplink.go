@@ -73,9 +73,6 @@ const (
 	// A node that owes answers and has given none for a while is not counted on.
 	// The while grows when all nodes are slow: more copies would only add load.
 	minStall, maxStall = time.Second, 4 * time.Second
-	// minBehind is how far a node may fall behind the others before it is spared
-	// the packs that they can save without it. A longer queue would only crush it.
-	minBehind = 2 * time.Second
 	// maxOwedBytes bounds the packs that a slow node has not answered. It
 	// misses the packs beyond that, and repair brings them.
 	maxOwedBytes = 16 << 20
@@ -109,17 +106,13 @@ type health struct {
 	heardAt   time.Time     // the last answer, or when it began to owe one
 	took      time.Duration // by that answer, if it still owes others
 	failedAt  time.Time
+	lagging
 	answering bool // its last call of any kind succeeded in time
 }
 
 // stalled needs l.mu.
 func (l *Link) stalled(h *health, now time.Time) bool {
 	return h.owedBytes > 0 && now.Sub(h.heardAt) > min(max(3*l.latency, minStall), maxStall)
-}
-
-// behind needs l.mu.
-func (l *Link) behind(h *health, now time.Time) bool {
-	return h.owedBytes > 0 && max(h.took, now.Sub(h.heardAt)) > minBehind+2*l.saving
 }
 
 func (h *health) takesPacks(now time.Time) bool {
