@@ -164,8 +164,11 @@ func (l *lead) overwritten() (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if l.Kind != examine.Skipped { // an event that the other side skipped overwrites on this one
+		end = end.Filled()
+	}
 	life := t.Lives[side]
-	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end.Filled(), values)
+	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end, values)
 }
 
 // erases reports whether a cut's events between two positions make each key's two values equal. Repeats do nothing.

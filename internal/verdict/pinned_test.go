@@ -47,7 +47,7 @@ func TestRareRooms(t *testing.T) {
 		{"a window's edge between a shared bug and a real one", "all_wrong_alike_then_a_split", []uint64{300840, 301314}},
 		{"a shared bug beside a fault whose twin record has expired", "all_wrong_alike_then_a_split", []uint64{701376}},
 		{"a repeat just after where the sweeper stopped", "most_replicas_repeat_an_event", []uint64{701421}},
-		{"skips on both sides of retention", "a_run_of_skipped_events", []uint64{902106, 904783}},
+		{"skips on both sides of retention", "a_run_of_skipped_events", []uint64{902106, 904783, 1000102}},
 		{"a rollback that keeps a repeat, and a check that places a drift", "a_fault_among_lives", []uint64{902737, 902833}},
 		{"a check at --until shows the other's drift", "one_key_drifts_on_most_replicas", []uint64{901824, 902942}},
 		{"a drift after a skip, and like repeats to unlike effect", "a_shared_fault_and_another_on_its_key", []uint64{901206, 903842}},
