@@ -18,8 +18,12 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 300 with clock leaps, before and after the fix | 6, 0 | |
 | 10,000 fresh seeds (`-first 10001`), 15 minutes on 8 cores, 0.54 CPU-seconds each | 8 | `cce7ac2`, before the fixes of 12 to 15 |
 | 2,000 fresh seeds (`-first 20001`) | 1 | `c1744df`, after them |
+| About 3,200, 1,200, 900, 4,500 and 2,900, each stopped for newer code | 1, 0, 1, 1, 1 | Between `64282ec` and `ca50028`, while 17 to 25 were found |
+| About 9,000 with a second writer (`-first 140001 -with "second writer"`) | 4 | `7eceac7` |
+| 900 and 1,500 with expiry and a failing recorder (`-expiring -with recorder`) | 0, 3 | Just after the excuse for expired gaps was removed |
+| 10,000 fresh seeds (`-first 600001`), 10 minutes on 6 cores | 0 | `f4b8246`, before the fix of 25 |
 
-Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
+The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
 ## Bugs
 
@@ -41,19 +45,35 @@ Those 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdic
 | 14 | A flipped bit in Pebble's options file stopped every start. | Liveness, 16679 | Delete it before opening |
 | 15 | A replay gave wrong hashes just after the edge of retention. Probably expiry had overtaken it, and it started from no checkpoint. | Promise 2, 16176 | Refuse as expired |
 | 16 | `status --wait` could say "whole" before the third copy of the newest records. A node that refused writes for lack of space passed for healthy, in its metrics too; and a store's feed named staged records up to two seconds late. | Promise 1, 237 and 18387 | Report a full disk; update the feed before a peer reads it |
+| 17 | The steady clock lived in the index. Built again while the wall clock had leapt, it began at the leapt time and expired a copy at once. | Audit, 20755 | Go on from the newest block |
+| 18 | A read that expiry overtook waited for a dead node, after the others had denied having it. | Liveness, 16465 | A holder's denial ends the wait |
+| 19 | Pebble takes rot in its manifest for a torn end. With only the list of tables left it numbered writes from the start, so old values would hide new ones. | A panic, 100792 | Compare the first write's number with the tables' |
+| 20 | An unfenced run's fork was forgotten once a later run took over its base, and acknowledged records passed for superseded. | Promise 1, 130574 | The base keeps its rivals |
+| 21 | `verify` read the index through its cache, and its manifest not at all. Rot that only a compaction met left the store failed for good. | 173197, 202483, 156784 | Read the files; build the index again |
+| 22 | Two writers both lost, and left a bare claim of a live session. The log could be neither judged nor sealed. | Liveness, 181034 | Seal a claim that its recorder has given up |
+| 23 | `agree` left out pairs with no cut left to compare, so a damaged replica could pass. | Promise 3, 402118 and 426183 | Equal pairs must connect all the replicas |
+| 24 | A cluster passed for whole while a peer's memory of a disk was a round old. | A test in `internal/node`, about one run in a hundred | Show the wear after a round too |
+| 25 | With only most of the homes, a reader trusted an unfenced run, whose rival lay on the other nodes. | Promise 1, 502619 | `unavailable` from that base on |
 
-9 and 13 to 15 have no test of their own.
+`TestSchedulesThatFailedOnce` runs these seeds in CI. 9, 13 to 15 and 18 have no other test.
 
-## Still open
+23 had been known as "a split and a gap that have both expired", excused in the checker, and documented as a limit that no hash could lift. That was wrong. Ten thousand rooms with both never agreed; it took a log that had expired whole, and no gap at all. An excuse hides whatever else fits its words.
 
-- After many flipped bits and restarts, a node that passed for whole would have lacked its third copy after a power cut (seed 20755). The cause is unknown.
-- With a node dead, a query that expiry overtakes took 5 seconds to refuse (seed 16465).
+Plain schedules found about one failure in 3,000. Those with expiry and a failing recorder found one in 800, so `-with` and `-expiring` are worth a run after a change to either.
 
 ## Where the checkers were wrong
 
-These four were corrected by their own author, and still want a second reader.
+These three were corrected by their own author, and [read by a second](independent-check.md#tests-that-were-corrected-and-whether-they-are-as-strict).
 
 - A replica that is only behind needn't reach another's `--until`.
-- Once a split and a gap have both expired, no hash can tell whether it healed (`question.erased`).
 - A gap that has expired on some nodes may still be named by another (seeds 11000 and 18229).
 - A cluster that is down to two nodes can't save while one is faulty (`world.spareless`).
+
+These four were corrected later, by the model that fixed 17 to 25, and still want a second reader.
+
+| Seed | The checker demanded | It now allows only |
+| --- | --- | --- |
+| 148224 | No verdict over a fork, dated from the *first* writer's acknowledgement | A verdict asked for before the second writer had saved anything (`entry.disputed`) |
+| 411380 | No error on a log with one writer | `ErrInGap` for an unacknowledged position that a power cut took from the spool, when later ones had been accepted (`entry.torn`) |
+| 14286 | A whole cluster in the end | Damage in records that were never acknowledged, and that no node can serve (`beyondRepair`) |
+| 402118 | Every replica in a verdict | Leaving out one whose log has ended and may have expired whole, if two remain (`departed`) |
