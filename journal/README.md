@@ -23,6 +23,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
 | [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
+| [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
 | [Sharding](sharding.md) | By room, or by server? |
 | [Transport](transport.md) | Framed TCP or gRPC? |
 | [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |

@@ -33,7 +33,7 @@ I had expected the store's own benchmark, 2.3 to 2.9 µs a record, to carry over
 
 ## What ten minutes showed
 
-Short runs hide expiry. With a retention of five minutes the rate fell from about 200,000 records a second to 78,000 when it began, and expiry and the index's compactions took about a third of a node. At a week's retention expiry runs 2,000 times less often, but no long run has measured that case. The node's memory also crept from 1.7 to 2.4 GB, and the senders' process reached 49 GB. That may be the generator's rooms filling up, and 400 recorders' queues for slow nodes; I didn't find out.
+Short runs hide expiry. With a retention of five minutes the rate fell from about 200,000 records a second to 78,000 when it began, and expiry and the index's compactions took about a third of a node. At a week's retention expiry runs 2,000 times less often, but no long run has measured that case. The node's memory also crept from 1.7 to 2.4 GB, and the senders' process reached 49 GB. That was [a leak in the recorder](recorder-cost.md).
 
 ## What to try next
 

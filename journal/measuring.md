@@ -13,7 +13,7 @@ Measured against a target that saves at once and keeps nothing, at 1.25 million 
 | Simulate 8 KB ahead, into fixed buffers | 4.2 | 3.4 GB | 21 ms |
 | The same, and touch a tick's rooms before sending (chosen) | 3.5 | 3.5 GB | 21 ms |
 
-The first profile was flat: map look-ups, struct fields and heap comparisons, each a cache miss, because every record belongs to another room than the last. Running a room ahead while it is hot removes most of those. Touching all of a tick's rooms in one pass lets the remaining misses overlap. About 2 of the 3.5 seconds are now the simulation itself.
+The first profile was flat: map look-ups, struct fields and heap comparisons, each a cache miss, because every record belongs to another room than the last. Running a room ahead while it is hot removes most of those. Touching all of a tick's rooms in one pass lets the remaining misses overlap. About 2 of the 3.5 seconds were then the simulation itself, which [has since been made lean](recorder-cost.md#the-generator).
 
 Two cheaper designs were rejected unbuilt, because they would flatter us. Playing one simulated room under many names lets a compressor see repeats that real traffic lacks. Applying each event once and giving the result to every replica removes the concurrency that the block codec and the sweeper pay for.
 

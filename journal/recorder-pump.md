@@ -30,7 +30,8 @@ On three real nodes on the same machine, at a load average of 70 to 120, one hot
 to 640,000 records a second, and a quiet log beside it waited 60 ms at the median and 160 ms at worst. We
 suspected the disk, but nodes in memory did no better (650,000-665,000 against 632,000-644,000, with two cores a
 node). Each node spent 1.7 µs on a record, and it reads, syncs, checks and files one run step after step. To overlap runs,
-nodes would have to refuse one whose predecessor they lack, before it reaches their write-ahead log. That is not built.
+nodes would have to refuse one whose predecessor they lack, before it reaches their write-ahead log. That is not built: a node
+handles one connection's packs in any order, and without the refusal a lost pack could leave a hole of records that no node has.
 
 Packs are made for each node, not for each set of homes. With 50 nodes nearly every room has a
 set of its own, which would mean three calls for each log; this way a round makes at most one call a node.
@@ -105,11 +106,40 @@ of 95. What is left is flat: parsing 33%, encoding blocks 26%, the chain 8% (onc
 | Find a string's end eight bytes at a time | JSON 19.2% to 18.3% | Dropped: not worth its trickiness |
 | One array for all of a run's parents, and one for its changes | 5.4% to 5.1% | Dropped |
 
+Later the parser stopped copying each token ([canonical-json.md](canonical-json.md)), and packs of small records got S2. Alternately, on a million lines of 304 bytes:
+
+| Lines a second | Before | After |
+| --- | --- | --- |
+| To three nodes on four cores, at a load average of 31 | 307,000, 299,000, 295,000 | 374,000, 348,000, 404,000 |
+| To three nodes on two cores, at 43 | 174,000, 229,000, 221,000 | 226,000, 257,000, 255,000 |
+| To a folder in memory, at 31 | 282,000, 290,000 | 309,000, 301,000 |
+
 ## Many quiet logs
 
-`go test ./recorder -run xx -bench QuietLogs -benchtime 600000x` has 40 recorders of 750 logs take 100,000
-records a second. At a load average of 80 a record cost 12.6 µs of CPU: zstd 20%, the append 13%, finding origins in
-the log's cut 10%, garbage collection 6%, and the rest cache misses that are spread over every step. Nothing stood out to fix.
+A record cost 12.6 µs of CPU here, and nothing stood out in the profile. [What a recorder costs](recorder-cost.md) has what came of that.
+
+## Faulty nodes, on real machines
+
+In the model one faulty node cost no wait, and on loopback 3 and 12 nodes agreed: the longest wait rose by at most 3 ms
+on a kill or a pause. So did 50 nodes on five cores, in a later run; on three overloaded cores theirs had risen from 243 to 618 ms. Separate machines at a million records a second showed two things that neither had.
+
+**With one home down, the other two are both needed.** Each hiccup of either was waited out, for up to the second after which
+a node counted as stalled. The longest waits were 565 to 1,350 ms, against 145 to 165 in calm seconds. A shorter limit for all
+would have had every recorder send more copies whenever it, or the whole cluster, paused. So lateness is judged within a shipment:
+once a third of its calls are answered within 100 ms, the others are late at twice that time, or 60 ms. In the model a second
+home's pause of 800 ms now adds under 100 ms, and a pause of all nodes makes no extra copy. Three nodes have no spare, and still wait.
+
+**Nothing slowed the packs to the slowest node**, since the other two acknowledge. The limit of 32 MiB a node was meant for that, but
+400 recorders make it 13 GB, and one node was found with 157,000 calls waiting. A limit on calls would also bite when all nodes are
+slow, and lose third copies just when repair can't be afforded. So the limit is in time, and relative: a node is spared once it is 2 s plus twice
+the usual time to save behind. The model's slow node then has under 40 packs queued, not 278. That queue was also a broken promise in waiting: when
+another node died, records waited 43 s behind it.
+
+Resuming as soon as the node had answered gave it a hole in every log every few seconds, and importing a peer's blocks is far cheaper for it than
+taking packs. So a node that relapses within a minute rests for 20 s, unless a shipment needs it. None of this had run on separate machines when it was written.
+
+Opening a log through a node that had just paused cost 200 ms more than usual, with two copies. The patience is now 60 ms, not 150. The new test then passed by luck, and
+later failed 12 runs in 30: a new log waited for its opening, and again for its first records. A node that was slow to open a log is now doubted for those too.
 
 ## Opening many logs again
 

@@ -1,0 +1,103 @@
+# What a recorder costs: memory, and quiet logs
+
+## The problem
+
+Two runs failed on the sending side. In the ten-minute benchmark the load's process reached 49 GB. In the fault
+check at a million records a second the senders starved, and waits reached three minutes.
+
+[experiments/senders](../experiments/senders) runs the benchmark's generator and real recorders, over TLS, against nodes
+that keep nothing and can be made slow. All figures are from two cores of a shared 32-core EPYC virtual machine
+at a load average of 17 to 45. The same binary varied by a fifth from run to run, so they were compared alternately.
+
+## The 49 GB
+
+I first suspected the generator's rooms filling up, and then third copies queued for a slow node. On paper neither came to
+half of it. A quarter of the benchmark (100 recorders, 15,000 rooms, flat out against nodes of 8 MB/s) showed it in two minutes.
+
+| Private memory after | 20 s | 1 min | 2 min | 5 min | 10 min |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 3.0 GB | 4.8 | 7.5 | | |
+| Contents in chunks; lists of up to 256 KiB kept | 1.8 | 2.1 | 2.5 | 3.2 at 4 min, and rising | |
+| And lists kept only while a quarter full | 1.7 | 2.1 | 2.4 | 2.65 | 2.7 |
+
+Half the heap was batches' buffers. A batch came from a pool, and kept its memory from one use to the next. That is right while
+a few are in use. But a recorder whose nodes answer in five seconds has 66 small batches in flight, and the limit of
+16 MiB counted what they held, not what they could hold. Each large payload or hot log stretched one more to
+megabytes, and a pool that is never idle never lets go. So a real server leaked too, more slowly, for as long as it was pushed back.
+
+My first fix had the same fault in small: with a fixed limit on what is kept, all 7,000 batches crept toward the limit. What is
+kept has to follow what was used.
+
+About half of what remains is the generator. The spools were not it: 0.4 to 0.5 GB throughout, since a flat-out load keeps only a million records unsaved.
+
+`TestMemoryIsBounded` gives one recorder 750 logs for a minute of traffic:
+
+| Peak heap, MiB | Before | After |
+| --- | --- | --- |
+| Healthy | 27 | 13 |
+| Pushed back by 5 s | 88 | 25 to 32 |
+| One node never answers | 76 | 14 |
+| Cut off for 48 s, then catching up | 231 | 57 to 65 |
+
+The same run showed that waiting was dear. Each shipment woke twenty times a second to see whether it lacked anything, and 7,000 of them took a third of
+the process. They now wake less as they age, which took a pushed-back record from 15.3 to 10.3 µs.
+
+One thing still grows, and must: a log's cut has an entry for each origin that it has ever seen.
+
+## Quiet logs
+
+A server's log gets a record every quarter of a second, so it has always left the cache. An earlier profile was flat, and we
+concluded that nothing stood out. It was flat because every step took a miss or two, one after another, and on this
+machine, with nested page tables, a miss can cost 500 ns.
+
+| Change | Why |
+| --- | --- |
+| A log, its queue, its page list and its cut are one allocation | One fetch in place of seven |
+| Origins are three flat arrays, not a map of strings | They can be fetched together |
+| The pump takes logs 16 at a time: it prefetches them, then what they point to, then works | The misses overlap |
+| An acknowledged log with no news is settled at once | It used to be fetched again by the next round |
+| Placement is a table of node numbers | It was a pointer, a slice, a name and a map look-up for each copy |
+
+Go has no prefetch for programs, so `internal/prefetch` is a short loop in assembly. Plain loads would not do: they would race with `Append`.
+It fetches for writing. With the spool's next page fetched one append early, `Append` on 750 logs took 550-600 ns before, 535-565 with a prefetch for reading, and 485-545 with
+one for writing: the pump has read that page last, on another core.
+
+## The generator
+
+It took 3.5 µs a record, two of them in keeping every replica's values and running `kv` on them. But a payload is a function of
+its event's number, so `sim.Lean` remembers only which event wrote a key, and spells an event once for all replicas. A test holds
+it to the full simulation, byte for byte, so the load is the same as before. It takes 1.7 µs.
+
+Being cheap and repeatable, it also replaces bookkeeping. To check a log that has partly expired, the expired records are
+generated again and taken out of the digest.
+
+## The compressor
+
+That left zstd as over a third of the process. [experiments/pack-codec](../experiments/pack-codec), for records of 293 bytes:
+
+| ns to pack / to expand / bytes | 234 records a pack | 24, as on 50 nodes |
+| --- | --- | --- |
+| zstd, fastest | 2,000 / 375 / 93 | 2,500 / 760 / 110 |
+| The same without Huffman codes | 1,750 / 258 / 111 | 1,790 / 310 / 139 |
+| S2 | 630 / 237 / 126 | 580 / 235 / 145 |
+| S2, then Huffman codes | 970 / not timed / 109 | 1,510 / not timed / 122 |
+
+The small benchmark understates the gap: inside the load zstd took 3.4 µs and S2 0.4. Yet a real server sends 3,000 records a second, so
+zstd costs it a hundredth of a core, while S2's extra third lands on three nodes' disks. So packs of large
+records stay with zstd, and small packs and small records get S2.
+
+## Together
+
+| CPU for a record | Before | After |
+| --- | --- | --- |
+| `BenchmarkQuietLogs`: recorders alone, 1,000 origins a log, on five cores | 10.3, 11.0 µs | 4.8, 4.6 µs |
+| Generator, recorders and TLS: `--rate 100000 --senders 32 --rooms 4800` | 10.8, 11.5, 12.2 µs | 7.0, 6.9, 6.9 µs |
+| The same with `--small` | 9.5, 10.6, 11.1 µs | 5.4, 5.2, 5.2 µs |
+
+The aims were 2 µs for the recorder, and 5 for the whole load, so that 20 cores could offer four million records a second. Both are missed on this
+machine, the second narrowly for small records. No run had 20 cores. What is left, roughly: the generator 1.7 µs, the append's own misses 1, the pump 1,
+TLS and system calls 0.8, the chain 0.4, and the compressor.
+
+On 50 nodes a record is packed three times and travels in packs of two dozen, which cost 17 µs with S2 and 25 with zstd (one run each).
+
+Not built: a recorder could keep the packs that a slow or restarting node has missed, and send them later. That might spare it a repair, but the two would race.
