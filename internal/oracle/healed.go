@@ -17,6 +17,11 @@ func (p *pair) erased(w wound, by match) bool {
 	return w.have == w.want
 }
 
+func (p *pair) erasedAtEnd(w wound) bool {
+	matches := p.matches[w.at.key]
+	return p.erased(w, matches[len(matches)-1])
+}
+
 // healed says whether, by the end of the range, every field that the split
 // damaged has been overwritten or has been equal at a match.
 func (s *split) healed() answer {
@@ -73,14 +78,25 @@ func (r *Ruling) healed(views []*split) answer {
 	healed := yes
 	for _, s := range views {
 		own := s.healed()
-		if s.what == applying && s.kind == verdict.Misapplied && s.pair.sides[1-s.side].event[s.ID].what == applying && s.alike() != no {
-			own = max(own, maybe) // the other got it wrong too, so whatever parts these two is something else
+		if own == no && r.partedByAnother(s) {
+			own = maybe
 		}
 		if healed = min(healed, own); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
 			healed = maybe
 		}
 	}
 	return healed
+}
+
+// partedByAnother reports whether both sides got an event wrong, maybe alike,
+// and another split on its keys can be all that parts them.
+func (r *Ruling) partedByAnother(s *split) bool {
+	if s.kind != verdict.Misapplied || s.pair.sides[1-s.side].event[s.ID].what != applying || s.alike() == no {
+		return false
+	}
+	return !slices.ContainsFunc(s.keys(), func(key string) bool {
+		return !slices.ContainsFunc(r.splits, func(o *split) bool { return o.pair == s.pair && o.ID != s.ID && slices.Contains(o.keys(), key) })
+	})
 }
 
 // hasLastingKin reports whether one of an order split's events, with another

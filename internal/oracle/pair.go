@@ -188,7 +188,7 @@ func (m match) differs() answer {
 func (p *pair) differAt(c *cut) (differ answer) {
 	for _, key := range p.keys {
 		differs := p.matchAt(c, key).differs()
-		if c.bound != nil && p.bothMeddle(key) { // a bound may fall between their moments
+		if c.bound != nil && p.bothMeddle(key) && p.meddlesPast(c, key) { // the bound may fall between their moments
 			differs = min(differs, maybe)
 		}
 		differ = max(differ, differs)
@@ -233,7 +233,18 @@ func (p *pair) allRecorded(burst [2][]*touch) bool {
 	return len(burst[0]) > 0 && !inherited(0) && !inherited(1)
 }
 
+func (t *touch) meddles() bool { return t.faulty() && (t.what == repeating || t.what == drifting) }
+
 func (p *pair) bothMeddle(key string) bool {
-	meddles := func(t *touch) bool { return t.faulty() && (t.what == repeating || t.what == drifting) }
-	return slices.ContainsFunc(p.sides[0].keys[key], meddles) && slices.ContainsFunc(p.sides[1].keys[key], meddles)
+	return slices.ContainsFunc(p.sides[0].keys[key], (*touch).meddles) && slices.ContainsFunc(p.sides[1].keys[key], (*touch).meddles)
+}
+
+// meddlesPast reports whether a repeat or a drift of a key may lie outside a cut.
+func (p *pair) meddlesPast(c *cut, key string) bool {
+	for i, side := range p.sides {
+		if slices.ContainsFunc(side.keys[key], func(t *touch) bool { return t.meddles() && c.holds(i, t.step) != yes }) {
+			return true
+		}
+	}
+	return false
 }

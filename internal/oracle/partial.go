@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,7 +21,7 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		if err != nil {
 			return fmt.Errorf("the culprit %w", err)
 		}
-		if older := r.expiredDamage(); older != nil && culprit.from == 0 && !(older.kind == verdict.Content && older.ID == culprit.ID) {
+		if older := r.expiredDamage(culprit); older != nil {
 			return fmt.Errorf("it names a culprit, though %v has expired and never heals", older)
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes && slices.ContainsFunc(r.pairs, r.showsDifference):
@@ -34,9 +33,13 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 }
 
 // expiredDamage returns a split that can't go unreported, whose record has
-// expired on the replica at fault, and whose damage lasts to the end.
-func (r *Ruling) expiredDamage() *split {
+// expired on the replica at fault, and whose damage lasts to the end. It passes
+// over the culprit itself, and over what the culprit's rollback brought back.
+func (r *Ruling) expiredDamage(culprit *split) *split {
 	for _, s := range r.splits {
+		if s.kind == verdict.Content && culprit.kind == s.kind && culprit.ID == s.ID || culprit.bringsBack(s) {
+			continue
+		}
 		own := s.what != skipping && s.Pos <= r.Expired[s.replica]
 		if own && s.real == yes && s.pair.final() && r.retained(s.pair) && s.healed() == no {
 			return s
@@ -45,12 +48,20 @@ func (r *Ruling) expiredDamage() *split {
 	return nil
 }
 
-// unexcused lists what retention has left no excuse for: a fault whose twin can no longer be
-// seen, and a rollback into a life that an expired restore had ended.
+// bringsBack reports whether a split is a rollback to a state that held another split's record.
+func (s *split) bringsBack(older *split) bool {
+	entries := s.pair.sides[s.side].entries
+	return s.from > 0 && slices.ContainsFunc(entries[:slices.Index(entries, s.entry)], func(e entry) bool {
+		return e == older.entry || older.kind == verdict.Content && e.ID == older.ID
+	})
+}
+
+// unexcused lists what retention has left no excuse for: an overwritten drift whose twin has
+// expired, and a rollback into a life that an expired restore had ended.
 func (r *Ruling) unexcused() []*split {
 	return slices.DeleteFunc(slices.Clone(r.excused), func(s *split) bool {
 		if s.shared {
-			return s.twin == nil || cmp.Or(s.twin.since, s.twin.Pos) > r.Expired[s.twin.replica]
+			return s.what != drifting || s.twin.Pos > r.Expired[s.twin.replica] || !s.pair.erasedAtEnd(s.wounds[0])
 		}
 		expired := r.Expired[s.replica]
 		return s.Pos <= expired || s.from >= expired || !slices.ContainsFunc(r.Logs[s.replica][s.from:expired], isRestore)
@@ -67,7 +78,7 @@ func (r *Ruling) unevenAtExpiry(p *pair) bool {
 	for _, side := range p.sides {
 		for _, s := range side.steps {
 			start.events[s.ID] = start.events[s.ID] || s.what == applying && s.Pos <= r.Expired[s.replica]
-			traced = traced || s.what == drifting && r.Expired[s.replica] > 0 && s.since <= r.Expired[s.replica]
+			traced = traced || s.what == drifting && max(1, s.since) <= r.Expired[s.replica]
 		}
 	}
 	return r.Expired != nil && (traced || p.differAt(p.cutAt(start)) != no)
@@ -93,7 +104,7 @@ func (r *Ruling) traceless(p *pair, side int, key string) bool {
 		}
 		checked := slices.ContainsFunc(own.entries[slices.Index(own.entries, t.entry):], func(e entry) bool { return e.Kind != history.Event })
 		compared := slices.ContainsFunc(own.keys[key], kept) && slices.ContainsFunc(p.sides[1-side].keys[key], kept)
-		return t.before == p.sides[1-side].value(key) && t.since <= r.Expired[t.replica] && r.Expired != nil && !checked && !compared
+		return t.before == p.sides[1-side].value(key) && max(1, t.since) <= r.Expired[t.replica] && !checked && !compared
 	}
 	return false
 }

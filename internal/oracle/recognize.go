@@ -37,7 +37,7 @@ func (r *Ruling) recognize(c *verdict.Culprit, quick bool) (*split, error) {
 		return nil, fmt.Errorf("has the keys %q, not %q", views[0].keys(), c.Keys)
 	}
 	for _, key := range c.Keys {
-		if !slices.ContainsFunc(views, func(s *split) bool { return s.hidden != history.StateHash{} || slices.Contains(s.keys(), key) }) {
+		if !slices.ContainsFunc(views, func(s *split) bool { return s.concerns(key) }) {
 			return nil, fmt.Errorf("has nothing to do with the key %q", key)
 		}
 	}
@@ -75,6 +75,12 @@ func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
 		}
 	}
 	return nil
+}
+
+// concerns reports whether a report may name a key. A change that a snapshot hides needs a record that finds it.
+func (s *split) concerns(key string) bool {
+	found := slices.ContainsFunc(s.pair.sides[s.side].keys[key], func(t *touch) bool { return t.what == drifting })
+	return s.what == hiding || slices.Contains(s.keys(), key) || s.hidden != history.StateHash{} && found
 }
 
 // hasKeys checks a report's keys. For a wrong record they are beyond doubt.

@@ -48,6 +48,8 @@ type side struct {
 	steps []*step
 	event map[history.ID]*step // applying or skipping
 	keys  map[string][]*touch
+	// unexplained is the part of a check's or restore's state hash that no record explains, where the one before showed the same.
+	unexplained map[entry]history.StateHash
 }
 
 func firstApplications(r *run) map[history.ID]entry {
@@ -61,13 +63,16 @@ func firstApplications(r *run) map[history.ID]entry {
 }
 
 func newSide(g graph, own, other *run) *side {
-	s := &side{run: own, event: map[history.ID]*step{}, keys: map[string][]*touch{}}
+	s := &side{run: own, event: map[history.ID]*step{}, keys: map[string][]*touch{}, unexplained: map[entry]history.StateHash{}}
 	mine, theirs := firstApplications(own), firstApplications(other)
 	implied := events{}
 	var hidden history.StateHash
 	for _, e := range own.entries {
 		if e.Kind != history.Event {
-			hidden = s.check(e, hidden)
+			earlier := hidden
+			if hidden = s.check(e, hidden); hidden == earlier {
+				s.unexplained[e] = hidden
+			}
 			continue
 		}
 		for _, ancestor := range g.addAncestors(implied, e.ID) {

@@ -75,11 +75,7 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 		if source := own.entries[i-1]; source.replica == own.replica {
 			s.from = source.Pos
 		}
-		for _, o := range own.steps {
-			if o.what == hiding && slices.Contains(own.entries[:i], o.entry) {
-				s.hidden = o.hidden
-			}
-		}
+		s.hidden = own.unexplained[e]
 		at := p.cutAt(snapshot)
 		for _, key := range p.keys {
 			// A sound snapshot doesn't stand for a fault that the other side's own log shows.
@@ -122,14 +118,14 @@ func (p *pair) ownFault(side int, at *step) *split {
 		s.real = min(s.real, maybe) // a check before the range may have shown it already
 	}
 	// Only a peer's snapshot says what the key should hold, and the other side may have no life that spans its cut.
-	if at.what == drifting && at.since == 0 && (p.adrift() || p.sides[1-side].restored() && !p.recorded(side, p.sides[side].steps[0]) && s.healed() == yes) {
+	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && (p.adrift() || p.sides[1-side].restored() && s.healed() == yes) {
 		s.real = min(s.real, maybe)
 	}
 	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
 		twin := p.sides[1-side].event[o.ID]
 		return o.what == applying && twin != nil && !p.recorded(1-side, twin)
-	}) {
-		s.real = min(s.real, maybe) // as with an event's faults, the other side's log begins after it
+	}) && s.healed() != no {
+		s.real = min(s.real, maybe) // it may have healed before the other side's log begins
 	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))
@@ -203,7 +199,7 @@ func (s *split) alike() answer {
 		switch {
 		case twin == nil || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
-		case s.Kind == history.Restore && !p.recorded(1-s.side, twin.step) && p.erased(w, p.matches[w.at.key][len(p.matches[w.at.key])-1]):
+		case s.Kind == history.Restore && !p.recorded(1-s.side, twin.step) && p.erasedAtEnd(w):
 			alike = min(alike, maybe) // once it is overwritten, a snapshot doesn't show whether it came from here
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))
