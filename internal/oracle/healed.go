@@ -60,13 +60,44 @@ func (s *split) healed() answer {
 		}
 		switch {
 		case !stays && !masked, equal && p.end.holds(s.side, s.step) == yes:
-		case erased || !end.known || p.end.holds(s.side, s.step) != yes:
+		case erased || !end.known || p.end.holds(s.side, s.step) != yes || s.evenedByDrift(key):
 			healed = min(healed, maybe)
 		default:
 			healed = no
 		}
 	}
 	return healed
+}
+
+// evenedByDrift reports whether a key's damaged fields are equal at the cut where a later drift was
+// found, or one on each side. Such a cut can be constructed, though it may be no match.
+func (s *split) evenedByDrift(key string) bool {
+	p := s.pair
+	pasts := [2][][]entry{{nil}, {nil}}
+	for i, side := range p.sides {
+		for _, t := range side.keys[key] {
+			if t.what == drifting && t.step != s.step {
+				pasts[i] = append(pasts[i], side.entries[:slices.Index(side.entries, t.entry)+1])
+			}
+		}
+	}
+	for _, a := range pasts[0] {
+		for _, b := range pasts[1] {
+			found := &bound{events: events{}, replica: "drift"}
+			for _, e := range slices.Concat(a, b) {
+				found.events[e.ID] = p.end.events[e.ID]
+			}
+			c := p.cutAt(found)
+			m := p.matchAt(c, key)
+			open := func(w wound) bool {
+				return w.at.key == key && (w.have == w.want || !equalIn(differingFields(w.have, w.want), m.values[0], m.values[1]))
+			}
+			if m.known && c.holds(s.side, s.step) == yes && !slices.ContainsFunc(s.wounds, open) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // healed joins the pairs' opinions. Damage that any two replicas still show is there.

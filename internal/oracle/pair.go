@@ -44,7 +44,8 @@ func newPair(g graph, a, b *run, since, until *bound) *pair {
 
 func (p *pair) final() bool { return p.sides[0].last && p.sides[1].last }
 
-// adrift reports whether a restore ends the pair before one side has all of the snapshot that the other began with.
+// adrift reports whether a restore ends the pair before one side has all of the peer's snapshot
+// that the other began with. Neither log says what the rest did, so it may explain any difference.
 func (p *pair) adrift() bool {
 	for _, side := range p.sides {
 		behind := false
@@ -52,7 +53,7 @@ func (p *pair) adrift() bool {
 			if e.Kind == history.Restore && behind {
 				return !p.final()
 			}
-			behind = behind || e.Kind == history.Event && !p.end.events[e.ID]
+			behind = behind || e.Kind == history.Event && e.replica != side.replica && !p.end.events[e.ID]
 		}
 	}
 	return false

@@ -106,10 +106,6 @@ func newSide(g graph, own, other *run) *side {
 	return s
 }
 
-func (s *side) restored() bool {
-	return slices.ContainsFunc(s.entries, func(e entry) bool { return e.replica == s.replica && isRestore(*e.Record) })
-}
-
 func (s *side) add(next *step) *step {
 	next.index, s.steps = len(s.steps), append(s.steps, next)
 	if next.what == applying || next.what == skipping {

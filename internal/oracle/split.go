@@ -117,8 +117,8 @@ func (p *pair) ownFault(side int, at *step) *split {
 	}) {
 		s.real = min(s.real, maybe) // a check before the range may have shown it already
 	}
-	// Only a peer's snapshot says what the key should hold, and the other side may have no life that spans its cut.
-	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && (p.adrift() || p.sides[1-side].restored() && s.healed() == yes) {
+	// Only a peer's snapshot says what the key should hold, and the other side never comes to its cut.
+	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && p.adrift() {
 		s.real = min(s.real, maybe)
 	}
 	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
@@ -199,8 +199,6 @@ func (s *split) alike() answer {
 		switch {
 		case twin == nil || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
-		case s.Kind == history.Restore && !p.recorded(1-s.side, twin.step) && p.erasedAtEnd(w):
-			alike = min(alike, maybe) // once it is overwritten, a snapshot doesn't show whether it came from here
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))
 		case before.differs() == no && after.differs() == yes && p.faults(w.at.key, next) == 2 && len(p.orderSplits(w.at.key, next)) == 0:

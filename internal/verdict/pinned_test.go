@@ -84,6 +84,8 @@ func TestRareRooms(t *testing.T) {
 		{"like drifts in a partition", "a_shared_fault_inside_a_partition", []uint64{604508, 605218}},
 		{"like faults beside another", "a_shared_fault_and_another_on_its_key", []uint64{600609, 602622, 603297, 603750, 605843, 700690}},
 		{"the rank of a drift that a check or a repeat found", "shared_faults_of_any_kind", []uint64{601746, 603094}},
+		{"a later drift evens a counter between two matches", "a_shared_fault_and_another_on_its_key", []uint64{904375}},
+		{"a later drift cancels other content", "many_faults", []uint64{900343}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {
