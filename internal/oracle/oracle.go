@@ -3,8 +3,8 @@
 // holds whole histories, replays every record, and compares every two replicas
 // key by key. It shares no search code with the debugger, which tests hold to it.
 //
-// Where docs/verdicts.md leaves a choice the oracle allows it, and nowhere else.
-// Such facts are "maybe": the faint cases, and a few records at a bound's edge.
+// Where docs/verdicts.md leaves a choice, or the records can't decide, a fact is
+// "maybe" and either answer passes. docs/testing.md lists those places.
 package oracle
 
 import (

@@ -26,10 +26,21 @@ func (r *Ruling) CheckPartial(report *verdict.Report) error {
 		}
 	case report.Outcome == verdict.Agree && r.differAtEnd == yes && slices.ContainsFunc(r.pairs, r.showsDifference):
 		return errors.New("it agrees, though the replicas differ at the end")
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && len(r.splits) == 0 && !r.hasOrderSplit() && !slices.ContainsFunc(r.pairs, r.unevenAtExpiry)):
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || whole && !r.mayHaveDiffered()):
 		return fmt.Errorf("it refuses a whole history: %s", report.Reason)
 	}
 	return nil
+}
+
+// mayHaveDiffered reports whether there is any ground for the refusal that the replicas differed where
+// retention begins. An event that went wrong after it is none, unless a snapshot may have carried it.
+func (r *Ruling) mayHaveDiffered() bool {
+	restores := slices.ContainsFunc(r.Replicas, func(replica string) bool { return slices.ContainsFunc(r.Logs[replica], isRestore) })
+	expired := func(s *step) bool { return s != nil && s.Pos <= r.Expired[s.replica] }
+	early := func(s *split) bool {
+		return restores || s.kind == verdict.Drift || expired(s.step) || expired(s.pair.sides[1-s.side].event[s.ID])
+	}
+	return slices.ContainsFunc(r.splits, early) || r.hasOrderSplit() || slices.ContainsFunc(r.pairs, r.unevenAtExpiry)
 }
 
 // expiredDamage returns a split that can't go unreported, whose record has
