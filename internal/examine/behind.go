@@ -36,13 +36,23 @@ func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding,
 		}
 		var recent [2][]*timeline.Entry
 		for side := range s.Lives {
+			first, err := s.Lives[side].First()
+			if !offer(nil, err) {
+				return
+			}
 			var next *timeline.Entry
 			repeats := map[history.Dot]*timeline.Entry{}
 			for e, err := range s.lineage(side, opening.Keys[0], cut) {
-				if !offer(nil, err) || !offer(driftBetween(side, opening.Keys[0], e, next), nil) || !offer(s.faultAt(side, e, repeats[e.Dot])) {
+				if !offer(nil, err) || !offer(driftBetween(side, opening.Keys[0], e, next), nil) {
 					return
 				}
-				if next = e; cut.Has(e.Dot) && len(recent[side]) < orderReach {
+				if next = e; e.Pos <= s.Lives[side].Base && !first.Cut.Has(e.Dot) {
+					continue // the rollback undid it
+				}
+				if !offer(s.faultAt(side, e, repeats[e.Dot])) {
+					return
+				}
+				if cut.Has(e.Dot) && len(recent[side]) < orderReach {
 					recent[side] = append(recent[side], e)
 				}
 				if len(repeats) == repeatReach {
@@ -179,13 +189,7 @@ func (s *Stretch) orderBehind(key string, recent [2][]*timeline.Entry) (*Finding
 			if unknown(0) || unknown(1) || f.At[0] < f.WithAt[0] == (f.At[1] < f.WithAt[1]) {
 				continue
 			}
-			state := map[string]replay.Value{}
-			for _, e := range []*timeline.Entry{x, y} {
-				for i, c := range e.Changes {
-					state[c.Key] = replay.BeforeKey(e, i)
-				}
-			}
-			if err := s.contrastOrders(f, state, [2]*timeline.Entry{y, x}); err != nil || slices.Contains(f.Keys, key) {
+			if err := s.contrastOrders(f, Found(x, y), [2]*timeline.Entry{y, x}); err != nil || slices.Contains(f.Keys, key) {
 				return f, err
 			}
 		}

@@ -187,13 +187,7 @@ type Outcome struct {
 func Contrast(replayer *replay.Replayer, entries [2]*timeline.Entry) ([]Outcome, error) {
 	var all []Outcome
 	for side := range 2 {
-		state := map[string]replay.Value{}
-		for _, e := range []*timeline.Entry{entries[1-side], entries[side]} {
-			for i, c := range e.Changes {
-				state[c.Key] = replay.BeforeKey(e, i)
-			}
-		}
-		outcomes, err := Diverge(replayer, state, entries[:1], entries[1:])
+		outcomes, err := Diverge(replayer, Found(entries[1-side], entries[side]), entries[:1], entries[1:])
 		if err != nil {
 			return nil, err
 		}
@@ -204,6 +198,17 @@ func Contrast(replayer *replay.Replayer, entries [2]*timeline.Entry) ([]Outcome,
 		}
 	}
 	return all, nil
+}
+
+// Found returns the values that some records found. Of a key that several touch, the last one's counts.
+func Found(entries ...*timeline.Entry) map[string]replay.Value {
+	state := map[string]replay.Value{}
+	for _, e := range entries {
+		for i, c := range e.Changes {
+			state[c.Key] = replay.BeforeKey(e, i)
+		}
+	}
+	return state
 }
 
 // Diverge replays two lists of events from one state, and returns the keys on which they end unequal.

@@ -68,9 +68,32 @@ func (w *window) explain() error {
 		if err != nil {
 			return err
 		}
-		s.knot.spreads = s.knot.spreads || len(s.knot.slots) > 1 && s.end&^s.start != 0 && !slices.ContainsFunc(s.causes, firm)
+		if !s.knot.spreads && len(s.knot.slots) > 1 && s.end&^s.start != 0 && !slices.ContainsFunc(s.causes, firm) {
+			if s.knot.spreads = s.startSeen; !s.startSeen { // or the difference may be older than the slot
+				if s.knot.spreads, err = w.crosses(s); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	return nil
+}
+
+// crosses reports whether some event leaves a slot's key otherwise when it finds its other keys as the other side did.
+func (w *window) crosses(s *slot) (bool, error) {
+	for _, t := range w.touches[0][s.from[0]:s.to[0]] {
+		it := &w.items[0][t.item]
+		if it.role != shared || it.otherKeys || len(it.Changes) == 1 {
+			continue
+		}
+		before := replay.Before(w.items[1][it.mate].Entry)
+		before[t.change] = replay.BeforeKey(it.Entry, int(t.change))
+		after, err := w.Replayer.Apply(it.Entry, before)
+		if err != nil || differ(after[t.change], replay.Value{Seen: it.Changes[t.change].After}) != 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // findErased replays the rest of a slot with and without one fault. The slot's

@@ -75,12 +75,7 @@ func (w *window) unmaskContent(s *slot, r ref) error {
 	if bytes.Equal(entries[0].Payload, entries[1].Payload) || slices.ContainsFunc(s.causes, func(c cause) bool { return c.Finding == f }) {
 		return nil
 	}
-	state := map[string]replay.Value{}
-	for _, e := range entries {
-		for i, c := range e.Changes {
-			state[c.Key] = replay.BeforeKey(e, i)
-		}
-	}
+	state := Found(entries...)
 	var mask Mask
 	for _, value := range []replay.Value{s.ends[0], s.ends[1], s.values[0]} {
 		state[key] = value

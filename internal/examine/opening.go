@@ -124,8 +124,11 @@ func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
 		return err == nil && at[0].Sure && at[1].Sure && at[0].Held() == at[1].Held() && last[0].Hidden == last[1].Hidden, err
 	}
 	return !slices.ContainsFunc(damage, func(d Damage) bool {
-		constructed := !at[0].Doubtful[d.Key] && !at[1].Doubtful[d.Key] && d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key])
-		return !constructed && !d.Ever.Agree(last[0].State[d.Key], last[1].State[d.Key])
+		// The other side's drift may lie next to its cut, so its recorded value counts too.
+		equal := func(x, y replay.AtCut) bool {
+			return !x.Doubtful[d.Key] && !y.Doubtful[d.Key] && d.Ever.Agree(x.State[d.Key], y.State[d.Key])
+		}
+		return !equal(at[0], at[1]) && !equal(last[0], last[1]) && !equal(at[0], last[1]) && !equal(last[0], at[1])
 	}), nil
 }
 

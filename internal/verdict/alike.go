@@ -35,17 +35,23 @@ func (l *lead) driftedAlike() (bool, error) {
 		return false, nil
 	}
 	for _, key := range l.Keys {
-		own, err := l.usesNear(l.life(), key)
-		other, otherErr := l.usesNear(l.thread.Lives[1-l.Side], key)
-		if err = cmp.Or(err, otherErr); err != nil {
+		slot, closed, err := l.slot(key)
+		if err != nil {
 			return false, err
 		}
-		slot, closed := slotAround([2][]use{own, other}, l.At[l.Side])
 		if matched, err := l.matched(key, slot, closed); !matched || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// slot returns both sides' uses of a key around a lead, its own side's first. See slotAround.
+func (l *lead) slot(key string) (slot [2][]use, closed bool, err error) {
+	own, err := l.usesNear(l.life(), key)
+	other, otherErr := l.usesNear(l.thread.Lives[1-l.Side], key)
+	slot, closed = slotAround([2][]use{own, other}, l.At[l.Side])
+	return slot, closed, cmp.Or(err, otherErr)
 }
 
 // matched reports whether a slot's second side drifted to the same effect as its first.
@@ -132,6 +138,12 @@ func (l *lead) caughtUp() (bool, error) {
 	}
 	if l.Kind != examine.Drift || t.inHand(answers) == nil {
 		return false, nil
+	}
+	if len(l.Damage) == 1 {
+		slot, closed, err := l.slot(l.Damage[0].Key)
+		if err != nil || closed && len(slot[0]) > 0 && l.Damage[0].Ever.Agree(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) {
+			return err == nil, err
+		}
 	}
 	return t.EndEqualIn(l.Damage)
 }

@@ -64,7 +64,7 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.
 func (l *lead) goneUnseen() (bool, error) {
-	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.caughtUp} {
+	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.orderOverwritten, l.caughtUp} {
 		if gone, err := test(); gone || err != nil {
 			return gone, err
 		}
@@ -169,6 +169,52 @@ func (l *lead) overwritten() (bool, error) {
 	}
 	life := t.Lives[side]
 	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end, values)
+}
+
+// orderOverwritten is overwritten for an order split. Where many events of a burst don't commute, the
+// pair that was picked may be one whose effect both sides erase, while a later pair keeps the key unequal.
+func (l *lead) orderOverwritten() (bool, error) {
+	t := l.thread
+	later := func(f *examine.Finding) bool {
+		return f.Standing == examine.Firm && !f.Healed() && f.Compare(l.Finding) > 0 && shareKey(f, l.Finding)
+	}
+	if l.Kind != examine.Order || t.inHand(later) == nil {
+		return false, nil
+	}
+	end, err := t.End()
+	if err != nil {
+		return false, err
+	}
+	for side, life := range t.Lives {
+		first, second := min(l.At[side], l.WithAt[side]), max(l.At[side], l.WithAt[side])
+		if first <= life.Base {
+			return false, nil
+		}
+		values, err := swapped(t.Replayer, life.Log, first, second)
+		gone := false
+		if len(values) > 0 && err == nil {
+			gone, err = erases(t.Replayer, life.Log, second+1, min(life.End, second+overwriteReach), end, values)
+		}
+		if err != nil || len(values) > 0 && !gone {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// swapped returns the keys that two of a log's events would have left otherwise in the other order, both ways.
+func swapped(replayer *replay.Replayer, log *timeline.Log, first, second history.Pos) (map[string][2]replay.Value, error) {
+	x, err := log.At(first)
+	y, secondErr := log.At(second)
+	if err = cmp.Or(err, secondErr); err != nil {
+		return nil, err
+	}
+	outcomes, err := examine.Diverge(replayer, examine.Found(y, x), []*timeline.Entry{x, y}, []*timeline.Entry{y, x})
+	values := map[string][2]replay.Value{}
+	for _, o := range outcomes {
+		values[o.Key] = o.Values
+	}
+	return values, err
 }
 
 // erases reports whether a cut's events between two positions make each key's two values equal. Repeats do nothing.

@@ -77,8 +77,7 @@ func (t *thread) explainOpening() error {
 			return err
 		}
 	}
-	// No order is to blame, and later records show the difference too.
-	if opening.Standing == examine.Faint && slices.ContainsFunc(opening.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 }) {
+	if opening.Standing == examine.Faint && len(opening.Keys) > 0 { // no order is to blame after all
 		firm := *opening.Finding
 		firm.Standing, t.own = examine.Firm, append(t.own, &firm)
 	}
