@@ -117,7 +117,8 @@ func (w *window) blameDrift(s *slot, side int, t int32, since history.Pos, left 
 // its original.
 func (w *window) lookBack(s *slot, side int) error {
 	t, life := s.from[side], w.Lives[side]
-	if t == s.to[side] || t != w.firstTouch[side][s.key] {
+	// The slot may end before that touch, and take its value from what the touch found.
+	if t == w.firstTouch[side][s.key+1] || t != w.firstTouch[side][s.key] {
 		return nil
 	}
 	it, found := w.touched(side, t)

@@ -141,8 +141,14 @@ func (l *lead) caughtUp() (bool, error) {
 	}
 	if len(l.Damage) == 1 {
 		slot, closed, err := l.slot(l.Damage[0].Key)
-		if err != nil || closed && len(slot[0]) > 0 && l.Damage[0].Ever.Agree(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after) {
-			return err == nil, err
+		if err != nil {
+			return false, err
+		}
+		if closed && len(slot[0]) > 0 { // the key's next event, even if it is past the range, may have found them equal
+			own, other := slot[0][len(slot[0])-1], slot[1][len(slot[1])-1]
+			if own.Dot == other.Dot && l.Damage[0].Ever.Agree(own.before, other.before) {
+				return true, nil
+			}
 		}
 	}
 	return t.EndEqualIn(l.Damage)
