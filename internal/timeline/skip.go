@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -22,58 +23,68 @@ const (
 // else is, and passes over stored blocks that don't name any of them.
 func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, floor history.Pos)) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
-		for step := history.Pos(longRead); to >= from; {
-			first := to + 1 - min(step, to+1-from)
-			for e, err := range l.Backward(first, to) {
-				if !yield(e, err) || err != nil {
-					return
-				}
+		blocks, stored := l.Room.src.(block.Source)
+		for step, workers, begun := history.Pos(firstRead*4), 1, false; to >= from; begun = true {
+			var parts []source.Range
+			var err error
+			if keys, floor := sought(); begun && stored && len(keys) <= skipKeys && to > max(floor, from) {
+				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers)))
+				parts, err = l.naming(blocks, keys, floor+1, to)
+				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
+			} else {
+				parts = []source.Range{{From: to + 1 - min(step, to+1-from), To: to}}
+				to, step = parts[0].From-1, min(4*step, skipSegment*skipWorkers/2)
 			}
-			keys, floor := sought()
-			last, err := l.lastNaming(keys, max(floor, from), first-1)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if to, step = last, min(4*step, skipSegment*skipWorkers/2); last < first-1 {
-				step = firstRead * 4
+			for _, part := range slices.Backward(parts) {
+				for e, err := range l.Backward(part.From, part.To) {
+					if !yield(e, err) || err != nil {
+						return
+					}
+				}
 			}
 		}
 	}
 }
 
-// lastNaming returns a position up to to after which no record names one of the keys, and at least floor.
-func (l *Log) lastNaming(keys []string, floor, to history.Pos) (history.Pos, error) {
-	blocks, stored := l.Room.src.(block.Source)
-	for workers := 1; stored && len(keys) <= skipKeys && to > floor; workers = min(2*workers, skipWorkers) {
-		found := make([]history.Pos, workers)
-		var group errgroup.Group
-		for i := 0; i < workers && to > floor; i++ {
-			segment := source.Range{Replica: l.Replica, From: to + 1 - min(skipSegment, to-floor), To: to}
-			group.Go(func() (err error) {
-				found[i], err = l.lastNamingIn(blocks, keys, segment)
-				return err
-			})
-			to = segment.From - 1
-		}
-		if err := group.Wait(); err != nil || slices.Max(found) > 0 {
-			return slices.Max(found), err
+// naming lists, in order, the parts of a range outside which no record names one of the keys.
+func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (parts []source.Range, err error) {
+	found := make([][]source.Range, (to-from)/skipSegment+1)
+	var group errgroup.Group
+	for i := range found {
+		first := from + history.Pos(i)*skipSegment
+		group.Go(func() (err error) {
+			found[i], err = l.namingIn(blocks, keys, source.Range{Replica: l.Replica, From: first, To: min(first+skipSegment-1, to)})
+			return err
+		})
+	}
+	err = group.Wait()
+	all := slices.Concat(found...)
+	slices.SortFunc(all, func(x, y source.Range) int { return cmp.Compare(x.From, y.From) })
+	for _, r := range all {
+		if last := len(parts) - 1; last >= 0 && r.From <= parts[last].To+1 {
+			parts[last].To = max(parts[last].To, r.To)
+		} else {
+			parts = append(parts, r)
 		}
 	}
-	return to, nil
+	return parts, err
 }
 
-func (l *Log) lastNamingIn(blocks block.Source, keys []string, r source.Range) (last history.Pos, err error) {
+func (l *Log) namingIn(blocks block.Source, keys []string, r source.Range) (parts []source.Range, err error) {
 	for r.From <= r.To {
 		encoded, err := blocks.Blocks(l.Room.ctx, l.Room.Name, r)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		var extents []block.Extent
 		for _, raw := range encoded {
 			b, err := block.Open(raw)
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
 			names := b.MayName(keys)
 			for _, e := range b.Extents {
@@ -81,7 +92,7 @@ func (l *Log) lastNamingIn(blocks block.Source, keys []string, r source.Range) (
 					continue
 				}
 				if extents = append(extents, e); names {
-					last = max(last, min(e.Last, r.To))
+					parts = append(parts, source.Range{From: max(e.First, r.From), To: min(e.Last, r.To)})
 				}
 			}
 		}
@@ -93,8 +104,8 @@ func (l *Log) lastNamingIn(blocks block.Source, keys []string, r source.Range) (
 			}
 		}
 		if r.From == from {
-			return 0, l.lost(r.From, r.To)
+			return nil, l.lost(r.From, r.To)
 		}
 	}
-	return last, nil
+	return parts, nil
 }

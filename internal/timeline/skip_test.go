@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -12,10 +13,14 @@ import (
 )
 
 // inBlocks serves a memory source as a store would: a few blocks at a time.
-type inBlocks struct{ *memory.Source }
+type inBlocks struct {
+	*memory.Source
+	served *atomic.Int64 // positions
+}
 
 func (s inBlocks) Blocks(ctx context.Context, room string, r source.Range) (encoded [][]byte, err error) {
 	r.To = min(r.To, r.From+10000)
+	s.served.Add(int64(r.To + 1 - r.From))
 	spans, err := s.Read(ctx, room, []source.Range{r})
 	for i := 0; i < len(spans) && err == nil; i++ {
 		encoded = append(encoded, nil)
@@ -26,7 +31,7 @@ func (s inBlocks) Blocks(ctx context.Context, room string, r source.Range) (enco
 
 func TestABackwardSearchPassesOverBlocksWithoutItsKey(t *testing.T) {
 	const end = 300000
-	src := inBlocks{&memory.Source{SpanSize: 2048}}
+	src := inBlocks{&memory.Source{SpanSize: 2048}, new(atomic.Int64)}
 	rare := map[history.Pos]bool{1: true, 70000: true, 70001: true, 200704: true, end: true}
 	for pos := history.Pos(1); pos <= end; pos++ {
 		key := map[bool]string{true: "rare", false: "common"}[rare[pos]]
@@ -42,5 +47,8 @@ func TestABackwardSearchPassesOverBlocksWithoutItsKey(t *testing.T) {
 	}
 	if len(rare) > 0 || seen > end/4 {
 		t.Errorf("it missed %v, and decoded %d of %d records", rare, seen, end)
+	}
+	if served := src.served.Load(); served > end {
+		t.Errorf("it fetched the blocks of %d positions, out of %d", served, end)
 	}
 }
