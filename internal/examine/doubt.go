@@ -81,12 +81,17 @@ func (l *Ledger) doubtsStandAlone() bool {
 // ResolveThrough is Resolve for the doubts that rank no later than a position, and
 // that may last if only those are wanted. It reports whether there were any.
 func (l *Ledger) ResolveThrough(through history.Pos, lasting bool) (bool, error) {
+	wanted := func(d *doubt) bool {
+		return d.finding.Rank.Pos <= through && (!lasting || !d.finding.Healed() || !l.doubtsStandAlone())
+	}
+	// Those on damaged keys nearly all come to nothing, so the next would be wanted in its turn, and scan again.
+	seconds := slices.ContainsFunc(l.doubts, func(d *doubt) bool { return d.second && wanted(d) })
 	var due, later []*doubt
 	for _, d := range l.doubts {
-		if d.finding.Rank.Pos > through || lasting && d.finding.Healed() && l.doubtsStandAlone() {
-			later = append(later, d)
-		} else {
+		if wanted(d) || seconds && d.second {
 			due = append(due, d)
+		} else {
+			later = append(later, d)
 		}
 	}
 	l.doubts = due
