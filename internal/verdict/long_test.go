@@ -1,9 +1,12 @@
 package verdict_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,6 +108,36 @@ func TestOneBugSplitsTheRoomThousandsOfTimes(t *testing.T) {
 			t.Errorf("the query examined %d events, though the room is swept", report.Examined)
 		}
 	}
+}
+
+// The range's last window shows the damage, and must not take every finding to explain it.
+func TestARangeAfterThousandsOfSplits(t *testing.T) {
+	t.Parallel()
+	r := newLongRoom(t, sim.Config{Room: room, Seed: 1, Events: 30000, Rate: 661, Origins: 50, Faults: []sim.Fault{
+		{Kind: sim.Misapplied, Event: 2000, Replicas: []int{1}, Add: true, Every: 2, Times: 5000},
+	}}, nil)
+	r.sweep()
+	src := &markCounter{Source: r.src}
+	replica := r.truth.Replicas[0]
+	report, err := verdict.Bisect(t.Context(), src, verdict.Query{
+		Room: room, Reducer: kv.Reducer{}, Since: verdict.Bound{Replica: replica, Pos: 15000}, Until: verdict.Bound{Replica: replica, Pos: 20300},
+	})
+	if err != nil || report.Reason != source.Earlier || src.pages.Load() > 8 {
+		t.Errorf("got %s, %v, after reading %d pages; want a refusal as earlier, from a few", gist(report), err, src.pages.Load())
+	}
+}
+
+// markCounter counts the pages of findings that are read.
+type markCounter struct {
+	source.Source
+	pages atomic.Int32
+}
+
+func (c *markCounter) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
+	if strings.HasPrefix(key, "f/") {
+		c.pages.Add(1)
+	}
+	return c.Source.Mark(ctx, room, key, atLeast)
 }
 
 func TestRangesThatEndInsideAPartition(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
+	"example.com/splitpoint/internal/marks"
 )
 
 // recallDistance is how many events it must take to construct the range's last
@@ -37,11 +38,22 @@ func (t *thread) recall(from examine.Boundary) (bool, error) {
 		return false, err
 	}
 	later, _, err := t.in.book.BoundaryBefore(t.in.ctx, t.saved, [2]history.Pos{last + recallDistance, history.MaxPos})
-	if err != nil || last < from.From[0]+recallDistance && later.From[0] >= last {
+	if err != nil {
 		return false, err
+	}
+	eventful := func(p marks.Page) bool { return p.Last >= from.Clock() && p.First <= later.Clock() }
+	if near := last < from.From[0]+recallDistance; near && later.From[0] >= last && (!t.crowded || slices.ContainsFunc(t.saved.Pages, eventful)) {
+		return false, nil
 	}
 	t.recalledTo = later.Clock() + 1
 	return true, nil
+}
+
+// showsOnlyDamage reports whether a partial examination found nothing but keys
+// that differed already. Telling those from drifts takes all the unhealed
+// findings, unless the sweeper has been through the same events and found none.
+func (t *thread) showsOnlyDamage() bool {
+	return t.partial && t.Limit != nil && !slices.ContainsFunc(t.fresh, func(f *examine.Finding) bool { return f.Kind != examine.Unexplained })
 }
 
 // swept is the first window that the sweeper's findings don't speak for.

@@ -37,6 +37,7 @@ type thread struct {
 	recalledTo examine.Clock      // see recall
 	unsure     []*examine.Finding // recalled, and perhaps healed
 	exact      bool               // recall won't do
+	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
 	fresh      []*examine.Finding
 	own        []*examine.Finding // see examineLoneRestores
@@ -145,7 +146,7 @@ func (in *inquiry) workload() (events int64) {
 // the damage there. It reports whether there is nothing left to examine.
 func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err error) {
 	ledger, t.pages, t.fresh, t.partial, t.upTo, t.recalledTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0, 0
-	if t.saved != nil && t.saved.Empty {
+	if t.ledger = nil; t.saved != nil && t.saved.Empty {
 		t.empty = true
 		return ledger, true, nil
 	}
@@ -377,8 +378,12 @@ func (t *thread) find(want filter, through history.Pos) ([]*examine.Finding, err
 	if !errors.Is(err, errPartial) {
 		return found, err
 	}
+	t.crowded = t.showsOnlyDamage()
 	if err := t.examine(true); err != nil {
 		return nil, err
+	}
+	if t.crowded && t.recalledTo > 0 {
+		return t.find(want, through) // it may need replay after all
 	}
 	return t.earliest(want, through)
 }
