@@ -1,5 +1,7 @@
 # A node's storage: own blocks, or Pebble for everything
 
+Staging, the chain and the index have changed since: see [What a node spends on a record](ingest-cost.md).
+
 ## The problem
 
 At today's peak a node takes 1.25M records a second, in 4,000 packs that each hold a record or two of some 200 logs. It

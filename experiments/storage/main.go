@@ -1,9 +1,10 @@
 // Storage loads one node's storage, with no network, from packs made ahead of
 // time. It measures internal/store and the design that lost to it, Pebble for
-// everything (lsm.go). The results are in journal/node-storage.md.
+// everything (lsm.go). The results are in journal/node-storage.md and ingest-cost.md.
 //
 //	go run ./experiments/storage -corpus /dev/shm/peak                 # makes it
-//	GOGC=60 GOMAXPROCS=4 go run ./experiments/storage -corpus /dev/shm/peak -dir D [-lsm]
+//	GOGC=50 GOMAXPROCS=4 go run ./experiments/storage -corpus /dev/shm/peak -dir D [-lsm]
+//	go run ./experiments/storage -corpus /dev/shm/peak -cluster cluster.json -pid NODE # a real node
 package main
 
 import (
