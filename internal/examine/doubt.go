@@ -317,6 +317,11 @@ func (l *Ledger) merge(f *Finding) error {
 		}
 		if slices.ContainsFunc(check.Witness, func(w Witness) bool { return w.Key == f.Keys[0] }) {
 			if again, err := l.driftedAgain(f, at); again || err != nil {
+				// No event finds the check's own drift now, so it lasts as long as the new one in its fields.
+				i := slices.IndexFunc(check.Damage, func(d Damage) bool { return d.Key == f.Keys[0] })
+				if open := f.openDamage(f.Keys[0]); i >= 0 && open != nil && open.Mask&check.Damage[i].Ever != 0 {
+					l.wound(check, open.Key, open.Mask&check.Damage[i].Ever)
+				}
 				return err
 			}
 			share = history.StateHash{} // the check listed its state, and has counted this key

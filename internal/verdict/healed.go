@@ -145,15 +145,16 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 	return own, nil
 }
 
-// overwritten reports whether later events erase all of a lead's damage. The
-// sides' values can't show that while another split keeps the same key unequal or
-// unknown, so in that case the key is replayed with and without the fault.
+// overwritten reports whether later events erase all of a lead's damage. The sides'
+// values can't show that while another split keeps the same key unequal, or if they
+// are never compared again. So then the key is replayed with and without the fault.
 func (l *lead) overwritten() (bool, error) {
 	t := l.thread
 	overlaps := func(f *examine.Finding) bool {
 		return f.Standing == examine.Firm && f.Compare(l.Finding) != 0 && shareKey(f, l.Finding)
 	}
-	if l.Kind == examine.Order || l.Kind == examine.Content || l.Skew != (history.StateHash{}) || t.inHand(overlaps) == nil {
+	unseen := !slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 })
+	if l.Kind == examine.Order || l.Kind == examine.Content || l.Skew != (history.StateHash{}) || !unseen && t.inHand(overlaps) == nil {
 		return false, nil
 	}
 	side, from, values, err := l.wounds()

@@ -55,6 +55,8 @@ func TestRareRooms(t *testing.T) {
 		{"an order split whose kin lies before --since", "shared_faults_of_any_kind", []uint64{900708}},
 		{"a batch ties an unrelated difference to a drift", "shared_faults_of_any_kind", []uint64{1004380}},
 		{"the pair picked from a burst is one that both replicas overwrite", "merge_bug_here_and_there", []uint64{1003997}},
+		{"a hot key that is never compared again", "very_hot_key_ragged", []uint64{1102167}},
+		{"a key drifts again just after a check", "one_bug_many_times", []uint64{1101810}},
 		{"damage overwritten by an event that the other skipped", "many_faults", []uint64{904786}},
 		{"a snapshot holds a drift or a repeat that its source shows only later", "a_fault_among_lives", []uint64{210261, 500569, 501476, 503497, 513928, 515626}},
 		{"a drift that no other replica was there to differ by", "a_fault_among_lives", []uint64{501988, 514085}},
