@@ -60,23 +60,25 @@ func (g graph) addAncestors(to events, of history.ID) (added []history.ID) {
 // bound is a set of events, and the place on one replica that it stands for.
 type bound struct {
 	events  events
+	late    events // their ancestors that the replica applied only afterwards
 	replica string
 	pos     history.Pos
 }
 
 // boundAt returns what a replica had applied or skipped by a position.
 func (r *Ruling) boundAt(replica string, pos history.Pos) *bound {
-	b := &bound{events: events{}, replica: replica, pos: pos}
+	b := &bound{events: events{}, late: events{}, replica: replica, pos: pos}
 	log := r.Logs[replica]
 	for _, record := range log[:pos] {
 		r.graph.addAncestors(b.events, record.ID)
 	}
 	for _, record := range log[pos:] {
+		b.late[record.ID] = b.late[record.ID] || b.events[record.ID]
 		delete(b.events, record.ID)
 	}
 	for _, record := range log[:pos] {
 		if record.Kind == history.Event {
-			b.events[record.ID] = true
+			b.events[record.ID], b.late[record.ID] = true, false
 		}
 	}
 	return b

@@ -81,10 +81,15 @@ func (s *split) evenedByDrift(key string) bool {
 			}
 		}
 	}
+	own := p.sides[s.side].entries
+	own = own[:slices.Index(own, s.entry)+1]
 	for _, a := range pasts[0] {
 		for _, b := range pasts[1] {
+			if a == nil && b == nil {
+				continue
+			}
 			found := &bound{events: events{}, replica: "drift"}
-			for _, e := range slices.Concat(a, b) {
+			for _, e := range slices.Concat(own, a, b) {
 				found.events[e.ID] = p.end.events[e.ID]
 			}
 			c := p.cutAt(found)

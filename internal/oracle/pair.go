@@ -82,6 +82,8 @@ func (p *pair) cutAt(b *bound) *cut {
 // holds says whether a step of one side belongs to the cut.
 func (c *cut) holds(side int, s *step) answer {
 	switch {
+	case c.bound != nil && s.what == repeating && c.bound.late[s.ID] && c.bound.replica != s.replica:
+		return maybe // the cut holds its event only if it is taken with all its ancestors
 	case c.bound != nil && c.bound.replica == "", s.Kind == history.Event && !c.events[s.ID]:
 		return no
 	case s.what == skipping && c.bound != nil && !c.bound.events[s.witness]:

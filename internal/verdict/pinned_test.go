@@ -90,6 +90,7 @@ func TestRareRooms(t *testing.T) {
 		{"like faults beside another", "a_shared_fault_and_another_on_its_key", []uint64{600609, 602622, 603297, 603750, 605843, 700690}},
 		{"the rank of a drift that a check or a repeat found", "shared_faults_of_any_kind", []uint64{601746, 603094}},
 		{"a later drift evens a counter between two matches", "a_shared_fault_and_another_on_its_key", []uint64{904375}},
+		{"a repeat of an event that the bound's replica applies late", "a_shared_fault_and_another_on_its_key", []uint64{1003553}},
 		{"a later drift cancels other content", "many_faults", []uint64{900343}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
