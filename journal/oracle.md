@@ -77,22 +77,47 @@ Two choices were trade-offs, made by argument and not measured. The look back is
 
 Of the first run's failing seeds, 13 still fail. So the fixes took most of those rooms, but new seeds find new kinds, and the first run's 43 was counted on the seeds that had guided its fixes. Of these 36, 34 fail before the changes above too. Two were new with them, and are among the four `reducer` refusals below. Those four are since fixed: a fault next to a restore's cut hid the values there, so its own damage ranked before it as unexplained. The three scenarios with such restores were run again on the same seeds, with no new failure, which leaves 32.
 
-| Rooms | What the oracle says is wrong | Repeat with |
-| --- | --- | --- |
-| 2 | `agree`, though there is a split | `a_fault_among_lives` 300858, `merge_bug_here_and_there` 301175 |
-| 7 | The culprit is no split in the range | `a_fault_among_lives` 300060, 301009, `bad_restore` 301940, `shared_faults_of_any_kind` 300741, 302260, `a_run_of_skipped_events` 301463, `very_hot_key_ragged` 302540 |
-| 3 | The culprit is not the earliest | `one_bug_many_times` 301982, `shared_faults_of_any_kind` 302405, `a_run_of_skipped_events` 300248 |
-| 3 | The answer changes with the circumstances, where replicas share a bug | `all_wrong_alike_then_a_split` 300840, 301314, `shared_faults_of_any_kind` 302310 |
-| 4, fixed | A refusal, `reducer`, instead of a misapplied event among restores | `a_fault_among_lives` 300221, 300230, 302055, 302472 |
-| 10 | A needless `expired` | `a_fault_among_lives` 300036, 300667, 301249, 302275, 302442, `shared_faults_of_any_kind` 300770, 301671, 301969, 302203, 302368 |
-| 7 | The right culprit, with a wrong `healed` or `lasting` | `one_bug_many_times` 300131, 301364, 302056, `a_run_of_skipped_events` 300319, `many_faults` 300356, 302451, `a_fault_among_lives` 300735 |
+## Studying the 32
 
-These have not been studied, so some may be the oracle's mistakes. The older ones that still fail mostly have:
+All 32, and the 13 left from the first run, were then read record by record. In 39 the debugger was wrong. The rest asked for something that the records can't show. These were the kinds:
 
-| Cause | Repeat with |
+| Mistake | Change |
 | --- | --- |
-| A snapshot carries a drift that its source's running hash doesn't show, so the restore is blamed | `a_fault_among_lives` 100320, 220075 |
-| A rollback shows a drift, but that life has no cut in common with another replica | `a_fault_among_lives` 100521 |
-| Replicas repeat an event alike, on either side of the cut at which a comparison begins | `shared_faults_of_any_kind` 101554, 100807, `a_fault_among_lives` 210261 |
-| Every record that could show a drift has expired, so no debugger could see it | `shared_faults_of_any_kind` 101301 |
-| Not found | `many_faults` 101828, `merge_bug_here_and_there` 102017 |
+| A running hash goes by the values that events found, so it keeps a trace of every drift. A snapshot's hash doesn't, and the restore was blamed, or retention refused | Compare what the replicas held. A restore that gives only a hash takes its values from a life with that hash |
+| A restore at a cut that no other replica held was never looked at | Hold it to the replica's own past |
+| A snapshot from before retention was blamed for what it carried | Refuse as `expired` |
+| Probes and windows disagreed on which repeats a cut holds | One rule, at the start and at the end |
+| "Both drifted alike" was decided in a window, so an edge changed the answer | Decide it for the chosen finding, from the logs alone |
+| A side caught up with a window's first cut in step with the other, and passed a key's only match: a false `agree` | Catch up alone |
+| A fault masked on one key of a batch left its damage to innocent findings | Test each key |
+| The sweeper's last boundary was checked against `--until` on one side only | On both |
+
+## What new seeds and new tests then found
+
+Passing those seeds meant little. Fresh rooms of `a_fault_among_lives` still failed at 17 in 10,000, and each round of fixes was followed by another run on new seeds:
+
+| Round | Rooms | Failed | Of which my last fixes had caused |
+| --- | --- | --- | --- |
+| 1 | 7,200 | 12 | 5 |
+| 2 | 9,600 | 7 | 3 |
+| 3, with a stricter oracle | 12,000 | 11 | 1 |
+| 4 | 14,400 | 12 | 4 |
+| 5 | 14,400 | 6 | 2 |
+| 6 | 7,200 | 0 | |
+
+The last column is my reading of each failure, not a run of the older code. The worst of my own were two restores that each excused the other, which gave `agree`, and a snapshot's values that shared memory with cached records and overwrote them. The first taught a rule: a finding may be passed over only for a life that was seen to begin sound.
+
+**The oracle was too lenient in one place that mattered.** It let any peer's snapshot stand for a difference. So when `c` joined from a sound `b`, and `a` had misapplied an event earlier, `bisect room a c` blamed `c`'s restore and passed. It now rejects that, and the debugger looks behind the restore.
+
+**Every dimension that had no oracle test had a wrong answer in it**, and at far higher rates than the 32. I had thought that the remaining work was in the rare rooms. It was here:
+
+| New test | First run | What was wrong |
+| --- | --- | --- |
+| `--since` by time, and bounds among restores | 19 of 1,200 rooms | `agree`, though the replicas differed for good. A time falls at another cut on each replica, and a fault just before it was in neither the range nor the history before it |
+| Ranges past a gap | 12 of 720 once it had expired, then 22 of 2,880 | A healthy replica was blamed for skipping an event that it had applied in the gap. A redelivery after the gap looked like the first delivery of its parent |
+| A reducer that can't be split by key | 26 of 1,200, some of them the faint case | Replay went blind after a harmless repeat, so a misapplied event was missed or refused |
+| One key drifts on most replicas, in small rooms | 6% of rooms | See "drifted alike" above |
+| The fault simulation, with whole logs expired | 11 of about 1,500 | `agree` for three replicas of which only two had been compared |
+
+Small rooms that concentrate one combination found in a minute what 100,000 general ones met once. Four such scenarios are now in the set.
+
