@@ -10,6 +10,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | --- | --- |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
+| [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |

@@ -48,4 +48,4 @@ Four faults showed only at full size, or under load.
 
 I guessed that huge pages would help every process, since page faults stood high in each profile. On the shared machine the runs contradicted each other (3.2 and 1.2 s against 2.8 and 2.2), and they made the heap floor resident, so that was dropped unsettled.
 
-The unswept query still misses its two minutes, at 191 s and 9.5 µs of CPU an event. It read 21 GB of a 9.6 GB room, so reads are being repeated; I didn't find out why.
+The unswept query then missed its two minutes, at 191 s and 9.5 µs of CPU an event, and read 21 GB of a 9.6 GB room. [A later entry](unswept-scan.md) says why.
