@@ -99,8 +99,10 @@ But a pass cost 1.2 cores for 75 s, and answers took up to 2 s meanwhile. On sep
 running too, the same pass cut the rate to 0.5-0.95M.
 
 Expiry now sleeps seven times as long as it works whenever a pack has waited 25 ms for a core. It also decodes into
-reused memory, and tables of the index end where the kind of key changes. In a run of 144 s with 40 s of retention,
-answers stayed at about 100 ms (p99) during the pass. That pass was smaller, and the ten minutes were not repeated on one node.
+reused memory, and tables of the index end where the kind of key changes. The same ten minutes then held
+1.24-1.25M in every 12 s, in at most 1.45 GB, at 1.4-2.1 µs a record and 2.4-2.7 during a pass. After the first 12 s, in
+which all rooms are new, the worst p99 of any 12 s was 197 ms and the next 130. The later rounds of such a run repeat the
+corpus's events at new positions.
 
 ## Weighed, and not built
 
