@@ -10,7 +10,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 )
@@ -106,10 +105,6 @@ const keptBufferBytes = 4 << 20
 var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 1024)) }}
 
 func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
-	// In a quiet log each step below would wait for its own cache miss.
-	prefetch.Value(&l.queue)
-	prefetch.Value(&l.recorder.inbox)
-	l.queue.PrefetchSpool()
 	var stamp int64
 	if r.Stamped {
 		stamp = l.recorder.options.Now().UnixMilli()

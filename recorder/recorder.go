@@ -77,16 +77,11 @@ type Recorder struct {
 	pump    *pump
 	lost    atomic.Uint64
 
-	inbox
+	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
+	dirty  []*writer               // those with news for the pump
 	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
 	finish sync.Once
-}
-
-// inbox is where logs tell the pump of news.
-type inbox struct {
-	mu    sync.Mutex // also guards the Recorder's fields after it
-	dirty []*writer
 }
 
 // Open starts a recorder. It doesn't wait for the network.

@@ -122,7 +122,6 @@ func (p *player) visit(tracks []*track, now uint64) error {
 	for _, t := range tracks {
 		ahead := t.ahead.Rest()
 		prefetch.Slice(ahead[:min(usualRecord, len(ahead))])
-		prefetch.Inside(t.logs[t.replica].Log)
 	}
 	for _, t := range tracks {
 		for t.due <= now {

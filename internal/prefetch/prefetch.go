@@ -1,44 +1,50 @@
-// Package prefetch asks the processor to bring memory into its cache, and goes
-// on at once. Code that visits many cold objects in turn would take their misses
-// one at a time; asked for a little earlier, they overlap.
+// Package prefetch brings memory into the processor's cache ahead of its use.
+// Code that visits many cold objects in turn would take their misses one at a
+// time. Read first in a tight loop, where nothing waits for the result, they overlap.
 //
-// The memory is fetched for writing, since most of it is about to be locked or
-// changed, so this is not for what many goroutines read at once.
-//
-// A hint is no access: it can't fault or race, and changes no result.
+// Go has no prefetch instruction, so this reads a byte of each cache line and
+// drops it. Another goroutine may be writing that byte. The memory model lets such
+// a read return any value that was written, and no result depends on which.
 package prefetch
 
 import (
 	"iter"
-	"reflect"
 	"unsafe"
 )
 
-// maxBytes is where the processor's own look-ahead takes over.
-const maxBytes = 1024
+const (
+	lineBytes = 64
+	// maxBytes is where the processor's own look-ahead takes over.
+	maxBytes = 1024
+)
 
-// Value fetches what p points to.
-func Value[T any](p *T) { lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), maxBytes)) }
+// Value fetches what p points to, if anything.
+func Value[T any](p *T) { Head(p, unsafe.Sizeof(*p)) }
 
-// Bytes fetches so many bytes from p on.
-func Bytes[T any](p *T, bytes int) { lines(unsafe.Pointer(p), min(uintptr(bytes), maxBytes)) }
-
-// Inside fetches the start of what an interface's value points to, if it is a pointer.
-func Inside(value any) {
-	if v := reflect.ValueOf(value); v.Kind() == reflect.Pointer {
-		lines(v.UnsafePointer(), 192)
-	}
-}
+// Head fetches the first bytes of what p points to, if anything.
+func Head[T any](p *T, bytes uintptr) { touch(unsafe.Pointer(p), min(bytes, unsafe.Sizeof(*p))) }
 
 // Slice fetches the start of a slice.
 func Slice[T any](s []T) {
-	if len(s) > 0 {
-		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), maxBytes))
-	}
+	touch(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
 }
 
 // String fetches the start of a string.
-func String(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
+func String(s string) { touch(unsafe.Pointer(unsafe.StringData(s)), uintptr(len(s))) }
+
+// touch isn't inlined, and has a result, so that the compiler keeps its reads.
+//
+//go:norace
+//go:noinline
+func touch(start unsafe.Pointer, bytes uintptr) (sum byte) {
+	if bytes = min(bytes, maxBytes); start == nil || bytes == 0 {
+		return 0
+	}
+	for at := uintptr(0); at < bytes; at += lineBytes {
+		sum += *(*byte)(unsafe.Add(start, at))
+	}
+	return sum + *(*byte)(unsafe.Add(start, bytes-1))
+}
 
 // Chunks yields a list in parts, and gives each item to fetch one part earlier.
 func Chunks[T any](list []T, fetch func(*T)) iter.Seq[[]T] {

@@ -76,7 +76,6 @@ func (n *network) prefetch() {
 func (l *Lean) apply(s *step, w *speller) *history.Record {
 	e, record := &s.event, &w.record
 	cell, write := &l.cells[int(e.key)*l.config.Replicas+s.replica], held{e.clock.size(), e.number, e.dot}
-	prefetch.Value(cell)
 	spelled := w.spell(l, e.key, write)
 	record.Pos, record.ID, record.Payload = s.pos, l.network.truth.id(e.dot), spelled.payload
 	record.Time = l.config.Start.UnixNano() + int64(s.time.Truncate(time.Millisecond))

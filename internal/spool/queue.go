@@ -115,9 +115,6 @@ func (q *Queue) Prefetch(offset uint64) {
 	}
 }
 
-// PrefetchSpool hints at an Append. It may be called while the queue is in use.
-func (q *Queue) PrefetchSpool() { prefetch.Value(q.body.spool) }
-
 // PrefetchWords hints at a Release. It may be called while the queue is in use.
 func (q *Queue) PrefetchWords() { prefetch.Slice(q.words[:8]) }
 

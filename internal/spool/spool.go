@@ -29,8 +29,6 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/splitpoint/internal/prefetch"
 )
 
 const (
@@ -186,13 +184,9 @@ func (s *Spool) extend(st *stream, n int) error {
 	for range n {
 		number := s.free[len(s.free)-1]
 		s.free = s.free[:len(s.free)-1]
-		prefetch.Slice(s.page(number))
 		binary.LittleEndian.PutUint64(s.page(number)[8:], st.first+uint64(len(st.pages)))
 		binary.LittleEndian.PutUint64(s.page(number), st.id)
 		st.pages = append(st.pages, number)
-	}
-	if len(s.free) > 0 { // another processor has read it last, and the next append would wait for it
-		prefetch.Slice(s.page(s.free[len(s.free)-1]))
 	}
 	if st.entries() {
 		s.held += n

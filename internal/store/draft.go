@@ -53,9 +53,9 @@ type draft struct {
 }
 
 const (
-	draftHotBytes   = int(unsafe.Offsetof(draft{}.pieces)) // all that extend touches
-	pieceHotBytes   = int(unsafe.Offsetof(piece{}.log))
-	roomHotBytes    = int(unsafe.Offsetof(room{}.runs))
+	draftHotBytes   = unsafe.Offsetof(draft{}.pieces) // all that extend touches
+	pieceHotBytes   = unsafe.Offsetof(piece{}.log)
+	roomHotBytes    = unsafe.Offsetof(room{}.runs)
 	recordHeadBytes = 12
 	modelHeadBytes  = recordHeadBytes + 4
 )
@@ -184,10 +184,6 @@ type modelSlot [2]atomic.Uint64
 
 func (m models) slot(body history.BodyHash) *modelSlot {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
-}
-
-func (m models) mayHave(body history.BodyHash) bool {
-	return m.slot(body)[0].Load() == binary.LittleEndian.Uint64(body[:])
 }
 
 // find returns the number of a draft's model with this body, or else numbers a new one.

@@ -34,25 +34,20 @@ func (t *tape) write(b []byte, from *chunkPool) {
 	}
 }
 
-// prefetch fetches what the next write will touch. It may race with a write, which only makes it miss.
+// prefetch fetches where the next write starts. It needs no lock: it reads one
+// word, which is nil or points into some chunk.
 //
 //go:norace
-func (t *tape) prefetch(bytes int) {
-	prefetch.Bytes(unsafe.SliceData(t.free), min(bytes, len(t.free)))
-}
+func (t *tape) prefetch() { prefetch.Value(unsafe.SliceData(t.free)) }
 
 // appendTo appends all that was written.
 func (t *tape) appendTo(b []byte) []byte {
-	const ahead = 2
 	start, size := len(b), t.size()
 	b = slices.Grow(b, len(t.chunks)*chunkBytes)
-	for _, c := range t.chunks[:min(ahead, len(t.chunks))] {
-		prefetch.Bytes(c, chunkBytes)
+	for _, c := range t.chunks {
+		prefetch.Head(c, 1)
 	}
-	for i, c := range t.chunks {
-		if i+ahead < len(t.chunks) {
-			prefetch.Bytes(t.chunks[i+ahead], chunkBytes)
-		}
+	for _, c := range t.chunks {
 		b = append(b, c[:min(start+size-len(b), chunkBytes)]...)
 	}
 	return b
@@ -76,9 +71,6 @@ func (p *chunkPool) get() *chunk {
 		}
 	}
 	last := len(p.free) - 1
-	if last > 1 { // for the call after the next, which is soon
-		prefetch.Bytes(p.free[last-2], chunkBytes/4)
-	}
 	c := p.free[last]
 	p.free = p.free[:last]
 	return c

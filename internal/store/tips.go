@@ -90,25 +90,21 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 	for _, log := range in.logs {
 		p := s.tips.find(log)
 		if in.tips = append(in.tips, p); p != nil {
-			prefetch.Bytes(p, pieceHotBytes)
+			prefetch.Head(p, pieceHotBytes)
 		}
 	}
 	for i, p := range in.tips {
 		if p != nil {
-			prefetch.Bytes(p.likelyDraft(), draftHotBytes)
-			prefetch.Bytes(p.room, roomHotBytes)
+			prefetch.Head(p.likelyDraft(), draftHotBytes)
+			prefetch.Head(p.room, roomHotBytes)
 		}
 		for _, body := range runs[i].Bodies {
 			prefetch.Value(s.models.slot(body))
 		}
 	}
-	for i, p := range in.tips {
-		if run := &runs[i]; p != nil && p.likelyDraft() != nil {
-			bytes := len(run.Bodies) * modelHeadBytes
-			if !s.models.mayHave(run.Bodies[0]) {
-				bytes += len(run.Contents[0])
-			}
-			p.likelyDraft().tape.prefetch(bytes)
+	for _, p := range in.tips {
+		if p != nil && p.likelyDraft() != nil {
+			p.likelyDraft().tape.prefetch()
 		}
 	}
 }
