@@ -5,16 +5,14 @@ import (
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
-
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // Origins numbers a room's origins, so that a cut can be a plain slice. Only
 // cuts and dots from the same Origins can be used together. The zero value is
 // ready, and safe for concurrent use.
 //
-// A recorder has one for each log, seldom in the cache. So it is three flat
-// arrays, which can be fetched together, and not a map of strings.
+// A recorder has one for each log. So it is three flat arrays, which are smaller
+// than a map of strings and give the collector nothing to follow.
 type Origins struct {
 	mu    sync.RWMutex
 	slots []uint32 // 1 plus a number, or 0; open addressing, a power of two of them, at most half used
@@ -82,19 +80,4 @@ func (o *Origins) add(name string) uint32 {
 		*slot = uint32(len(o.ends))
 	}
 	return *slot
-}
-
-// Prefetch hints that p is about to advance, for a caller that follows so many
-// logs that none stays in the cache. It does nothing for a cut of many origins.
-func (p *Progress) Prefetch() {
-	const few = 64
-	o := p.Cut.origins
-	o.mu.RLock()
-	defer o.mu.RUnlock()
-	if len(o.ends) <= few {
-		prefetch.Slice(o.slots)
-		prefetch.Slice(o.ends)
-		prefetch.Slice(o.names)
-		prefetch.Slice(p.Cut.top)
-	}
 }

@@ -52,6 +52,7 @@ that a room was visited once for many runs. But the visit is only dear while eac
 table now leads from a log's hash to the open piece of its draft, and four passes over a pack fetch buckets, pieces,
 drafts and the places to write. Staging is gone, and with it the rule that every reader must first drain it. When a
 draft comes due its pieces are handed on to the next, which halved the time spent on the long way, from 8.7 s to 4.4 in a run.
+The passes that fetched ahead were later removed: [recorder-cost.md](recorder-cost.md) says why, and what that costs.
 
 **An event is hashed once.** The chain was SHA-256 over the hash before and the content, so no replica's work served
 another's. Now it links a hash of the body, and a record's own time lies outside the body. A table of recent bodies'

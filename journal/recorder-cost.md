@@ -53,14 +53,28 @@ machine, with nested page tables, a miss can cost 500 ns.
 | Change | Why |
 | --- | --- |
 | A log, its queue, its page list and its cut are one allocation | One fetch in place of seven |
-| Origins are three flat arrays, not a map of strings | They can be fetched together |
-| The pump takes logs 16 at a time: it prefetches them, then what they point to, then works | The misses overlap |
+| Origins are three flat arrays, not a map of strings | Fewer places to visit |
 | An acknowledged log with no news is settled at once | It used to be fetched again by the next round |
 | Placement is a table of node numbers | It was a pointer, a slice, a name and a map look-up for each copy |
 
-Go has no prefetch for programs, so `internal/prefetch` is a short loop in assembly. Plain loads would not do: they would race with `Append`.
-It fetches for writing. With the spool's next page fetched one append early, `Append` on 750 logs took 550-600 ns before, 535-565 with a prefetch for reading, and 485-545 with
-one for writing: the pump has read that page last, on another core.
+## Prefetching, built and removed
+
+The pump also took logs 16 at a time, and prefetched them before it worked on them. The store did the same for a pack's runs.
+Go has no prefetch for programs, so that took a short loop in assembly (`internal/prefetch`, as of f29250d). But the system
+is to be written in Go. The nearest thing in Go reads a byte of each cache line (the commit "prefetch: read ahead in plain Go").
+
+| Median CPU for a record, ns | Assembly | Plain reads | Nothing |
+| --- | --- | --- | --- |
+| The store, side by side on a core each, six runs | 1,540 | 1,700 | 1,750 |
+| The store, in turn on three cores, five runs | 1,960 | 2,040 | 2,080 |
+| `BenchmarkQuietLogs`, side by side, three runs | 3,620 | 3,580 | 4,030 |
+| `BenchmarkQuietLogs`, in turn, three runs | 4,260 | 5,020 | 5,340 |
+| `Append` on 750 logs, in turn, three runs | 433 | 488 | 475 |
+
+The store took 8 million small records flat out from `experiments/storage`. One binary varied by up to half between runs.
+Plain reads won back about 3% of a node and 6 to 11% of a recorder, which is within that. They also raced with writers on purpose, through `unsafe` and
+hidden from the race detector. So there is no prefetching now, which costs a node 6 to 14% and a recorder 11 to 25%.
+The figures below, and those in [ingest-cost.md](ingest-cost.md), were measured with the assembly.
 
 ## The generator
 

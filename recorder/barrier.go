@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/uplink"
 )
 
@@ -89,11 +88,9 @@ func (p *pump) settle(ctx context.Context) error {
 func (p *pump) raise(b *barrier) {
 	p.gather()
 	b.waits = make([]awaited, 0, len(p.unsettled))
-	for writers := range prefetch.Chunks(p.unsettled, func(w **writer) { (*w).prefetch() }) {
-		for _, w := range writers {
-			if b.flush || !w.recovered {
-				b.waits = append(b.waits, awaited{w.partition, w, w.log.look()})
-			}
+	for _, w := range p.unsettled {
+		if b.flush || !w.recovered {
+			b.waits = append(b.waits, awaited{w.partition, w, w.log.look()})
 		}
 	}
 	p.barriers = append(p.barriers, b)

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -131,10 +130,8 @@ func (p *pump) gather() {
 	dirty := r.dirty
 	r.dirty = p.spare
 	r.mu.Unlock()
-	for writers := range prefetch.Chunks(dirty, func(w **writer) { (*w).prefetch() }) {
-		for _, w := range writers {
-			p.admit(w)
-		}
+	for _, w := range dirty {
+		p.admit(w)
 	}
 	p.spare = emptied(dirty)
 }

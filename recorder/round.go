@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -28,20 +27,12 @@ type round struct {
 
 // round starts the next step of each ready log, and reports whether it shipped
 // anything. Logs for which there is no room stay first in line.
-//
-// A quiet log has left the cache since its last record, and misses would be most
-// of its cost. So logs are fetched ahead, and then what they point to.
 func (p *pump) round() (shipped bool) {
 	r, ready := round{pump: p, reader: newReader()}, p.ready
 	p.ready = p.spare
-	for writers := range prefetch.Chunks(ready, func(w **writer) { (*w).prefetch() }) {
-		for _, w := range writers {
-			w.prefetchStep()
-		}
-		for _, w := range writers {
-			if w.listed = false; !r.step(w) {
-				p.list(w)
-			}
+	for _, w := range ready {
+		if w.listed = false; !r.step(w) {
+			p.list(w)
 		}
 	}
 	p.spare = emptied(ready)
@@ -127,13 +118,8 @@ func (r *round) ship() {
 func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
 	// Logs that had to wait for room have waited long enough.
 	p.hurry = p.hurry || p.shippingBytes >= maxShippingBytes
-	for outcomes := range prefetch.Chunks(outcomes, func(o *uplink.Outcome) { b.receipts[o.Run].writer.prefetch() }) {
-		for _, outcome := range outcomes {
-			b.receipts[outcome.Run].writer.log.queue.PrefetchWords()
-		}
-		for _, outcome := range outcomes {
-			p.land(b.receipts[outcome.Run], outcome.Err)
-		}
+	for _, outcome := range outcomes {
+		p.land(b.receipts[outcome.Run], outcome.Err)
 	}
 	p.recorder.wakeWaiters()
 }
@@ -146,7 +132,7 @@ func (p *pump) land(r receipt, err error) {
 	}
 	p.hurry = p.hurry || w.next != nil
 	p.acknowledge(r)
-	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't fetch them again
+	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't visit them again
 		w.busy = false
 		p.unsettled.remove(w)
 	} else {

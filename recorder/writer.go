@@ -1,11 +1,8 @@
 package recorder
 
 import (
-	"unsafe"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/spool"
 )
@@ -88,24 +85,6 @@ func (s *writerSet) remove(w *writer) {
 		set[w.slot-1], set[last].slot = set[last], w.slot
 		set[last], w.slot, *s = nil, 0, set[:last]
 	}
-}
-
-// prefetch asks for the Log that w is the end of, without reading w.log.
-func (w *writer) prefetch() {
-	prefetch.Value((*Log)(unsafe.Add(unsafe.Pointer(w), -int(unsafe.Offsetof(w.log.writer)))))
-}
-
-// prefetchStep asks for what shipping the log's next records will read.
-func (w *writer) prefetchStep() {
-	if w.phase != writing {
-		return
-	}
-	l := w.log
-	prefetch.String(l.id.Room)
-	w.progress.Prefetch()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue.Prefetch(w.unread)
 }
 
 // news is a log's state at one moment.

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/sim"
 	"example.com/splitpoint/internal/wait"
 )
@@ -107,10 +106,8 @@ func (p *player) play(ctx context.Context) error {
 		}
 		slot := &p.wheel[now%wheelSlots]
 		visiting, *slot = *slot, visiting[:0]
-		for tracks := range prefetch.Chunks(visiting, func(t **track) { prefetch.Value(&(*t).sending) }) {
-			if err := p.visit(tracks, now); err != nil {
-				return err
-			}
+		if err := p.visit(visiting, now); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -118,11 +115,6 @@ func (p *player) play(ctx context.Context) error {
 
 // visit sends the records that are due.
 func (p *player) visit(tracks []*track, now uint64) error {
-	const usualRecord = 512
-	for _, t := range tracks {
-		ahead := t.ahead.Rest()
-		prefetch.Slice(ahead[:min(usualRecord, len(ahead))])
-	}
 	for _, t := range tracks {
 		for t.due <= now {
 			if err := p.send(t); err != nil {

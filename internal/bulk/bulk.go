@@ -1,7 +1,6 @@
 // Package bulk is for data that is far larger than the processor's caches and is
 // visited at random. A miss costs as much as hashing a record, and twice that on
-// a virtual machine if the page table misses too. So such data should lie in huge
-// pages, and be fetched for a whole batch ahead of its use (package prefetch).
+// a virtual machine if the page table misses too. So such data should lie in huge pages.
 package bulk
 
 import (

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/prefetch"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/timeline"
 )
@@ -39,19 +38,6 @@ func (w *window) examineEvents() error {
 		}
 	}
 	return nil
-}
-
-// prefetch asks for the window's records, one pointer further on each pass.
-// Another core decoded them, and waiting for each in turn took a fifth of a window's time.
-func (w *window) prefetch() {
-	for _, items := range w.items {
-		for i := range items {
-			prefetch.Value(items[i].Record)
-		}
-		for i := range items {
-			prefetch.Slice(items[i].Changes)
-		}
-	}
 }
 
 func (w *window) compareRecords(refs ...ref) error {

@@ -88,7 +88,6 @@ func (w *window) examineLoaded() error {
 	var merge func()
 	w.Replayer, merge = w.Stretch.Replayer.Branch()
 	defer merge()
-	w.prefetch()
 	w.join()
 	if err := w.examineEvents(); err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/bulk"
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // Memo remembers the hashes of bodies that were just found well formed. A
@@ -34,7 +33,7 @@ func NewMemo(bytes int64) *Memo {
 	return &Memo{seed: maphash.MakeSeed(), slots: bulk.Table[memoSlot](bytes)}
 }
 
-// fingerprints appends one for each content, and has their slots fetched meanwhile.
+// fingerprints appends one for each content.
 func (m *Memo) fingerprints(prints []uint64, contents [][]byte) []uint64 {
 	if m == nil {
 		return append(prints, make([]uint64, len(contents))...)
@@ -42,9 +41,6 @@ func (m *Memo) fingerprints(prints []uint64, contents [][]byte) []uint64 {
 	for _, content := range contents {
 		body, _ := history.SplitContent(content)
 		prints = append(prints, maphash.Bytes(m.seed, body))
-	}
-	for _, fingerprint := range prints { // only a tight loop overlaps the walks of the page table
-		prefetch.Value(bulk.Slot(m.slots, fingerprint))
 	}
 	return prints
 }

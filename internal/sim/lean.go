@@ -10,7 +10,6 @@ import (
 	"unsafe"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // Lean is a healthy room that gives the same records as a Room, for a load of
@@ -48,10 +47,8 @@ func (l *Lean) Replicas() []string { return l.network.truth.Replicas }
 
 // Generate emits the next records in order of time, at least until emit has had enough.
 func (l *Lean) Generate(emit func(replica int, r *history.Record) (enough bool)) {
-	prefetch.Value(l)
 	n, w := l.network, spellers.Get().(*speller)
 	defer spellers.Put(w)
-	n.prefetch()
 	for enough := false; !enough && n.nextStep() != never; {
 		n.steps = w.steps[:0]
 		n.advance(n.nextStep(), len(n.peers))
@@ -59,16 +56,6 @@ func (l *Lean) Generate(emit func(replica int, r *history.Record) (enough bool))
 			enough = emit(n.steps[i].replica, l.apply(&n.steps[i], w)) || enough
 		}
 		w.steps, n.steps = n.steps, nil
-	}
-}
-
-func (n *network) prefetch() {
-	prefetch.Value(n)
-	prefetch.Value(n.truth)
-	prefetch.Slice(n.peers)
-	prefetch.Slice(n.seqs)
-	for i := range n.streams {
-		prefetch.Slice(n.streams[i].events[:cap(n.streams[i].events)])
 	}
 }
 

@@ -3,8 +3,6 @@ package spool
 import (
 	"encoding/binary"
 	"iter"
-
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // Words is how many numbers a queue keeps for its user.
@@ -104,19 +102,6 @@ func Entries(read []byte) iter.Seq2[[]byte, uint64] {
 		}
 	}
 }
-
-// Prefetch hints that the entries from an offset on are about to be read.
-func (q *Queue) Prefetch(offset uint64) {
-	offset = max(offset, q.Start())
-	for pages := 0; pages < len(q.body.few) && offset < q.End(); pages++ {
-		part := q.body.at(offset)
-		prefetch.Slice(part[:min(uint64(len(part)), q.End()-offset)])
-		offset += uint64(len(part))
-	}
-}
-
-// PrefetchWords hints at a Release. It may be called while the queue is in use.
-func (q *Queue) PrefetchWords() { prefetch.Slice(q.words[:8]) }
 
 // Release drops the entries before an offset. A queue that this empties gives
 // up its last page too, which moves Start and End on.

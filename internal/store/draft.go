@@ -53,9 +53,6 @@ type draft struct {
 }
 
 const (
-	draftHotBytes   = unsafe.Offsetof(draft{}.pieces) // all that extend touches
-	pieceHotBytes   = unsafe.Offsetof(piece{}.log)
-	roomHotBytes    = unsafe.Offsetof(room{}.runs)
 	recordHeadBytes = 12
 	modelHeadBytes  = recordHeadBytes + 4
 )
@@ -71,6 +68,7 @@ type piece struct {
 	time   int64 // of the record at to
 	number uint16
 	ahead  bool // of its run's holding
+	passed bool // it has no draft, and never changes (passed.go)
 
 	log         uint64 // its hash among the tips
 	replica     string

@@ -10,13 +10,13 @@ import "example.com/splitpoint/internal/pack"
 func (s *Store) notePassed(r *room, arrived *pack.Run, log uint64) {
 	run := r.run(arrived.Replica, arrived.Epoch)
 	if e := run.filed.extentAt(arrived.Last()); e != nil && len(run.filed.Damaged) == 0 && s.tips.find(log) == nil {
-		s.tips.put(log, &piece{room: r, replica: run.replica, epoch: run.epoch, from: e.From, to: e.To})
+		s.tips.put(log, &piece{room: r, replica: run.replica, epoch: run.epoch, from: e.From, to: e.To, passed: true})
 	}
 }
 
 // passes reports whether p is such a piece, and covers a run.
 func (p *piece) passes(run *pack.Run) bool {
-	return p != nil && p.likelyDraft() == nil && p.from <= run.First && run.Last() <= p.to &&
+	return p != nil && p.passed && p.from <= run.First && run.Last() <= p.to &&
 		p.epoch == run.Epoch && p.replica == run.Replica && p.room.name == run.Room
 }
 
@@ -24,7 +24,7 @@ func (p *piece) passes(run *pack.Run) bool {
 func (t *tips) forgetPassed() {
 	for i := range t.buckets {
 		for n := range t.buckets[i] {
-			if p := t.buckets[i][n].piece.Load(); p != nil && p.likelyDraft() == nil {
+			if p := t.buckets[i][n].piece.Load(); p != nil && p.passed {
 				t.buckets[i][n].piece.CompareAndSwap(p, nil)
 			}
 		}

@@ -3,10 +3,8 @@ package store
 import (
 	"slices"
 	"sync"
-	"unsafe"
 
 	"example.com/splitpoint/internal/bulk"
-	"example.com/splitpoint/internal/prefetch"
 )
 
 const chunkBytes = 1 << 10
@@ -34,19 +32,10 @@ func (t *tape) write(b []byte, from *chunkPool) {
 	}
 }
 
-// prefetch fetches where the next write starts. It needs no lock: it reads one
-// word, which is nil or points into some chunk.
-//
-//go:norace
-func (t *tape) prefetch() { prefetch.Value(unsafe.SliceData(t.free)) }
-
 // appendTo appends all that was written.
 func (t *tape) appendTo(b []byte) []byte {
 	start, size := len(b), t.size()
 	b = slices.Grow(b, len(t.chunks)*chunkBytes)
-	for _, c := range t.chunks {
-		prefetch.Head(c, 1)
-	}
 	for _, c := range t.chunks {
 		b = append(b, c[:min(start+size-len(b), chunkBytes)]...)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // A log's tip is the piece that holds its last record. At the usual load a run
@@ -79,40 +78,16 @@ func (t *tips) unset(p *piece) {
 	p.limit = 0
 }
 
-// findTips looks up a pack's runs. Each step fetches for all of them what the
-// next step needs, so that their cache misses overlap.
+// findTips looks up a pack's runs. It hashes them first, so that the cache misses of the look-ups overlap.
 func (s *Store) findTips(in *intake, runs []pack.Run) {
 	in.logs, in.tips = in.logs[:0], in.tips[:0]
 	for i := range runs {
 		in.logs = append(in.logs, s.tips.hash(runs[i].Room, runs[i].Replica))
-		prefetch.Value(s.tips.bucket(in.logs[i]))
 	}
 	for _, log := range in.logs {
-		p := s.tips.find(log)
-		if in.tips = append(in.tips, p); p != nil {
-			prefetch.Head(p, pieceHotBytes)
-		}
-	}
-	for i, p := range in.tips {
-		if p != nil {
-			prefetch.Head(p.likelyDraft(), draftHotBytes)
-			prefetch.Head(p.room, roomHotBytes)
-		}
-		for _, body := range runs[i].Bodies {
-			prefetch.Value(s.models.slot(body))
-		}
-	}
-	for _, p := range in.tips {
-		if p != nil && p.likelyDraft() != nil {
-			p.likelyDraft().tape.prefetch()
-		}
+		in.tips = append(in.tips, s.tips.find(log))
 	}
 }
-
-// likelyDraft needs no lock. It may be out of date, but not as to whether there is one.
-//
-//go:norace
-func (p *piece) likelyDraft() *draft { return p.draft }
 
 // extend adds a run to a tip, and reports false if it does anything but continue that.
 func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {

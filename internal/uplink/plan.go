@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/prefetch"
 )
 
 // route starts afresh under a map: copies made under another count for nothing.
@@ -16,15 +14,13 @@ func (s *Shipment) route(m *cluster.Map) {
 	r := s.link.currentRoutes(m)
 	s.pace = pace{start: time.Now(), nodes: make([]owing, len(m.Nodes))}
 	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
-	for runs := range prefetch.Chunks(s.runs, func(run *pack.Run) { prefetch.Slice(r.row(cluster.PartitionOf(run.Room))) }) {
-		for i := range runs {
-			partition := cluster.PartitionOf(runs[i].Room)
-			if r.row(partition)[0] == 0 {
-				r.fill(partition)
-			}
-			for _, next := range r.row(partition) {
-				s.places = append(s.places, place{node: next - 1})
-			}
+	for i := range s.runs {
+		partition := cluster.PartitionOf(s.runs[i].Room)
+		if r.row(partition)[0] == 0 {
+			r.fill(partition)
+		}
+		for _, next := range r.row(partition) {
+			s.places = append(s.places, place{node: next - 1})
 		}
 	}
 }
