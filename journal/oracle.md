@@ -79,7 +79,7 @@ Of the first run's failing seeds, 13 still fail. So the fixes took most of those
 
 ## Studying the 32
 
-All 32, and the 13 left from the first run, were then read record by record. In 39 the debugger was wrong. The rest asked for something that the records can't show. These were the kinds:
+All 32, and nine left from the first run, were then read record by record. In 37 the debugger was wrong. The other four asked for something that the records can't show. These were the kinds:
 
 | Mistake | Change |
 | --- | --- |
@@ -101,7 +101,7 @@ Passing those seeds meant little. Fresh rooms of `a_fault_among_lives` still fai
 | 1 | 7,200 | 12 | 5 |
 | 2 | 9,600 | 7 | 3 |
 | 3, with a stricter oracle | 12,000 | 11 | 1 |
-| 4 | 14,400 | 12 | 4 |
+| 4 | 14,400 | 12 | 3 |
 | 5 | 14,400 | 6 | 2 |
 | 6 | 7,200 | 0 | |
 
