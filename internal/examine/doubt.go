@@ -325,6 +325,8 @@ func (l *Ledger) merge(f *Finding) error {
 				return err
 			}
 			share = history.StateHash{} // the check listed its state, and has counted this key
+		} else if slices.ContainsFunc(check.Damage, func(d Damage) bool { return d.Key == f.Keys[0] && d.Share == share }) {
+			share = history.StateHash{} // the window before has found it too
 		} else if share != check.Residue() {
 			continue // it may have drifted after the check
 		}

@@ -71,6 +71,11 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 		for _, inherited := range own.entries[:i] {
 			snapshot.events[inherited.ID] = true
 		}
+		for _, o := range own.steps { // and what the snapshot's source had skipped
+			if o.what == skipping && snapshot.events[o.witness] {
+				snapshot.events[o.ID] = true
+			}
+		}
 		s := &split{step: &step{entry: e, what: inheriting}, pair: p, side: side, kind: verdict.Drift, real: maybe}
 		if source := own.entries[i-1]; source.replica == own.replica {
 			s.from = source.Pos

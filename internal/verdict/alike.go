@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"example.com/splitpoint/internal/timeline"
 )
 
-// alikeReach is how many positions to either side of a drift driftedAlike reads.
+// alikeReach is how many positions to either side of a lead wrongAlike reads.
 const alikeReach = 512
 
 // use is what one record says of a key that drifted.
@@ -24,15 +25,25 @@ type use struct {
 
 func (u use) drift() examine.Mask { return examine.Difference(u.left, u.before) }
 
-// driftedAlike reports whether a lead is a drift that the other side matched
-// before the two next held the same events for its key. A window sees that by
-// itself only if no edge or bound falls nearby, so this goes by the logs alone.
-func (l *lead) driftedAlike() (bool, error) {
+// wrongAlike reports whether a lead is a drift or a repeat that the other side
+// matched before the two next held the same events for its key. A window sees that
+// by itself only if no edge or bound falls nearby, so this goes by the logs alone.
+func (l *lead) wrongAlike() (bool, error) {
 	if l.Kind == examine.Unexplained {
 		return l.besideDrift()
 	}
-	if l.Kind != examine.Drift || len(l.Keys) == 0 || l.Residue() != (history.StateHash{}) {
+	if l.Kind == examine.Duplicate && l.Healed() {
+		return l.repeatedAlike()
+	}
+	if l.Kind != examine.Drift {
 		return false, nil
+	}
+	if len(l.Keys) == 0 || l.Residue() != (history.StateHash{}) {
+		named, err := l.foundLater()
+		if named == nil {
+			return false, err
+		}
+		return named.wrongAlike()
 	}
 	for _, key := range l.Keys {
 		slot, closed, err := l.slot(key)
@@ -46,6 +57,27 @@ func (l *lead) driftedAlike() (bool, error) {
 	return true, nil
 }
 
+// foundLater returns the drift that a check shows as the nearby event that finds it, or nil.
+// No window notes that event if it finds the same value on both sides.
+func (l *lead) foundLater() (*lead, error) {
+	life, at, left := l.life(), l.At[l.Side], map[string][]byte{}
+	for e, err := range life.Log.Scan(max(life.Base, at-min(at, alikeReach))+1, min(life.End, at+alikeReach)) {
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(e.Changes) && e.Kind == history.Event; i++ {
+			c := e.Changes[i]
+			if e.Pos > at && l.Skew == (history.StateHash{}).Replace(c.Key, left[c.Key], c.Before) {
+				f := &examine.Finding{Kind: examine.Drift, Side: l.Side, ID: e.ID, Keys: []string{c.Key}}
+				f.At[l.Side] = e.Pos
+				return &lead{f, l.thread}, nil
+			}
+			left[c.Key] = c.After
+		}
+	}
+	return nil, nil
+}
+
 // slot returns both sides' uses of a key around a lead, its own side's first. See slotAround.
 func (l *lead) slot(key string) (slot [2][]use, closed bool, err error) {
 	own, err := l.usesNear(l.life(), key)
@@ -57,8 +89,14 @@ func (l *lead) slot(key string) (slot [2][]use, closed bool, err error) {
 // matched reports whether a slot's second side drifted to the same effect as its first.
 func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	first := slices.IndexFunc(slot[0], func(u use) bool { return u.Pos >= l.At[l.Side] && u.drift() != 0 })
-	if first < 0 {
-		return false, nil
+	if first < 0 || slot[0][first].Pos > l.At[l.Side] {
+		// If the event found just what a check had listed, the drift is that check's.
+		i := slices.IndexFunc(slot[0], func(u use) bool { return u.Pos == l.At[l.Side] })
+		if i > 0 && l.ID.Seq > 0 && slot[0][i-1].Kind == history.Check {
+			return true, nil
+		} else if first < 0 {
+			return false, nil
+		}
 	}
 	own := slot[0][first]
 	same := own.drift().Agree
@@ -90,14 +128,20 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	return len(values) > 0, nil
 }
 
-// repeatedAlike reports whether the other side made a lead's repeat too, about then.
-// The ledger pairs such repeats, but bisection may stop between them.
+// repeatedAlike reports whether the other side made a lead's repeat too, about then, and
+// not to another effect. The ledger pairs such repeats only while the first is unhealed.
 func (l *lead) repeatedAlike() (bool, error) {
 	if l.Kind != examine.Duplicate {
 		return false, nil
 	}
+	twin := func(u use) bool { return u.extra && u.ID == l.ID && u.Changed() }
 	uses, err := l.usesNear(l.thread.Lives[1-l.Side], l.Keys[0])
-	return slices.ContainsFunc(uses, func(u use) bool { return u.extra && u.ID == l.ID && u.Changed() }), err
+	if !slices.ContainsFunc(uses, twin) {
+		return false, err
+	}
+	slot, closed, err := l.slot(l.Keys[0])
+	parted := closed && slices.ContainsFunc(slot[1], twin) && !bytes.Equal(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after)
+	return !parted, err
 }
 
 // pastRange reports whether the other side was seen not to have drifted as late as its last event in the range.

@@ -65,7 +65,7 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 		})
 		if len(found) > 0 {
 			first := &lead{slices.MinFunc(found, (*examine.Finding).Compare), t}
-			alike, err := first.driftedAlike()
+			alike, err := first.wrongAlike()
 			if err == nil && !alike {
 				alike, err = first.repeatedAlike()
 			}

@@ -109,7 +109,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (bool, error) {
 	pass, err := in.inherited(l)
 	if err == nil && !pass {
-		pass, err = l.driftedAlike()
+		pass, err = l.wrongAlike()
 	}
 	if err == nil && !pass {
 		pass, err = l.mayRepeatGap()

@@ -47,7 +47,9 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		twins = append(twins, kin...)
 	}
 	for _, twin := range twins {
-		if twin.Healed() {
+		if gone, err := twin.seenToHeal(); err != nil {
+			return false, err
+		} else if gone {
 			continue
 		}
 		if gone, err := twin.goneUnseen(); err != nil {
@@ -60,6 +62,19 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// seenToHeal is Healed, except where what a check found was taken to heal at an event from
+// before the check. A window reads a check early if the other side is far behind it.
+func (l *lead) seenToHeal() (bool, error) {
+	if !l.Healed() || l.Kind != examine.Drift || l.ID.Seq > 0 || l.HealedBy.Seq == 0 {
+		return l.Healed(), nil
+	}
+	pos, found, err := l.life().Locate(l.HealedBy, l.At[l.Side], false)
+	if !found || pos > l.At[l.Side] {
+		return err == nil, err
+	}
+	return l.thread.EndEqualIn(l.Damage)
 }
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.

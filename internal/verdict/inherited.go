@@ -159,7 +159,7 @@ func (l *lead) foundOnOtherSide() (bool, error) {
 	}
 	restored := afterOf(restore.Change(key))
 	var next []byte
-	same, uses := false, 0
+	same, later, uses := false, false, 0
 	for e, err := range other.Log.BackwardFor(other.Base+1, min(max(healed, reached)+slotReach, other.End), func() ([]string, history.Pos) { return l.Keys, 0 }) {
 		if err != nil {
 			return false, err
@@ -174,9 +174,9 @@ func (l *lead) foundOnOtherSide() (bool, error) {
 		if uses++; uses > slotReach {
 			return false, nil
 		}
-		next, same = c.Before, l.Damage[0].Ever.Agree(c.Before, restored)
+		next, same, later = c.Before, l.Damage[0].Ever.Agree(c.Before, restored), !start.Has(e.Dot)
 	}
-	return same && len(next) > 0 && other.Start == timeline.Born, nil
+	return same && (later || len(next) > 0 && other.Start == timeline.Born), nil
 }
 
 // slotReach is how many uses of a key foundOnOtherSide looks through.
