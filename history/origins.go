@@ -1,10 +1,9 @@
 package history
 
 import (
+	"hash/maphash"
 	"sync"
 	"unsafe"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Origins numbers a room's origins, so that a cut can be a plain slice. Only
@@ -55,9 +54,12 @@ func (o *Origins) name(number uint32) string {
 	return unsafe.String(unsafe.SliceData(name), len(name))
 }
 
+// originSeed is secret, as a map's is: clients may name origins, and could make them all collide.
+var originSeed = maphash.MakeSeed()
+
 // slot returns the slot that holds a name, or the free one where it belongs.
 func (o *Origins) slot(name string) *uint32 {
-	for i := xxh3.HashString(name); ; i++ {
+	for i := maphash.String(originSeed, name); ; i++ {
 		if slot := &o.slots[i&uint64(len(o.slots)-1)]; *slot == 0 || o.name(*slot-1) == name {
 			return slot
 		}
