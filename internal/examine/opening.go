@@ -58,6 +58,8 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 				if at[side], err = s.Replayer.HashFrom(life, place.Progress[side], start); err != nil {
 					return Place{}, nil, err
 				}
+				last, _ := life.Last()                                             // Bounds has read it
+				at[side].Sure = at[side].Sure && last.Cut.Filled().Contains(start) // what it lacks may lie in a gap
 			}
 		} else {
 			at[side] = replay.AtCut{Hash: place.Progress[side].State, Sure: !place.Progress[side].Blind}
@@ -68,6 +70,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		place.Start = start
 	}
 	if !at[0].Sure || !at[1].Sure {
+		place.Veiled = s.afterExpiry() && (at[0].Veiled() || at[1].Veiled())
 		return place, nil, nil
 	}
 	if place.Even = at[0].Hash == at[1].Hash; place.Even {

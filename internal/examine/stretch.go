@@ -90,6 +90,8 @@ type Place struct {
 	Opening bool
 	// Even says that Begin found the sides' states equal.
 	Even bool
+	// Veiled says that a fault next to where retention begins kept Begin from comparing them.
+	Veiled bool
 	// Counted is how far each side's repeats are part of that equality, and so no split.
 	Counted [2]history.Pos
 }

@@ -32,6 +32,16 @@ type AtCut struct {
 	Drifted *timeline.Entry
 }
 
+// Veiled reports whether a drift or a misapplied event next to the cut hides some key's value at it.
+func (at *AtCut) Veiled() bool {
+	for _, p := range at.Keys {
+		if p.Status != Sure || p.drifted {
+			return true
+		}
+	}
+	return false
+}
+
 // Value returns a key's value, if that is known. No log states the hash of a whole state that is still empty.
 func (at *AtCut) Value(key string) (value []byte, known bool) {
 	value, known = at.State[key]

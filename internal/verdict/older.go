@@ -34,6 +34,10 @@ func (in *inquiry) refuseExpired() error {
 		if len(older) > 0 || err != nil {
 			return alreadyDiffered(t, older, err, source.Expired, "where retention begins")
 		}
+		if t.upTo == 0 && t.from.Veiled && t.logs[0].Expired+t.logs[1].Expired > 0 {
+			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"replicas %q and %q can't be compared where retention begins: a fault lies across that very cut", t.logs[0].Replica, t.logs[1].Replica)}
+		}
 	}
 	return nil
 }

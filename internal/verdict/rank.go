@@ -104,7 +104,9 @@ func (in *inquiry) compare(x, y *lead) (int, error) {
 			if sameEvent {
 				break
 			}
-			if x.thread.Lives[0] == life && y.thread.Lives[0] == life && x.Rank != y.Rank && (x.thread == y.thread || x.Rank.Pos != y.Rank.Pos) {
+			// Within one position, each thread orders skips as its own other side applied them.
+			together := x.thread == y.thread && (x.Kind != examine.Skipped || y.Kind != examine.Skipped)
+			if x.thread.Lives[0] == life && y.thread.Lives[0] == life && x.Rank != y.Rank && (together || x.Rank.Pos != y.Rank.Pos) {
 				return x.Rank.Compare(y.Rank), nil
 			}
 			here, err := in.place(x, life)
