@@ -24,7 +24,8 @@ func (in *inquiry) twins(l *lead) []*lead {
 		same := func(f *examine.Finding) bool {
 			sameEvents := f.ID == l.ID && f.With == l.With || mutual && f.ID == l.With && f.With == l.ID
 			samePlace := mutual || t.logs[f.Side] == l.thread.logs[l.Side] && f.At[f.Side] == l.At[l.Side]
-			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace
+			sameKey := l.Kind != examine.Drift || l.ID.Seq == 0 || shareKey(f, l.Finding) // one event can find several keys changed
+			return f.Standing == l.Standing && f.Kind == l.Kind && sameEvents && samePlace && sameKey
 		}
 		if f := t.inHand(same); f != nil && t != l.thread {
 			twins = append(twins, &lead{f, t})
