@@ -31,6 +31,11 @@ One real node, sent 1.25M records a second over 400 TLS connections, with no pee
 small record and 2.4 a default one, in 1.0-1.2 GB. It answered within 33-71 ms (p99), and was ready 2.4-3.7 s after a
 SIGKILL. **So a node holds the peak, but not at half its cores.**
 
+Those runs, and all below, had prefetch instructions, which were the product's only assembly and were then removed (896d25f).
+In two alternate runs each, the store went from 1.19-1.20 µs a small record to 1.48-1.72, and from 1.59-1.66 a default one
+to 2.02-2.31. Race-free reads in their place gave 1.50 and 1.52 against 1.69 and 1.46, which is no clear gain. The real node,
+in a quieter hour, then took 1.7-1.9 and 2.2-2.4 µs, answered within 23-42 ms and was ready in 2.7-3.1 s.
+
 Where the store's time goes, in ns a default record. The first column is from a busier hour, and its total was 4,400.
 
 | Paid for each | Work | Before | After | What sets its floor |
