@@ -52,7 +52,8 @@ func (s *split) healed() answer {
 			masked = masked || w.have == w.want && end.differs() != no
 			if twin := p.sides[1-w.side].event[s.ID]; s.what == skipping && end.differs() != no { // it may have come last there
 				t := twin.touchOf(key)
-				masked = masked || !p.erased(wound{1 - w.side, t, t.after, t.before}, end)
+				there := p.erased(wound{1 - w.side, t, t.after, t.before}, end)
+				masked, erased = masked || !there, erased || there && t.after != t.before
 			}
 			equal = equal || w.have != w.want && slices.ContainsFunc(matches[p.matchAfter(w.side, w.at):], func(m match) bool {
 				return m.known && equalIn(differingFields(w.have, w.want), m.values[0], m.values[1])
@@ -77,6 +78,9 @@ func (s *split) evenedByDrift(key string) bool {
 	for i, side := range p.sides {
 		for _, t := range side.keys[key] {
 			if t.what == drifting && t.step != s.step {
+				if s.foundEqual(i, t) {
+					return true
+				}
 				pasts[i] = append(pasts[i], side.entries[:slices.Index(side.entries, t.entry)+1])
 			}
 		}
@@ -150,4 +154,16 @@ func (r *Ruling) hasLastingKin(s *split) bool {
 		}
 	}
 	return false
+}
+
+// foundEqual reports whether the event that found a later drift found the damaged fields the same on the other side.
+func (s *split) foundEqual(side int, drift *touch) bool {
+	twin := s.pair.sides[1-side].event[drift.ID]
+	if drift.floats || twin == nil || twin.touchOf(drift.key) == nil || !s.pair.end.events[drift.ID] {
+		return false
+	}
+	return !slices.ContainsFunc(s.wounds, func(w wound) bool {
+		after := []*step{drift.step, twin}[(side+w.side)%2].index > w.at.index
+		return w.at.key == drift.key && (!after || w.have == w.want || !equalIn(differingFields(w.have, w.want), drift.after, twin.touchOf(drift.key).before))
+	})
 }

@@ -80,7 +80,7 @@ func (l *lead) seenToHeal() (bool, error) {
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.
 func (l *lead) goneUnseen() (bool, error) {
-	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.orderOverwritten, l.caughtUp} {
+	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.orderOverwritten, l.wrongAlike, l.caughtUp} {
 		if gone, err := test(); gone || err != nil {
 			return gone, err
 		}
