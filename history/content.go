@@ -80,13 +80,6 @@ func SplitContent(content []byte) (body, time []byte) {
 	return content[:end], content[end:]
 }
 
-// SetTime changes the time in a well-formed content, unless the record is Stamped.
-func SetTime(content []byte, nanoseconds int64) {
-	if _, time := SplitContent(content); len(time) > 0 {
-		binary.LittleEndian.PutUint64(time, uint64(nanoseconds))
-	}
-}
-
 func (x *Extra) append(b []byte) []byte {
 	var flags byte
 	if x.Whole {

@@ -26,19 +26,15 @@ const (
 
 // track is a room and its logs.
 type track struct {
-	sending
-	config sim.Config
-	room   *sim.Lean
-	buffer []byte
-}
-
-// sending is the part of a track that each record touches.
-type sending struct {
 	// ahead holds the records that are simulated but not sent: for each, the
 	// tick when it is due, its replica, its position and its content.
 	ahead        field.Reader
 	due, replica uint64 // of the first, and read off already
 	logs         [sim.MaxReplicas]sentLog
+
+	config sim.Config
+	room   *sim.Lean
+	buffer []byte
 }
 
 type sentLog struct {
@@ -95,7 +91,7 @@ func (p *player) simulate(t *track, bytes int) {
 	t.readOff()
 }
 
-func (s *sending) readOff() { s.due, s.replica = s.ahead.Uint(), s.ahead.Uint() }
+func (t *track) readOff() { t.due, t.replica = t.ahead.Uint(), t.ahead.Uint() }
 
 // play sends records until the context ends.
 func (p *player) play(ctx context.Context) error {

@@ -28,7 +28,6 @@ type Decoder struct {
 	chains   []history.ChainHash
 	bodies   []history.BodyHash
 	record   history.Record
-	prints   []uint64
 }
 
 // Decode returns a pack's runs, having checked every record and chain.
@@ -133,13 +132,12 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	count := len(d.contents)
 	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
-	d.prints = memo.fingerprints(d.prints[:0], d.contents)
 	start := 0
 	for i := range d.runs {
 		r := &d.runs[i]
 		end := start + len(r.Contents)
 		r.Chains, r.Bodies = d.chains[start:end:end], d.bodies[start:end:end]
-		if err := d.checkRun(r, memo, d.prints[start:end]); err != nil {
+		if err := d.checkRun(r, memo); err != nil {
 			return err
 		}
 		subtle.XORBytes(seal[:], seal[:], r.Chain[:])
@@ -151,7 +149,7 @@ func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	return nil
 }
 
-func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
+func (d *Decoder) checkRun(r *Run, memo *Memo) error {
 	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
 		return ErrChain
 	}
@@ -160,7 +158,8 @@ func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 	for i, content := range r.Contents {
 		pos := r.First + history.Pos(i)
 		body, time := history.SplitContent(content)
-		hash, known := memo.find(prints[i])
+		fingerprint := memo.fingerprint(body)
+		hash, known := memo.find(fingerprint)
 		if !known {
 			if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
 				return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
@@ -168,7 +167,7 @@ func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 			if hash = history.HashBody(body); d.record.Kind == history.Restore {
 				r.Restores = append(r.Restores, pos)
 			} else {
-				memo.note(prints[i], hash)
+				memo.note(fingerprint, hash)
 			}
 		}
 		if len(time) > 0 {

@@ -33,16 +33,11 @@ func NewMemo(bytes int64) *Memo {
 	return &Memo{seed: maphash.MakeSeed(), slots: bulk.Table[memoSlot](bytes)}
 }
 
-// fingerprints appends one for each content.
-func (m *Memo) fingerprints(prints []uint64, contents [][]byte) []uint64 {
+func (m *Memo) fingerprint(body []byte) uint64 {
 	if m == nil {
-		return append(prints, make([]uint64, len(contents))...)
+		return 0
 	}
-	for _, content := range contents {
-		body, _ := history.SplitContent(content)
-		prints = append(prints, maphash.Bytes(m.seed, body))
-	}
-	return prints
+	return maphash.Bytes(m.seed, body)
 }
 
 func (m *Memo) find(fingerprint uint64) (hash history.BodyHash, ok bool) {

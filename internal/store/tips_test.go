@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"testing"
 	"time"
@@ -101,7 +102,8 @@ func TestReplicasShareBodiesAndKeepTheirOwnTimes(t *testing.T) {
 			bodies = append(bodies, bytes.Clone(l.Content))
 			l.Twin = len(bodies)
 		}
-		history.SetTime(bodies[l.Twin-1], int64(l.Pos)*10+int64(l.Want))
+		_, stamp := history.SplitContent(bodies[l.Twin-1])
+		binary.LittleEndian.PutUint64(stamp, uint64(l.Pos)*10+uint64(l.Want))
 		got[wants[l.Want].Replica] = field.Text(got[wants[l.Want].Replica], bodies[l.Twin-1])
 	}))
 	Equal(t, "blocks", len(blocks), 0)

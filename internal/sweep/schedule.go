@@ -61,15 +61,22 @@ func (r *room) unschedule() {
 	}
 }
 
+// find returns a known room, or a new one that the caller may add.
+func (s *Sweeper) find(name string) (r *room, known bool) {
+	if r = s.rooms[name]; r != nil {
+		return r, true
+	}
+	return &room{name: name, partition: cluster.PartitionOf(name)}, false
+}
+
 // note takes in a page of a node's feed.
 func (s *Sweeper) note(names []string, listing bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, name := range names {
-		r := s.rooms[name]
-		if r == nil {
-			r = &room{name: name, partition: cluster.PartitionOf(name)}
+		r, known := s.find(name)
+		if !known {
 			if listing && !s.owned[r.partition] {
 				continue
 			}
@@ -102,11 +109,7 @@ func (s *Sweeper) check(names []string) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	for _, name := range names {
-		r := s.rooms[name]
-		if r == nil {
-			r = &room{name: name, partition: cluster.PartitionOf(name)}
-		}
-		if s.owned[r.partition] && r.timer == nil && !r.inLane {
+		if r, _ := s.find(name); s.owned[r.partition] && r.timer == nil && !r.inLane {
 			s.rooms[name], s.nextCheck = r, later(s.nextCheck, now).Add(checkGap)
 			s.schedule(r, &s.quiet, s.nextCheck.Truncate(beat))
 		}
