@@ -35,6 +35,7 @@ const (
 	versionKey = "v" // indexVersion
 	floorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
+	indexFormat  = pebble.FormatVirtualSSTables
 	indexVersion = 1
 )
 
@@ -50,7 +51,7 @@ func (s *Store) openIndex() error {
 	defer cache.Unref()
 	options := &pebble.Options{
 		FS: indexFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		FormatMajorVersion: indexFormat,
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
 		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
 		L0CompactionThreshold:   16,

@@ -34,11 +34,11 @@ func (s *Store) checkIndexFiles(ctx context.Context, pace func(int) error) error
 }
 
 func (s *Store) checkTable(ctx context.Context, name string) error {
-	file, err := s.options.FS.Open(s.options.FS.PathJoin(s.path(indexDir), name))
+	file, err := indexFS{s.options.FS, s}.Open(s.options.FS.PathJoin(s.path(indexDir), name))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil // it has been compacted meanwhile
 	} else if err != nil {
-		return err
+		return classify(err)
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/internal/disk"
@@ -71,6 +75,27 @@ func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File,
 		return nil, err
 	}
 	return indexFile{created, x}, nil
+}
+
+// Open looks at a table's version, which has no checksum. Pebble panics if rot has made it a later one.
+func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error) {
+	file, err := x.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	var end [12]byte // the version, and a magic number
+	info, err := file.Stat()
+	if err == nil && info.Size() >= int64(len(end)) {
+		_, err = file.ReadAt(end[:], info.Size()-int64(len(end)))
+	}
+	if _, newest := indexFormat.MaxTableFormat().AsTuple(); err == nil && binary.LittleEndian.Uint32(end[:]) > newest {
+		err = fmt.Errorf("the version of %s: %w", name, pebble.ErrCorruption)
+		x.store.condemnIndex(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (x indexFS) OpenDir(name string) (disk.File, error) {

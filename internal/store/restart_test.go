@@ -180,3 +180,31 @@ func TestAScrubFindsRotInTheIndexsFiles(t *testing.T) {
 		}
 	})
 }
+
+// A table's footer has no checksum.
+func TestRotInATablesFooterLosesNothing(t *testing.T) {
+	sound, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 10)
+	s := openOn(t, sound)
+	put(t, s, l.Run(1, 1, 10))
+	Check(s.Close())
+	tables := slices.DeleteFunc(Must(sound.List("data/index")), func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+	for bit := range 53 * 8 {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(fs, "data/index", slices.Max(tables), func(b []byte) []byte {
+			b[len(b)-1-bit/8] ^= 1 << (bit % 8)
+			return b
+		})
+		s, err := Open(Options{Dir: "data", FS: fs, Memory: 1 << 20})
+		if err != nil {
+			t.Fatalf("bit %d: %v", bit, err)
+		}
+		if _, err := s.Scrub(t.Context(), 0); errors.Is(err, ErrIndex) {
+			_ = s.Close()
+			s = Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20}))
+		} else if err != nil {
+			t.Fatalf("bit %d: %v", bit, err)
+		}
+		wantWhole(t, s, l, 1)
+		Check(s.Close())
+	}
+}
