@@ -73,8 +73,8 @@ is to be written in Go. The nearest thing in Go reads a byte of each cache line 
 
 The store took 8 million small records flat out from `experiments/storage`. One binary varied by up to half between runs.
 Plain reads won back about 3% of a node and 6 to 11% of a recorder, which is within that. They also raced with writers on purpose, through `unsafe` and
-hidden from the race detector. So there is no prefetching now, which costs a node 6 to 14% and a recorder 11 to 25%.
-The figures below, and those in [ingest-cost.md](ingest-cost.md), were measured with the assembly.
+hidden from the race detector. So there is no prefetching now, which in these runs cost the store 6 to 14% and a recorder 11 to 25%.
+Other runs put the store's loss at 24 to 44% ([ingest-cost.md](ingest-cost.md)). The figures below were measured with the assembly.
 
 ## The generator
 
