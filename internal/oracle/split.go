@@ -129,8 +129,8 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
 		twin := p.sides[1-side].event[o.ID]
 		return o.what == applying && twin != nil && !p.recorded(1-side, twin)
-	}) && s.healed() != no {
-		s.real = min(s.real, maybe) // it may have healed before the other side's log begins
+	}) && (s.healed() != no || !p.final() && !p.sides[side].last) {
+		s.real = min(s.real, maybe) // it may have healed, or been rolled back, before the other side's log begins
 	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))

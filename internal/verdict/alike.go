@@ -104,7 +104,7 @@ func (l *lead) matched(key string, slot [2][]use, closed bool) (bool, error) {
 	if twin < 0 {
 		return false, nil
 	}
-	if late, err := l.pastRange(slot[1][:twin]); late || err != nil {
+	if late, err := l.pastRange(slot[1][:twin+1]); late || err != nil {
 		return false, err
 	}
 	if same(own.left, slot[1][twin].left) && same(own.before, slot[1][twin].before) {
@@ -140,22 +140,27 @@ func (l *lead) repeatedAlike() (bool, error) {
 		return false, err
 	}
 	slot, closed, err := l.slot(l.Keys[0])
-	parted := closed && slices.ContainsFunc(slot[1], twin) && !bytes.Equal(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after)
+	drifts := slices.ContainsFunc(slices.Concat(slot[:]...), func(u use) bool { return u.drift() != 0 })
+	parted := closed && !drifts && slices.ContainsFunc(slot[1], twin) && !bytes.Equal(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after)
 	return !parted, err
 }
 
-// pastRange reports whether the other side was seen not to have drifted as late as its last event in the range.
-func (l *lead) pastRange(undrifted []use) (bool, error) {
-	if l.thread.Limit == nil || len(undrifted) == 0 {
+// pastRange reports whether the last of the other side's uses shows its drift only after the range.
+// A check or a repeat is in no cut, so there it takes an earlier use that late to rule the drift out.
+func (l *lead) pastRange(uses []use) (bool, error) {
+	found := uses[len(uses)-1]
+	if l.thread.Limit == nil {
 		return false, nil
 	}
 	end, err := l.thread.End()
 	if err != nil {
 		return false, err
 	}
-	seen := undrifted[len(undrifted)-1].Pos
-	last, _, err := l.thread.Lives[1-l.Side].LastInside(end, seen)
-	return seen >= last, err
+	last, _, err := l.thread.Lives[1-l.Side].LastInside(end, found.Pos)
+	if found.extra {
+		return len(uses) > 1 && uses[len(uses)-2].Pos >= last, err
+	}
+	return found.Pos > last, err
 }
 
 // besideDrift reports whether a lead is a passing difference that replay couldn't explain

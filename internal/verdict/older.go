@@ -34,12 +34,25 @@ func (in *inquiry) refuseExpired() error {
 		if len(older) > 0 || err != nil {
 			return alreadyDiffered(t, older, err, source.Expired, "where retention begins")
 		}
-		if t.upTo == 0 && t.from.Veiled && t.logs[0].Expired+t.logs[1].Expired > 0 {
+		if veiled, err := t.veiled(); err != nil {
+			return err
+		} else if veiled {
 			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
 				"replicas %q and %q can't be compared where retention begins: a fault lies across that very cut", t.logs[0].Replica, t.logs[1].Replica)}
 		}
 	}
 	return nil
+}
+
+// veiled reports whether a fault kept the sides from being compared where retention
+// begins. The marks don't say, but that matters only if the sweeper began there too.
+func (t *thread) veiled() (bool, error) {
+	began := func(side int) bool { return t.Lives[side].Start == timeline.AfterExpiry && t.saved.Bases[side] > 0 }
+	if t.upTo == 0 || len(t.saved.Pages) == 0 || !began(0) && !began(1) {
+		return t.from.Veiled, nil
+	}
+	first, _, err := t.Begin()
+	return first.Veiled, err
 }
 
 // refuseUnseen refuses where retention has hidden a split. No cut may be

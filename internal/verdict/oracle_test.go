@@ -85,6 +85,11 @@ func bisect(ctx context.Context, t *trial, s setup) (*verdict.Report, error) {
 	for replica, pos := range s.Expired {
 		s.Expired[replica] = source.Expire(room, replica, pos)
 	}
+	if s.Expired != nil && s.Sweeping == forgetful {
+		if err := sweepAfresh(ctx, source, s.Window); err != nil {
+			return nil, err
+		}
+	}
 	return verdict.Bisect(ctx, source, verdict.Query{
 		Room: room, Replicas: s.Replicas, Since: s.Since, Until: s.Until, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: s.Exhaustive, Quick: s.Quick,
 	})

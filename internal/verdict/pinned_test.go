@@ -67,6 +67,8 @@ func TestRareRooms(t *testing.T) {
 		{"one event finds two keys changed", "one_bug_many_times", []uint64{1302170}},
 		{"a shared drift, and a second fault in its burst", "a_shared_fault_and_another_on_its_key", []uint64{1002303, 1004690}},
 		{"a skipped put is overwritten in the other replica's order only", "many_faults", []uint64{1202296}},
+		{"a shared drift that the others meet only past --until", "a_shared_fault_and_another_on_its_key", []uint64{2001487}},
+		{"a drift in a life that shares no event with the other's log", "a_fault_among_lives", []uint64{2000819}},
 		{"the same among other faults", "many_faults", []uint64{1203099}},
 		{"damage overwritten by an event that the other skipped", "many_faults", []uint64{904786}},
 		{"a snapshot holds a drift or a repeat that its source shows only later", "a_fault_among_lives", []uint64{210261, 500569, 501476, 503497, 513928, 515626}},

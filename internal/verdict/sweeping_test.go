@@ -63,3 +63,14 @@ func (t *trial) capture(ctx context.Context, src *memory.Source, how sweeping, w
 	}
 	return nil
 }
+
+// sweepAfresh is a sweeper that has lost all its marks, or has a new reducer.
+func sweepAfresh(ctx context.Context, src *memory.Source, window uint64) error {
+	src.DropMarks(room, func(source.Mark) bool { return true })
+	sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+	for sweeper.Window = window; ; {
+		if progress, err := sweeper.Sweep(ctx, room); err != nil || !progress.Behind {
+			return err
+		}
+	}
+}
