@@ -18,6 +18,8 @@ import (
 
 const (
 	surveyInterval = time.Second
+	// handOffRest is how many times its own length a hand-off rests. While records spill, most receipts fail.
+	handOffRest = 20
 
 	// A store of at most this many bytes is checked outright when the node starts.
 	smallStore = 256 << 20
@@ -43,6 +45,7 @@ func (n *Node) survey(ctx context.Context) {
 	var cursor protocol.Cursor
 	var version uint64
 	var damagedBlocks int64
+	var handOffDue time.Time
 	strays := strays{}
 	for ok := true; ok; ok = wait.For(ctx, surveyInterval) == nil {
 		n.vouches.forget()
@@ -65,7 +68,10 @@ func (n *Node) survey(ctx context.Context) {
 			}
 			cursor = next
 		}
-		n.handOff(ctx, m, strays)
+		if began := time.Now(); began.After(handOffDue) {
+			n.handOff(ctx, m, strays)
+			handOffDue = time.Now().Add(min(handOffRest*time.Since(began), keepAfterReceipts))
+		}
 		n.upkeep.strayCount.Store(int64(len(strays)))
 		n.upkeep.surveyedMap.Store(m.Version)
 	}

@@ -36,7 +36,7 @@ func (s *Shipment) placeOn(run int32, node int) *place {
 }
 
 // outlook is what can be expected of a node for now.
-type outlook struct{ takesPacks, stalled bool }
+type outlook struct{ takesPacks, spared, stalled bool }
 
 func (s *Shipment) outlooks() []outlook {
 	s.link.mu.Lock()
@@ -44,11 +44,13 @@ func (s *Shipment) outlooks() []outlook {
 	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
 	// A node that is behind is needed after all once saving takes longer than usual.
 	sparing := now.Sub(s.pace.start) < s.link.sparingFor()
+	// When packs are slow as a rule, the nodes are busy, and early copies would keep them so.
+	hedging := s.link.latency < maxBrisk
 	for node, h := range s.routes.health {
 		spared := s.link.spares(h, now) && sparing
 		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		doubted := !h.answering && s.routes.homes <= s.routes.enough
-		outlooks[node] = outlook{h.takesPacks(now) && !spared, doubted || s.link.stalled(h, now) || s.pace.late(node, now)}
+		outlooks[node] = outlook{h.takesPacks(now), spared, doubted || s.link.stalled(h, now) || (hedging && s.pace.late(node, now))}
 	}
 	return outlooks
 }
@@ -61,9 +63,19 @@ func (s *Shipment) plan() [][]int32 {
 	s.heldBack = false
 	for run := range int32(len(s.runs)) {
 		candidates := s.candidates(run)
+		// A copy on a spare has to be brought home, which costs more than it spares a slow home.
+		needed := r.enough
+		for _, home := range candidates[:r.homes] {
+			if o := outlooks[home.node]; home.state == synced || (!o.stalled && (home.state == sent || (home.state == unsent && o.takesPacks && !o.spared))) {
+				needed--
+			}
+		}
 		for i, likely := 0, 0; !s.done[run] && i < len(candidates) && (i < r.homes || likely < r.enough); i++ {
 			node, state := candidates[i].node, candidates[i].state
-			if state == unsent && outlooks[node].takesPacks {
+			if o := outlooks[node]; state == unsent && o.takesPacks && (!o.spared || (i < r.homes && needed > 0 && !o.stalled)) {
+				if o.spared {
+					needed--
+				}
 				if plan[node] == nil {
 					plan[node] = make([]int32, 0, min(s.left, 2*s.left*r.homes/len(plan)))
 				}
