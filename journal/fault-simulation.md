@@ -22,6 +22,9 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | About 9,000 with a second writer (`-first 140001 -with "second writer"`) | 4 | `7eceac7` |
 | 900 and 1,500 with expiry and a failing recorder (`-expiring -with recorder`) | 0, 3 | Just after the excuse for expired gaps was removed |
 | 10,000 fresh seeds (`-first 600001`), 10 minutes on 6 cores | 0 | `f4b8246`, before the fix of 25 |
+| 10,000 (`-first 700001`), and 4,000 with expiry (`-first 800001`) | 0, 0 | `b21e033`, `e07d11f` |
+| 5,000 with rot (`-first 900001`) | 1 | `328c7c7`, before the fix of 26 |
+| 10,000 (`-first 1000001`), 7,000 with a second writer (`-first 1100001`), and 7,000 with rot (`-first 1200001`) | 0, 0, 1 | `6132160` |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
@@ -54,12 +57,17 @@ The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 ve
 | 23 | `agree` left out pairs with no cut left to compare, so a damaged replica could pass. | Promise 3, 402118 and 426183 | Equal pairs must connect all the replicas |
 | 24 | A cluster passed for whole while a peer's memory of a disk was a round old. | A test in `internal/node`, about one run in a hundred | Show the wear after a round too |
 | 25 | With only most of the homes, a reader trusted an unfenced run, whose rival lay on the other nodes. | Promise 1, 502619 | `unavailable` from that base on |
+| 26 | A table's footer has no checksum, and a flipped bit in its version made Pebble panic at every start. | A panic, 907627 | Look at the version first |
 
 `TestSchedulesThatFailedOnce` runs these seeds in CI. 9, 13 to 15 and 18 have no other test.
 
 23 had been known as "a split and a gap that have both expired", excused in the checker, and documented as a limit that no hash could lift. That was wrong. Ten thousand rooms with both never agreed; it took a log that had expired whole, and no gap at all. An excuse hides whatever else fits its words.
 
 Plain schedules found about one failure in 3,000. Those with expiry and a failing recorder found one in 800, so `-with` and `-expiring` are worth a run after a change to either.
+
+## Still open
+
+Seed 1243210: an unacknowledged record reaches one node only, rots there, and its recorder loses its spool. The next run builds on that node's tail, hole included, so the record is refused when the replica sends it again. Queries refuse and name the position, and nothing acknowledged is lost. An opening that has heard every node could begin before such a hole instead.
 
 ## Where the checkers were wrong
 

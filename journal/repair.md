@@ -34,6 +34,20 @@ Afterwards, six nodes on four shared cores under 100,000 records/s in 30,000 roo
 
 A node that is too slow misses packs in turn, and on real machines reached thirty holes in each log and 765 MB of extents. It now fetches nearby holes as one and rests an eighth as long. With a node paused four seconds in seven, its peers' CPU was the same before and after (36 s), so the first of those is unproven.
 
+### Copies that feed an overload
+
+Four 8-core nodes at a million records a second were about 70% busy. After one lost power, acknowledgements took 10 to 25 s for four minutes, also with all four back, and the nodes stored about twice their share. That broke promise 5.
+Recorders sent records to a spare whenever a home was 60 ms late, or was being spared for being slow. Each such copy then had to be repaired and handed off, which made the nodes slower.
+
+Now a slow home is used before any spare, early copies stop while packs take over 100 ms as a rule, and a hand-off rests twenty times its own length.
+
+| Four nodes on one core each, 520,000 records/s, one killed for 10 s; one run each | Blocks stored | Longest wait after the kill, of every third second |
+| --- | --- | --- |
+| Before | 941 MB | 322 ms |
+| After (`c19e4b0`) | 673 MB | 191 ms |
+
+Neither run collapsed, so this shows the extra copies gone, and not that they were the whole cause.
+
 ## Refilling
 
 Blocks are copied as they are, the next read overlapping the last import.
