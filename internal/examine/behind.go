@@ -43,7 +43,7 @@ func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding,
 			var next *timeline.Entry
 			repeats := map[history.Dot]*timeline.Entry{}
 			for e, err := range s.lineage(side, opening.Keys[0], cut) {
-				if !offer(nil, err) || !offer(driftBetween(side, opening.Keys[0], e, next), nil) {
+				if !offer(nil, err) || !offer(s.driftBetween(side, opening.Keys[0], e, next)) {
 					return
 				}
 				if next = e; e.Pos <= s.Lives[side].Base && !first.Cut.Has(e.Dot) {
@@ -85,12 +85,15 @@ func (s *Stretch) checkBehind(opening *Finding, side int, cut *history.Cut) (*Fi
 	return f, nil
 }
 
-// driftBetween compares two uses of a key that follow each other in one life.
-func driftBetween(side int, key string, previous, next *timeline.Entry) *Finding {
-	if next == nil || slices.ContainsFunc(next.Log.Restores, func(pos history.Pos) bool { return previous.Pos < pos && pos < next.Pos && !next.Log.Restarts[pos] }) {
-		return nil
+// driftBetween compares a use of a key with the one before, or with the restore between them.
+func (s *Stretch) driftBetween(side int, key string, previous, next *timeline.Entry) (*Finding, error) {
+	if next == nil {
+		return nil, nil
 	}
-	return driftOf(side, key, previous.Pos, previous.Change(key).After, next)
+	if slices.ContainsFunc(next.Log.Restores, func(pos history.Pos) bool { return previous.Pos < pos && pos < next.Pos && !next.Log.Restarts[pos] }) {
+		return s.driftSinceBase(side, key, next)
+	}
+	return driftOf(side, key, previous.Pos, previous.Change(key).After, next), nil
 }
 
 // driftSinceBase compares a life's first use of a key with what the life began with.

@@ -68,6 +68,13 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 // seenToHeal is Healed, except where what a check found was taken to heal at an event from
 // before the check. A window reads a check early if the other side is far behind it.
 func (l *lead) seenToHeal() (bool, error) {
+	if t := l.thread; l.Kind == examine.Drift && l.ID.Seq == 0 && l.Healed() && t.ledger != nil && !t.partial {
+		// The event that finds a check's drift carries its damage on, and may still be in doubt.
+		if err := t.ledger.Resolve(); err != nil {
+			return false, err
+		}
+		t.fresh = t.ledger.Found
+	}
 	if !l.Healed() || l.Kind != examine.Drift || l.ID.Seq > 0 || l.HealedBy.Seq == 0 {
 		return l.Healed(), nil
 	}

@@ -69,6 +69,8 @@ func TestRareRooms(t *testing.T) {
 		{"a skipped put is overwritten in the other replica's order only", "many_faults", []uint64{1202296}},
 		{"a shared drift that the others meet only past --until", "a_shared_fault_and_another_on_its_key", []uint64{2001487}},
 		{"a drift in a life that shares no event with the other's log", "a_fault_among_lives", []uint64{2000819}},
+		{"a drift just after a rollback, before the other replica joined", "a_fault_among_lives", []uint64{3000782}},
+		{"a check whose drift an unresolved doubt carries on", "one_key_drifts_on_most_replicas", []uint64{3002140}},
 		{"the same among other faults", "many_faults", []uint64{1203099}},
 		{"damage overwritten by an event that the other skipped", "many_faults", []uint64{904786}},
 		{"a snapshot holds a drift or a repeat that its source shows only later", "a_fault_among_lives", []uint64{210261, 500569, 501476, 503497, 513928, 515626}},
