@@ -121,3 +121,25 @@ The last column is my reading of each failure, not a run of the older code. The 
 
 Small rooms that concentrate one combination found in a minute what 100,000 general ones met once. Four such scenarios are now in the set.
 
+## Where it stands
+
+The full set is now 42 scenarios. Each of these runs is 2,400 rooms of each, 100,800 in all, on seeds not used before:
+
+| Commit | `-first` | Failed | A wrong or missed culprit | Fixed since |
+| --- | --- | --- | --- | --- |
+| `f779e49` | 700000 | 3 | 2 | 3 |
+| `d2d736e` | 2000000 | 4 | 3 | 1, and 1 was the oracle's |
+| `b1171d5` | 3000000 | 4 | 1 | 2 |
+
+Between them came 280,000 rooms of the twelve hardest scenarios, where about one in 7,000 failed, and nearly every failure was of a new kind. So the rate fell from 32 in 100,000 to about 4, and has stopped falling. I don't expect more rounds of single fixes to reach zero. Most of what is left is two replicas that go wrong on one key at nearly the same moment. A finding is made by one pair in one window, and `verdict` then has to undo what the window's edges did to it. The next thing to try is to decide drifts and repeats from each replica's own log, and only then ask whether two of them match.
+
+These still fail:
+
+| Room | What happens |
+| --- | --- |
+| `a_shared_fault_and_another_on_its_key` 2001777 | A drift happens to cancel another replica's repeat. Both are real, and which is named changes with the window |
+| `a_shared_fault_and_another_on_its_key` 2002306 | `healed: false` for an order split that was overwritten, while another pair of the same burst lasts |
+| `a_run_of_skipped_events` 3000338 | `agree`, where the oracle wants `earlier`: a skip just before `--since` heals just after it |
+| `many_faults` 3002006 | `healed: true` for two errors that cancel between matches. The oracle is probably too strict |
+
+The oracle was changed in about twenty-five places on the way, mostly to accept more. Someone who wrote none of them read all but the last, and measured them against deliberately wrong reports. Two excused the debugger, which was then fixed, and seven were wider than their reason. On 5,200 rooms it catches as many wrong reports as before, to within 1% for six kinds of mistake. It catches 5% fewer of `agree` in place of `earlier`, and 616 needless refusals as `expired` where it had caught none.

@@ -36,7 +36,7 @@ I guessed that reads ended inside blocks, or that pairs fell out of the cache. N
 
 So on 16 cores or more, up to three further aligners run ahead from checkpoints (`examine/relay.go`). A leg counts only if its run-up leaves it exactly where the aligner before it ends. Otherwise, as in a partition, it is thrown away. With legs of two windows forced on, 2,100 fresh rooms passed the oracle, and all their windows, over 38,000 legs, matched those of a single aligner run beside them.
 
-What is left in sequence is the ledger, at 0.035 µs an event. **I couldn't show that legs save time.** On ten cores the large room took 17.1 s with them and 17.4 s without (`maxLegs = 0`), and their checkpoints add 27% to the bytes. Running 32 threads on four cores and counting the runnable ones told nothing either: 17 to 20 for every version, with or without four times as many records in flight. If 32 free cores show no gain, delete them.
+What is left in sequence is the ledger, at 0.035 µs an event. On ten cores the large room took 17.1 s with them and 17.4 s without (`maxLegs = 0`), and their checkpoints add 27% to the bytes. Running 32 threads on four cores and counting the runnable ones told nothing either: 17 to 20 for every version, with or without four times as many records in flight. On 32 free cores, alternately, 40 million events took 5.49, 5.40 and 5.30 s with legs, 6.04, 5.72 and 5.41 s without, and 8.49, 8.14 and 8.12 s before any of this work. **So legs save about 5%**, far less than I had expected. They stay, since the serial floor matters more with more cores.
 
 ## Smaller things
 
@@ -45,7 +45,7 @@ What is left in sequence is the ledger, at 0.035 µs an event. **I couldn't show
 | A window counts its own replays | Every replay took turns at one shared counter. |
 | A window's lists are reused | A third of all allocation. My first version left pointers in them, and memory went from 3 to 8.8 GB. |
 | Windows go to workers in batches; reads are 8,192 positions | A wake-up for each window, and at most twelve decoders. Neither was measured alone. |
-| Records are prefetched in passes | Comparing changes fell from 6% to 2%. Prefetching a few items ahead of the comparison had done nothing. |
+| Records are prefetched in passes | Comparing changes fell from 6% to 2%. Prefetching a few items ahead of the comparison had done nothing. It needed assembly, and went with it: 5.8 s for the room above. |
 | A record that was reproduced isn't replayed again | 9% of the replays. |
 | Huge pages, `GOGC=200`, a cache of 256 MB | No gain above the noise, so none was kept. The smaller cache saved 1 GB. |
 
