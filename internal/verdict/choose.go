@@ -33,7 +33,7 @@ func (in *inquiry) decide() error {
 			return err
 		}
 	}
-	if err := in.examineLoneRestores(); err != nil {
+	if err := in.examineRestores(); err != nil {
 		return err
 	}
 	culprit, err := in.firstSplit(false)

@@ -19,9 +19,9 @@ func (in *inquiry) compared(life *timeline.Life) []*thread {
 	})
 }
 
-// examineLoneRestores looks at the restores that no thread can judge, since the
-// other replicas never held that cut, or never one of the life before.
-func (in *inquiry) examineLoneRestores() error {
+// examineRestores adds the findings that no thread can make by itself: on a restore at a cut
+// that no other replica held, and on what lies behind a difference that a thread begins with.
+func (in *inquiry) examineRestores() error {
 	for _, l := range in.extent.logs {
 		for _, life := range l.lives {
 			if life.Start != timeline.Restored || life.Previous == nil {

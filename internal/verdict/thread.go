@@ -40,7 +40,7 @@ type thread struct {
 	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
 	fresh      []*examine.Finding
-	own        []*examine.Finding // see examineLoneRestores
+	own        []*examine.Finding // see examineRestores
 	ledger     *examine.Ledger
 	partial    bool
 	empty      bool

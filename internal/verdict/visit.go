@@ -241,6 +241,9 @@ func (v *visit) list() error {
 		return err
 	}
 	v.book.Split, v.book.Judged = nil, time.Now().UnixMilli()
+	if err := v.examineRestores(); err != nil {
+		return err
+	}
 	first, err := v.firstSplit(false)
 	if first == nil {
 		return err
