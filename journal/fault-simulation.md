@@ -25,6 +25,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 10,000 (`-first 700001`), and 4,000 with expiry (`-first 800001`) | 0, 0 | `b21e033`, `e07d11f` |
 | 5,000 with rot (`-first 900001`) | 1 | `328c7c7`, before the fix of 26 |
 | 10,000 (`-first 1000001`), 7,000 with a second writer (`-first 1100001`), and 7,000 with rot (`-first 1200001`) | 0, 0, 1 | `6132160` |
+| 10,000 (`-first 1300001`) | 0 | `c19e4b0`, the last change to the capture tier |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
