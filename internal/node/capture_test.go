@@ -246,7 +246,8 @@ func TestWritersOnBothSidesOfAPartition(t *testing.T) {
 			crash(first)
 			r.record("r", 11, 20, letter)
 			r.cut("reader", order[3], order[4])
-			r.expect("r", "x1-10 unavailable11-20 closed")
+			// This reader's handshakes time out just as the cut heals, and it then backs off for a moment.
+			Equal(r.T, "during the cut", r.describe(r.client(r.admin), "r"), "x1-10 unavailable11-20 closed")
 			r.heal()
 			r.expect("r", want)
 			if runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs; !slices.Equal(runs[0].Held, lineage.Between(1, 15)) {
