@@ -45,7 +45,7 @@ type entry struct {
 	first, last time.Time // when it was offered to a recorder
 	accepted    bool      // by any recorder, ever
 	owed        bool      // it is acknowledged, or in a spool that is intact
-	torn        bool      // it was unsaved when its spool lost power, and so was a later one
+	torn        bool      // it was unsaved when its spool lost pages, and so was a later one
 	acked       time.Time
 	ackedTwin   bool
 	disputed    time.Time // when the second of two writers was told that its own is saved

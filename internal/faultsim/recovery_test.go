@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/client"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
@@ -16,7 +17,10 @@ func (w *world) awaitWhole(operator *client.Client) bool {
 	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
 	defer cancel()
 	health, err := operator.AwaitWhole(ctx)
-	whole := err == nil || len(health.Nodes) > 0
+	whole := len(health.Nodes) > 0
+	if !whole {
+		w.violate(liveness, "the cluster never tells its health: %v", err)
+	}
 	for _, node := range health.Nodes {
 		if err != nil && node.Problem != "" && !w.beyondRepair(operator, node) {
 			w.violate(liveness, "the cluster doesn't become whole: %s: %s: %+v", node.Name, node.Problem, node.Status)
@@ -29,10 +33,18 @@ func (w *world) awaitWhole(operator *client.Client) bool {
 // beyondRepair reports whether a node's only trouble is rot in records that were
 // never acknowledged, and that reached no other node.
 func (w *world) beyondRepair(operator *client.Client, node client.NodeHealth) bool {
-	if node.Problem != "holds damaged records" || node.Status.Missing > 0 || node.Status.Lag > mostLag {
+	w.mu.Lock()
+	rotten := w.rotten && node.Name == nodeName(w.victim)
+	w.mu.Unlock()
+	if !rotten || node.Problem != "holds damaged records" {
 		return false
 	}
-	return !slices.ContainsFunc(node.Status.Damage, func(d protocol.Damage) bool {
+	// A node names only its first problem, so the later ones are looked for here.
+	status := node.Status
+	if status.Missing > 0 || status.Lag > mostLag || len(status.Lags) < len(operator.Map().Nodes)-1 || (node.State == cluster.Draining && status.Strays != 0) {
+		return false
+	}
+	return !slices.ContainsFunc(status.Damage, func(d protocol.Damage) bool {
 		logs, _ := operator.Logs(w.ctx, d.Room)
 		if log := lineage.Find(logs, d.Replica); log == nil || len(lineage.Between(d.From, d.To).Without(log.Holes())) > 0 {
 			return true

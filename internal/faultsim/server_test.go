@@ -159,22 +159,27 @@ func (s *server) spoolFiles() map[string][]byte {
 // tearSpool takes some of the spool's pages back to what was last written out.
 func (s *server) tearSpool(random *rand.Rand, written map[string][]byte) {
 	const page = 4096
-	s.mu.Lock()
-	s.torn = true
-	for _, w := range s.own() {
-		for pos := w.highest(func(e *entry) bool { return e.accepted }); pos > 1; pos-- {
-			w.at(pos - 1).torn = w.at(pos-1).torn || unacked(w.at(pos-1))
-		}
-	}
-	s.mu.Unlock()
+	lost := false
 	for name, content := range s.spoolFiles() {
-		old := append(written[name], make([]byte, len(content))...)
+		intact, old := slices.Clone(content), append(written[name], make([]byte, len(content))...)
 		for at := 0; at < len(content); at += page {
 			if random.IntN(2) == 0 {
 				copy(content[at:min(at+page, len(content))], old[at:])
 			}
 		}
+		lost = lost || !slices.Equal(content, intact)
 		Check(os.WriteFile(name, content, 0o600))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.torn = true; !lost {
+		return
+	}
+	unsaved := func(e *entry) bool { return e.accepted && unacked(e) }
+	for _, w := range s.own() {
+		for pos := w.highest(unsaved); pos > 1; pos-- {
+			w.at(pos - 1).torn = w.at(pos-1).torn || unsaved(w.at(pos-1))
+		}
 	}
 }
 

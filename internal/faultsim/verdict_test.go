@@ -63,10 +63,11 @@ func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdi
 	return q.report
 }
 
-// departed reports whether a log has been ended, and all that it saved may have expired.
+// departed reports whether a log has been ended after all that it saved, and is old enough to have expired whole.
 func (q *question) departed(l *ledger) bool {
-	retained := func(e *entry) bool { return before(e.acked, q.asked) && !q.mayHaveExpired(e, time.Now()) }
-	return (l.sealed || len(l.closedAt) > 0) && l.highest(retained) == 0
+	last := max(l.highest(ackedBefore(q.asked)), 1)
+	closed := slices.ContainsFunc(l.closedAt, func(end history.Pos) bool { return end >= last })
+	return (l.sealed || closed) && q.mayHaveExpired(l.at(last), time.Now())
 }
 
 func (q *question) String() string {

@@ -126,10 +126,14 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && p.adrift() {
 		s.real = min(s.real, maybe)
 	}
-	if at.Kind == history.Check && slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
-		twin := p.sides[1-side].event[o.ID]
-		return o.what == applying && twin != nil && !p.recorded(1-side, twin)
-	}) && (s.healed() != no || !p.final() && !p.sides[side].last) {
+	// goesOn reports whether the side goes on to an event that the other has in its own log, or else in its snapshot.
+	goesOn := func(inLog bool) bool {
+		return slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {
+			twin := p.sides[1-side].event[o.ID]
+			return o.what == applying && twin != nil && p.recorded(1-side, twin) == inLog
+		})
+	}
+	if at.Kind == history.Check && goesOn(false) && (s.healed() != no || !p.sides[side].last && !goesOn(true)) {
 		s.real = min(s.real, maybe) // it may have healed, or been rolled back, before the other side's log begins
 	}
 	if at.what == skipping {

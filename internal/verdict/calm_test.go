@@ -73,7 +73,8 @@ func TestSkimmingAgainstOracle(t *testing.T) {
 			}
 			// The sweeper answers for the whole room. Up to a bound, replicas that end up wrong alike may differ.
 			whole, err := verdict.Bisect(ctx, src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Window: s.Window, Exhaustive: true})
-			if err == nil && whole.Outcome == verdict.Split && !mayBeFaint(whole) {
+			plain := func(r *verdict.Report) bool { return r.Outcome == verdict.Split && !mayBeFaint(r) }
+			if err == nil && (plain(whole) || s.Until.IsZero() && plain(report)) {
 				err = errors.New("the sweeper lists no split")
 			}
 			return report, err
