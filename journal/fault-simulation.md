@@ -70,6 +70,8 @@ Plain schedules found about one failure in 3,000. Those with expiry and a failin
 
 Seed 1243210: an unacknowledged record reaches one node only, rots there, and its recorder loses its spool. The next run builds on that node's tail, hole included, so the record is refused when the replica sends it again. Queries refuse and name the position, and nothing acknowledged is lost. An opening that has heard every node could begin before such a hole instead.
 
+Seeds 400837 and 401320, 2 of 300 with `-expiring -with recorder -first 400001`: after recovery a whole room is refused as `unavailable`, in 401320 with every node up and for positions that were expiring during the query. It comes back in some runs only, and its cause is not traced.
+
 ## Where the checkers were wrong
 
 These three were corrected by their own author, and [read by a second](independent-check.md#tests-that-were-corrected-and-whether-they-are-as-strict).
@@ -78,7 +80,7 @@ These three were corrected by their own author, and [read by a second](independe
 - A gap that has expired on some nodes may still be named by another (seeds 11000 and 18229).
 - A cluster that is down to two nodes can't save while one is faulty (`world.spareless`).
 
-These four were corrected later, by the model that fixed 17 to 25, and still want a second reader.
+These four were corrected later, by the model that fixed 17 to 25, and read by another.
 
 | Seed | The checker demanded | It now allows only |
 | --- | --- | --- |
@@ -86,3 +88,5 @@ These four were corrected later, by the model that fixed 17 to 25, and still wan
 | 411380 | No error on a log with one writer | `ErrInGap` for an unacknowledged position that a power cut took from the spool, when later ones had been accepted (`entry.torn`) |
 | 14286 | A whole cluster in the end | Damage in records that were never acknowledged, and that no node can serve (`beyondRepair`) |
 | 402118 | Every replica in a verdict | Leaving out one whose log has ended and may have expired whole, if two remain (`departed`) |
+
+The second reader saw each old check fail a sound run (for `departed`, seeds 800638, 800664 and 801016, since a rule new in `17bbd66` leaves such replicas out), and found no limit, timing or workload eased. `entry.disputed` stands, but three were wider than their reasons and are narrowed: `entry.torn` also covered records never accepted and power cuts that took nothing, `beyondRepair` a node without rot and the problems that `status` ranks after damage, and `departed` a log that was reopened, or had saved nothing and was too young to expire. Two changes outside the simulation are narrowed too: the oracle's allowance for a drift that was rolled back (`b1171d5`) needs a life that shares no later event with the other's log, and `TestSkimmingAgainstOracle` again holds the sweeper to the query's own split unless it has an `--until`.
