@@ -2,7 +2,9 @@
 
 Written by one model and repeated by another, neither of which had written any of splitpoint's code. The tool is `tools/faultcheck`; [docs/testing.md](../docs/testing.md) says how to run it.
 
-**On separate machines it found no broken promise, at 250,000 records a second: a quarter of the full load.** A run at the full load, on one busy machine, failed because its generator fell minutes behind. Nothing was lost or wrong at the 540,000 a second that it reached. See [Not checked](#not-checked).
+Its runs at the full load were made by a third.
+
+**At the full load, on separate machines, nothing acknowledged was lost and no verdict was wrong. But the last runs fail: capture can lag more than 10 seconds, and `splits` can take more than 30.** Three nodes kept the 10 seconds through every fault of one node, and missed them while catching up after an outage. Four nodes also missed them with one old disk. See [At the full load](#at-the-full-load) and [Not checked](#not-checked).
 
 ## What is promised
 
@@ -20,6 +22,7 @@ Written by one model and repeated by another, neither of which had written any o
 | 10 | A recorder that reaches no node spools, and catches up | recording | Some recorders lose the network for 15 s. |
 | 11 | Only the end of the input closes a log | recording | Some are killed once all is saved, and must be refused as `unflushed`. |
 | 12 | Exit codes match the outcome | commands | Checked on each answer. |
+| 13 | `splits` lists a split within 30 s, also when a sweeper dies | the brief, operations | It is called twice a second. Each planted split must be listed in time, from its acknowledgement on, and no other in the probe's rooms. |
 
 The README and docs/ promise more, which this check doesn't judge:
 
@@ -29,7 +32,7 @@ The README and docs/ promise more, which this check doesn't judge:
 | The answer is the same with or without the sweeper's marks | README, verdicts | The oracle's tests. Here a sweeper runs, and questions come both before and after its visit. |
 | A later writer fences the earlier; sealing; retention; rot is mended; a full or failing disk acknowledges nothing; a full or torn spool; draining; wrong clocks | capture, storage, recording, operations | The [fault simulation](fault-simulation.md), which has open findings |
 | Damaged exports, cases and local folders give no verdict; credentials and revocation; limits on input; `Append` never waits | commands, storage, operations, recording | The packages' tests |
-| Sweepers take over in about six seconds, and visit a changed room within 20; a webhook is retried | operations | The sweeper's tests, not under load with faults |
+| A webhook is retried | operations | The sweeper's tests, not under load with faults |
 | A rolling upgrade | operations | Nothing with two builds |
 
 ## Method
@@ -38,7 +41,7 @@ A probe room has three to five replicas that apply each round of concurrent even
 
 Six askers run `bisect`, `cat` and `replay` as new processes all the while. Writers and askers share one machine's clock, so "acknowledged before the question began" needs no agreement between clocks. `splitpoint bench load` supplies the load, and reads all of its own records back.
 
-Running and judging are apart, so that a log can be judged again, and so that the judge can be tested: its test forges a passing log in 15 ways, and each must be noticed.
+Running and judging are apart, so that a log can be judged again, and so that the judge can be tested: its test forges a passing log in 18 ways, and each must be noticed.
 
 ## Tests that were corrected, and whether they are as strict
 
@@ -68,7 +71,51 @@ Each was corrected by its own author after a failure, and then read by the secon
 | bbb96ff | With four nodes under load, an old disk took 15.3 s to be `ready` and an empty one 15.9 s. `status --wait` took 16 s more. | Both waited for every peer's next round of repair, and under load rounds are up to 15 s apart. | The waiting side now hurries the peers. The next two runs took 3.7 to 6.4 s, and 2 s more. |
 | e326997 | After a replacement, and with one node dead, the load couldn't read its records back. | Its cluster file was older than the replacement. It learned the new map, but its back-off for the node's old address still failed the next call. In a small repeat, 30 of 60 reads were refused. | eac7fd0, with a test: 0 of 60. The probe had missed it, since `admin` refreshes the file that it used. It is now given a copy of the first file. |
 
-## Results on separate machines
+## At the full load
+
+`bench load --small --replicas 3,4,5 --rate 1000000`, from 400 senders on three or four machines, in 60,000 rooms. Each node, each of two sweepers and the probe had a virtual machine of eight cores (one sweeper in run 4 had four). The network is tunnelled, and the machines' speeds differ by up to a factor of two. The nodes' disks write 210 to 275 MB/s.
+
+| Run | Commit | Nodes | Lost, altered or wrong | Late acknowledgements | Needless refusals | Late in `splits` | The load's records read back, with a node dead |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9c65d9d | 8 | 0 | 0 | 0 | **2** | 781 million |
+| 2 | 6132160 | 4 | 0 | **872** | **8** | **11** | None: it was stopped after six minutes, before the disks filled |
+| 3 | c19e4b0 | 4 | 0 | **287** | 0 | **8** | 651 million |
+| 4 | c19e4b0 | 3 | 0 | **325** | 0 | **18** | 652 million |
+
+A late acknowledgement is one of the probe's logs, or one second of one of the load's shards.
+
+- **Run 1.** One split took 30.4 s after a sweeper was killed, and one 34.8 s after the power loss on all. Visits were then made more frequent (3fa78d2).
+- **Run 2.** The first power loss tipped the cluster into an overload that it never left, with waits of 10 to 25 s. Recorders answered slow nodes with extra copies on the fourth node, which had to hand them home. c19e4b0 stops that.
+- **Run 3** repeats run 2 on that fix. The cluster now recovers, but too slowly: it was late with an old disk, and after both outages. Five splits took up to 35 s after a sweeper was killed. Four nodes spent 15 cores on the calm load where three spent 9, on other machines.
+- **Run 4.** Two seconds of the load waited 11.7 s beyond the time that recorders were cut off from all. The other 341 findings came in the last phase, when two nodes were faulty: one was refilling, and another's disk of 8 GB had filled, which the schedule didn't intend. That phase was not marked as an outage, so they stand as judged.
+
+The table gives the load's longest wait for an acknowledgement, in ms, and the time until `ready`. A phase lasts until the cluster is whole.
+
+| Fault | Run 1, 8 nodes | Run 3, 4 nodes | Run 4, 3 nodes |
+| --- | --- | --- | --- |
+| None: a usual second; the worst | 148; 363 | 112; 281 | 98; 138 |
+| Power loss on one; its restart | 396; 392, 14 s | 1,745; 2,092, 16 s | 287; 314, 9 s |
+| Killed; its restart | 647; 442, 9 s | 1,688; 3,919, 14 s | 190; 187, 9 s |
+| Paused; resumed | 505; 728 | 3,575; 1,093 | 500; 1,190 |
+| Old disk | 538, 10 s | **Over 10,000** until the next fault, 30 s | 452, 11 s |
+| Power loss on all, and one disk emptied | 14,636 | **39,066** | 21,716 |
+| ... while that one still refills | 629, 28 s | **23,513**, 55 s | 5,120, 43 s |
+| Cut off from the other nodes | 942 | 508 | 221 |
+| Cut off from the recorders | 589 | 680 | 257 |
+| Heard by nobody | 976 | | |
+| Slow disk: 20 operations and 2 MiB a second | 882 | 17,768, partly in the next outage | 316 |
+| Recorders cut off from all for 12 s; from 3 s after | 19,864; 8,880 | **25,906; 15,286** | **23,656; 11,622** |
+| Lost for good; replaced | 1,977; 682, 26 s for 2.2 GB | 957; 1,413, 72 s for 5.4 GB | 370; 542, 33 s for 6.6 GB on a faster disk |
+| Empty disk | 1,507, 23 s for 1.9 GB | | **16,355**, 87 s, beside a full disk |
+| Largest node | 2.8 GB | 3.7 GB | 4.4 GB |
+
+The aim of at most 100 ms above normal when a node dies or pauses was met only by the kill in run 4. Refills onto the slower disks ran at 54 to 88 MB/s, where half the disk's speed is over 100.
+
+In runs 2 to 4 the nodes were killed at one moment and then lost their unsynced writes. In run 1 they lost power one after another, within 7 s. A lost node was cut off and then erased, and its replacement ran on the same machine at another port.
+
+One further run, at 3e1ffe6, is void. Its set-up had copied a node's credential without a sync, the first power loss left that file empty, and the node refused to start.
+
+## Earlier, at a quarter of the load
 
 Five virtual machines: three nodes and the load on 8 cores each, and the probe and a sweeper on 4. Their network is tunnelled, and slower than a real one. The load was `bench load --small --replicas 3,4,5 --senders 40 --rate 250000` on 60,000 rooms for 460 s, or about 62,500 events a second. With no fault, the load's machine couldn't generate 500,000 records a second (about 350,000), nor 250,000 with 400 senders.
 
@@ -108,6 +155,6 @@ Judged without the load's waits, it broke no promise in 1.5 million lines, 2,015
 
 ## Not checked
 
-- The 10 seconds at 250,000 events a second, which is a million records, and that load on separate machines at all.
-- Payloads of the default size, retention, more than three nodes on separate machines, and runs longer than eight minutes.
-- On separate machines, any commit after b078a52, such as 3320345 (verdicts) and 6aedf28 (expiry). The last run on one machine has both.
+- Eight nodes on the final capture code, and any commit after c19e4b0.
+- In runs 3 and 4: a one-way cut, and a node left dead under load for minutes. Run 4 killed its sweeper only after the load had ended.
+- Payloads of the default size, retention, and runs longer than 13 minutes.
