@@ -70,7 +70,7 @@ Plain schedules found about one failure in 3,000. Those with expiry and a failin
 
 Seed 1243210: an unacknowledged record reaches one node only, rots there, and its recorder loses its spool. The next run builds on that node's tail, hole included, so the record is refused when the replica sends it again. Queries refuse and name the position, and nothing acknowledged is lost. An opening that has heard every node could begin before such a hole instead.
 
-Seeds 400837 and 401320, 2 of 300 with `-expiring -with recorder -first 400001`: after recovery a whole room is refused as `unavailable`, in 401320 with every node up and for positions that were expiring during the query. It comes back in some runs only, and its cause is not traced.
+Seeds 400837 and 401320, 2 of 300 with `-expiring -with recorder -first 400001`: after recovery a whole room is refused as `unavailable`, in 401320 with every node up and for positions that were expiring during the query. It comes back in some runs only, and its cause is not traced. Asking again with a new head, in case expiry had overtaken the read, changed nothing: 26 of 48 runs still failed, against 24 of 40. The range that is read starts at the last expired position.
 
 ## Where the checkers were wrong
 

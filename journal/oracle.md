@@ -141,5 +141,8 @@ These still fail:
 | `a_shared_fault_and_another_on_its_key` 2002306 | `healed: false` for an order split that was overwritten, while another pair of the same burst lasts |
 | `a_run_of_skipped_events` 3000338 | `agree`, where the oracle wants `earlier`: a skip just before `--since` heals just after it |
 | `many_faults` 3002006 | `healed: true` for two errors that cancel between matches. The oracle is probably too strict |
+| `a_fault_among_lives` 1200184, only if the sweeper starts after retention began | A restore is blamed for a drift that it copied. The record that would show the drift has expired |
 
-The oracle was changed in about twenty-five places on the way, mostly to accept more. Someone who wrote none of them read all but the last, and measured them against deliberately wrong reports. Two excused the debugger, which was then fixed, and seven were wider than their reason. On 5,200 rooms it catches as many wrong reports as before, to within 1% for six kinds of mistake. It catches 5% fewer of `agree` in place of `earlier`, and 616 needless refusals as `expired` where it had caught none.
+The oracle was changed in about twenty-five places on the way, mostly to accept more. Readers who wrote none of them checked each, and measured most against deliberately wrong reports. Two excused the debugger, which was then fixed, and seven were wider than their reason. On 5,200 rooms it catches as many wrong reports as before, to within 1% for six kinds of mistake. It catches 5% fewer of `agree` in place of `earlier`, and 616 needless refusals as `expired` where it had caught none.
+
+One allowance, `foundEqual`, is known to be wider than its reason: it doesn't ask that both sides hold the same events for the key.

@@ -65,3 +65,7 @@ Now the profile is: decoding 19%, the reducer 13%, the collector 11%, aligning 1
 The second row was my wrong guess. The last window shows keys that differ, and each was traced by a scan of its own. But the sweeper has been through those events. If they show nothing else, and it found nothing near them, its word is taken.
 
 That doesn't help a range that runs to a live end, past the sweeper: it still reads every unhealed finding. The marks would need the damage by key. A range that ends inside a partition still replays it when a split healed near the cut.
+
+## The big room
+
+At 9c3bc97, on 32 cores: 84.6 and 86.1 s, 5.8 µs an event, and 10.5 GB read of a 9.3 GB copy. It was 191 s and 21 GB.
