@@ -2,16 +2,12 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -132,11 +128,8 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 		if opened.Base, opened.End = log.Tip, log.End; log.Tip.Pos == 0 {
 			continue
 		}
-		readers.Go(func() (err error) {
-			if opened.Tail, err = c.tail(ctx, r.view); err == nil {
-				err = c.secureTail(ctx, r)
-			}
-			if err != nil {
+		readers.Go(func() error {
+			if err := c.findTail(ctx, r, opened); err != nil {
 				opened.Outcome.Retry = err.Error()
 			}
 			return ctx.Err()
@@ -156,94 +149,6 @@ func (c *Client) noteUnfenced(ctx context.Context, claims []protocol.LogClaim, r
 	noted, err := c.putClaims(ctx, pick(claims, indexes), majority, majority)
 	for k := range noted {
 		results[indexes[k]].Outcome = noted[k].Outcome
-	}
-	return err
-}
-
-// secureTail copies the records that only one node has to a second one. They
-// may have been acknowledged, so the new run has to build on them.
-func (c *Client) secureTail(ctx context.Context, r claimed) error {
-	log := r.view.logs[0]
-	last := log.Pieces[len(log.Pieces)-1]
-	// Whatever lies before a record that two nodes hold is saved already.
-	scarce := last.Run.Scarce(last.Positions().Intersect(last.Run.Held), c.Map().SaveCount())
-	if !scarce.Has(last.To) {
-		return nil
-	}
-	for _, held := range last.Run.Copies {
-		id := protocol.LogID{Room: r.view.room, Replica: log.Replica}
-		request := protocol.FetchRequest{From: held.Node, Parts: scarce[len(scarce)-1:].Intersect(held.Held).Parts(id, last.Run.Epoch)}
-		if len(request.Parts) == 0 {
-			continue
-		}
-		if _, err := askAny(ctx, c, c.helpers(r, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.None, error) {
-			return protocol.Fetch.Call(ctx, node, request)
-		}); err != nil {
-			return fmt.Errorf("copy the log's tail to a second node: %w", err)
-		}
-	}
-	return nil
-}
-
-// helpers lists the room's candidates but the holder: first those that answered.
-func (c *Client) helpers(r claimed, holder string) []string {
-	var answered, others []string
-	for _, node := range c.candidates(r.view.room) {
-		switch {
-		case node == holder:
-		case slices.ContainsFunc(r.answers, func(a lineage.Answer) bool { return a.Node == node }):
-			answered = append(answered, node)
-		default:
-			others = append(others, node)
-		}
-	}
-	return append(answered, others...)
-}
-
-// tail returns where the view's one log stands after its last record. Records
-// that are lost make it Blind, and don't keep the log from going on.
-func (c *Client) tail(ctx context.Context, v *view) (history.Checkpoint, error) {
-	log := v.logs[0]
-	if len(log.Holes()) > 0 && v.level < everyone {
-		wider, err := c.look(ctx, v.room, everyone)
-		if err != nil {
-			return history.Checkpoint{}, err
-		}
-		if same := lineage.Find(wider.logs, log.Replica); same != nil && same.Tip == log.Tip {
-			v, log = wider, same
-		}
-	}
-	last, err := c.checkpoint(ctx, v, log.Replica, log.Tip.Pos)
-	if err != nil {
-		return last, err
-	}
-	progress, err := history.Resume(new(history.Origins), last)
-	if err != nil {
-		return last, err
-	}
-	unread := lineage.Between(last.Pos+1, log.Tip.Pos)
-	for _, m := range log.Missing(v.level == everyone) {
-		if m.Reason != source.Unavailable {
-			unread = unread.Without(lineage.Between(m.From, m.To))
-		}
-	}
-	err = c.eachRecord(ctx, v, log.Replica, unread, func(r *history.Record) error {
-		_, err := progress.Advance(r)
-		return err
-	})
-	progress.Pos, progress.Blind = log.Tip.Pos, progress.Blind || progress.Pos < log.Tip.Pos
-	return progress.Checkpoint(log.Tip.Chain), err
-}
-
-// eachRecord visits a log's own records at some positions, in order.
-func (c *Client) eachRecord(ctx context.Context, v *view, replica string, positions lineage.Set, visit func(*history.Record) error) error {
-	var ranges []source.Range
-	for _, r := range positions {
-		ranges = append(ranges, source.Range{Replica: replica, From: r.From, To: r.To})
-	}
-	needs, err := v.plan(ranges)
-	for i := 0; i < len(needs) && err == nil; i++ {
-		err = c.EachRecord(ctx, protocol.LogID{Room: v.room, Replica: replica}, needs[i].run, needs[i].left, visit)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -35,13 +36,23 @@ func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos hi
 	}
 	s := newSearch(v.room, log, max(log.Expired, 1), pos)
 	slices.Reverse(s.parts)
-	found, err := consult(ctx, c, s, func(ctx context.Context, node *wire.Peer) (history.Checkpoint, error) {
+	var denied atomic.Bool
+	ask := func(ctx context.Context, node *wire.Peer) (history.Checkpoint, error) {
 		checkpoint, err := protocol.Checkpoint.Call(ctx, node, s.parts)
 		if err == nil && checkpoint.Pos < log.Expired {
 			err = errNoCopy
+			denied.Store(true)
 		}
 		return checkpoint, err
-	})
+	}
+	found, err := consult(ctx, c, s, ask)
+	if err != nil && denied.Load() && len(s.complete) > 0 {
+		// The checkpoint at which retention begins may be only on a node that has expired the records after it too.
+		others := &search{Range: s.Range, parts: s.parts, partial: slices.DeleteFunc(s.partial, func(node string) bool { return slices.Contains(s.complete, node) })}
+		if len(others.partial) > 0 {
+			found, err = consult(ctx, c, others, ask)
+		}
+	}
 	var last history.Checkpoint
 	for _, checkpoint := range found {
 		if checkpoint.Pos > last.Pos {

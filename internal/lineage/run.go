@@ -27,6 +27,7 @@ type Copy struct {
 	Held    Set
 	Expired history.Pos
 
+	damaged   Set
 	base, end history.Pos // by the node's claim
 }
 
@@ -39,7 +40,7 @@ type link struct {
 func (r *Run) add(node string, held *protocol.Run) {
 	r.Claim = r.Merge(held.Claim)
 	readable := Readable(held)
-	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired, base: held.Claim.Base.Pos, end: held.Claim.End})
+	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired, damaged: held.Damaged, base: held.Claim.Base.Pos, end: held.Claim.End})
 	r.Held = r.Held.Union(readable)
 	r.damaged = r.damaged.Union(held.Damaged)
 	r.restores = append(r.restores, held.Restores...)
@@ -92,11 +93,15 @@ func (r *Run) expired() history.Pos {
 
 // Scarce returns those of the given positions that fewer than so many nodes hold.
 func (r *Run) Scarce(of Set, copies int) Set {
+	return r.scarce(of, copies, func(c Copy) Set { return c.Held })
+}
+
+func (r *Run) scarce(of Set, copies int, held func(Copy) Set) Set {
 	atLeast := make([]Set, copies+1) // by number of copies
 	atLeast[0] = of
 	for _, c := range r.Copies {
 		for n := copies; n > 0; n-- {
-			atLeast[n] = atLeast[n].Union(atLeast[n-1].Intersect(c.Held))
+			atLeast[n] = atLeast[n].Union(atLeast[n-1].Intersect(held(c)))
 		}
 	}
 	return of.Without(atLeast[copies])

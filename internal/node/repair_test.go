@@ -164,6 +164,45 @@ func TestRotIsMendedOrNamed(t *testing.T) {
 	})
 }
 
+func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
+	rotUnsaved := func(r *rig) {
+		first := r.recorder("first")
+		r.save(first, "r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n1", "n2")
+		give(first, "r", 11, 15, "x")
+		for r.holds("n0", "r") < 15 {
+			time.Sleep(time.Millisecond)
+		}
+		crash(first)
+		r.rot("n0")
+		r.start("n1", "n2")
+		r.awaitReady(r.names()...)
+		time.Sleep(5 * time.Second)
+	}
+	withCluster(t, 3, func(r *rig) {
+		rotUnsaved(r)
+		r.record("r", 9, 20, "x")
+		r.expect("r", "x1-20 closed")
+	})
+	withCluster(t, 3, func(r *rig) { // if they aren't sent again, they are still missed
+		rotUnsaved(r)
+		Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "r", Replica: "a"}))
+		r.expect("r", "x1-10 gap11-15 sealed")
+	})
+	withCluster(t, 3, func(r *rig) { // saved records keep their places
+		first := r.recorder("first")
+		r.save(first, "r", 1, 10, "x")
+		r.awaitWhole()
+		crash(first)
+		for _, name := range r.names() {
+			r.rot(name)
+		}
+		r.record("r", 11, 12, "y")
+		r.expect("r", "chain1-10 y11-12 closed")
+	})
+}
+
 func TestExpiredIsNotLost(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.leaveUnacknowledgedTail("r", 40, 45)
