@@ -10,14 +10,21 @@ import (
 	"example.com/splitpoint/internal/wire"
 )
 
+// stalledAfter is how long a node may answer no call before rooms go to its peers.
+const stalledAfter = patience / 4
+
 var errStalled = errors.New("the node is slow to answer")
 
-// courier has one Follow call under way to a node, and gathers rooms for the
-// next meanwhile: a message costs far more than a room in it.
+// roomsPerTrip is what one call carries at most. A node answers its rooms in turn.
+const roomsPerTrip = 32
+
+// courier gathers rooms for the next Follow call to a node while one is under
+// way, since a message costs far more than a room in it. A full trip doesn't wait.
 type courier struct {
-	mu      sync.Mutex
-	left    time.Time // when the call under way began; zero if there is none
-	waiting []*trip
+	mu       sync.Mutex
+	underWay int
+	heard    time.Time // when a call last came back, or the first of those under way left
+	next     *trip
 }
 
 // trip is one call.
@@ -36,25 +43,28 @@ func (c *Client) courierTo(node string) *courier {
 	return found.(*courier)
 }
 
-func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.FollowRequest) (none protocol.Followed, _ error) {
-	const roomsPerTrip = 64
+func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.FollowRequest, patient bool) (none protocol.Followed, _ error) {
 	c.mu.Lock()
-	if c.left.IsZero() {
-		c.left = time.Now()
-		go c.run(node)
-	} else if time.Since(c.left) > patience {
+	if c.underWay == 0 {
+		c.heard = time.Now()
+	} else if !patient && time.Since(c.heard) > stalledAfter {
 		c.mu.Unlock()
 		return none, errStalled
 	}
-	if n := len(c.waiting); n == 0 || len(c.waiting[n-1].requests) == roomsPerTrip {
-		c.waiting = append(c.waiting, &trip{back: make(chan struct{})})
+	if c.next == nil {
+		c.next = &trip{back: make(chan struct{})}
 	}
-	t := c.waiting[len(c.waiting)-1]
-	place := len(t.requests)
-	t.requests = append(t.requests, request)
+	t, place := c.next, len(c.next.requests)
+	if t.requests = append(t.requests, request); c.underWay == 0 || len(t.requests) == roomsPerTrip {
+		c.send(node)
+	}
 	c.mu.Unlock()
 
-	impatient := time.NewTimer(2 * patience)
+	limit := 2 * stalledAfter
+	if patient {
+		limit = 2 * patience
+	}
+	impatient := time.NewTimer(limit)
 	defer impatient.Stop()
 	select {
 	case <-ctx.Done():
@@ -69,24 +79,22 @@ func (c *courier) ask(ctx context.Context, node *wire.Peer, request protocol.Fol
 	return t.replies[place], nil
 }
 
-// run makes calls until no room is waiting. Closing the client fails them at once.
-func (c *courier) run(node *wire.Peer) {
-	for t := c.next(); t != nil; t = c.next() {
+// send starts the next trip. It needs c.mu. Closing the client fails the call at once.
+func (c *courier) send(node *wire.Peer) {
+	t := c.next
+	c.next, c.underWay = nil, c.underWay+1
+	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
 		body, err := node.Call(ctx, protocol.Follow, protocol.Encode(t.requests))
 		if t.err = err; err == nil {
 			t.replies, t.err = protocol.SplitFollowed(body, len(t.requests))
 		}
-		cancel()
 		close(t.back)
-	}
-}
-
-func (c *courier) next() (t *trip) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.left = (time.Time{}); len(c.waiting) > 0 {
-		c.left, t, c.waiting[0], c.waiting = time.Now(), c.waiting[0], nil, c.waiting[1:]
-	}
-	return t
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.underWay, c.heard = c.underWay-1, time.Now(); c.next != nil {
+			c.send(node)
+		}
+	}()
 }

@@ -21,9 +21,12 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 	m := c.Map()
 	homes := m.Homes(cluster.PartitionOf(room))
 	needed, first := len(homes)-m.SaveCount()+1, rand.IntN(len(homes))
+	// A slow home is passed over, and waited for only if the others won't do.
+	queue := append(make([]cluster.Node, 0, 2*len(homes)), homes[first:]...)
+	queue = append(queue, homes[:first]...)
 	answers := make([]protocol.Followed, 0, 4)
 	for turn := 0; len(answers) < needed; turn++ {
-		if turn == len(homes) {
+		if turn == len(queue) {
 			return nil, source.ErrNotPlain
 		}
 		request := protocol.FollowRequest{Room: room, Logs: make([]protocol.Bookmark, len(sequels))}
@@ -31,8 +34,11 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 			s := &sequels[i]
 			request.Logs[i] = protocol.Bookmark{Replica: s.Replica, Epoch: s.Epoch, From: s.Next(), To: s.From + source.MaxSequel - 1}
 		}
-		home := homes[(first+turn)%len(homes)].Name
-		answer, err := c.courierTo(home).ask(ctx, c.wire.Peer(home), request)
+		home, patient := queue[turn], turn >= len(homes)
+		answer, err := c.courierTo(home.Name).ask(ctx, c.wire.Peer(home.Name), request, patient)
+		if errors.Is(err, errStalled) && !patient {
+			queue = append(queue, home)
+		}
 		if err != nil || answer.Done() {
 			continue
 		}

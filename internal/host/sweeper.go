@@ -52,7 +52,7 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
-		Visit: examiner.Sweep,
+		Visit: examiner.Sweep, TakeOver: examiner.TakeOver,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {

@@ -15,16 +15,16 @@ import (
 	"example.com/splitpoint/reducer/kv"
 )
 
-// identity is the same for two reducers only if one may rely on the other's marks.
+// Identity is the same for two reducers only if one may rely on the other's marks.
 // A name alone won't do: nobody remembers to change it with the code.
-func identity(r reducer.Reducer) string {
+func Identity(r reducer.Reducer) string {
 	switch r := r.(type) {
 	case kv.Reducer: // by type, since one that embeds it would inherit a Version
 		return r.Name()
 	case reducer.ByBuild:
-		id := identity(r.Default)
+		id := Identity(r.Default)
 		for _, build := range slices.Sorted(maps.Keys(r.Builds)) {
-			id += fmt.Sprintf(", %q for %q", identity(r.Builds[build]), build)
+			id += fmt.Sprintf(", %q for %q", Identity(r.Builds[build]), build)
 		}
 		return id
 	case reducer.Versioned:

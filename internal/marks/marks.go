@@ -68,7 +68,7 @@ type Ref struct {
 
 // New returns an empty book.
 func New(src source.Source, room string, r reducer.Reducer, window history.Pos) *Book {
-	return &Book{Reducer: identity(r), Window: window, Anchors: map[string]Anchor{}, room: room, src: src}
+	return &Book{Reducer: Identity(r), Window: window, Anchors: map[string]Anchor{}, room: room, src: src}
 }
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
@@ -77,7 +77,7 @@ func Load(ctx context.Context, src source.Source, room string, r reducer.Reducer
 	if err != nil {
 		return nil, err
 	}
-	if id := identity(r); book.Reducer != id || book.Window != window || book.Anchors == nil {
+	if id := Identity(r); book.Reducer != id || book.Window != window || book.Anchors == nil {
 		book.Discard(func(*Stretch) bool { return true })
 		book.Reducer, book.Window, book.Anchors = id, window, map[string]Anchor{}
 	}

@@ -94,12 +94,8 @@ func (b *Book) Begin(replicas [2]string, bases [2]history.Pos) *Stretch {
 func (s *Stretch) Place(origins *history.Origins) (examine.Place, error) {
 	place := examine.Place{Boundary: s.At.Boundary(), Opening: s.Opening, Adrift: s.Adrift}
 	for side, encoded := range s.Progress {
-		var checkpoint history.Checkpoint
-		err := checkpoint.UnmarshalBinary(encoded)
-		if err == nil {
-			place.Progress[side], err = history.Resume(origins, checkpoint)
-		}
-		if err == nil && s.Start != nil {
+		var err error
+		if place.Progress[side], err = ReadProgress(origins, encoded); err == nil && s.Start != nil {
 			place.Start, err = history.ReadCut(origins, s.Start)
 		}
 		if err != nil {
@@ -109,12 +105,27 @@ func (s *Stretch) Place(origins *history.Origins) (examine.Place, error) {
 	return place, nil
 }
 
+// ProgressBytes encodes a progress, as a checkpoint with no chain hash.
+func ProgressBytes(p *history.Progress) []byte {
+	checkpoint := p.Checkpoint(history.ChainHash{})
+	encoded, _ := checkpoint.AppendBinary(nil)
+	return encoded
+}
+
+// ReadProgress is the inverse of ProgressBytes.
+func ReadProgress(origins *history.Origins, encoded []byte) (*history.Progress, error) {
+	var checkpoint history.Checkpoint
+	if err := checkpoint.UnmarshalBinary(encoded); err != nil {
+		return nil, err
+	}
+	return history.Resume(origins, checkpoint)
+}
+
 // Move records where a stretch's examination has got to, and the boundaries on the way.
 func (b *Book) Move(s *Stretch, place examine.Place, passed []examine.Boundary) error {
 	s.At, s.Opening, s.Adrift = stored(place.Boundary), place.Opening, place.Adrift
 	for side, progress := range place.Progress {
-		checkpoint := progress.Checkpoint(history.ChainHash{})
-		s.Progress[side], _ = checkpoint.AppendBinary(nil)
+		s.Progress[side] = ProgressBytes(progress)
 	}
 	if place.Start != nil {
 		s.Start = place.Start.Bytes()

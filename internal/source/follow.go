@@ -38,14 +38,18 @@ type Follower interface {
 // Unless it fails, the records are valid until the caller calls done.
 func Follow(ctx context.Context, src Source, room string, sequels []Sequel) (done func(), err error) {
 	if follower, ok := src.(Follower); ok {
-		done, err = follower.Follow(ctx, room, sequels)
-	} else {
-		done, err = func() {}, followByHead(ctx, src, room, sequels)
+		if done, err = follower.Follow(ctx, room, sequels); err == nil && !slices.ContainsFunc(sequels, Sequel.lacks) {
+			return done, nil
+		}
+		// After a failure no one node may have all the records, and yet they have only grown.
+		for i, s := range sequels {
+			sequels[i] = Sequel{Replica: s.Replica, Epoch: s.Epoch, From: s.From}
+		}
 	}
-	if err == nil && slices.ContainsFunc(sequels, Sequel.lacks) {
+	if err = followByHead(ctx, src, room, sequels); err == nil && slices.ContainsFunc(sequels, Sequel.lacks) {
 		err = ErrNotPlain
 	}
-	return done, err
+	return func() {}, err
 }
 
 func (s Sequel) lacks() bool {

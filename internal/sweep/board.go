@@ -20,10 +20,11 @@ import (
 type Board struct {
 	life uint64
 
-	mu       sync.Mutex
-	sweepers map[string]heard[Status]
-	findings map[string]heard[Finding]
-	tidied   time.Time
+	mu        sync.Mutex
+	sweepers  map[string]heard[Status]
+	findings  map[string]heard[Finding]
+	handovers handovers
+	tidied    time.Time
 }
 
 type heard[T any] struct {
@@ -33,7 +34,10 @@ type heard[T any] struct {
 
 // NewBoard returns an empty Board.
 func NewBoard() *Board {
-	return &Board{life: rand.Uint64(), sweepers: map[string]heard[Status]{}, findings: map[string]heard[Finding]{}}
+	return &Board{
+		life: rand.Uint64(), sweepers: map[string]heard[Status]{}, findings: map[string]heard[Finding]{},
+		handovers: handovers{byRoom: map[string]heard[[]byte]{}},
+	}
 }
 
 // Feed is a node's news of its rooms.
@@ -51,6 +55,7 @@ func (b *Board) Register(server *wire.Server, feed Feed) {
 		return c, err
 	})
 	checkInMethod.Handle(server, b.checkIn)
+	handoverMethod.Handle(server, b.handOver)
 	surveyMethod.Handle(server, b.survey)
 }
 
@@ -68,9 +73,13 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 			delete(b.findings, f.Room)
 		}
 	}
+	for _, h := range c.Handovers {
+		b.handovers.put(h.Room, h.Value, now)
+	}
 	// Findings age only here, so they stay listed while no sweeper runs.
 	if now.Sub(b.tidied) > time.Minute && !c.Status.Starting {
 		b.tidied = now
+		b.handovers.dropIdle()
 		maps.DeleteFunc(b.findings, func(_ string, f heard[Finding]) bool { return now.Sub(f.at) > findingTTL })
 	}
 	return roster{b.life, slices.Collect(maps.Keys(b.live()))}, nil

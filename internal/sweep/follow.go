@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +21,10 @@ const (
 
 // follower is a sweeper's dealings with one node. Sweeper.mu guards it.
 type follower struct {
-	roster heard[[]string]
-	listed uint64 // the takeover since which the node has listed all its rooms
+	peer      *wire.Peer
+	handovers []handover // for the next check-in
+	roster    heard[[]string]
+	listed    uint64 // the takeover since which the node has listed all its rooms
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
 }
@@ -30,16 +33,16 @@ func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
 
 // follow deals with one node, until ctx ends.
 func (s *Sweeper) follow(ctx context.Context, peer *wire.Peer) {
-	f := new(follower)
+	f := &follower{peer: peer}
 	s.mu.Lock()
-	s.followers[f] = true
+	s.followers[peer.Name()] = f
 	s.mu.Unlock()
 	var running sync.WaitGroup
 	running.Go(func() { s.followChanges(ctx, f, peer) })
 	s.keepCheckingIn(ctx, f, peer)
 	running.Wait()
 	s.mu.Lock()
-	delete(s.followers, f)
+	maps.DeleteFunc(s.followers, func(_ string, other *follower) bool { return other == f })
 	s.mu.Unlock()
 }
 
@@ -64,6 +67,9 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 		request := checkIn{Status: s.Status()}
 		var serial uint64
 		request.Findings, serial = s.findingsSince(sent, m, peer.Name())
+		s.mu.Lock()
+		request.Handovers, f.handovers = f.handovers, nil
+		s.mu.Unlock()
 		reply, err := call(ctx, peer, checkInMethod, request)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.options.Log.Warn("can't check in", "node", peer.Name(), "error", err)
@@ -85,17 +91,51 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 	_, _ = checkInMethod.Call(ctx, peer, checkIn{Status: s.Status(), Leaving: true})
 }
 
-// shareOut settles which partitions are ours. A sweeper counts only if most of
-// the nodes that answer us hear from it: one that reaches few can't do its share.
-func (s *Sweeper) shareOut() {
+// shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
+func (s *Sweeper) shareOut(ctx context.Context) {
+	roster := s.tallyRoster()
+	if roster == nil || slices.Equal(roster, s.roster) {
+		return
+	}
+	self := s.Status().Name
+	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", roster)
+	var ours, gained share
+	for p := range cluster.Partition(cluster.Partitions) {
+		own := p.Weight(self)
+		ours[p] = !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
+		gained[p] = ours[p] && !s.owned[p]
+	}
+	gains := gained != share{}
+	if gains {
+		s.takeOver(ctx, gained)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roster, s.owned = roster, ours; gains {
+		s.takeovers++
+	}
+	for _, r := range s.rooms {
+		s.reassign(r)
+	}
+}
+
+// tallyRoster lists the sweepers at work, or none if no node answers. One counts only if
+// most of the nodes that answer us hear from it: one that reaches few can't do its share.
+func (s *Sweeper) tallyRoster() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	votes, voters := map[string]int{}, 0
-	for f := range s.followers {
+	for _, f := range s.followers {
 		if f.answers() {
 			voters++
 			for _, name := range f.roster.value {
 				votes[name]++
 			}
 		}
+	}
+	if voters == 0 {
+		return nil
 	}
 	roster := []string{s.status.Name}
 	for name, count := range votes {
@@ -104,25 +144,7 @@ func (s *Sweeper) shareOut() {
 		}
 	}
 	slices.Sort(roster)
-	if voters == 0 || slices.Equal(roster, s.roster) {
-		return
-	}
-	s.roster = roster
-	s.options.Log.Info("sharing the rooms", "self", s.status.Name, "sweepers", roster)
-
-	gained := false
-	for p := range cluster.Partition(cluster.Partitions) {
-		own := p.Weight(s.status.Name)
-		ours := !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
-		gained = gained || ours && !s.owned[p]
-		s.owned[p] = ours
-	}
-	if gained {
-		s.takeovers++
-	}
-	for _, r := range s.rooms {
-		s.reassign(r)
-	}
+	return roster
 }
 
 // followChanges reads a node's feed. After a takeover it has the node list all
@@ -171,7 +193,7 @@ func (s *Sweeper) takerFor(f *follower, takeover uint64, listing bool) func(room
 	defer s.mu.Unlock()
 	now, m := time.Now(), s.options.Cluster.Map()
 	covered := listing && f.listed == takeover && m.SaveCount() > 1 && len(s.followers) == len(m.Nodes)
-	for other := range s.followers {
+	for _, other := range s.followers {
 		covered = covered && (other == f || other.unbrokenSince.Before(f.fed) && now.Sub(other.fed) < rosterTTL)
 	}
 	if listing {
@@ -186,7 +208,7 @@ func (s *Sweeper) takerFor(f *follower, takeover uint64, listing bool) func(room
 // allListed reports whether the nodes that answer have listed their rooms since the last takeover.
 func (s *Sweeper) allListed() bool {
 	listed := false
-	for f := range s.followers {
+	for _, f := range s.followers {
 		if f.answers() {
 			if listed = f.listed == s.takeovers; !listed {
 				break

@@ -9,6 +9,9 @@ import (
 // With maxPace it must leave time to list a split within 30 seconds.
 const maxGivingWay = 3 * time.Second
 
+// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
+const quietWorkers = 512
+
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
 type lane struct {
 	workers int

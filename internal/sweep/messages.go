@@ -2,13 +2,15 @@
 // do and a split is known before anyone is paged.
 //
 // A [Sweeper] follows each node's feed of changed rooms, and visits those in its
-// share. Sweepers don't talk to each other. Each checks in with every node once
+// share. Sweepers don't talk to each other. Each checks in with every node twice
 // a second, and the node's [Board] answers with those that have done so lately.
 // Rendezvous hashing over that roster shares the partitions out. Two sweepers
 // that disagree on it for a moment do some work twice, which is harmless.
 //
 // Check-ins also carry the splits found, for [Survey] to list. A Board keeps them
 // only in memory: sweepers send them again, and find them again in the marks.
+// The same goes for handovers, which spare a sweeper that takes rooms over from
+// repeating what the last one had yet to save.
 package sweep
 
 import (
@@ -21,15 +23,16 @@ import (
 )
 
 var (
-	checkInMethod = protocol.Method[checkIn, roster]{Method: wire.Method{ID: 200, Name: "check in", Roles: cluster.RoleSweeper, MaxRequest: wire.MaxMessage}}
-	surveyMethod  = protocol.Method[protocol.None, Summary]{Method: wire.Method{ID: 201, Name: "splits", Roles: cluster.RoleReader, MaxRequest: 256}}
-	changesMethod = protocol.Method[protocol.Cursor, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}
+	checkInMethod  = protocol.Method[checkIn, roster]{Method: wire.Method{ID: 200, Name: "check in", Roles: cluster.RoleSweeper, MaxRequest: wire.MaxMessage}}
+	surveyMethod   = protocol.Method[protocol.None, Summary]{Method: wire.Method{ID: 201, Name: "splits", Roles: cluster.RoleReader, MaxRequest: 256}}
+	changesMethod  = protocol.Method[protocol.Cursor, changes]{Method: wire.Method{ID: 202, Name: "changes", Roles: cluster.RoleSweeper}}
+	handoverMethod = protocol.Method[share, []handover]{Method: wire.Method{ID: 203, Name: "take over", Roles: cluster.RoleSweeper}}
 )
 
 const (
-	checkInEvery = time.Second
+	checkInEvery = 500 * time.Millisecond
 	// A sweeper that is silent for rosterTTL loses its rooms.
-	rosterTTL = 4 * time.Second
+	rosterTTL = 3 * time.Second
 	// Split rooms are visited, and their findings sent, this often even if
 	// nothing changes, so that a finding can expire with its events.
 	refreshEvery = 5 * time.Minute
@@ -37,10 +40,21 @@ const (
 )
 
 type checkIn struct {
-	Status   Status
-	Findings []Finding // news, of rooms that the node is home to
-	Leaving  bool
+	Status    Status
+	Findings  []Finding // news, of rooms that the node is home to
+	Handovers []handover
+	Leaving   bool
 }
+
+// handover is a room's verdict.Swept.Handover.
+type handover struct {
+	_     struct{} `cbor:",toarray"`
+	Room  string
+	Value []byte
+}
+
+// share is a set of partitions.
+type share [cluster.Partitions]bool
 
 type changes struct {
 	Rooms []string

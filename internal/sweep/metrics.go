@@ -38,7 +38,7 @@ func (s *Sweeper) Healthy() error {
 func (s *Sweeper) Ready() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for f := range s.followers {
+	for _, f := range s.followers {
 		if f.answers() {
 			return nil
 		}

@@ -148,7 +148,9 @@ func (s *Sweeper) reassign(r *room) {
 	case r.visited.IsZero() && r.unswept.IsZero():
 		r.unswept = time.Now()
 		// If its turn came while its last owner's silence went unnoticed, that is at once.
-		s.schedule(r, &s.quiet, r.turnAfter(r.unswept.Add(-2*rosterTTL), s.pace))
+		// The others come early, since that one may have been behind.
+		wait := r.turnAfter(r.unswept.Add(-2*rosterTTL), s.pace).Sub(r.unswept)
+		s.schedule(r, &s.quiet, r.unswept.Add(wait/2).Truncate(beat))
 	}
 }
 

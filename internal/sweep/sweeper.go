@@ -31,8 +31,10 @@ type Cluster interface {
 type Options struct {
 	Cluster Cluster
 	// Visit does a bounded slice of the work on one room.
-	Visit   func(ctx context.Context, room string) (verdict.Swept, error)
-	Reducer string // its name, for Status
+	Visit func(ctx context.Context, room string) (verdict.Swept, error)
+	// TakeOver is given the handovers of rooms that are about to be visited for the first time.
+	TakeOver func(room string, handover []byte)
+	Reducer  string // its name, for Status
 	// Webhook is told of each new split at least once. It is retried until it succeeds.
 	Webhook func(context.Context, Finding) error
 	Log     *slog.Logger
@@ -49,10 +51,10 @@ type Sweeper struct {
 
 	mu        sync.Mutex
 	status    Status
-	rooms     map[string]*room // those that changed lately, ours or not, and those of ours that need visits
-	followers map[*follower]bool
+	rooms     map[string]*room     // those that changed lately, ours or not, and those of ours that need visits
+	followers map[string]*follower // by node
 	roster    []string
-	owned     [cluster.Partitions]bool
+	owned     share
 	takeovers uint64        // how often it has gained partitions
 	pace      time.Duration // between visits to a quiet room
 	nextFirst time.Time     // when the next listed room may have its first visit
@@ -71,12 +73,12 @@ func New(options Options) *Sweeper {
 		options:     options,
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
 		busy:        newLane(max(16, 2*runtime.GOMAXPROCS(0))),
-		quiet:       newLane(96),
+		quiet:       newLane(quietWorkers),
 		backlog:     newLane(4),
 		unannounced: make(chan struct{}, 1),
 		status:      Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},
 		rooms:       map[string]*room{},
-		followers:   map[*follower]bool{},
+		followers:   map[string]*follower{},
 		reports:     map[string]*report{},
 		pace:        minPace,
 	}
@@ -108,8 +110,8 @@ func (s *Sweeper) Run(ctx context.Context) {
 	}
 	running.Go(func() { s.options.Cluster.EachNode(ctx, s.follow) })
 	for wait.For(ctx, checkInEvery) == nil {
+		s.shareOut(ctx)
 		s.mu.Lock()
-		s.shareOut()
 		s.takeStock()
 		s.mu.Unlock()
 	}

@@ -57,6 +57,29 @@ func TestSweepersShareRoomsAndTakeOver(t *testing.T) {
 	})
 }
 
+func TestATakeoverOnSlowNodesLeavesAMargin(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.delay = 300 * time.Millisecond // as many visits wait at once as with 60,000 rooms and 40 ms
+		heir, _ := w.startSweeper()
+		_, crash := w.startSweeper()
+		rooms := roomNames(8000)
+		w.chatter(rooms, 40*time.Second)
+		for _, name := range rooms[:500] {
+			w.split(name)
+		}
+		w.chatter(rooms[500:], maxPace-time.Second)
+		crash()
+		w.stop[0]()
+		w.chatter(rooms[500:], 8*time.Second)
+		w.wantSplits(rooms[:500]...)
+		for _, name := range rooms {
+			if r := w.room(name); len(r.visits) == 2 && r.handed[heir] != name {
+				t.Fatalf("%s was taken over with the handover %q", name, r.handed[heir])
+			}
+		}
+	})
+}
+
 func TestBusyRoomKeepsItsPaceBesideBacklogsAndBadReducers(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

@@ -105,6 +105,9 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		return
 	}
 
+	if swept.Handover != nil {
+		s.leave(r, swept.Handover)
+	}
 	since := r.visited
 	if since.IsZero() {
 		since = unswept

@@ -35,6 +35,7 @@ type world struct {
 	hooked []string      // rooms, as the webhook took them
 	hook   error         // what it answers
 	down   bool          // visits fail
+	delay  time.Duration // that a visit waits for nodes
 	cores  chan struct{} // if set, a visit takes one for its time
 }
 
@@ -44,7 +45,8 @@ type counters struct {
 	splitAt               uint64
 	milestone             time.Time
 	visits                map[*Sweeper]int
-	trouble               func() // runs in each visit
+	handed                map[*Sweeper]string // the handover that each was given
+	trouble               func()              // runs in each visit
 }
 
 const slice = 12000 // events in a visit
@@ -105,7 +107,7 @@ func (w *world) change(name string, edit func(*counters)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.rooms[name] == nil {
-		w.rooms[name] = &counters{visits: map[*Sweeper]int{}}
+		w.rooms[name] = &counters{visits: map[*Sweeper]int{}, handed: map[*Sweeper]string{}}
 	}
 	w.serial++
 	w.rooms[name].serial = w.serial
@@ -129,7 +131,7 @@ func (w *world) room(name string) counters {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r := *w.rooms[name]
-	r.visits = maps.Clone(r.visits)
+	r.visits, r.handed = maps.Clone(r.visits), maps.Clone(r.handed)
 	return r
 }
 
@@ -172,6 +174,13 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 			}
 			return w.visit(s, name), nil
 		},
+		TakeOver: func(name string, handover []byte) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if r := w.rooms[name]; r.visits[s] == 0 {
+				r.handed[s] = string(handover)
+			}
+		},
 		Webhook: func(_ context.Context, f Finding) error {
 			w.mu.Lock()
 			defer w.mu.Unlock()
@@ -202,12 +211,13 @@ func (w *world) visit(by *Sweeper, name string) verdict.Swept {
 	events := min(r.events-r.swept, slice)
 	r.swept += events
 	r.visits[by]++
-	swept := verdict.Swept{Examined: int64(events + r.ragged), Held: int64(r.ragged), Behind: r.swept < r.events}
+	swept := verdict.Swept{Examined: int64(events + r.ragged), Held: int64(r.ragged), Behind: r.swept < r.events, Handover: []byte(name)}
 	if r.splitAt != 0 && r.swept >= r.splitAt {
 		swept.Split = &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: r.splitAt}, Replica: "b"}
 	}
-	cores := w.cores
+	cores, delay := w.cores, w.delay
 	w.mu.Unlock()
+	time.Sleep(delay)
 	if cores != nil {
 		cores <- struct{}{}
 		defer func() { <-cores }()

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
@@ -40,7 +42,7 @@ type calmRoom struct {
 	slices    int   // skims in a row that left a backlog
 	weight    int
 
-	since, visited, saved time.Time
+	since, visited, saved, handed time.Time
 }
 
 // calm returns the room as its book has it, if it can be skimmed from there.
@@ -108,6 +110,11 @@ func (c *calmRoom) add(t *thread, place examine.Place) {
 	}
 }
 
+// life numbers the periods of calmLife. The name shifts them, so that rooms that were opened together aren't again.
+func (c *calmRoom) life(t time.Time) uint64 {
+	return (uint64(t.UnixNano()) + xxh3.HashString(c.Name)%uint64(calmLife)) / uint64(calmLife)
+}
+
 // weigh estimates the room's memory. An origin is in each cut, saved and not.
 func (c *calmRoom) weigh() int {
 	weight := 1024
@@ -143,13 +150,14 @@ func (s *Sweeper) skim(ctx context.Context, c *calmRoom, mustSave bool) (Swept, 
 	if c.slices++; !skimmed.More {
 		c.slices = 0
 	}
+	swept := Swept{
+		Split: c.split, Behind: skimmed.More, Again: unsaved > 0 || skimmed.Ragged,
+		Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls(), Handover: s.handOver(c),
+	}
 	if c.slices*source.MaxSequel < skimmedBacklog || unsaved > 0 { // or else the next visit looks how long the backlog is
 		s.calm.keep(c)
 	}
-	return Swept{
-		Split: c.split, Behind: skimmed.More, Again: unsaved > 0 || skimmed.Ragged,
-		Skimmed: true, Examined: skimmed.Events, Replayed: replayer.Calls(),
-	}, nil
+	return swept, nil
 }
 
 func (s *Sweeper) save(ctx context.Context, c *calmRoom) (err error) {
@@ -205,7 +213,7 @@ func (all *calmRooms) take(room string) *calmRoom {
 		return nil
 	}
 	delete(all.rooms, room)
-	if all.weight -= c.weight; time.Since(c.visited) > calmIdle || time.Since(c.since) > calmLife {
+	if all.weight -= c.weight; time.Since(c.visited) > calmIdle || c.life(time.Now()) != c.life(c.since) {
 		return nil
 	}
 	return c

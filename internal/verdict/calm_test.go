@@ -23,6 +23,7 @@ import (
 func (t *trial) trickle(ctx context.Context, src *memory.Source, window uint64) (last verdict.Swept, skimmed int64, err error) {
 	sweeper, sent := verdict.NewSweeper(src, src, kv.Reducer{}), map[string]int{}
 	sweeper.Window = window
+	var handovers [][]byte
 	rounds := 10 + t.IntN(30)
 	for round := 1; round <= rounds; round++ {
 		for _, replica := range t.replicas() {
@@ -37,12 +38,21 @@ func (t *trial) trickle(ctx context.Context, src *memory.Source, window uint64) 
 			sent[replica] = end
 			src.SetTail(room, replica, tail)
 		}
+		// Another sweeper takes over, from a handover that may be out of date.
+		if len(handovers) > 0 && round%4 == 0 {
+			sweeper = verdict.NewSweeper(src, src, kv.Reducer{})
+			sweeper.Window = window
+			sweeper.TakeOver(room, handovers[round/4%len(handovers)])
+		}
 		for more := true; more; more = last.Behind || last.Again && round == rounds {
 			if last, err = sweeper.Sweep(ctx, room); err != nil {
 				return last, 0, fmt.Errorf("sweep: %w", err)
 			}
 			if last.Skimmed {
 				skimmed += last.Examined
+			}
+			if last.Handover != nil {
+				handovers = append(handovers, last.Handover)
 			}
 		}
 	}

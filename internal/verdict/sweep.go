@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/skim"
 	"example.com/splitpoint/internal/source"
@@ -29,6 +30,8 @@ const (
 	// few at a time may take on a backlog, with all the cores and more memory.
 	lightEvents, lightCacheBytes = 1 << 13, 32 << 20
 	heavyVisits, heavyCacheBytes = 2, 256 << 20
+	// lightEventsInAll bounds the backlogs that light visits examine at once.
+	lightEventsInAll = 96 * lightEvents
 	// These bound what one pair of replicas holds of a long partition, in records.
 	lightRecords, heavyRecords = 1 << 14, 6 << 20
 	// skimmedBacklog is the most that is left to a skim, which has one core.
@@ -52,6 +55,7 @@ type Sweeper struct {
 	kept    sync.Map // of room to *keptRoom
 	calm    calmRooms
 
+	light *semaphore.Weighted // events
 	heavy *semaphore.Weighted // visits
 	spare *semaphore.Weighted // one more, for a visit that can't be light, which backlogs would keep waiting
 	wide  *semaphore.Weighted // see examine.Stretch.WideTurns
@@ -71,15 +75,19 @@ type Swept struct {
 	Skimmed            bool     // it took the short way
 	Examined, Replayed int64    // an event is examined once for each pair of replicas
 	Held               int64    // of Examined, the events that the marks can't take yet
+	Handover           []byte   // if set, another Sweeper can TakeOver from it
 }
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
 	return &Sweeper{
 		src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}},
+		light: semaphore.NewWeighted(lightEventsInAll),
 		heavy: semaphore.NewWeighted(heavyVisits), spare: semaphore.NewWeighted(1), wide: semaphore.NewWeighted(1),
 	}
 }
+
+func (s *Sweeper) window() history.Pos { return history.Pos(cmp.Or(s.Window, examine.DefaultWindow)) }
 
 // Sweep advances one room's marks.
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
@@ -158,6 +166,12 @@ func (s *Sweeper) visit(ctx context.Context, room string, how approach) (Swept, 
 			}
 			return Swept{}, skim.ErrNotCalm
 		}
+	}
+	if events := int64(min(v.backlog, lightEvents)); !v.heavy {
+		if err := s.light.Acquire(ctx, events); err != nil {
+			return Swept{}, err
+		}
+		defer s.light.Release(events)
 	}
 	swept, err := s.sweepFully(ctx, v)
 	if !v.heavy && errors.Is(err, examine.ErrTooWide) {
