@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/timeline"
@@ -296,7 +297,9 @@ func (t *trail) follow(e *timeline.Entry, c *history.Change) bool {
 	if e.Kind == history.Event && !bytes.Equal(c.Before, c.After) {
 		return true
 	}
-	t.pos = e.Pos
+	if t.pos = e.Pos; e.Kind == history.Event && !repeated(e) {
+		t.drift.ID, t.drift.After, t.drift.At[1-t.side] = history.ID{Origin: strings.Clone(e.ID.Origin), Seq: e.ID.Seq}, history.ID{}, 0
+	}
 	return false
 }
 

@@ -22,7 +22,7 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 			it, c := w.touched(side, i)
 			// The next window may never see the first touch from there, if one from here overwrites it.
 			// And no window comes before the first, whose cut a drift may have kept from being compared.
-			owned := it.place == inside || it.place == after && !ahead || it.place == before && w.opening && s.end != 0
+			owned := it.place == inside || it.place == after && (!ahead || i < t.stop) || it.place == before && w.opening && s.end != 0
 			if ahead = ahead || it.place == after; i == t.begin || !owned {
 				continue
 			}

@@ -162,10 +162,8 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		case timeline.AfterExpiry:
 			sizes[side] = first.Cut.Size() + 1
 		case timeline.Restored:
-			if source, err := s.source(first, life.Previous, s.Lives[1-side].Previous); err != nil {
+			if sizes[side], err = s.suspicion(side, first); err != nil {
 				return nil, err
-			} else if sizes[side] = 1; source == nil {
-				sizes[side] = first.Cut.Size() + 2
 			}
 		case timeline.Born:
 		}
@@ -175,6 +173,32 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		f.Side = 1
 	}
 	return f, nil
+}
+
+// suspicion ranks a restore: least if it came from one of the two replicas' own
+// pasts, and most if it came from no life at all. Among equals the later counts for more.
+func (s *Stretch) suspicion(side int, first *history.Progress) (uint64, error) {
+	if source, err := s.source(first, s.Lives[side].Previous, s.Lives[1-side].Previous); source != nil || err != nil {
+		return 1, err
+	}
+	if s.Lives[1-side].Start == timeline.Restored {
+		if faithful, err := s.Replayer.Faithful(s.Lives[side]); !faithful {
+			return history.MaxPos/2 + first.Cut.Size(), err
+		}
+	}
+	return first.Cut.Size() + 2, nil
+}
+
+// Reblame moves an opening to the other side, if what has been captured since it was found clears its own.
+func (s *Stretch) Reblame(opening *Finding) error {
+	if now, err := s.newOpening(); err != nil || now.Side == opening.Side {
+		return err
+	}
+	_, now, err := s.Begin()
+	if now != nil {
+		opening.Side, opening.Witness = now.Side, now.Witness
+	}
+	return err
 }
 
 // nameOpening says which keys a restore got wrong, and ranks it where side 0 reached its cut.

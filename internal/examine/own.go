@@ -28,7 +28,7 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if past == nil {
 		return nil, nil
 	}
-	if same, err := s.rolledBackInto(life); same != nil || err != nil {
+	if faithful, err := s.Replayer.Faithful(life); faithful || err != nil {
 		return nil, err
 	}
 	had, err := s.Replayer.StateAt(past, first.Cut)

@@ -160,6 +160,8 @@ func (w *window) projectSide(side int, keep func(place) bool) (*replay.Projectio
 		switch {
 		case !keep(it.place) && keep(inside) && it.role == repeat && !it.Changed():
 			projection.Pass(it.Entry) // left out, it would hide the matches that follow it
+		case !keep(it.place) && it.role == repeat && it.Changed() && (keep(inside) && !w.Final || !keep(inside) && !w.opening):
+			projection.Obscure(it.Entry)
 		case !keep(it.place):
 			projection.LeaveOut(it.Entry)
 		case len(projection.Keys) == 0:

@@ -146,7 +146,7 @@ func (r *Ruling) hasLastingKin(s *split) bool {
 		for _, key := range s.keys() {
 			for _, t := range p.sides[0].keys[key] {
 				for _, id := range s.events {
-					if kin := p.orderSplit(id, t.ID); kin != nil && p.final() && kin.healed() != yes {
+					if kin := p.orderSplitEver(id, t.ID); kin != nil && p.final() && kin.healed() != yes {
 						return true
 					}
 				}

@@ -10,8 +10,16 @@ import (
 // orderSplit returns the split between two events, if the sides applied them in
 // different orders and they don't commute.
 func (p *pair) orderSplit(x, y history.ID) *split {
+	if p.base.events[x] && p.base.events[y] {
+		return nil
+	}
+	return p.orderSplitEver(x, y)
+}
+
+// orderSplitEver is orderSplit, also for two events from before the range.
+func (p *pair) orderSplitEver(x, y history.ID) *split {
 	a, b := p.sides[0].event, p.sides[1].event
-	if !p.end.events[x] || !p.end.events[y] || p.base.events[x] && p.base.events[y] {
+	if !p.end.events[x] || !p.end.events[y] {
 		return nil
 	}
 	if a[x].index > a[y].index {

@@ -144,7 +144,7 @@ func (p *pair) findMatches(key string) []match {
 		for side := range p.sides {
 			touches := p.sides[side].keys[key]
 			for {
-				if at.taken[side] == len(touches) || p.end.holds(side, touches[at.taken[side]].step) != yes {
+				if at.taken[side] == len(touches) || p.end.holds(side, touches[at.taken[side]].step) != yes && !touches[at.taken[side]].harmlessRepeat() {
 					return append(matches, p.matchAt(p.end, key))
 				}
 				t := touches[at.taken[side]]
@@ -235,6 +235,8 @@ func (p *pair) allRecorded(burst [2][]*touch) bool {
 	}
 	return len(burst[0]) > 0 && !inherited(0) && !inherited(1)
 }
+
+func (t *touch) harmlessRepeat() bool { return t.what == repeating && !t.faulty() }
 
 func (t *touch) meddles() bool { return t.faulty() && (t.what == repeating || t.what == drifting) }
 

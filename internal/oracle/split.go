@@ -210,7 +210,7 @@ func (s *split) alike() answer {
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))
-		case before.differs() == no && after.differs() == yes && p.faults(w.at.key, next) == 2 && len(p.orderSplits(w.at.key, next)) == 0:
+		case before.differs() == no && after.known && !equalIn(fields, after.values[0], after.values[1]) && p.faults(w.at.key, next) == 2 && len(p.orderSplits(w.at.key, next)) == 0:
 			alike = no
 		case after.differs() != no || (s.what == drifting || p.erased(w, after)) && !equalIn(fields, twin.after, w.have):
 			alike = min(alike, maybe)

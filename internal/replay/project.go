@@ -39,6 +39,16 @@ func (p *Projection) LeaveOut(e *timeline.Entry) {
 	}
 }
 
+// Obscure feeds a repeat that changed its keys. Nothing says on which side of the cut it belongs.
+func (p *Projection) Obscure(e *timeline.Entry) {
+	p.LeaveOut(e)
+	for _, c := range e.Changes {
+		if !bytes.Equal(c.Before, c.After) {
+			p.Keys[c.Key].Status = Unsure
+		}
+	}
+}
+
 // Pass feeds a repeat that changed nothing, and so is in no cut.
 func (p *Projection) Pass(e *timeline.Entry) {
 	for i := range e.Changes {

@@ -144,6 +144,28 @@ func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, err
 	return at, err
 }
 
+// Faithful reports whether a restore brought just the state that some life in the room had reached by its own events.
+func (r *Replayer) Faithful(life *timeline.Life) (bool, error) {
+	first, err := life.First()
+	if err != nil {
+		return false, err
+	}
+	for _, log := range life.Log.Room.Logs {
+		for _, other := range log.Lives(log.End) {
+			// One that begins at that cut is this one, or may be a copy of it.
+			if base, err := other.First(); err != nil {
+				return false, err
+			} else if other.Start == timeline.Restored && base.Cut.Contains(first.Cut) {
+				continue
+			}
+			if had, err := r.Had(other, first); had || err != nil {
+				return had, err
+			}
+		}
+	}
+	return false, nil
+}
+
 // donor finds a life whose hash at another's first cut is the one that it began with.
 func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
 	first, err := life.First()
@@ -171,7 +193,19 @@ func (r *Replayer) Had(life *timeline.Life, p *history.Progress) (bool, error) {
 		return false, err
 	}
 	at, err := r.HashAt(life, p.Cut, p.Pos)
-	return err == nil && at.Sure && at.Hash == p.State, err
+	if err != nil {
+		return false, err
+	}
+	// The life stays at the cut through the repeats and checks that follow it.
+	for e, err := range life.Log.Scan(at.Pos+1, life.End) {
+		if err != nil {
+			return false, err
+		} else if at.Hash == p.State || e.Kind == history.Event && !p.Cut.Has(e.Dot) {
+			break
+		}
+		at.Follow(e)
+	}
+	return at.Sure && at.Hash == p.State, nil
 }
 
 func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {

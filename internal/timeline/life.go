@@ -243,12 +243,10 @@ func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*histo
 // Locate finds where this life first applied an event, or heard of it as a
 // parent if mentioned is set. It returns Base if the life began with the event,
 // and false if it never did. The hint is a position thought to be near.
+// Only a cut can say that a record is the first: a run that is delivered again looks like its original.
 func (life *Life) Locate(id history.ID, hint history.Pos, mentioned bool) (history.Pos, bool, error) {
 	dot := life.Log.Room.Origins.Dot(id)
 	holds := func(cut *history.Cut) bool { return cut.Has(dot) || mentioned && cut.Reaches(dot) }
-	if pos, found, err := life.locateNear(dot, hint); found || err != nil {
-		return pos, found, err
-	}
 	progress, err := life.Seek(hint, holds)
 	if err != nil || holds(progress.Cut) {
 		return life.Base, err == nil, err
@@ -262,21 +260,4 @@ func (life *Life) Locate(id history.ID, hint history.Pos, mentioned bool) (histo
 		}
 	}
 	return 0, false, nil
-}
-
-// locateNear accepts a record only if the one before it from its origin is its
-// predecessor and none is later. That rules out a repeat without reading a cut.
-func (life *Life) locateNear(dot history.Dot, hint history.Pos) (history.Pos, bool, error) {
-	const reach = firstRead / 2
-	entries, err := life.Log.Range(max(hint-min(hint, reach), life.Base+1), min(hint+reach, life.End))
-	var latest uint64
-	for _, e := range entries {
-		if e.Dot == dot {
-			return e.Pos, latest == dot.Seq-1 && (latest > 0 || entries[0].Pos == 1), nil
-		}
-		if e.Kind == history.Event && e.Dot.Origin == dot.Origin {
-			latest = max(latest, e.Dot.Seq)
-		}
-	}
-	return 0, false, err
 }

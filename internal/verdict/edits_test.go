@@ -93,3 +93,35 @@ func (p *plan) skipRun(log []history.Record) []history.Record {
 	from := p.IntN(len(log) - 25)
 	return slices.Delete(log, from, from+2+p.IntN(20))
 }
+
+// repeatRun gives a log some of its events again, in their order, as a reconnection does.
+func (p *plan) repeatRun(log []history.Record) []history.Record {
+	at := 1 + p.IntN(len(log))
+	from := p.IntN(at)
+	var run []history.Record
+	for _, r := range log[from:min(at, from+2+p.IntN(40))] {
+		if r.Changes = slices.Clone(r.Changes); r.Kind == history.Event {
+			r.Time = log[at-1].Time
+			run = append(run, r)
+		}
+	}
+	return slices.Insert(log, at, run...)
+}
+
+// redeliver has one replica ignore such a run.
+func (p *plan) redeliver(logs [][]history.Record) {
+	replica, state := p.IntN(len(logs)), map[string][]byte{}
+	logs[replica] = p.repeatRun(logs[replica])
+	var last history.Pos
+	for i := range logs[replica] {
+		r := &logs[replica][i]
+		for k, c := range r.Changes {
+			if r.Pos <= last {
+				r.Changes[k].Before, r.Changes[k].After = state[c.Key], state[c.Key]
+			} else if r.Kind == history.Event {
+				state[c.Key] = c.After
+			}
+		}
+		last, r.Pos = max(last, r.Pos), history.Pos(i+1)
+	}
+}

@@ -1,25 +1,18 @@
 package verdict
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
-	"example.com/splitpoint/internal/replay"
-	"example.com/splitpoint/internal/timeline"
 )
-
-// overwriteReach is how many positions past a split overwritten replays.
-const overwriteReach = 2048
 
 // twins returns a lead and the findings of the same split between other pairs.
 // It searches only the pages in hand, since those around this rank were read to choose the lead.
 func (in *inquiry) twins(l *lead) []*lead {
 	twins := []*lead{l}
-	mutual := l.Kind == examine.Order || l.Kind == examine.Content
+	mutual := l.mutual()
 	for _, t := range in.threads {
 		same := func(f *examine.Finding) bool {
 			sameEvents := f.ID == l.ID && f.With == l.With || mutual && f.ID == l.With && f.With == l.ID
@@ -87,7 +80,7 @@ func (l *lead) seenToHeal() (bool, error) {
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.
 func (l *lead) goneUnseen() (bool, error) {
-	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.orderOverwritten, l.wrongAlike, l.caughtUp} {
+	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.wrongAlike, l.caughtUp} {
 		if gone, err := test(); gone || err != nil {
 			return gone, err
 		}
@@ -166,162 +159,4 @@ func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
 		own = own && (!samePair || len(opening) > 0)
 	}
 	return own, nil
-}
-
-// overwritten reports whether later events erase all of a lead's damage. The sides'
-// values can't show that while another split keeps the same key unequal, or if they
-// are never compared again. So then the key is replayed with and without the fault.
-func (l *lead) overwritten() (bool, error) {
-	t := l.thread
-	overlaps := func(f *examine.Finding) bool {
-		return f.Standing == examine.Firm && f.Compare(l.Finding) != 0 && shareKey(f, l.Finding)
-	}
-	unseen := !slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 })
-	if l.Kind == examine.Order || l.Kind == examine.Content || l.Skew != (history.StateHash{}) || !unseen && t.inHand(overlaps) == nil {
-		return false, nil
-	}
-	side, from, values, err := l.wounds()
-	if len(values) == 0 || err != nil {
-		return false, err
-	}
-	end, err := t.End()
-	if err != nil {
-		return false, err
-	}
-	if l.Kind != examine.Skipped { // an event that the other side skipped overwrites on this one
-		end = end.Filled()
-	}
-	life := t.Lives[side]
-	return erases(t.Replayer, life.Log, from, min(life.End, from+overwriteReach), end, values)
-}
-
-// orderOverwritten is overwritten for an order split. Where many events of a burst don't commute, the
-// pair that was picked may be one whose effect both sides erase, while a later pair keeps the key unequal.
-func (l *lead) orderOverwritten() (bool, error) {
-	t := l.thread
-	later := func(f *examine.Finding) bool {
-		return f.Standing == examine.Firm && !f.Healed() && f.Compare(l.Finding) > 0 && shareKey(f, l.Finding)
-	}
-	if l.Kind != examine.Order || t.inHand(later) == nil {
-		return false, nil
-	}
-	end, err := t.End()
-	if err != nil {
-		return false, err
-	}
-	for side, life := range t.Lives {
-		first, second := min(l.At[side], l.WithAt[side]), max(l.At[side], l.WithAt[side])
-		if first <= life.Base {
-			return false, nil
-		}
-		values, err := swapped(t.Replayer, life.Log, first, second)
-		gone := false
-		if len(values) > 0 && err == nil {
-			gone, err = erases(t.Replayer, life.Log, second+1, min(life.End, second+overwriteReach), end, values)
-		}
-		if err != nil || len(values) > 0 && !gone {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// swapped returns the keys that two of a log's events would have left otherwise in the other order, both ways.
-func swapped(replayer *replay.Replayer, log *timeline.Log, first, second history.Pos) (map[string][2]replay.Value, error) {
-	x, err := log.At(first)
-	y, secondErr := log.At(second)
-	if err = cmp.Or(err, secondErr); err != nil {
-		return nil, err
-	}
-	outcomes, err := examine.Diverge(replayer, examine.Found(y, x), []*timeline.Entry{x, y}, []*timeline.Entry{y, x})
-	values := map[string][2]replay.Value{}
-	for _, o := range outcomes {
-		values[o.Key] = o.Values
-	}
-	return values, err
-}
-
-// erases reports whether a cut's events between two positions make each key's two values equal. Repeats do nothing.
-func erases(replayer *replay.Replayer, log *timeline.Log, from, to history.Pos, cut *history.Cut, values map[string][2]replay.Value) (bool, error) {
-	before, err := log.ProgressAt(from - 1)
-	if err != nil {
-		return false, err
-	}
-	applied := before.Cut.Clone()
-	for e, err := range log.Scan(from, to) {
-		if err == nil && e.Kind == history.Event && applied.Add(e.Dot) && cut.Has(e.Dot) && !e.Whole() {
-			err = advance(replayer, e, values)
-		}
-		if err != nil || len(values) == 0 {
-			return err == nil, err
-		}
-	}
-	return len(values) == 0, nil
-}
-
-// wounds returns each key that a lead still damages, with and without the
-// fault, as it stands before a position. It returns none unless it knows them all.
-func (l *lead) wounds() (side int, from history.Pos, values map[string][2]replay.Value, err error) {
-	if side = l.Side; l.Kind == examine.Skipped {
-		side = 1 - side
-	}
-	known := map[string][2]replay.Value{}
-	switch from = l.At[side]; l.Kind {
-	case examine.Drift:
-		if len(l.Witness) == 2 {
-			known[l.Witness[0].Key] = [2]replay.Value{{Seen: l.Witness[0].Value}, {Seen: l.Witness[1].Value}}
-		}
-	case examine.Misapplied, examine.Skipped, examine.Duplicate:
-		e, err := l.thread.Lives[side].Log.At(from)
-		if err != nil || e.Whole() {
-			return 0, 0, nil, err
-		}
-		without := replay.Before(e)
-		if from++; l.Kind == examine.Misapplied {
-			if without, err = l.thread.Replayer.Apply(e, without); err != nil {
-				return 0, 0, nil, err
-			}
-		}
-		for i, c := range e.Changes {
-			known[c.Key] = [2]replay.Value{without[i], {Seen: c.After}}
-		}
-	default:
-	}
-	values = map[string][2]replay.Value{}
-	for _, d := range l.Damage {
-		if d.Until != examine.Never {
-			continue
-		}
-		if values[d.Key] = known[d.Key]; equal(known[d.Key]) {
-			return 0, 0, nil, nil
-		}
-	}
-	return side, from, values, nil
-}
-
-// advance applies an event to both values of each key, and drops the keys that it leaves equal.
-func advance(replayer *replay.Replayer, e *timeline.Entry, values map[string][2]replay.Value) error {
-	for i, c := range e.Changes {
-		pair, wounded := values[c.Key]
-		if !wounded {
-			continue
-		}
-		for v := range pair {
-			before := replay.Before(e)
-			before[i] = pair[v]
-			after, err := replayer.Apply(e, before)
-			if err != nil {
-				return err
-			}
-			pair[v] = after[i]
-		}
-		if values[c.Key] = pair; equal(pair) {
-			delete(values, c.Key)
-		}
-	}
-	return nil
-}
-
-func equal(pair [2]replay.Value) bool {
-	return pair[0].Status == replay.Sure && pair[1].Status == replay.Sure && bytes.Equal(pair[0].Seen, pair[1].Seen)
 }

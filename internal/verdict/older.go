@@ -189,6 +189,9 @@ func (in *inquiry) refuseEarlier() error {
 		defer func() { in.anywhere = false }() // the verdict is sought again if the marks prove unusable
 		lasting, err = in.firstSplit(true)
 	}
+	if lasting == nil && err == nil {
+		lasting, err = in.skippedUnseen()
+	}
 	if lasting == nil {
 		return err
 	}
@@ -199,6 +202,44 @@ func (in *inquiry) refuseEarlier() error {
 		}
 	}
 	return alreadyDiffered(lasting.thread, []*examine.Finding{lasting.Finding}, nil, source.Earlier, "at --since")
+}
+
+// skippedUnseen finds a skip from before --since whose damage was still there at it, but
+// which only a later event shows to be a skip. Up to the range its replica seems to be just behind.
+func (in *inquiry) skippedUnseen() (*lead, error) {
+	since := in.extent.since
+	for _, t := range in.threads {
+		if since == nil {
+			break
+		}
+		skips, err := t.find(filter{
+			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.rangeFrom },
+			finding: func(t *thread, f *examine.Finding) bool {
+				return f.Standing == examine.Firm && f.Kind == examine.Skipped && t.inRange(f) && since.Has(since.Origins().Dot(f.ID)) && outlives(f, since)
+			},
+		}, history.MaxPos)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range skips {
+			skip := &lead{f, t}
+			last, err := skip.life().Last()
+			if err != nil {
+				return nil, err
+			} else if last.Cut.Reaches(since.Origins().Dot(f.ID)) {
+				continue
+			}
+			w, err := skip.woundOn(1 - f.Side)
+			gone := err != nil || w.values == nil
+			if !gone {
+				gone, err = w.erasedBy(t.Replayer, since, w.from+overwriteReach)
+			}
+			if !gone || err != nil {
+				return skip, err
+			}
+		}
+	}
+	return nil, nil
 }
 
 // upToRange returns an inquiry into the history that precedes the range.

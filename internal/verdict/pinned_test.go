@@ -107,6 +107,15 @@ func TestRareRooms(t *testing.T) {
 		{"a later drift evens a counter between two matches", "a_shared_fault_and_another_on_its_key", []uint64{904375}},
 		{"a repeat of an event that the bound's replica applies late", "a_shared_fault_and_another_on_its_key", []uint64{1003553}},
 		{"a later drift cancels other content", "many_faults", []uint64{900343}},
+		{"a drift cancels a repeat across a window's edge", "a_shared_fault_and_another_on_its_key", []uint64{2001777}},
+		{"an order split from before --since keeps the key unequal", "a_shared_fault_and_another_on_its_key", []uint64{2002306, 4003926}},
+		{"a skip before --since that only a later skip implies", "a_run_of_skipped_events", []uint64{3000338}},
+		{"two errors cancel past a harmless repeat", "many_faults", []uint64{3002006}},
+		{"a restore that is a true copy of some life", "a_fault_among_lives", []uint64{4000780, 4002655, 4002635}},
+		{"a trail passes an event that changed nothing", "one_key_drifts_on_most_replicas", []uint64{4005238}},
+		{"other content that each side overwrites by itself", "many_faults", []uint64{4000406}},
+		{"a repeat past a window's edge finds a drift", "many_faults", []uint64{4003017}},
+		{"repeats that follow each other in order", "one_bug_many_times", []uint64{4005226}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -65,6 +65,9 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	opening := &lead{openings[0], t}
+	if err := t.Reblame(opening.Finding); err != nil {
+		return err
+	}
 	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
 		return err
 	}
@@ -150,12 +153,10 @@ func (l *lead) accountsFor(opening *examine.Finding, cut *history.Cut) (bool, er
 	key := opening.Keys[0]
 	l.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
 	if l.Kind != examine.Order {
-		side, from, values, err := l.wounds()
-		if len(values) == 0 {
+		if wounds, err := l.wounds(); len(wounds) == 0 {
 			return false, err
 		}
-		life := l.thread.Lives[side]
-		if gone, err := erases(l.thread.Replayer, life.Log, from, min(life.End, from+overwriteReach), cut, values); gone || err != nil {
+		if gone, err := l.erasedBy(cut); gone || err != nil {
 			return false, err
 		}
 	}
@@ -255,7 +256,7 @@ func (l *lead) followToStart() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return erases(l.thread.Replayer, life.Log, life.Base+1, end, start, values)
+	return wound{life, life.Base + 1, values}.erasedBy(l.thread.Replayer, start, end)
 }
 
 // refuseOlderSnapshot refuses to blame a restore whose snapshot may hold a split

@@ -118,6 +118,8 @@ var scenarios = []scenario{
 		p.share(pick(p, sim.Misapplied, sim.Skipped, sim.Duplicate, sim.Drift), "k0")
 		p.fault(p.event()).Key = "k0"
 	}},
+	{"a fault, and a run that is delivered again", anything, func(p *plan) { p.fault(p.event()); p.edit = p.redeliver }},
+	{"a run that is applied again", anything, func(p *plan) { p.rewrite(p.repeatRun) }},
 }
 
 // newPlan throws the dice for a scenario's room.
