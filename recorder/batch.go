@@ -3,6 +3,7 @@ package recorder
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
@@ -87,6 +88,11 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
 	first, size, progress := len(b.contents), bytesOfRun, &w.progress
 	interval := w.log.recorder.options.CheckpointInterval
+	now := time.Now()
+	if !w.wrote {
+		w.checkpointed = now
+	}
+	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		begun := len(b.contents) > first
 		if pos <= progress.Pos || (begun && (pos != progress.Pos+1 || size >= maxBytes)) {
@@ -101,7 +107,8 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 			run.First, run.Gap = pos, uint64(pos-progress.Pos-1)
 		}
 		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
-		if progress.CheckpointDue(&r.record, interval) {
+		if progress.CheckpointDue(&r.record, interval) || lapped {
+			w.checkpointed, lapped = now, false
 			checkpoint := progress.Checkpoint(history.ChainHash{})
 			run.Checkpoints, size = append(run.Checkpoints, checkpoint), size+bytesOfCheckpoint+len(checkpoint.Cut)
 		}

@@ -602,3 +602,21 @@ func TestASpoolOfVersion1(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietLogHasACheckpointInEachLap(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.m.Retention = time.Hour // so a lap is 30 seconds
+		rec := w.start(recorder.Options{})
+		log := w.open(rec, "r")
+		for n := 1; n <= 31; n++ {
+			w.must(log.Append(event(n)))
+			w.must(rec.Flush(w.soon()))
+			time.Sleep(10 * time.Second)
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if got := w.logs[protocol.LogID{Room: "r", Replica: "a"}].checkpoints; got != 10 {
+			w.Errorf("five minutes have %d checkpoints, want 10", got)
+		}
+	})
+}

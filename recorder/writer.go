@@ -1,6 +1,8 @@
 package recorder
 
 import (
+	"time"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
@@ -51,6 +53,8 @@ type writer struct {
 	unread  uint64 // the spool offset of the next entry
 	repeats bool   // that entry is at a position that was given already
 	wrote   bool
+
+	checkpointed time.Time // when it last wrote one, or else its first record
 }
 
 // tracker is a log's progress, in one piece with what that points to.

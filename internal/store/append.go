@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
@@ -43,7 +42,6 @@ func (s *Store) awaitMemory(ctx context.Context) error {
 	if roomy() {
 		return nil
 	}
-	defer s.strain.note(time.Now())
 	return s.backlog.await(ctx, s.failed, roomy)
 }
 
@@ -60,9 +58,7 @@ var intakes = sync.Pool{New: func() any { return new(intake) }}
 func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refusal, invalid, err error) {
 	// A commit wakes hundreds of calls. Those that wait here take no memory, and
 	// aren't ahead of a reader in the scheduler's queue.
-	queued := time.Now()
 	defer s.admitting.take()()
-	s.strain.note(queued)
 	in := intakes.Get().(*intake)
 	defer intakes.Put(in)
 	in.Memo = s.memo

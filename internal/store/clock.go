@@ -20,6 +20,9 @@ type clock struct {
 // mostDowntime is the share of the retention that one stop can count for.
 const mostDowntime = 16
 
+// mostLost is the share of the retention by which a crash can hold the clock back.
+const mostLost = 64
+
 // Now returns the time by the clock of Block.Arrived.
 func (s *Store) Now() time.Time { return s.clock.steady.Add(time.Since(s.clock.began)) }
 
@@ -65,7 +68,7 @@ func (s *Store) resumeFromBlocks() error {
 // saveClock has the reading made durable often enough that a crash holds the clock back by little.
 func (s *Store) saveClock() error {
 	now := s.Now().UnixNano()
-	if now-s.clock.saved.Load() > s.retention.Load()/periods {
+	if now-s.clock.saved.Load() > s.retention.Load()/mostLost {
 		s.clock.saved.Store(now)
 		defer s.unflushed.Store(true)
 	}

@@ -132,7 +132,7 @@ func FuzzAcceptedRecords(f *testing.F) {
 		put(t, s, run)
 		Check(s.Flush(t.Context()))
 		Must(block.Decode(everything(s, l, 0)[0].Data))
-		Check(s.expireRoom("r", map[RunID]history.Pos{idOf(l, 0): 2}, 1<<62))
+		Check((&pass{store: s, past: 1 << 62, due: 1 << 62}).cutRoom([]ending{{RunID: idOf(l, 0), end: 2}}))
 	})
 }
 

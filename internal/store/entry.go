@@ -6,7 +6,6 @@ import (
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -25,12 +24,13 @@ func secondOf(nanoseconds int64) uint64 { return (uint64(nanoseconds) ^ 1<<63) /
 
 // A row is entries at consecutive positions, under one key of the index, since
 // that costs by the key. After the run's prefix, the key has the row's last
-// position and its latest second. The value has the row's length in positions,
+// position, its latest second and its oldest file's period. The value has the row's length in positions,
 // and for each entry its length, how far its checkpoint is from its end, how
 // much earlier its latest second is, and its location.
 const (
 	rowEntries  = 16
-	rowKeyBytes = 16 // after the run's prefix
+	entryBytes  = 20 // about
+	rowKeyBytes = 24 // after the run's prefix
 )
 
 // putRows writes a run's entries, which are in order.
@@ -41,7 +41,7 @@ func putRows(batch *pebble.Batch, id RunID, entries []entry) {
 			count++
 		}
 		row, latest := entries[:count], latestOf(entries[:count])
-		value := field.Uints(make([]byte, 0, 20*rowEntries), uint64(row[count-1].To-row[0].From))
+		value := field.Uints(make([]byte, 0, entryBytes*rowEntries), uint64(row[count-1].To-row[0].From))
 		for _, e := range row {
 			var checkpoint history.Pos
 			if e.checkpoint > 0 {
@@ -62,7 +62,12 @@ func latestOf(row []entry) (latest uint64) {
 }
 
 func rowKey(id RunID, row []entry) []byte {
-	return binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), row[len(row)-1].To), latestOf(row))
+	oldest := row[0].at.file.period
+	for i := range row {
+		oldest = min(oldest, row[i].at.file.period)
+	}
+	key := binary.BigEndian.AppendUint64(appendPos(runPrefix(entryKeys, id), row[len(row)-1].To), latestOf(row))
+	return binary.BigEndian.AppendUint64(key, uint64(oldest))
 }
 
 // appendRow appends a row's entries. It looks at the last rowKeyBytes of the key.
@@ -85,6 +90,15 @@ func (x index) rows(id RunID, pos history.Pos, w walk, visit func(row []entry) b
 	w.prefix, w.start = runPrefix(entryKeys, id), appendPos(nil, pos)
 	row := make([]entry, 0, rowEntries)
 	return x.walk(w, func(key, value []byte) bool { return visit(appendRow(row, key, value)) })
+}
+
+// listRows visits the rows of all runs, as Store.list does. The filter, if any, lets it pass over some.
+func (s *Store) listRows(filter pebble.BlockPropertyFilter, visit func(id RunID, row []entry) bool) error {
+	row := make([]entry, 0, rowEntries)
+	return s.list(walk{prefix: []byte{entryKeys}, filter: filter}, func(key, value []byte) bool {
+		in := field.NewReader(key)
+		return visit(RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}, appendRow(row, key, value))
+	})
 }
 
 // edit prepares a change to a run's entries that meet a stretch. Change may
@@ -184,30 +198,3 @@ func (s *Store) current(id RunID, old entry) (now entry, err error) {
 	return now, err
 }
 
-// Pebble keeps the range of rows' times for each of its blocks and tables,
-// which lets a search by time skip them although clocks may have stepped back.
-// The time is in the key, since Pebble doesn't show values to a collector.
-const timesProperty = "splitpoint.times"
-
-type entryTimes struct{}
-
-func collectTimes() pebble.BlockPropertyCollector {
-	return sstable.NewBlockIntervalCollector(timesProperty, entryTimes{}, nil)
-}
-
-func (entryTimes) MapPointKey(key pebble.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	if key.UserKey[0] != entryKeys {
-		return sstable.BlockInterval{}, nil
-	}
-	latest := binary.BigEndian.Uint64(key.UserKey[len(key.UserKey)-8:])
-	return sstable.BlockInterval{Lower: latest, Upper: latest + 1}, nil
-}
-
-func (entryTimes) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) { return everyTime, nil }
-
-var everyTime = sstable.BlockInterval{Upper: 1 << 62}
-
-// notBefore skips rows whose records are all before the given second, where it cheaply can.
-func notBefore(second uint64) pebble.BlockPropertyFilter {
-	return sstable.NewBlockIntervalFilter(timesProperty, second, everyTime.Upper, nil)
-}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -12,38 +11,51 @@ import (
 	"example.com/splitpoint/internal/pack/packtest"
 )
 
-// slowToFree is a disk on which expiring a file takes ten seconds.
-type slowToFree struct {
-	vfs.FS
-	percentFree uint64
-}
-
-func (d slowToFree) Remove(name string) error {
-	if strings.HasSuffix(name, ".blocks") {
-		time.Sleep(10 * time.Second)
-	}
-	return d.FS.Remove(name)
-}
-
-func (d slowToFree) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.percentFree << 30, TotalBytes: 100 << 30}, nil
-}
-
-func TestACostlyExpiryRestsUnlessSpaceIsShort(t *testing.T) {
-	for percentFree, expiredMeanwhile := range map[uint64]history.Pos{50: 10, 20: 30} {
-		bubble(t, func(t *testing.T) {
-			s, l := openOn(t, slowToFree{vfs.NewMem(), percentFree}), packtest.NewLog("r", "a", 1, 30)
-			for first := history.Pos(1); first < 30; first += 10 {
-				put(t, s, l.Run(1, first, first+9))
-				Check(s.Flush(t.Context()))
-				time.Sleep(time.Minute)
+func TestALogInUseIsCutAtItsRecordersCheckpointsAndNeverEarly(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const step, perStep, steps = 30 * time.Second, 70, 140 // so each lap has a checkpoint
+		s := openOn(t, vfs.NewMem())
+		logs := []*packtest.Log{packtest.NewLog("q", "a", 1, perStep*steps), packtest.NewLog("r", "a", 1, perStep*steps), packtest.NewLog("r", "b", 1, perStep*steps)}
+		for i := range history.Pos(steps) {
+			for _, l := range logs {
+				put(t, s, l.Run(1, i*perStep+1, (i+1)*perStep))
 			}
-			time.Sleep(time.Hour + 30*time.Second)
-			Equal(t, "expired when all is due", holdingOf(s, l, 1).Expired, expiredMeanwhile)
-			time.Sleep(2 * time.Minute)
-			Equal(t, "expired after the rest", holdingOf(s, l, 1).Expired, l.End())
-			Equal(t, "floor", Must(s.Checkpoint(idOf(l, 1), 30)), l.After[30])
-			Equal(t, "files", len(Must(s.options.FS.List("data/blocks"))), 0)
-		})
-	}
+			Check(s.Flush(t.Context()))
+			time.Sleep(step)
+			past := perStep * max(int(i)+2-int(time.Hour/step), 0) // positions that are an hour old
+			for _, l := range logs {
+				h := holdingOf(s, l, 1)
+				if int(h.Expired) > past || int(h.Expired) < past-6*perStep || h.Expired%packtest.Interval != 0 || len(h.Damaged) > 0 {
+					t.Fatalf("with %d positions past retention, %s/%s holds %+v", past, l.Room, l.Replica, h)
+				}
+				if h.Expired > 0 {
+					Equal(t, "floor", Must(s.Checkpoint(idOf(l, 1), h.Expired)), l.After[h.Expired])
+				}
+			}
+		}
+		for _, l := range logs {
+			readable(t, s, l, 1)
+		}
+		time.Sleep(time.Hour + 3*time.Minute)
+		for _, l := range logs {
+			Equal(t, "floor once it is idle", Must(s.Checkpoint(idOf(l, 1), l.End())), l.After[l.End()])
+			Equal(t, "expired once it is idle", holdingOf(s, l, 1).Expired, l.End())
+		}
+		Equal(t, "files", len(Must(s.options.FS.List("data/blocks"))), 0)
+		Check(s.listRows(nil, func(id RunID, _ []entry) bool { t.Errorf("%v still has a row", id); return false }))
+	})
+}
+
+// A hole that is filled late puts young records before old ones.
+func TestOldRecordsBehindYoungOnesExpire(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 300)
+		put(t, s, l.Run(1, 101, 200))
+		time.Sleep(30 * time.Minute)
+		put(t, s, l.Run(1, 1, 100), l.Run(1, 201, 300))
+		time.Sleep(35 * time.Minute)
+		h := holdingOf(s, l, 1)
+		Equal(t, "expired and damaged", []int{int(h.Expired), len(h.Damaged)}, []int{200, 0})
+		readable(t, s, l, 1)
+	})
 }

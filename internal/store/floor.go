@@ -10,17 +10,58 @@ import (
 	"example.com/splitpoint/internal/block"
 )
 
-// floorFinder works out checkpoints where the recorder wrote none. Without
-// them a quiet log, which has one in a thousand records, would never expire.
+// floorFinder finds where to cut one room's runs. It works out a checkpoint
+// where the recorder wrote none, or a log's last records would never expire.
 type floorFinder struct {
 	store   *Store
 	held    Room
 	memory  *block.Memory
+	hand    *hand
 	decoded map[string]bool          // by the blocks' headers
 	spans   map[RunID][]history.Span // of those blocks: replicas share them, so most runs need no read of their own
 }
 
 var floorMemory = sync.Pool{New: func() any { return new(block.Memory) }}
+
+// floors returns the checkpoints to keep of a run, in order. It expires up to the last.
+func (w *floorFinder) floors(run ending) (floors []history.Checkpoint, err error) {
+	held := w.held.run(run.RunID)
+	if held.extentAt(run.end) == nil {
+		return nil, nil
+	}
+	var last history.Checkpoint
+	if run.checkpoint.To >= run.end {
+		last, err = w.store.checkpointIn(w.hand, run.RunID, run.checkpoint, run.checkpoint.To)
+	}
+	if err == nil && last.Pos < run.end {
+		last, err = w.atOrBefore(run.RunID, run.end)
+	}
+	if err != nil || last.Pos <= held.Expired {
+		return nil, err
+	}
+	// A later run may branch off before that, and then starts from there.
+	bases := w.store.bases(w.held, run.RunID)
+	slices.Sort(bases)
+	for _, base := range slices.Compact(bases) {
+		if base < last.Pos && held.extentAt(base) != nil {
+			if floor, err := w.atOrBefore(run.RunID, base); err != nil {
+				return nil, err
+			} else if floor.Pos > held.Expired {
+				floors = append(floors, floor)
+			}
+		}
+	}
+	return append(floors, last), nil
+}
+
+// atOrBefore is at, but falls back on the last checkpoint that the recorder wrote.
+func (w *floorFinder) atOrBefore(id RunID, pos history.Pos) (history.Checkpoint, error) {
+	floor, ok, err := w.at(id, pos)
+	if err == nil && !ok {
+		floor, _, err = w.store.lastCheckpoint(id, pos)
+	}
+	return floor, err
+}
 
 // at returns the checkpoint after a run's record, unless a hole is in the way.
 func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bool, err error) {
@@ -42,6 +83,9 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 
 // load decodes whatever is held of a run's range and isn't among the spans yet.
 func (w *floorFinder) load(id RunID, from, to history.Pos) error {
+	if w.spans == nil {
+		w.decoded, w.spans = map[string]bool{}, map[RunID][]history.Span{}
+	}
 	var wants []Want
 	slices.SortFunc(w.spans[id], byFirst)
 	for _, span := range w.spans[id] {

@@ -19,7 +19,7 @@ import (
 // The index's keys. Names inside a key have their length in front, and
 // numbers are 8 bytes, big-endian.
 const (
-	entryKeys = 'e' // room, replica, epoch, last position, latest second: a row of entries (entry.go)
+	entryKeys = 'e' // room, replica, epoch, last position, latest second, oldest period: a row of entries (entry.go)
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	journalKeys = 'h' // a serial number: a block's header and location (journal.go)
@@ -55,7 +55,7 @@ func (s *Store) openIndex() error {
 		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
 		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
 		L0CompactionThreshold:   16,
-		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{collectTimes},
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{latestSecond.collector, oldestPeriod.collector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.indexFailed,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.condemnIndex(info.Details) },
@@ -207,14 +207,14 @@ func (x index) walk(w walk, visit func(key, value []byte) bool) error {
 
 // list is a forward walk on a caller's behalf. It reads a page at a time, so
 // that a slow caller holds up neither compactions nor Close.
-func (s *Store) list(prefix, start []byte, visit func(key, value []byte) bool) error {
+func (s *Store) list(w walk, visit func(key, value []byte) bool) error {
 	const pageSize = 256
 	for {
 		if err := s.enter(); err != nil {
 			return err
 		}
 		var page [][2][]byte
-		err := s.index.walk(walk{prefix: prefix, start: start}, func(key, value []byte) bool {
+		err := s.index.walk(w, func(key, value []byte) bool {
 			page = append(page, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
 			return len(page) < pageSize
 		})
@@ -227,7 +227,7 @@ func (s *Store) list(prefix, start []byte, visit func(key, value []byte) bool) e
 		if err != nil || len(page) < pageSize {
 			return err
 		}
-		start = append(page[pageSize-1][0], 0)
+		w.start = append(page[pageSize-1][0], 0)
 	}
 }
 

@@ -32,7 +32,7 @@ func (s *Store) Mark(room, key string) (source.Mark, error) {
 // Marks lists a room's marks, in order of key.
 func (s *Store) Marks(room string) iter.Seq2[source.Mark, error] {
 	return func(yield func(source.Mark, error) bool) {
-		err := s.list(roomPrefix(markKeys, room), nil, func(key, value []byte) bool { return yield(readMark(string(key), value), nil) })
+		err := s.list(walk{prefix: roomPrefix(markKeys, room)}, func(key, value []byte) bool { return yield(readMark(string(key), value), nil) })
 		if err != nil {
 			yield(source.Mark{}, err)
 		}

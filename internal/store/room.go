@@ -243,7 +243,7 @@ func (r Room) run(id RunID) Run {
 // Rooms lists the rooms from the given name on, in order.
 func (s *Store) Rooms(from string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		err := s.list([]byte{roomKeys}, []byte(from), func(name, _ []byte) bool { return yield(string(name), nil) })
+		err := s.list(walk{prefix: []byte{roomKeys}, start: []byte(from)}, func(name, _ []byte) bool { return yield(string(name), nil) })
 		if err != nil {
 			yield("", err)
 		}

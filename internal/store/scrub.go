@@ -2,14 +2,12 @@ package store
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"syscall"
 	"time"
 
 	"example.com/splitpoint/internal/block"
-	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/wait"
 )
@@ -80,11 +78,9 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 		return 0, err
 	}
 	lost := map[location]bool{}
-	listErr := s.list([]byte{entryKeys}, nil, func(key, value []byte) bool {
-		err = pace(len(value))
-		in := field.NewReader(key)
-		id := RunID{Room: in.View(), Replica: in.View(), Epoch: binary.BigEndian.Uint64(in.Take(8))}
-		for _, e := range appendRow(nil, key, value) {
+	listErr := s.listRows(nil, func(id RunID, row []entry) bool {
+		err = pace(len(row) * entryBytes)
+		for _, e := range row {
 			if _, suspect := suspects[e.at.file]; suspect && err == nil {
 				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
 					lost[e.at], err = true, s.lose(id, e)

@@ -85,11 +85,11 @@ func (s *Store) filedCheckpoint(id RunID, after, pos history.Pos) (history.Check
 	if err != nil || found.To == 0 {
 		return history.Checkpoint{}, err
 	}
-	return s.checkpointIn(id, found, min(pos, found.To))
+	return s.checkpointIn(nil, id, found, min(pos, found.To))
 }
 
-func (s *Store) checkpointIn(id RunID, e entry, pos history.Pos) (history.Checkpoint, error) {
-	b, err := s.fetch(nil, id, e)
+func (s *Store) checkpointIn(h *hand, id RunID, e entry, pos history.Pos) (history.Checkpoint, error) {
+	b, err := s.fetch(h, id, e)
 	if b.Data == nil {
 		return history.Checkpoint{}, err
 	}

@@ -87,9 +87,7 @@ type Store struct {
 	noteCount  atomic.Int64
 
 	retention atomic.Int64
-	lastPass  pass // only expireOld uses it
 	admitting turn
-	strain    strain
 	trimming  turn
 	trimDue   int64
 	trimmed   uint64

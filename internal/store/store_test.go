@@ -329,7 +329,7 @@ func TestDroppedRoomsFreeTheirSpace(t *testing.T) {
 			Equal(t, "scrub", Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
 			wantWhole(t, s, kept, 1)
 		}
-		time.Sleep(time.Hour + time.Minute)
+		time.Sleep(time.Hour + 2*time.Minute)
 		Equal(t, "expired on time", holdingOf(s, kept, 1).Expired, kept.End())
 	})
 }

@@ -6,10 +6,12 @@ package uplink
 import (
 	"context"
 	"encoding/hex"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/wait"
@@ -161,6 +163,14 @@ func (l *Link) Close() error {
 }
 
 // health needs l.mu.
+// Lap is history.Lap for the destination's retention.
+func (l *Link) Lap() time.Duration {
+	if retention := l.to.Map().Retention; retention > 0 {
+		return history.Lap(retention)
+	}
+	return math.MaxInt64 // nothing expires
+}
+
 func (l *Link) health(node string) *health {
 	if l.nodes[node] == nil {
 		l.nodes[node] = new(health)
