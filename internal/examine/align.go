@@ -88,7 +88,7 @@ type side struct {
 }
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
-	a := &aligner{Stretch: s, space: new(space), most: s.MaxRecords, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Progress[0].Cut.Union(from.Progress[1].Cut)}
+	a := &aligner{Stretch: s, space: new(space), most: s.MaxRecords, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Cut()}
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}

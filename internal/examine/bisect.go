@@ -88,7 +88,7 @@ func (s *Stretch) Bisect(from Place, end Probe) (Place, *history.Cut, []Probe, e
 		if high = middle; !found || place.From[0] >= unequalPos {
 			continue // a partition, or the end: step around it
 		}
-		probe, err := s.probe(place.Progress[0].Cut.Union(place.Progress[1].Cut), &place, false)
+		probe, err := s.probe(place.Cut(), &place, false)
 		if err != nil {
 			return Place{}, nil, nil, err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // ErrTooWide says that a window takes more memory than Stretch.MaxRecords allows.
-var ErrTooWide = errors.New("the replicas were apart for too many events to compare at once")
+var ErrTooWide = errors.New("the replicas were apart for more events than there is memory to compare")
 
 const (
 	shardCount = 256

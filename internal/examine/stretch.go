@@ -96,6 +96,9 @@ type Place struct {
 	Counted [2]history.Pos
 }
 
+// Cut returns the events before the place.
+func (p Place) Cut() *history.Cut { return p.Progress[0].Cut.Union(p.Progress[1].Cut) }
+
 // Result is what one window showed. Only its findings may be kept past the call that it is handed to.
 type Result struct {
 	From, To Boundary

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
@@ -50,6 +52,9 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	}
 	defer runtime.KeepAlive(heapFloor)
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
+	if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		examiner.PartitionBytes = memory / 2
+	}
 	sweeper := sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
 		Visit: examiner.Sweep, TakeOver: examiner.TakeOver,

@@ -32,8 +32,10 @@ const (
 	heavyVisits, heavyCacheBytes = 2, 256 << 20
 	// lightEventsInAll bounds the backlogs that light visits examine at once.
 	lightEventsInAll = 96 * lightEvents
-	// These bound what one pair of replicas holds of a long partition, in records.
-	lightRecords, heavyRecords = 1 << 14, 6 << 20
+	// lightRecords bounds what one pair of replicas holds of a long partition in a light visit.
+	lightRecords = 1 << 14
+	// A heavy one takes about recordBytes for each, and defaultPartitionBytes in all.
+	recordBytes, defaultPartitionBytes = 600, 4 << 30
 	// skimmedBacklog is the most that is left to a skim, which has one core.
 	skimmedBacklog = 1 << 16
 )
@@ -48,6 +50,8 @@ var (
 // It is safe for concurrent use on different rooms.
 type Sweeper struct {
 	Window uint64 // as in Query
+	// PartitionBytes bounds the memory for comparing replicas that were long apart. Zero is the default.
+	PartitionBytes uint64
 
 	src     source.Source
 	writer  source.MarkWriter
@@ -150,7 +154,7 @@ func (s *Sweeper) visit(ctx context.Context, room string, how approach) (Swept, 
 	}
 	for _, t := range v.threads {
 		if t.MaxRecords = lightRecords; v.heavy {
-			t.MaxRecords, t.WideTurns = heavyRecords, s.wide
+			t.MaxRecords, t.WideTurns = int(cmp.Or(s.PartitionBytes, defaultPartitionBytes)/recordBytes), s.wide
 		}
 	}
 	if kept, ok := s.kept.LoadAndDelete(v.Room); ok && kept.(*keptRoom).version == v.book.Version {

@@ -112,7 +112,9 @@ func (t *thread) examine(eager bool) error {
 	if err != nil || done {
 		return err
 	}
+	idle := true // nothing can have changed the findings that weren't read
 	t.start, err = t.Examine(t.in.ctx, t.from, func(r *examine.Result) error {
+		idle = idle && r.Events == 0 && r.Calm()
 		if examined := t.in.examined.Add(int64(r.Events)); t.in.Progress != nil && !r.Final {
 			t.in.Progress(examined, max(examined, t.in.workload()))
 		}
@@ -121,7 +123,7 @@ func (t *thread) examine(eager bool) error {
 		}
 		return ledger.Absorb(r)
 	})
-	if err == nil && !t.partial && ledger.Urgent() {
+	if t.partial = t.partial && !idle; err == nil && !t.partial && ledger.Urgent() {
 		err = ledger.Resolve()
 	}
 	t.fresh, t.ledger = ledger.Found, ledger
@@ -166,10 +168,8 @@ func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err err
 		}
 	}
 	var unhealed []int
-	for i, page := range t.saved.Pages {
-		if !done && t.unhealed(page) {
-			unhealed = append(unhealed, i)
-		}
+	if !done {
+		unhealed = t.unhealedPages()
 	}
 	if t.partial = !eager && len(unhealed) > eagerPages; t.partial {
 		unhealed = slices.DeleteFunc(unhealed, func(i int) bool { return t.saved.Pages[i].Last < t.rangeFrom })
@@ -229,6 +229,7 @@ func (t *thread) resume() (done bool, err error) {
 			return false, cmp.Or(err, examine.ErrStale)
 		}
 	}
+	t.endAtMarks()
 	inside := t.from.From[0] <= t.Stop[0] && t.from.Seen <= t.Stop[1]
 	if t.Limit == nil || inside && t.Limit.Contains(t.from.Progress[0].Cut) && t.Limit.Contains(t.from.Progress[1].Cut) {
 		if t.upTo = t.from.Clock(); t.saved.Done {
@@ -282,6 +283,15 @@ func (t *thread) boundaryInside(cut *history.Cut, within [2]history.Pos) (examin
 
 // unhealed reports whether a page has damage that the examination may yet heal.
 func (t *thread) unhealed(page marks.Page) bool { return page.First < t.upTo && page.Healed >= t.upTo }
+
+func (t *thread) unhealedPages() (pages []int) {
+	for i, page := range t.saved.Pages {
+		if t.unhealed(page) {
+			pages = append(pages, i)
+		}
+	}
+	return pages
+}
 
 // load reads pages, and winds their findings back to where the examination starts.
 func (t *thread) load(pages []int) error {
@@ -377,6 +387,9 @@ func (t *thread) find(want filter, through history.Pos) ([]*examine.Finding, err
 	found, err := t.earliest(want, through)
 	if !errors.Is(err, errPartial) {
 		return found, err
+	}
+	if t.worthAWait() {
+		return nil, errCrowded
 	}
 	t.crowded = t.showsOnlyDamage()
 	if err := t.examine(true); err != nil {

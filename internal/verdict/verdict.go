@@ -77,6 +77,9 @@ type inquiry struct {
 	report  *Report
 
 	anywhere bool // findings from before --since count too
+
+	mayWait    bool     // for the sweeper: see crowded.go
+	endAtMarks []uint64 // the generations that it has waited for
 }
 
 // refusal is an error that ends in a report.
@@ -158,7 +161,7 @@ func refuse(missing []source.Missing) *refusal {
 func (in *inquiry) run() error {
 	// The book is read first, so that the head covers all that the book does.
 	if !in.Exhaustive && !in.Quick {
-		if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window)); err == nil {
+		if book, err := in.loadBook(); err == nil {
 			in.book = book
 		}
 	}
@@ -166,15 +169,10 @@ func (in *inquiry) run() error {
 	if err != nil {
 		return fmt.Errorf("room %q: %w", in.Room, err)
 	}
-	// The sweeper may have read a record that only one node had, and the head not.
-	if ahead := in.sweptPast(head); len(ahead) > 0 {
-		if head, err = in.src.FreshHead(in.ctx, in.Room, ahead); err != nil {
-			return err
-		}
-	}
-	if err := in.measure(head); err != nil {
+	if err := in.measureBeyondBook(head); err != nil {
 		return err
 	}
+	in.mayWait = len(in.extent.live) > 0 && in.Until.IsZero()
 	// Head waits for no recorder, so one that has only just connected looks silent.
 	if silent := in.extent.silent(); len(silent) > 0 {
 		return in.judgeFresh(slices.Compact(slices.Sorted(slices.Values(append(silent, in.extent.replicas...)))))
@@ -195,6 +193,20 @@ func (in *inquiry) run() error {
 		return refuse(in.extent.missing)
 	}
 	return in.judgeFresh(live)
+}
+
+func (in *inquiry) loadBook() (*marks.Book, error) {
+	return marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window))
+}
+
+// measureBeyondBook is measure for a head that may lack what the sweeper has read, as from one node alone.
+func (in *inquiry) measureBeyondBook(head source.Head) (err error) {
+	if ahead := in.sweptPast(head); len(ahead) > 0 {
+		if head, err = in.src.FreshHead(in.ctx, in.Room, ahead); err != nil {
+			return err
+		}
+	}
+	return in.measure(head)
 }
 
 // judgeFresh gives the verdict once capture has passed this moment for some replicas.
@@ -248,6 +260,9 @@ func (in *inquiry) judge() error {
 		return in.judgeQuickly()
 	}
 	err := in.judgeFully()
+	if errors.Is(err, errCrowded) {
+		return in.judgeAfterSweeper()
+	}
 	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
 		in.report.Notes = append(in.report.Notes[:len(in.extent.departed)], err.Error()+", so the history was examined afresh")
 		in.book, in.report.Background, in.report.Probes = in.emptyBook(), Background{}, nil
