@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/splitpoint/internal/cluster"
 )
 
 // promise is the time within which a split must be listed.
@@ -61,7 +63,7 @@ func TestATakeoverOnSlowNodesLeavesAMargin(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.delay = 300 * time.Millisecond // as many visits wait at once as with 60,000 rooms and 40 ms
 		heir, _ := w.startSweeper()
-		_, crash := w.startSweeper()
+		dead, crash := w.startSweeper()
 		rooms := roomNames(8000)
 		w.chatter(rooms, 40*time.Second)
 		for _, name := range rooms[:500] {
@@ -73,7 +75,7 @@ func TestATakeoverOnSlowNodesLeavesAMargin(t *testing.T) {
 		w.chatter(rooms[500:], 8*time.Second)
 		w.wantSplits(rooms[:500]...)
 		for _, name := range rooms {
-			if r := w.room(name); len(r.visits) == 2 && r.handed[heir] != name {
+			if r := w.room(name); dead.owned[cluster.PartitionOf(name)] && r.handed[heir] != name {
 				t.Fatalf("%s was taken over with the handover %q", name, r.handed[heir])
 			}
 		}

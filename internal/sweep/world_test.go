@@ -177,9 +177,7 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 		TakeOver: func(name string, handover []byte) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if r := w.rooms[name]; r.visits[s] == 0 {
-				r.handed[s] = string(handover)
-			}
+			w.rooms[name].handed[s] = string(handover)
 		},
 		Webhook: func(_ context.Context, f Finding) error {
 			w.mu.Lock()
