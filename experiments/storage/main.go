@@ -58,30 +58,17 @@ func main() {
 	flag.BoolVar(&r.crash, "crash", false, "exit without closing, so that a run with -restart times recovery")
 	flag.BoolVar(&r.restart, "restart", false, "only open the store")
 	refillTo := flag.String("refill", "", "copy the store in -dir to this `folder`")
-	periods := flag.Int("periods", 0, "load the corpus into this many periods' files")
-	expire := flag.Int("expire", 0, "with -periods: load nothing, and expire this many of them in each pass")
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
-	profile := flag.String("profile", "", "write a CPU profile to `file`")
+	flag.StringVar(&r.profile, "profile", "", "write a CPU profile of the load's second half to `file`")
 	flag.Parse()
 	bulk.UseHugePages(2 << 30) // as a node does
 
 	var err error
-	if *profile != "" {
-		var file *os.File
-		if file, err = os.Create(*profile); err == nil {
-			err = pprof.StartCPUProfile(file)
-		}
-	}
 	switch {
-	case err != nil:
 	case *codecs:
 		err = compareCodecs(*corpus)
 	case *refillTo != "":
 		err = refill(r.dir, *refillTo)
-	case *expire > 0:
-		err = r.expirePeriods(*periods, *expire)
-	case *periods > 0:
-		err = r.fillPeriods(*corpus, *periods)
 	case r.cluster != "":
 		err = r.measureNode(*corpus, t)
 	case r.dir == "":
@@ -89,7 +76,6 @@ func main() {
 	default:
 		err = r.measure(*corpus)
 	}
-	pprof.StopCPUProfile()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -97,12 +83,12 @@ func main() {
 }
 
 type run struct {
-	dir, cluster        string
-	pid, rounds         int
-	lsm, crash, restart bool
-	speed               float64
-	retention           time.Duration
-	inFlight            int
+	dir, cluster, profile string
+	pid, rounds           int
+	lsm, crash, restart   bool
+	speed                 float64
+	retention             time.Duration
+	inFlight              int
 }
 
 func (r run) open() (engine, error) {
@@ -158,7 +144,11 @@ func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Dura
 	var mu sync.Mutex
 	var senders sync.WaitGroup
 	slots, began, looked := make(chan struct{}, r.inFlight), time.Now(), time.Now()
+	half, endHalf := len(corpus.Rest())/2, func(int) {}
 	for len(corpus.Rest()) > 0 {
+		if len(corpus.Rest()) < half {
+			half, endHalf = 0, r.watchFrom(records)
+		}
 		at, count, packed := nextPack(&corpus)
 		if records += count; r.speed > 0 {
 			time.Sleep(time.Duration(float64(at)/r.speed) - time.Since(began))
@@ -181,7 +171,20 @@ func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Dura
 		})
 	}
 	senders.Wait()
+	endHalf(records)
 	return records, waits, memory, failure
+}
+
+// watchFrom measures the steady state, in which no room is new and no memory is touched for the first time.
+func (r run) watchFrom(records int) (end func(records int)) {
+	if file, err := os.Create(r.profile); err == nil {
+		_ = pprof.StartCPUProfile(file) // it is the only one
+	}
+	before := cpu()
+	return func(all int) {
+		fmt.Printf("second half: CPU %.0f ns a record\n", float64(cpu()-before)/float64(all-records))
+		pprof.StopCPUProfile()
+	}
 }
 
 func mapFile(path string) ([]byte, error) {

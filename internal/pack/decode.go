@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -27,6 +26,7 @@ type Decoder struct {
 	times    []int64
 	chains   []history.ChainHash
 	bodies   []history.BodyHash
+	prints   []uint64
 	record   history.Record
 }
 
@@ -45,6 +45,9 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 	}
 	return runs, nil
 }
+
+// Bodies returns the Bodies of all the last pack's runs.
+func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
 
 // open returns runs that lack their chains, Restores and own times.
 func (d *Decoder) open(pack []byte) ([]Run, error) {
@@ -132,15 +135,16 @@ func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) b
 func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	count := len(d.contents)
 	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
+	d.prints = memo.recall(d.prints[:0], d.contents, d.bodies)
 	start := 0
 	for i := range d.runs {
 		r := &d.runs[i]
 		end := start + len(r.Contents)
 		r.Chains, r.Bodies = d.chains[start:end:end], d.bodies[start:end:end]
-		if err := d.checkRun(r, memo); err != nil {
+		if err := d.checkRun(r, memo, d.prints[start:end]); err != nil {
 			return err
 		}
-		subtle.XORBytes(seal[:], seal[:], r.Chain[:])
+		xor(&seal, &r.Chain)
 		start = end
 	}
 	if seal != (history.ChainHash{}) {
@@ -149,7 +153,7 @@ func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
 	return nil
 }
 
-func (d *Decoder) checkRun(r *Run, memo *Memo) error {
+func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
 	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
 		return ErrChain
 	}
@@ -158,16 +162,15 @@ func (d *Decoder) checkRun(r *Run, memo *Memo) error {
 	for i, content := range r.Contents {
 		pos := r.First + history.Pos(i)
 		body, time := history.SplitContent(content)
-		fingerprint := memo.fingerprint(body)
-		hash, known := memo.find(fingerprint)
-		if !known {
+		hash := r.Bodies[i]
+		if prints[i] != recalled {
 			if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
 				return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
 			}
 			if hash = history.HashBody(body); d.record.Kind == history.Restore {
 				r.Restores = append(r.Restores, pos)
 			} else {
-				memo.note(fingerprint, hash)
+				memo.note(prints[i], hash)
 			}
 		}
 		if len(time) > 0 {

@@ -33,22 +33,34 @@ func NewMemo(bytes int64) *Memo {
 	return &Memo{seed: maphash.MakeSeed(), slots: bulk.Table[memoSlot](bytes)}
 }
 
-func (m *Memo) fingerprint(body []byte) uint64 {
-	if m == nil {
-		return 0
-	}
-	return maphash.Bytes(m.seed, body)
-}
+// recalled stands in place of the fingerprint of a body whose hash is known. No body has it.
+const recalled = 0
 
-func (m *Memo) find(fingerprint uint64) (hash history.BodyHash, ok bool) {
-	if m == nil {
-		return hash, false
+// recall appends each content's fingerprint, or else fills in its hash. It looks
+// them up in a loop of their own, so that the cache misses overlap.
+func (m *Memo) recall(prints []uint64, contents [][]byte, hashes []history.BodyHash) []uint64 {
+	for _, content := range contents {
+		fingerprint := uint64(1)
+		if m != nil {
+			body, _ := history.SplitContent(content)
+			fingerprint |= maphash.Bytes(m.seed, body)
+		}
+		prints = append(prints, fingerprint)
 	}
-	slot := bulk.Slot(m.slots, fingerprint)
-	low, high := slot.low.Load(), slot.high.Load()
-	binary.LittleEndian.PutUint64(hash[:], low)
-	binary.LittleEndian.PutUint64(hash[8:], high)
-	return hash, slot.check.Load() == fingerprint^low^high
+	if m == nil {
+		return prints
+	}
+	for i, fingerprint := range prints {
+		slot := bulk.Slot(m.slots, fingerprint)
+		low, high := slot.low.Load(), slot.high.Load()
+		binary.LittleEndian.PutUint64(hashes[i][:], low)
+		binary.LittleEndian.PutUint64(hashes[i][8:], high)
+		if slot.check.Load() == fingerprint^low^high {
+			fingerprint = recalled
+		}
+		prints[i] = fingerprint // not in the branch, which the processor would have to guess
+	}
+	return prints
 }
 
 func (m *Memo) note(fingerprint uint64, hash history.BodyHash) {

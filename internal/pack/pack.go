@@ -21,7 +21,6 @@
 package pack
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -154,7 +153,7 @@ type Builder struct {
 
 // Add copies a run into the pack. A log may have several.
 func (b *Builder) Add(r *Run) {
-	subtle.XORBytes(b.seal[:], b.seal[:], r.Chain[:])
+	xor(&b.seal, &r.Chain)
 	b.prevs = append(b.prevs, r.Prev[:]...)
 	b.records += len(r.Contents)
 	heads := field.Text(field.Text(b.heads, r.Room), r.Replica)
@@ -172,6 +171,12 @@ func (b *Builder) Add(r *Run) {
 		heads = field.Text(heads, b.body)
 	}
 	b.heads = heads
+}
+
+func xor(seal, chain *history.ChainHash) {
+	for at := 0; at < len(seal); at += 8 {
+		binary.LittleEndian.PutUint64(seal[at:], binary.LittleEndian.Uint64(seal[at:])^binary.LittleEndian.Uint64(chain[at:]))
+	}
 }
 
 // Runs counts the runs added so far.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
@@ -45,15 +44,6 @@ func (s *Store) awaitMemory(ctx context.Context) error {
 	return s.backlog.await(ctx, s.failed, roomy)
 }
 
-// intake is scratch space for one pack.
-type intake struct {
-	pack.Decoder
-	logs []uint64 // each run's, as tips knows it
-	tips []*piece
-}
-
-var intakes = sync.Pool{New: func() any { return new(intake) }}
-
 // admit checks a durable pack, and makes its runs readable.
 func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refusal, invalid, err error) {
 	// A commit wakes hundreds of calls. Those that wait here take no memory, and
@@ -75,9 +65,8 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	}
 	s.records.Add(int64(records))
 	s.backlog.arrived.Add(int64(bytes + records*recordCost))
-	s.findTips(in, runs)
-	for i := range runs {
-		if (replayed && in.tips[i].passes(&runs[i])) || s.extend(in.tips[i], &runs[i], pin) {
+	for _, i := range s.extendTips(in, runs, pin) {
+		if (replayed && in.tips[i].passes(&runs[i])) || s.extendAlone(in.tips[i], &runs[i], pin) {
 			continue
 		}
 		refusal, err := s.acceptInRoom(&runs[i], in.logs[i], pin, replayed)

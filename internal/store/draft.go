@@ -35,15 +35,15 @@ func windowOf(pos history.Pos) uint64 { return uint64(pos-1) / windowPositions }
 //	time     8 bytes
 //	content  if the model is new: 4 bytes of size, and then the bytes
 type draft struct {
+	// Adding a record needs only the first cache line.
 	tape    tape
-	serial  uint64
 	pin     uint64
-	records int32
-	models  int32
-	bytes   int   // of content and cuts
-	counted int64 // what the backlog was last told of its size
-	beside  int   // bytes that it holds beside the tape
+	serial  uint64
+	records uint16
+	models  uint16
+	bytes   int32 // of content and cuts
 
+	counted   int64 // what the backlog has been told of its size
 	pieces    []*piece
 	low, high uint64 // its windows
 	room      *room
@@ -58,14 +58,15 @@ const (
 
 // piece is a span in the making. One that was handed on has no records at first.
 type piece struct {
-	room   *room
+	// Continuing it needs only the first cache line.
+	room   *room // never changes
 	draft  *draft
 	epoch  uint64
 	to     history.Pos
-	limit  history.Pos // while it is a tip: the last position that extend may add
 	chain  history.ChainHash
 	time   int64 // of the record at to
 	number uint16
+	isTip  bool
 	ahead  bool // of its run's holding
 	passed bool // it has no draft, and never changes (passed.go)
 
@@ -76,6 +77,7 @@ type piece struct {
 	prev        history.ChainHash
 	checkpoints []history.Checkpoint
 	waypoints   []waypoint
+	_           [24]byte // to a whole number of lines, which aligns it
 }
 
 // waypoint is a later start for a piece, so that a read of a draft's newest
@@ -99,7 +101,7 @@ func (d *draft) pieceFor(replica string, r *pack.Run) *piece {
 
 func (d *draft) adopt(p *piece) {
 	p.draft, p.number = d, uint16(len(d.pieces))
-	d.pieces, d.beside = append(d.pieces, p), d.beside+int(unsafe.Sizeof(*p))
+	d.pieces = append(d.pieces, p)
 }
 
 func (d *draft) cover(window uint64) { d.low, d.high = min(d.low, window), max(d.high, window) }
@@ -121,12 +123,13 @@ func (s *Store) addToPiece(p *piece, r *pack.Run, pin uint64) {
 	} else if pin < d.pin {
 		s.backlog.repin(d, pin)
 	}
+	chunks, bytes, beside := len(d.tape.chunks), int(d.bytes), 0
 	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {
-		p.waypoints, d.beside = append(p.waypoints, waypoint{r.First, r.Prev}), d.beside+int(unsafe.Sizeof(waypoint{}))
+		p.waypoints, beside = append(p.waypoints, waypoint{r.First, r.Prev}), int(unsafe.Sizeof(waypoint{}))
 	}
 	p.to, p.chain, p.time = r.Last(), r.Chain, r.Times[len(r.Times)-1]
 	for _, c := range r.Checkpoints {
-		p.checkpoints, d.beside, d.bytes = append(p.checkpoints, c), d.beside+len(c.Cut), d.bytes+len(c.Cut)
+		p.checkpoints, beside, bytes = append(p.checkpoints, c), beside+len(c.Cut), bytes+len(c.Cut)
 	}
 	var head [modelHeadBytes]byte
 	binary.LittleEndian.PutUint16(head[:], p.number)
@@ -134,7 +137,7 @@ func (s *Store) addToPiece(p *piece, r *pack.Run, pin uint64) {
 		model, known := s.models.find(d, r.Bodies[i])
 		binary.LittleEndian.PutUint16(head[2:], model)
 		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
-		if d.bytes += len(content); known {
+		if bytes += len(content); known {
 			d.tape.write(head[:recordHeadBytes], &s.chunks)
 			continue
 		}
@@ -142,10 +145,10 @@ func (s *Store) addToPiece(p *piece, r *pack.Run, pin uint64) {
 		d.tape.write(head[:], &s.chunks)
 		d.tape.write(content, &s.chunks)
 	}
-	d.records += int32(len(r.Contents))
-	if size := int64(len(d.tape.chunks)*chunkBytes + d.beside); size != d.counted {
-		s.backlog.bytes.Add(size - d.counted)
-		d.counted = size
+	d.records, d.bytes = d.records+uint16(len(r.Contents)), int32(bytes)
+	if grown := int64((len(d.tape.chunks)-chunks)*chunkBytes + beside); grown > 0 {
+		s.backlog.bytes.Add(grown)
+		d.counted += grown
 	}
 	if d.records >= draftRecords || d.bytes >= draftBytes {
 		s.seal(d)

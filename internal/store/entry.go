@@ -197,4 +197,3 @@ func (s *Store) current(id RunID, old entry) (now entry, err error) {
 	})
 	return now, err
 }
-

@@ -36,13 +36,14 @@ type change struct {
 // every second would soon push out the cursor of one that comes every minute.
 // It needs the room's lock.
 func (f *feed) note(r *room) {
-	if r.noted > f.read.Load() {
+	noted := r.noted.Load()
+	if noted > f.read.Load() {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.noted > f.dropped {
-		f.changes[f.after(r.noted-1)].stale = true
+	if noted > f.dropped {
+		f.changes[f.after(noted-1)].stale = true
 		f.stale++
 	}
 	if f.stale > len(f.changes)/2 || len(f.changes) == 2*feedLength {
@@ -53,7 +54,8 @@ func (f *feed) note(r *room) {
 		}
 	}
 	f.last++
-	f.changes, r.noted = append(f.changes, change{serial: f.last, room: r.name}), f.last
+	f.changes = append(f.changes, change{serial: f.last, room: r.name})
+	r.noted.Store(f.last)
 }
 
 // after returns the index of the first change after a serial.

@@ -26,7 +26,7 @@ func (m models) find(d *draft, body history.BodyHash) (model uint16, known bool)
 	if owner := slot[1].Load() ^ high; slot[0].Load() == low && owner>>16 == d.serial {
 		return uint16(owner), true
 	}
-	model, d.models = uint16(d.models), d.models+1
+	model, d.models = d.models, d.models+1
 	slot[0].Store(low)
 	slot[1].Store(high ^ (d.serial<<16 | uint64(model)))
 	return model, false

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -41,10 +42,10 @@ type RunID struct {
 // room is a room that is being written to. Others are only in the index.
 type room struct {
 	mu        sync.Mutex
-	noted     uint64 // its last place in the feed of changes
-	ahead     bool   // its tips have records that its runs don't show yet (tips.go)
-	disturbed bool   // it may have changed since its tips were checked
-	sealedOne bool   // since it was loaded
+	noted     atomic.Uint64 // its last place in the feed of changes
+	ahead     bool          // its tips have records that its runs don't show yet (tips.go)
+	disturbed bool          // it may have changed since its tips were checked
+	sealedOne bool          // since it was loaded
 	loaded    bool
 	used      bool     // since the last eviction
 	gone      bool     // evicted or dropped: whoever waited for the lock must look again

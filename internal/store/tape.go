@@ -15,21 +15,30 @@ type chunk [chunkBytes]byte
 // tens of thousands of tapes leave little unused, copy nothing as they grow,
 // and give the collector no work.
 type tape struct {
-	free   []byte // the rest of the last chunk
+	last   *chunk
+	free   int // bytes of that
 	chunks []*chunk
 }
 
-func (t *tape) size() int { return len(t.chunks)*chunkBytes - len(t.free) }
+func (t *tape) size() int { return len(t.chunks)*chunkBytes - t.free }
 
 func (t *tape) write(b []byte, from *chunkPool) {
 	for len(b) > 0 {
-		if len(t.free) == 0 {
-			next := from.get()
-			t.free, t.chunks = next[:], append(t.chunks, next)
+		if t.free == 0 {
+			t.last, t.free = from.get(), chunkBytes
+			t.chunks = append(t.chunks, t.last)
 		}
-		n := copy(t.free, b)
-		t.free, b = t.free[n:], b[n:]
+		n := copy(t.last[chunkBytes-t.free:], b)
+		t.free, b = t.free-n, b[n:]
 	}
+}
+
+// peek reads where the next write begins, only to bring that into the cache.
+func (t *tape) peek() byte {
+	if t.free == 0 {
+		return 0
+	}
+	return t.last[chunkBytes-t.free]
 }
 
 // appendTo appends all that was written.

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"example.com/splitpoint/internal/bulk"
-	"example.com/splitpoint/internal/pack"
 )
 
 // A log's tip is the piece that holds its last record. At the usual load a run
@@ -46,9 +45,9 @@ func (t *tips) find(log uint64) *piece {
 	return nil
 }
 
-// set makes a piece its log's tip, until the next milestone. It needs the room's lock.
+// set makes a piece its log's tip. It needs the room's lock.
 func (t *tips) set(log uint64, p *piece) {
-	p.log, p.limit = log, p.to|(milestonePositions-1)
+	p.log, p.isTip = log, true
 	t.put(log, p)
 }
 
@@ -69,44 +68,13 @@ func (t *tips) put(log uint64, p *piece) {
 
 // unset ends a piece's time as a tip. It needs the room's lock.
 func (t *tips) unset(p *piece) {
-	if p.limit > 0 {
+	if p.isTip {
 		bucket := t.bucket(p.log)
 		for i := range bucket {
 			bucket[i].piece.CompareAndSwap(p, nil)
 		}
 	}
-	p.limit = 0
-}
-
-// findTips looks up a pack's runs. It hashes them first, so that the cache misses of the look-ups overlap.
-func (s *Store) findTips(in *intake, runs []pack.Run) {
-	in.logs, in.tips = in.logs[:0], in.tips[:0]
-	for i := range runs {
-		in.logs = append(in.logs, s.tips.hash(runs[i].Room, runs[i].Replica))
-	}
-	for _, log := range in.logs {
-		in.tips = append(in.tips, s.tips.find(log))
-	}
-}
-
-// extend adds a run to a tip, and reports false if it does anything but continue that.
-func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {
-	if p == nil || run.Gap > 0 || len(run.Restores) > 0 {
-		return false
-	}
-	r := p.room
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.disturbed {
-		s.checkTips(r)
-	}
-	if run.First != p.to+1 || run.Last() > p.limit || run.Prev != p.chain || run.Epoch != p.epoch {
-		return false
-	}
-	r.used, r.ahead, p.ahead = true, true, true
-	s.addToPiece(p, run, pin)
-	s.feed.note(r)
-	return true
+	p.isTip = false
 }
 
 // handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
@@ -115,14 +83,14 @@ func (s *Store) handOn(d *draft) {
 	var next *draft
 	copies := make([]piece, len(d.pieces))
 	for i, p := range d.pieces {
-		if p.limit == 0 {
+		if !p.isTip {
 			continue
 		}
 		if next == nil {
 			next = s.newDraft(d.room, windowOf(p.to), len(d.tape.chunks))
 		}
 		copies[i], d.pieces[i] = *p, &copies[i]
-		copies[i].limit, copies[i].ahead = 0, false
+		copies[i].isTip, copies[i].ahead = false, false
 		p.from, p.gap, p.prev, p.checkpoints, p.waypoints = p.to+1, 0, p.chain, nil, nil
 		next.adopt(p)
 		next.cover(windowOf(p.to))
@@ -151,7 +119,7 @@ func (s *Store) checkTips(r *room) {
 	r.disturbed = false
 	for _, d := range r.drafts {
 		for _, p := range d.pieces {
-			if p.limit > 0 && !r.endsWith(p) {
+			if p.isTip && !r.endsWith(p) {
 				s.tips.unset(p)
 			}
 		}
