@@ -36,7 +36,7 @@ func openLSM(dir string) (*lsm, error) {
 	return &lsm{db: db, decoders: sync.Pool{New: func() any { return new(pack.Decoder) }}}, err
 }
 
-func (l *lsm) Append(_ context.Context, packed []byte) ([]store.Refusal, error) {
+func (l *lsm) AppendAfter(_ context.Context, _ <-chan struct{}, packed []byte) ([]store.Refusal, error) {
 	decoder := l.decoders.Get().(*pack.Decoder)
 	defer l.decoders.Put(decoder)
 	runs, err := decoder.Decode(packed)

@@ -31,7 +31,7 @@ import (
 
 // engine is what both designs can do.
 type engine interface {
-	Append(ctx context.Context, pack []byte) ([]store.Refusal, error)
+	AppendAfter(ctx context.Context, previous <-chan struct{}, pack []byte) ([]store.Refusal, error)
 	Close() error
 }
 
@@ -61,6 +61,7 @@ func main() {
 	codecs := flag.Bool("codecs", false, "compare compressors on the corpus")
 	flag.StringVar(&r.profile, "profile", "", "write a CPU profile of the load's second half to `file`")
 	flag.Parse()
+	r.senders = t.senders
 	bulk.UseHugePages(2 << 30) // as a node does
 
 	var err error
@@ -84,7 +85,7 @@ func main() {
 
 type run struct {
 	dir, cluster, profile string
-	pid, rounds           int
+	pid, rounds, senders  int
 	lsm, crash, restart   bool
 	speed                 float64
 	retention             time.Duration
@@ -144,6 +145,7 @@ func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Dura
 	var mu sync.Mutex
 	var senders sync.WaitGroup
 	slots, began, looked := make(chan struct{}, r.inFlight), time.Now(), time.Now()
+	latest := make([]chan struct{}, r.senders) // each sender's last call; they take turns
 	half, endHalf := len(corpus.Rest())/2, func(int) {}
 	for len(corpus.Rest()) > 0 {
 		if len(corpus.Rest()) < half {
@@ -157,9 +159,12 @@ func (r run) load(e engine, corpus field.Reader) (records int, waits []time.Dura
 			memory, looked = max(memory, proc("status", "RssAnon")), time.Now()
 		}
 		slots <- struct{}{}
+		previous, over := latest[0], make(chan struct{})
+		latest = append(latest[1:], over)
 		senders.Go(func() {
 			sent := time.Now()
-			refused, err := e.Append(context.Background(), packed)
+			refused, err := e.AppendAfter(context.Background(), previous, packed)
+			close(over)
 			mu.Lock()
 			defer mu.Unlock()
 			if waits = append(waits, time.Since(sent)); failure == nil && len(refused) > 0 {

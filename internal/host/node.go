@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -30,6 +29,9 @@ type NodeOptions struct {
 	Options
 	Listen string // optional
 }
+
+// nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
+const nodeMemory = 1700 << 20
 
 var errRemoved = errors.New("this node has been removed or replaced")
 
@@ -80,11 +82,6 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 		options.Log.Info("stopped")
 	}()
 
-	// A node's heap is mostly records, with few pointers, so collecting it sooner costs
-	// little. But not while it grows from nothing, as the write-ahead log is replayed.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
 	running := &runningNode{node: n, view: view, board: sweep.NewBoard(), server: wire.NewServer(view, options.Log)}
 	n.Register(running.server)
 	voter.Register(running.server)
@@ -105,6 +102,9 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	defer watching.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	if os.Getenv("GOMEMLIMIT") == "" {
+		watching.Go(func() { bulk.KeepUnder(ctx, nodeMemory) })
+	}
 	watching.Go(func() {
 		defer stop()
 		running.watch(ctx, options.Options)

@@ -18,7 +18,7 @@ func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte
 	if n.wear.behind.Load() && !n.standing.knowsClaims.Load() {
 		return nil, errNoFences
 	}
-	refusals, err := n.store.Append(ctx, pack)
+	refusals, err := n.store.AppendAfter(ctx, wire.Previous(ctx), pack)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,17 @@ type Refusal struct {
 // Append stores a pack, and returns once all its runs but the refused are
 // durable and can be read. Runs may leave holes, and repeat what is held.
 // While memory is full it waits, which is how a node pushes back.
-func (s *Store) Append(ctx context.Context, packed []byte) (refused []Refusal, err error) {
+func (s *Store) Append(ctx context.Context, packed []byte) ([]Refusal, error) {
+	return s.AppendAfter(ctx, nil, packed)
+}
+
+// orderedBytes is the size from which a pack's runs are long enough for their order not to matter.
+const orderedBytes = 256 << 10
+
+// AppendAfter is Append for a pack that follows another of its sender, whose call closes
+// previous as it ends. They may share an fsync, but are taken in order: a run that
+// overtakes another leaves a hole for a moment, and costs several times as much.
+func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packed []byte) (refused []Refusal, err error) {
 	if err := s.enterToWrite(); err != nil {
 		return nil, err
 	}
@@ -30,6 +40,12 @@ func (s *Store) Append(ctx context.Context, packed []byte) (refused []Refusal, e
 	// compressed and is sorted while still in the cache. Replay checks it again.
 	var invalid error
 	err = s.logged(packEntry, packed, func(pin uint64) (err error) {
+		if previous != nil && len(packed) < orderedBytes {
+			select {
+			case <-previous:
+			case <-ctx.Done(): // it is logged, and so is taken all the same
+			}
+		}
 		refused, invalid, err = s.admit(packed, pin, false)
 		return err
 	})

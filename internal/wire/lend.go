@@ -22,6 +22,21 @@ func (s *Server) HandleLent(m Method, h Handler) {
 	s.add(&route{Method: m, concurrent: h, lendable: semaphore.NewWeighted(maxLentBytes)})
 }
 
+type previousKey struct{}
+
+// Previous gives a handler of HandleLent a channel that is closed once the session's
+// lent call before this one has been handled, or nil if there was none.
+func Previous(ctx context.Context) <-chan struct{} {
+	previous, _ := ctx.Value(previousKey{}).(chan struct{})
+	return previous
+}
+
+func (s *Session) lineUp(ctx context.Context, handled func()) (context.Context, func()) {
+	over := make(chan struct{})
+	ctx, s.lentOver = context.WithValue(ctx, previousKey{}, s.lentOver), over
+	return ctx, func() { handled(); close(over) }
+}
+
 // lent holds buffers by size: each pool's are a power of two, up to a megabyte.
 var lent [21]sync.Pool
 

@@ -39,3 +39,29 @@ func TestLentRequestsAreBoundedOverAllConnections(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+func TestALentCallCanWaitForTheOneBefore(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var order []byte
+		release := make(chan struct{})
+		r.server.HandleLent(custom, func(ctx context.Context, _ *Session, request []byte) ([]byte, error) {
+			if previous := Previous(ctx); previous != nil {
+				<-previous
+			} else {
+				<-release
+			}
+			order = append(order, request[0])
+			return nil, nil
+		})
+		r.serve()
+		peer := r.peer(cluster.RoleRecorder)
+		var calls sync.WaitGroup
+		for call := range byte(5) {
+			calls.Go(func() { Must(peer.Call(r.t.Context(), custom, []byte{call})) })
+			synctest.Wait()
+		}
+		close(release)
+		calls.Wait()
+		Equal(t, "order", order, []byte{0, 1, 2, 3, 4})
+	})
+}

@@ -21,9 +21,10 @@ const (
 type Session struct {
 	cluster.Identity // of the client's credential, which many clients may share
 
-	server  *Server
-	link    *link
-	workers *workers
+	server   *Server
+	link     *link
+	workers  *workers
+	lentOver chan struct{} // closed once the last lent call has been handled; only the reader uses it
 
 	openCalls, openBytes atomic.Int64
 
@@ -116,6 +117,9 @@ func (s *Session) receiveRequest(h header) error {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(s.link.ctx)
+	if route.lendable != nil {
+		ctx, handled = s.lineUp(ctx, handled)
+	}
 	s.mu.Lock()
 	s.cancels[h.call] = cancel
 	s.mu.Unlock()
