@@ -69,6 +69,12 @@ func (s Set) Has(pos history.Pos) bool {
 	return i < len(s) && s[i].From <= pos
 }
 
+// Covers reports whether all the positions from one to another are in the set.
+func (s Set) Covers(from, to history.Pos) bool {
+	i := s.search(to)
+	return i < len(s) && s[i].From <= from
+}
+
 // Size counts the positions.
 func (s Set) Size() (size uint64) {
 	for _, interval := range s {

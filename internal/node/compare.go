@@ -29,31 +29,41 @@ func (r *round) compare(ctx context.Context) error {
 			offered[g] = append(offered[g], summary)
 		}
 	}
+	// Damage is in no peer's feed, and nor is the expiry that may end it.
+	var damaged [groups][]string
+	for _, d := range r.damage() {
+		if g := groupOf(cluster.PartitionOf(d.Room)); r.isHome(d.Room) && isCandidate(r.m, d.Room, r.peer.Name()) {
+			damaged[g] = append(damaged[g], d.Room)
+			r.compared++
+		}
+	}
 	return r.eachGroup(1, func(g int) error {
-		if len(offered[g]) == 0 {
+		if len(offered[g])+len(damaged[g]) == 0 {
 			return nil
 		}
-		return r.inTurn(ctx, &r.copier.comparing[g], func() error { return r.compareGroup(ctx, g, offered[g]) })
+		return r.inTurn(ctx, &r.copier.comparing[g], func() error { return r.compareGroup(ctx, g, offered[g], slices.Compact(damaged[g])) })
 	})
 }
 
-func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summary) (err error) {
-	var unclear []string
-	for _, theirs := range offered {
+// compareGroup goes by the peer's summaries, and asks for more only about the rooms that are unclear.
+func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summary, unclear []string) error {
+	damaged := unclear // in order
+	err := inSteps(ctx, r.tending, offered, func(theirs protocol.Summary) error {
 		mine, err := r.store.Room(theirs.Room)
-		if err != nil {
+		if _, listed := slices.BinarySearch(damaged, theirs.Room); err != nil || listed {
 			return err
 		}
 		if digestRuns(mine) != theirs.Runs {
 			unclear = append(unclear, theirs.Room)
 		} else if !r.isHome(theirs.Room) {
-			continue
+			return nil
 		} else if parts, ok := lackedBySummary(theirs, mine); ok {
 			r.parts[g] = append(r.parts[g], parts...)
 		} else {
 			unclear = append(unclear, theirs.Room)
 		}
-	}
+		return nil
+	})
 	for rooms := range slices.Chunk(unclear, roomsPerCall) {
 		if err == nil {
 			err = r.compareRooms(ctx, g, rooms)

@@ -4,45 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
-	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
 )
 
-const partsPerRead = 8192
-
-// spell is how long imports go on before they rest for a third as long. So repair
-// takes at most three quarters of the disk's time, whatever its speed.
-const spell = 300 * time.Millisecond
+// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
+const leastPartsPerRead, mostPartsPerRead = 256, 8192
 
 // copier fetches blocks from peers and stores them as they are.
 type copier struct {
 	node *Node
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
 	comparing, copying [groups]turn
-	leisure            turn // lets one round at a time compare, of those that aren't urgent
-	// Repair has half of the cores for importing, and as many for its peers' reads.
-	cores              int64
-	importing, serving *semaphore.Weighted
-	spellBegan         atomic.Pointer[time.Time] // nil between spells
 
 	bytes atomic.Uint64
-}
-
-func newCopier(n *Node) *copier {
-	cores := int64(max(runtime.GOMAXPROCS(0)/2, 1))
-	return &copier{node: n, cores: cores, importing: semaphore.NewWeighted(cores), serving: semaphore.NewWeighted(cores)}
 }
 
 // fetch is for a log that is being opened, which waits for no turn.
@@ -52,26 +35,29 @@ func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.Fetc
 	if err != nil {
 		return protocol.None{}, err
 	}
-	return protocol.None{}, n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), protocol.Read, parts,
-		func(_ context.Context, blocks []store.Block) error { return n.store.Import(blocks) })
+	return protocol.None{}, n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
 }
 
-type readMethod = protocol.Method[[]protocol.Part, protocol.ReadReply]
-
-// copy reads the next blocks while it stores the last.
-func (c *copier) copy(ctx context.Context, peer *wire.Peer, method readMethod, parts []protocol.Part, save func(context.Context, []store.Block) error) (err error) {
+// copy reads the next blocks while it stores the last. It changes parts.
+func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, urgent bool) error {
 	saver, ctx := errgroup.WithContext(ctx)
 	saver.SetLimit(1)
-	for len(parts) > 0 && err == nil {
-		asked := parts[:min(len(parts), partsPerRead)]
-		var blocks []store.Block
-		var rest []protocol.Part
-		if blocks, rest, err = c.read(ctx, peer, method, asked); err == nil {
-			parts = slices.Concat(rest, parts[len(asked):])
-			saver.Go(func() error { return save(ctx, blocks) })
+	for count := leastPartsPerRead; len(parts) > 0; {
+		asked := parts[:min(len(parts), count)]
+		blocks, rest, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent})
+		if err != nil {
+			return errors.Join(saver.Wait(), err)
 		}
+		count = min(max(2*(len(asked)-len(rest)), leastPartsPerRead), mostPartsPerRead)
+		parts = slices.Replace(parts, 0, len(asked), rest...)
+		saver.Go(func() error {
+			if urgent {
+				return c.node.store.Import(blocks)
+			}
+			return c.node.importing.do(ctx, func() error { return c.node.store.Import(blocks) })
+		})
 	}
-	return errors.Join(saver.Wait(), err)
+	return saver.Wait()
 }
 
 func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
@@ -94,57 +80,45 @@ func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, e
 }
 
 // read returns some blocks, and the parts that they leave.
-func (c *copier) read(ctx context.Context, peer *wire.Peer, method readMethod, parts []protocol.Part) (blocks []store.Block, rest []protocol.Part, err error) {
-	reply, err := ask(ctx, peer, method, parts)
+func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (blocks []store.Block, rest []protocol.Part, err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	reply, err := peer.Call(ctx, protocol.Copy, protocol.Encode(request))
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(reply.Ages) != len(reply.Blocks) {
-		return nil, nil, protocol.ErrMalformed
+	copied, err := protocol.SplitCopied(reply)
+	if err != nil {
+		return nil, nil, err
 	}
-	covered := map[store.RunID][]protocol.Interval{}
-	for i, encoded := range reply.Blocks {
-		b, err := block.Open(encoded)
+	blocks, now := make([]store.Block, len(copied)), c.node.store.Now()
+	byRoom := map[string][]*block.Block{}
+	for i, b := range copied {
+		opened, err := block.Open(b.Block)
 		if err != nil {
 			return nil, nil, err
 		}
-		for _, e := range b.Extents {
-			id := store.RunID{Room: b.Room, Replica: e.Replica, Epoch: e.Epoch}
-			covered[id] = append(covered[id], protocol.Interval{From: e.First, To: e.Last})
+		blocks[i] = store.Block{Data: b.Block, Arrived: now.Add(-b.Age), Opened: opened}
+		byRoom[opened.Room] = append(byRoom[opened.Room], opened)
+		c.bytes.Add(uint64(len(b.Block)))
+	}
+	var covered []protocol.Interval
+	for _, p := range request.Parts {
+		covered = covered[:0]
+		for _, b := range byRoom[p.Log.Room] {
+			for i := range b.Extents {
+				if e := &b.Extents[i]; e.Epoch == p.Epoch && e.Replica == p.Log.Replica && e.First <= p.To && e.Last >= p.From {
+					covered = append(covered, protocol.Interval{From: e.First, To: e.Last})
+				}
+			}
 		}
-		blocks = append(blocks, store.Block{Data: encoded, Arrived: c.node.store.Now().Add(-reply.Ages[i])})
-		c.bytes.Add(uint64(len(encoded)))
+		rest = append(rest, lineage.Between(p.From, p.To).Without(lineage.SetOf(covered)).Parts(p.Log, p.Epoch)...)
 	}
-	for _, p := range parts {
-		id := runID(p.Log, p.Epoch)
-		covered[id] = lineage.SetOf(covered[id])
-		rest = append(rest, lineage.Between(p.From, p.To).Without(covered[id]).Parts(p.Log, p.Epoch)...)
-	}
-	if slices.Equal(rest, parts) {
+	if slices.Equal(rest, request.Parts) {
 		// They have expired, rotted or been handed off since, which the next round will see.
-		return nil, nil, fmt.Errorf("%s no longer has records of room %q", peer.Name(), parts[0].Log.Room)
+		return nil, nil, fmt.Errorf("%s no longer has records of room %q", peer.Name(), rest[0].Log.Room)
 	}
 	return blocks, rest, nil
-}
-
-func (c *copier) importGently(ctx context.Context, blocks []store.Block) error {
-	if err := c.importing.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	began := time.Now()
-	c.spellBegan.CompareAndSwap(nil, &began)
-	err := c.node.store.Import(blocks)
-	c.importing.Release(1)
-	if spellBegan := c.spellBegan.Load(); spellBegan != nil && time.Since(*spellBegan) >= spell && c.spellBegan.CompareAndSwap(spellBegan, nil) {
-		// A spell that began long ago was mostly idle.
-		busy := min(time.Since(*spellBegan), spell+time.Since(began))
-		if c.importing.Acquire(ctx, c.cores) == nil {
-			_ = wait.For(ctx, busy/3)
-			c.spellBegan.Store(nil)
-			c.importing.Release(c.cores)
-		}
-	}
-	return err
 }
 
 // copy fetches the records, and reports each group as soon as it has them.
@@ -157,7 +131,7 @@ func (r *round) copy(ctx context.Context) error {
 			}
 		}
 	})
-	return r.eachGroup(int(r.copier.cores), func(g int) error {
+	return r.eachGroup(cap(r.importing.places), func(g int) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
 		}
@@ -180,16 +154,28 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 		return nil
 	}
 	return r.inTurn(ctx, &r.copier.copying[g], func() error {
-		parts, err := r.copier.stillLacking(r.parts[g])
-		if r.parts[g] = nil; err != nil {
+		if err := r.recheck(ctx, g); err != nil {
 			return err
 		}
+		parts := r.parts[g]
+		r.parts[g] = nil
 		for _, p := range parts {
 			r.copied[g] = append(r.copied[g], p.Log.Room)
 		}
 		r.copied[g] = slices.Compact(r.copied[g])
 		r.lacking.Add(int64(len(r.copied[g])))
-		return r.copier.copy(ctx, r.peer, protocol.Copy, parts, r.copier.importGently)
+		return r.copier.copy(ctx, r.peer, parts, false)
+	})
+}
+
+// recheck leaves out the parts of a group that have arrived meanwhile.
+func (r *round) recheck(ctx context.Context, g int) error {
+	if len(r.parts[g]) == 0 {
+		return nil
+	}
+	return r.tending.do(ctx, func() (err error) {
+		r.parts[g], err = r.copier.stillLacking(r.parts[g])
+		return err
 	})
 }
 
@@ -197,10 +183,13 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 func (r *round) copyMarks(ctx context.Context, rooms []string) {
 	for len(rooms) > 0 {
 		listed, err := ask(ctx, r.peer, protocol.ListMarks, rooms[:min(len(rooms), roomsPerCall)])
-		for _, room := range listed {
-			if len(room.Marks) > 0 {
-				err = errors.Join(err, r.store.PutMarks(room.Room, room.Marks))
-			}
+		if err == nil {
+			err = inSteps(ctx, r.tending, listed, func(room protocol.RoomMarks) error {
+				if len(room.Marks) == 0 {
+					return nil
+				}
+				return r.store.PutMarks(room.Room, room.Marks)
+			})
 		}
 		if err != nil || len(listed) == 0 || len(listed) > len(rooms) {
 			r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)

@@ -41,11 +41,17 @@ func runID(log protocol.LogID, epoch uint64) store.RunID {
 // holding returns what the node holds of a room, or of one replica's log.
 func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
 	// The standing comes first: it must not vouch for a catch-up that the rest predates.
-	holding := protocol.Holding{Standing: n.standing.in(cluster.PartitionOf(room))}
+	standing := n.standing.in(cluster.PartitionOf(room))
 	stored, err := n.store.Room(room)
 	if err != nil {
-		return holding, err
+		return protocol.Holding{}, err
 	}
+	holding, err := n.describeRoom(room, stored, only)
+	holding.Standing = standing
+	return holding, err
+}
+
+func (n *Node) describeRoom(room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
 	for _, log := range stored.Logs {
 		if only != nil && log.Replica != *only {
 			continue

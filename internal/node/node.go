@@ -8,6 +8,8 @@
 //	repair.go          following each peer, round after round
 //	compare.go         finding what a peer has and this node lacks
 //	copy.go            fetching it
+//	serve.go           answering the peers that do the same
+//	leisure.go         keeping all that out of capture's way
 //	handoff.go         letting go of rooms that belong elsewhere
 //	upkeep.go          looking for those, and for damage
 package node
@@ -17,6 +19,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,10 +57,14 @@ type Node struct {
 	vouches  *vouches
 	wear     *wear
 	standing *standing
-	copier   *copier
+	copier   copier
 	upkeep   upkeep
-	// rescans counts the reasons so far to compare every room with every peer again.
-	rescans atomic.Uint64
+
+	pressure pressure
+	// Work that can wait has a leisure for each kind, so that a disk that hangs on writes holds up no peer.
+	serving, tending, importing leisure
+	reading                     chan struct{} // has a place for each read in progress
+
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince atomic.Int64
 
@@ -75,33 +82,44 @@ func Open(options Options) (*Node, error) {
 	if options.FS == nil {
 		options.FS = disk.OS()
 	}
-	var err error
+	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
+	n.vouches, n.standing, n.copier.node = newVouches(n.now), newStanding(n), n
+	n.serving, n.tending, n.importing = newLeisure(&n.pressure), newLeisure(&n.pressure), newLeisure(&n.pressure)
+	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
+	n.upkeep.strayCount.Store(-1)
+
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.standing.awaitRespread(ctx) }) // the peers get to it while the store recovers
+	if err := n.openStore(options); err != nil {
+		n.stop()
+		n.workers.Wait()
+		return nil, errors.Join(err, n.cluster.Close())
+	}
+	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
+	n.workers.Go(func() { n.standing.run(ctx) })
+	n.workers.Go(func() { n.survey(ctx) })
+	n.workers.Go(func() { n.scrub(ctx) })
+	return n, nil
+}
+
+func (n *Node) openStore(options Options) (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
 		Retention: n.view.Map().Retention, MergeClaims: mergeClaims, ClaimBase: claimBase,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if n.wear, err = openWear(options.FS, options.Dir, n.store, n.log); err != nil {
-		return nil, errors.Join(err, n.store.Close())
+		return errors.Join(err, n.store.Close())
 	}
 	if n.store.Stats().BlockBytes <= smallStore {
 		if _, err := n.store.Scrub(context.Background(), 0); err != nil {
 			n.log.Warn("can't check the store", "error", err)
 		}
 	}
-	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
-	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n)
-	n.upkeep.strayCount.Store(-1)
-
-	var ctx context.Context
-	ctx, n.stop = context.WithCancel(context.Background())
-	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
-	n.workers.Go(func() { n.standing.run(ctx) })
-	n.workers.Go(func() { n.survey(ctx) })
-	n.workers.Go(func() { n.scrub(ctx) })
-	return n, nil
+	return nil
 }
 
 // Register has the server answer for the node.
@@ -124,7 +142,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.PutMarks.Handle(server, n.putMarks)
 
 	protocol.Fetch.Handle(server, n.fetch)
-	protocol.Copy.Handle(server, n.readForRepair)
+	protocol.HandleCopy(server, n.serveCopy)
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.Witness.Handle(server, n.witness)

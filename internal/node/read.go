@@ -3,7 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
-	"runtime"
+	"iter"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -17,8 +17,6 @@ import (
 const (
 	replyBytes   = 8 << 20 // a reply of blocks or marks ends once it has passed this
 	roomsPerPage = 8192
-	// repairReadTime ends a reply whose blocks have to be made first, so that the asker can tell work from a stall.
-	repairReadTime = 100 * time.Millisecond
 )
 
 func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
@@ -41,46 +39,44 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 	return reply, nil
 }
 
-func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part) (protocol.ReadReply, error) {
-	return n.readWhile(ctx, parts, func() bool { return true })
-}
-
-// readForRepair is read in the background. While a node catches up, every
-// acknowledgement needs both of its peers, so they keep most of their cores for that.
-func (n *Node) readForRepair(ctx context.Context, _ *wire.Session, parts []protocol.Part) (protocol.ReadReply, error) {
-	if err := n.copier.serving.Acquire(ctx, 1); err != nil {
-		return protocol.ReadReply{}, err
+func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part) (reply protocol.ReadReply, err error) {
+	// However many readers come, they get no more of the cores and of memory than this.
+	select {
+	case n.reading <- struct{}{}:
+		defer func() { <-n.reading }()
+	case <-ctx.Done():
+		return reply, ctx.Err()
 	}
-	defer n.copier.serving.Release(1)
-	began := time.Now()
-	return n.readWhile(ctx, parts, func() bool {
-		runtime.Gosched()
-		return time.Since(began) < repairReadTime
-	})
-}
-
-// readWhile reads the first room's parts, and the next room's as long as more approves.
-func (n *Node) readWhile(ctx context.Context, parts []protocol.Part, more func() bool) (reply protocol.ReadReply, err error) {
-	for budget := replyBytes; len(parts) > 0 && budget > 0 && ctx.Err() == nil && (len(reply.Blocks) == 0 || more()); {
-		room := parts[0].Log.Room
-		var wants []store.Want
-		for ; len(parts) > 0 && parts[0].Log.Room == room; parts = parts[1:] {
-			wants = append(wants, store.Want{Replica: parts[0].Log.Replica, Epoch: parts[0].Epoch, From: parts[0].From, To: parts[0].To})
-		}
+	budget := replyBytes
+	for room, wants := range wantsByRoom(parts) {
 		blocks, err := n.store.Read(room, wants, budget)
 		if err != nil {
 			return reply, err
 		}
-		now := n.store.Now()
 		for _, b := range blocks {
-			var age time.Duration
-			if !b.Arrived.IsZero() {
-				age = max(0, now.Sub(b.Arrived))
-			}
-			reply.Blocks, reply.Ages, budget = append(reply.Blocks, b.Data), append(reply.Ages, age), budget-len(b.Data)
+			reply.Blocks, budget = append(reply.Blocks, b.Data), budget-len(b.Data)
+		}
+		if budget <= 0 || ctx.Err() != nil {
+			break
 		}
 	}
 	return reply, ctx.Err()
+}
+
+func wantsByRoom(parts []protocol.Part) iter.Seq2[string, []store.Want] {
+	return func(yield func(string, []store.Want) bool) {
+		var wants []store.Want
+		for i, p := range parts {
+			wants = append(wants, store.Want{Replica: p.Log.Replica, Epoch: p.Epoch, From: p.From, To: p.To})
+			if i+1 < len(parts) && parts[i+1].Log.Room == p.Log.Room {
+				continue
+			}
+			if !yield(p.Log.Room, wants) {
+				return
+			}
+			wants = wants[:0]
+		}
+	}
 }
 
 func (n *Node) checkpoint(_ context.Context, _ *wire.Session, parts []protocol.Part) (history.Checkpoint, error) {
@@ -135,22 +131,4 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 
 func (n *Node) mark(_ context.Context, _ *wire.Session, request protocol.MarkRequest) (source.Mark, error) {
 	return n.store.Mark(request.Room, request.Key)
-}
-
-// listMarks answers for as many of the rooms, from the first on, as fit in a reply.
-func (n *Node) listMarks(_ context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
-	for budget := replyBytes; len(reply) < len(rooms) && budget > 0; {
-		listed := protocol.RoomMarks{Room: rooms[len(reply)]}
-		for mark, err := range n.store.Marks(listed.Room) {
-			if err != nil {
-				return nil, err
-			}
-			listed.Marks, budget = append(listed.Marks, mark), budget-len(mark.Key)-len(mark.Value)
-			if budget < -replyBytes {
-				break // a room with a million splits has hundreds of megabytes, and readers ask every home
-			}
-		}
-		reply = append(reply, listed)
-	}
-	return reply, nil
 }

@@ -46,9 +46,8 @@ type follower struct {
 	*Node
 	peer *wire.Peer
 	place
-	noted     place
-	rescanned uint64    // the rescans that the place has taken in
-	listed    time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
+	noted  place
+	listed time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
 	// outOfTouch says that the node may have missed marks, as well as records.
 	outOfTouch bool
 }
@@ -95,7 +94,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for ; pause > 0 && wait.For(ctx, min(pause, minRoundPause)) == nil; pause -= minRoundPause {
-			if f.outdated(n.view.Map()) || time.Duration(n.wantedSince.Load()) >= began {
+			if n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began {
 				break
 			}
 			// The peer's memory of this disk must stay fresh, however long the rest.
@@ -106,17 +105,12 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 	}
 }
 
-// outdated reports whether rooms that haven't changed have to be compared again.
-func (f *follower) outdated(m *cluster.Map) bool {
-	return m.Version != f.Map || f.rescans.Load() != f.rescanned
-}
-
 // nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
 func (f *follower) nextRound() *round {
 	m, ready := f.view.Map(), f.standing.isReady()
-	if f.outdated(m) || (ready && time.Since(f.listed) > fullRoundInterval) {
+	if m.Version != f.Map || (ready && time.Since(f.listed) > fullRoundInterval) {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
-		f.place, f.rescanned, f.listed = place{Map: m.Version}, f.rescans.Load(), time.Now()
+		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
 	return &round{follower: f, m: m, cursor: f.Cursor, urgent: !ready || !f.standing.isSettled(m)}
 }
@@ -181,19 +175,14 @@ func (r *round) run(ctx context.Context) error {
 		return errLostPlace
 	}
 	began := time.Now()
-	if r.urgent {
-		err = r.compare(ctx)
-	} else { // a failure wakes the rounds of all peers, just when acknowledgements have least to spare
-		err = r.inTurn(ctx, &r.copier.leisure, func() error { return r.compare(ctx) })
-	}
-	if err != nil {
+	if err := r.compare(ctx); err != nil {
 		return err
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
-		_ = wait.For(ctx, inFlight)
+		_ = wait.For(ctx, inFlight+min(2*r.pressure.felt(), longestRest))
 		for g := range groups {
-			if r.parts[g], err = r.copier.stillLacking(r.parts[g]); err != nil {
+			if err := r.recheck(ctx, g); err != nil {
 				return err
 			}
 		}

@@ -187,7 +187,13 @@ func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
 	})
 	withCluster(t, 3, func(r *rig) { // if they aren't sent again, they are still missed
 		rotUnsaved(r)
-		Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "r", Replica: "a"}))
+		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(protocol.NextEpoch(0))}
+		r.cut("reader", "n2") // or the opening might not see them at all
+		time.AfterFunc(100*time.Millisecond, r.heal)
+		if opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]; opened.Tail.Pos != 10 {
+			r.Errorf("opened %+v", opened)
+		}
+		Must(r.reader.Seal(r.soon(), opening.Log))
 		r.expect("r", "x1-10 gap11-15 sealed")
 	})
 	withCluster(t, 3, func(r *rig) { // saved records keep their places

@@ -41,14 +41,15 @@ type rig struct {
 
 // host is one node's machine.
 type host struct {
-	config *cluster.Config
-	fs     *vfs.MemFS
-	full   atomic.Bool
-	node   *node.Node // nil while down
-	server *wire.Server
-	conns  chan net.Conn
-	down   <-chan struct{}
-	stop   func()
+	config  *cluster.Config
+	fs      *vfs.MemFS
+	full    atomic.Bool
+	stalled atomic.Bool
+	node    *node.Node // nil while down
+	server  *wire.Server
+	conns   chan net.Conn
+	down    <-chan struct{}
+	stop    func()
 }
 
 // fillable is a disk that can be said to have no room.
@@ -121,7 +122,7 @@ func (r *rig) start(names ...string) {
 	for _, name := range names {
 		h := r.hosts[name]
 		view := cluster.NewView(h.config)
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fillable{h.fs, &h.full}, Dial: r.dialer(name), Memory: 8 << 20}))
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fillable{stalling{h.fs, &h.stalled}, &h.full}, Dial: r.dialer(name), Memory: 8 << 20}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())

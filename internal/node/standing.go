@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 )
@@ -33,6 +32,7 @@ type standing struct {
 	ready       [cluster.Partitions]atomic.Bool
 	settled     [groups]atomic.Uint64 // the version of the map under which each is
 	knowsClaims atomic.Bool           // of all peers
+	respread    atomic.Bool           // see awaitRespread
 	// newcomer says that the node has joined with no past. It has lost nothing, so
 	// it may vote while it fills, which can take hours.
 	newcomer   atomic.Bool
@@ -92,9 +92,12 @@ func (s *standing) update(name string, change func(*progress)) {
 	before := *peer
 	change(peer)
 	same := *peer == before
-	if s.mu.Unlock(); same {
-		return
+	if s.mu.Unlock(); !same {
+		s.reconsider()
 	}
+}
+
+func (s *standing) reconsider() {
 	select {
 	case s.progressed <- struct{}{}:
 	default:
@@ -117,8 +120,7 @@ func (s *standing) allPeers(m *cluster.Map, have func(*progress) bool) bool {
 func (s *standing) run(ctx context.Context) {
 	n := s.node
 	saved, _ := loadMeta[uint64](n.store, settledKey) // without it the node only settles anew
-	var asked time.Time
-	for settledBefore, respread := saved, false; ; {
+	for settledBefore := saved; ; {
 		m, changed := n.view.Watch()
 		var recheck <-chan time.Time
 		if !s.isReady() {
@@ -128,10 +130,7 @@ func (s *standing) run(ctx context.Context) {
 			}
 			s.knowsClaims.Store(s.allPeers(m, func(p *progress) bool { return p.claims }))
 			behind := n.wear.behind.Load()
-			if behind && !respread && time.Since(asked) >= peerPatience/5 {
-				respread, asked = s.spillsRespread(ctx, m), time.Now()
-			}
-			if s.markReady(m, behind, respread) {
+			if s.markReady(m, behind, s.respread.Load()) {
 				s.finishCatchingUp()
 			}
 		}
@@ -183,6 +182,10 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 			}
 		}
 	}
+	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
+	spared := respread && !behind && m.HomeCount() > m.SaveCount() && !slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool {
+		return n.Name != self && !s.peer(n.Name).witnessed
+	})
 	isReady := func(p cluster.Partition) bool {
 		g, spare := groupOf(p), m.SaveCount()-1
 		for _, node := range protocol.Candidates(m, p) {
@@ -197,7 +200,7 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 	all = true
 	for p := range cluster.Partition(cluster.Partitions) {
 		if !s.ready[p].Load() {
-			if isReady(p) {
+			if spared || isReady(p) {
 				s.ready[p].Store(true)
 			} else {
 				all = false
@@ -205,31 +208,6 @@ func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
 		}
 	}
 	return all
-}
-
-// spillsRespread reports whether all the other nodes have repaired each other
-// since this one started. Then records that spilled to it, and which it has
-// lost, are on their homes.
-func (s *standing) spillsRespread(ctx context.Context, m *cluster.Map) bool {
-	if len(m.Nodes) == m.HomeCount() {
-		return true
-	}
-	running := time.Since(s.started)
-	for i, answer := range client.AskEach(ctx, s.node.cluster, m, peerPatience, protocol.Hurry, running) {
-		if m.Nodes[i].Name == s.node.name {
-			continue
-		}
-		if answer.Err != nil || answer.Reply.Map != m.Version {
-			return false
-		}
-		for _, other := range m.Nodes {
-			lag, known := answer.Reply.Lags[other.Name]
-			if other.Name != s.node.name && other.Name != m.Nodes[i].Name && (!known || lag >= running) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // markSettled finds the groups that have been copied from all nodes but one,

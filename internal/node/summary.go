@@ -1,53 +1,15 @@
 package node
 
 import (
-	"context"
-	"runtime"
-
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
-	"example.com/splitpoint/internal/wire"
 )
-
-func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
-	m := n.view.Map()
-	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
-	if err := n.copier.serving.Acquire(ctx, 1); err != nil {
-		return reply, err
-	}
-	defer n.copier.serving.Release(1)
-	var rooms []string
-	if rooms, reply.Next, err = n.Changed(since); err != nil {
-		return reply, err
-	}
-	for i, name := range rooms {
-		if i%64 == 0 {
-			if runtime.Gosched(); ctx.Err() != nil {
-				return reply, ctx.Err()
-			}
-		}
-		if !isCandidate(m, name, from.Name) {
-			continue
-		}
-		room, err := n.store.Room(name)
-		if err != nil {
-			return reply, err
-		}
-		if m.IsHome(cluster.PartitionOf(name), from.Name) {
-			reply.Rooms = append(reply.Rooms, summarize(name, room))
-		} else {
-			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
-		}
-	}
-	return reply, nil
-}
 
 func summarize(name string, room store.Room) protocol.Summary {
 	held, place := make([]byte, 0, 128), uint64(0)

@@ -37,7 +37,7 @@ type upkeep struct {
 	handedOff   atomic.Uint64
 
 	mu      sync.Mutex
-	damaged []string // rooms, as of the last full survey
+	damaged []string // rooms in order, as of the last full survey
 }
 
 // survey looks for damage and for rooms that belong elsewhere.
@@ -52,7 +52,6 @@ func (n *Node) survey(ctx context.Context) {
 		m := n.view.Map()
 		if now := n.store.Stats().DamagedBlocks; now != damagedBlocks {
 			cursor, damagedBlocks = protocol.Cursor{}, now
-			n.rescans.Add(1)
 		}
 		if m.Version != version {
 			cursor, version = protocol.Cursor{}, m.Version
@@ -61,15 +60,15 @@ func (n *Node) survey(ctx context.Context) {
 		}
 		// Where every node is a home to every room, no change makes a stray.
 		if cursor == (protocol.Cursor{}) || len(m.Nodes) > m.HomeCount() {
-			next, err := n.inspect(m, cursor, strays)
+			next, err := n.inspect(ctx, m, cursor, strays)
 			if err != nil {
-				n.log.Warn("can't survey the store", "error", err)
+				n.warnUnlessStopping(ctx, "can't survey the store", err)
 				continue
 			}
 			cursor = next
 		}
 		if began := time.Now(); began.After(handOffDue) {
-			n.handOff(ctx, m, strays)
+			n.warnUnlessStopping(ctx, "can't hand rooms off", n.handOff(ctx, m, strays))
 			handOffDue = time.Now().Add(min(handOffRest*time.Since(began), keepAfterReceipts))
 		}
 		n.upkeep.strayCount.Store(int64(len(strays)))
@@ -77,8 +76,14 @@ func (n *Node) survey(ctx context.Context) {
 	}
 }
 
+func (n *Node) warnUnlessStopping(ctx context.Context, message string, err error) {
+	if err != nil && ctx.Err() == nil {
+		n.log.Warn(message, "error", err)
+	}
+}
+
 // inspect adds to strays, and from the zero cursor also lists the damaged rooms.
-func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (protocol.Cursor, error) {
+func (n *Node) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Cursor, strays strays) (protocol.Cursor, error) {
 	full := cursor == protocol.Cursor{}
 	var damaged []string
 	for more := true; more; more = cursor.From != "" {
@@ -86,27 +91,31 @@ func (n *Node) inspect(m *cluster.Map, cursor protocol.Cursor, strays strays) (p
 		if cursor = next; err != nil {
 			return cursor, err
 		}
-		for _, name := range rooms {
-			home := m.IsHome(cluster.PartitionOf(name), n.name)
-			if home && !full {
-				continue
+		err = inSteps(ctx, n.tending, rooms, func(name string) error {
+			_, known := strays[name]
+			suspect := !known && !m.IsHome(cluster.PartitionOf(name), n.name)
+			if !suspect && !full {
+				return nil
 			}
 			room, err := n.store.Room(name)
-			if err != nil {
-				return cursor, err
-			}
 			if len(n.damageIn(name, room)) > 0 {
 				damaged = append(damaged, name)
 			}
-			if summary := summarize(name, room); !home && n.isStray(m, summary) && strays[name].Summary != summary {
-				strays[name] = stray{Summary: summary}
+			if suspect && n.isStray(m, summarize(name, room)) {
+				strays[name] = receipt{}
 			}
+			return err
+		})
+		if err != nil {
+			return cursor, err
 		}
 	}
 	if full {
 		n.upkeep.mu.Lock()
 		defer n.upkeep.mu.Unlock()
-		n.upkeep.damaged = damaged
+		if n.upkeep.damaged = damaged; len(damaged) > 0 {
+			n.wantRounds(0)
+		}
 	}
 	return cursor, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -18,6 +19,7 @@ func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte
 	if n.wear.behind.Load() && !n.standing.knowsClaims.Load() {
 		return nil, errNoFences
 	}
+	defer n.pressure.note(time.Now())
 	refusals, err := n.store.AppendAfter(ctx, wire.Previous(ctx), pack)
 	if err != nil {
 		return nil, err

@@ -16,8 +16,6 @@ var (
 	// PutClaims saves claims, and then says what the node holds of each one's log.
 	PutClaims = method[[]LogClaim, []Holding](40, "put claims", coordinators, maxBatchBytes)
 	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
-	// Copy is Read for repair, which gives way to all other work.
-	Copy      = method[[]Part, ReadReply](48, "copy", cluster.RoleNode, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Witness has a peer note the caller's wear, and returns the most that it has seen.

@@ -61,7 +61,7 @@
 //
 // A call is a method's number and a body. A body is Version and then the
 // message in CBOR, except that Append's is a bare pack, with its own version,
-// and that Follow's reply has a layout of its own.
+// and that the replies to Follow and Copy have layouts of their own.
 package protocol
 
 import (

@@ -60,6 +60,23 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func FuzzSplitCopied(f *testing.F) {
+	f.Add(AppendCopied(AppendCopied([]byte{Version}, Copied{Age: 5, Block: []byte("one")}), Copied{Block: []byte("two")}))
+	f.Fuzz(func(t *testing.T, reply []byte) {
+		blocks, err := SplitCopied(reply)
+		if err != nil {
+			return
+		}
+		written := []byte{Version}
+		for _, b := range blocks {
+			written = AppendCopied(written, b)
+		}
+		if again, err := SplitCopied(written); err != nil || !reflect.DeepEqual(blocks, again) {
+			t.Fatalf("%+v came back as %+v, %v", blocks, again, err)
+		}
+	})
+}
+
 // typicalRoom has four logs, each continued once.
 func typicalRoom() Holding {
 	members := []string{"eu-west-17", "eu-west-4", "us-east-112", "us-east-9"}

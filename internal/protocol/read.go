@@ -64,10 +64,7 @@ type Part struct {
 
 // ReadReply holds blocks that cover as much of the parts
 // as the node has and as fits in some megabytes. They may hold more.
-type ReadReply struct {
-	Blocks [][]byte
-	Ages   []time.Duration // since each block's records arrived, so that a copy expires with them
-}
+type ReadReply struct{ Blocks [][]byte }
 
 // SeekRequest asks for the first record whose time is Time or later.
 type SeekRequest struct {

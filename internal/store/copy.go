@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/field"
 	"example.com/splitpoint/internal/frame"
@@ -15,26 +13,33 @@ import (
 // Block is an encoded block, with the time from which its retention counts.
 type Block struct {
 	Data    []byte
-	Arrived time.Time // zero means now
+	Arrived time.Time    // zero means now
+	Opened  *block.Block // Data, if the caller of Import has opened it already
 }
 
 // Import durably stores other nodes' blocks as they are, of any rooms. It
 // ignores fences, mends damage, and passes over blocks that hold nothing new.
 // It checks their checksums and how they link to what is held; their chains
 // were checked by the node that made them.
-func (s *Store) Import(blocks []Block) error {
+func (s *Store) Import(blocks []Block) (err error) {
 	if err := s.enterToWrite(); err != nil {
 		return err
 	}
 	defer s.leave()
-	var imported []shelved
+	imported := make([]shelved, 0, len(blocks))
+	defer func() {
+		for i := range imported {
+			s.shelf.filed(imported[i].at)
+		}
+	}()
 	var entry, framed []byte
 	for _, b := range blocks {
-		opened, err := block.Open(b.Data)
-		if err != nil {
-			return err
+		if b.Opened == nil {
+			if b.Opened, err = block.Open(b.Data); err != nil {
+				return err
+			}
 		}
-		if needed, err := s.needs(opened); err != nil {
+		if needed, err := s.needs(b.Opened); err != nil {
 			return err
 		} else if !needed {
 			continue
@@ -47,8 +52,7 @@ func (s *Store) Import(blocks []Block) error {
 		if err != nil {
 			return s.fail(err)
 		}
-		defer s.shelf.filed(at)
-		imported, entry = append(imported, describeBlock(at, opened)), at.append(entry)
+		imported, entry = append(imported, describeBlock(at, b.Opened)), at.append(entry)
 	}
 	if len(imported) == 0 {
 		return nil
@@ -124,46 +128,4 @@ func (s *Store) replayImport(entry []byte) error {
 		}
 	}
 	return nil
-}
-
-// Drop forgets a room's records and marks, and its claims unless they are to
-// be kept, if still approves of the room as it is. Nothing can change the room
-// between that call and the drop. A crash soon afterwards may bring the room
-// back, or some of it.
-func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropped bool, err error) {
-	if err := s.enter(); err != nil {
-		return false, err
-	}
-	defer s.leave()
-	r, err := s.lockSaved(name)
-	if err != nil {
-		return false, err
-	}
-	defer r.mu.Unlock()
-	if !still(summarize(r.runs)) {
-		return false, nil
-	}
-	if err := s.noteDropped(name); err != nil {
-		return false, err
-	}
-	var kept []run
-	for _, old := range r.runs {
-		if keepClaims && old.claim != nil {
-			kept = append(kept, run{replica: old.replica, epoch: old.epoch, claim: old.claim})
-		}
-	}
-	defer s.unflushed.Store(true)
-	defer s.forget(r) // which also voids its drafts
-	return true, s.index.write(func(batch *pebble.Batch) {
-		if len(kept) > 0 {
-			_ = batch.Set(namedKey(roomKeys, name), appendRuns(nil, kept), nil)
-		} else {
-			_ = batch.Delete(namedKey(roomKeys, name), nil)
-		}
-		_ = batch.Delete(namedKey(pastKeys, name), nil)
-		for _, kind := range []byte{entryKeys, floorKeys, markKeys} {
-			prefix := roomPrefix(kind, name)
-			_ = batch.DeleteRange(prefix, pastPrefix(prefix), nil)
-		}
-	})
 }

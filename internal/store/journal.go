@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"runtime"
@@ -47,15 +48,17 @@ func noteKey(serial uint64) []byte { return binary.BigEndian.AppendUint64([]byte
 // file enters what is new in a locked room's durable blocks in the index.
 func (s *Store) file(r *room, blocks ...shelved) error {
 	known := len(r.runs) > 0 // else Rooms wouldn't list it
-	var changes []func(*pebble.Batch)
+	var older olderEntries
 	for _, b := range blocks {
-		if changes = s.enterBlock(r, b, changes); b.note != 0 {
+		if s.enterBlock(r, b, &older); b.note != 0 {
 			s.addNote(r, b.note)
 		}
 	}
 	b := blocks[0]
-	if !known || len(blocks) > 1 || len(changes) > 0 {
-		return s.save(r, changes...)
+	if older != nil {
+		return s.save(r, older.put)
+	} else if !known || len(blocks) > 1 {
+		return s.save(r)
 	} else if b.note != 0 {
 		return nil
 	}
@@ -69,16 +72,33 @@ func (s *Store) addNote(r *room, serial uint64) {
 	s.noteCount.Add(1)
 }
 
-// enterBlock adds a block to its runs. It appends a change for each span that
-// doesn't continue its run, and so can't be left to the journal.
-func (s *Store) enterBlock(r *room, b shelved, changes []func(*pebble.Batch)) []func(*pebble.Batch) {
+// olderEntries are those that don't continue their runs, and so can't be left to the journal.
+type olderEntries map[RunID][]entry
+
+func (o *olderEntries) add(id RunID, entries ...entry) {
+	if *o == nil {
+		*o = olderEntries{}
+	}
+	(*o)[id] = append((*o)[id], entries...)
+}
+
+// put writes each run's together, since a refill brings hundreds and they share rows.
+func (o olderEntries) put(batch *pebble.Batch) {
+	for id, entries := range o {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.From, b.From) })
+		putRows(batch, id, entries)
+	}
+}
+
+// enterBlock adds a block to its runs.
+func (s *Store) enterBlock(r *room, b shelved, older *olderEntries) {
 	s.blocks.Add(1)
 	for i := range b.extents {
 		span := &b.extents[i]
 		id, run, extent := RunID{r.name, span.Replica, span.Epoch}, r.run(span.Replica, span.Epoch), extentOfSpan(span)
 		if run.held.contradicts(&extent, nil) {
 			s.options.Logger.Error("a block contradicts what is held", "room", r.name, "replica", span.Replica, "from", span.First, "to", span.Last)
-			changes = append(changes, func(*pebble.Batch) {}) // a replay would meet it before what it contradicts
+			older.add(id) // so that it gets no note: a replay would meet it before what it contradicts
 			continue
 		}
 		var buffer [2]Stretch
@@ -86,7 +106,7 @@ func (s *Store) enterBlock(r *room, b shelved, changes []func(*pebble.Batch)) []
 			if e, last := entryOf(span, part, b.at), run.filed.last(); last == nil || part.From > last.To {
 				run.recent, run.unsaved = append(run.recent, e), run.unsaved+1
 			} else {
-				changes = append(changes, func(batch *pebble.Batch) { putRows(batch, id, []entry{e}) })
+				older.add(id, e)
 			}
 		}
 		for _, pos := range span.Checkpoints {
@@ -100,7 +120,6 @@ func (s *Store) enterBlock(r *room, b shelved, changes []func(*pebble.Batch)) []
 			run.held.expire(run.filed.Expired, floor.Chain)
 		}
 	}
-	return changes
 }
 
 func entryOf(span *block.Extent, part Stretch, at location) entry {

@@ -8,23 +8,6 @@ import (
 	"example.com/splitpoint/internal/frame"
 )
 
-// noteDropped counts a room's blocks as waste in their files.
-func (s *Store) noteDropped(room string) error {
-	seen, waste := map[location]bool{}, map[fileID]int64{}
-	err := s.index.walk(walk{prefix: roomPrefix(entryKeys, room)}, func(key, value []byte) bool {
-		for _, e := range appendRow(nil, key, value) {
-			if !seen[e.at] {
-				seen[e.at], waste[e.at.file] = true, waste[e.at.file]+frame.HeadSize+int64(e.at.size)
-			}
-		}
-		return true
-	})
-	for id, bytes := range waste {
-		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.waste += bytes }))
-	}
-	return err
-}
-
 // reclaim rewrites the files of which a quarter or more belongs to dropped
 // rooms, so that adding a node frees space on the others at once.
 func (s *Store) reclaim() error {

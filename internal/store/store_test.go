@@ -216,6 +216,22 @@ func TestImportAndDrop(t *testing.T) {
 	Equal(t, "blocks", len(everything(to, l, 1)), 0)
 }
 
+func TestShedKeepsWhatIsNeededOrInNoBlockYet(t *testing.T) {
+	fs, l := vfs.NewCrashableMem(), packtest.NewLog("r", "a", 1, 100)
+	s := openOn(t, fs)
+	put(t, s, l.Run(1, 1, 10), l.Run(1, 21, 30), l.Run(1, 41, 50))
+	Check(s.Flush(t.Context()))
+	put(t, s, l.Run(1, 61, 70))
+	Check(s.Shed("r", func(_ RunID, held Stretch) bool { return held.From != 21 }))
+	put(t, s, l.Run(1, 71, 80))
+	Check(s.Flush(t.Context()))
+	for _, s := range []*Store{s, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{}))} {
+		Equal(t, "lacking", new(holdingOf(s, l, 1)).lacks(nil, 1, 80), []Stretch{{1, 20}, {31, 60}})
+		Equal(t, "blocks of what is shed", len(Must(s.Read("r", []Want{{"a", 1, 1, 20}, {"a", 1, 31, 60}}, 1<<20))), 0)
+		Equal(t, "blocks of what is kept", len(Must(s.Read("r", []Want{{"a", 1, 21, 30}}, 1<<20))), 1)
+	}
+}
+
 func TestMarksRoomsAndFeed(t *testing.T) {
 	s := openOn(t, vfs.NewMem())
 	_, cursor, complete := s.Changed(Cursor{})

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wire"
+)
+
+// A reply to Copy is one step of leisure, and ends once it has passed either of these.
+const (
+	copyBytes = 2 << 20
+	copyTime  = 20 * time.Millisecond
+)
+
+func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+	m := n.view.Map()
+	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
+	var rooms []string
+	if rooms, reply.Next, err = n.Changed(since); err != nil {
+		return reply, err
+	}
+	err = inSteps(ctx, n.serving, rooms, func(name string) error {
+		if !isCandidate(m, name, from.Name) {
+			return nil
+		}
+		room, err := n.store.Room(name)
+		if m.IsHome(cluster.PartitionOf(name), from.Name) {
+			reply.Rooms = append(reply.Rooms, summarize(name, room))
+		} else {
+			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest, reply []byte) ([]byte, error) {
+	step := func() error {
+		var found []store.Block
+		size, began, now := 0, time.Now(), n.store.Now()
+		for room, wants := range wantsByRoom(request.Parts) {
+			blocks, err := n.store.Read(room, wants, copyBytes-size)
+			if err != nil {
+				return err
+			}
+			for _, b := range blocks {
+				found, size = append(found, b), size+len(b.Data)
+			}
+			if size >= copyBytes || (size > 0 && time.Since(began) >= copyTime) {
+				break
+			}
+		}
+		reply = slices.Grow(reply, size+16*len(found))
+		for _, b := range found {
+			c := protocol.Copied{Block: b.Data}
+			if !b.Arrived.IsZero() {
+				c.Age = now.Sub(b.Arrived)
+			}
+			reply = protocol.AppendCopied(reply, c)
+		}
+		return nil
+	}
+	var err error
+	if request.Urgent {
+		err = step()
+	} else {
+		err = n.serving.do(ctx, step)
+	}
+	return reply, err
+}
+
+// listMarks answers for as many of the rooms, from the first on, as fit in a reply.
+func (n *Node) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
+	budget := replyBytes
+	err = inSteps(ctx, n.serving, rooms, func(room string) error {
+		if budget <= 0 {
+			return nil
+		}
+		listed := protocol.RoomMarks{Room: room}
+		for mark, err := range n.store.Marks(room) {
+			if err != nil {
+				return err
+			}
+			listed.Marks, budget = append(listed.Marks, mark), budget-len(mark.Key)-len(mark.Value)
+			if budget < -replyBytes {
+				break // a room with a million splits has hundreds of megabytes, and readers ask every home
+			}
+		}
+		reply = append(reply, listed)
+		return nil
+	})
+	return reply, err
+}
