@@ -56,12 +56,15 @@ func Seal(frame []byte, offset int64, tag uint64) {
 	AppendHead(frame[:0], offset, tag, frame[HeadSize:])
 }
 
-// AppendHead appends the head for a payload that is to follow it at offset.
-func AppendHead(b []byte, offset int64, tag uint64, payload []byte) []byte {
-	start := len(b)
-	b = binary.LittleEndian.AppendUint32(append(b, magic...), uint32(len(payload)))
+// AppendHead appends the head for a payload, in any number of parts, that is to follow it at offset.
+func AppendHead(b []byte, offset int64, tag uint64, payload ...[]byte) []byte {
+	start, size, payloadSum := len(b), 0, uint32(0)
+	for _, part := range payload {
+		size, payloadSum = size+len(part), sum(int64(payloadSum), part)
+	}
+	b = binary.LittleEndian.AppendUint32(append(b, magic...), uint32(size))
 	b = binary.LittleEndian.AppendUint64(b, tag)
-	b = binary.LittleEndian.AppendUint32(b, sum(0, payload))
+	b = binary.LittleEndian.AppendUint32(b, payloadSum)
 	return binary.LittleEndian.AppendUint32(b, sum(offset, b[start:]))
 }
 

@@ -1,10 +1,8 @@
 package wal
 
 import (
+	"bufio"
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 
 	"example.com/splitpoint/internal/disk"
 	"example.com/splitpoint/internal/field"
@@ -17,7 +15,7 @@ type Replay func(commit uint64, kind byte, entry []byte) error
 // Open replays the commits from the given number on, and returns the log,
 // ready for more. Lost counts the acknowledged commits that it couldn't read.
 func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint64, err error) {
-	l = &Log{fs: fs, dir: dir, spare: make(chan []byte, 3), wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	l = &Log{fs: fs, dir: dir, fileBytes: defaultFileBytes, out: bufio.NewWriterSize(nil, writeBytes), wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	if err := l.listFiles(); err != nil {
 		return nil, 0, err
 	}
@@ -45,25 +43,11 @@ func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint
 			return nil, 0, fmt.Errorf("replaying %s: %w", l.path(l.files[i].first), err)
 		}
 	}
-	if err := l.startFile(); err != nil {
+	if err := l.startFile(false); err != nil {
 		return nil, 0, err
 	}
 	go l.writeGroups()
 	return l, lost, nil
-}
-
-func (l *Log) listFiles() error {
-	if err := disk.MakeDir(l.fs, l.dir); err != nil {
-		return err
-	}
-	names, err := l.fs.List(l.dir)
-	slices.Sort(names)
-	for _, name := range names {
-		if first, err := strconv.ParseUint(strings.TrimSuffix(name, ".wal"), 10, 64); err == nil && first > 0 {
-			l.files = append(l.files, file{first: first})
-		}
-	}
-	return err
 }
 
 func (l *Log) readFile(f *file, newest bool, visit func(frame.Frame) error) error {
@@ -100,7 +84,9 @@ func (l *Log) secureEnd(f *file, opened disk.File) error {
 		if err != nil {
 			return err
 		}
-		from, to = found.Offset, found.End()
+		if found.Tag >= f.first {
+			from, to = found.Offset, found.End()
+		}
 	}
 	return disk.Rewrite(l.fs, l.path(f.first), from, to)
 }

@@ -7,11 +7,14 @@
 //
 // So a torn tail is a bad frame that nothing follows, whose number is used
 // again, while a number that is skipped was acknowledged and has been damaged.
+//
+// A busy log writes over its spent files, which costs the kernel half of what
+// growing new ones does. What is left of their old commits has lower numbers.
 package wal
 
 import (
+	"bufio"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,11 +26,11 @@ import (
 )
 
 const (
-	fileBytes  = 64 << 20
-	groupBytes = 16 << 20 // a commit takes no more entries once it is this large
+	writeBytes = 256 << 10 // little enough to stay in the cache on its way to the kernel
+	groupBytes = 16 << 20  // a commit takes no more entries once it is this large
 	// While writers are many, commits keep this far apart: an fsync costs as
 	// much CPU as checking several hundred records.
-	busyPace = 4 * time.Millisecond
+	busyPace = 6 * time.Millisecond
 )
 
 // ErrClosed reports a write after Close.
@@ -36,19 +39,22 @@ var ErrClosed = errors.New("the write-ahead log is closed")
 // Log is safe for concurrent use. After one failed write or sync it refuses all
 // others, since the kernel may have dropped the pages that it couldn't write.
 type Log struct {
-	fs      disk.FS
-	dir     string
-	commits atomic.Uint64
+	fs        disk.FS
+	dir       string
+	commits   atomic.Uint64
+	fileBytes int64
 
 	mu     sync.Mutex
 	queue  []*group // waiting to be written; the last takes more entries
 	err    error
 	files  []file
-	spare  chan []byte // frames that are written, for use again
+	spares []string // spent files of full size, to be written over
 	wake   chan struct{}
 	closed chan struct{}
 
-	current disk.File // the last of files; only the writer's goroutine uses it
+	// Only the writer's goroutine uses these.
+	current disk.File // the last of files
+	out     *bufio.Writer
 }
 
 type file struct {
@@ -58,13 +64,12 @@ type file struct {
 
 // group is a commit in the making. One with no entries only starts a new file.
 type group struct {
-	frame   []byte
-	entries int
-	done    chan struct{}
-	err     error
+	parts [][]byte // of the payload: for each entry its kind and size, and then the caller's own bytes
+	heads []byte
+	bytes int
+	done  chan struct{}
+	err   error
 }
-
-func (l *Log) path(first uint64) string { return l.fs.PathJoin(l.dir, fmt.Sprintf("%020d.wal", first)) }
 
 // Commits is the number of the last durable commit.
 func (l *Log) Commits() uint64 { return l.commits.Load() }
@@ -76,14 +81,15 @@ func (l *Log) Size() (size int64) {
 	for _, f := range l.files {
 		size += f.size
 	}
-	return size
+	return size + int64(len(l.spares))*l.fileBytes
 }
 
 // Append returns once the entry is durable.
 func (l *Log) Append(kind byte, entry []byte) error {
 	return l.commit(func(g *group) {
-		g.frame = field.Text(append(g.frame, kind), entry)
-		g.entries++
+		start := len(g.heads)
+		g.heads = field.Uints(append(g.heads, kind), uint64(len(entry)))
+		g.parts, g.bytes = append(g.parts, g.heads[start:], entry), g.bytes+len(g.heads)-start+len(entry)
 	})
 }
 
@@ -93,13 +99,8 @@ func (l *Log) commit(add func(*group)) error {
 		defer l.mu.Unlock()
 		return l.err
 	}
-	if len(l.queue) == 0 || len(l.queue[len(l.queue)-1].frame) >= groupBytes {
-		g := &group{done: make(chan struct{})}
-		select {
-		case g.frame = <-l.spare:
-		default:
-		}
-		g.frame, l.queue = frame.Begin(g.frame[:0]), append(l.queue, g)
+	if len(l.queue) == 0 || l.queue[len(l.queue)-1].bytes >= groupBytes {
+		l.queue = append(l.queue, &group{done: make(chan struct{})})
 		select {
 		case l.wake <- struct{}{}:
 		default:
@@ -126,13 +127,9 @@ func (l *Log) writeGroups() {
 				l.err = failure
 			}
 			l.mu.Unlock()
-			select {
-			case l.spare <- g.frame:
-			default:
-			}
 			g.err = failure
 			close(g.done)
-			if g.entries > 1 && len(g.frame) < groupBytes {
+			if len(g.parts) > 2 && g.bytes < groupBytes {
 				time.Sleep(busyPace - time.Since(began))
 			}
 		}
@@ -154,71 +151,33 @@ func (l *Log) write(g *group) error {
 	l.mu.Lock()
 	offset := l.files[len(l.files)-1].size
 	l.mu.Unlock()
-	if offset >= fileBytes || (g.entries == 0 && offset > 0) {
-		if err := l.startFile(); err != nil {
+	if full := offset >= l.fileBytes; full || (g.bytes == 0 && offset > 0) {
+		if err := l.startFile(full); err != nil {
 			return err
 		}
 		offset = 0
 	}
-	if g.entries == 0 {
+	if g.bytes == 0 {
 		return nil
 	}
-	frame.Seal(g.frame, offset, l.Commits()+1)
-	if _, err := l.current.Write(g.frame); err != nil {
+	// Flush returns the first error.
+	_, _ = l.out.Write(frame.AppendHead(l.out.AvailableBuffer(), offset, l.Commits()+1, g.parts...))
+	for _, part := range g.parts {
+		for piece := range slices.Chunk(part, writeBytes/2) { // a longer one would go to the file, which may write on it
+			_, _ = l.out.Write(piece)
+		}
+	}
+	if err := l.out.Flush(); err != nil {
 		return err
 	}
 	if err := l.current.SyncData(); err != nil {
 		return err
 	}
 	l.mu.Lock()
-	l.files[len(l.files)-1].size += int64(len(g.frame))
+	l.files[len(l.files)-1].size += int64(frame.HeadSize + g.bytes)
 	l.mu.Unlock()
 	l.commits.Add(1)
 	return nil
-}
-
-func (l *Log) startFile() error {
-	first := l.Commits() + 1
-	created, err := disk.Create(l.fs, l.path(first))
-	if err != nil {
-		return err
-	}
-	if l.current != nil {
-		err = l.current.Close()
-	}
-	l.current = created
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.files = slices.DeleteFunc(l.files, func(f file) bool { return f.first == first }) // it held only a torn commit
-	l.files = append(l.files, file{first: first})
-	return err
-}
-
-// Trim frees the files that hold only commits before the given one. It must
-// not be called concurrently with itself.
-func (l *Log) Trim(before uint64) error {
-	l.mu.Lock()
-	spent := l.files[len(l.files)-1].first < before
-	l.mu.Unlock()
-	if spent {
-		if err := l.commit(func(*group) {}); err != nil {
-			return err
-		}
-	}
-	for {
-		l.mu.Lock()
-		oldest := l.files[0]
-		if spent = len(l.files) > 1 && l.files[1].first <= before; spent {
-			l.files = l.files[1:]
-		}
-		l.mu.Unlock()
-		if !spent {
-			return nil
-		}
-		if err := l.fs.Remove(l.path(oldest.first)); err != nil {
-			return err
-		}
-	}
 }
 
 // Close waits for the entries that were begun. It must be called once.
