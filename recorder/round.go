@@ -1,6 +1,9 @@
 package recorder
 
 import (
+	"slices"
+	"time"
+
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -103,13 +106,18 @@ func (r *round) ship() {
 		return
 	}
 	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
+	left := time.Now()
+	p.unsaved = append(p.unsaved, left)
 	p.running.Go(func() {
 		b.chain()
 		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
 			p.post(func() { p.landed(b, outcomes) })
 		})
 		if err == nil {
-			p.post(b.release)
+			p.post(func() {
+				b.release()
+				p.unsaved = slices.DeleteFunc(p.unsaved, func(other time.Time) bool { return !other.After(left) })
+			})
 		}
 	})
 }

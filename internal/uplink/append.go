@@ -46,9 +46,6 @@ type Shipment struct {
 	routes *routes // that chose the candidates
 	places []place // routes.width for each run
 	packs  []packed
-	pace   pace
-	// heldBack says that the last plan wanted a copy on a node that took no packs.
-	heldBack bool
 }
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
@@ -78,8 +75,7 @@ type answer struct {
 func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 	answers, over := make(chan answer), make(chan struct{})
 	defer close(over)
-	s.pace.start = time.Now()
-	retry := time.NewTicker(RetryDelay)
+	began, retry := time.Now(), time.NewTicker(minHedge)
 	defer retry.Stop()
 	for send := true; s.left > 0; {
 		if m := s.link.to.Map(); m != s.routes.m {
@@ -99,25 +95,26 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 			if a.routes != s.routes {
 				continue
 			}
-			if left := s.pace.ended(a.node, a.err != nil, time.Now()); left > 0 {
-				retry.Reset(left)
-			}
 			if outcomes := s.count(a); len(outcomes) > 0 {
+				s.link.noteSaved(time.Since(began))
 				report(outcomes)
 			}
 		case <-retry.C:
-			// In an overload or an outage hundreds of shipments wait, and their waking adds up.
-			retry.Reset(min(max(RetryDelay, time.Since(s.pace.start)/8), 8*RetryDelay))
-			send = s.mayLack()
+			// In an overload or an outage many shipments wait, and their waking adds up.
+			retry.Reset(min(max(RetryDelay, time.Since(began)/8), 8*RetryDelay))
+			send = true
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	s.link.mu.Lock()
-	defer s.link.mu.Unlock()
-	s.link.trouble = nil
-	s.link.saving += (time.Since(s.pace.start) - s.link.saving) / 8
 	return nil
+}
+
+func (l *Link) noteSaved(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trouble = nil
+	l.rush.note(took, time.Now())
 }
 
 // send starts a call that outlives the shipment: the third copy is not waited for.
@@ -127,22 +124,17 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 	}
 	l, body, a := s.link, s.pack(runs), answer{routes: s.routes, node: node, runs: runs}
 	h, size, sentAt := s.routes.health[node], len(body)+bytesOfCall, time.Now()
-	s.pace.sent(node, sentAt)
 	l.mu.Lock()
-	if h.owedBytes == 0 {
-		h.heardAt, h.took = sentAt, 0
-	}
-	h.owedBytes, h.restsUntil = h.owedBytes+size, time.Time{}
+	h.sent(size, sentAt)
 	l.mu.Unlock()
 	l.running.Go(func() {
 		a.err = l.call(l.ctx, a.routes.m.Nodes[node].Name, protocol.Append, body, &a.reply)
 		l.mu.Lock()
-		if h.owedBytes -= size; a.err == nil {
-			h.heardAt = time.Now()
-			h.took = h.heardAt.Sub(sentAt)
-			l.latency += (h.took - l.latency) / 8
+		if now := time.Now(); a.err == nil {
+			h.answered(size, now.Sub(sentAt), now)
+			l.answeredAt = now
 		} else {
-			h.failedAt = time.Now()
+			h.failed(size, now)
 		}
 		l.mu.Unlock()
 		select {

@@ -145,7 +145,7 @@ func (l *Link) coordinators(room string) []string {
 	var good, doubtful []string
 	for i := range candidates {
 		node := candidates[(i+l.turn)%len(candidates)].Name
-		if h := l.health(node); h.answering && !l.stalled(h, time.Now()) {
+		if l.health(node).responsive(time.Now()) {
 			good = append(good, node)
 		} else {
 			doubtful = append(doubtful, node)

@@ -12,7 +12,6 @@ func (s *Shipment) route(m *cluster.Map) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	r := s.link.currentRoutes(m)
-	s.pace = pace{start: time.Now(), nodes: make([]owing, len(m.Nodes))}
 	s.routes, s.places = r, make([]place, 0, len(s.runs)*r.width)
 	for i := range s.runs {
 		partition := cluster.PartitionOf(s.runs[i].Room)
@@ -35,63 +34,111 @@ func (s *Shipment) placeOn(run int32, node int) *place {
 	return &candidates[slices.IndexFunc(candidates, func(p place) bool { return int(p.node) == node })]
 }
 
-// outlook is what can be expected of a node for now.
-type outlook struct{ takesPacks, spared, stalled bool }
+// minHedge is the least time after which a node is late with a pack.
+const minHedge = 60 * time.Millisecond
 
-func (s *Shipment) outlooks() []outlook {
-	s.link.mu.Lock()
-	defer s.link.mu.Unlock()
-	outlooks, now := make([]outlook, len(s.routes.health)), time.Now()
-	// A node that is behind is needed after all once saving takes longer than usual.
-	sparing := now.Sub(s.pace.start) < s.link.sparingFor()
-	// When packs are slow as a rule, the nodes are busy, and early copies would keep them so.
-	hedging := s.link.latency < maxBrisk
-	for node, h := range s.routes.health {
-		spared := s.link.spares(h, now) && sparing
-		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
-		doubted := !h.answering && s.routes.homes <= s.routes.enough
-		outlooks[node] = outlook{h.takesPacks(now), spared, doubted || s.link.stalled(h, now) || (hedging && s.pace.late(node, now))}
-	}
-	return outlooks
+// outlook is what can be expected of a node for now.
+type outlook struct {
+	takesPacks, spared bool
+	late               time.Duration // its lag, once that tells against it; else zero
+	delay              time.Duration
 }
 
-// plan says which runs to send to each node now: each to its homes, and on down
-// its candidates until enough of them can be counted on.
-func (s *Shipment) plan() [][]int32 {
-	r, outlooks := s.routes, s.outlooks()
-	plan := make([][]int32, len(outlooks))
-	s.heldBack = false
-	for run := range int32(len(s.runs)) {
-		candidates := s.candidates(run)
-		// A copy on a spare has to be brought home, which costs more than it spares a slow home.
-		needed := r.enough
-		for _, home := range candidates[:r.homes] {
-			if o := outlooks[home.node]; home.state == synced || (!o.stalled && (home.state == sent || (home.state == unsent && o.takesPacks && !o.spared))) {
-				needed--
-			}
+// outlooks also reports whether there is a rush.
+func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
+	l, r, now := s.link, s.routes, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	outlooks, lags := make([]outlook, len(r.health)), make([]time.Duration, len(r.health))
+	for node, h := range r.health {
+		lags[node] = h.lag(now)
+	}
+	slices.Sort(lags)
+	for node, h := range r.health {
+		o, lag := &outlooks[node], h.lag(now)
+		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(lags[(len(lags)-1)/2], now), delay: h.delay(now)}
+		switch {
+		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
+		case h.failing || (!h.answering && r.homes <= r.enough):
+			o.late = max(lag, minHedge)
+		// Until some node answers, the hiccup may be our own, or every node's.
+		case lag >= minStall || (lag >= minHedge && now.Sub(l.answeredAt) < lag):
+			o.late = lag
 		}
-		for i, likely := 0, 0; !s.done[run] && i < len(candidates) && (i < r.homes || likely < r.enough); i++ {
-			node, state := candidates[i].node, candidates[i].state
-			if o := outlooks[node]; state == unsent && o.takesPacks && (!o.spared || (i < r.homes && needed > 0 && !o.stalled)) {
-				if o.spared {
-					needed--
+	}
+	return outlooks, l.rush.on(now)
+}
+
+// choice says how readily a candidate gets a run. All but the first get it only if it is needed.
+type choice uint8
+
+const (
+	promptHome choice = iota
+	lastHome          // in a rush
+	sparedHome
+	spare
+	choices
+)
+
+// planner chooses the nodes for one run after another.
+type planner struct {
+	*routes
+	outlooks []outlook
+	rush     bool
+	places   []place // of the run in hand
+}
+
+// plan says which runs to send to each node now.
+func (s *Shipment) plan() [][]int32 {
+	p := planner{routes: s.routes}
+	p.outlooks, p.rush = s.outlooks()
+	plan := make([][]int32, len(p.outlooks))
+	for run := range int32(len(s.runs)) {
+		if s.done[run] {
+			continue
+		}
+		p.places = append(p.places[:0], s.candidates(run)...)
+		for c := range choices {
+			for i, at := range p.places {
+				if at.state != unsent || p.choice(i) != c || !p.outlooks[at.node].takesPacks || (c != promptHome && !p.needs(i)) {
+					continue
 				}
-				if plan[node] == nil {
-					plan[node] = make([]int32, 0, min(s.left, 2*s.left*r.homes/len(plan)))
+				if plan[at.node] == nil {
+					plan[at.node] = make([]int32, 0, min(s.left, 2*s.left*p.homes/len(plan)))
 				}
-				plan[node], state = append(plan[node], run), sent
-			}
-			s.heldBack = s.heldBack || state == unsent
-			if state == synced || (state == sent && !outlooks[node].stalled) {
-				likely++
+				plan[at.node], p.places[i].state = append(plan[at.node], run), sent
 			}
 		}
 	}
 	return plan
 }
 
-// mayLack reports whether a plan could find something to send. In an overload
-// hundreds of shipments wait, and walking all their runs would add to it.
-func (s *Shipment) mayLack() bool {
-	return s.heldBack || (s.routes.width > s.routes.homes && slices.ContainsFunc(s.outlooks(), func(o outlook) bool { return o.stalled }))
+func (p *planner) choice(i int) choice {
+	switch {
+	case i >= p.homes:
+		return spare
+	case p.outlooks[p.places[i].node].spared:
+		return sparedHome
+	case p.rush && i >= p.enough:
+		return lastHome
+	}
+	return promptHome
+}
+
+// needs reports whether too few of the run's other candidates can be counted on.
+// One is given up only for a node that is several times as quick, so where all
+// are busy, or all have just come back, no copy is added to their load.
+func (p *planner) needs(i int) bool {
+	isSpare, patience := i >= p.homes, 2*p.outlooks[p.places[i].node].delay
+	if isSpare { // its copy has to be brought home and dropped, which costs far more than taking it
+		patience *= 2
+	}
+	likely := 0
+	for j, other := range p.places {
+		awaited := other.state == sent || (other.state == unsent && isSpare && j < p.homes)
+		if other.state == synced || (awaited && p.outlooks[other.node].late <= patience) {
+			likely++
+		}
+	}
+	return likely < p.enough
 }

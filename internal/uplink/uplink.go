@@ -72,12 +72,6 @@ func (s singleNode) Call(ctx context.Context, _ string, method wire.Method, body
 const (
 	// RetryDelay is the pause before a call that failed is made again.
 	RetryDelay = 50 * time.Millisecond
-	// A node that owes answers and has given none for a while is not counted on.
-	// The while grows when all nodes are slow: more copies would only add load.
-	minStall, maxStall = time.Second, 4 * time.Second
-	// maxOwedBytes bounds the packs that a slow node has not answered. It
-	// misses the packs beyond that, and repair brings them.
-	maxOwedBytes = 16 << 20
 	// bytesOfCall is about what a call holds besides its pack, most of it a goroutine.
 	bytesOfCall = 8 << 10
 )
@@ -97,28 +91,10 @@ type Link struct {
 	nodes   map[string]*health
 	routes  *routes
 	trouble error
-	latency time.Duration // a running mean, of packs
-	saving  time.Duration // a running mean, of shipments: the pace of the quicker nodes
-	turn    int           // moves on whenever a coordinator can't finish
-}
-
-// health is what recent calls say about a node.
-type health struct {
-	owedBytes int
-	heardAt   time.Time     // the last answer, or when it began to owe one
-	took      time.Duration // by that answer, if it still owes others
-	failedAt  time.Time
-	lagging
-	answering bool // its last call of any kind succeeded in time
-}
-
-// stalled needs l.mu.
-func (l *Link) stalled(h *health, now time.Time) bool {
-	return h.owedBytes > 0 && now.Sub(h.heardAt) > min(max(3*l.latency, minStall), maxStall)
-}
-
-func (h *health) takesPacks(now time.Time) bool {
-	return h.owedBytes < maxOwedBytes && now.Sub(h.failedAt) >= RetryDelay
+	turn    int // moves on whenever a coordinator can't finish
+	rush    rush
+	// answeredAt is when any node last answered a pack.
+	answeredAt time.Time
 }
 
 // New returns a link, which owns the destination.
@@ -148,7 +124,7 @@ func (l *Link) owed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, h := range l.nodes {
-		if h.owedBytes > 0 && h.answering && !l.stalled(h, time.Now()) {
+		if h.owedBytes > 0 && h.responsive(time.Now()) {
 			return true
 		}
 	}
@@ -186,11 +162,15 @@ func (l *Link) call(ctx context.Context, node string, method wire.Method, reques
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.health(node).answering = err == nil; err != nil && ctx.Err() == nil {
+	h := l.health(node)
+	if h.answering = err == nil; err != nil && ctx.Err() == nil {
 		l.trouble = err
 	}
 	if err == nil {
 		l.hear()
+		if h.failing { // a node that is spared gets no pack with which to show that it is back
+			h.restart(time.Now())
+		}
 	}
 	return err
 }
