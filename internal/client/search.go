@@ -64,9 +64,9 @@ func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos hi
 
 // SeekTime implements source.Source.
 func (c *Client) SeekTime(ctx context.Context, room, replica string, t time.Time) (first history.Pos, err error) {
-	c.views.Remove(room)                   // the answer may depend on the newest records
 	nanos := int64(t.Sub(time.Unix(0, 0))) // unlike UnixNano, Sub saturates
-	err = c.withView(ctx, room, func(v *view) error {
+	settled := false                       // no newer record can change the answer
+	seek := func(v *view) error {
 		log := lineage.Find(v.logs, replica)
 		if first = 1; log == nil {
 			return nil
@@ -81,8 +81,13 @@ func (c *Client) SeekTime(ctx context.Context, room, replica string, t time.Time
 				first = min(first, pos)
 			}
 		}
+		settled = first <= log.End
 		return err
-	})
+	}
+	if err = c.withView(ctx, room, seek); err == nil && !settled {
+		c.views.Remove(room)
+		err = c.withView(ctx, room, seek)
+	}
 	return first, err
 }
 

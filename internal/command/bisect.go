@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/casefile"
 	"example.com/splitpoint/internal/render"
 	"example.com/splitpoint/internal/source"
@@ -145,10 +146,17 @@ func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string
 	b.query.Lead = func(c *verdict.Culprit) {
 		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
 	}
-	// A query starts on an empty heap, which the collector would otherwise go over
-	// at every doubling. Pages that are never touched cost no memory.
-	heapFloor := make([]byte, 256<<20)
+	heapFloor := make(chan []byte, 1)
+	go func() { heapFloor <- prepareHeap() }() // while it connects
 	defer runtime.KeepAlive(heapFloor)
 	report, err := verdict.Bisect(ctx, src, b.query)
 	return &render.Verdict{Report: report}, err
+}
+
+// prepareHeap returns memory to keep. A query starts on an empty heap, which the collector
+// would otherwise go over at every doubling, and page faults would take a third of its CPU.
+func prepareHeap() []byte {
+	floor := make([]byte, 256<<20) // pages that are never touched cost no memory
+	bulk.UseHugePages(256 << 20)
+	return floor
 }

@@ -16,11 +16,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/reducer"
 )
 
@@ -50,6 +52,7 @@ type Book struct {
 	room    string
 	src     source.Source
 	pending []source.Mark
+	fetched sync.Map // of Ref to its wait.Once, for entries that are likely to be wanted again
 }
 
 // Anchor ties the book to a log's contents, as far as any stretch has read it.
@@ -175,8 +178,32 @@ func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	return nil
 }
 
+// fetch is the call that gets an entry.
+type fetch = func() (source.Mark, error)
+
+func (b *Book) fetcher(ctx context.Context, ref Ref) fetch {
+	if kept, ok := b.fetched.Load(ref); ok {
+		return kept.(fetch)
+	}
+	return wait.Once(func() (source.Mark, error) { return b.src.Mark(ctx, b.room, ref.Key, ref.Version) })
+}
+
+// expect starts to fetch an entry, and keeps it.
+func (b *Book) expect(ctx context.Context, ref Ref) {
+	if call, begun := b.fetched.LoadOrStore(ref, b.fetcher(ctx, ref)); !begun {
+		go call.(fetch)() //nolint:errcheck // whoever needs it is told
+	}
+}
+
+// ExpectPages starts to fetch pages for Findings.
+func (b *Book) ExpectPages(ctx context.Context, pages []Page) {
+	for _, page := range pages {
+		b.expect(ctx, page.ref())
+	}
+}
+
 func (b *Book) get(ctx context.Context, ref Ref, into any) error {
-	mark, err := b.src.Mark(ctx, b.room, ref.Key, ref.Version)
+	mark, err := b.fetcher(ctx, ref)()
 	if err == nil {
 		err = decode(mark.Value, into)
 	}

@@ -157,6 +157,17 @@ func (b *Book) pass(s *Stretch, at examine.Boundary) error {
 	return nil
 }
 
+// ExpectBoundaries starts to fetch what BoundaryBefore takes near a position of side 0.
+func (b *Book) ExpectBoundaries(ctx context.Context, s *Stretch, near history.Pos) {
+	const reach = bucketPositions / 16
+	for _, pos := range []history.Pos{near - min(near, reach), near + reach} {
+		bucket := Boundary{pos}.bucket()
+		if slices.ContainsFunc(s.Buckets, func(run [2]uint64) bool { return run[0] <= bucket && bucket <= run[1] }) {
+			b.expect(ctx, s.bucketRef(bucket))
+		}
+	}
+}
+
 // BoundaryBefore returns the last recorded boundary that is within both positions.
 func (b *Book) BoundaryBefore(ctx context.Context, s *Stretch, within [2]history.Pos) (examine.Boundary, bool, error) {
 	find := func(list []Boundary) (examine.Boundary, bool) {

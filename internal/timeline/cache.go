@@ -85,7 +85,7 @@ func (r *Room) Preload(after map[*Log]history.Pos) {
 	var claimed []*chunk
 	for _, l := range r.Logs {
 		if pos, wanted := after[l]; wanted {
-			claimed = append(claimed, l.claim(pos+1, pos+firstRead)...)
+			claimed = append(claimed, l.claim(pos+1, pos+scanRead)...)
 		}
 	}
 	if len(claimed) > 0 {

@@ -167,7 +167,7 @@ func (life *Life) findBase() (*history.Progress, error) {
 	}
 	for pos, step := life.Base, history.Pos(history.DefaultInterval); pos < life.End; step *= 2 {
 		pos = min(pos+step, life.End)
-		next, err := life.checkpoint(pos)
+		next, _, err := life.Log.checkpointed(pos)
 		if err != nil {
 			return nil, err
 		}
@@ -191,22 +191,17 @@ func (life *Life) findBase() (*history.Progress, error) {
 	return base, nil
 }
 
-func (life *Life) checkpoint(pos history.Pos) (*history.Progress, error) {
-	checkpoint, err := life.Log.Checkpoint(pos)
-	if err != nil {
-		return nil, err
-	}
-	return history.Resume(life.Log.Room.Origins, checkpoint)
-}
-
 // Seek returns the last checkpoint whose cut has not yet passed some point, or
 // else the life's first progress. It searches outward from hint, so a good
 // hint makes its cost independent of the log's length.
 func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*history.Progress, error) {
 	var best *history.Progress
 	low, high := life.Base+1, life.End // what is left to search
-	for pos, stride := min(max(hint, low), high), history.Pos(0); low <= high; stride = min(4*stride+1, high) {
-		progress, err := life.checkpoint(pos)
+	if hint = min(max(hint, low), high); low <= high {
+		life.Log.approach(hint, min(hint+nearby, high))
+	}
+	for pos, stride := hint, history.Pos(0); low <= high; stride = min(4*stride+1, high) {
+		progress, through, err := life.Log.checkpointed(pos)
 		if err != nil {
 			return nil, err
 		}
@@ -219,6 +214,9 @@ func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*histo
 			if progress.Pos >= low {
 				best = progress
 			}
+			if pos == hint && progress == best && life.passesBy(best, min(hint+nearby, through, high), passed) {
+				return best, nil
+			}
 			low = pos + 1
 			pos = (min(pos+stride*spacing, (low+high)/2)/spacing + 1) * spacing
 		}
@@ -227,9 +225,8 @@ func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*histo
 		}
 	}
 	if best != nil {
-		// The caller is about to scan from here, most likely as far as the hint.
-		if hint > best.Pos && hint <= high {
-			life.Log.prefetch(best.Pos+1, min(hint+firstRead/2, best.Pos+2*longRead), false)
+		if hint <= best.Pos || hint > high { // the caller is about to scan from here, for who knows how far
+			life.Log.approach(best.Pos, min(best.Pos+longRead/2, high))
 		}
 		return best, nil
 	}
@@ -238,6 +235,19 @@ func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*histo
 		return nil, err
 	}
 	return life.Log.Advance(first, first.Pos)
+}
+
+// passesBy reports whether the life's cut has passed some point by a position, from an earlier progress.
+// The records are at hand, and the next checkpoint would take another round trip.
+func (life *Life) passesBy(from *history.Progress, pos history.Pos, passed func(*history.Cut) bool) bool {
+	entries, err := life.Log.Range(from.Pos+1, pos)
+	cut := from.Cut.Clone()
+	for _, e := range entries {
+		if e.Kind == history.Event {
+			cut.Apply(e.Dot, e.ParentDots)
+		}
+	}
+	return err == nil && passed(cut)
 }
 
 // Locate finds where this life first applied an event, or heard of it as a

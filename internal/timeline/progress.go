@@ -1,70 +1,31 @@
 package timeline
 
-import (
-	"slices"
-	"time"
-
-	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/source"
-	"example.com/splitpoint/internal/wait"
-)
-
-// Checkpoint returns the log's last checkpoint at or before pos.
-func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
-	if pos == 0 {
-		return history.Checkpoint{}, nil
-	}
-	l.Room.mu.Lock()
-	i := slices.IndexFunc(l.checkpoints, func(c *askedCheckpoint) bool { return c.from <= pos && pos <= c.to })
-	if i < 0 {
-		asked := &askedCheckpoint{from: pos, to: pos}
-		asked.get = wait.Once(func() (history.Checkpoint, error) {
-			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
-			if err == nil && pos >= l.Expired && checkpoint.Pos < l.Expired { // retention has moved on since the head
-				expired := source.Range{Replica: l.Replica, From: 1, To: pos}
-				err = &source.MissingError{Missing: []source.Missing{{Range: expired, Reason: source.Expired}}}
-			}
-			if err == nil {
-				l.Room.mu.Lock()
-				defer l.Room.mu.Unlock()
-				asked.from = checkpoint.Pos
-			}
-			return checkpoint, err
-		})
-		l.checkpoints = append(l.checkpoints[max(len(l.checkpoints)-keptCheckpoints, 0):], asked)
-		i = len(l.checkpoints) - 1
-	}
-	get := l.checkpoints[i].get
-	l.Room.mu.Unlock()
-	return get()
-}
-
-const keptCheckpoints = 32
-
-// askedCheckpoint is the answer for every position in a range.
-type askedCheckpoint struct {
-	from, to history.Pos
-	get      func() (history.Checkpoint, error)
-}
-
-// SeekTime returns the position of the first retained record at or after t, or one past the end.
-func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
-	pos, err := l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t)
-	return min(pos, l.End+1), err
-}
+import "example.com/splitpoint/history"
 
 // ProgressAt returns the log's cut and state hash after pos. Missing ranges
 // are stepped over, and leave it Blind.
 func (l *Log) ProgressAt(pos history.Pos) (*history.Progress, error) {
-	checkpoint, err := l.Checkpoint(pos)
-	if err != nil {
-		return nil, err
+	if first, _ := l.Room.between(pos); first < pos && l.Expired < pos {
+		l.approach(pos, pos)
 	}
-	progress, err := history.Resume(l.Room.Origins, checkpoint)
+	progress, _, err := l.checkpointed(pos)
 	if err != nil {
 		return nil, err
 	}
 	return progress, l.follow(progress, pos)
+}
+
+// checkpointed returns the progress at what checkpointThrough does.
+func (l *Log) checkpointed(pos history.Pos) (_ *history.Progress, through history.Pos, _ error) {
+	checkpoint, through, err := l.checkpointThrough(pos)
+	if err != nil {
+		return nil, 0, err
+	}
+	progress, err := history.Resume(l.Room.Origins, checkpoint)
+	if err == nil && l.Room.spacing.Load() == 0 && progress.Pos > 0 {
+		l.Room.NoteSpacing(progress)
+	}
+	return progress, through, err
 }
 
 // Advance returns the progress at pos, from an earlier one if that is near.

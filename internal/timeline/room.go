@@ -27,8 +27,9 @@ type Room struct {
 	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
 	CacheBytes int
 
-	ctx context.Context
-	src source.Source
+	ctx     context.Context
+	src     source.Source
+	spacing atomic.Uint64 // of checkpoints, if known
 
 	mu       sync.Mutex
 	together []*Log
@@ -47,6 +48,7 @@ type Log struct {
 
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu
+	seeks       sync.Map           // of time to its wait.Once
 }
 
 // Entry is a record with its ids numbered.

@@ -43,7 +43,8 @@ type log struct {
 	live    bool
 }
 
-func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
+// measure tells foresee the compared logs, before it reads any.
+func measure(room *timeline.Room, q Query, book *marks.Book, foresee func(*timeline.Room, []*timeline.Log)) (*extent, error) {
 	x := &extent{room: room, replicas: q.Replicas}
 	if len(x.replicas) == 0 {
 		x.replicas = slices.Clone(room.Members)
@@ -67,6 +68,8 @@ func measure(room *timeline.Room, q Query, book *marks.Book) (*extent, error) {
 		}
 	}
 	room.ReadTogether(together)
+	x.preload(book)
+	foresee(room, together)
 
 	var until *history.Cut
 	for _, bound := range []Bound{q.Since, q.Until} {
@@ -123,18 +126,27 @@ func (x *extent) leaveOutDeparted() {
 	}
 }
 
-// checkAnchors discards work that rests on other records than the logs hold now.
-func (x *extent) checkAnchors(book *marks.Book) error {
-	// The examination goes on from just before the anchors, so one read serves it and every check.
-	const straddle = 4
+// preload reads on from the sweeper's places just before the anchors. That serves the examination and every check.
+func (x *extent) preload(book *marks.Book) {
+	const straddle = 4096
 	after := map[*timeline.Log]history.Pos{}
 	for _, l := range x.logs {
-		if pos := book.Anchors[l.Replica].Pos; pos > 0 && pos < l.End {
-			after[l.Log] = pos - min(pos, straddle)
+		anchor := book.Anchors[l.Replica].Pos
+		from := anchor
+		for _, s := range book.Stretches {
+			if side := slices.Index(s.Replicas[:], l.Replica); side >= 0 && !s.Done && s.At[side]+straddle > anchor {
+				from = min(from, s.At[side])
+			}
+		}
+		if anchor > 0 && from < l.End {
+			after[l.Log] = from
 		}
 	}
 	x.room.Preload(after)
+}
 
+// checkAnchors discards work that rests on other records than the logs hold now.
+func (x *extent) checkAnchors(book *marks.Book) error {
 	holds := make([]bool, len(x.logs))
 	var checks errgroup.Group
 	for i, l := range x.logs {

@@ -32,6 +32,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"example.com/splitpoint/history"
@@ -159,15 +160,9 @@ func refuse(missing []source.Missing) *refusal {
 }
 
 func (in *inquiry) run() error {
-	// The book is read first, so that the head covers all that the book does.
-	if !in.Exhaustive && !in.Quick {
-		if book, err := in.loadBook(); err == nil {
-			in.book = book
-		}
-	}
-	head, err := in.src.Head(in.ctx, in.Room)
+	head, err := in.readBookAndHead()
 	if err != nil {
-		return fmt.Errorf("room %q: %w", in.Room, err)
+		return err
 	}
 	if err := in.measureBeyondBook(head); err != nil {
 		return err
@@ -193,6 +188,37 @@ func (in *inquiry) run() error {
 		return refuse(in.extent.missing)
 	}
 	return in.judgeFresh(live)
+}
+
+// readBookAndHead returns a head that covers all that the book does, if any can.
+func (in *inquiry) readBookAndHead() (head source.Head, err error) {
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		if !in.Exhaustive && !in.Quick {
+			// Marks can be done without, so only the end of ctx fails this.
+			if book, err := in.loadBook(); err == nil {
+				in.book = book
+			}
+		}
+	})
+	head, err = in.src.Head(in.ctx, in.Room)
+	if reading.Wait(); err == nil && in.bookLeads(head) {
+		head, err = in.src.Head(in.ctx, in.Room)
+	}
+	if err != nil {
+		return head, fmt.Errorf("room %q: %w", in.Room, err)
+	}
+	return head, nil
+}
+
+// bookLeads reports whether the book may have been saved after the head was read.
+func (in *inquiry) bookLeads(head source.Head) bool {
+	for replica, anchor := range in.book.Anchors {
+		if !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica && l.End >= anchor.Pos }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (in *inquiry) loadBook() (*marks.Book, error) {
@@ -222,7 +248,7 @@ func (in *inquiry) judgeFresh(replicas []string) error {
 }
 
 func (in *inquiry) measure(head source.Head) (err error) {
-	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book)
+	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book, in.foresee)
 	if err == nil {
 		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
 		for _, replica := range in.extent.departed {

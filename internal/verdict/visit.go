@@ -33,12 +33,11 @@ type visit struct {
 
 // open reads the book and the head. Gaps and silence don't stop a sweep: it examines what there is.
 func (v *visit) open() (room *timeline.Room, err error) {
-	if v.book, err = marks.Load(v.ctx, v.src, v.Room, v.Reducer, history.Pos(v.Window)); err != nil {
+	head, err := v.readBookAndHead()
+	if err != nil {
 		return nil, err
 	}
-	if room, err = timeline.Open(v.ctx, v.src, v.Room); err != nil {
-		return nil, err
-	}
+	room = timeline.At(v.ctx, v.src, v.Room, head)
 	ends := map[string]history.Pos{}
 	for _, l := range room.Logs {
 		anchor := v.book.Anchors[l.Replica].Pos
@@ -64,7 +63,7 @@ func (v *visit) open() (room *timeline.Room, err error) {
 
 // survey matches the book to the logs.
 func (v *visit) survey(room *timeline.Room) (err error) {
-	if v.extent, err = measure(room, v.Query, v.book); err != nil {
+	if v.extent, err = measure(room, v.Query, v.book, func(*timeline.Room, []*timeline.Log) {}); err != nil {
 		return err
 	}
 	v.replayer, v.tallies = replay.New(v.Reducer, int(min(4*v.backlog+64, 1<<16))), map[uint64]*tally{}
