@@ -74,11 +74,16 @@ func (d Debugger) examine(ctx context.Context, out Output, title string, questio
 			out.figure(fmt.Sprintf("%s (%d)", group, len(answers)), "%s", summary(answers))
 		}
 	}
-	slices.SortStableFunc(all, func(a, b answer) int { return cmp.Compare(b.elapsed, a.elapsed) })
-	for _, a := range all[:min(listed, len(all))] {
-		out.figure(fmt.Sprintf("slowest: %d ms", a.elapsed.Milliseconds()), "bisect %s: %s, %d replayed, %d examined, %s MB",
-			strings.Join(a.args, " "), cmp.Or(describe(a.report.Culprit), string(a.report.Outcome)), a.report.Replayed, a.report.Examined, megabytes(a.report.BytesRead))
+	worst := func(title string, count int, cost func(answer) int64) {
+		slices.SortStableFunc(all, func(a, b answer) int { return cmp.Compare(cost(b), cost(a)) })
+		for _, a := range all[:min(count, len(all))] {
+			out.figure(fmt.Sprintf("%s: %d ms", title, a.elapsed.Milliseconds()), "bisect %s: %s, %d replayed, %d examined, %s MB",
+				strings.Join(a.args, " "), cmp.Or(describe(a.report.Culprit), string(a.report.Outcome)), a.report.Replayed, a.report.Examined, megabytes(a.report.BytesRead))
+		}
 	}
+	worst("slowest", listed, func(a answer) int64 { return int64(a.elapsed) })
+	worst("most replays", 1, func(a answer) int64 { return a.report.Replayed })
+	worst("most bytes", 1, func(a answer) int64 { return a.report.BytesRead })
 	for _, a := range missed[:min(4*listed, len(missed))] {
 		out.figure("MISS", "bisect %s: %v", strings.Join(a.args, " "), a.miss)
 	}

@@ -17,13 +17,15 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 	if err := checkBatch(len(requests), protocol.MaxBatch); err != nil {
 		return err
 	}
-	for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
-		reply.Room()
-		if err := n.followRoom(&requests[i], reply); err != nil {
-			return err
+	return n.following.do(ctx, func() error {
+		for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
+			reply.Room()
+			if err := n.followRoom(&requests[i], reply); err != nil {
+				return err
+			}
 		}
-	}
-	return ctx.Err()
+		return ctx.Err()
+	})
 }
 
 func (n *Node) followRoom(request *protocol.FollowRequest, reply *protocol.FollowWriter) error {

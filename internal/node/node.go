@@ -62,7 +62,7 @@ type Node struct {
 
 	pressure pressure
 	// Work that can wait has a leisure for each kind, so that a disk that hangs on writes holds up no peer.
-	serving, tending, importing leisure
+	serving, tending, importing, following leisure
 	reading                     chan struct{} // has a place for each read in progress
 
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
@@ -84,6 +84,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
 	n.vouches, n.standing, n.copier.node = newVouches(n.now), newStanding(n), n
+	n.following = newLeisure(&n.pressure)
 	n.serving, n.tending, n.importing = newLeisure(&n.pressure), newLeisure(&n.pressure), newLeisure(&n.pressure)
 	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	n.upkeep.strayCount.Store(-1)

@@ -82,3 +82,28 @@ func (t *thread) needsReplay(findings []*examine.Finding) bool {
 	t.exact = t.exact || slices.ContainsFunc(findings, func(f *examine.Finding) bool { return slices.Contains(t.unsure, f) })
 	return t.exact && t.recalledTo > 0
 }
+
+// laterPages lists the pages, other than the unhealed ones, that hold findings from where the examination starts or later.
+func (t *thread) laterPages() (pages []int) {
+	for i, page := range t.saved.Pages {
+		if page.Last >= t.upTo && !t.unhealed(page) {
+			pages = append(pages, i)
+		}
+	}
+	return pages
+}
+
+func (t *thread) noteLaterHurt(findings []*examine.Finding) {
+	for i := 0; t.laterHurt != nil && i < len(findings); i++ {
+		for _, d := range findings[i].Damage {
+			if d.From >= t.upTo {
+				t.laterHurt[d.Key] = true
+			}
+		}
+	}
+}
+
+// sweptSound reports whether the sweeper has passed a key's records, and found nothing new about that key from here on.
+func (t *thread) sweptSound(key string, at [2]history.Pos) bool {
+	return t.laterHurt != nil && !t.laterHurt[key] && at[0] <= t.saved.At[0] && at[1] <= t.saved.At[1]
+}

@@ -39,6 +39,7 @@ type thread struct {
 	exact      bool               // recall won't do
 	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
+	laterHurt  map[string]bool // keys that the sweeper found more damage to, from upTo on; nil if that wasn't read
 	fresh      []*examine.Finding
 	own        []*examine.Finding // see examineRestores
 	ledger     *examine.Ledger
@@ -121,6 +122,7 @@ func (t *thread) examine(eager bool) error {
 		if len(t.alike) == 0 {
 			t.alike = r.Alike
 		}
+		ledger.Excuse(r, t.sweptSound)
 		return ledger.Absorb(r)
 	})
 	if t.partial = t.partial && !idle; err == nil && !t.partial && ledger.Urgent() {
@@ -148,7 +150,7 @@ func (in *inquiry) workload() (events int64) {
 // the damage there. It reports whether there is nothing left to examine.
 func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err error) {
 	ledger, t.pages, t.fresh, t.partial, t.upTo, t.recalledTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0, 0
-	if t.ledger = nil; t.saved != nil && t.saved.Empty {
+	if t.ledger, t.laterHurt = nil, nil; t.saved != nil && t.saved.Empty {
 		t.empty = true
 		return ledger, true, nil
 	}
@@ -177,7 +179,11 @@ func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err err
 		unhealed = unhealed[:min(len(unhealed), eagerPages)]
 		slices.Sort(unhealed)
 	}
-	if err := t.load(unhealed); err != nil {
+	wanted := unhealed
+	if later := t.laterPages(); !done && !t.partial && len(later) <= eagerPages && t.upTo < t.saved.At.Boundary().Clock() {
+		wanted, t.laterHurt = slices.Concat(unhealed, later), map[string]bool{}
+	}
+	if err := t.load(wanted); err != nil {
 		return nil, false, err
 	}
 	for _, i := range unhealed {
@@ -308,6 +314,7 @@ func (t *thread) load(pages []int) error {
 		return err
 	}
 	for n, i := range pages {
+		t.noteLaterHurt(loaded[n])
 		t.pages[i] = slices.DeleteFunc(loaded[n], func(f *examine.Finding) bool { return f.Clock >= t.swept() })
 		if t.recalledTo > 0 {
 			t.pages[i] = t.recalled(t.pages[i])
