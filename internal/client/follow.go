@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"example.com/splitpoint/history"
@@ -20,10 +20,9 @@ var _ source.Follower = (*Client)(nil)
 func (c *Client) Follow(ctx context.Context, room string, sequels []source.Sequel) (done func(), err error) {
 	m := c.Map()
 	homes := m.Homes(cluster.PartitionOf(room))
-	needed, first := len(homes)-m.SaveCount()+1, rand.IntN(len(homes))
-	// A slow home is passed over, and waited for only if the others won't do.
-	queue := append(make([]cluster.Node, 0, 2*len(homes)), homes[first:]...)
-	queue = append(queue, homes[:first]...)
+	needed := len(homes) - m.SaveCount() + 1
+	// The first homes are the likeliest to lack nothing. A slow one is waited for only if the others won't do.
+	queue := slices.Clip(homes)
 	answers := make([]protocol.Followed, 0, 4)
 	for turn := 0; len(answers) < needed; turn++ {
 		if turn == len(queue) {

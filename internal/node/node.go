@@ -63,7 +63,7 @@ type Node struct {
 	pressure pressure
 	// Work that can wait has a leisure for each kind, so that a disk that hangs on writes holds up no peer.
 	serving, tending, importing, following leisure
-	reading                     chan struct{} // has a place for each read in progress
+	reading                                chan struct{} // has a place for each read in progress
 
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince atomic.Int64
