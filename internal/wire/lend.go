@@ -11,8 +11,8 @@ import (
 // maxLentBytes bounds the unanswered requests of a lending method, over all
 // connections. Past it their connections aren't read, which pushes back.
 const (
-	maxLentBytes = 192 << 20
-	leastWeight  = 48 << 10          // of a request: tens of thousands of waiting goroutines would swamp the collector
+	maxLentBytes = 64 << 20
+	leastWeight  = 16 << 10          // of a request: tens of thousands of waiting goroutines would swamp the collector
 	mostWeight   = maxLentBytes / 16 // a huge request on a slow link mustn't hold up all others
 )
 
