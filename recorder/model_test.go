@@ -28,6 +28,7 @@ type model struct {
 	polling    map[protocol.Session]int
 	issued     map[uint64]time.Time
 	violations []string
+	recorders  int // that it claims to serve
 }
 
 type fault int
@@ -129,7 +130,7 @@ func (c *model) Call(ctx context.Context, node string, method wire.Method, body 
 	}
 	c.serial++
 	c.issued[c.serial] = time.Now()
-	return protocol.Encode(protocol.VouchReply{Token: protocol.Token{Serial: c.serial}}), nil
+	return protocol.Encode(protocol.VouchReply{Token: protocol.Token{Serial: c.serial}, Recorders: c.recorders}), nil
 }
 
 func answer[Request, Reply any](body []byte, handle func(Request) Reply) ([]byte, error) {

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -37,10 +36,10 @@ type pump struct {
 	hurry     bool                       // that round is not to wait
 	barriers  []*barrier
 	recovery  recovery
+	pace      pace
 
 	shippingBytes, calls int          // in progress
 	streams              atomic.Int64 // in progress; they read it too
-	unsaved              []time.Time  // when each batch left, of those after the last that is saved
 
 	mu  sync.Mutex
 	err error // the first that Flush has not returned
@@ -104,29 +103,13 @@ func (p *pump) run() {
 			p.hurry = false
 			if p.gather(); p.round() {
 				rested = false
-				pause.Reset(p.flushInterval())
+				pause.Reset(p.pace.interval(p.recorder.options.FlushInterval, p.link.Recorders()))
 			}
 		}
 		if p.passBarriers(); p.hurry { // the round itself has freed a run
 			p.wake()
 		}
 	}
-}
-
-// flushInterval is longer in a large cluster, where a batch is cut into a pack
-// for each node, and a small pack costs a node nearly as much as a large one.
-// For the same reason it grows while the cluster is slow, or out of reach.
-func (p *pump) flushInterval() time.Duration {
-	const few, short, long, longest = 6, 75 * time.Millisecond, 125 * time.Millisecond, 500 * time.Millisecond
-	options := &p.recorder.options
-	interval := cmp.Or(options.FlushInterval, short)
-	if len(options.Destination.Map().Nodes) > few {
-		interval = cmp.Or(options.FlushInterval, long)
-	}
-	if len(p.unsaved) > 0 {
-		interval = max(interval, min(time.Since(p.unsaved[0])/2, longest))
-	}
-	return interval
 }
 
 // gather takes the logs that the host has touched.

@@ -48,8 +48,9 @@ type Options struct {
 	// gap. It suits bulk loads, and not servers.
 	WaitWhenFull bool
 	// FlushInterval is the least time between batches. A longer one makes them
-	// larger and cheaper, and acknowledgements later. The default is 75 ms, and
-	// 125 ms on more than six nodes.
+	// larger and cheaper, and acknowledgements later. The default is 75 ms, or
+	// an eighth of a millisecond for each of the cluster's recorders if that is
+	// more, up to a second. A slow cluster stretches either to half a second.
 	FlushInterval time.Duration
 	// CheckpointInterval is the least distance between a log's checkpoints. The
 	// default is history.DefaultInterval.

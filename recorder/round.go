@@ -1,9 +1,6 @@
 package recorder
 
 import (
-	"slices"
-	"time"
-
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -106,8 +103,7 @@ func (r *round) ship() {
 		return
 	}
 	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
-	left := time.Now()
-	p.unsaved = append(p.unsaved, left)
+	left := p.pace.leave()
 	p.running.Go(func() {
 		b.chain()
 		err := p.link.Prepare(b.runs).Save(p.ctx, func(outcomes []uplink.Outcome) {
@@ -116,7 +112,7 @@ func (r *round) ship() {
 		if err == nil {
 			p.post(func() {
 				b.release()
-				p.unsaved = slices.DeleteFunc(p.unsaved, func(other time.Time) bool { return !other.After(left) })
+				p.pace.saved(left)
 			})
 		}
 	})

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/wait"
 	"example.com/splitpoint/internal/wire"
@@ -132,4 +134,111 @@ func (w *world) longestWait(rec *recorder.Recorder, prefix string, after int) (l
 		})
 	}
 	return longest
+}
+
+// counting counts the packs, and the records in them, that the nodes are sent.
+type counting struct {
+	*model
+	packs, records atomic.Int64
+}
+
+func (c *counting) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	if method == protocol.Append {
+		runs, _ := new(pack.Decoder).Decode(body) // the model complains of a bad one
+		c.packs.Add(1)
+		for _, run := range runs {
+			c.records.Add(int64(len(run.Contents)))
+		}
+	}
+	return c.model.Call(ctx, node, method, body)
+}
+
+func (w *world) startCounting() (*recorder.Recorder, *counting) {
+	nodes := &counting{model: w.model}
+	rec, err := recorder.Open(recorder.Options{Destination: nodes, Spool: w.spool})
+	w.must(err)
+	return rec, nodes
+}
+
+// pour writes a record every 5 ms, in 1,000 logs in turn, until all are saved.
+func (w *world) pour(rec *recorder.Recorder, from, to int) {
+	for n := from; n < to; n++ {
+		w.write(rec, fmt.Sprint("room", n%1000), 1+n/1000, 1+n/1000)
+		time.Sleep(5 * time.Millisecond)
+	}
+	w.must(rec.Flush(context.Background()))
+}
+
+func TestAnOutageLeavesFewPacksAndNoCopiesOnSpares(t *testing.T) {
+	for _, f := range []fault{down, paused} {
+		inWorld(t, 5, func(w *world) {
+			rec, nodes := w.startCounting()
+			defer crash(rec)
+			w.pour(rec, 0, 1000)
+			packs := nodes.packs.Load()
+			w.set(f, w.Map().Nodes...)
+			for i, node := range w.Map().Nodes { // they come back one by one
+				time.AfterFunc(12*time.Second+time.Duration(i)*300*time.Millisecond, func() { w.set(healthy, node) })
+			}
+			w.pour(rec, 1000, 3600)
+			if packs = nodes.packs.Load() - packs; f == paused && packs > 200 {
+				w.Errorf("%d packs were sent", packs)
+			}
+			m := w.Map()
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			strays := 0
+			for id, log := range w.logs {
+				for _, record := range log.records {
+					for holder := range record.holders {
+						if !m.IsHome(cluster.PartitionOf(id.Room), holder) {
+							strays++
+						}
+					}
+				}
+			}
+			if strays > 20 { // the first few leave before any spare is known to be as badly off
+				w.Errorf("fault %d: spares got %d records", f, strays)
+			}
+		})
+	}
+}
+
+func TestABacklogGoesToTwoHomesAndLaterRecordsToThree(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec, nodes := w.startCounting()
+		defer crash(rec)
+		copies := func(from, to int) float64 {
+			before := nodes.records.Load()
+			w.pour(rec, from, to)
+			return float64(nodes.records.Load()-before) / float64(to-from)
+		}
+		w.pour(rec, 0, 1000)
+		w.set(paused, w.Map().Nodes...)
+		time.AfterFunc(20*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
+		// The first record of each log is on its way to three homes already.
+		if got := copies(1000, 5000); got > 2.3 {
+			w.Errorf("%.2f copies of the backlog were sent", got)
+		}
+		w.pour(rec, 5000, 6000)
+		if got := copies(6000, 7000); got != 3 {
+			w.Errorf("%.2f copies were sent once it was calm again", got)
+		}
+	})
+}
+
+func TestManyRecordersSendLessOften(t *testing.T) {
+	for recorders, interval := range map[int]time.Duration{400: 75 * time.Millisecond, 4000: 500 * time.Millisecond, 1 << 30: time.Second} {
+		inWorld(t, 3, func(w *world) {
+			w.recorders = recorders
+			rec, nodes := w.startCounting()
+			defer crash(rec)
+			w.pour(rec, 0, 1000)
+			before := nodes.packs.Load()
+			w.pour(rec, 1000, 3000)
+			if rounds, want := (nodes.packs.Load()-before)/3, int64(10*time.Second/interval); rounds < want*9/10 || rounds > want+2 {
+				w.Errorf("one of %d recorders made %d rounds in 10 s, want %d", recorders, rounds, want)
+			}
+		})
+	}
 }

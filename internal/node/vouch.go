@@ -36,6 +36,7 @@ type vouches struct {
 	last               moment
 	lastMono, lastWall time.Time
 	sessions           map[protocol.Session]*session
+	connected          int // of the sessions, as of the last forget
 }
 
 // proof is how lately, and for how long without a break, a session has vouched.
@@ -171,7 +172,8 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 			v.await(ctx, s, issued+vouchInterval-now)
 		}
 	}
-	return protocol.VouchReply{Token: protocol.Token{Life: v.life, Serial: uint64(v.now())}, Map: n.view.Map().Version}, ctx.Err()
+	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
+	return protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected}, ctx.Err()
 }
 
 func (n *Node) poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {
@@ -230,12 +232,16 @@ func (v *vouches) report(status *protocol.NodeStatus) {
 	}
 }
 
-// forget drops the sessions that have gone.
+// forget drops the sessions that have gone, and counts those that are connected.
 func (v *vouches) forget() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
+	v.connected = 0
 	for id, s := range v.sessions {
+		if s.connected() {
+			v.connected++
+		}
 		if idle := now - s.touched; idle > forgetAfter && (!s.connected() || idle > time.Hour) {
 			delete(v.sessions, id)
 		}

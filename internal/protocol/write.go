@@ -179,6 +179,8 @@ type VouchRequest struct {
 type VouchReply struct {
 	Token Token
 	Map   uint64 // the version of the node's map
+	// Recorders is how many are connected to the node. Each paces its packs by that.
+	Recorders int
 }
 
 // Token is a moment in one life of one node. Only that node can read it.

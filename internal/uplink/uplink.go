@@ -86,6 +86,7 @@ type Link struct {
 	hear    func()
 
 	coordinating atomic.Int64 // the work in coordinated calls, in logs
+	recorders    atomic.Int64
 
 	mu      sync.Mutex
 	nodes   map[string]*health

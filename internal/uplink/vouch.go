@@ -44,6 +44,9 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrie
 	}
 }
 
+// Recorders returns how many recorders the cluster serves, by the latest word of a node.
+func (l *Link) Recorders() int { return int(l.recorders.Load()) }
+
 func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
 	var late sync.WaitGroup
 	defer late.Wait()
@@ -57,6 +60,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
+		l.recorders.Store(int64(reply.Recorders))
 		ctx, cancel := context.WithTimeout(ctx, life)
 		await := raise(ctx)
 		behind, err := await(patience)
