@@ -20,6 +20,7 @@ type intake struct {
 	logs   []uint64 // each run's, as tips knows it
 	tips   []*piece
 	rooms  []*room
+	sizes  []int // what each is likely to add to its tape
 	locked []int // runs whose rooms are
 	left   []int // runs that are still to be taken
 	sink   uint64
@@ -55,7 +56,16 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 	for _, body := range in.Bodies() {
 		sink += s.models.slot(body)[0].Load()
 	}
-	in.sink = sink
+	in.sink, in.sizes = sink, in.sizes[:0]
+	for i := range runs {
+		size := 0
+		for n, body := range runs[i].Bodies {
+			if size += recordHeadBytes; !s.models.mayHave(body) {
+				size += len(runs[i].Contents[n])
+			}
+		}
+		in.sizes = append(in.sizes, size)
+	}
 }
 
 // extendTips adds the runs that simply continue their tips, and returns the others, in order.
@@ -78,7 +88,7 @@ func (s *Store) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int)
 			sink += in.tips[i].draft.pin
 		}
 		for _, i := range in.locked {
-			sink += uint64(in.tips[i].draft.tape.peek())
+			sink += uint64(in.tips[i].draft.tape.peek(in.sizes[i]))
 		}
 		in.sink += sink
 		for i, r := range group {

@@ -20,6 +20,10 @@ func (m models) slot(body history.BodyHash) *modelSlot {
 	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
 }
 
+func (m models) mayHave(body history.BodyHash) bool {
+	return m.slot(body)[0].Load() == binary.LittleEndian.Uint64(body[:])
+}
+
 // find returns the number of a draft's model with this body, or else numbers a new one.
 func (m models) find(d *draft, body history.BodyHash) (model uint16, known bool) {
 	slot, low, high := m.slot(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])

@@ -7,7 +7,10 @@ import (
 	"example.com/splitpoint/internal/bulk"
 )
 
-const chunkBytes = 1 << 10
+const (
+	chunkBytes = 1 << 10
+	lineBytes  = 64 // of the cache
+)
 
 type chunk [chunkBytes]byte
 
@@ -33,12 +36,12 @@ func (t *tape) write(b []byte, from *chunkPool) {
 	}
 }
 
-// peek reads where the next write begins, only to bring that into the cache.
-func (t *tape) peek() byte {
-	if t.free == 0 {
-		return 0
+// peek reads where the next so many bytes will go, only to bring that into the cache.
+func (t *tape) peek(bytes int) (sink byte) {
+	for at, end := chunkBytes-t.free, min(chunkBytes-t.free+bytes, chunkBytes); at < end; at = (at + lineBytes) &^ (lineBytes - 1) {
+		sink += t.last[at]
 	}
-	return t.last[chunkBytes-t.free]
+	return sink
 }
 
 // appendTo appends all that was written.
