@@ -7,60 +7,56 @@ import (
 	"sync/atomic"
 )
 
-// feedLength is how many rooms the feed remembers, at least.
+// feedLength is how many rooms the feed remembers once they have left memory, at least.
 const feedLength = 1 << 20
 
 // Cursor is a place in the feed of changes. The zero Cursor is before anything.
 type Cursor struct{ Life, Serial uint64 }
 
-// feed lists the rooms that changed. A room that nobody has read about since
-// its last change isn't listed again, so a change mostly costs one comparison.
+// feed tells which rooms have changed. Changes outnumber readings by thousands, so a
+// change only stamps its room with the next reading's serial, and a reading looks at all rooms in memory.
 type feed struct {
 	life uint64
-	read atomic.Uint64 // the highest serial that was handed out
+	read atomic.Uint64 // the serial of the last reading
 
-	mu      sync.Mutex
-	last    uint64   // serial
-	dropped uint64   // the last serial that is forgotten
-	changes []change // in order
-	stale   int      // of those
+	mu       sync.Mutex
+	rooms    []*room
+	departed []departure // in order
+	dropped  uint64      // changes up to this serial may be forgotten
 }
 
-type change struct {
-	serial uint64
-	room   string
-	stale  bool // the room is listed again later
+// departure is a room that has left memory.
+type departure struct {
+	room        string
+	left, noted uint64
 }
 
-// note lists a room, in place of its last listing. Otherwise a reader that comes
-// every second would soon push out the cursor of one that comes every minute.
-// It needs the room's lock.
+// note stamps a locked room. If a reading begins meanwhile it may miss the stamp, so the next one gets it.
 func (f *feed) note(r *room) {
-	noted := r.noted.Load()
-	if noted > f.read.Load() {
-		return
+	for next := f.read.Load() + 1; r.noted.Load() != next; next = f.read.Load() + 1 {
+		r.noted.Store(next)
 	}
+}
+
+func (f *feed) join(r *room) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if noted > f.dropped {
-		f.changes[f.after(noted-1)].stale = true
-		f.stale++
-	}
-	if f.stale > len(f.changes)/2 || len(f.changes) == 2*feedLength {
-		f.changes, f.stale = slices.DeleteFunc(f.changes, func(c change) bool { return c.stale }), 0
-		if excess := len(f.changes) - feedLength; excess > 0 {
-			f.dropped = f.changes[excess-1].serial
-			f.changes = slices.Delete(f.changes, 0, excess)
-		}
-	}
-	f.last++
-	f.changes = append(f.changes, change{serial: f.last, room: r.name})
-	r.noted.Store(f.last)
+	r.place, f.rooms = len(f.rooms), append(f.rooms, r)
 }
 
-// after returns the index of the first change after a serial.
-func (f *feed) after(serial uint64) int {
-	return sort.Search(len(f.changes), func(i int) bool { return f.changes[i].serial > serial })
+func (f *feed) leave(r *room) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last := len(f.rooms) - 1
+	f.rooms[last].place, f.rooms[r.place] = r.place, f.rooms[last]
+	f.rooms[last], f.rooms = nil, f.rooms[:last]
+	if noted := r.noted.Load(); noted > 0 {
+		f.departed = append(f.departed, departure{r.name, f.read.Load() + 1, noted})
+	}
+	if len(f.departed) == 2*feedLength {
+		f.dropped = f.departed[feedLength-1].left
+		f.departed = slices.Delete(f.departed, 0, feedLength)
+	}
 }
 
 // Changed lists the rooms that gained records, claims or damage since a
@@ -69,21 +65,32 @@ func (f *feed) after(serial uint64) int {
 func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete bool) {
 	f := &s.feed
 	f.mu.Lock()
-	next = Cursor{Life: f.life, Serial: f.last}
-	f.read.Store(next.Serial)
-	if complete = since.Life == f.life && since.Serial >= f.dropped && since.Serial <= next.Serial; complete {
-		for _, c := range f.changes[f.after(since.Serial):] {
-			if !c.stale {
-				rooms = append(rooms, c.room)
+	defer f.mu.Unlock()
+	next = Cursor{Life: f.life, Serial: f.read.Add(1)}
+	if since.Life != f.life || since.Serial < f.dropped || since.Serial >= next.Serial {
+		return nil, next, false
+	}
+	var listed map[string]bool
+	for _, d := range f.departed[sort.Search(len(f.departed), func(i int) bool { return f.departed[i].left > since.Serial }):] {
+		if d.noted > since.Serial && !listed[d.room] {
+			if listed == nil {
+				listed = map[string]bool{}
 			}
+			rooms, listed[d.room] = append(rooms, d.room), true
 		}
 	}
-	f.mu.Unlock()
-	// A room that left memory meanwhile has forgotten its last listing.
-	seen := make(map[string]bool, min(len(rooms), 1<<16))
-	return slices.DeleteFunc(rooms, func(name string) bool {
-		again := seen[name]
-		seen[name] = true
-		return again
-	}), next, complete
+	changed := make([]bool, len(f.rooms))
+	count := 0
+	for i, r := range f.rooms { // a loop with no branch to guess, whose cache misses overlap
+		if changed[i] = r.noted.Load() > since.Serial; changed[i] {
+			count++
+		}
+	}
+	rooms = slices.Grow(rooms, count)
+	for i, r := range f.rooms {
+		if changed[i] && !listed[r.name] {
+			rooms = append(rooms, r.name)
+		}
+	}
+	return rooms, next, true
 }

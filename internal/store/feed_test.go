@@ -11,6 +11,7 @@ func TestAFrequentReaderOfTheFeedCostsARareOneNothing(t *testing.T) {
 	s, rooms := new(Store), make([]room, 1000)
 	for i := range rooms {
 		rooms[i].name = fmt.Sprint(i)
+		s.feed.join(&rooms[i])
 		s.feed.note(&rooms[i])
 	}
 	_, rare, _ := s.Changed(Cursor{})
@@ -22,8 +23,16 @@ func TestAFrequentReaderOfTheFeedCostsARareOneNothing(t *testing.T) {
 		changed, frequent, _ = s.Changed(frequent)
 		Equal(t, "rooms for the frequent reader", len(changed), 100)
 	}
-	changed, _, complete := s.Changed(rare)
-	if !complete || len(changed) != 199 || len(s.feed.changes) > 2*len(rooms)+1 {
-		t.Errorf("the rare reader gets %d rooms, of %d changes kept", len(changed), len(s.feed.changes))
+	for i := range 50 { // these leave memory, and half come back and change again
+		s.feed.leave(&rooms[i])
+		if again := (&room{name: rooms[i].name}); i%2 == 0 {
+			s.feed.join(again)
+			s.feed.note(again)
+		}
 	}
+	s.feed.leave(&rooms[999])
+	changed, rare, complete := s.Changed(rare)
+	Equal(t, "rooms for the rare reader", []any{len(changed), complete}, []any{199, true})
+	changed, _, _ = s.Changed(rare)
+	Equal(t, "rooms once all is read", len(changed), 0)
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -42,19 +41,20 @@ type RunID struct {
 // room is a room that is being written to. Others are only in the index.
 type room struct {
 	mu        sync.Mutex
-	noted     atomic.Uint64 // its last place in the feed of changes
+	noted     atomic.Uint64 // the first reading of the feed to follow its last change
 	ahead     bool          // its tips have records that its runs don't show yet (tips.go)
 	disturbed bool          // it may have changed since its tips were checked
 	sealedOne bool          // since it was loaded
 	loaded    bool
-	used      bool     // since the last eviction
-	gone      bool     // evicted or dropped: whoever waited for the lock must look again
+	used      bool // since the last eviction
+	gone      bool // evicted or dropped: whoever waited for the lock must look again
+	name      string
 	runs      []run    // in order of replica and epoch
 	drafts    []*draft // until their blocks are in the index
-	name      string
 
 	notes []uint64 // its blocks in the journal
 	past  uint64   // the hash of what was last saved under its pastKeys, or zero if nothing was since it was loaded
+	place int      // in the feed, whose lock guards it
 }
 
 type run struct {
@@ -92,6 +92,7 @@ func (s *Store) resident(name string, create bool) *room {
 		if r == nil && create {
 			r = &room{name: strings.Clone(name)}
 			sh.rooms[r.name] = r
+			s.feed.join(r)
 		}
 		sh.mu.Unlock()
 		if r == nil {
@@ -130,18 +131,16 @@ func (s *Store) forget(r *room) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	delete(sh.rooms, r.name)
+	s.feed.leave(r)
 	r.gone = true
 	s.checkTips(r)
 }
 
 // residents lists the rooms in memory, in order of name.
-func (s *Store) residents() (rooms []*room) {
-	for i := range s.shards {
-		sh := &s.shards[i]
-		sh.mu.Lock()
-		rooms = slices.AppendSeq(rooms, maps.Values(sh.rooms))
-		sh.mu.Unlock()
-	}
+func (s *Store) residents() []*room {
+	s.feed.mu.Lock()
+	rooms := slices.Clone(s.feed.rooms)
+	s.feed.mu.Unlock()
 	slices.SortFunc(rooms, func(a, b *room) int { return strings.Compare(a.name, b.name) })
 	return rooms
 }
