@@ -101,6 +101,10 @@ func (r run) open() (engine, error) {
 
 func (r run) measure(path string) error {
 	began := time.Now()
+	if r.restart {
+		r.watchFrom(0)
+		defer pprof.StopCPUProfile()
+	}
 	e, err := r.open()
 	if err != nil || r.restart {
 		fmt.Printf("opened in %v, with %v of CPU\n", time.Since(began), cpu())

@@ -9,14 +9,19 @@ import (
 	"example.com/splitpoint/internal/wait"
 )
 
-// KeepUnder has the collector hold the process under so many bytes, until ctx ends.
-// A fixed limit would make it run all the time once that much is really in use,
-// so the limit gives way to leave it a quarter of the live heap to work in.
+// KeepUnder has the collector run often enough to hold the heap under so many bytes, until ctx ends.
+// It always lets the heap grow by a third. A hard limit would make the collector
+// take half the cores just when a backlog has filled the memory and needs them.
 func KeepUnder(ctx context.Context, bytes int64) {
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(bytes))
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for wait.For(ctx, 250*time.Millisecond) == nil {
-		metrics.Read(live)
-		debug.SetMemoryLimit(max(bytes, int64(live[0].Value.Uint64())/4*5))
+	const leastPercent, mostPercent = 33, 100
+	defer debug.SetGCPercent(debug.SetGCPercent(mostPercent))
+	sample, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, int64(mostPercent)
+	for wait.For(ctx, 100*time.Millisecond) == nil {
+		metrics.Read(sample)
+		live := int64(sample[0].Value.Uint64()) + 1
+		if percent := min(max((bytes-live)*100/live, leastPercent), mostPercent); percent != set { // setting it stops the world
+			debug.SetGCPercent(int(percent))
+			set = percent
+		}
 	}
 }

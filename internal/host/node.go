@@ -31,7 +31,7 @@ type NodeOptions struct {
 }
 
 // nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
-const nodeMemory = 1700 << 20
+const nodeMemory = 1650 << 20
 
 var errRemoved = errors.New("this node has been removed or replaced")
 
@@ -102,7 +102,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	defer watching.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if os.Getenv("GOMEMLIMIT") == "" {
+	if os.Getenv("GOGC") == "" {
 		watching.Go(func() { bulk.KeepUnder(ctx, nodeMemory) })
 	}
 	watching.Go(func() {
