@@ -24,11 +24,11 @@
 //  3. If the Tail is not empty, Declare it as the run's Base before appending,
 //     and before reporting any position as saved. A run has one Base for ever.
 //  4. Saved positions that are given again go to Compare, not Append.
-//  5. Append each pack to the room's homes, and to further candidates while
-//     fewer than two homes answer. Send a node a span only if each earlier
-//     record of the run is saved, or that node has acknowledged it. So a hole
-//     on a node is always of saved records, which repair fills in. Repeats are
-//     harmless, and need not be cut alike.
+//  5. Append each pack to the room's homes, or in a backlog to two of them, and to
+//     further candidates while fewer than two homes answer. Send a node a span
+//     only if each earlier record of the run is saved, or that node has
+//     acknowledged it. So a hole on a node is always of saved records, which
+//     repair fills in. Repeats are harmless, and need not be cut alike.
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
 //     nothing. The new map has arrived with it: send again.
 //  7. A span refused as Fenced ends the run. Open the log again, as Meek and
