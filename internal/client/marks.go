@@ -16,7 +16,7 @@ import (
 func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
 	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
 	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
-		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key})
+		return protocol.Mark.Call(ctx, node, protocol.MarkRequest{Room: room, Key: key, AtLeast: atLeast})
 	}
 	// PutMarks waits for two homes, so all but one of them know the newest version.
 	var newest source.Mark

@@ -76,7 +76,7 @@ func New(src source.Source, room string, r reducer.Reducer, window history.Pos) 
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
 func Load(ctx context.Context, src source.Source, room string, r reducer.Reducer, window history.Pos) (*Book, error) {
-	book, err := load(ctx, src, room)
+	book, err := load(ctx, src, room, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -87,8 +87,17 @@ func Load(ctx context.Context, src source.Source, room string, r reducer.Reducer
 	return book, nil
 }
 
-func load(ctx context.Context, src source.Source, room string) (*Book, error) {
-	mark, err := src.Mark(ctx, room, headKey, 0)
+// Newer reads the book again. Unless it has been saved since, under the same rules, it returns nil.
+func (b *Book) Newer(ctx context.Context) (*Book, error) {
+	book, err := load(ctx, b.src, b.room, b.Version+1)
+	if err != nil || book.Reducer != b.Reducer || book.Window != b.Window || book.Anchors == nil {
+		return nil, err
+	}
+	return book, nil
+}
+
+func load(ctx context.Context, src source.Source, room string, atLeast uint64) (*Book, error) {
+	mark, err := src.Mark(ctx, room, headKey, atLeast)
 	book := &Book{room: room, src: src}
 	if err == nil && decode(mark.Value, book) != nil {
 		book = &Book{room: room, src: src}
@@ -100,7 +109,7 @@ func load(ctx context.Context, src source.Source, room string) (*Book, error) {
 // Keys lists a room's entries, for copying. The first is the book itself. Copy
 // it before reading the room's head, or it may rest on records that the copy lacks.
 func Keys(ctx context.Context, src source.Source, room string) ([]Ref, error) {
-	book, err := load(ctx, src, room)
+	book, err := load(ctx, src, room, 0)
 	if err != nil || len(book.Stretches) == 0 {
 		return nil, err
 	}

@@ -130,5 +130,9 @@ func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cur
 }
 
 func (n *Node) mark(_ context.Context, _ *wire.Session, request protocol.MarkRequest) (source.Mark, error) {
-	return n.store.Mark(request.Room, request.Key)
+	mark, err := n.store.Mark(request.Room, request.Key)
+	if mark.Version < request.AtLeast {
+		mark = source.Mark{}
+	}
+	return mark, err
 }

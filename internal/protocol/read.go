@@ -83,7 +83,10 @@ type RoomsReply struct {
 }
 
 // MarkRequest asks for one of the sweeper's entries.
-type MarkRequest struct{ Room, Key string }
+type MarkRequest struct {
+	Room, Key string
+	AtLeast   uint64 // an older version is answered as none
+}
 
 // RoomMarks are some of one room's marks.
 type RoomMarks struct {

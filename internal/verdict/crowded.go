@@ -20,7 +20,7 @@ const (
 	crowdedPages = 16
 	// The wait is at most about what reading them would take, so a stopped sweeper only doubles that.
 	waitPerPage = 2 * time.Millisecond
-	bookPoll    = 100 * time.Millisecond
+	bookPoll    = 50 * time.Millisecond
 )
 
 // errCrowded says that the query should wait for the sweeper.
@@ -45,14 +45,17 @@ func (in *inquiry) judgeAfterSweeper() error {
 	}
 	in.mayWait = false
 	defer func() { in.endAtMarks = nil }()
-	for began := time.Now(); time.Since(began) < time.Duration(pages)*waitPerPage+bookPoll; {
+	for began, book := time.Now(), in.book; time.Since(began) < time.Duration(pages)*waitPerPage+bookPoll; {
 		if err := wait.For(in.ctx, bookPoll); err != nil {
 			return err
 		}
-		book, err := in.loadBook()
+		newer, err := book.Newer(in.ctx)
 		if err != nil {
 			return err
+		} else if newer == nil {
+			continue
 		}
+		book = newer
 		if passed := passedEnds(book, ends); len(passed) == len(ends) {
 			in.book, in.endAtMarks = book, passed
 			head, err := in.src.Head(in.ctx, in.Room)

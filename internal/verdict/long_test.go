@@ -155,8 +155,12 @@ func TestRangesThatEndInsideAPartition(t *testing.T) {
 	dice, recalled := rand.New(rand.NewPCG(2, 2)), 0
 	for range 40 {
 		within := r.randomRange(dice)
-		if report := r.ask(within); within.Until != nil && report.Examined == 0 {
+		report := r.ask(within)
+		if within.Until != nil && report.Examined == 0 {
 			recalled++
+		}
+		if report.Examined > 3*2*4096 {
+			t.Errorf("a query examined %d events", report.Examined)
 		}
 	}
 	if recalled == 0 {

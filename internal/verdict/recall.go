@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/marks"
+	"example.com/splitpoint/internal/replay"
 )
 
 // recallDistance is how many events it must take to construct the range's last
@@ -70,17 +71,47 @@ func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
 		for i := range f.Damage {
 			// It healed so near the cut that only replay can say on which side.
 			if d := &f.Damage[i]; d.Until >= t.upTo && d.Until < t.recalledTo {
-				d.Until, t.unsure = examine.Never, append(t.unsure, f)
+				t.unsure = append(t.unsure, unsureDamage{f, d, d.Until})
+				d.Mask, d.Until = d.Ever, examine.Never
 			}
 		}
 	}
 	return findings
 }
 
-// needsReplay reports whether recall can't say if one of some findings has healed.
-func (t *thread) needsReplay(findings []*examine.Finding) bool {
-	t.exact = t.exact || slices.ContainsFunc(findings, func(f *examine.Finding) bool { return slices.Contains(t.unsure, f) })
-	return t.exact && t.recalledTo > 0
+// unsureDamage is recalled, and healed in a window that may lie before the range's last cut or after it.
+type unsureDamage struct {
+	of *examine.Finding
+	*examine.Damage
+	healedIn examine.Clock
+}
+
+// settleUnsure finds out whether the unsure damage of some findings had healed by the last cut,
+// and reports whether they had any. Where its key alone can't tell, the end must be examined after all.
+func (t *thread) settleUnsure(findings []*examine.Finding) (bool, error) {
+	i := slices.IndexFunc(t.unsure, func(d unsureDamage) bool { return slices.Contains(findings, d.of) })
+	if i < 0 {
+		return false, nil
+	}
+	d := t.unsure[i]
+	t.unsure = slices.Delete(t.unsure, i, i+1)
+	alone := t.inHand(func(f *examine.Finding) bool {
+		return f != d.of && slices.ContainsFunc(f.Damage, func(other examine.Damage) bool { return other.Key == d.Key && other.Until >= t.upTo })
+	}) == nil
+	if alone && d.of.Standing == examine.Firm && d.of.Skew == (history.StateHash{}) && len(t.saved.Pages) == len(t.pages) {
+		values, touched, err := t.KeyAtEnd(t.from, d.Key)
+		if err != nil || !touched {
+			return true, err
+		}
+		if values[0].Status == replay.Sure && values[1].Status == replay.Sure {
+			if d.Ever.Agree(values[0].Seen, values[1].Seen) {
+				d.Mask, d.Until = 0, d.healedIn
+			}
+			return true, nil
+		}
+	}
+	t.exact = true
+	return true, errPartial
 }
 
 // laterPages lists the pages, other than the unhealed ones, that hold findings from where the examination starts or later.

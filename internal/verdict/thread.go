@@ -29,15 +29,15 @@ type thread struct {
 	saved *marks.Stretch
 
 	from       examine.Place
-	upTo       examine.Clock      // the sweeper's findings count if they are from before this
-	rangeFrom  examine.Clock      // windows before this lie wholly before the range
-	outside    [2]history.Pos     // where each side first leaves the events before the range
-	sinceEnds  [2]history.Pos     // and where it has had the last of them
-	failure    error              // of a read that a filter made
-	recalledTo examine.Clock      // see recall
-	unsure     []*examine.Finding // recalled, and perhaps healed
-	exact      bool               // recall won't do
-	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
+	upTo       examine.Clock  // the sweeper's findings count if they are from before this
+	rangeFrom  examine.Clock  // windows before this lie wholly before the range
+	outside    [2]history.Pos // where each side first leaves the events before the range
+	sinceEnds  [2]history.Pos // and where it has had the last of them
+	failure    error          // of a read that a filter made
+	recalledTo examine.Clock  // see recall
+	unsure     []unsureDamage
+	exact      bool // recall won't do
+	crowded    bool // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
 	laterHurt  map[string]bool // keys that the sweeper found more damage to, from upTo on; nil if that wasn't read
 	fresh      []*examine.Finding
@@ -150,7 +150,7 @@ func (in *inquiry) workload() (events int64) {
 // the damage there. It reports whether there is nothing left to examine.
 func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err error) {
 	ledger, t.pages, t.fresh, t.partial, t.upTo, t.recalledTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0, 0
-	if t.ledger, t.laterHurt = nil, nil; t.saved != nil && t.saved.Empty {
+	if t.ledger, t.laterHurt, t.unsure = nil, nil, nil; t.saved != nil && t.saved.Empty {
 		t.empty = true
 		return ledger, true, nil
 	}
@@ -374,7 +374,12 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 		consider(t.pages[i])
 	}
 	found = slices.DeleteFunc(found, func(f *examine.Finding) bool { return f.Rank.Pos > through })
-	if t.needsReplay(found) || t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
+	if settled, err := t.settleUnsure(found); err != nil {
+		return nil, err
+	} else if settled {
+		return t.earliest(want, asked)
+	}
+	if t.partial && slices.ContainsFunc(found, func(f *examine.Finding) bool { return f.Clock >= t.upTo }) {
 		return nil, errPartial
 	}
 	if t.ledger != nil && !t.partial {

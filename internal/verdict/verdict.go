@@ -196,7 +196,7 @@ func (in *inquiry) readBookAndHead() (head source.Head, err error) {
 	reading.Go(func() {
 		if !in.Exhaustive && !in.Quick {
 			// Marks can be done without, so only the end of ctx fails this.
-			if book, err := in.loadBook(); err == nil {
+			if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window)); err == nil {
 				in.book = book
 			}
 		}
@@ -219,10 +219,6 @@ func (in *inquiry) bookLeads(head source.Head) bool {
 		}
 	}
 	return false
-}
-
-func (in *inquiry) loadBook() (*marks.Book, error) {
-	return marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window))
 }
 
 // measureBeyondBook is measure for a head that may lack what the sweeper has read, as from one node alone.
