@@ -33,9 +33,6 @@ func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packe
 		return nil, err
 	}
 	defer s.leave()
-	if err := s.awaitMemory(ctx); err != nil {
-		return nil, err
-	}
 	// A pack is checked after its commit, so that it waits for the disk
 	// compressed and is sorted while still in the cache. Replay checks it again.
 	var invalid error
@@ -52,12 +49,13 @@ func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packe
 	return refused, cmp.Or(err, invalid)
 }
 
-func (s *Store) awaitMemory(ctx context.Context) error {
+// awaitMemory can't be cancelled, since it is for packs that are logged already. Blocks are made until the last call has ended.
+func (s *Store) awaitMemory() error {
 	roomy := func() bool { return s.backlog.bytes.Load() < s.backlog.limit }
 	if roomy() {
 		return nil
 	}
-	return s.backlog.await(ctx, s.failed, roomy)
+	return s.backlog.await(context.Background(), s.failed, roomy)
 }
 
 // admit checks a durable pack, and makes its runs readable.
@@ -65,6 +63,9 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	// A commit wakes hundreds of calls. Those that wait here take no memory, and
 	// aren't ahead of a reader in the scheduler's queue.
 	defer s.admitting.take()()
+	if err := s.awaitMemory(); err != nil {
+		return nil, nil, err
+	}
 	in := intakes.Get().(*intake)
 	defer intakes.Put(in)
 	in.Memo = s.memo

@@ -154,7 +154,7 @@ func (s *Store) replay() error {
 				_, _, err := s.admit(packed, commit, true)
 				return err
 			})
-			return s.awaitMemory(s.closing)
+			return nil
 		case claimEntry:
 			return s.applyClaims(entry)
 		case importEntry:
