@@ -157,6 +157,9 @@ func (l *Ledger) blameTrails(d *doubt) error {
 		if t.end != broken {
 			continue
 		}
+		if err := t.relabel(l.stretch.Lives[t.side]); err != nil {
+			return err
+		}
 		t.drift.Keys, t.drift.Damage, t.drift.HealedBy = slices.Clone(f.Keys), slices.Clone(f.Damage), f.HealedBy
 		drifts = append(drifts, t.drift)
 	}
@@ -297,15 +300,27 @@ func (t *trail) follow(e *timeline.Entry, c *history.Change) bool {
 	if e.Kind == history.Event && !bytes.Equal(c.Before, c.After) {
 		return true
 	}
-	if t.pos = e.Pos; e.Kind == history.Event && !repeated(e) {
-		t.drift.ID, t.drift.After, t.drift.At[1-t.side] = history.ID{Origin: strings.Clone(e.ID.Origin), Seq: e.ID.Seq}, history.ID{}, 0
-	}
+	t.pos = e.Pos
 	return false
 }
 
 func (t *trail) breakAt(since history.Pos, key string, left []byte) {
 	t.end, t.drift.Since, t.drift.At[t.side] = broken, since, t.pos
 	t.drift.Witness = []Witness{{Key: key, Value: bytes.Clone(left)}, {Key: key, Value: t.found}}
+}
+
+// relabel names the event that a trail broke at, which may come before the one that it set out from.
+func (t *trail) relabel(life *timeline.Life) error {
+	e, err := life.Log.At(t.pos)
+	if err != nil || e.Kind != history.Event || e.ID == t.drift.ID {
+		return err
+	}
+	f := t.drift
+	if f.ID, f.After, f.At[1-t.side] = e.ID, (history.ID{}), 0; repeated(e) {
+		f.After, err = lastNewBefore(life, e.Pos)
+	}
+	f.ID.Origin, f.After.Origin = strings.Clone(f.ID.Origin), strings.Clone(f.After.Origin)
+	return err
 }
 
 // merge folds a key's drift into the whole-state check that had already caught it.

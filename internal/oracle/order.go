@@ -62,6 +62,9 @@ func (p *pair) orderSplits(key string, burst int) (splits []*split) {
 // orderDuties lists the bursts in the range after which a key differs anew, with
 // nothing but order to blame. Any other order split is faint.
 func (p *pair) orderDuties() (duties [][]*split) {
+	if p.neverMet() {
+		return nil // the restore healed it first
+	}
 	for _, key := range p.keys {
 		for i, after := range p.matches[key] {
 			if after.differs() != yes || !p.final() && i == len(p.matches[key])-1 { // a restore is not the range's end

@@ -2,28 +2,12 @@ package verdict
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 	"example.com/splitpoint/internal/replay"
-	"example.com/splitpoint/internal/timeline"
 )
-
-// alikeReach is how many positions to either side of a lead wrongAlike reads.
-const alikeReach = 512
-
-// use is what one record says of a key that drifted.
-type use struct {
-	*timeline.Entry
-	left          []byte // by the previous use
-	before, after []byte
-	first         bool // nothing says what was left, so that it may have drifted, or come so in a snapshot
-	extra         bool // a repeat or a check, which the other side needn't have
-}
-
-func (u use) drift() examine.Mask { return examine.Difference(u.left, u.before) }
 
 // wrongAlike reports whether a lead is a drift or a repeat that the other side
 // matched before the two next held the same events for its key. A window sees that
@@ -46,11 +30,11 @@ func (l *lead) wrongAlike() (bool, error) {
 		return named.wrongAlike()
 	}
 	for _, key := range l.Keys {
-		slot, closed, err := l.slot(key)
+		slots, err := l.slots(key)
 		if err != nil {
 			return false, err
 		}
-		if matched, err := l.matched(key, slot, closed); !matched || err != nil {
+		if matched, err := l.matched(key, slots[0].uses, slots[0].closed); !matched || err != nil {
 			return false, err
 		}
 	}
@@ -61,7 +45,7 @@ func (l *lead) wrongAlike() (bool, error) {
 // No window notes that event if it finds the same value on both sides.
 func (l *lead) foundLater() (*lead, error) {
 	life, at, left := l.life(), l.At[l.Side], map[string][]byte{}
-	for e, err := range life.Log.Scan(max(life.Base, at-min(at, alikeReach))+1, min(life.End, at+alikeReach)) {
+	for e, err := range life.Log.Scan(max(life.Base, at-min(at, usesReach))+1, min(life.End, at+usesReach)) {
 		if err != nil {
 			return nil, err
 		}
@@ -76,14 +60,6 @@ func (l *lead) foundLater() (*lead, error) {
 		}
 	}
 	return nil, nil
-}
-
-// slot returns both sides' uses of a key around a lead, its own side's first. See slotAround.
-func (l *lead) slot(key string) (slot [2][]use, closed bool, err error) {
-	own, err := l.usesNear(l.life(), key)
-	other, otherErr := l.usesNear(l.thread.Lives[1-l.Side], key)
-	slot, closed = slotAround([2][]use{own, other}, l.At[l.Side])
-	return slot, closed, cmp.Or(err, otherErr)
 }
 
 // matched reports whether a slot's second side drifted to the same effect as its first.
@@ -135,14 +111,23 @@ func (l *lead) repeatedAlike() (bool, error) {
 		return false, nil
 	}
 	twin := func(u use) bool { return u.extra && u.ID == l.ID && u.Changed() }
-	uses, err := l.usesNear(l.thread.Lives[1-l.Side], l.Keys[0])
+	uses, err := l.usesNear(1-l.Side, l.Keys[0])
 	if !slices.ContainsFunc(uses, twin) {
 		return false, err
 	}
-	slot, closed, err := l.slot(l.Keys[0])
-	drifts := slices.ContainsFunc(slices.Concat(slot[:]...), func(u use) bool { return u.drift() != 0 })
-	parted := closed && !drifts && slices.ContainsFunc(slot[1], twin) && !bytes.Equal(slot[0][len(slot[0])-1].after, slot[1][len(slot[1])-1].after)
-	return !parted, err
+	slots, err := l.slots(l.Keys[0])
+	s := slots[0]
+	if !s.closed || !slices.ContainsFunc(s.uses[1], twin) || s.any(func(u use) bool { return u.drift() != 0 }) {
+		return true, err
+	}
+	alone := l.thread.inHand(func(f *examine.Finding) bool {
+		inside := func(side int) bool {
+			return slices.ContainsFunc(s.uses[side], func(u use) bool { return u.Pos == f.At[side^l.Side] })
+		}
+		return f.Standing == examine.Firm && f.Kind != examine.Duplicate && shareKey(f, l.Finding) && (inside(0) || inside(1))
+	}) == nil
+	parted := bytes.Equal(s.uses[0][0].before, s.uses[1][0].before) && !bytes.Equal(s.last(0).after, s.last(1).after)
+	return !alone || !parted, err
 }
 
 // pastRange reports whether the last of the other side's uses shows its drift only after the range.
@@ -169,8 +154,8 @@ func (l *lead) besideDrift() (bool, error) {
 	if !l.Healed() {
 		return false, nil
 	}
-	for _, life := range l.thread.Lives {
-		uses, err := l.usesNear(life, l.Keys[0])
+	for side := range l.thread.Lives {
+		uses, err := l.usesNear(side, l.Keys[0])
 		if err != nil || slices.ContainsFunc(uses, func(u use) bool { return u.drift() != 0 }) {
 			return err == nil, err
 		}
@@ -189,88 +174,16 @@ func (l *lead) caughtUp() (bool, error) {
 		return false, nil
 	}
 	if len(l.Damage) == 1 {
-		slot, closed, err := l.slot(l.Damage[0].Key)
+		slots, err := l.slots(l.Damage[0].Key)
 		if err != nil {
 			return false, err
 		}
-		if closed && len(slot[0]) > 0 { // the key's next event, even if it is past the range, may have found them equal
-			own, other := slot[0][len(slot[0])-1], slot[1][len(slot[1])-1]
+		if slots[0].closed { // the key's next event, even if it is past the range, may have found them equal
+			own, other := slots[0].last(0), slots[0].last(1)
 			if own.Dot == other.Dot && l.Damage[0].Ever.Agree(own.before, other.before) {
 				return true, nil
 			}
 		}
 	}
 	return t.EndEqualIn(l.Damage)
-}
-
-// usesNear lists a life's uses of a key, around where a drift was found.
-func (l *lead) usesNear(life *timeline.Life, key string) (uses []use, err error) {
-	at := l.At[l.Side]
-	if near := cmp.Or(l.After, l.ID); life != l.life() && near.Seq > 0 {
-		var found bool
-		if at, found, err = life.Locate(near, at, true); err != nil {
-			return nil, err
-		} else if !found {
-			at = life.End
-		}
-	}
-	from := max(life.Base, at-min(at, alikeReach))
-	first, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	var left []byte
-	known, seen := from == 0 && life.Start == timeline.Born, map[history.Dot]bool{}
-	for e, err := range life.Log.Scan(from+1, min(life.End, at+alikeReach)) {
-		if err != nil {
-			return nil, err
-		}
-		c, whole := e.Change(key), e.Kind != history.Event
-		if c == nil && (!whole || !e.Extra.Listed) {
-			continue
-		}
-		u := use{Entry: e, first: !known, extra: whole || seen[e.Dot] || first.Cut.Has(e.Dot)}
-		if c != nil {
-			u.before, u.after = c.Before, c.After
-		}
-		if whole {
-			u.before = u.after
-		}
-		if u.left = left; !known || len(uses) == 0 && e.Whole() { // even an empty whole state has a hash
-			u.left = u.before
-		}
-		uses, left, known, seen[e.Dot] = append(uses, u), u.after, true, true
-	}
-	return uses, nil
-}
-
-// slotAround returns the shortest runs of uses that hold the same events, and reach a position
-// on the first side. They are closed unless they hold events that one side alone has.
-func slotAround(uses [2][]use, pos history.Pos) (slot [2][]use, closed bool) {
-	sides := map[history.Dot]int{}
-	for _, u := range slices.Concat(uses[:]...) {
-		if !u.extra {
-			sides[u.Dot]++
-		}
-	}
-	paired := func(u use) bool { return !u.extra && sides[u.Dot] == 2 }
-	waiting := map[history.Dot]bool{}
-	for len(waiting) > 0 || len(slot[0]) == 0 || slot[0][len(slot[0])-1].Pos < pos {
-		if len(waiting) == 0 {
-			slot = [2][]use{}
-		}
-		if !slices.ContainsFunc(uses[0], paired) {
-			return uses, false
-		}
-		for side := range uses {
-			next := slices.IndexFunc(uses[side], paired)
-			if dot := uses[side][next].Dot; waiting[dot] {
-				delete(waiting, dot)
-			} else {
-				waiting[dot] = true
-			}
-			slot[side], uses[side] = append(slot[side], uses[side][:next+1]...), uses[side][next+1:]
-		}
-	}
-	return slot, !slices.ContainsFunc(slices.Concat(slot[:]...), func(u use) bool { return !u.extra && !paired(u) })
 }

@@ -78,6 +78,8 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 				mustLast := lasting || standing == examine.Faint
 				// Two events that don't commute are a split, even if a drift keeps the last cut from showing it.
 				unseen := standing == examine.Faint && f.Standing == examine.Tentative && f.Kind == examine.Order
+				// A repeat that the other side made too counts as a faint one does.
+				unseen = unseen || standing == examine.Faint && f.Standing == examine.Firm && f.Kind == examine.Duplicate
 				return (f.Standing == standing || unseen) && t.inRange(f) && (!mustLast || !f.Healed()) &&
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
@@ -87,6 +89,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 		}
 		if len(path) == 0 {
 			standing = examine.Faint
+			clear(passed)
 			continue
 		}
 		// A finding that doesn't count must not steer the choice either, since other windows may not make it.
@@ -110,6 +113,9 @@ func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (boo
 	pass, err := in.inherited(l)
 	if err == nil && !pass {
 		pass, err = l.wrongAlike()
+	}
+	if err == nil && !pass && standing == examine.Firm {
+		pass, err = l.repeatedAlike()
 	}
 	if err == nil && !pass {
 		pass, err = l.mayRepeatGap()

@@ -44,6 +44,9 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		if gone, err := twin.seenToHeal(); err != nil {
 			return false, err
 		} else if gone {
+			if masked, err := twin.onlyMasked(); masked || err != nil {
+				return false, err
+			}
 			continue
 		}
 		if gone, err := twin.goneUnseen(); err != nil {
@@ -76,6 +79,40 @@ func (l *lead) seenToHeal() (bool, error) {
 		return err == nil, err
 	}
 	return l.thread.EndEqualIn(l.Damage)
+}
+
+// onlyMasked reports whether damage seemed to heal only because a window's edge fell between
+// two sides' like repeats, of which the first cancelled it and the second brought it back.
+func (l *lead) onlyMasked() (bool, error) {
+	t := l.thread
+	for _, d := range l.Damage {
+		back := t.inHand(func(f *examine.Finding) bool {
+			return f.Kind == examine.Duplicate && !f.Healed() && slices.ContainsFunc(f.Damage, func(other examine.Damage) bool {
+				return other.Key == d.Key && other.Mask&d.Ever != 0 && other.From >= d.Until
+			})
+		})
+		if back == nil || l.Kind == examine.Duplicate || l.Kind == examine.Opening || !t.last() {
+			continue
+		}
+		slots, err := l.slots(d.Key)
+		reached := func(s slot) bool {
+			return slices.ContainsFunc(s.uses[back.Side^l.Side], func(u use) bool { return u.Pos == back.At[back.Side] })
+		}
+		n := slices.IndexFunc(slots, reached)
+		if err != nil || n < 0 || slices.ContainsFunc(slots[:n], func(s slot) bool { return d.Ever.Agree(s.last(0).after, s.last(1).after) }) {
+			return false, err
+		}
+		end, err := t.End()
+		if err != nil {
+			return false, err
+		}
+		open := *l.Finding
+		open.Damage = []examine.Damage{{Key: d.Key, Until: examine.Never}}
+		if gone, err := (&lead{&open, t}).erasedBy(end.Filled()); !gone {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.

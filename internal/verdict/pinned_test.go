@@ -116,6 +116,10 @@ func TestRareRooms(t *testing.T) {
 		{"other content that each side overwrites by itself", "many_faults", []uint64{4000406}},
 		{"a repeat past a window's edge finds a drift", "many_faults", []uint64{4003017}},
 		{"repeats that follow each other in order", "one_bug_many_times", []uint64{4005226}},
+		{"an order split that a rollback undoes before the other life begins", "a_fault_among_lives", []uint64{4103588}},
+		{"a trail breaks at a repeat from before --since", "one_key_drifts_on_most_replicas", []uint64{4107163}},
+		{"like drifts while a side catches up with where retention begins", "a_shared_fault_inside_a_partition", []uint64{4103456}},
+		{"a shared repeat cancels another fault for a moment", "a_shared_fault_and_another_on_its_key", []uint64{4102072, 4105010}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {
