@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/internal/examine"
-	"example.com/splitpoint/internal/marks"
 )
 
 // twins returns a lead and the findings of the same split between other pairs.
@@ -41,24 +40,23 @@ func (in *inquiry) healed(l *lead) (bool, error) {
 		twins = append(twins, kin...)
 	}
 	for _, twin := range twins {
-		if gone, err := twin.seenToHeal(); err != nil {
-			return false, err
-		} else if gone {
-			if masked, err := twin.onlyMasked(); masked || err != nil {
-				return false, err
-			}
-			continue
-		}
-		if gone, err := twin.goneUnseen(); err != nil {
-			return false, err
-		} else if gone {
-			continue
-		}
-		if carried, err := twin.thread.carriedOn(twin.Finding); carried || err != nil {
+		if lasts, err := twin.lasts(twins); lasts || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// gone reports whether a lead's damage has gone by the end of its own thread.
+func (l *lead) gone() (bool, error) {
+	seen, err := l.seenToHeal()
+	if err != nil {
+		return false, err
+	} else if !seen {
+		return l.goneUnseen()
+	}
+	masked, err := l.onlyMasked()
+	return !masked, err
 }
 
 // seenToHeal is Healed, except where what a check found was taken to heal at an event from
@@ -106,9 +104,7 @@ func (l *lead) onlyMasked() (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		open := *l.Finding
-		open.Damage = []examine.Damage{{Key: d.Key, Until: examine.Never}}
-		if gone, err := (&lead{&open, t}).erasedBy(end.Filled()); !gone {
+		if gone, err := l.reopened(d.Key).erasedBy(end.Filled()); !gone {
 			return err == nil, err
 		}
 	}
@@ -169,31 +165,4 @@ func (in *inquiry) orderKin(l *lead) ([]*lead, error) {
 		}
 	}
 	return kin, nil
-}
-
-// carriedOn reports whether damage that a thread ends with has outlived its
-// restores and gaps: in the pair's own later lives, or in a copy that another replica took.
-func (t *thread) carriedOn(f *examine.Finding) (bool, error) {
-	own := true
-	for _, later := range t.in.threads {
-		samePair := later.logs == t.logs && later.turns[0] >= t.turns[0] && later.turns[1] >= t.turns[1]
-		if later == t || later.empty || later.from.Adrift || later.start != nil || !samePair && (t.last() || !later.last()) {
-			continue
-		}
-		opening, err := later.find(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.upTo },
-			finding: func(_ *thread, other *examine.Finding) bool {
-				shows := other.Kind == examine.Opening || (other.Kind == examine.Unexplained || slices.Contains(later.own, other)) && shareKey(f, other)
-				copied := other.Kind == examine.Opening && f.Kind == examine.Drift && later.logs[1-other.Side] == t.logs[f.Side] && (&lead{other, later}).echoes(&lead{f, t})
-				return shows && !copied && !other.Healed() && (samePair || len(other.Keys) == 0 || shareKey(f, other))
-			},
-		}, 0)
-		// A rollback can bring back what an earlier restore had mended.
-		returns := later.last() && len(opening) > 0 && (len(opening[0].Keys) == 0 || shareKey(f, opening[0]))
-		if err != nil || returns || len(opening) > 0 && !samePair {
-			return true, err
-		}
-		own = own && (!samePair || len(opening) > 0)
-	}
-	return own, nil
 }

@@ -49,6 +49,13 @@ func (l *lead) overwritten() (bool, error) {
 // mutual reports whether a lead is of a kind that no one side is to blame for.
 func (l *lead) mutual() bool { return l.Kind == examine.Order || l.Kind == examine.Content }
 
+// reopened is a lead as if it still damaged one key, and no other.
+func (l *lead) reopened(key string) *lead {
+	open := *l.Finding
+	open.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
+	return &lead{&open, l.thread}
+}
+
 // erasedBy reports whether a cut's events are known to leave nothing of what a lead still damages.
 func (l *lead) erasedBy(cut *history.Cut) (bool, error) {
 	wounds, err := l.wounds()

@@ -120,6 +120,20 @@ var scenarios = []scenario{
 	}},
 	{"a fault, and a run that is delivered again", anything, func(p *plan) { p.fault(p.event()); p.edit = p.redeliver }},
 	{"a run that is applied again", anything, func(p *plan) { p.rewrite(p.repeatRun) }},
+	{"a fault among lives in a small room", anything, func(p *plan) { p.small(); p.lives(); p.fault(p.event()) }},
+	{"a bug that comes back after restores", anything, func(p *plan) {
+		p.small()
+		p.lives()
+		f := p.fault(p.event())
+		f.Every, f.Times = 5+uint64(p.IntN(20)), 100
+	}},
+	{"a merge bug among lives", anything, func(p *plan) { p.small(); p.lives(); p.Puts = pick(p, 0.02, 0.3) }},
+	{"three faults on one key", anything, func(p *plan) {
+		p.small()
+		for range 3 {
+			p.fault(p.event()).Key = "k0"
+		}
+	}},
 }
 
 // newPlan throws the dice for a scenario's room.
@@ -209,9 +223,12 @@ func (p *plan) sure(event uint64, key string) *sim.Fault {
 	return f
 }
 
+// small keeps a room's faults close together.
+func (p *plan) small() { p.Replicas, p.Events = min(p.Replicas, 3), min(p.Events, 90) }
+
 // share plants one fault on all the replicas of a small room, or on all but one.
 func (p *plan) share(kind sim.Kind, key string) {
-	p.Replicas, p.Events = min(p.Replicas, 3), min(p.Events, 90)
+	p.small()
 	f := p.fault(p.event())
 	f.Kind, f.Key, f.Replicas = kind, key, p.Perm(p.Replicas)[p.IntN(4)/3:]
 }
