@@ -15,10 +15,10 @@ const (
 	repeatReach = 1 << 16 // how many are remembered, to tell a repeat from its original
 )
 
-// Behind yields what the sides' own logs show that may have left them unequal
-// where the stretch begins, latest first. No stretch need hold it: the other side
+// Behind yields what the sides' own logs show that may have left them unequal in one
+// of an opening's keys, if it has any, latest first. No stretch need hold it: the other side
 // may have those events only in a snapshot, or from another life.
-func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding, error] {
+func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Seq2[*Finding, error] {
 	return func(yield func(*Finding, error) bool) {
 		offer := func(f *Finding, err error) bool {
 			if f != nil {
@@ -42,8 +42,8 @@ func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding,
 			}
 			var next *timeline.Entry
 			repeats := map[history.Dot]*timeline.Entry{}
-			for e, err := range s.lineage(side, opening.Keys[0], cut) {
-				if !offer(nil, err) || !offer(s.driftBetween(side, opening.Keys[0], e, next)) {
+			for e, err := range s.lineage(side, key, cut) {
+				if !offer(nil, err) || !offer(s.driftBetween(side, key, e, next)) {
 					return
 				}
 				if next = e; e.Pos <= s.Lives[side].Base && !first.Cut.Has(e.Dot) {
@@ -62,11 +62,11 @@ func (s *Stretch) Behind(opening *Finding, cut *history.Cut) iter.Seq2[*Finding,
 					repeats[e.Dot] = e
 				}
 			}
-			if next != nil && !offer(s.driftSinceBase(side, opening.Keys[0], next)) {
+			if next != nil && !offer(s.driftSinceBase(side, key, next)) {
 				return
 			}
 		}
-		offer(s.orderBehind(opening.Keys[0], recent))
+		offer(s.orderBehind(key, recent))
 	}
 }
 

@@ -36,6 +36,7 @@ type trail struct {
 	found []byte      // the value before it
 	drift *Finding    // the finding, should that be where it drifted
 	end   trailEnd
+	known bool // an untouched one: the life is known to have begun so
 }
 
 type trailEnd uint8
@@ -220,7 +221,7 @@ func (l *Ledger) clearRestores() error {
 	})
 	for _, d := range l.doubts {
 		for side, life := range l.stretch.Lives {
-			if t := &d.trails[side]; t.end == untouched && d.trails[1-side].end == unbroken && life.Start == timeline.Restored && !d.second {
+			if t := &d.trails[side]; t.end == untouched && (d.trails[1-side].end == unbroken || d.trails[1-side].known && !t.known) && life.Start == timeline.Restored && !d.second {
 				place, err := begin()
 				if err != nil {
 					return err
@@ -279,7 +280,7 @@ func (l *Ledger) trace(side int, doubts []*doubt) error {
 			if left, known := base.Value(key); known && !bytes.Equal(left, t.found) {
 				t.breakAt(life.Base, key, left)
 			} else if life.Start != timeline.Born {
-				t.end = untouched
+				t.end, t.known = untouched, known
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package oracle
 import (
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/verdict"
 )
 
@@ -32,7 +33,9 @@ func (s *split) healed() answer {
 	}
 	other := p.sides[1-s.side].steps
 	if i := slices.IndexFunc(other, func(o *step) bool { return o.hidden == s.hidden }); s.what == hiding && i >= 0 {
-		return max(maybe, p.end.holds(1-s.side, other[i])) // the other side has come by the same change, as from a snapshot
+		// The other side has come by the same change, as from a snapshot. If that hid more, no hash says so.
+		hidMore := slices.ContainsFunc(other[i+1:], func(o *step) bool { return o.what == hiding && o.Kind == history.Restore })
+		return max(maybe, min(p.end.holds(1-s.side, other[i]), answerOf(!hidMore)))
 	}
 	if s.what == hiding {
 		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))

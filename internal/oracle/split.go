@@ -126,6 +126,12 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && p.adrift() {
 		s.real = min(s.real, maybe)
 	}
+	// The peer's snapshot already held some change, and this may be it.
+	if at.what == drifting && at.since == 0 && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
+		return o.what == hiding && o.Kind == history.Restore && o.replica == at.replica && !p.recorded(side, p.sides[side].steps[0])
+	}) {
+		s.real = min(s.real, maybe)
+	}
 	// goesOn reports whether the side goes on to an event that the other has in its own log, or else in its snapshot.
 	goesOn := func(inLog bool) bool {
 		return slices.ContainsFunc(p.sides[side].steps[at.index:], func(o *step) bool {

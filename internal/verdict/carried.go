@@ -75,9 +75,13 @@ func (l *lead) carriedInto(later *thread, gone bool) (bool, error) {
 	return false, nil
 }
 
-// precedes reports whether a state at a cut can hold a lead's damage. No event says when a drift came.
+// precedes reports whether a state at a cut can hold a lead's damage. A drift can have come any time since the key's last use.
 func (l *lead) precedes(cut *history.Cut) bool {
 	reached := func(id history.ID) bool { return id.Seq > 0 && cut.Reaches(cut.Origins().Dot(id)) }
+	if l.Kind == examine.Drift && l.Since > l.life().Base {
+		e, err := l.life().Log.At(l.Since)
+		return err != nil || e.Kind != history.Event || reached(e.ID)
+	}
 	return l.Kind == examine.Drift || l.Kind == examine.Opening || reached(l.ID) || reached(l.With)
 }
 

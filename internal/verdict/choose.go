@@ -110,7 +110,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 
 // passes reports whether a lead is no split of its own, or has healed where only a lasting one counts.
 func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (bool, error) {
-	pass, err := in.inherited(l)
+	pass, err := in.inherited(l, lasting)
 	if err == nil && !pass {
 		pass, err = l.wrongAlike()
 	}

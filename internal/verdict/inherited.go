@@ -13,12 +13,15 @@ import (
 
 // inherited reports whether a lead is a restore that only shows damage done
 // earlier, to the restored replica or to the one that it is compared with.
-func (in *inquiry) inherited(l *lead) (bool, error) {
+func (in *inquiry) inherited(l *lead, lasting bool) (bool, error) {
 	if l.Kind != examine.Opening {
 		if taken, err := l.takenOver(); taken || err != nil {
 			return taken, err
 		}
 		return in.onlyTrace(l)
+	}
+	if lasting {
+		l = l.unhealedPart()
 	}
 	if drifted, err := in.driftedSince(l); drifted || err != nil {
 		return drifted, err
@@ -41,7 +44,7 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
 				// Two restores of one replica would each excuse the other.
 				later := f.Kind == examine.Opening && t.logs[f.Side] == l.thread.logs[l.Side] && t.turns[f.Side] > l.thread.turns[l.Side]
-				return f.Standing == examine.Firm && blamed && !later && (shareKey(f, l.Finding) || !f.Healed()) && t.Lives[f.Side] != l.life()
+				return f.Standing == examine.Firm && blamed && !later && (shareKey(f, l.Finding) || !f.Healed() && l.mayOweUnnamed(f)) && t.Lives[f.Side] != l.life()
 			},
 		}, 0)
 		if err != nil {
@@ -61,6 +64,21 @@ func (in *inquiry) inherited(l *lead) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// unhealedPart is a lead without the keys that have healed.
+func (l *lead) unhealedPart() *lead {
+	part := *l.Finding
+	part.Keys = slices.DeleteFunc(slices.Clone(l.Keys), func(key string) bool {
+		return !slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.Key == key && d.Until == examine.Never })
+	})
+	return &lead{&part, l.thread}
+}
+
+// mayOweUnnamed reports whether an opening may come of a finding that names none of its keys.
+func (l *lead) mayOweUnnamed(f *examine.Finding) bool {
+	spread := slices.ContainsFunc(f.Damage, func(d examine.Damage) bool { return slices.Contains(l.Keys, d.Key) })
+	return spread || len(l.Keys) == 0 || l.Residue() != history.StateHash{} || f.Residue() != history.StateHash{}
 }
 
 // echoes reports whether an opening is the very change that a drift or a repeat

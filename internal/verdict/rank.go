@@ -104,11 +104,6 @@ func (in *inquiry) compare(x, y *lead) (int, error) {
 			if sameEvent {
 				break
 			}
-			// Within one position, each thread orders skips as its own other side applied them.
-			together := x.thread == y.thread && (x.Kind != examine.Skipped || y.Kind != examine.Skipped)
-			if x.thread.Lives[0] == life && y.thread.Lives[0] == life && x.Rank != y.Rank && (together || x.Rank.Pos != y.Rank.Pos) {
-				return x.Rank.Compare(y.Rank), nil
-			}
 			here, err := in.place(x, life)
 			if err != nil {
 				return 0, err
@@ -116,6 +111,11 @@ func (in *inquiry) compare(x, y *lead) (int, error) {
 			there, err := in.place(y, life)
 			if here != there || err != nil {
 				return cmp.Compare(here, there), err
+			}
+			// Within one position, each thread orders skips as its own other side applied them.
+			together := x.thread == y.thread && (x.Kind != examine.Skipped || y.Kind != examine.Skipped)
+			if together && x.thread.Lives[0] == life && x.Rank != y.Rank && here != history.MaxPos {
+				return x.Rank.Compare(y.Rank), nil
 			}
 		}
 	}
@@ -134,6 +134,14 @@ func (l *lead) secondHand() int {
 
 // place is where a lead falls in a life, or history.MaxPos if the life never comes to it.
 func (in *inquiry) place(l *lead, life *timeline.Life) (history.Pos, error) {
+	if l.Kind == examine.Drift && life != l.life() && life.Replaced && (l.At[0] == 0 || l.After.Seq > 0 || l.ID.Seq == 0) {
+		// It follows all that its replica had applied, so a life that ends short of that never comes to it.
+		own, err := l.life().Log.ProgressAt(l.At[l.Side] - 1)
+		last, lastErr := life.Last()
+		if err = cmp.Or(err, lastErr); err != nil || !last.Cut.Filled().Contains(own.Cut) {
+			return history.MaxPos, err
+		}
+	}
 	if life == l.thread.Lives[0] {
 		return l.Rank.Pos, nil
 	}

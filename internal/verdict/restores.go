@@ -71,20 +71,45 @@ func (t *thread) explainOpening() error {
 	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
 		return err
 	}
-	for f, err := range t.Behind(opening.Finding, cut) {
-		if err != nil {
-			return err
-		}
-		if cause, err := (&lead{f, t}).accountsFor(opening.Finding, cut); cause || err != nil {
-			t.own = append(t.own, f)
-			return err
-		}
+	keys := opening.Keys
+	if len(keys) == 0 {
+		keys = []string{""}
 	}
-	if opening.Standing == examine.Faint && len(opening.Keys) > 0 { // no order is to blame after all
-		firm := *opening.Finding
-		firm.Standing, t.own = examine.Firm, append(t.own, &firm)
+	for i, key := range keys {
+		explained, err := t.explainKey(opening.Finding, key, cut)
+		if explained && err == nil {
+			continue
+		}
+		if i == 0 && opening.Standing == examine.Faint && len(opening.Keys) > 0 { // no order is to blame after all
+			firm := *opening.Finding
+			firm.Standing, t.own = examine.Firm, append(t.own, &firm)
+		}
+		return err
 	}
 	return nil
+}
+
+// explainKey reports whether some finding accounts for one of an opening's keys, and adds one if the logs show it.
+func (t *thread) explainKey(opening *examine.Finding, key string, cut *history.Cut) (bool, error) {
+	known, err := t.in.anyFinding(func(other *thread, f *examine.Finding) bool {
+		cause := f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained
+		return cause && slices.Contains(f.Keys, key) && (&lead{f, other}).precedes(cut)
+	})
+	if known || err != nil {
+		return known, err
+	}
+	for f, err := range t.Behind(opening, key, cut) {
+		if err != nil {
+			return false, err
+		}
+		if cause, err := (&lead{f, t}).accountsFor(opening, key, cut); cause || err != nil {
+			if t.inHand(func(other *examine.Finding) bool { return other.Compare(f) == 0 }) == nil {
+				t.own = append(t.own, f)
+			}
+			return cause, err
+		}
+	}
+	return false, nil
 }
 
 func (t *thread) unaccounted() (*examine.Finding, *history.Cut, error) {
@@ -103,14 +128,11 @@ func (t *thread) unaccounted() (*examine.Finding, *history.Cut, error) {
 	return t.Unaccounted()
 }
 
-// judgedElsewhere reports whether another thread has had its say on what lies behind an opening:
-// it has a finding on the same keys, or it compared the other side up to the restore's own cut.
+// judgedElsewhere reports whether another thread has had its say on what lies behind
+// an opening, since it compared the other side up to the restore's own cut.
 func (in *inquiry) judgedElsewhere(opening *lead) (bool, error) {
-	found, err := in.anyFinding(func(_ *thread, f *examine.Finding) bool {
-		return f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained && shareKey(f, opening.Finding)
-	})
-	if found || err != nil || opening.Standing != examine.Firm {
-		return found, err
+	if opening.Standing != examine.Firm {
+		return false, nil
 	}
 	start, _, _, err := opening.thread.Bounds()
 	if err != nil {
@@ -143,14 +165,13 @@ func (t *thread) covers(cut *history.Cut) (bool, error) {
 }
 
 // accountsFor reports whether a lead's damage is still there at an opening's cut, and if so lets it heal when that does.
-func (l *lead) accountsFor(opening *examine.Finding, cut *history.Cut) (bool, error) {
+func (l *lead) accountsFor(opening *examine.Finding, key string, cut *history.Cut) (bool, error) {
 	if len(l.Keys) == 0 {
 		if opening.Healed() {
 			l.Skew = history.StateHash{}
 		}
 		return true, nil
 	}
-	key := opening.Keys[0]
 	l.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
 	if l.Kind != examine.Order {
 		if wounds, err := l.wounds(); len(wounds) == 0 {
@@ -213,7 +234,8 @@ func (in *inquiry) examineAlone(life *timeline.Life) error {
 		// If no later life begins unequal to another, it was overwritten or copied.
 		shown, err := in.anyFinding(func(other *thread, g *examine.Finding) bool {
 			side := slices.Index(other.logs[:], t.logs[f.Side])
-			return g.Kind == examine.Opening && g.Standing != examine.Void && side >= 0 && other.turns[side] >= t.turns[f.Side]
+			shows := shareKey(f, g) || g.Skew == f.Skew || g.Skew.Add(f.Skew) == history.StateHash{}
+			return g.Kind == examine.Opening && g.Standing != examine.Void && side >= 0 && other.turns[side] >= t.turns[f.Side] && shows
 		})
 		if !shown {
 			return err
