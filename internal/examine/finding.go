@@ -34,6 +34,8 @@ type Finding struct {
 	Witness []Witness `json:",omitzero"`
 	// Skew is a difference in the whole state's hash, where that is how the split showed.
 	Skew history.StateHash `json:",omitzero"`
+	// Veiled says that a fault next to an Opening's cut kept some keys from being compared there.
+	Veiled bool `json:",omitzero"`
 
 	Damage   []Damage   `json:",omitzero"`
 	HealedBy history.ID `json:",omitzero"`

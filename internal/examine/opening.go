@@ -129,10 +129,20 @@ func (s *Stretch) EndEqualIn(damage []Damage) (bool, error) {
 	return !slices.ContainsFunc(damage, func(d Damage) bool {
 		// The other side's drift may lie next to its cut, so its recorded value counts too.
 		equal := func(x, y replay.AtCut) bool {
-			return !x.Doubtful[d.Key] && !y.Doubtful[d.Key] && d.Ever.Agree(x.State[d.Key], y.State[d.Key])
+			return x.Knows(d.Key) == y.Knows(d.Key) && !x.Doubtful[d.Key] && !y.Doubtful[d.Key] && d.Ever.Agree(x.State[d.Key], y.State[d.Key])
 		}
 		return !equal(at[0], at[1]) && !equal(last[0], last[1]) && !equal(at[0], last[1]) && !equal(last[0], at[1])
 	}), nil
+}
+
+// BeganEqualIn reports whether the sides are known to hold the same in some damage's fields where they are first compared.
+func (s *Stretch) BeganEqualIn(d Damage) (bool, error) {
+	start, _, _, err := s.Bounds()
+	if err != nil {
+		return false, err
+	}
+	at, err := s.statesAt(start)
+	return err == nil && at[0].Knows(d.Key) && at[1].Knows(d.Key) && d.Ever.Agree(at[0].State[d.Key], at[1].State[d.Key]), err
 }
 
 func (s *Stretch) statesAt(cut *history.Cut) (at [2]replay.AtCut, err error) {
@@ -210,7 +220,7 @@ func (s *Stretch) nameOpening(f *Finding, start *history.Cut) error {
 	f.Rank.Pos = at[0].Pos + 1
 	f.Skew = at[1].Held().Sub(at[0].Held())
 	f.nameKeys(at, 1-f.Side, 0)
-	if len(at[0].Doubtful)+len(at[1].Doubtful) > 0 {
+	if f.Veiled = len(at[0].Doubtful)+len(at[1].Doubtful) > 0; f.Veiled {
 		f.Skew = f.Skew.Sub(f.Residue()) // the rest may be no more than those keys
 	}
 	if f.Skew == (history.StateHash{}) {
@@ -273,11 +283,7 @@ func (f *Finding) nameKeys(states [2]replay.AtCut, expected int, from Clock) {
 	all := maps.Clone(states[0].State)
 	maps.Copy(all, states[1].State)
 	for key := range all {
-		sure := func(at replay.AtCut) bool {
-			_, known := at.Value(key)
-			return known && !at.Doubtful[key]
-		}
-		if sure(states[0]) && sure(states[1]) && !bytes.Equal(states[0].State[key], states[1].State[key]) {
+		if states[0].Knows(key) && states[1].Knows(key) && !bytes.Equal(states[0].State[key], states[1].State[key]) {
 			f.Keys = append(f.Keys, key)
 		}
 	}

@@ -62,9 +62,6 @@ func (p *pair) orderSplits(key string, burst int) (splits []*split) {
 // orderDuties lists the bursts in the range after which a key differs anew, with
 // nothing but order to blame. Any other order split is faint.
 func (p *pair) orderDuties() (duties [][]*split) {
-	if p.neverMet() {
-		return nil // the restore healed it first
-	}
 	for _, key := range p.keys {
 		for i, after := range p.matches[key] {
 			if after.differs() != yes || !p.final() && i == len(p.matches[key])-1 { // a restore is not the range's end
@@ -73,7 +70,7 @@ func (p *pair) orderDuties() (duties [][]*split) {
 			before, burst := p.matches[key][i-1], p.burst(key, i)
 			anew := equalIn(differingFields(after.values[0], after.values[1]), before.values[0], before.values[1])
 			early := slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] })
-			if anew && !early && p.faults(key, i) == 0 && p.allRecorded(burst) {
+			if anew && !early && p.faults(key, i) == 0 && p.allRecorded(burst) && p.met(burst) {
 				if splits := p.orderSplits(key, i); len(splits) > 0 {
 					duties = append(duties, splits)
 				}
@@ -81,4 +78,41 @@ func (p *pair) orderDuties() (duties [][]*split) {
 		}
 	}
 	return duties
+}
+
+// met reports whether the two lives that end a burst ever had a cut in common. If one was replaced
+// before it had all that the other began with, that healed an order split before they held the same events.
+func (p *pair) met(burst [2][]*touch) bool {
+	origins := new(history.Origins)
+	var first, last [2]*history.Cut
+	for side, touches := range burst {
+		if len(touches) == 0 {
+			return true
+		}
+		var replaced bool
+		first[side], last[side], replaced = lifeAround(origins, p.sides[side].log, touches[len(touches)-1].Pos)
+		if !replaced {
+			last[side] = nil
+		}
+	}
+	return (last[0] == nil || last[0].Contains(first[1])) && (last[1] == nil || last[1].Contains(first[0]))
+}
+
+// lifeAround returns the cuts between which a log's cut only grows, around a position.
+func lifeAround(origins *history.Origins, log []history.Record, pos history.Pos) (first, last *history.Cut, replaced bool) {
+	first, last = history.NewCut(origins), history.NewCut(origins)
+	for _, r := range log {
+		if r.Kind == history.Event {
+			last.Add(origins.Dot(r.ID))
+		} else if r.Kind == history.Restore {
+			cut, _ := history.ReadCut(origins, r.Extra.Cut)
+			if cut.Contains(last) && last.Contains(cut) {
+				continue
+			} else if r.Pos > pos {
+				return first, last, true
+			}
+			first, last = cut, cut.Clone()
+		}
+	}
+	return first, last, false
 }

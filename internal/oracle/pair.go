@@ -47,20 +47,13 @@ func (p *pair) final() bool { return p.sides[0].last && p.sides[1].last }
 // adrift reports whether a restore ends the pair before one side has all of the peer's snapshot
 // that the other began with. Neither log says what the rest did, so it may explain any difference.
 func (p *pair) adrift() bool {
-	return p.endsBehind(func(s *side, e entry) bool { return e.replica != s.replica })
-}
-
-// neverMet is adrift for any snapshot, a replica's own too. The two lives then never held the same events.
-func (p *pair) neverMet() bool { return p.endsBehind(func(*side, entry) bool { return true }) }
-
-func (p *pair) endsBehind(counts func(*side, entry) bool) bool {
 	for _, side := range p.sides {
 		behind := false
 		for _, e := range side.entries {
 			if e.Kind == history.Restore && behind {
 				return !p.final()
 			}
-			behind = behind || e.Kind == history.Event && counts(side, e) && !p.end.events[e.ID]
+			behind = behind || e.Kind == history.Event && e.replica != side.replica && !p.end.events[e.ID]
 		}
 	}
 	return false
@@ -219,12 +212,12 @@ func (p *pair) differAt(c *cut) (differ answer) {
 func (p *pair) differedInRange() bool {
 	for _, key := range p.keys {
 		matches := p.matches[key]
-		if p.bothMeddle(key) || p.neverMet() {
+		if p.bothMeddle(key) || p.adrift() {
 			continue
 		}
 		for i := len(matches) - 1; i > 0; i-- {
 			burst, atEnd := p.burst(key, i), i == len(matches)-1
-			if matches[i].differs() == yes && (atEnd && p.final() || !atEnd && p.allRecorded(burst)) {
+			if matches[i].differs() == yes && (atEnd && p.final() || !atEnd && p.allRecorded(burst) && p.met(burst)) {
 				return true
 			}
 			if slices.ContainsFunc(burst[0], func(t *touch) bool { return p.base.events[t.ID] }) {

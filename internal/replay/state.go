@@ -48,6 +48,12 @@ func (at *AtCut) Value(key string) (value []byte, known bool) {
 	return value, known || at.Complete && key != history.WholeKey
 }
 
+// Knows reports whether a key's value at the cut is known, and beyond doubt.
+func (at *AtCut) Knows(key string) bool {
+	_, known := at.Value(key)
+	return known && !at.Doubtful[key]
+}
+
 // Held is the hash of what the life really held. The running hash goes by the
 // values that events found, so it keeps a trace of each drift for good.
 func (at *AtCut) Held() history.StateHash {
@@ -110,102 +116,6 @@ func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, er
 		at.absorb(e)
 	}
 	return at, nil
-}
-
-// base returns the values that a life began with. A restore that gives only a
-// hash has those of any life in the room that had the same hash at its cut.
-// The heirs are the lives that wait for this one's values, and so can't supply them.
-func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, error) {
-	at := AtCut{State: map[string][]byte{}, Doubtful: map[string]bool{}, Complete: life.Start == timeline.Born}
-	if life.Start != timeline.Restored {
-		return at, nil
-	}
-	restore, err := life.Log.At(life.Base)
-	if err != nil {
-		return AtCut{}, err
-	}
-	at.Hash = restore.Extra.State
-	if at.absorb(restore); at.Complete {
-		return at, nil
-	}
-	heirs = append(heirs, life)
-	donor, err := r.donor(life, heirs)
-	if donor == nil {
-		return at, err
-	}
-	first, err := life.First()
-	if err != nil {
-		return AtCut{}, err
-	}
-	given, err := r.stateAt(donor, first.Cut, heirs)
-	if err == nil && len(given.Doubtful) == 0 && given.Hidden == (history.StateHash{}) && given.Held() == first.State {
-		at.State, at.Complete = given.State, given.Complete
-	}
-	return at, err
-}
-
-// Faithful reports whether a restore brought just the state that some life in the room had reached by its own events.
-func (r *Replayer) Faithful(life *timeline.Life) (bool, error) {
-	first, err := life.First()
-	if err != nil {
-		return false, err
-	}
-	for _, log := range life.Log.Room.Logs {
-		for _, other := range log.Lives(log.End) {
-			// One that begins at that cut is this one, or may be a copy of it.
-			if base, err := other.First(); err != nil {
-				return false, err
-			} else if other.Start == timeline.Restored && base.Cut.Contains(first.Cut) {
-				continue
-			}
-			if had, err := r.Had(other, first); had || err != nil {
-				return had, err
-			}
-		}
-	}
-	return false, nil
-}
-
-// donor finds a life whose hash at another's first cut is the one that it began with.
-func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
-	first, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	for _, log := range life.Log.Room.Logs {
-		for _, other := range log.Lives(log.End) {
-			if slices.ContainsFunc(heirs, func(heir *timeline.Life) bool { return heir.Log == log && heir.Base == other.Base }) {
-				continue
-			}
-			if had, err := r.Had(other, first); err != nil {
-				return nil, err
-			} else if had {
-				return other, nil
-			}
-		}
-	}
-	return nil, nil
-}
-
-// Had reports whether a life had the same hash as a progress, at its cut.
-func (r *Replayer) Had(life *timeline.Life, p *history.Progress) (bool, error) {
-	if spans, err := life.Spans(p.Cut); !spans {
-		return false, err
-	}
-	at, err := r.HashAt(life, p.Cut, p.Pos)
-	if err != nil {
-		return false, err
-	}
-	// The life stays at the cut through the repeats and checks that follow it.
-	for e, err := range life.Log.Scan(at.Pos+1, life.End) {
-		if err != nil {
-			return false, err
-		} else if at.Hash == p.State || e.Kind == history.Event && !p.Cut.Has(e.Dot) {
-			break
-		}
-		at.Follow(e)
-	}
-	return at.Sure && at.Hash == p.State, nil
 }
 
 func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {

@@ -28,7 +28,7 @@ func (l *lead) lasts(twins []*lead) (bool, error) {
 		}
 		carried := false
 		if !slices.ContainsFunc(twins, func(twin *lead) bool { return twin.thread == later }) {
-			if carried, err = l.carriedInto(later, gone); err != nil {
+			if carried, err = l.carriedInto(later); err != nil {
 				return false, err
 			}
 		}
@@ -41,7 +41,7 @@ func (l *lead) lasts(twins []*lead) (bool, error) {
 }
 
 // carriedInto reports whether another thread begins with some of a lead's damage, and ends with it too.
-func (l *lead) carriedInto(later *thread, gone bool) (bool, error) {
+func (l *lead) carriedInto(later *thread) (bool, error) {
 	if later.Lives[0].Start != timeline.Restored && later.Lives[1].Start != timeline.Restored {
 		return false, nil
 	}
@@ -49,23 +49,23 @@ func (l *lead) carriedInto(later *thread, gone bool) (bool, error) {
 	if err != nil || !l.precedes(start) {
 		return false, err
 	}
-	if slices.Contains(later.Lives[:], l.life()) && !l.mutual() {
-		if start, err = later.End(); err != nil {
+	end, err := later.End()
+	if err != nil {
+		return false, err
+	}
+	if l.Healed() && !outlives(l.Finding, end) {
+		// It is gone from its replica too, unless it healed because the other one had copied it.
+		if taken, err := l.takenOver(); !taken {
 			return false, err
 		}
 	}
-	if gone && (!l.Healed() || !outlives(l.Finding, start)) {
-		return false, nil
-	}
-	if l.Residue() != (history.StateHash{}) {
-		if shows, err := later.showsChangeBy(l); shows || err != nil {
-			return shows, err
-		}
+	if shows, err := later.showsChangeBy(l); shows || err != nil {
+		return shows, err
 	}
 	for _, d := range l.Damage {
 		shows, err := later.beganUnequalIn(d)
 		if shows && err == nil {
-			shows, err = l.reopened(d.Key).erasedBy(start.Filled())
+			shows, err = l.reopened(d.Key).erasedBy(end.Filled())
 			shows = !shows
 		}
 		if shows || err != nil {
@@ -95,13 +95,14 @@ func (t *thread) unhealedOpenings(test func(*examine.Finding) bool) ([]*examine.
 	}, 0)
 }
 
-// showsChangeBy reports whether a thread's lasting difference may be a change that no key is known for.
+// showsChangeBy reports whether a thread's lasting difference is a lead's very change, or may be one that no key is known for.
 func (t *thread) showsChangeBy(l *lead) (bool, error) {
 	found, err := t.unhealedOpenings(func(f *examine.Finding) bool {
 		opening := &lead{f, t}
 		echo := f.Kind == examine.Opening && opening.echoes(l)
 		copied := echo && l.Kind == examine.Drift && t.logs[1-f.Side] == l.thread.logs[l.Side]
-		return !copied && (echo || f.Residue() != history.StateHash{} || f.Kind == examine.Opening && t.logs == l.thread.logs)
+		unnamed := l.Residue() != history.StateHash{} && (f.Residue() != history.StateHash{} || f.Kind == examine.Opening && t.logs == l.thread.logs)
+		return !copied && (echo || unnamed)
 	})
 	return len(found) > 0, err
 }
@@ -125,6 +126,11 @@ func (t *thread) beganUnequalIn(d examine.Damage) (bool, error) {
 		if first, _, err := t.Begin(); first.Even || err != nil {
 			return false, err
 		}
+	} else if !openings[0].Veiled && openings[0].Residue() == (history.StateHash{}) {
+		return false, nil
+	}
+	if equal, err := t.BeganEqualIn(d); equal || err != nil {
+		return false, err
 	}
 	// The key couldn't be compared where the thread begins, or is among those that only a hash tells of.
 	if end, err := t.ProbeEnd(nil); !end.Differs() || err != nil {

@@ -78,8 +78,9 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 				mustLast := lasting || standing == examine.Faint
 				// Two events that don't commute are a split, even if a drift keeps the last cut from showing it.
 				unseen := standing == examine.Faint && f.Standing == examine.Tentative && f.Kind == examine.Order
-				// A repeat that the other side made too counts as a faint one does.
-				unseen = unseen || standing == examine.Faint && f.Standing == examine.Firm && f.Kind == examine.Duplicate
+				// So is a repeat that the other side made too, or a restore that was put down to another split, if it still parts them.
+				excused := f.Kind == examine.Duplicate || f.Kind == examine.Opening && t.last() && in.Since.IsZero()
+				unseen = unseen || standing == examine.Faint && f.Standing == examine.Firm && excused
 				return (f.Standing == standing || unseen) && t.inRange(f) && (!mustLast || !f.Healed()) &&
 					!slices.ContainsFunc(passed[t], func(other *examine.Finding) bool { return f.Compare(other) == 0 })
 			},
@@ -110,7 +111,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 
 // passes reports whether a lead is no split of its own, or has healed where only a lasting one counts.
 func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (bool, error) {
-	pass, err := in.inherited(l, lasting)
+	pass, err := in.inherited(l, lasting, standing == examine.Faint && l.Standing == examine.Firm)
 	if err == nil && !pass {
 		pass, err = l.wrongAlike()
 	}

@@ -13,10 +13,13 @@ import (
 
 // inherited reports whether a lead is a restore that only shows damage done
 // earlier, to the restored replica or to the one that it is compared with.
-func (in *inquiry) inherited(l *lead, lasting bool) (bool, error) {
+func (in *inquiry) inherited(l *lead, lasting, lastResort bool) (bool, error) {
 	if l.Kind != examine.Opening {
-		if taken, err := l.takenOver(); taken || err != nil {
-			return taken, err
+		if taken, err := l.takenOver(); err != nil {
+			return false, err
+		} else if taken {
+			parts, err := in.partsOthers(l)
+			return !parts, err
 		}
 		return in.onlyTrace(l)
 	}
@@ -28,6 +31,9 @@ func (in *inquiry) inherited(l *lead, lasting bool) (bool, error) {
 	}
 	if copied, err := in.copied(l); copied || err != nil {
 		return copied, err
+	}
+	if lastResort {
+		return false, nil // whatever might account for it has healed, or is no split
 	}
 	other := l.thread.logs[1-l.Side]
 	start, _, _, err := l.thread.Bounds()
@@ -140,6 +146,21 @@ func (l *lead) takenOver() (bool, error) {
 	}
 	openings, err := l.thread.openings()
 	return len(openings) > 0 && openings[0].Side != l.Side && (&lead{openings[0], l.thread}).echoes(l), err
+}
+
+// partsOthers reports whether a change that one replica took over from another has parted some other two lives.
+func (in *inquiry) partsOthers(l *lead) (bool, error) {
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		if f.Kind != examine.Opening || f.Standing != examine.Firm || t == l.thread {
+			return false
+		}
+		if (&lead{f, t}).echoes(l) {
+			return t.logs[1-f.Side] != l.thread.logs[l.Side]
+		}
+		start, _, _, err := t.Bounds()
+		t.failure = cmp.Or(t.failure, err)
+		return err == nil && t.Lives[1-f.Side] == l.life() && shareKey(f, l.Finding) && l.precedes(start)
+	})
 }
 
 // openings returns the thread's first finding of a difference at its start, if it has one.

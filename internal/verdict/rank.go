@@ -80,7 +80,7 @@ func (in *inquiry) earliest(want filter) (path []*lead, err error) {
 // remember saves looking up the positions that findings already give.
 func (in *inquiry) remember(t *thread, findings []*examine.Finding) {
 	for _, f := range findings {
-		if f.ID.Seq > 0 && (f.After.Seq == 0 || f.Kind == examine.Duplicate) {
+		if f.ID.Seq > 0 && (f.After.Seq == 0 && (f.Kind != examine.Drift || f.At[0] > 0) || f.Kind == examine.Duplicate) {
 			in.ranks[placeKey{f.ID, t.Lives[0]}] = f.Rank.Pos
 		}
 		for side, life := range t.Lives {

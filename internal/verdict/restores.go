@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -69,7 +70,7 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
-		return err
+		return cmp.Or(err, t.explainAtSource(opening, cut))
 	}
 	keys := opening.Keys
 	if len(keys) == 0 {
@@ -87,6 +88,24 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	return nil
+}
+
+// explainAtSource puts an opening to the life that its snapshot came from, and the
+// other side. Their thread may have passed over a faint split, which the snapshot has kept.
+func (t *thread) explainAtSource(opening *lead, cut *history.Cut) error {
+	first, err := opening.life().First()
+	other := t.Lives[1-opening.Side]
+	for _, at := range t.in.compared(other) {
+		if err != nil || at == t || len(opening.Keys) == 0 {
+			continue
+		}
+		var same bool
+		if same, err = t.in.replayer.Had(at.Lives[1-slices.Index(at.Lives[:], other)], first); same {
+			_, err = at.explainKey(opening.Finding, opening.Keys[0], cut)
+			return err
+		}
+	}
+	return err
 }
 
 // explainKey reports whether some finding accounts for one of an opening's keys, and adds one if the logs show it.
