@@ -21,8 +21,9 @@ const (
 func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Seq2[*Finding, error] {
 	return func(yield func(*Finding, error) bool) {
 		offer := func(f *Finding, err error) bool {
-			if f != nil {
-				f.Rank, f.Clock = Rank{Pos: s.Lives[0].Base}, opening.Clock
+			if f != nil && err == nil {
+				f.Clock = opening.Clock
+				f.Rank, err = s.rankBehind(f)
 			}
 			return f == nil && err == nil || yield(f, err) && err == nil
 		}
@@ -68,6 +69,27 @@ func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Se
 		}
 		offer(s.orderBehind(key, recent))
 	}
+}
+
+// rankBehind places a finding where side 0 first applied one of its events, or else at that side's start.
+func (s *Stretch) rankBehind(f *Finding) (Rank, error) {
+	rank := Rank{Pos: history.MaxPos, Sub: inTurn}
+	for _, id := range []history.ID{f.ID, f.With} {
+		if id.Seq == 0 {
+			continue
+		}
+		if pos, found, err := s.Lives[0].Locate(id, f.At[0], true); err != nil {
+			return Rank{}, err
+		} else if found && pos < rank.Pos {
+			if rank.Pos = pos; id == f.With {
+				f.ID, f.With, f.At, f.WithAt = f.With, f.ID, f.WithAt, f.At
+			}
+		}
+	}
+	if rank.Pos == history.MaxPos || rank.Pos == s.Lives[0].Base {
+		return Rank{Pos: s.Lives[0].Base}, nil
+	}
+	return rank, nil
 }
 
 // checkBehind finds a check that had shown the very change which the sides differ by.

@@ -122,10 +122,14 @@ func (l *Ledger) Resolve() error {
 			return err
 		}
 	}
-	if err := l.clearRestores(); err != nil {
-		return err
-	}
+	begin := wait.Once(func() (beginning, error) {
+		place, opening, err := l.stretch.Begin()
+		return beginning{place.Even, opening}, err
+	})
 	for _, d := range l.doubts {
+		if err := l.clearRestore(d, begin); err != nil {
+			return err
+		}
 		l.settleByCheck(d)
 		f := d.finding
 		switch {
@@ -168,6 +172,11 @@ func (l *Ledger) blameTrails(d *doubt) error {
 	if len(drifts) > 1 {
 		l.Add(drifts[1])
 		l.ownAll(drifts[1])
+		for _, drift := range []*Finding{f, drifts[1]} { // what is left may be the other's alone
+			if open := drift.openDamage(d.key); open != nil && open.Mask&drift.changed() == 0 && len(l.keys[d.key].owners) > 1 {
+				l.erase(drift, d.key, drift.ID)
+			}
+		}
 		if err := l.merge(drifts[1]); err != nil {
 			return err
 		}
@@ -212,24 +221,28 @@ func (l *Ledger) dismiss(f *Finding) {
 	f.Standing = Void
 }
 
-// clearRestores turns a trail that runs back to a restore into a drift since
-// then, if the restore's state hash was right and the other side's trail is sound.
-func (l *Ledger) clearRestores() error {
-	begin := wait.Once(func() (Place, error) {
-		place, _, err := l.stretch.Begin()
-		return place, err
-	})
-	for _, d := range l.doubts {
-		for side, life := range l.stretch.Lives {
-			if t := &d.trails[side]; t.end == untouched && (d.trails[1-side].end == unbroken || d.trails[1-side].known && !t.known) && life.Start == timeline.Restored && !d.second {
-				place, err := begin()
-				if err != nil {
-					return err
-				}
-				if place.Even {
-					t.breakAt(life.Base, d.key, d.values[1-side])
-				}
-			}
+// beginning is what Begin found.
+type beginning struct {
+	even    bool
+	opening *Finding
+}
+
+// clearRestore turns a trail that runs back to a restore into a drift since then, if the other
+// side's trail is sound and other keys account for all that the restore's hash was wrong by.
+func (l *Ledger) clearRestore(d *doubt, begin func() (beginning, error)) error {
+	for side, life := range l.stretch.Lives {
+		t, other := &d.trails[side], &d.trails[1-side]
+		if t.end != untouched || life.Start != timeline.Restored || d.second || other.end != unbroken && (!other.known || t.known) {
+			continue
+		}
+		b, err := begin()
+		if err != nil {
+			return err
+		}
+		// An opening that the ledger wasn't given has healed.
+		accounted := b.opening != nil && !slices.Contains(b.opening.Keys, d.key) && !b.opening.Veiled && (l.opening == nil || l.opening.Complete())
+		if b.even || accounted {
+			t.breakAt(life.Base, d.key, d.values[1-side])
 		}
 	}
 	return nil

@@ -137,6 +137,9 @@ func (f *Finding) Share() history.StateHash {
 	return history.StateHash{}.Replace(f.Keys[0], f.Witness[0].Value, f.Witness[1].Value)
 }
 
+// changed is the fields that such a drift changed.
+func (f *Finding) changed() Mask { return Difference(f.Witness[0].Value, f.Witness[1].Value) }
+
 // OwnSkew is Skew as a change to the state of the side at fault. An opening's is side 1's hash less side 0's.
 func (f *Finding) OwnSkew() history.StateHash {
 	if f.Kind == Opening && f.Side == 0 {
@@ -153,6 +156,9 @@ func (f *Finding) Residue() history.StateHash {
 	}
 	return residue
 }
+
+// Complete reports whether an Opening names every key that the sides began unequal in.
+func (f *Finding) Complete() bool { return !f.Veiled && f.Residue() == history.StateHash{} }
 
 // HealedAt is the window in which the last of the damage went, or Never.
 func (f *Finding) HealedAt() Clock {

@@ -91,7 +91,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		return place, nil, err
 	}
 	if opening.Standing == Void {
-		opening = nil
+		place.Even, opening = !opening.Veiled, nil
 	}
 	return place, opening, err
 }

@@ -28,7 +28,7 @@ func (t *trial) orders(side int) (earlier, own, all []ref) {
 	for _, index := range t.knot.items[side] {
 		r := ref{side, index}
 		switch it := t.item(r); {
-		case it.place == before:
+		case it.place == before && it.role < repeat:
 			earlier = append(earlier, r)
 		case it.place == inside && it.role == shared:
 			if side == 1 {

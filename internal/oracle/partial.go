@@ -45,10 +45,10 @@ func (r *Ruling) mayHaveDiffered() bool {
 
 // expiredDamage returns a split that can't go unreported, whose record has
 // expired on the replica at fault, and whose damage lasts to the end. It passes
-// over the culprit itself, and over what the culprit's rollback brought back.
+// over other content that two replicas still show, and over what the culprit's rollback brought back.
 func (r *Ruling) expiredDamage(culprit *split) *split {
 	for _, s := range r.splits {
-		if s.kind == verdict.Content && culprit.kind == s.kind && culprit.ID == s.ID || culprit.bringsBack(s) {
+		if s.kind == verdict.Content && r.stillShown(s) || culprit.bringsBack(s) {
 			continue
 		}
 		own := s.what != skipping && s.Pos <= r.Expired[s.replica]
@@ -57,6 +57,14 @@ func (r *Ruling) expiredDamage(culprit *split) *split {
 		}
 	}
 	return nil
+}
+
+// stillShown reports whether some two replicas' retained records show an event's two payloads.
+func (r *Ruling) stillShown(content *split) bool {
+	kept := func(s *step) bool { return s.Pos > r.Expired[s.replica] }
+	return slices.ContainsFunc(r.splits, func(s *split) bool {
+		return s.kind == verdict.Content && s.ID == content.ID && kept(s.step) && kept(s.pair.sides[1].event[s.ID])
+	})
 }
 
 // bringsBack reports whether a split is a rollback to a state that held another split's record.

@@ -212,7 +212,7 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
-		case twin == nil || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
+		case twin == nil || s.what == drifting && equalIn(fields, twin.before, twin.after) || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))

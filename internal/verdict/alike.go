@@ -163,17 +163,17 @@ func (l *lead) besideDrift() (bool, error) {
 	return false, nil
 }
 
-// caughtUp reports whether a drift has healed by a like one on the other side.
+// caughtUp reports whether a drift or a restore's change has healed by a like one on the other side.
 // No window sees that if only a check or a repeat found the second.
 func (l *lead) caughtUp() (bool, error) {
 	t := l.thread
 	answers := func(f *examine.Finding) bool {
-		return f.Kind == examine.Drift && f.Side != l.Side && (len(l.Keys) == 0 || len(f.Keys) == 0 || shareKey(f, l.Finding))
+		return (f.Kind == examine.Drift || f.Kind == examine.Opening) && f.Side != l.Side && (len(l.Keys) == 0 || len(f.Keys) == 0 || shareKey(f, l.Finding))
 	}
-	if l.Kind != examine.Drift || t.inHand(answers) == nil {
+	if l.Kind != examine.Drift && l.Kind != examine.Opening || t.inHand(answers) == nil {
 		return false, nil
 	}
-	if len(l.Damage) == 1 {
+	if len(l.Damage) == 1 && l.Kind == examine.Drift {
 		slots, err := l.slots(l.Damage[0].Key)
 		if err != nil {
 			return false, err

@@ -53,7 +53,7 @@ func (l *lead) carriedInto(later *thread) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if l.Healed() && !outlives(l.Finding, end) {
+	if l.HealedBy.Seq > 0 && !outlives(l.Finding, end) {
 		// It is gone from its replica too, unless it healed because the other one had copied it.
 		if taken, err := l.takenOver(); !taken {
 			return false, err
@@ -101,7 +101,10 @@ func (t *thread) showsChangeBy(l *lead) (bool, error) {
 		opening := &lead{f, t}
 		echo := f.Kind == examine.Opening && opening.echoes(l)
 		copied := echo && l.Kind == examine.Drift && t.logs[1-f.Side] == l.thread.logs[l.Side]
-		unnamed := l.Residue() != history.StateHash{} && (f.Residue() != history.StateHash{} || f.Kind == examine.Opening && t.logs == l.thread.logs)
+		named := func(d examine.Damage) bool {
+			return d.Until == examine.Never && (d.Share == l.Residue() || d.Share.Add(l.Residue()) == history.StateHash{})
+		}
+		unnamed := l.Residue() != history.StateHash{} && (f.Residue() != history.StateHash{} || slices.ContainsFunc(f.Damage, named))
 		return !copied && (echo || unnamed)
 	})
 	return len(found) > 0, err
@@ -115,8 +118,11 @@ func (t *thread) beganUnequalIn(d examine.Damage) (bool, error) {
 			return names(other) && other.Until == examine.Never && other.Mask&d.Ever != 0
 		})
 	})
-	if len(found) > 0 || err != nil {
-		return err == nil, err
+	if err != nil {
+		return false, err
+	} else if len(found) > 0 {
+		copied, err := (&lead{found[0], t}).caughtUp()
+		return !copied, err
 	}
 	openings, err := t.openings()
 	if err != nil || len(openings) > 0 && slices.ContainsFunc(openings[0].Damage, names) {
@@ -126,8 +132,14 @@ func (t *thread) beganUnequalIn(d examine.Damage) (bool, error) {
 		if first, _, err := t.Begin(); first.Even || err != nil {
 			return false, err
 		}
-	} else if !openings[0].Veiled && openings[0].Residue() == (history.StateHash{}) {
+	} else if openings[0].Complete() {
 		return false, nil
+	} else if !openings[0].Veiled {
+		// Had its first use found the key unequal, the opening would name it.
+		used, err := t.find(filter{page: anyPage, finding: func(_ *thread, f *examine.Finding) bool { return slices.ContainsFunc(f.Damage, names) }}, 0)
+		if len(used) > 0 || err != nil {
+			return false, err
+		}
 	}
 	if equal, err := t.BeganEqualIn(d); equal || err != nil {
 		return false, err

@@ -213,13 +213,15 @@ func (t *thread) impliedBySince(f *examine.Finding) (bool, error) {
 	return false, nil
 }
 
+func anyPage(*thread, marks.Page) bool { return true }
+
 func shareKey(f, other *examine.Finding) bool {
 	return slices.ContainsFunc(f.Keys, func(key string) bool { return slices.Contains(other.Keys, key) })
 }
 
 func (in *inquiry) anyFinding(match func(*thread, *examine.Finding) bool) (bool, error) {
 	for _, t := range in.threads {
-		found, err := t.find(filter{page: func(*thread, marks.Page) bool { return true }, finding: match}, 0)
+		found, err := t.find(filter{page: anyPage, finding: match}, 0)
 		if len(found) > 0 || err != nil {
 			return err == nil, err
 		}

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
-	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -45,7 +44,7 @@ func (in *inquiry) inherited(l *lead, lasting, lastResort bool) (bool, error) {
 			continue
 		}
 		found, err := t.find(filter{
-			page: func(*thread, marks.Page) bool { return true },
+			page: anyPage,
 			finding: func(t *thread, f *examine.Finding) bool {
 				blamed := t.logs == l.thread.logs || t.logs[f.Side] == other || f.Kind == examine.Order || f.Kind == examine.Content
 				// Two restores of one replica would each excuse the other.
@@ -165,21 +164,33 @@ func (in *inquiry) partsOthers(l *lead) (bool, error) {
 
 // openings returns the thread's first finding of a difference at its start, if it has one.
 func (t *thread) openings() ([]*examine.Finding, error) {
-	return t.find(filter{
-		page: func(*thread, marks.Page) bool { return true },
-		finding: func(_ *thread, f *examine.Finding) bool {
-			return f.Kind == examine.Opening && f.Standing != examine.Void
-		},
-	}, 0)
+	return t.find(filter{page: anyPage, finding: isOpening}, 0)
 }
 
-// foundOnOtherSide reports whether a restore's one wrong key healed because the
+func isOpening(_ *thread, f *examine.Finding) bool {
+	return f.Kind == examine.Opening && f.Standing != examine.Void
+}
+
+// ownKeys returns an opening's keys, less those that the other side had too.
+func (l *lead) ownKeys() (keys []string, err error) {
+	for _, key := range l.Keys {
+		if shared, err := l.foundOnOtherSide(key); err != nil {
+			return nil, err
+		} else if !shared {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+// foundOnOtherSide reports whether a restore's wrong key healed because the
 // other side was found to hold the same, though its own log had left something else there.
-func (l *lead) foundOnOtherSide() (bool, error) {
-	if len(l.Keys) != 1 || len(l.Damage) == 0 || l.HealedBy.Seq == 0 {
+func (l *lead) foundOnOtherSide(key string) (bool, error) {
+	i := slices.IndexFunc(l.Damage, func(d examine.Damage) bool { return d.Key == key })
+	if i < 0 || l.Damage[i].Until == examine.Never || l.HealedBy.Seq == 0 {
 		return false, nil
 	}
-	key, other := l.Keys[0], l.thread.Lives[1-l.Side]
+	other := l.thread.Lives[1-l.Side]
 	restore, err := l.life().Log.At(l.life().Base)
 	if err != nil || !restore.Extra.Listed {
 		return false, err
@@ -199,7 +210,7 @@ func (l *lead) foundOnOtherSide() (bool, error) {
 	restored := afterOf(restore.Change(key))
 	var next []byte
 	same, later, uses := false, false, 0
-	for e, err := range other.Log.BackwardFor(other.Base+1, min(max(healed, reached)+slotReach, other.End), func() ([]string, history.Pos) { return l.Keys, 0 }) {
+	for e, err := range other.Log.BackwardFor(other.Base+1, min(max(healed, reached)+slotReach, other.End), func() ([]string, history.Pos) { return []string{key}, 0 }) {
 		if err != nil {
 			return false, err
 		}
@@ -213,7 +224,7 @@ func (l *lead) foundOnOtherSide() (bool, error) {
 		if uses++; uses > slotReach {
 			return false, nil
 		}
-		next, same, later = c.Before, l.Damage[0].Ever.Agree(c.Before, restored), !start.Has(e.Dot)
+		next, same, later = c.Before, l.Damage[i].Ever.Agree(c.Before, restored), !start.Has(e.Dot)
 	}
 	return same && (later || len(next) > 0 && other.Start == timeline.Born), nil
 }
@@ -231,8 +242,8 @@ func (in *inquiry) copied(l *lead) (bool, error) {
 	if echoed || err != nil || !l.Healed() {
 		return echoed, err
 	}
-	if found, err := l.foundOnOtherSide(); found || err != nil {
-		return found, err
+	if keys, err := l.ownKeys(); len(keys) == 0 && len(l.Keys) > 0 || err != nil {
+		return err == nil, err
 	}
 	first, err := life.First()
 	if err != nil {

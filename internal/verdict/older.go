@@ -14,6 +14,9 @@ import (
 
 // refuseExpired refuses if a split from before retention had not healed where retention begins.
 func (in *inquiry) refuseExpired() error {
+	if err := in.refuseUncompared(); err != nil {
+		return err
+	}
 	for _, t := range in.threads {
 		start := history.NewCut(in.extent.room.Origins)
 		for _, l := range t.logs {
@@ -39,6 +42,28 @@ func (in *inquiry) refuseExpired() error {
 		} else if veiled {
 			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
 				"replicas %q and %q can't be compared where retention begins: a fault lies across that very cut", t.logs[0].Replica, t.logs[1].Replica)}
+		}
+	}
+	return nil
+}
+
+// refuseUncompared refuses if a snapshot that parts two replicas may come from a life which
+// was replaced before it could be compared with any other, and so may hold an expired split.
+func (in *inquiry) refuseUncompared() error {
+	for _, l := range in.extent.logs {
+		life := l.lives[0]
+		original := func(t *thread) bool { return t.Lives[1-slices.Index(t.Lives[:], life)].Start != timeline.Restored }
+		if life.Start != timeline.AfterExpiry || !life.Replaced || slices.ContainsFunc(in.compared(life), original) {
+			continue
+		}
+		parted, err := in.anyFinding(func(_ *thread, f *examine.Finding) bool {
+			return f.Kind == examine.Opening && f.Standing == examine.Firm && !f.Healed()
+		})
+		if err != nil {
+			return err
+		} else if parted {
+			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"a snapshot may hold a split from before retention: replica %q was restored at %d before it could be compared", l.Replica, life.End+1)}
 		}
 	}
 	return nil

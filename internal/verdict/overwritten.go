@@ -33,7 +33,7 @@ func (l *lead) overwritten() (bool, error) {
 		return f.Standing == examine.Firm && shareKey(f, l.Finding) && (later || l.Kind != examine.Order && f.Compare(l.Finding) != 0)
 	}
 	unseen := !l.mutual() && !slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 })
-	if l.Skew != (history.StateHash{}) || !unseen && t.inHand(hides) == nil {
+	if l.Residue() != (history.StateHash{}) || !unseen && t.inHand(hides) == nil {
 		return false, nil
 	}
 	end, err := t.End()
@@ -103,7 +103,16 @@ func (l *lead) wounds() (wounds []wound, err error) {
 func (l *lead) woundOn(side int) (wound, error) {
 	life, replayer := l.thread.Lives[side], l.thread.Replayer
 	w := wound{life: life, from: max(l.At[side], l.WithAt[side]) + 1}
-	if l.Kind == examine.Drift && len(l.Witness) == 2 {
+	if l.Kind == examine.Drift && l.ID.Seq == 0 {
+		check, err := life.Log.At(l.At[side])
+		if err != nil || !check.Extra.Listed {
+			return w, err
+		}
+		w.values = map[string][2]replay.Value{}
+		for _, expected := range l.Witness {
+			w.values[expected.Key] = [2]replay.Value{{Seen: expected.Value}, {Seen: afterOf(check.Change(expected.Key))}}
+		}
+	} else if l.Kind == examine.Drift && len(l.Witness) == 2 {
 		w.from, w.values = l.At[side], map[string][2]replay.Value{l.Witness[0].Key: {{Seen: l.Witness[0].Value}, {Seen: l.Witness[1].Value}}}
 	}
 	first := min(l.At[side], cmp.Or(l.WithAt[side], history.MaxPos))
@@ -127,19 +136,32 @@ func (l *lead) woundOn(side int) (wound, error) {
 			outcomes, err = examine.Diverge(replayer, examine.Found(twin, e), []*timeline.Entry{e}, []*timeline.Entry{twin})
 		}
 	default:
-		without := replay.Before(e)
-		if l.Kind == examine.Misapplied {
-			without, err = replayer.Apply(e, without)
-		}
-		for i := 0; err == nil && i < len(e.Changes); i++ {
-			outcomes = append(outcomes, examine.Outcome{Key: e.Changes[i].Key, Values: [2]replay.Value{without[i], {Seen: e.Changes[i].After}}})
-		}
+		outcomes, err = l.withAndWithout(e)
 	}
 	w.values = map[string][2]replay.Value{}
 	for _, o := range outcomes {
 		w.values[o.Key] = o.Values
 	}
 	return w, err
+}
+
+// withAndWithout returns each key of a misapplied, repeated or skipped event, without the fault and with it.
+func (l *lead) withAndWithout(e *timeline.Entry) (outcomes []examine.Outcome, err error) {
+	if len(l.Witness) > 0 { // a skip that changes only the value at the range's end
+		state := map[string]replay.Value{}
+		for _, w := range l.Witness {
+			state[w.Key] = replay.Value{Seen: w.Value}
+		}
+		return examine.Diverge(l.thread.Replayer, state, nil, []*timeline.Entry{e})
+	}
+	without := replay.Before(e)
+	if l.Kind == examine.Misapplied {
+		without, err = l.thread.Replayer.Apply(e, without)
+	}
+	for i := 0; err == nil && i < len(e.Changes); i++ {
+		outcomes = append(outcomes, examine.Outcome{Key: e.Changes[i].Key, Values: [2]replay.Value{without[i], {Seen: e.Changes[i].After}}})
+	}
+	return outcomes, err
 }
 
 // erasedBy reports whether a cut's events, up to a position, make each key's two values equal. Repeats do nothing.

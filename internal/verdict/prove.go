@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,9 +47,11 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
 	}
 	if l.Kind == examine.Opening {
-		if err := in.refuseOlderSnapshot(l); err != nil {
+		keys, err := l.ownKeys()
+		if err = cmp.Or(err, in.refuseOlderSnapshot(l)); err != nil {
 			return nil, err
 		}
+		l.Keys = keys
 	}
 	c, err := in.prove(logs, l.Finding)
 	if errors.Is(err, errUnproved) && l.Clock < l.thread.swept() {

@@ -51,11 +51,11 @@ func (in *inquiry) examineRestores() error {
 // explainOpening looks for the cause of a difference that a thread begins with, if no finding is one.
 // A last thread that couldn't be compared at its start is compared at its end instead.
 func (t *thread) explainOpening() error {
-	openings, err := t.openings()
+	cut, _, _, err := t.Bounds()
 	if err != nil {
 		return err
 	}
-	cut, _, _, err := t.Bounds()
+	openings, err := t.openings()
 	if len(openings) == 0 && err == nil {
 		var opening *examine.Finding
 		if opening, cut, err = t.unaccounted(); opening != nil {
@@ -76,16 +76,20 @@ func (t *thread) explainOpening() error {
 	if len(keys) == 0 {
 		keys = []string{""}
 	}
-	for i, key := range keys {
-		explained, err := t.explainKey(opening.Finding, key, cut)
-		if explained && err == nil {
-			continue
+	var unexplained []string
+	for _, key := range keys {
+		if explained, err := t.explainKey(opening, key, cut); err != nil {
+			return err
+		} else if !explained {
+			unexplained = append(unexplained, key)
 		}
-		if i == 0 && opening.Standing == examine.Faint && len(opening.Keys) > 0 { // no order is to blame after all
-			firm := *opening.Finding
-			firm.Standing, t.own = examine.Firm, append(t.own, &firm)
+		if len(unexplained) > 0 && opening.Standing == examine.Firm {
+			return nil // the restore is to blame whatever the rest shows
 		}
-		return err
+	}
+	if len(unexplained) > 0 && len(opening.Keys) > 0 { // no order is to blame after all
+		firm := *opening.Finding
+		firm.Standing, firm.Keys, t.own = examine.Firm, unexplained, append(t.own, &firm)
 	}
 	return nil
 }
@@ -101,7 +105,12 @@ func (t *thread) explainAtSource(opening *lead, cut *history.Cut) error {
 		}
 		var same bool
 		if same, err = t.in.replayer.Had(at.Lives[1-slices.Index(at.Lives[:], other)], first); same {
-			_, err = at.explainKey(opening.Finding, opening.Keys[0], cut)
+			known := len(at.own)
+			if _, err = at.explainKey(opening, opening.Keys[0], cut); len(at.own) > known {
+				for i := range at.own[known].Damage {
+					at.own[known].Damage[i].Until = 0 // or that thread would have found it
+				}
+			}
 			return err
 		}
 	}
@@ -109,7 +118,7 @@ func (t *thread) explainAtSource(opening *lead, cut *history.Cut) error {
 }
 
 // explainKey reports whether some finding accounts for one of an opening's keys, and adds one if the logs show it.
-func (t *thread) explainKey(opening *examine.Finding, key string, cut *history.Cut) (bool, error) {
+func (t *thread) explainKey(opening *lead, key string, cut *history.Cut) (bool, error) {
 	known, err := t.in.anyFinding(func(other *thread, f *examine.Finding) bool {
 		cause := f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained
 		return cause && slices.Contains(f.Keys, key) && (&lead{f, other}).precedes(cut)
@@ -117,12 +126,12 @@ func (t *thread) explainKey(opening *examine.Finding, key string, cut *history.C
 	if known || err != nil {
 		return known, err
 	}
-	for f, err := range t.Behind(opening, key, cut) {
+	for f, err := range t.Behind(opening.Finding, key, cut) {
 		if err != nil {
 			return false, err
 		}
 		if cause, err := (&lead{f, t}).accountsFor(opening, key, cut); cause || err != nil {
-			if t.inHand(func(other *examine.Finding) bool { return other.Compare(f) == 0 }) == nil {
+			if !slices.ContainsFunc(t.own, func(other *examine.Finding) bool { return other.Compare(f) == 0 }) {
 				t.own = append(t.own, f)
 			}
 			return cause, err
@@ -184,7 +193,7 @@ func (t *thread) covers(cut *history.Cut) (bool, error) {
 }
 
 // accountsFor reports whether a lead's damage is still there at an opening's cut, and if so lets it heal when that does.
-func (l *lead) accountsFor(opening *examine.Finding, key string, cut *history.Cut) (bool, error) {
+func (l *lead) accountsFor(opening *lead, key string, cut *history.Cut) (bool, error) {
 	if len(l.Keys) == 0 {
 		if opening.Healed() {
 			l.Skew = history.StateHash{}
@@ -193,11 +202,21 @@ func (l *lead) accountsFor(opening *examine.Finding, key string, cut *history.Cu
 	}
 	l.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
 	if l.Kind != examine.Order {
-		if wounds, err := l.wounds(); len(wounds) == 0 {
+		wounds, err := l.wounds()
+		if len(wounds) == 0 {
 			return false, err
 		}
-		if gone, err := l.erasedBy(cut); gone || err != nil {
+		w := wounds[0]
+		if gone, err := w.erasedBy(l.thread.Replayer, cut, w.from+overwriteReach); gone || err != nil {
 			return false, err
+		}
+		// A snapshot that no life is known to have had may hold the same drift, and more.
+		change := history.StateHash{}.Replace(key, w.values[key][0].Seen, w.values[key][1].Seen)
+		exact := func(d examine.Damage) bool { return d.Share == change || d.Share.Add(change) == history.StateHash{} }
+		if l.Kind == examine.Drift && l.life() != opening.life() && !slices.ContainsFunc(opening.Damage, exact) {
+			if faithful, err := l.thread.Replayer.Faithful(opening.life()); !faithful {
+				return false, err
+			}
 		}
 	}
 	l.Damage = slices.DeleteFunc(slices.Clone(opening.Damage), func(d examine.Damage) bool { return !slices.Contains(l.Keys, d.Key) })
@@ -308,10 +327,8 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 		return err
 	}
 	if other := l.thread.Lives[1-l.Side]; other.Start == timeline.AfterExpiry && l.Skew == (history.StateHash{}) && len(l.Keys) > 0 {
-		// The restore's hash was right, so one of the two drifted since, and only expired records could say which.
-		if start, _, err := l.thread.Begin(); start.Even || err != nil {
-			return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, err, source.Expired, "when the key was first used since retention began")
-		}
+		// The restore's hash didn't show it, so either may have drifted since, and only expired records could say which.
+		return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, nil, source.Expired, "when the key was first used since retention began")
 	}
 	for _, log := range in.extent.logs {
 		if log.Expired == 0 {
