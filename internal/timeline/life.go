@@ -191,65 +191,6 @@ func (life *Life) findBase() (*history.Progress, error) {
 	return base, nil
 }
 
-// Seek returns the last checkpoint whose cut has not yet passed some point, or
-// else the life's first progress. It searches outward from hint, so a good
-// hint makes its cost independent of the log's length.
-func (life *Life) Seek(hint history.Pos, passed func(*history.Cut) bool) (*history.Progress, error) {
-	var best *history.Progress
-	low, high := life.Base+1, life.End // what is left to search
-	if hint = min(max(hint, low), high); low <= high {
-		life.Log.approach(hint, min(hint+nearby, high))
-	}
-	for pos, stride := hint, history.Pos(0); low <= high; stride = min(4*stride+1, high) {
-		progress, through, err := life.Log.checkpointed(pos)
-		if err != nil {
-			return nil, err
-		}
-		// The stride counts checkpoints, which lie at multiples of their spacing.
-		spacing := history.Pos(progress.Spacing(history.DefaultInterval))
-		if progress.Pos >= low && passed(progress.Cut) {
-			high = progress.Pos - 1
-			pos = max(high-min(stride*spacing, high), (low+high+1)/2)
-		} else {
-			if progress.Pos >= low {
-				best = progress
-			}
-			if pos == hint && progress == best && life.passesBy(best, min(hint+nearby, through, high), passed) {
-				return best, nil
-			}
-			low = pos + 1
-			pos = (min(pos+stride*spacing, (low+high)/2)/spacing + 1) * spacing
-		}
-		if pos = min(pos, high); best != nil && high-best.Pos < spacing {
-			break
-		}
-	}
-	if best != nil {
-		if hint <= best.Pos || hint > high { // the caller is about to scan from here, for who knows how far
-			life.Log.approach(best.Pos, min(best.Pos+longRead/2, high))
-		}
-		return best, nil
-	}
-	first, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	return life.Log.Advance(first, first.Pos)
-}
-
-// passesBy reports whether the life's cut has passed some point by a position, from an earlier progress.
-// The records are at hand, and the next checkpoint would take another round trip.
-func (life *Life) passesBy(from *history.Progress, pos history.Pos, passed func(*history.Cut) bool) bool {
-	entries, err := life.Log.Range(from.Pos+1, pos)
-	cut := from.Cut.Clone()
-	for _, e := range entries {
-		if e.Kind == history.Event {
-			cut.Apply(e.Dot, e.ParentDots)
-		}
-	}
-	return err == nil && passed(cut)
-}
-
 // Locate finds where this life first applied an event, or heard of it as a
 // parent if mentioned is set. It returns Base if the life began with the event,
 // and false if it never did. The hint is a position thought to be near.
