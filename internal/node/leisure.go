@@ -12,6 +12,8 @@ import (
 const (
 	// brisk is how long a node may take over a pack, as a rule, before other work gives way.
 	brisk = 50 * time.Millisecond
+	// Imports give way later. Their own syncs slow the packs, of a node that recorders have just done without.
+	briskWhileImporting = 250 * time.Millisecond
 	// mostRest is the longest rest after a step, in lengths of that step. Even in an overload holes must get filled.
 	mostRest    = 15
 	longestRest = 2 * time.Second
@@ -44,11 +46,12 @@ func (p *pressure) felt() time.Duration {
 // packs are brisk, and the slower they get the longer it rests after each step.
 type leisure struct {
 	pressure *pressure
+	brisk    time.Duration
 	places   chan struct{}
 }
 
-func newLeisure(p *pressure) leisure {
-	return leisure{p, make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
+func newLeisure(p *pressure, brisk time.Duration) leisure {
+	return leisure{p, brisk, make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
 }
 
 // do runs one step, which must not wait for another node.
@@ -61,7 +64,7 @@ func (l leisure) do(ctx context.Context, step func() error) error {
 	defer func() { <-l.places }()
 	began := time.Now()
 	err := step()
-	if rests := min(l.pressure.felt()/brisk, mostRest); rests > 0 {
+	if rests := min(l.pressure.felt()/l.brisk, mostRest); rests > 0 {
 		_ = wait.For(ctx, min(rests*time.Since(began), longestRest)) // the next step meets the same error
 	} else {
 		runtime.Gosched()

@@ -11,7 +11,7 @@ import (
 func TestLeisureGivesWayWhilePacksAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var p pressure
-		l := newLeisure(&p)
+		l := newLeisure(&p, brisk)
 		stepAfterPacksOf := func(took time.Duration) time.Duration {
 			for range 1000 {
 				p.note(time.Now().Add(-took))

@@ -84,8 +84,8 @@ func Open(options Options) (*Node, error) {
 	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
 	n.vouches, n.standing, n.copier.node = newVouches(n.now), newStanding(n), n
-	n.following = newLeisure(&n.pressure)
-	n.serving, n.tending, n.importing = newLeisure(&n.pressure), newLeisure(&n.pressure), newLeisure(&n.pressure)
+	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk)
+	n.importing = newLeisure(&n.pressure, briskWhileImporting)
 	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	n.upkeep.strayCount.Store(-1)
 
@@ -164,8 +164,8 @@ func (n *Node) Store() *store.Store { return n.store }
 func (n *Node) Status() protocol.NodeStatus {
 	status := protocol.NodeStatus{
 		Behind: n.wear.behind.Load(), Damage: n.damage(),
-		RepairedBytes: n.copier.bytes.Load(),
-		Strays:        int(n.upkeep.strayCount.Load()), HandedOff: n.upkeep.handedOff.Load(),
+		RepairedBytes: n.copier.bytes.Load(), PackTime: n.pressure.felt(),
+		Strays: int(n.upkeep.strayCount.Load()), HandedOff: n.upkeep.handedOff.Load(),
 	}
 	n.standing.report(&status)
 	n.vouches.report(&status)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type follower struct {
 	listed time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
 	// outOfTouch says that the node may have missed marks, as well as records.
 	outOfTouch bool
+	unheard    atomic.Bool // the peer has failed to witness since the round began
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -76,7 +78,11 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 	if n.store.Stats().DamagedBlocks == 0 {
 		f.place, _ = loadMeta[place](n.store, placeKey+peer.Name()) // without it, all rooms are listed
 	}
+	var witnessing sync.WaitGroup
+	defer witnessing.Wait()
+	witnessing.Go(func() { f.keepWitnessed(ctx) })
 	for failures := 0; ctx.Err() == nil; {
+		f.unheard.Store(false)
 		r, began := f.nextRound(), time.Since(n.standing.started)
 		err := r.run(ctx)
 		for g := 0; g < groups && f.outOfTouch; g++ {
@@ -94,13 +100,18 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for ; pause > 0 && wait.For(ctx, min(pause, minRoundPause)) == nil; pause -= minRoundPause {
-			if n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began {
+			if n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load() {
 				break
 			}
-			// The peer's memory of this disk must stay fresh, however long the rest.
-			if pause > minRoundPause && r.showWear(ctx) != nil {
-				break
-			}
+		}
+	}
+}
+
+// keepWitnessed keeps the peer's memory of this disk fresh, however long a round or a rest takes.
+func (f *follower) keepWitnessed(ctx context.Context) {
+	for wait.For(ctx, minRoundPause) == nil {
+		if f.showWear(ctx) != nil {
+			f.unheard.Store(true)
 		}
 	}
 }
@@ -157,12 +168,12 @@ func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protoc
 	return method.Call(ctx, peer, request)
 }
 
-func (r *round) showWear(ctx context.Context) error {
-	shown, err := ask(ctx, r.peer, protocol.Witness, r.wear.shown())
+func (f *follower) showWear(ctx context.Context) error {
+	shown, err := ask(ctx, f.peer, protocol.Witness, f.wear.shown())
 	if err != nil {
 		return err
 	}
-	return r.wear.learn(shown)
+	return f.wear.learn(shown)
 }
 
 func (r *round) run(ctx context.Context) error {

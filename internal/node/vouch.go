@@ -54,6 +54,7 @@ type straggler struct {
 type session struct {
 	proof                  // for every partition but those apart
 	apart      []straggler // that a recent vouch has left out, in order
+	spare      []straggler // memory for the next apart
 	poked      moment
 	touched    moment
 	connection context.Context // nil if it has never called
@@ -121,7 +122,7 @@ func (s *session) proofFor(partition *cluster.Partition) proof {
 // In an overload every vouch lists hundreds of partitions, so the lists are merged in one pass.
 func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
 	before, old := s.proof, s.apart
-	s.proof, s.apart = s.renewed(issued, now), make([]straggler, 0, max(len(behind), len(old)))
+	s.proof, s.apart, s.spare = s.renewed(issued, now), s.spare[:0], old
 	for len(behind) > 0 || len(old) > 0 {
 		switch {
 		case len(old) == 0 || (len(behind) > 0 && behind[0] < old[0].partition):
@@ -134,6 +135,9 @@ func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
 			}
 			old = old[1:]
 		}
+	}
+	if len(s.apart) == 0 { // the overload is over
+		s.apart, s.spare = nil, nil
 	}
 	s.announce()
 }

@@ -102,6 +102,8 @@ type NodeStatus struct {
 	// Stalled counts recorders that are connected, but can't vouch.
 	Stalled     int           `json:"stalled"`
 	RecorderLag time.Duration `json:"recorder_lag_ns"` // the oldest vouch of a connected recorder
+	// PackTime is how long a pack has lately taken on the node. Repair gives way as it grows.
+	PackTime time.Duration `json:"pack_time_ns"`
 
 	RepairedBytes uint64 `json:"repaired_bytes"`
 	HandedOff     uint64 `json:"handed_off"` // rooms
