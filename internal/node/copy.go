@@ -163,7 +163,6 @@ func (r *round) copyGroup(ctx context.Context, g int) error {
 			r.copied[g] = append(r.copied[g], p.Log.Room)
 		}
 		r.copied[g] = slices.Compact(r.copied[g])
-		r.lacking.Add(int64(len(r.copied[g])))
 		return r.copier.copy(ctx, r.peer, parts, false)
 	})
 }

@@ -67,7 +67,7 @@ type round struct {
 	parts      [groups][]protocol.Part
 	copied     [groups][]string // rooms
 	compared   int              // rooms
-	lacking    atomic.Int64     // of those
+	holes      int64            // that the store had counted when the round began
 }
 
 func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
@@ -99,8 +99,11 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
 		}
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
-		for ; pause > 0 && wait.For(ctx, min(pause, minRoundPause)) == nil; pause -= minRoundPause {
-			if n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load() {
+		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
+			rested += minRoundPause
+			wanted := n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load()
+			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
+			if wanted || (rested >= pause/8 && n.store.Holes()-r.holes > int64(r.compared/8)) {
 				break
 			}
 		}
@@ -123,7 +126,7 @@ func (f *follower) nextRound() *round {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
-	return &round{follower: f, m: m, cursor: f.Cursor, urgent: !ready || !f.standing.isSettled(m)}
+	return &round{follower: f, m: m, cursor: f.Cursor, holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
 }
 
 func (f *follower) failed(err error, first bool) {
@@ -137,14 +140,10 @@ func (f *follower) failed(err error, first bool) {
 }
 
 // rest is the pause before the next round. It grows with the peers, since each
-// has rounds of its own, and they share one budget. A node that keeps missing
-// records rests less, since each hole takes memory until it is filled.
+// has rounds of its own, and they share one budget.
 func (r *round) rest() time.Duration {
 	peers := time.Duration(len(r.m.Nodes) - 1)
 	rest := min(restPerRoom*time.Duration(r.compared)*peers/2, maxRoundPause)
-	if !r.urgent && r.lacking.Load() > int64(r.compared/8) {
-		rest /= 8
-	}
 	return max(minRoundPause, minRoundPause*peers/4, rest)
 }
 

@@ -14,6 +14,8 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	. "example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/membership"
+	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/pack/packtest"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/wire"
@@ -332,6 +334,33 @@ func TestAFailingPeerEndsTheRestBetweenRounds(t *testing.T) {
 		if got := r.holds("n0", "r"); got != 20 {
 			r.Errorf("the node holds %d records", got)
 		}
+	})
+}
+
+func TestMissedPacksShortenTheRestBetweenRounds(t *testing.T) {
+	const rooms = 8000 // enough for a rest of eight seconds
+	withCluster(t, 3, func(r *rig) {
+		var logs []*packtest.Log
+		for i := range rooms {
+			logs = append(logs, packtest.NewLog(fmt.Sprint("room ", i), "a", 1, 3))
+		}
+		put := func(pos history.Pos, names ...string) {
+			var runs []pack.Run
+			for _, l := range logs {
+				runs = append(runs, l.Run(1, pos, pos))
+			}
+			for _, name := range names {
+				Must(r.hosts[name].node.Store().Append(r.soon(), packtest.Pack(runs...)))
+			}
+		}
+		put(1, r.names()...)
+		time.Sleep(time.Second)
+		put(2, "n1", "n2")
+		time.Sleep(2 * time.Second)
+		Equal(r.T, "records during the rest", r.holds("n0", "room 0"), 1)
+		put(3, r.names()...)
+		time.Sleep(2 * time.Second)
+		Equal(r.T, "records once a hole has shown", r.holds("n0", "room 0"), 3)
 	})
 }
 

@@ -126,6 +126,9 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ err
 	if run.held.contradicts(&whole, arrived.Chains) {
 		return nil, ErrConflict
 	}
+	if held := run.held.last(); held != nil && whole.after() > held.To {
+		s.holes.Add(1)
+	}
 	var buffer [2]Stretch
 	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {
 		for from := lacked.From; from <= lacked.To; {

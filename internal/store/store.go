@@ -108,7 +108,7 @@ type Store struct {
 	shut    context.CancelFunc
 	calls   sync.WaitGroup
 
-	records, blocks, damagedBlocks, flushedDamage atomic.Int64
+	records, holes, blocks, damagedBlocks, flushedDamage atomic.Int64
 }
 
 // Open recovers a store, or creates one.
