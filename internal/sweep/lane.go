@@ -9,8 +9,15 @@ import (
 // With maxPace it must leave time to list a split within 30 seconds.
 const maxGivingWay = 3 * time.Second
 
-// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
-const quietWorkers = 512
+const (
+	// busyWorkers don't grow with the machine, whose cores other programs may have.
+	// The busiest room can go before those that wait, but not before those under way.
+	busyWorkers = 16
+	// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
+	quietWorkers = 512
+	// backlogWorkers are few, since each of their visits uses every core.
+	backlogWorkers = 4
+)
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
 type lane struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -72,9 +71,9 @@ func New(options Options) *Sweeper {
 	return &Sweeper{
 		options:     options,
 		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		busy:        newLane(max(16, 2*runtime.GOMAXPROCS(0))),
+		busy:        newLane(busyWorkers),
 		quiet:       newLane(quietWorkers),
-		backlog:     newLane(4),
+		backlog:     newLane(backlogWorkers),
 		unannounced: make(chan struct{}, 1),
 		status:      Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},
 		rooms:       map[string]*room{},
