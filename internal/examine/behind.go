@@ -244,7 +244,7 @@ func (s *Stretch) lineage(side int, key string, cut *history.Cut) iter.Seq2[*tim
 			first, err := life.First()
 			if err == nil {
 				cut = first.Cut
-				life, err = s.rolledBackInto(life)
+				life, err = s.Replayer.RolledBackInto(life)
 			}
 			if err != nil {
 				yield(nil, err)
@@ -254,28 +254,14 @@ func (s *Stretch) lineage(side int, key string, cut *history.Cut) iter.Seq2[*tim
 	}
 }
 
-// rolledBackInto returns the replica's own earlier life that had the state which a life began with, or nil.
-func (s *Stretch) rolledBackInto(life *timeline.Life) (*timeline.Life, error) {
-	if life.Start != timeline.Restored {
-		return nil, nil
-	}
-	first, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	return s.source(first, life.Previous)
-}
-
-// source returns one of some lives, or of those before them, that had a progress's state at its cut.
-func (s *Stretch) source(p *history.Progress, lives ...*timeline.Life) (*timeline.Life, error) {
-	for _, life := range lives {
-		for ; life != nil; life = life.Previous {
-			if had, err := s.Replayer.Had(life, p); err != nil {
-				return nil, err
-			} else if had {
-				return life, nil
-			}
+// WroteBefore reports whether a side's life itself changed a key, by one of a cut's events.
+func (s *Stretch) WroteBefore(side int, key string, cut *history.Cut) (bool, error) {
+	for e, err := range s.lineage(side, key, cut) {
+		if err != nil || e.Pos <= s.Lives[side].Base {
+			return false, err
+		} else if c := e.Change(key); cut.Has(e.Dot) && !bytes.Equal(c.Before, c.After) {
+			return true, nil
 		}
 	}
-	return nil, nil
+	return false, nil
 }

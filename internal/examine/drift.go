@@ -67,6 +67,8 @@ func (w *window) findDrift(s *slot, tracks *[2]track) error {
 	if !s.first || s.start&^explained == 0 {
 		return nil
 	}
+	first, _ := w.touched(1, w.firstTouch[1][s.key])
+	w.awaitRank(first) // the ledger ranks a doubt only once the window has been kept
 	s.doubt = w.newDoubt(s.key, s.start&^explained)
 	s.doubt.values = [2][]byte{s.values[0].Seen, s.values[1].Seen}
 	return nil

@@ -170,7 +170,7 @@ func (s *Stretch) newOpening() (*Finding, error) {
 		case timeline.AfterGap:
 			sizes[side] = history.MaxPos
 		case timeline.AfterExpiry:
-			sizes[side] = first.Cut.Size() + 1
+			sizes[side] = first.Cut.Size() + 2
 		case timeline.Restored:
 			if sizes[side], err = s.suspicion(side, first); err != nil {
 				return nil, err
@@ -185,18 +185,25 @@ func (s *Stretch) newOpening() (*Finding, error) {
 	return f, nil
 }
 
-// suspicion ranks a restore: least if it came from one of the two replicas' own
-// pasts, and most if it came from no life at all. Among equals the later counts for more.
+// suspicion ranks a restore by where its snapshot came from: its own replica's past, the other's,
+// a third life, or none at all. Of two from the same place, the later counts for more.
 func (s *Stretch) suspicion(side int, first *history.Progress) (uint64, error) {
-	if source, err := s.source(first, s.Lives[side].Previous, s.Lives[1-side].Previous); source != nil || err != nil {
+	life, other := s.Lives[side], s.Lives[1-side]
+	if other.Start == timeline.Born {
+		return 1, nil
+	}
+	if past, err := s.Replayer.RolledBackInto(life); past != nil || err != nil {
 		return 1, err
 	}
-	if s.Lives[1-side].Start == timeline.Restored {
-		if faithful, err := s.Replayer.Faithful(s.Lives[side]); !faithful {
+	if past, err := s.Replayer.PastThatHad(life, other.Previous); past != nil || err != nil {
+		return 2, err
+	}
+	if other.Start == timeline.Restored {
+		if faithful, err := s.Replayer.Faithful(life); !faithful {
 			return history.MaxPos/2 + first.Cut.Size(), err
 		}
 	}
-	return first.Cut.Size() + 2, nil
+	return first.Cut.Size() + 3, nil
 }
 
 // Reblame moves an opening to the other side, if what has been captured since it was found clears its own.

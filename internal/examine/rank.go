@@ -118,9 +118,7 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 		}
 	}
 	// It has no place on side 0, so it follows all that its own side had applied.
-	if life := w.Lives[0]; w.item(r).role == beyond && !life.Replaced && life.Log.Tail == source.Live {
-		w.Settled = false // unless side 0 comes to it after all
-	}
+	w.awaitRank(w.item(r))
 	last, skip := w.From.From[0], Rank{}
 	for _, it := range w.items[1][:r.index] {
 		switch {
@@ -142,6 +140,13 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 		return Rank{Pos: skip.Pos, Sub: min(skip.Sub, inTurn-1) + 1}, nil
 	}
 	return Rank{Pos: last + 1}, nil
+}
+
+// awaitRank keeps a window from being saved while side 0 may yet come to one of side 1's events, and so rank it anew.
+func (w *window) awaitRank(it *item) {
+	if life := w.Lives[0]; it.role == beyond && !life.Replaced && life.Log.Tail == source.Live {
+		w.Settled = false
+	}
 }
 
 // sortCausally ranks the window's events by a depth-first walk of their parents.

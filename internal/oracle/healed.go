@@ -33,9 +33,10 @@ func (s *split) healed() answer {
 	}
 	other := p.sides[1-s.side].steps
 	if i := slices.IndexFunc(other, func(o *step) bool { return o.hidden == s.hidden }); s.what == hiding && i >= 0 {
-		// The other side has come by the same change, as from a snapshot. If that hid more, no hash says so.
-		hidMore := slices.ContainsFunc(other[i+1:], func(o *step) bool { return o.what == hiding && o.Kind == history.Restore })
-		return max(maybe, min(p.end.holds(1-s.side, other[i]), answerOf(!hidMore)))
+		// The other side has come by the same change, as from a snapshot. If there were more, no hash says so.
+		more := slices.ContainsFunc(other[i+1:], func(o *step) bool { return o.what == hiding && o.Kind == history.Restore }) ||
+			slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting && s.Kind == history.Restore })
+		return max(maybe, min(p.end.holds(1-s.side, other[i]), answerOf(!more)))
 	}
 	if s.what == hiding {
 		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
@@ -121,7 +122,7 @@ func (r *Ruling) healed(views []*split) answer {
 	healed := yes
 	for _, s := range views {
 		own := s.healed()
-		if own == no && r.partedByAnother(s) {
+		if own == no && r.partedByAnother(s) || s.what != hiding && s.pair.hidesInRestore() {
 			own = maybe
 		}
 		if healed = min(healed, own); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
@@ -131,10 +132,18 @@ func (r *Ruling) healed(views []*split) answer {
 	return healed
 }
 
-// partedByAnother reports whether both sides got an event wrong, maybe alike,
+// hidesInRestore reports whether a restore gives only a hash, and one that the logs don't explain.
+// No record then says what the replica held, so none says whose damage a later difference is.
+func (p *pair) hidesInRestore() bool {
+	return slices.ContainsFunc(slices.Concat(p.sides[0].steps, p.sides[1].steps), func(s *step) bool {
+		return s.what == hiding && s.Kind == history.Restore
+	})
+}
+
+// partedByAnother reports whether both sides got an event wrong or repeated it, maybe alike,
 // and another split on its keys can be all that parts them.
 func (r *Ruling) partedByAnother(s *split) bool {
-	if s.kind != verdict.Misapplied || s.pair.sides[1-s.side].event[s.ID].what != applying || s.alike() == no {
+	if s.kind != verdict.Misapplied && s.kind != verdict.Duplicate || s.pair.sides[1-s.side].event[s.ID].what != applying || s.alike() == no {
 		return false
 	}
 	return !slices.ContainsFunc(s.keys(), func(key string) bool {

@@ -87,6 +87,24 @@ func (r *Ruling) unexcused() []*split {
 	})
 }
 
+// checksAfterUnseenDrifts lists the checks that are the first sign of a drift: it came before the
+// key's first use since a restore that gives only a hash, and the snapshot's values have expired.
+func (r *Ruling) checksAfterUnseenDrifts() (checks []*split) {
+	for _, s := range r.splits {
+		log := r.Logs[s.replica]
+		if s.what != drifting || s.Kind != history.Event || s.since > r.Expired[s.replica] || r.Expired[s.replica] == 0 {
+			continue
+		}
+		unlisted := func(record history.Record) bool { return isRestore(record) && !record.Extra.Listed }
+		next := slices.IndexFunc(log[s.Pos:], func(record history.Record) bool { return record.Kind != history.Event })
+		if slices.ContainsFunc(log[s.since:s.Pos], unlisted) && next >= 0 {
+			check := &step{entry: entry{&log[int(s.Pos)+next], s.replica}, what: inheriting}
+			checks = append(checks, &split{step: check, pair: s.pair, side: s.side, kind: verdict.Drift, real: maybe})
+		}
+	}
+	return checks
+}
+
 func isRestore(record history.Record) bool { return record.Kind == history.Restore }
 
 // unevenAtExpiry reports whether a fault that a pair shares may part it just where

@@ -64,6 +64,28 @@ func (r *Replayer) Faithful(life *timeline.Life) (bool, error) {
 	return past != nil, err
 }
 
+// RolledBackInto returns the replica's own earlier life that had the state which a life began with, or nil.
+func (r *Replayer) RolledBackInto(life *timeline.Life) (*timeline.Life, error) {
+	if life.Start != timeline.Restored {
+		return nil, nil
+	}
+	if past, err := r.PastThatHad(life, life.Previous); past != nil || err != nil {
+		return past, err
+	}
+	return r.pastThatHeld(life, []*timeline.Life{life})
+}
+
+// PastThatHad returns a life, or one before it, whose hash at another's first cut is the one that it began with.
+func (r *Replayer) PastThatHad(life, past *timeline.Life) (*timeline.Life, error) {
+	first, err := life.First()
+	for ; past != nil && err == nil; past = past.Previous {
+		if had, err := r.Had(past, first); had || err != nil {
+			return past, err
+		}
+	}
+	return nil, err
+}
+
 // donor finds a life whose hash at another's first cut is the one that it began with.
 func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
 	first, err := life.First()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
 )
 
@@ -113,7 +114,7 @@ func (l *lead) onlyMasked() (bool, error) {
 
 // goneUnseen reports whether a lead's damage has gone in one of the ways that its thread's windows can't show.
 func (l *lead) goneUnseen() (bool, error) {
-	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.wrongAlike, l.caughtUp} {
+	for _, test := range []func() (bool, error){l.takenOver, l.overwritten, l.wrongAlike, l.caughtUp, l.hashesMeet} {
 		if gone, err := test(); gone || err != nil {
 			return gone, err
 		}
@@ -122,6 +123,22 @@ func (l *lead) goneUnseen() (bool, error) {
 		return l.thread.EndEqualIn(nil)
 	}
 	return false, nil
+}
+
+// hashesMeet reports whether a change that only a hash showed has gone. The check or restore
+// put it in the running hash, so that would still differ at a later cut.
+func (l *lead) hashesMeet() (bool, error) {
+	open := slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.Until == examine.Never })
+	if open || l.Residue() == (history.StateHash{}) || !l.thread.last() {
+		return false, nil
+	}
+	end, err := l.thread.ProbeEnd(nil)
+	if err != nil || end.Differs() {
+		return false, err
+	}
+	at := l.At[l.Side]
+	before, err := l.life().Log.ProgressAt(at)
+	return err == nil && end.Cut.Contains(before.Cut) && !before.Cut.Filled().Contains(end.Cut), err
 }
 
 // lastsUnderSkip reports whether what a misapplied event damaged still differs

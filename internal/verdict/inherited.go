@@ -14,6 +14,13 @@ import (
 // earlier, to the restored replica or to the one that it is compared with.
 func (in *inquiry) inherited(l *lead, lasting, lastResort bool) (bool, error) {
 	if l.Kind != examine.Opening {
+		if l.Kind == examine.Duplicate && l.thread.from.Adrift {
+			// Nothing compares the sides, so a snapshot that holds the event may hold the repeat.
+			other := l.thread.Lives[1-l.Side]
+			if base, err := other.First(); err != nil || other.Start == timeline.Restored && l.precedes(base.Cut) {
+				return err == nil, err
+			}
+		}
 		if taken, err := l.takenOver(); err != nil {
 			return false, err
 		} else if taken {
@@ -181,6 +188,35 @@ func (l *lead) ownKeys() (keys []string, err error) {
 		}
 	}
 	return keys, nil
+}
+
+// asBlamed is an opening as a report gives it: with the keys that nothing else accounts for,
+// and at the restore that first brought its snapshot to the replica, if later ones only rolled back to that.
+func (l *lead) asBlamed() (*examine.Finding, error) {
+	keys, err := l.ownKeys()
+	if err != nil {
+		return nil, err
+	}
+	start, _, _, err := l.thread.Bounds()
+	if err != nil {
+		return nil, err
+	}
+	f := *l.Finding
+	f.Keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		known, failure := l.thread.in.causeKnown(key, start)
+		err = cmp.Or(err, failure)
+		return known
+	})
+	if len(f.Keys) == 0 {
+		f.Keys = keys
+	}
+	for life := l.life(); err == nil; {
+		if life, err = l.thread.Replayer.RolledBackInto(life); life == nil || life.Start != timeline.Restored {
+			break
+		}
+		f.At[f.Side] = life.Base
+	}
+	return &f, err
 }
 
 // foundOnOtherSide reports whether a restore's wrong key healed because the

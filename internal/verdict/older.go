@@ -31,7 +31,8 @@ func (in *inquiry) refuseExpired() error {
 				return p.Healed >= t.rangeFrom && (p.Oldest[0] <= t.logs[0].Expired || p.Oldest[1] <= t.logs[1].Expired)
 			},
 			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Standing == examine.Firm && t.expired(f) && (outlives(f, start) || f.Kind == examine.Opening && f.At[f.Side] == t.Lives[f.Side].Base)
+				counts := f.Standing == examine.Firm || f.Standing == examine.Faint && f.Kind == examine.Opening && !f.Healed()
+				return counts && t.expired(f) && (outlives(f, start) || f.Kind == examine.Opening && f.At[f.Side] == t.Lives[f.Side].Base)
 			},
 		}, 0)
 		if len(older) > 0 || err != nil {

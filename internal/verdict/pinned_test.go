@@ -120,6 +120,18 @@ func TestRareRooms(t *testing.T) {
 		{"a trail breaks at a repeat from before --since", "one_key_drifts_on_most_replicas", []uint64{4107163}},
 		{"like drifts while a side catches up with where retention begins", "a_shared_fault_inside_a_partition", []uint64{4103456}},
 		{"a shared repeat cancels another fault for a moment", "a_shared_fault_and_another_on_its_key", []uint64{4102072, 4105010}},
+		{"a bug that restores carry back and forth", "a_bug_that_comes_back_after_restores", []uint64{
+			274, 780, 808, 400, 694, 1105, 1342, 996, 1644, 2706, 3145, 2769, 2865, 3242, 3302, 10324, 10357, 10536,
+			10747, 10874, 11811, 11876, 12077, 12285, 12871, 14119, 14216, 14609, 15210, 15304, 15484, 15855, 16244,
+			16313, 16425, 16590, 20058, 20676, 21520, 21552, 22142, 22999, 23132, 23873, 23941, 24355, 24015, 25593,
+			26290, 26318, 30977, 31119, 34301, 37497, 37254, 37304, 39175, 39777, 39776,
+		}},
+		{"restores of one another's states", "a_fault_among_lives_in_a_small_room", []uint64{13007, 14097, 15910, 20427, 26633, 32712, 33940, 34430, 36107, 36570}},
+		{"order splits that snapshots keep", "a_merge_bug_among_lives", []uint64{
+			110, 618, 902, 2055, 2648, 10327, 10350, 10897, 10970, 11607, 13974, 14318, 15162, 16391, 21348, 21875, 23667,
+			24700, 25817, 33600, 34711,
+		}},
+		{"faults that mask each other", "three_faults_on_one_key", []uint64{21305, 23607, 24405}},
 	} {
 		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
 		for _, seed := range rare.seeds {

@@ -2,7 +2,6 @@ package verdict
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,14 +45,17 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 		return nil, &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
 	}
+	f := l.Finding
+	var err error
 	if l.Kind == examine.Opening {
-		keys, err := l.ownKeys()
-		if err = cmp.Or(err, in.refuseOlderSnapshot(l)); err != nil {
+		if err = in.refuseOlderSnapshot(l); err == nil {
+			f, err = l.asBlamed()
+		}
+		if err != nil {
 			return nil, err
 		}
-		l.Keys = keys
 	}
-	c, err := in.prove(logs, l.Finding)
+	c, err := in.prove(logs, f)
 	if errors.Is(err, errUnproved) && l.Clock < l.thread.swept() {
 		return nil, fmt.Errorf("%w: %w", marks.ErrUnusable, err)
 	} else if errors.Is(err, errUnproved) {

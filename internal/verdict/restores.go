@@ -66,8 +66,10 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	opening := &lead{openings[0], t}
-	if err := t.Reblame(opening.Finding); err != nil {
-		return err
+	if !slices.Contains(t.own, opening.Finding) {
+		if err := t.Reblame(opening.Finding); err != nil {
+			return err
+		}
 	}
 	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
 		return cmp.Or(err, t.explainAtSource(opening, cut))
@@ -90,8 +92,28 @@ func (t *thread) explainOpening() error {
 	if len(unexplained) > 0 && len(opening.Keys) > 0 { // no order is to blame after all
 		firm := *opening.Finding
 		firm.Standing, firm.Keys, t.own = examine.Firm, unexplained, append(t.own, &firm)
+		return t.blameSnapshot(&firm, cut)
 	}
 	return nil
+}
+
+// blameSnapshot moves an opening off a side whose own sound records gave the key
+// its value, if the other side has that value only from another replica's snapshot.
+func (t *thread) blameSnapshot(f *examine.Finding, cut *history.Cut) error {
+	other := t.Lives[1-f.Side]
+	past, err := t.Replayer.RolledBackInto(other)
+	if other.Start != timeline.Restored || past != nil || err != nil {
+		return err
+	}
+	if faithful, err := t.Replayer.Faithful(t.Lives[f.Side]); !faithful {
+		return err
+	}
+	here, err := t.WroteBefore(f.Side, f.Keys[0], cut)
+	there, thereErr := t.WroteBefore(1-f.Side, f.Keys[0], cut)
+	if here && !there {
+		f.Side, f.Witness = 1-f.Side, nil
+	}
+	return cmp.Or(err, thereErr)
 }
 
 // explainAtSource puts an opening to the life that its snapshot came from, and the
@@ -119,11 +141,7 @@ func (t *thread) explainAtSource(opening *lead, cut *history.Cut) error {
 
 // explainKey reports whether some finding accounts for one of an opening's keys, and adds one if the logs show it.
 func (t *thread) explainKey(opening *lead, key string, cut *history.Cut) (bool, error) {
-	known, err := t.in.anyFinding(func(other *thread, f *examine.Finding) bool {
-		cause := f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained
-		return cause && slices.Contains(f.Keys, key) && (&lead{f, other}).precedes(cut)
-	})
-	if known || err != nil {
+	if known, err := t.in.causeKnown(key, cut); known || err != nil {
 		return known, err
 	}
 	for f, err := range t.Behind(opening.Finding, key, cut) {
@@ -138,6 +156,14 @@ func (t *thread) explainKey(opening *lead, key string, cut *history.Cut) (bool, 
 		}
 	}
 	return false, nil
+}
+
+// causeKnown reports whether some split on a key comes before a cut.
+func (in *inquiry) causeKnown(key string, cut *history.Cut) (bool, error) {
+	return in.anyFinding(func(t *thread, f *examine.Finding) bool {
+		cause := f.Standing == examine.Firm && f.Kind != examine.Opening && f.Kind != examine.Unexplained
+		return cause && slices.Contains(f.Keys, key) && (&lead{f, t}).precedes(cut)
+	})
 }
 
 func (t *thread) unaccounted() (*examine.Finding, *history.Cut, error) {
