@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/field"
@@ -66,17 +67,17 @@ type Block struct {
 // keeps no reference to them, and trusts their chain hashes. It is safe for
 // concurrent use.
 func Append(b []byte, room string, spans []history.Span) ([]byte, error) {
-	extents, err := describe(spans)
-	if err != nil {
-		return b, err
-	}
 	e := encoders.Get().(*encoder)
 	defer e.release()
+	var err error
+	if e.extents, err = describe(e.extents, spans); err != nil {
+		return b, err
+	}
 	if !e.putSpans(spans) {
 		return b, errTooLarge
 	}
 	start := len(b)
-	b = appendHeader(append(b, version), room, extents)
+	b = appendHeader(append(b, version), room, e.extents)
 	b = e.appendRecords(e.appendCheckpoints(b, spans))
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli)), nil
 }
@@ -94,7 +95,11 @@ func Open(encoded []byte) (*Block, error) {
 	}
 	in := field.NewReader(encoded[1:end])
 	b := &Block{}
-	b.Room, b.Extents = readHeader(&in)
+	b.Room, b.Extents = readHeader(&in, nil)
+	b.Room = strings.Clone(b.Room)
+	for i := range b.Extents {
+		b.Extents[i].Replica = strings.Clone(b.Extents[i].Replica)
+	}
 	b.header = encoded[1 : end-len(in.Rest())]
 	b.checkpoints = readSection(&in)
 	b.records = in.Rest()

@@ -17,7 +17,7 @@ func (c *compressor) appendCheckpoints(b []byte, spans []history.Span) []byte {
 			plain = field.Text(plain, one)
 		}
 	}
-	return c.appendSection(b, plain, true)
+	return c.appendSection(b, plain, anyText)
 }
 
 func (b *Block) readCheckpoints() ([][]history.Checkpoint, error) {

@@ -16,6 +16,7 @@ type encoder struct {
 	compressor
 	columns [columnCount][]byte
 	clock   clock
+	extents []Extent
 
 	events    []event
 	eventKeys []uint32
@@ -38,7 +39,9 @@ type encoder struct {
 // An encoder or decoder whose columns have grown past this is not kept for the next block.
 const keptBytes = 8 << 20
 
-type sizes struct{ parents, changes, text int }
+type sizes struct{ parents, changes, text, longest int }
+
+var plainEvent history.Record
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
 
@@ -66,7 +69,13 @@ func (e *encoder) appendRecords(b []byte) []byte {
 	b = field.Uints(b, uint64(e.clock.unit)<<1|uint64(flagIf(e.clock.followsEvents, 1)),
 		uint64(len(e.events)), uint64(e.sizes.parents), uint64(e.sizes.changes), uint64(e.sizes.text))
 	for i, column := range e.columns {
-		b = e.appendSection(b, column, i >= namesColumn)
+		kind := numbers
+		if i == textColumn && e.sizes.longest < longTextBytes {
+			kind = phrases
+		} else if i >= namesColumn {
+			kind = anyText
+		}
+		b = e.appendSection(b, column, kind)
 	}
 	return b
 }
@@ -76,7 +85,7 @@ func (e *encoder) start(spans []history.Span) {
 	for _, span := range spans {
 		longest = max(longest, len(span.Records))
 	}
-	e.clock, e.usual = newClock(spans), new(history.Record)
+	e.clock, e.usual = newClock(spans), &plainEvent
 	e.eventTable.reset(longest + longest/2)
 	e.keyTable.reset(longest)
 	e.originTable.reset(min(longest, 4096))
@@ -92,7 +101,7 @@ func (e *encoder) release() {
 		e.columns[i] = e.columns[i][:0]
 	}
 	e.events, e.origins, e.keys, e.templates = emptied(e.events), emptied(e.origins), emptied(e.keys), emptied(e.templates)
-	e.eventKeys, e.templateText = e.eventKeys[:0], e.templateText[:0]
+	e.eventKeys, e.templateText, e.extents = e.eventKeys[:0], e.templateText[:0], emptied(e.extents)
 	e.payload.text, e.before.text, e.value.text, e.usual = nil, nil, nil, nil
 	e.span, e.sizes, e.recent = 0, sizes{}, recentNumbers{}
 	encoders.Put(e)
@@ -113,7 +122,7 @@ func (e *encoder) putInt(column int, n int64) {
 
 func putText[T string | []byte](e *encoder, column int, text T) {
 	e.putUint(lengthsColumn, len(text))
-	e.columns[column] = append(e.columns[column], text...)
+	e.columns[column], e.sizes.longest = append(e.columns[column], text...), max(e.sizes.longest, len(text))
 }
 
 func (e *encoder) putRecord(r *history.Record, endsSpan bool) {
@@ -180,9 +189,15 @@ func (e *encoder) putEventOf(r *history.Record) (flags byte, first *history.Reco
 
 func hashID(origin uint32, seq uint64) uint32 { return origin + uint32(seq*0x9E3779B97F4A7C15>>32) }
 
+// shared reports whether two lists are the very same memory, as a node's records of one body are.
+func shared[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
 func sameEvent(a, b *history.Record) bool {
 	if a.ID.Seq != b.ID.Seq || a.ID.Origin != b.ID.Origin || len(a.Changes) != len(b.Changes) {
 		return false
+	}
+	if shared(a.Changes, b.Changes) && shared(a.Parents, b.Parents) && shared(a.Payload, b.Payload) {
+		return true
 	}
 	for i := range a.Changes {
 		if a.Changes[i].Key != b.Changes[i].Key {

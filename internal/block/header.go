@@ -31,8 +31,8 @@ func (e *Extent) Range() source.Range {
 func (e *Extent) Len() int { return int(e.Last-e.First) + 1 }
 
 // describe returns the spans' extents, or says why a block can't hold them.
-func describe(spans []history.Span) ([]Extent, error) {
-	extents := make([]Extent, len(spans))
+func describe(extents []Extent, spans []history.Span) ([]Extent, error) {
+	extents = slices.Grow(extents[:0], len(spans))[:len(spans)]
 	records, cuts := 0, 0
 	for i := range spans {
 		span := &spans[i]
@@ -148,28 +148,39 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 // Header returns the part of the block that holds Room and Extents.
 func (b *Block) Header() []byte { return b.header }
 
-// ReadHeader reads what Header returned.
-func ReadHeader(header []byte) (room string, extents []Extent, err error) {
-	in := field.NewReader(header)
-	if room, extents = readHeader(&in); !in.Done() {
-		return "", nil, fmt.Errorf("%w: malformed header", ErrDamaged)
-	}
-	return room, extents, nil
+// Heading is a header that is read in place, into memory that is used again. Its names alias what it was read from.
+type Heading struct {
+	Room    string
+	Extents []Extent
+	Header  []byte // as Block.Header returns it
 }
 
-// RoomOf is ReadHeader for the room alone, which aliases the header.
+// Read reads a header, which anything may follow.
+func (h *Heading) Read(header []byte) error {
+	in := field.NewReader(header)
+	if h.Room, h.Extents = readHeader(&in, h.Extents[:0]); in.Failed() {
+		return fmt.Errorf("%w: malformed header", ErrDamaged)
+	}
+	h.Header = header[:len(header)-len(in.Rest())]
+	return nil
+}
+
+// ReadBlock is Read for a block that is known to be sound.
+func (h *Heading) ReadBlock(encoded []byte) error { return h.Read(encoded[min(len(encoded), 1):]) }
+
+// RoomOf returns a header's room, which aliases it.
 func RoomOf(header []byte) string {
 	in := field.NewReader(header)
 	return in.View()
 }
 
-func readHeader(in *field.Reader) (room string, extents []Extent) {
-	room = in.Text()
+func readHeader(in *field.Reader, extents []Extent) (room string, _ []Extent) {
+	room = in.View()
 	var before Extent
 	records := 0
 	n := in.Count()
 	for extents = slices.Grow(extents, min(n, 8)); n > 0 && !in.Failed(); n-- {
-		e := Extent{Replica: in.Text()}
+		e := Extent{Replica: in.View()}
 		flags := in.Byte()
 		e.Epoch = before.Epoch + uint64(in.Int())
 		e.First = before.First + history.Pos(in.Int())

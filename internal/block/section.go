@@ -36,6 +36,18 @@ const (
 	textCodeFromBytes = 16
 	ownCodeFromBytes  = 512
 	zstdFromBytes     = 2048
+	// On short strings zstd takes three times as long as a Huffman code, and needs many to save a tenth.
+	zstdFromPhraseBytes = 16 << 10
+	longTextBytes       = 512
+)
+
+// contents says what a section holds.
+type contents uint8
+
+const (
+	numbers contents = iota // varints
+	phrases                 // strings of less than longTextBytes each
+	anyText
 )
 
 // textCode is a huff0 table for English words among JSON's digits and
@@ -62,9 +74,8 @@ type compressor struct {
 	out       []byte
 }
 
-// appendSection appends plain, which is either text or varints.
-func (c *compressor) appendSection(b, plain []byte, isText bool) []byte {
-	method, data := c.compress(plain, isText)
+func (c *compressor) appendSection(b, plain []byte, kind contents) []byte {
+	method, data := c.compress(plain, kind)
 	if len(data) >= len(plain) {
 		method, data = asIs, plain
 	}
@@ -75,15 +86,15 @@ func (c *compressor) appendSection(b, plain []byte, isText bool) []byte {
 	return append(b, data...)
 }
 
-func (c *compressor) compress(plain []byte, isText bool) (method, []byte) {
+func (c *compressor) compress(plain []byte, kind contents) (method, []byte) {
 	if c.own == nil {
 		c.own, c.text = &huff0.Scratch{Reuse: huff0.ReusePolicyNone}, &huff0.Scratch{Reuse: huff0.ReusePolicyMust}
 		c.text.TransferCTable(textTable())
 	}
-	if len(plain) > huff0.BlockSizeMax || isText && len(plain) >= zstdFromBytes {
+	if len(plain) > huff0.BlockSizeMax || kind == anyText && len(plain) >= zstdFromBytes || kind == phrases && len(plain) >= zstdFromPhraseBytes {
 		return byZstd, c.byZstd(plain)
 	}
-	if isText && len(plain) >= textCodeFromBytes {
+	if kind != numbers && len(plain) >= textCodeFromBytes {
 		if data, _, err := huff0.Compress1X(plain, c.text); err == nil {
 			return byTextCode, data
 		}

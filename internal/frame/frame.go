@@ -100,7 +100,11 @@ func Size(file io.ReaderAt, offset int64) (int64, error) {
 
 // Read reads the frame at offset, whose payload's size is known.
 func Read(file io.ReaderAt, offset int64, size int) (Frame, error) {
-	b := make([]byte, HeadSize+size)
+	return ReadInto(make([]byte, HeadSize+size), file, offset)
+}
+
+// ReadInto is Read into memory of the frame's size, head included.
+func ReadInto(b []byte, file io.ReaderAt, offset int64) (Frame, error) {
 	n, err := file.ReadAt(b, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return Frame{}, err

@@ -59,15 +59,17 @@ func (n *Node) followRoom(request *protocol.FollowRequest, reply *protocol.Follo
 	for _, e := range ends {
 		reply.End(e.pos, e.chain)
 	}
-	var blocks []store.Block
-	if len(wants) > 0 {
-		// A room gets a whole budget, since half an answer is of no use.
-		blocks, err = n.store.ReadLoose(request.Room, wants, replyBytes, func(l store.Loose) { reply.Loose(wanted[l.Want], l.Pos, l.Twin, l.Content) })
+	if len(wants) == 0 {
+		reply.Finish()
+		return nil
 	}
-	encoded := make([][]byte, len(blocks))
-	for i, b := range blocks {
-		encoded[i] = b.Data
-	}
-	reply.Finish(encoded...)
-	return err
+	take := func(l store.Loose) { reply.Loose(wanted[l.Want], l.Pos, l.Twin, l.Content) }
+	// A room gets a whole budget, since half an answer is of no use.
+	return n.store.ReadLoose(request.Room, wants, replyBytes, take, func(blocks []store.Block) {
+		encoded := make([][]byte, len(blocks))
+		for i, b := range blocks {
+			encoded[i] = b.Data
+		}
+		reply.Finish(encoded...)
+	})
 }

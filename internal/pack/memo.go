@@ -36,8 +36,8 @@ func NewMemo(bytes int64) *Memo {
 // recalled stands in place of the fingerprint of a body whose hash is known. No body has it.
 const recalled = 0
 
-// recall appends each content's fingerprint, or else fills in its hash. It looks
-// them up in a loop of their own, so that the cache misses overlap.
+// recall appends each content's fingerprint, or else fills in its hash. It first
+// reads their slots in a loop of its own, so that the cache misses overlap.
 func (m *Memo) recall(prints []uint64, contents [][]byte, hashes []history.BodyHash) []uint64 {
 	for _, content := range contents {
 		fingerprint := uint64(1)
@@ -50,15 +50,17 @@ func (m *Memo) recall(prints []uint64, contents [][]byte, hashes []history.BodyH
 	if m == nil {
 		return prints
 	}
+	for _, fingerprint := range prints {
+		bulk.Slot(m.slots, fingerprint).check.Load()
+	}
 	for i, fingerprint := range prints {
 		slot := bulk.Slot(m.slots, fingerprint)
 		low, high := slot.low.Load(), slot.high.Load()
 		binary.LittleEndian.PutUint64(hashes[i][:], low)
 		binary.LittleEndian.PutUint64(hashes[i][8:], high)
 		if slot.check.Load() == fingerprint^low^high {
-			fingerprint = recalled
+			prints[i] = recalled
 		}
-		prints[i] = fingerprint // not in the branch, which the processor would have to guess
 	}
 	return prints
 }

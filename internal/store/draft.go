@@ -45,7 +45,8 @@ type draft struct {
 
 	counted   int64 // what the backlog has been told of its size
 	pieces    []*piece
-	low, high uint64 // its windows
+	copies    *[]piece // what its pieces point into, once its tips are handed on
+	low, high uint64   // its windows
 	room      *room
 	sealed    bool
 	users     atomic.Int32 // its room, and views: the last frees the tape
@@ -170,6 +171,10 @@ func (s *Store) seal(d *draft) {
 func (s *Store) letGo(d *draft) {
 	if d.users.Add(-1) == 0 {
 		s.chunks.put(d.tape.chunks)
-		d.tape.chunks, d.pieces = nil, nil // it may stay among the waiting for a while
+		if d.copies != nil {
+			clear(*d.copies)
+			pieceCopies.Put(d.copies)
+		}
+		d.tape.chunks, d.pieces, d.copies = nil, nil, nil // it may stay among the waiting for a while
 	}
 }

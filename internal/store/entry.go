@@ -126,13 +126,13 @@ func (x index) edit(id RunID, s Stretch, change func(*entry) (keep bool)) (func(
 	}, err
 }
 
-// recent returns a run's last entries, which may not be in rows yet, and where they begin.
+// recent appends a run's last entries, which may not be in rows yet, and where they begin.
 // A reader looks at them first and at the rows second, since entries move from one to the other.
-func (s *Store) recent(id RunID) (entries []entry, from history.Pos) {
+func (s *Store) recent(entries []entry, id RunID) (_ []entry, from history.Pos) {
 	if r := s.resident(id.Room, false); r != nil {
 		defer r.mu.Unlock()
 		if i, found := r.find(id.Replica, id.Epoch); found && len(r.runs[i].recent) > 0 {
-			return r.runs[i].recent, r.runs[i].recent[0].From
+			return append(entries, r.runs[i].recent...), r.runs[i].recent[0].From
 		}
 	}
 	return nil, history.MaxPos + 1
@@ -145,7 +145,7 @@ func endingFrom(entries []entry, pos history.Pos) []entry {
 // entries visits a run's entries that end at pos or later, until visit returns
 // false. The filter, if any, lets it pass over some.
 func (s *Store) entries(id RunID, pos history.Pos, filter pebble.BlockPropertyFilter, visit func(entry) bool) (err error) {
-	recent, border := s.recent(id)
+	recent, border := s.recent(make([]entry, 0, rowEntries), id)
 	more := true
 	if pos < border {
 		err = s.index.rows(id, pos, walk{filter: filter}, func(row []entry) bool {
@@ -176,7 +176,7 @@ func (s *Store) entriesBack(id RunID, pos history.Pos, visit func(entry) bool) (
 		}
 		return more
 	}
-	recent, border := s.recent(id)
+	recent, border := s.recent(make([]entry, 0, rowEntries), id)
 	if !visitAll(recent) {
 		return nil
 	}

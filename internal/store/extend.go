@@ -88,7 +88,9 @@ func (s *Store) extendTips(in *intake, runs []pack.Run, pin uint64) (left []int)
 			sink += in.tips[i].draft.pin
 		}
 		for _, i := range in.locked {
-			sink += uint64(in.tips[i].draft.tape.peek(in.sizes[i]))
+			if p := in.tips[i]; p.isTip { // else its tape may have gone
+				sink += uint64(p.draft.tape.peek(in.sizes[i]))
+			}
 		}
 		in.sink += sink
 		for i, r := range group {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 )
@@ -16,17 +17,24 @@ type Loose struct {
 	Twin int
 }
 
+var looseReaders = sync.Pool{New: func() any { return &shelfReader{hand: hand{memory: new(make([]byte, 0, 256<<10))}} }}
+
 // ReadLoose is Read for at most one want of each run, except that it makes no blocks
-// of drafts. It hands their records to take, with no times and no checkpoints.
-func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loose)) (blocks []Block, err error) {
+// of drafts. It hands their records to take, with no times and no checkpoints, and
+// then the blocks to finish. Those too are valid only during the call.
+func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loose), finish func([]Block)) error {
 	if err := s.enter(); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.leave()
 	views := s.views(room, wants...)
 	defer s.closeViews(views)
-	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
-		return nil, err
+	shelf := looseReaders.Get().(*shelfReader)
+	defer looseReaders.Put(shelf)
+	*shelf.memory = (*shelf.memory)[:0]
+	blocks, maxBytes, err := s.readShelved(shelf, room, wants, views, maxBytes)
+	if err != nil {
+		return err
 	}
 	x := expanders.Get().(*expander)
 	defer expanders.Put(x)
@@ -53,5 +61,6 @@ func (s *Store) ReadLoose(room string, wants []Want, maxBytes int, take func(Loo
 		}
 		x.starts = twins
 	}
-	return blocks, nil
+	finish(blocks)
+	return nil
 }

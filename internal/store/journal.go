@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -36,11 +37,14 @@ type shelved struct {
 	extents []block.Extent
 	header  []byte
 	note    uint64 // its serial number, if it is in the journal already
-	draft   *draft // if it was made here
 }
 
 func describeBlock(at location, b *block.Block) shelved {
-	return shelved{at: at, room: b.Room, extents: b.Extents, header: slices.Clone(b.Header())}
+	return shelved{at: at, room: b.Room, extents: b.Extents, header: b.Header()}
+}
+
+func describeHeading(at location, h *block.Heading) shelved {
+	return shelved{at: at, room: h.Room, extents: h.Extents, header: h.Header}
 }
 
 func noteKey(serial uint64) []byte { return binary.BigEndian.AppendUint64([]byte{journalKeys}, serial) }
@@ -64,7 +68,7 @@ func (s *Store) file(r *room, blocks ...shelved) error {
 	}
 	b.note = s.noteSerial.Add(1)
 	s.addNote(r, b.note)
-	return s.index.set(noteKey(b.note), b.at.append(field.Text(make([]byte, 0, len(b.header)+32), b.header)))
+	return s.index.set(noteKey(b.note), b.at.append(field.Text(make([]byte, 0, 512), b.header)))
 }
 
 func (s *Store) addNote(r *room, serial uint64) {
@@ -138,9 +142,13 @@ func (s *Store) save(r *room, changes ...func(*pebble.Batch)) error {
 			run := &r.runs[i]
 			putRows(batch, RunID{r.name, run.replica, run.epoch}, run.recent[len(run.recent)-run.unsaved:])
 			kept := run.recent[max(len(run.recent)-keptEntries, 0):]
-			if run.recent, run.unsaved = nil, 0; len(kept) > 0 && len(changes) == 0 {
-				run.recent = append(make([]entry, 0, 8), kept...) // readers may still hold the old
+			if len(changes) > 0 {
+				kept = nil
 			}
+			if cap(run.recent) > rowEntries {
+				run.recent = nil
+			}
+			run.recent, run.unsaved = append(run.recent[:0], kept...), 0
 		}
 		for _, serial := range r.notes {
 			_ = batch.Delete(noteKey(serial), nil)
@@ -183,13 +191,14 @@ func (s *Store) saveRoomsIfDue() {
 
 // saveRooms empties the journal of all that it holds now.
 func (s *Store) saveRooms() error {
+	rested := time.Now()
 	for _, r := range s.residents() {
 		r.mu.Lock()
 		err := s.saveNotes(r)
 		if r.mu.Unlock(); err != nil {
 			return s.fail(err)
 		}
-		runtime.Gosched()
+		yieldAfter(&rested)
 	}
 	return nil
 }
@@ -214,12 +223,14 @@ func (s *Store) replayJournal() error {
 	var filers errgroup.Group
 	for _, share := range shares {
 		filers.Go(func() (err error) {
+			var heading block.Heading
 			for _, n := range share {
-				in, b := field.NewReader(n.value), shelved{note: n.serial}
-				if b.room, b.extents, err = block.ReadHeader(in.Bytes()); err != nil {
+				in := field.NewReader(n.value)
+				if heading.Read(in.Bytes()) != nil {
 					return fmt.Errorf("a note in the journal: %w", ErrIndex)
 				}
-				b.at = readLocation(&in)
+				b := describeHeading(readLocation(&in), &heading)
+				b.note = n.serial
 				if err := s.fileImported(b); err != nil {
 					return err
 				}

@@ -48,7 +48,7 @@ func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
 func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
 	views := s.views(room, wants...)
 	defer s.closeViews(views)
-	if blocks, maxBytes, err = s.readShelved(room, wants, views, maxBytes); err != nil {
+	if blocks, maxBytes, err = s.readShelved(new(shelfReader), room, wants, views, maxBytes); err != nil {
 		return nil, err
 	}
 	for _, v := range views {
@@ -73,9 +73,14 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 	return blocks, nil
 }
 
+// shelfReader is scratch space for readShelved.
+type shelfReader struct {
+	hand
+	heading block.Heading
+}
+
 // readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
-func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
-	var h hand
+func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
 	defer h.close()
 	seen, left := map[location]bool{}, slices.Clone(wants)
 	for i := range left {
@@ -89,9 +94,9 @@ func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes in
 		walkErr := s.entries(w.run(room), w.From, nil, func(e entry) bool {
 			if e.From <= w.To && !seen[e.at] {
 				var b Block
-				if b, err = s.fetch(&h, w.run(room), e); b.Data != nil {
+				if b, err = s.fetch(&h.hand, w.run(room), e); b.Data != nil {
 					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
-					err = passOver(left[i+1:], b.Data)
+					err = h.passOver(left[i+1:], b.Data)
 				}
 			}
 			return err == nil && e.To < w.To && (maxBytes > 0 || len(blocks) == 0)
@@ -105,15 +110,15 @@ func (s *Store) readShelved(room string, wants []Want, views []view, maxBytes in
 
 // passOver moves wants past what a block holds of their starts. Replicas share
 // blocks, so mostly the index is asked about only one of them.
-func passOver(wants []Want, data []byte) error {
+func (h *shelfReader) passOver(wants []Want, data []byte) error {
 	if len(wants) == 0 {
 		return nil
 	}
-	opened, err := block.Open(data)
-	if err != nil {
+	if err := h.heading.ReadBlock(data); err != nil {
 		return err
 	}
-	for _, span := range opened.Extents {
+	for n := range h.heading.Extents {
+		span := &h.heading.Extents[n]
 		for i := range wants {
 			if w := &wants[i]; span.First <= w.From && w.From <= span.Last && span.Epoch == w.Epoch && span.Replica == w.Replica {
 				w.From = span.Last + 1

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,8 +30,8 @@ const condemnedFile = "index-is-damaged"
 
 func open(options Options) (_ *Store, err error) {
 	s := &Store{
-		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 64), tips: newTips(options.Memory / 64),
-		models: bulk.Table[modelSlot](options.Memory / 128), chunks: chunkPool{slabBytes: options.Memory / 64},
+		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 16), tips: newTips(options.Memory / 64),
+		models: bulk.Table[modelSlot](options.Memory / 32), chunks: chunkPool{slabBytes: options.Memory / 64},
 		admitting: make(turn, runtime.GOMAXPROCS(0)), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
 	}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
@@ -142,16 +143,19 @@ func (s *Store) replay() error {
 	s.trimmed, _ = binary.Uvarint(encoded)
 	var packs errgroup.Group
 	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
+	copies := sync.Pool{New: func() any { return new([]byte) }}
 	var lost uint64
 	s.wal, lost, err = wal.Open(s.options.FS, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
 		switch kind {
 		case packEntry:
-			packed := bytes.Clone(entry)
+			packed := copies.Get().(*[]byte)
+			*packed = append((*packed)[:0], entry...)
 			packs.Go(func() error {
+				defer copies.Put(packed)
 				// An invalid pack was refused the first time too. Fences are ignored: a
 				// run may have been acknowledged just before its claim came, and one
 				// that wasn't is superseded like any other tail.
-				_, _, err := s.admit(packed, commit, true)
+				_, _, err := s.admit(*packed, commit, true)
 				return err
 			})
 			return nil

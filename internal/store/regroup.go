@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ const regroupEvery = 250 * time.Millisecond
 // regroup turns drafts into blocks until the store stops. One batch is
 // encoded while the one before it is synced and filed.
 func (s *Store) regroup() {
-	batches := make(chan []shelved, 2)
+	batches := make(chan []made, 2)
 	defer close(batches)
 	s.workers.Go(func() {
 		for batch := range batches {
@@ -59,55 +60,83 @@ func (s *Store) sealDue(all bool) {
 	}
 }
 
-func (s *Store) shelveDrafts(drafts []*draft) ([]shelved, error) {
-	batch, now := make([]shelved, len(drafts)), s.Now()
+func (s *Store) shelveDrafts(drafts []*draft) ([]made, error) {
+	batch, now := make([]made, len(drafts)), s.Now()
 	var next atomic.Int64
 	var encoders errgroup.Group
 	// Appends and reads keep a core to themselves.
 	for range min(len(drafts), max(runtime.GOMAXPROCS(0)-1, 1)) {
 		encoders.Go(func() (err error) {
-			var framed []byte
-			for i := next.Add(1) - 1; i < int64(len(drafts)); i = next.Add(1) - 1 {
-				d := drafts[i]
-				d.room.mu.Lock()
-				whole, _ := d.view(func(*piece) bool { return true })
-				d.room.mu.Unlock()
-				if framed, err = whole.encode(frame.Begin(framed[:0])); err != nil {
-					return err
-				}
-				opened, err := block.Open(framed[frame.HeadSize:])
-				if err != nil {
-					return err
-				}
-				at, err := s.shelf.put(framed, now)
-				if err != nil {
-					return err
-				}
-				batch[i] = describeBlock(at, opened)
-				batch[i].draft = d
-				runtime.Gosched()
+			w, rested := blockWriters.Get().(*blockWriter), time.Now()
+			defer blockWriters.Put(w)
+			for i := next.Add(1) - 1; i < int64(len(drafts)) && err == nil; i = next.Add(1) - 1 {
+				batch[i], err = w.shelve(s.shelf, drafts[i], now)
+				yieldAfter(&rested)
 			}
-			return nil
+			return err
 		})
 	}
 	return batch, encoders.Wait()
 }
 
+// yieldAfter lets waiting calls run once a millisecond. Each yield may wake a thread, which costs as much as a small block.
+func yieldAfter(rested *time.Time) {
+	if time.Since(*rested) > time.Millisecond {
+		runtime.Gosched()
+		*rested = time.Now()
+	}
+}
+
+// blockWriter is scratch space for making blocks.
+type blockWriter struct {
+	pieces  []cutting
+	framed  []byte
+	heading block.Heading
+}
+
+var blockWriters = sync.Pool{New: func() any { return new(blockWriter) }}
+
+// made is a draft whose block has been written.
+type made struct {
+	draft  *draft
+	at     location
+	header []byte
+}
+
+func (w *blockWriter) shelve(to *shelf, d *draft, now time.Time) (m made, err error) {
+	d.room.mu.Lock()
+	whole, _ := d.view(w.pieces, func(*piece) bool { return true })
+	d.room.mu.Unlock()
+	w.pieces = whole.pieces
+	if w.framed, err = whole.encode(frame.Begin(w.framed[:0])); err != nil {
+		return m, err
+	}
+	if err := w.heading.ReadBlock(w.framed[frame.HeadSize:]); err != nil {
+		return m, err
+	}
+	at, err := to.put(w.framed, now)
+	return made{d, at, slices.Clone(w.heading.Header)}, err
+}
+
 // fileBatch makes blocks durable, and only then lets the index point at them.
-func (s *Store) fileBatch(batch []shelved) error {
+func (s *Store) fileBatch(batch []made) error {
 	if err := s.shelf.sync(); err != nil {
 		return err
 	}
 	drafts := make([]*draft, len(batch))
+	var heading block.Heading
 	for i, b := range batch {
 		r := b.draft.room
 		drafts[i] = b.draft
+		if err := heading.Read(b.header); err != nil {
+			return err
+		}
 		r.mu.Lock()
 		r.catchUp()
 		r.disturbed = true
 		var err error
 		if !r.gone {
-			err = s.file(r, b)
+			err = s.file(r, describeHeading(b.at, &heading))
 		} else {
 			err = s.shelf.update(b.at.file, func(f *blockFile) { f.waste += frame.HeadSize + int64(b.at.size) })
 		}

@@ -215,40 +215,6 @@ func (sh *shelf) list() []blockFile {
 	return files
 }
 
-// hand is the file that one caller read from last. A quiet room's blocks are so
-// small that opening their file costs more than reading them.
-type hand struct {
-	id   fileID
-	file disk.File
-}
-
-func (h *hand) close() {
-	if h.file != nil {
-		_ = h.file.Close() // it was only read
-		h.file = nil
-	}
-}
-
-// get reads a block. A missing or short file is frame.ErrDamaged too. The hand may be nil.
-func (sh *shelf) get(h *hand, at location) (Block, error) {
-	if h == nil {
-		h = new(hand)
-		defer h.close()
-	}
-	if h.file == nil || h.id != at.file {
-		h.close()
-		file, err := sh.fs.Open(sh.path(at.file))
-		if errors.Is(err, os.ErrNotExist) {
-			return Block{}, frame.ErrDamaged
-		} else if err != nil {
-			return Block{}, err
-		}
-		h.id, h.file = at.file, file
-	}
-	found, err := frame.Read(h.file, at.offset, at.size)
-	return blockIn(found), err
-}
-
 func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
 
 // scan visits the sound blocks in a part of a file.

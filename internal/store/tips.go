@@ -2,6 +2,8 @@ package store
 
 import (
 	"hash/maphash"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"example.com/splitpoint/internal/bulk"
@@ -77,11 +79,15 @@ func (t *tips) unset(p *piece) {
 	p.isTip = false
 }
 
+var pieceCopies = sync.Pool{New: func() any { return new([]piece) }}
+
 // handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
 // in their places. That spares each log the long way. It needs the room's lock.
 func (s *Store) handOn(d *draft) {
 	var next *draft
-	copies := make([]piece, len(d.pieces))
+	d.copies = pieceCopies.Get().(*[]piece)
+	*d.copies = slices.Grow((*d.copies)[:0], len(d.pieces))[:len(d.pieces)]
+	copies := *d.copies
 	for i, p := range d.pieces {
 		if !p.isTip {
 			continue

@@ -97,7 +97,7 @@ func TestReplicasShareBodiesAndKeepTheirOwnTimes(t *testing.T) {
 	}
 	var bodies [][]byte
 	got := map[string][]byte{}
-	blocks := Must(s.ReadLoose("r", wants, math.MaxInt, func(l Loose) {
+	Check(s.ReadLoose("r", wants, math.MaxInt, func(l Loose) {
 		if l.Twin == 0 {
 			bodies = append(bodies, bytes.Clone(l.Content))
 			l.Twin = len(bodies)
@@ -105,8 +105,7 @@ func TestReplicasShareBodiesAndKeepTheirOwnTimes(t *testing.T) {
 		_, stamp := history.SplitContent(bodies[l.Twin-1])
 		binary.LittleEndian.PutUint64(stamp, uint64(l.Pos)*10+uint64(l.Want))
 		got[wants[l.Want].Replica] = field.Text(got[wants[l.Want].Replica], bodies[l.Twin-1])
-	}))
-	Equal(t, "blocks", len(blocks), 0)
+	}, func(blocks []Block) { Equal(t, "blocks", len(blocks), 0) }))
 	Equal(t, "loose contents, given their times", got, sent)
 
 	clear(got)

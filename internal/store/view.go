@@ -24,12 +24,13 @@ type cutting struct {
 	skipped history.Pos
 }
 
-// view returns the pieces that are wanted, if there are any. It needs the room's lock.
-func (d *draft) view(wanted func(*piece) bool) (v view, ok bool) {
+// view returns the pieces that are wanted, if there are any. It may use the memory of spare. It needs the room's lock.
+func (d *draft) view(spare []cutting, wanted func(*piece) bool) (v view, ok bool) {
 	for i, p := range d.pieces {
 		if p.from <= p.to && wanted(p) {
 			if !ok {
-				v, ok = view{draft: d, tape: d.tape, pieces: make([]cutting, len(d.pieces))}, true
+				v, ok = view{draft: d, tape: d.tape, pieces: slices.Grow(spare[:0], len(d.pieces))[:len(d.pieces)]}, true
+				clear(v.pieces)
 			}
 			v.pieces[i].piece = *p
 		}
@@ -46,7 +47,7 @@ func (s *Store) views(room string, wants ...Want) (views []view) {
 	}
 	defer r.mu.Unlock()
 	for _, d := range r.drafts {
-		v, ok := d.view(func(p *piece) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.meets(p) }) })
+		v, ok := d.view(nil, func(p *piece) bool { return slices.ContainsFunc(wants, func(w Want) bool { return w.meets(p) }) })
 		if ok {
 			d.users.Add(1)
 			views = append(views, v)
