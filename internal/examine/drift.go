@@ -146,10 +146,23 @@ func (w *window) lookBack(s *slot, side int) error {
 		return nil
 	}
 	left, known, err := statedAtBase(life, found.Key)
+	if life.Start == timeline.AfterExpiry {
+		left, known = w.beforeOtherDrift(s, side, found)
+	}
 	if known && !bytes.Equal(left, found.Before) {
 		_, err = w.blameDrift(s, side, t, life.Base, left)
 	}
 	return err
+}
+
+// beforeOtherDrift returns what the other side held at a slot's start, if it has since drifted to another value than a touch found.
+func (w *window) beforeOtherDrift(s *slot, side int, found *history.Change) (value []byte, known bool) {
+	for _, c := range s.causes {
+		if c.Kind == Drift && c.side != side && c.next == s.from[c.side] && !bytes.Equal(c.Witness[1].Value, found.Before) {
+			return c.Witness[0].Value, true
+		}
+	}
+	return nil, false
 }
 
 // statedAtBase returns a key's value where a life begins, if its own log says.

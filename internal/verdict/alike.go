@@ -29,6 +29,9 @@ func (l *lead) wrongAlike() (bool, error) {
 		}
 		return named.wrongAlike()
 	}
+	if l.thread.inHand(l.isExpiredTwin) != nil {
+		return true, nil
+	}
 	for _, key := range l.Keys {
 		slots, err := l.slots(key)
 		if err != nil {
@@ -39,6 +42,16 @@ func (l *lead) wrongAlike() (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// isExpiredTwin reports whether a finding is the same drift on the other side, which only the marks remember.
+func (l *lead) isExpiredTwin(f *examine.Finding) bool {
+	alike := f.Kind == examine.Drift && f.Side != l.Side && l.Healed() && f.HealedBy == l.HealedBy && slices.Equal(f.Keys, l.Keys)
+	if !alike || !l.thread.expired(f) || len(f.Witness) != 2 || len(l.Witness) != 2 {
+		return false
+	}
+	same := examine.Difference(l.Witness[0].Value, l.Witness[1].Value).Agree
+	return same(l.Witness[0].Value, f.Witness[0].Value) && same(l.Witness[1].Value, f.Witness[1].Value)
 }
 
 // foundLater returns the drift that a check shows as the nearby event that finds it, or nil.

@@ -65,7 +65,7 @@ func (l *lead) carriedInto(later *thread) (bool, error) {
 	for _, d := range l.Damage {
 		shows, err := later.beganUnequalIn(d)
 		if shows && err == nil {
-			shows, err = l.reopened(d.Key).erasedBy(end.Filled())
+			shows, err = l.overwrittenOn(later, d)
 			shows = !shows
 		}
 		if shows || err != nil {

@@ -77,7 +77,10 @@ func (l *lead) seenToHeal() (bool, error) {
 	if !found || pos > l.At[l.Side] {
 		return err == nil, err
 	}
-	return l.thread.EndEqualIn(l.Damage)
+	if equal, err := l.thread.EndEqualIn(l.Damage); equal || err != nil {
+		return equal, err
+	}
+	return l.overwrittenOn(l.thread, l.Damage...)
 }
 
 // onlyMasked reports whether damage seemed to heal only because a window's edge fell between
@@ -101,11 +104,7 @@ func (l *lead) onlyMasked() (bool, error) {
 		if err != nil || n < 0 || slices.ContainsFunc(slots[:n], func(s slot) bool { return d.Ever.Agree(s.last(0).after, s.last(1).after) }) {
 			return false, err
 		}
-		end, err := t.End()
-		if err != nil {
-			return false, err
-		}
-		if gone, err := l.reopened(d.Key).erasedBy(end.Filled()); !gone {
+		if gone, err := l.overwrittenOn(t, d); !gone {
 			return err == nil, err
 		}
 	}

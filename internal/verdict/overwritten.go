@@ -49,11 +49,18 @@ func (l *lead) overwritten() (bool, error) {
 // mutual reports whether a lead is of a kind that no one side is to blame for.
 func (l *lead) mutual() bool { return l.Kind == examine.Order || l.Kind == examine.Content }
 
-// reopened is a lead as if it still damaged one key, and no other.
-func (l *lead) reopened(key string) *lead {
+// overwrittenOn reports whether a thread's events leave nothing of some of a lead's damage, even if that was taken to heal sooner.
+func (l *lead) overwrittenOn(t *thread, damage ...examine.Damage) (bool, error) {
+	end, err := t.End()
+	if err != nil {
+		return false, err
+	}
 	open := *l.Finding
-	open.Damage = []examine.Damage{{Key: key, Until: examine.Never}}
-	return &lead{&open, l.thread}
+	open.Damage = slices.Clone(damage)
+	for i := range open.Damage {
+		open.Damage[i].Until = examine.Never
+	}
+	return (&lead{&open, l.thread}).erasedBy(end.Filled())
 }
 
 // erasedBy reports whether a cut's events are known to leave nothing of what a lead still damages.

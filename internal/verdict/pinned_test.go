@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/expect"
+	"example.com/splitpoint/internal/source"
 )
 
 // TestRareRooms holds the debugger to the oracle on rooms that only a long run comes across.
@@ -132,8 +136,10 @@ func TestRareRooms(t *testing.T) {
 			24700, 25817, 33600, 34711,
 		}},
 		{"faults that mask each other", "three_faults_on_one_key", []uint64{21305, 23607, 24405}},
+		{"two drifts on one key where retention begins", "one_key_drifts_on_most_replicas", []uint64{4203091, 4203502}},
+		{"a check's drift is overwritten, and the end can't be compared", "a_shared_fault_inside_a_partition", []uint64{4202719}},
 	} {
-		s := scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == rare.scenario })]
+		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {
 			t.Run(fmt.Sprint(rare.what, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -147,4 +153,19 @@ func TestRareRooms(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The drift is at its key's first use since retention began, so only the
+// snapshot that copied it shows anything, and nothing says whose fault that is.
+func TestASnapshotIsNotBlamedForADriftThatRetentionHides(t *testing.T) {
+	trial := expect.Must(newTrial(scenarioNamed("a_fault_among_lives"), 1200184))
+	for _, sweeping := range []sweeping{unswept, forgetful} {
+		s := setup{Interval: 7, SpanSize: 64, Window: 128, Sweeping: sweeping, Expired: map[string]history.Pos{"a": 119, "b": 126}}
+		report := expect.Must(bisect(t.Context(), trial, s))
+		expect.Equal(t, gist(report), report.Reason, source.Expired)
+	}
+}
+
+func scenarioNamed(name string) scenario {
+	return scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == name })]
 }

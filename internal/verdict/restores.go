@@ -352,9 +352,8 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 	if err != nil {
 		return err
 	}
-	if other := l.thread.Lives[1-l.Side]; other.Start == timeline.AfterExpiry && l.Skew == (history.StateHash{}) && len(l.Keys) > 0 {
-		// The restore's hash didn't show it, so either may have drifted since, and only expired records could say which.
-		return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, nil, source.Expired, "when the key was first used since retention began")
+	if hidden, err := l.mayBeHiddenDrift(first.Cut); hidden || err != nil {
+		return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, err, source.Expired, "when a key was first used since retention began")
 	}
 	for _, log := range in.extent.logs {
 		if log.Expired == 0 {
@@ -383,6 +382,21 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 		}
 	}
 	return nil
+}
+
+// mayBeHiddenDrift reports whether an opening may be the other side's drift at a key's first use
+// since retention began. Only expired records could show that, or a third replica that went along.
+func (l *lead) mayBeHiddenDrift(cut *history.Cut) (bool, error) {
+	other := l.thread.Lives[1-l.Side]
+	if other.Start != timeline.AfterExpiry || len(l.Keys) > 0 {
+		return other.Start == timeline.AfterExpiry && l.Skew == history.StateHash{}, nil // the restore's hash didn't show it
+	}
+	for _, t := range l.thread.in.compared(other) {
+		if witnessed, err := t.covers(cut); witnessed && t.last() || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // beganEven reports whether a life was equal to some other where their comparison begins.
