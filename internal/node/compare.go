@@ -64,12 +64,10 @@ func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summ
 		}
 		return nil
 	})
-	for rooms := range slices.Chunk(unclear, roomsPerCall) {
-		if err == nil {
-			err = r.compareRooms(ctx, g, rooms)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return r.compareRooms(ctx, g, unclear)
 }
 
 func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
@@ -83,12 +81,20 @@ func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.
 }
 
 func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
+	for page := range slices.Chunk(rooms, roomsPerCall) {
+		if err := r.comparePage(ctx, g, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) comparePage(ctx context.Context, g int, rooms []string) error {
 	theirs, err := holdings(ctx, r.peer, rooms)
 	if err != nil {
 		return err
 	}
 	var claims []protocol.LogClaim
-	var expiries []protocol.Part
 	for i, room := range rooms {
 		mine, err := r.holding(room, nil)
 		if err == nil {
@@ -99,21 +105,10 @@ func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
 		}
 		lacks := lacking(room, mine, theirs[i])
 		if claims = append(claims, lacks.claims...); r.isHome(room) {
-			r.parts[g], expiries = append(r.parts[g], lacks.parts...), append(expiries, lacks.expiries...)
+			if r.parts[g] = append(r.parts[g], lacks.parts...); lacks.floors {
+				r.expired[g] = append(r.expired[g], room)
+			}
 		}
 	}
-	// Claims go first: the store keeps a run's older checkpoints only for later runs that it knows.
-	err = r.saveClaims(claims)
-	for i := 0; i < len(expiries) && err == nil; i++ {
-		err = r.adoptExpiry(ctx, expiries[i])
-	}
-	return err
-}
-
-func (r *round) adoptExpiry(ctx context.Context, expired protocol.Part) error {
-	at, err := ask(ctx, r.peer, protocol.Checkpoint, []protocol.Part{expired})
-	if err != nil || at.Pos == 0 {
-		return err
-	}
-	return r.store.Expire(runID(expired.Log, expired.Epoch), at)
+	return r.saveClaims(claims)
 }

@@ -2,124 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
-	"example.com/splitpoint/internal/wire"
 )
-
-// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
-const leastPartsPerRead, mostPartsPerRead = 256, 8192
-
-// copier fetches blocks from peers and stores them as they are.
-type copier struct {
-	node *Node
-	// These keep the rounds of two peers from fetching the same claims, or the same records.
-	comparing, copying [groups]turn
-
-	bytes atomic.Uint64
-}
-
-// fetch is for a log that is being opened, which waits for no turn.
-func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.None, error) {
-	defer n.wear.note()
-	parts, err := n.copier.stillLacking(request.Parts)
-	if err != nil {
-		return protocol.None{}, err
-	}
-	return protocol.None{}, n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
-}
-
-// copy reads the next blocks while it stores the last. It changes parts.
-func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, urgent bool) error {
-	saver, ctx := errgroup.WithContext(ctx)
-	saver.SetLimit(1)
-	for count := leastPartsPerRead; len(parts) > 0; {
-		asked := parts[:min(len(parts), count)]
-		blocks, rest, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent})
-		if err != nil {
-			return errors.Join(saver.Wait(), err)
-		}
-		count = min(max(2*(len(asked)-len(rest)), leastPartsPerRead), mostPartsPerRead)
-		parts = slices.Replace(parts, 0, len(asked), rest...)
-		saver.Go(func() error {
-			if urgent {
-				return c.node.store.Import(blocks)
-			}
-			return c.node.importing.do(ctx, func() error { return c.node.store.Import(blocks) })
-		})
-	}
-	return saver.Wait()
-}
-
-func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
-	var held store.Room
-	for i, p := range parts {
-		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
-			if held, err = c.node.store.Room(p.Log.Room); err != nil {
-				return nil, err
-			}
-		}
-		run := &store.Run{}
-		for _, log := range held.Logs {
-			if at := slices.IndexFunc(log.Runs, func(r store.Run) bool { return r.Epoch == p.Epoch }); at >= 0 && log.Replica == p.Log.Replica {
-				run = &log.Runs[at]
-			}
-		}
-		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
-	}
-	return lacking, nil
-}
-
-// read returns some blocks, and the parts that they leave.
-func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (blocks []store.Block, rest []protocol.Part, err error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	reply, err := peer.Call(ctx, protocol.Copy, protocol.Encode(request))
-	if err != nil {
-		return nil, nil, err
-	}
-	copied, err := protocol.SplitCopied(reply)
-	if err != nil {
-		return nil, nil, err
-	}
-	blocks, now := make([]store.Block, len(copied)), c.node.store.Now()
-	byRoom := map[string][]*block.Block{}
-	for i, b := range copied {
-		opened, err := block.Open(b.Block)
-		if err != nil {
-			return nil, nil, err
-		}
-		blocks[i] = store.Block{Data: b.Block, Arrived: now.Add(-b.Age), Opened: opened}
-		byRoom[opened.Room] = append(byRoom[opened.Room], opened)
-		c.bytes.Add(uint64(len(b.Block)))
-	}
-	var covered []protocol.Interval
-	for _, p := range request.Parts {
-		covered = covered[:0]
-		for _, b := range byRoom[p.Log.Room] {
-			for i := range b.Extents {
-				if e := &b.Extents[i]; e.Epoch == p.Epoch && e.Replica == p.Log.Replica && e.First <= p.To && e.Last >= p.From {
-					covered = append(covered, protocol.Interval{From: e.First, To: e.Last})
-				}
-			}
-		}
-		rest = append(rest, lineage.Between(p.From, p.To).Without(lineage.SetOf(covered)).Parts(p.Log, p.Epoch)...)
-	}
-	if slices.Equal(rest, request.Parts) {
-		// They have expired, rotted or been handed off since, which the next round will see.
-		return nil, nil, fmt.Errorf("%s no longer has records of room %q", peer.Name(), rest[0].Log.Room)
-	}
-	return blocks, rest, nil
-}
 
 // copy fetches the records, and reports each group as soon as it has them.
 func (r *round) copy(ctx context.Context) error {
@@ -148,22 +37,63 @@ func (r *round) copy(ctx context.Context) error {
 	})
 }
 
-// copyGroup fetches those of a group's parts that the node still lacks.
+// copyGroup fetches what the node still lacks of a group. A refill can take hours, and
+// meanwhile the peer's records go on expiring, so rooms that have lost some are compared again.
 func (r *round) copyGroup(ctx context.Context, g int) error {
-	if len(r.parts[g]) == 0 {
+	if len(r.parts[g])+len(r.expired[g]) == 0 {
 		return nil
 	}
 	return r.inTurn(ctx, &r.copier.copying[g], func() error {
-		if err := r.recheck(ctx, g); err != nil {
+		for before := []protocol.Part(nil); ; {
+			gone, err := r.copyListed(ctx, g)
+			if err != nil || len(gone) == 0 {
+				return err
+			} else if slices.Equal(gone, before) {
+				return errGone(r.peer.Name(), gone)
+			}
+			if err := r.compareRooms(ctx, g, roomsOf(gone)); err != nil {
+				return err
+			}
+			before = gone
+		}
+	})
+}
+
+func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, err error) {
+	if err := r.copyFloors(ctx, r.expired[g]); err != nil {
+		return nil, err
+	}
+	if err := r.recheck(ctx, g); err != nil {
+		return nil, err
+	}
+	parts := r.parts[g]
+	r.parts[g], r.expired[g], r.copied[g] = nil, nil, append(r.copied[g], roomsOf(parts)...)
+	return r.copier.copy(ctx, r.peer, parts, false)
+}
+
+func roomsOf(parts []protocol.Part) (rooms []string) {
+	for _, p := range parts {
+		rooms = append(rooms, p.Log.Room)
+	}
+	return slices.Compact(rooms)
+}
+
+// copyFloors takes over the peer's expiry of records that never came here.
+func (r *round) copyFloors(ctx context.Context, rooms []string) error {
+	return askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
+		mine, err := r.holding(room, nil)
+		if err != nil {
 			return err
 		}
-		parts := r.parts[g]
-		r.parts[g] = nil
-		for _, p := range parts {
-			r.copied[g] = append(r.copied[g], p.Log.Room)
+		floors := store.Floors{}
+		for _, f := range theirs {
+			run := findRun(mine, f.Replica, f.Epoch)
+			newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
+			if len(newer) > 0 && adopts(newer[len(newer)-1].Pos, run.Expired, lineage.Readable(run)) && !findLog(mine, f.Replica).IsSpent(f.Epoch) {
+				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
+			}
 		}
-		r.copied[g] = slices.Compact(r.copied[g])
-		return r.copier.copy(ctx, r.peer, parts, false)
+		return r.store.Expire(room, floors)
 	})
 }
 
@@ -180,20 +110,35 @@ func (r *round) recheck(ctx context.Context, g int) error {
 
 // copyMarks does its best: marks can be recomputed, so repair goes on without them.
 func (r *round) copyMarks(ctx context.Context, rooms []string) {
-	for len(rooms) > 0 {
-		listed, err := ask(ctx, r.peer, protocol.ListMarks, rooms[:min(len(rooms), roomsPerCall)])
-		if err == nil {
-			err = inSteps(ctx, r.tending, listed, func(room protocol.RoomMarks) error {
-				if len(room.Marks) == 0 {
-					return nil
-				}
-				return r.store.PutMarks(room.Room, room.Marks)
-			})
+	err := askInPages(ctx, r, protocol.ListMarks, rooms, func(room string, theirs protocol.RoomMarks) error {
+		if len(theirs.Marks) == 0 {
+			return nil
 		}
-		if err != nil || len(listed) == 0 || len(listed) > len(rooms) {
-			r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
-			return
-		}
-		rooms = rooms[len(listed):]
+		return r.store.PutMarks(room, theirs.Marks)
+	})
+	if err != nil {
+		r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
 	}
+}
+
+// askInPages takes in the peer's answer about each room. The method answers for as many of the first as it likes.
+func askInPages[T any](ctx context.Context, r *round, method protocol.Method[[]string, []T], rooms []string, take func(string, T) error) error {
+	for len(rooms) > 0 {
+		asked := rooms[:min(len(rooms), roomsPerCall)]
+		answers, err := ask(ctx, r.peer, method, asked)
+		if err != nil {
+			return err
+		} else if len(answers) == 0 || len(answers) > len(asked) {
+			return protocol.ErrMalformed
+		}
+		err = inSteps(ctx, r.tending, answers, func(answer T) error {
+			room := rooms[0]
+			rooms = rooms[1:]
+			return take(room, answer)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

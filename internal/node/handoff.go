@@ -101,7 +101,7 @@ func (n *Node) receipt(m *cluster.Map, room string, homes []protocol.Holding) (r
 	}
 	r.all = !slices.ContainsFunc(homes, func(home protocol.Holding) bool {
 		lacks := lacking(room, home, mine)
-		return len(lacks.claims)+len(lacks.parts)+len(lacks.expiries) > 0
+		return len(lacks.claims)+len(lacks.parts) > 0 || lacks.floors
 	})
 	r.records = map[store.RunID]lineage.Set{}
 	for _, log := range mine.Logs {

@@ -8,9 +8,9 @@ import (
 
 // lack is what one holding has and another doesn't.
 type lack struct {
-	claims   []protocol.LogClaim
-	parts    []protocol.Part
-	expiries []protocol.Part // what has expired there, and never came here
+	claims []protocol.LogClaim
+	parts  []protocol.Part
+	floors bool // records have expired there that never came here
 }
 
 // adopts reports whether a peer's expiry of a run is to be taken over. Its clock
@@ -35,14 +35,7 @@ func lacking(room string, here, there protocol.Holding) (l lack) {
 				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
 			}
 			held := lineage.Readable(mine)
-			if adopts(theirs.Expired, mine.Expired, held) {
-				for _, later := range log.Runs[i+1:] { // readers need a checkpoint where each one begins
-					if base := later.Claim.Base; base.Epoch == epoch && base.Pos > mine.Expired && base.Pos < theirs.Expired {
-						l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: base.Pos})
-					}
-				}
-				l.expiries = append(l.expiries, protocol.Part{Log: id, Epoch: epoch, To: theirs.Expired})
-			}
+			l.floors = l.floors || adopts(theirs.Expired, mine.Expired, held)
 			l.parts = append(l.parts, lineage.Readable(theirs).Without(held).Without(lineage.Between(0, mine.Expired)).Parts(id, epoch)...)
 		}
 	}

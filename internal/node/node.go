@@ -7,7 +7,7 @@
 //	standing.go        for which partitions the node may vote
 //	repair.go          following each peer, round after round
 //	compare.go         finding what a peer has and this node lacks
-//	copy.go            fetching it
+//	copy.go, copier.go fetching it
 //	serve.go           answering the peers that do the same
 //	leisure.go         keeping all that out of capture's way
 //	handoff.go         letting go of rooms that belong elsewhere
@@ -144,6 +144,7 @@ func (n *Node) Register(server *wire.Server) {
 
 	protocol.Fetch.Handle(server, n.fetch)
 	protocol.HandleCopy(server, n.serveCopy)
+	protocol.Floors.Handle(server, n.floors)
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.Witness.Handle(server, n.witness)

@@ -65,6 +65,7 @@ type round struct {
 
 	peerBehind bool
 	parts      [groups][]protocol.Part
+	expired    [groups][]string // rooms whose floors the node lacks
 	copied     [groups][]string // rooms
 	compared   int              // rooms
 	holes      int64            // that the store had counted when the round began

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -39,9 +37,8 @@ func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol
 	return reply, err
 }
 
-func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest, reply []byte) ([]byte, error) {
+func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {
 	step := func() error {
-		var found []store.Block
 		size, began, now := 0, time.Now(), n.store.Now()
 		for room, wants := range wantsByRoom(request.Parts) {
 			blocks, err := n.store.Read(room, wants, copyBytes-size)
@@ -49,28 +46,46 @@ func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest, repl
 				return err
 			}
 			for _, b := range blocks {
-				found, size = append(found, b), size+len(b.Data)
+				c := protocol.Copied{Block: b.Data}
+				if !b.Arrived.IsZero() {
+					c.Age = now.Sub(b.Arrived)
+				}
+				reply.Blocks, size = append(reply.Blocks, c), size+len(b.Data)
 			}
-			if size >= copyBytes || (size > 0 && time.Since(began) >= copyTime) {
+			if size >= copyBytes {
+				break
+			}
+			if reply.Answered += uint64(len(wants)); time.Since(began) >= copyTime {
 				break
 			}
 		}
-		reply = slices.Grow(reply, size+16*len(found))
-		for _, b := range found {
-			c := protocol.Copied{Block: b.Data}
-			if !b.Arrived.IsZero() {
-				c.Age = now.Sub(b.Arrived)
-			}
-			reply = protocol.AppendCopied(reply, c)
-		}
 		return nil
 	}
-	var err error
 	if request.Urgent {
 		err = step()
 	} else {
 		err = n.serving.do(ctx, step)
 	}
+	return reply, err
+}
+
+func (n *Node) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
+	budget := replyBytes
+	err = inSteps(ctx, n.serving, rooms, func(room string) error {
+		if budget <= 0 {
+			return nil
+		}
+		floors, err := n.store.Floors(room)
+		var runs []protocol.RunFloors
+		for id, checkpoints := range floors {
+			runs = append(runs, protocol.RunFloors{Replica: id.Replica, Epoch: id.Epoch, Checkpoints: checkpoints})
+			for i := range checkpoints {
+				budget -= len(checkpoints[i].Cut)
+			}
+		}
+		reply = append(reply, runs)
+		return err
+	})
 	return reply, err
 }
 

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -13,6 +14,7 @@ import (
 // are no CBOR, and are read in place:
 //
 //	Version
+//	CopyReply.Answered, as a varint
 //	for each block, room after room: its age in nanoseconds, and its length, as varints; and then the block
 var Copy = wire.Method{ID: 48, Name: "copy", Roles: cluster.RoleNode, MaxRequest: maxBatchBytes}
 
@@ -23,15 +25,11 @@ type CopyRequest struct {
 	Urgent bool
 }
 
-// HandleCopy has the server answer Copy. Answer adds blocks to a reply with AppendCopied.
-func HandleCopy(server *wire.Server, answer func(ctx context.Context, request CopyRequest, reply []byte) ([]byte, error)) {
-	server.Handle(Copy, func(ctx context.Context, _ *wire.Session, body []byte) ([]byte, error) {
-		var request CopyRequest
-		if err := decode(requestDecoder, body, &request); err != nil {
-			return nil, err
-		}
-		return answer(ctx, request, []byte{Version})
-	})
+// CopyReply has blocks, room after room.
+type CopyReply struct {
+	// Answered counts the first parts, of which the blocks have all that the peer holds.
+	Answered uint64
+	Blocks   []Copied
 }
 
 // Copied is a block, with the time since its records arrived, so that a copy expires with them.
@@ -40,22 +38,55 @@ type Copied struct {
 	Block []byte
 }
 
-// AppendCopied adds a block to a reply.
-func AppendCopied(reply []byte, c Copied) []byte {
-	return field.Text(field.Uints(reply, uint64(max(c.Age, 0))), c.Block)
+// HandleCopy has the server answer Copy.
+func HandleCopy(server *wire.Server, answer func(context.Context, CopyRequest) (CopyReply, error)) {
+	server.Handle(Copy, func(ctx context.Context, _ *wire.Session, body []byte) ([]byte, error) {
+		var request CopyRequest
+		if err := decode(requestDecoder, body, &request); err != nil {
+			return nil, err
+		}
+		reply, err := answer(ctx, request)
+		return reply.encode(), err
+	})
 }
 
-// SplitCopied returns a reply's blocks, which alias it.
-func SplitCopied(reply []byte) (blocks []Copied, err error) {
-	if len(reply) == 0 || reply[0] != Version {
-		return nil, ErrMalformed
+// CallCopy makes the call.
+func CallCopy(ctx context.Context, peer *wire.Peer, request CopyRequest) (CopyReply, error) {
+	body, err := peer.Call(ctx, Copy, Encode(request))
+	if err != nil {
+		return CopyReply{}, err
 	}
-	for in := field.NewReader(reply[1:]); !in.Done(); {
+	reply, err := decodeCopyReply(body)
+	if reply.Answered > uint64(len(request.Parts)) {
+		return CopyReply{}, ErrMalformed
+	}
+	return reply, err
+}
+
+func (r CopyReply) encode() []byte {
+	size := 1 + binary.MaxVarintLen64
+	for _, c := range r.Blocks {
+		size += 2*binary.MaxVarintLen64 + len(c.Block)
+	}
+	body := field.Uints(append(make([]byte, 0, size), Version), r.Answered)
+	for _, c := range r.Blocks {
+		body = field.Text(field.Uints(body, uint64(max(c.Age, 0))), c.Block)
+	}
+	return body
+}
+
+// decodeCopyReply returns blocks that alias the body.
+func decodeCopyReply(body []byte) (reply CopyReply, err error) {
+	in := field.NewReader(body)
+	if in.Byte() != Version {
+		return reply, ErrMalformed
+	}
+	for reply.Answered = in.Uint(); !in.Done(); {
 		c := Copied{Age: time.Duration(in.Uint()), Block: in.Bytes()}
 		if in.Failed() || c.Age < 0 || len(c.Block) == 0 {
-			return nil, ErrMalformed
+			return CopyReply{}, ErrMalformed
 		}
-		blocks = append(blocks, c)
+		reply.Blocks = append(reply.Blocks, c)
 	}
-	return blocks, nil
+	return reply, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/source"
 )
@@ -18,6 +19,8 @@ var (
 	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
+	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.
+	Floors = method[[]string, [][]RunFloors](49, "floors", cluster.RoleNode, maxBatchBytes)
 	// Witness has a peer note the caller's wear, and returns the most that it has seen.
 	Witness = method[Wear, Wear](44, "witness", cluster.RoleNode, 256)
 	Status  = method[None, NodeStatus](45, "status", readers, 256)
@@ -31,6 +34,15 @@ type LogClaim struct {
 	_     struct{} `cbor:",toarray"`
 	Log   LogID
 	Claim Claim
+}
+
+// RunFloors has the checkpoints that outlive a run's records, in order: those
+// after which later runs begin, and the one up to which it has expired.
+type RunFloors struct {
+	_           struct{} `cbor:",toarray"`
+	Replica     string
+	Epoch       uint64
+	Checkpoints []history.Checkpoint
 }
 
 // FetchRequest has a node copy parts from another, all of them, before it answers.

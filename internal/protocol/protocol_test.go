@@ -60,19 +60,15 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func FuzzSplitCopied(f *testing.F) {
-	f.Add(AppendCopied(AppendCopied([]byte{Version}, Copied{Age: 5, Block: []byte("one")}), Copied{Block: []byte("two")}))
-	f.Fuzz(func(t *testing.T, reply []byte) {
-		blocks, err := SplitCopied(reply)
+func FuzzCopyReply(f *testing.F) {
+	f.Add(CopyReply{Answered: 1, Blocks: []Copied{{Age: 5, Block: []byte("one")}, {Block: []byte("two")}}}.encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		reply, err := decodeCopyReply(body)
 		if err != nil {
 			return
 		}
-		written := []byte{Version}
-		for _, b := range blocks {
-			written = AppendCopied(written, b)
-		}
-		if again, err := SplitCopied(written); err != nil || !reflect.DeepEqual(blocks, again) {
-			t.Fatalf("%+v came back as %+v, %v", blocks, again, err)
+		if again, err := decodeCopyReply(reply.encode()); err != nil || !reflect.DeepEqual(reply, again) {
+			t.Fatalf("%+v came back as %+v, %v", reply, again, err)
 		}
 	})
 }

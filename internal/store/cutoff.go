@@ -1,28 +1,50 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/field"
 )
 
-// Expire adopts a peer's word that a run has expired up to a checkpoint. It
-// becomes durable within seconds.
-func (s *Store) Expire(id RunID, at history.Checkpoint) error {
+// Floors has checkpoints that outlive their records, for runs of one room. Each
+// run's are in order, and it has expired up to the last.
+type Floors map[RunID][]history.Checkpoint
+
+// Floors returns all that a room has.
+func (s *Store) Floors(room string) (floors Floors, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	floors = Floors{}
+	walkErr := s.index.walk(walk{prefix: roomPrefix(floorKeys, room)}, func(key, value []byte) bool {
+		var floor history.Checkpoint
+		in := field.NewReader(key)
+		id := RunID{Room: room, Replica: string(in.Bytes()), Epoch: binary.BigEndian.Uint64(in.Rest())}
+		err = floor.UnmarshalBinary(value)
+		floors[id] = append(floors[id], floor)
+		return err == nil
+	})
+	return floors, errors.Join(err, walkErr)
+}
+
+// Expire adopts a peer's floors. They become durable within seconds.
+func (s *Store) Expire(room string, floors Floors) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.leave()
 	defer s.unflushed.Store(true)
-	return s.setFloors(id.Room, map[RunID][]history.Checkpoint{id: {at}})
+	return s.setFloors(room, floors)
 }
 
-// setFloors stores checkpoints for runs of one room, each run's in order, and
-// expires every run up to its last. One write does for all, since each holds the whole room.
-func (s *Store) setFloors(room string, floors map[RunID][]history.Checkpoint) error {
+// setFloors stores floors and expires their runs, in one write, since each holds the whole room.
+func (s *Store) setFloors(room string, floors Floors) error {
 	if len(floors) == 0 {
 		return nil
 	}

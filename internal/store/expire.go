@@ -123,7 +123,7 @@ func (p *pass) cutRoom(runs []ending) error {
 	defer floorMemory.Put(memory)
 	defer memory.Reset()
 	finder := floorFinder{store: s, held: held, memory: memory, hand: &p.hand}
-	floors := map[RunID][]history.Checkpoint{}
+	floors := Floors{}
 	for _, run := range runs {
 		if cuts, err := finder.floors(run); err != nil {
 			return err

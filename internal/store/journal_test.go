@@ -60,7 +60,7 @@ func TestARestartUndoesNothingByItsJournal(t *testing.T) {
 		left   int
 	}{
 		"drop":   {func(s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, 0},
-		"expiry": {func(s *Store) { Check(s.Expire(idOf(l, 1), l.After[45])) }, 6},
+		"expiry": {func(s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[45]}})) }, 6},
 		"idle":   {func(*Store) { time.Sleep(2 * time.Minute) }, 10},
 		"rot": {func(s *Store) {
 			at := entriesOf(s, l)[4].at

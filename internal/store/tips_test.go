@@ -41,7 +41,7 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 		"import of a fork": {
 			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{0, ErrConflict}}, []Stretch{{1, 10}, {15, 30}},
 		},
-		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(idOf(l, 1), l.After[15])) }, nil, []Stretch{{16, 20}}},
+		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) }, nil, []Stretch{{16, 20}}},
 		"drop":   {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{11, 20}}},
 	} {
 		for _, wait := range []time.Duration{0, 61 * time.Second} { // which hands the tip on to a new draft

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/block"
+	"example.com/splitpoint/internal/lineage"
+	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/wire"
+)
+
+// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
+const leastPartsPerRead, mostPartsPerRead = 256, 8192
+
+// copier fetches blocks from peers and stores them as they are.
+type copier struct {
+	node *Node
+	// These keep the rounds of two peers from fetching the same claims, or the same records.
+	comparing, copying [groups]turn
+
+	bytes atomic.Uint64
+}
+
+// fetch is for a log that is being opened, which waits for no turn.
+func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.None, error) {
+	defer n.wear.note()
+	parts, err := n.copier.stillLacking(request.Parts)
+	if err != nil {
+		return protocol.None{}, err
+	}
+	gone, err := n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
+	if err == nil && len(gone) > 0 {
+		err = errGone(request.From, gone)
+	}
+	return protocol.None{}, err
+}
+
+func errGone(peer string, gone []protocol.Part) error {
+	return fmt.Errorf("%s no longer has records of room %q", peer, gone[0].Log.Room)
+}
+
+// copy reads the next blocks while it stores the last. It changes parts, and returns
+// what the peer no longer has of them: records expire, rot and are handed off.
+func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, urgent bool) (gone []protocol.Part, err error) {
+	saver, ctx := errgroup.WithContext(ctx)
+	saver.SetLimit(1)
+	for count := leastPartsPerRead; len(parts) > 0; {
+		asked := parts[:min(len(parts), count)]
+		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent})
+		if err != nil {
+			return nil, errors.Join(saver.Wait(), err)
+		}
+		covered := coverageOf(blocks)
+		rest := covered.leaves(asked[answered:])
+		if slices.Equal(rest, asked) {
+			return nil, errors.Join(saver.Wait(), errGone(peer.Name(), rest))
+		}
+		gone = append(gone, covered.leaves(asked[:answered])...)
+		count = min(max(2*answered, leastPartsPerRead), mostPartsPerRead)
+		parts = slices.Replace(parts, 0, len(asked), rest...)
+		saver.Go(func() error {
+			if urgent {
+				return c.node.store.Import(blocks)
+			}
+			return c.node.importing.do(ctx, func() error { return c.node.store.Import(blocks) })
+		})
+	}
+	return gone, saver.Wait()
+}
+
+func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
+	var held store.Room
+	for i, p := range parts {
+		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
+			if held, err = c.node.store.Room(p.Log.Room); err != nil {
+				return nil, err
+			}
+		}
+		run := &store.Run{}
+		for _, log := range held.Logs {
+			if at := slices.IndexFunc(log.Runs, func(r store.Run) bool { return r.Epoch == p.Epoch }); at >= 0 && log.Replica == p.Log.Replica {
+				run = &log.Runs[at]
+			}
+		}
+		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
+	}
+	return lacking, nil
+}
+
+// read returns some blocks, and the number of parts that the peer has answered for in full.
+func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (blocks []store.Block, answered int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	reply, err := protocol.CallCopy(ctx, peer, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	blocks, now := make([]store.Block, len(reply.Blocks)), c.node.store.Now()
+	for i, b := range reply.Blocks {
+		opened, err := block.Open(b.Block)
+		if err != nil {
+			return nil, 0, err
+		}
+		blocks[i] = store.Block{Data: b.Block, Arrived: now.Add(-b.Age), Opened: opened}
+		c.bytes.Add(uint64(len(b.Block)))
+	}
+	return blocks, int(reply.Answered), nil
+}
+
+// coverage is the positions that some blocks hold.
+type coverage map[store.RunID]lineage.Set
+
+func coverageOf(blocks []store.Block) coverage {
+	c := coverage{}
+	for _, b := range blocks {
+		for i := range b.Opened.Extents {
+			e := &b.Opened.Extents[i]
+			id := store.RunID{Room: b.Opened.Room, Replica: e.Replica, Epoch: e.Epoch}
+			c[id] = append(c[id], protocol.Interval{From: e.First, To: e.Last})
+		}
+	}
+	for id, intervals := range c {
+		c[id] = lineage.SetOf(intervals)
+	}
+	return c
+}
+
+// leaves returns what the blocks don't hold of some parts.
+func (c coverage) leaves(parts []protocol.Part) (rest []protocol.Part) {
+	for _, p := range parts {
+		rest = append(rest, lineage.Between(p.From, p.To).Without(c[runID(p.Log, p.Epoch)]).Parts(p.Log, p.Epoch)...)
+	}
+	return rest
+}
