@@ -7,10 +7,14 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 )
 
-// lowestPort stays clear of the ports that well-known services expect to find free.
-const lowestPort = 12000
+const (
+	// lowestPort stays clear of the ports that well-known services expect to find free.
+	lowestPort  = 12000
+	reservedFor = 10 * time.Minute
+)
 
 // FreeAddrs picks loopback addresses that are free now. It avoids the range from
 // which the system gives ports to outgoing connections and to listeners on port
@@ -31,12 +35,28 @@ func FreeAddrs(n int) ([]string, error) {
 	var addrs []string
 	for _, port := range append(outside, inside...) {
 		addr := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-		if listener, err := net.Listen("tcp", addr); err == nil {
-			listener.Close()
+		if reserve(addr) {
 			if addrs = append(addrs, addr); len(addrs) == n {
 				return addrs, nil
 			}
 		}
 	}
 	return nil, errors.New("too few free loopback ports")
+}
+
+// reserve reports whether a TCP port is free. It holds the UDP port of the same number
+// for a while, so that no other call, in any process, picks the port before its node has.
+func reserve(addr string) bool {
+	token, err := net.ListenPacket("udp", addr)
+	if err != nil {
+		return false
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		token.Close()
+		return false
+	}
+	listener.Close()
+	time.AfterFunc(reservedFor, func() { token.Close() })
+	return true
 }

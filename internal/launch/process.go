@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -9,8 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -62,28 +61,36 @@ func (p *Process) Start() error {
 	if !p.options.Outlive {
 		cmd.SysProcAttr = tiedToParent()
 	}
-	stdout, err := cmd.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("%s: %w", p.Name, err)
-	}
-	l := &life{process: cmd.Process, ready: make(chan struct{}), ended: make(chan struct{})}
-	p.life = l
+	l := &life{ready: make(chan struct{}), ended: make(chan struct{})}
+	cmd.Stdout, cmd.WaitDelay = l, time.Second // a child of the process may keep the pipe open
+	started := make(chan error)
 	go func() {
-		for lines := bufio.NewScanner(stdout); lines.Scan(); {
-			if strings.HasPrefix(lines.Text(), "ready") && !closed(l.ready) {
-				close(l.ready)
-			}
+		// A process is tied to the thread that starts it, so that one must last.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		if started <- err; err != nil {
+			return
 		}
-	}()
-	go func() {
-		defer close(l.ended)
 		_ = cmd.Wait() // ProcessState tells it
 		l.err = fmt.Errorf("%s ended (%s); the last line of %s is: %s", p.Name, cmd.ProcessState, p.logPath(), lastLine(p.logPath()))
+		close(l.ended)
 	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	l.process, p.life = cmd.Process, l
 	return nil
+}
+
+// Write takes the process's standard output, which has each line in one piece.
+func (l *life) Write(lines []byte) (int, error) {
+	for line := range bytes.Lines(lines) {
+		if bytes.HasPrefix(line, []byte("ready")) && !closed(l.ready) {
+			close(l.ready)
+		}
+	}
+	return len(lines), nil
 }
 
 func (p *Process) logPath() string { return filepath.Join(p.Dir, "log") }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -105,4 +106,10 @@ func TestInitAndCredentials(t *testing.T) {
 	run(t, 0, "", "admin", "revoke", in("alice.json"), "--cluster", in("admin.json"))
 	wantText(t, run(t, 2, "", "splits", "--cluster", in("alice.json")), "revoked")
 	wantSaved(t, in("reader.json"), "r", 3)
+}
+
+func TestAnAddressIsPickedOnceThoughNothingListensThere(t *testing.T) {
+	addrs := append(Must(launch.FreeAddrs(400)), Must(launch.FreeAddrs(400))...) // by chance, eight would repeat
+	slices.Sort(addrs)
+	Equal(t, "different addresses", len(slices.Compact(addrs)), 800)
 }
