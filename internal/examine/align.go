@@ -50,14 +50,15 @@ const (
 // can run well ahead of the examination.
 type aligner struct {
 	*Stretch
-	space   *space // of the window to come
-	sides   [2]side
-	at      Boundary
-	adrift  bool
-	opening bool
-	counted [2]history.Pos // see Place.Counted
-	done    *history.Cut   // the cut at which this run began
-	start   *history.Cut   // see Place.Start
+	space     *space // of the window to come
+	sides     [2]side
+	at        Boundary
+	adrift    bool
+	opening   bool
+	snapshots snapshots
+	counted   [2]history.Pos // see Place.Counted
+	done      *history.Cut   // the cut at which this run began
+	start     *history.Cut   // see Place.Start
 
 	unmatched int                      // shared events read on side 0 and not yet on side 1
 	late      map[history.Dot]struct{} // parents that side 0 has yet to apply, and will
@@ -89,6 +90,7 @@ type side struct {
 
 func newAligner(s *Stretch, from Place) (*aligner, error) {
 	a := &aligner{Stretch: s, space: new(space), most: s.MaxRecords, at: from.Boundary, adrift: from.Adrift, opening: from.Opening, counted: from.Counted, done: from.Cut()}
+	a.snapshots = s.snapshotsAt(from)
 	if from.Start != nil {
 		a.start = from.Start.Clone()
 	}
@@ -326,7 +328,7 @@ func (a *aligner) assumeAbsent(i int) {
 
 // emit closes a window at side 0's position, or at the intersection if it is final.
 func (a *aligner) emit(final bool) (*window, error) {
-	w := &window{Stretch: a.Stretch, space: a.space, stowed: a.stowed, adrift: a.adrift, opening: a.opening, irregular: a.irregular}
+	w := &window{Stretch: a.Stretch, space: a.space, stowed: a.stowed, adrift: a.adrift, opening: a.opening, snapshots: a.snapshots, irregular: a.irregular}
 	w.Result = &Result{From: a.at, Settled: !a.unsettled, Final: final}
 	a.space = spaces.Get().(*space)
 	for i := range a.sides {

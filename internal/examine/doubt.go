@@ -131,6 +131,9 @@ func (l *Ledger) Resolve() error {
 			return err
 		}
 		l.settleByCheck(d)
+		if err := l.clearBothRestores(d, begin); err != nil {
+			return err
+		}
 		f := d.finding
 		switch {
 		case d.trails[0].end == broken || d.trails[1].end == broken:
@@ -147,6 +150,7 @@ func (l *Ledger) Resolve() error {
 			if l.opening.Residue() != share {
 				share = share.Replace(d.key, d.values[0], d.values[1])
 			}
+			l.opening.Rank = slices.MinFunc([]Rank{l.opening.Rank, f.Rank}, Rank.Compare) // it precedes each event that shows it
 			l.fold(f, l.opening, share)
 		}
 	}
@@ -246,6 +250,22 @@ func (l *Ledger) clearRestore(d *doubt, begin func() (beginning, error)) error {
 		}
 	}
 	return nil
+}
+
+// clearBothRestores breaks one of two trails that run back to snapshots with the same hash, which
+// can't have differed. If neither's values are known, it is that of the likelier side to be wrong.
+func (l *Ledger) clearBothRestores(d *doubt, begin func() (beginning, error)) error {
+	if d.second || d.trails[0].end != untouched || d.trails[1].end != untouched || l.stretch.afterExpiry() || l.stretch.afterGap() {
+		return nil
+	}
+	if b, err := begin(); !b.even {
+		return err
+	}
+	suspect, err := l.stretch.newOpening()
+	if err == nil {
+		d.trails[suspect.Side].breakAt(l.stretch.Lives[suspect.Side].Base, d.key, d.values[1-suspect.Side])
+	}
+	return err
 }
 
 func (l *Ledger) trace(side int, doubts []*doubt) error {

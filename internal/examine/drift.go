@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/replay"
 	"example.com/splitpoint/internal/timeline"
+	"example.com/splitpoint/internal/wait"
 )
 
 // lookBackReach bounds lookBack. A replica may skip events in every window, and
@@ -148,11 +149,28 @@ func (w *window) lookBack(s *slot, side int) error {
 	left, known, err := statedAtBase(life, found.Key)
 	if life.Start == timeline.AfterExpiry {
 		left, known = w.beforeOtherDrift(s, side, found)
+	} else if !known && err == nil && w.opening && w.snapshots[side] != nil {
+		var base replay.AtCut
+		base, err = w.snapshots[side]()
+		left, known = base.Value(found.Key)
 	}
 	if known && !bytes.Equal(left, found.Before) {
 		_, err = w.blameDrift(s, side, t, life.Base, left)
 	}
 	return err
+}
+
+// snapshots gives the values that each restored side began with, if the sides didn't begin equal.
+// That takes a pass over the life that a snapshot came from, which sound replicas are spared.
+type snapshots [2]func() (replay.AtCut, error)
+
+func (s *Stretch) snapshotsAt(from Place) (given snapshots) {
+	for side, life := range s.Lives {
+		if life.Start == timeline.Restored && !from.Even && !from.Adrift && !s.afterGap() {
+			given[side] = wait.Once(func() (replay.AtCut, error) { return s.Replayer.StateThrough(life, life.Base) })
+		}
+	}
+	return given
 }
 
 // beforeOtherDrift returns what the other side held at a slot's start, if it has since drifted to another value than a touch found.

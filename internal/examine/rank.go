@@ -106,7 +106,7 @@ func (w *window) skippedLines() (skipped []*timeline.Entry, err error) {
 
 // rankBefore places something that happened just before an item.
 func (w *window) rankBefore(r ref) (Rank, error) {
-	if it := w.item(r); it.role <= lone && it.place == inside {
+	if it := w.item(r); it.role == lone || it.role < lone && it.place == inside {
 		return w.rank(it) // after any ancestor that was moved up, and the kinds' order puts it before the event
 	}
 	if r.side == 0 {

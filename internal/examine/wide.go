@@ -143,7 +143,7 @@ func (s *shardSet) meets(other *shardSet) bool {
 
 // part returns a window of some shards' records, with a Result of its own.
 func (w *window) part(shards *shardSet) (part *window, err error) {
-	part = &window{Stretch: w.Stretch, space: new(space), lastNew: w.lastNew, adrift: w.adrift, opening: w.opening, irregular: w.irregular}
+	part = &window{Stretch: w.Stretch, space: new(space), lastNew: w.lastNew, adrift: w.adrift, opening: w.opening, snapshots: w.snapshots, irregular: w.irregular}
 	part.Result = &Result{From: w.From, To: w.To, Settled: w.Settled, Final: w.Final, Ragged: w.Ragged}
 	part.items, err = w.load(shards)
 	return part, err

@@ -20,6 +20,7 @@ type window struct {
 	lastNew   [2]history.ID // the last new event before items
 	adrift    bool
 	opening   bool // it is the stretch's first
+	snapshots snapshots
 	irregular bool // side 0's order is not a causal one, or lacks events
 
 	index        index // of side 0's events

@@ -123,13 +123,17 @@ func traceRuns(logs map[string][]history.Record) map[string][]*run {
 		}
 	}
 	for len(orphans) > 0 {
-		best, bestScore, inherited := 0, 0, []entry(nil)
+		best, bestScore, inherited, source := 0, 0, []entry(nil), traced[0]
 		for i, orphan := range orphans {
 			for _, parent := range traced {
 				if prefix, score := parent.snapshotFor(orphan.entries[0]); score > bestScore {
-					best, bestScore, inherited = i, score, prefix
+					best, bestScore, inherited, source = i, score, prefix, parent
 				}
 			}
+		}
+		// After a plain restart the run just goes on.
+		if restore := orphans[best].entries[0]; bestScore == likeliest && len(inherited) > 0 && inherited[len(inherited)-1].Pos == restore.Pos-1 {
+			runs[restore.replica] = slices.DeleteFunc(runs[restore.replica], func(r *run) bool { return r == source && len(r.entries) == len(inherited) })
 		}
 		orphans[best].entries = slices.Concat(inherited, orphans[best].entries)
 		traced = append(traced, orphans[best])
@@ -137,6 +141,9 @@ func traceRuns(logs map[string][]history.Record) map[string][]*run {
 	}
 	return runs
 }
+
+// likeliest is the score of a snapshot of the same replica, with the same state.
+const likeliest = 1 + 3*int(yes)
 
 // snapshotFor returns the start of a run that a restore most likely goes on
 // from, and how likely: the same state counts most, and then the same replica.

@@ -60,7 +60,7 @@ func (r *Replayer) Faithful(life *timeline.Life) (bool, error) {
 			}
 		}
 	}
-	past, err := r.pastThatHeld(life, []*timeline.Life{life})
+	past, err := r.pastThatHeld(life, life.Previous, []*timeline.Life{life})
 	return past != nil, err
 }
 
@@ -72,7 +72,7 @@ func (r *Replayer) RolledBackInto(life *timeline.Life) (*timeline.Life, error) {
 	if past, err := r.PastThatHad(life, life.Previous); past != nil || err != nil {
 		return past, err
 	}
-	return r.pastThatHeld(life, []*timeline.Life{life})
+	return r.pastThatHeld(life, life.Previous, []*timeline.Life{life})
 }
 
 // PastThatHad returns a life, or one before it, whose hash at another's first cut is the one that it began with.
@@ -104,14 +104,25 @@ func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline
 			}
 		}
 	}
-	return r.pastThatHeld(life, heirs)
+	for _, log := range life.Log.Room.Logs {
+		lives := log.Lives(log.End)
+		if log == life.Log {
+			lives = []*timeline.Life{life.Previous}
+		}
+		if len(lives) > 0 {
+			if other, err := r.pastThatHeld(life, lives[len(lives)-1], heirs); other != nil || err != nil {
+				return other, err
+			}
+		}
+	}
+	return nil, nil
 }
 
-// pastThatHeld finds an earlier life of the same replica that held what a life began with, though
-// its running hash says otherwise: that keeps the trace of each drift, and a snapshot's hash doesn't.
-func (r *Replayer) pastThatHeld(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
+// pastThatHeld returns a life, or one before it, that held what another began with, though its
+// running hash says otherwise: that keeps the trace of each drift, and a snapshot's hash doesn't.
+func (r *Replayer) pastThatHeld(life, past *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
 	first, err := life.First()
-	for past := life.Previous; past != nil && err == nil; past = past.Previous {
+	for ; past != nil && err == nil; past = past.Previous {
 		var spans bool
 		if spans, err = past.Spans(first.Cut); spans && !among(heirs, past) {
 			at, err := r.stateAt(past, first.Cut, heirs)

@@ -223,7 +223,7 @@ func (l *lead) asBlamed() (*examine.Finding, error) {
 // other side was found to hold the same, though its own log had left something else there.
 func (l *lead) foundOnOtherSide(key string) (bool, error) {
 	i := slices.IndexFunc(l.Damage, func(d examine.Damage) bool { return d.Key == key })
-	if i < 0 || l.Damage[i].Until == examine.Never || l.HealedBy.Seq == 0 {
+	if i < 0 || l.Damage[i].Until == examine.Never || l.HealedBy.Seq == 0 || l.life().Start != timeline.Restored {
 		return false, nil
 	}
 	other := l.thread.Lives[1-l.Side]

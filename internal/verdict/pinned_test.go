@@ -138,6 +138,9 @@ func TestRareRooms(t *testing.T) {
 		{"faults that mask each other", "three_faults_on_one_key", []uint64{21305, 23607, 24405}},
 		{"two drifts on one key where retention begins", "one_key_drifts_on_most_replicas", []uint64{4203091, 4203502}},
 		{"a check's drift is overwritten, and the end can't be compared", "a_shared_fault_inside_a_partition", []uint64{4202719}},
+		{"restores that hide drifts", "a_fault_among_lives_in_a_small_room", []uint64{40649, 41975, 47215, 50058}},
+		{"restores that hide drifts", "a_bug_that_comes_back_after_restores", []uint64{41734, 42431, 43094, 43651, 43941, 47413, 49494}},
+		{"a drift that a skipped event found, past a window's edge", "three_faults_on_one_key", []uint64{40406}},
 	} {
 		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {

@@ -74,8 +74,10 @@ func (t *thread) explainOpening() error {
 	if judged, err := t.in.judgedElsewhere(opening); judged || err != nil {
 		return cmp.Or(err, t.explainAtSource(opening, cut))
 	}
-	keys := opening.Keys
-	if len(keys) == 0 {
+	keys, err := opening.ownKeys()
+	if err != nil {
+		return err
+	} else if len(opening.Keys) == 0 {
 		keys = []string{""}
 	}
 	var unexplained []string
@@ -315,9 +317,12 @@ func (in *inquiry) examineAlone(life *timeline.Life) error {
 }
 
 // followToStart heals a lone restore's finding unless the difference that its thread
-// begins with lasts. It reports false if the other replica has taken the same change over.
+// begins with lasts. It reports false if the other replica has taken the same change over, or joined too late to differ.
 func (l *lead) followToStart() (bool, error) {
 	openings, err := l.thread.openings()
+	if len(openings) > 0 && openings[0].Complete() && len(l.Keys) > 0 && !shareKey(openings[0], l.Finding) {
+		openings = nil // that is another's doing
+	}
 	if err != nil || len(openings) > 0 && !openings[0].Healed() {
 		return err == nil, err
 	}
@@ -326,6 +331,9 @@ func (l *lead) followToStart() (bool, error) {
 		return true, nil
 	}
 	life := l.life()
+	if other := l.thread.Lives[1-l.Side]; other.Start == timeline.Restored && other.Previous == nil {
+		return false, nil
+	}
 	restored, err := l.thread.Replayer.StateThrough(life, life.Base)
 	if err != nil {
 		return false, err
