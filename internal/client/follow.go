@@ -34,7 +34,7 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 			request.Logs[i] = protocol.Bookmark{Replica: s.Replica, Epoch: s.Epoch, From: s.Next(), To: s.From + source.MaxSequel - 1}
 		}
 		home, patient := queue[turn], turn >= len(homes)
-		answer, err := c.courierTo(home.Name).ask(ctx, c.wire.Peer(home.Name), request, patient)
+		answer, err := c.courierTo(home.Name).ask(ctx, request, patient)
 		if errors.Is(err, errStalled) && !patient {
 			queue = append(queue, home)
 		}
