@@ -168,9 +168,21 @@ func (s *Spool) page(number uint32) []byte {
 	return s.memory[int(number)*pageBytes:][:pageBytes]
 }
 
-// extend gives a stream n more pages. A stream of entries must leave an eighth
-// of its own size free, so that a runaway queue can't starve the others.
+// extend gives a stream n more pages. They are labelled outside the lock, so
+// that their cache misses overlap with those of the write that follows.
 func (s *Spool) extend(st *stream, n int) error {
+	had := len(st.pages)
+	err := s.allot(st, n)
+	for i := had; i < len(st.pages); i++ {
+		binary.LittleEndian.PutUint64(s.page(st.pages[i])[8:], st.first+uint64(i))
+		binary.LittleEndian.PutUint64(s.page(st.pages[i]), st.id)
+	}
+	return err
+}
+
+// allot takes free pages. A stream of entries must leave an eighth of its own
+// size free, so that a runaway queue can't starve the others.
+func (s *Spool) allot(st *stream, n int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if st.entries() && s.held > 0 && s.held+n+len(st.pages)/8 > s.limit {
@@ -182,11 +194,7 @@ func (s *Spool) extend(st *stream, n int) error {
 		}
 	}
 	for range n {
-		number := s.free[len(s.free)-1]
-		s.free = s.free[:len(s.free)-1]
-		binary.LittleEndian.PutUint64(s.page(number)[8:], st.first+uint64(len(st.pages)))
-		binary.LittleEndian.PutUint64(s.page(number), st.id)
-		st.pages = append(st.pages, number)
+		st.pages, s.free = append(st.pages, s.free[len(s.free)-1]), s.free[:len(s.free)-1]
 	}
 	if st.entries() {
 		s.held += n
