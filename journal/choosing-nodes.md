@@ -1,0 +1,46 @@
+# Which nodes get a run, when some are slow
+
+## The problem
+
+[The independent check](independent-check.md) failed on lateness. Four nodes did worse than three: an old disk kept acknowledgements
+over 10 s, and both sizes took too long to work off the backlog of an outage.
+
+All runs here are `bench load --small --replicas 3,4,5 --rate 1000000` from 400 senders on three machines, with a sweeper, and each node on a
+virtual machine of eight cores. The machines' speeds differ by up to a factor of two, and each figure is one run.
+
+## The help was the harm
+
+At 68e8fff a run went to a spare as soon as two of its homes were 60 ms late. On four nodes, a kill raised the packs that each
+survivor got from 5,200 to 6,500 a second, and an old disk to 7,000. Each spilled pack is a separate extent in every log that it touches,
+which has to be compared, brought home and dropped. That work made the nodes late, and so more runs spilled. Three nodes have no spare, which
+is why they had done better.
+
+After an outage it was worse. Every node was late, so every run went to every candidate, and each retry made a pack of its own: up to 8,200
+packs a second, of about 100 records each.
+
+A busy node and a dead one look alike to a timer. What tells them apart is the other nodes. So since c2d1c91:
+
+- **A node is given up only for one that has lately been much quicker**: twice for a home, and four times for a spare. Each node's worst recent lag is
+  remembered, and halves every second. Where all are slow, or all have just come back, nothing is added.
+- **Rounds stretch while saving is slow**, to half a second at most, so a backlog leaves in few, large packs.
+- **A backlog goes to two homes.** After a save of over 1.5 s, the third copy is left to repair, which makes it from finished blocks. That lasts for 30 s at most,
+  or a load that never lets up would never get its third copies.
+
+| Four nodes: the longest wait, ms | 68e8fff | With the three rules |
+| --- | --- | --- |
+| A node killed | 919 | 226 |
+| Its restart | 590 | 299 |
+| A paused node resumes | 668 | 365 |
+| An old disk | 1,922 | 304 |
+| All paused for 12 s | 21,492 | 19,680 |
+| ... 13 to 18 s after they resumed | 11,674 | 543 |
+| Calm, the worst of five seconds | 172 to 550 | 120 to 442 |
+
+In the first column the median was back to normal within 10 s of the outage, but some logs stayed 11 s behind until the run ended.
+
+## A memory limit made it worse again
+
+The next run, on three nodes, took 30 s to acknowledge a record after the same pause of 12 s. The nodes fell to 0.6-0.8 million records a second on 6.6 cores, and stayed that
+busy after the load had ended. The uplink was not the cause. The node had just been given a Go memory limit, the backlog took its heap there, and
+40% of its time went on collecting. The limit is gone (0c4ca0b), and a node now reads at most 64 MB of waiting packs, not 192 (22bf6ff). The rest waits in the
+senders' sockets and spools.
