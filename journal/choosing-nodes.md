@@ -44,3 +44,27 @@ The next run, on three nodes, took 30 s to acknowledge a record after the same p
 busy after the load had ended. The uplink was not the cause. The node had just been given a Go memory limit, the backlog took its heap there, and
 40% of its time went on collecting. The limit is gone (0c4ca0b), and a node now reads at most 64 MB of waiting packs, not 192 (22bf6ff). The rest waits in the
 senders' sockets and spools.
+
+## Small packs lose whole turns
+
+With all of that, three nodes still failed. Recorders were cut off from all of them for 12 s, and the longest wait was 22.8 s (1f125e9). Half of the
+backlog was saved within 4 s, and the last of it after 11.
+
+My first idea was for nodes to take the oldest backlog first. I dropped it unbuilt: recorders with little to send would wait for everyone else's backlog, and
+so would their vouches, which trades late acknowledgements for needless refusals.
+
+The likelier cause was on the senders' side. A busy node reads one pack from each connection in turn, whatever its size, and a turn of 400 full packs takes most of a second.
+During the outage each recorder had gone on starting rounds, about 29 of them, each with a few records of logs that weren't waiting yet. A recorder that came back
+a moment after the others needed a turn for each of those, and a log's backlog can't leave until its first records are saved. The nodes' counters also showed 2.4 copies
+for each record, where the rush should have made 2: the waits of busy nodes swing by seconds, so the third home often looked twice as quick.
+
+Now three rounds may be under way, and the next waits for the first of them. It leaves after 4 s all the same, since its logs may lie on other nodes. In a rush the
+third home is used only once another is 2 s later than that. Both changes were measured together.
+
+| Three nodes, cut off from the recorders for 12 s | Before | After, twice |
+| --- | --- | --- |
+| The longest wait | 22.8 s | 16.5 s, 18.1 s |
+| Until the median wait is under 200 ms again | 15 s | 5 s, 6 s |
+| Copies that a node takes in a second, at best | 1.8 to 2.5 million | 2.0 to 3.2 million |
+
+The second column also has e2406cd, which makes less garbage on the nodes, and the first had the probe of `faultcheck` beside the load.

@@ -10,34 +10,38 @@ const (
 	minFlushInterval = 75 * time.Millisecond
 	// packsPerSecond is what a node should get from all recorders together, unless they are more than that.
 	packsPerSecond = 8000
-	// maxSlowInterval is how far a slow cluster stretches the interval.
-	maxSlowInterval = 500 * time.Millisecond
+	// roundsAhead is how many rounds may follow one that isn't saved yet. The next waits
+	// for it, but only for maxHold, since other logs may lie on other nodes.
+	roundsAhead, maxHold = 2, 4 * time.Second
 )
 
-// pace spaces the rounds. Each sends a pack to every node, and a small pack
-// costs a node nearly as much as a large one. So rounds are further apart where
-// recorders are many, and while the cluster is slow or out of reach.
+// pace spaces the rounds. Each sends a pack to every node. A small pack costs a
+// node nearly as much as a large one, and a busy node takes one pack from each
+// recorder in turn. So rounds are further apart where recorders are many, and few
+// are under way while the cluster is slow or out of reach.
 type pace struct {
+	last time.Time // when the last batch left
 	// unsaved is when each batch left, of those after the last that is saved.
 	// So a few logs whose nodes are down don't slow the others.
 	unsaved []time.Time
 }
 
 func (p *pace) leave() time.Time {
-	p.unsaved = append(p.unsaved, time.Now())
-	return p.unsaved[len(p.unsaved)-1]
+	p.last = time.Now()
+	p.unsaved = append(p.unsaved, p.last)
+	return p.last
 }
 
 func (p *pace) saved(left time.Time) {
 	p.unsaved = slices.DeleteFunc(p.unsaved, func(other time.Time) bool { return !other.After(left) })
 }
 
-// interval takes the one that the options give, or zero.
-func (p *pace) interval(given time.Duration, recorders int) time.Duration {
+// next returns when the next round is due. It takes the interval that the options give, or zero.
+func (p *pace) next(given time.Duration, recorders int) time.Time {
 	shared := time.Duration(min(recorders, packsPerSecond)) * time.Second / packsPerSecond
 	interval := cmp.Or(given, max(minFlushInterval, shared))
-	if len(p.unsaved) == 0 {
-		return interval
+	if len(p.unsaved) > 0 && p.last.Sub(p.unsaved[0]) >= roundsAhead*interval {
+		interval = max(interval, maxHold)
 	}
-	return max(interval, min(time.Since(p.unsaved[0])/2, maxSlowInterval))
+	return p.last.Add(interval)
 }

@@ -86,7 +86,7 @@ func (p *pump) run() {
 	p.recover()
 	pause := time.NewTimer(0)
 	defer pause.Stop()
-	for rested := true; p.ctx.Err() == nil; {
+	for p.ctx.Err() == nil {
 		select {
 		case f := <-p.results:
 			f()
@@ -95,21 +95,28 @@ func (p *pump) run() {
 			}
 		case <-p.wakeups:
 		case <-pause.C:
-			rested = true
 		case <-p.ctx.Done():
 			return
 		}
-		if rested || p.hurry || p.flushing() {
+		rest := p.rest()
+		if rest <= 0 || p.hurry || p.flushing() {
 			p.hurry = false
-			if p.gather(); p.round() {
-				rested = false
-				pause.Reset(p.pace.interval(p.recorder.options.FlushInterval, p.link.Recorders()))
-			}
+			p.gather()
+			p.round()
+			rest = p.rest()
+		}
+		if rest > 0 {
+			pause.Reset(rest)
 		}
 		if p.passBarriers(); p.hurry { // the round itself has freed a run
 			p.wake()
 		}
 	}
+}
+
+// rest is how long the next round has yet to wait.
+func (p *pump) rest() time.Duration {
+	return time.Until(p.pace.next(p.recorder.options.FlushInterval, p.link.Recorders()))
 }
 
 // gather takes the logs that the host has touched.

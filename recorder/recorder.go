@@ -50,7 +50,7 @@ type Options struct {
 	// FlushInterval is the least time between batches. A longer one makes them
 	// larger and cheaper, and acknowledgements later. The default is 75 ms, or
 	// an eighth of a millisecond for each of the cluster's recorders if that is
-	// more, up to a second. A slow cluster stretches either to half a second.
+	// more, up to a second. While three batches wait, the next follows in 4 s.
 	FlushInterval time.Duration
 	// CheckpointInterval is the least distance between a log's checkpoints. The
 	// default is history.DefaultInterval.

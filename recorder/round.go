@@ -22,12 +22,10 @@ type round struct {
 	batch        *batch
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[protocol.Declaration]
-	shipped      bool
 }
 
-// round starts the next step of each ready log, and reports whether it shipped
-// anything. Logs for which there is no room stay first in line.
-func (p *pump) round() (shipped bool) {
+// round starts the next step of each ready log. Those for which there is no room stay first in line.
+func (p *pump) round() {
 	r, ready := round{pump: p, reader: newReader()}, p.ready
 	p.ready = p.spare
 	for _, w := range ready {
@@ -41,7 +39,6 @@ func (p *pump) round() (shipped bool) {
 	r.sendOpenings(1)
 	r.sendDeclarations()
 	r.reader.close()
-	return r.shipped
 }
 
 // step starts what a log needs next, and reports false if it has to wait for room.
@@ -99,10 +96,9 @@ func (r *round) write(w *writer, backlog uint64) bool {
 
 func (r *round) ship() {
 	p, b := r.pump, r.batch
-	if b == nil {
+	if r.batch = nil; b == nil || len(b.runs) == 0 {
 		return
 	}
-	r.batch, r.shipped = nil, r.shipped || len(b.runs) > 0
 	left := p.pace.leave()
 	p.running.Go(func() {
 		b.chain()

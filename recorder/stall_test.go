@@ -204,6 +204,32 @@ func TestAnOutageLeavesFewPacksAndNoCopiesOnSpares(t *testing.T) {
 	}
 }
 
+// A busy node takes a pack from each recorder in turn, so each small one would cost a whole turn.
+func TestRoundsWaitForEarlierOnesAndNoLonger(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec, nodes := w.startCounting()
+		defer crash(rec)
+		w.pour(rec, 0, 1000)
+		before, began := nodes.packs.Load(), time.Now()
+		w.set(paused, w.Map().Nodes...)
+		time.AfterFunc(10*time.Second, func() {
+			if packs := nodes.packs.Load() - before; packs > 5*3 { // three rounds, and two more after 4 s each
+				w.Errorf("%d packs were sent to three paused nodes", packs)
+			}
+			w.set(healthy, w.Map().Nodes...)
+		})
+		var last *recorder.Log
+		for n := 1000; n < 3000; n++ {
+			last = w.write(rec, fmt.Sprint("room", n%1000), 1+n/1000, 1+n/1000)
+			time.Sleep(5 * time.Millisecond)
+		}
+		time.Sleep(300 * time.Millisecond)
+		if last.Saved() != 3 {
+			w.Errorf("%v after the pause began, position %d is saved", time.Since(began), last.Saved())
+		}
+	})
+}
+
 func TestABacklogGoesToTwoHomesAndLaterRecordsToThree(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec, nodes := w.startCounting()

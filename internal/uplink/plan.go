@@ -54,9 +54,10 @@ func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
 		lags[node] = h.lag(now)
 	}
 	slices.Sort(lags)
+	usual := lags[(len(lags)-1)/2]
 	for node, h := range r.health {
 		o, lag := &outlooks[node], h.lag(now)
-		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(lags[(len(lags)-1)/2], now), delay: h.delay(now)}
+		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), delay: h.delay(now)}
 		switch {
 		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		case h.failing || (!h.answering && r.homes <= r.enough):
@@ -66,7 +67,8 @@ func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
 			o.late = lag
 		}
 	}
-	return outlooks, l.rush.on(now)
+	outage := min(usual, now.Sub(l.answeredAt)) > rushFrom
+	return outlooks, outage || l.rush.on(now)
 }
 
 // choice says how readily a candidate gets a run. All but the first get it only if it is needed.
@@ -132,6 +134,8 @@ func (p *planner) needs(i int) bool {
 	isSpare, patience := i >= p.homes, 2*p.outlooks[p.places[i].node].delay
 	if isSpare { // its copy has to be brought home and dropped, which costs far more than taking it
 		patience *= 2
+	} else if p.choice(i) == lastHome { // the waits of nodes that work off a backlog swing by seconds
+		patience += minBehind
 	}
 	likely := 0
 	for j, other := range p.places {
