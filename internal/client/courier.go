@@ -91,13 +91,13 @@ func (c *courier) ask(ctx context.Context, request protocol.FollowRequest, patie
 	}
 }
 
-// board puts a room on the next trip, unless it is impatient and the node is behind.
+// board puts a room on the next trip, unless the node is too far behind for it.
 func (c *courier) board(request protocol.FollowRequest, patient bool) (t *trip, place int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.underWay) == 0 {
 		c.heard = time.Now()
-	} else if !patient && time.Since(c.underWay[0].left) > stalledAfter {
+	} else if time.Since(c.heard) > silentAfter || !patient && time.Since(c.underWay[0].left) > stalledAfter {
 		return nil, 0
 	}
 	if c.next == nil {

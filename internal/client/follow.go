@@ -35,7 +35,8 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 		}
 		home, patient := queue[turn], turn >= len(homes)
 		answer, err := c.courierTo(home.Name).ask(ctx, request, patient)
-		if errors.Is(err, errStalled) && !patient {
+		// A home with a hole among the records may yet say what follows another's answer.
+		if holed := err == nil && answer.Done() && len(answers) == 0; !patient && (holed || errors.Is(err, errStalled)) {
 			queue = append(queue, home)
 		}
 		if err != nil || answer.Done() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
@@ -9,6 +10,10 @@ import (
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/store"
 )
+
+// briskWhileFollowing lets sweepers give way last. They take under a tenth of
+// what their records cost to capture, and have a deadline of their own.
+const briskWhileFollowing = 2 * time.Second
 
 // Busy lists the rooms that may be getting many records.
 func (n *Node) Busy() []string { return n.store.Busy() }

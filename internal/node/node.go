@@ -84,7 +84,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
 	n.vouches, n.standing, n.copier.node = newVouches(n.now), newStanding(n), n
-	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk)
+	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, briskWhileFollowing)
 	n.importing = newLeisure(&n.pressure, briskWhileImporting)
 	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	n.upkeep.strayCount.Store(-1)
