@@ -24,6 +24,7 @@ type pace struct {
 	// unsaved is when each batch left, of those after the last that is saved.
 	// So a few logs whose nodes are down don't slow the others.
 	unsaved []time.Time
+	sliced  bool // a round under way has left part of a backlog, so the next waits for all that is under way
 }
 
 func (p *pace) leave() time.Time {
@@ -34,13 +35,14 @@ func (p *pace) leave() time.Time {
 
 func (p *pace) saved(left time.Time) {
 	p.unsaved = slices.DeleteFunc(p.unsaved, func(other time.Time) bool { return !other.After(left) })
+	p.sliced = p.sliced && len(p.unsaved) > 0
 }
 
 // next returns when the next round is due. It takes the interval that the options give, or zero.
 func (p *pace) next(given time.Duration, recorders int) time.Time {
 	shared := time.Duration(min(recorders, packsPerSecond)) * time.Second / packsPerSecond
 	interval := cmp.Or(given, max(minFlushInterval, shared))
-	if len(p.unsaved) > 0 && p.last.Sub(p.unsaved[0]) >= roundsAhead*interval {
+	if len(p.unsaved) > 0 && (p.sliced || p.last.Sub(p.unsaved[0]) >= roundsAhead*interval) {
 		interval = max(interval, maxHold)
 	}
 	return p.last.Add(interval)

@@ -126,16 +126,20 @@ func (p *pump) gather() {
 	dirty := r.dirty
 	r.dirty = p.spare
 	r.mu.Unlock()
+	now := time.Now()
 	for _, w := range dirty {
-		p.admit(w)
+		p.admit(w, now)
 	}
 	p.spare = emptied(dirty)
 }
 
 // admit lists a run that has news. A new one waits behind earlier runs of its log.
-func (p *pump) admit(w *writer) {
+func (p *pump) admit(w *writer, now time.Time) {
 	if w.phase == finished {
 		return
+	}
+	if w.slot == 0 {
+		w.waiting = now
 	}
 	p.unsettled.add(w)
 	if !w.admitted {

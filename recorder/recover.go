@@ -58,7 +58,7 @@ func (p *pump) recover() {
 				w.busy, meek = true, append(meek, w)
 			}
 			r.left++
-			p.admit(w)
+			p.admit(w, time.Now())
 		}
 	}
 	p.resumeLater(meek)
@@ -86,7 +86,7 @@ func (p *pump) admitLent(id protocol.LogID) {
 		if w := p.revive(queue); w != nil {
 			w.restart()
 			p.recovery.left++
-			p.admit(w)
+			p.admit(w, time.Now())
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package recorder
 
 import (
+	"time"
+
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/uplink"
 )
@@ -9,7 +11,7 @@ import (
 // slow cluster pushes back: the rest waits in the spool.
 const (
 	streamBacklog    = 256 << 10 // a log with this much waiting gets a stream of its own
-	maxBatchBytes    = 1 << 20
+	maxBatchBytes    = 4 << 20
 	maxShippingBytes = 8 << 20
 	maxStreams       = 32
 	maxCalls         = 8
@@ -18,6 +20,7 @@ const (
 // round gathers many logs' steps into few calls.
 type round struct {
 	*pump
+	now          time.Time
 	reader       *reader
 	batch        *batch
 	openings     [2]calls[protocol.Opening] // for each session
@@ -26,7 +29,7 @@ type round struct {
 
 // round starts the next step of each ready log. Those for which there is no room stay first in line.
 func (p *pump) round() {
-	r, ready := round{pump: p, reader: newReader()}, p.ready
+	r, ready := round{pump: p, now: time.Now(), reader: newReader()}, p.ready
 	p.ready = p.spare
 	for _, w := range ready {
 		if w.listed = false; !r.step(w) {
@@ -73,8 +76,11 @@ func (r *round) step(w *writer) bool {
 }
 
 func (r *round) write(w *writer, backlog uint64) bool {
-	if backlog >= streamBacklog || w.repeats {
+	slice, maxBytes := w.slice(backlog, r.now), 2*streamBacklog
+	if slice >= streamBacklog || w.repeats {
 		return r.startStream(w)
+	} else if slice < backlog {
+		maxBytes, r.pace.sliced = bytesOfRun+int(slice), true
 	}
 	if r.shippingBytes >= maxShippingBytes {
 		return false
@@ -82,11 +88,13 @@ func (r *round) write(w *writer, backlog uint64) bool {
 	if r.batch == nil {
 		r.batch = newBatch()
 	}
-	added := r.batch.add(r.reader, w, 2*streamBacklog)
+	unread := w.unread
+	added := r.batch.add(r.reader, w, maxBytes)
 	if r.reportFlaws(r.reader.takeFlaws()); !added {
 		return r.step(w) // it met a repeat, or only flawed entries
 	}
 	w.busy = true
+	w.sent(w.unread-unread, backlog, r.now)
 	r.shippingBytes += r.batch.receipts[len(r.batch.receipts)-1].bytes
 	if r.batch.bytes >= maxBatchBytes {
 		r.ship()

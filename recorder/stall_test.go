@@ -139,7 +139,7 @@ func (w *world) longestWait(rec *recorder.Recorder, prefix string, after int) (l
 // counting counts the packs, and the records in them, that the nodes are sent.
 type counting struct {
 	*model
-	packs, records atomic.Int64
+	packs, records, longestRun atomic.Int64
 }
 
 func (c *counting) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
@@ -148,6 +148,7 @@ func (c *counting) Call(ctx context.Context, node string, method wire.Method, bo
 		c.packs.Add(1)
 		for _, run := range runs {
 			c.records.Add(int64(len(run.Contents)))
+			c.longestRun.Store(max(c.longestRun.Load(), int64(len(run.Contents))))
 		}
 	}
 	return c.model.Call(ctx, node, method, body)
@@ -267,4 +268,28 @@ func TestManyRecordersSendLessOften(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABacklogGoesInSlicesAndIsSoonSaved(t *testing.T) {
+	const logs, perSecond, outage = 20, 50, 12
+	inWorld(t, 3, func(w *world) {
+		rec, nodes := w.startCounting()
+		defer crash(rec)
+		time.AfterFunc(time.Second, func() { w.set(paused, w.Map().Nodes...) })
+		time.AfterFunc((1+outage)*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
+		for pos := 1; pos <= (1+outage+2)*perSecond; pos++ {
+			for room := range logs {
+				w.write(rec, fmt.Sprint("room", room), pos, pos)
+			}
+			time.Sleep(time.Second / perSecond)
+		}
+		if longest := nodes.longestRun.Load(); longest > 2*perSecond {
+			w.Errorf("a run had %d records, of %d a second", longest, perSecond)
+		}
+		for room := range logs {
+			if saved := w.open(rec, fmt.Sprint("room", room)).Saved(); saved < (1+outage+1)*perSecond {
+				w.Errorf("two seconds after the outage, log %d is saved up to %d", room, saved)
+			}
+		}
+	})
 }

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/protocol"
@@ -30,7 +31,7 @@ func (p *pump) startStream(w *writer) bool {
 		failure := s.run()
 		p.post(func() {
 			p.streams.Add(-1)
-			p.hurry = true
+			p.hurry, w.waiting = true, time.Now()
 			if failure != nil {
 				p.refused(w, failure)
 			} else {

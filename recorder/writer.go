@@ -47,6 +47,7 @@ type writer struct {
 	offset    uint64      // a position less its entry's number
 	placed    bool        // offset is known
 	released  uint64      // the spool offset before which all is saved
+	waiting   time.Time   // about when the oldest record that it hasn't sent came
 
 	tracker
 	chain   history.ChainHash

@@ -1,0 +1,23 @@
+package recorder
+
+import "time"
+
+// A node hashes, keeps and encodes an event once for all the replicas that bring
+// it within a few seconds of each other, and otherwise once for each. If each log
+// sent its whole backlog in turn, a cluster that had fallen behind would have twice
+// the work, and stay behind. So all logs go through their backlogs together, a slice at a time.
+const (
+	leastSlice = 1500 * time.Millisecond
+	mostSlices = 8 // so a recorder that is further behind than the others gains on them
+)
+
+// slice returns how many bytes of a log's backlog to send now.
+func (w *writer) slice(backlog uint64, now time.Time) uint64 {
+	slices := min(float64(now.Sub(w.waiting))/float64(leastSlice), mostSlices)
+	return uint64(float64(backlog) / max(slices, 1))
+}
+
+// sent notes that some of a backlog has left. It takes the records to have come evenly.
+func (w *writer) sent(bytes, backlog uint64, now time.Time) {
+	w.waiting = w.waiting.Add(time.Duration(float64(now.Sub(w.waiting)) * min(float64(bytes)/float64(backlog), 1)))
+}
