@@ -112,7 +112,7 @@ func (c *compressor) compress(plain []byte, kind contents) (method, []byte) {
 }
 
 func (c *compressor) byZstd(plain []byte) []byte {
-	c.out = squeeze.Append(c.out[:0], plain)
+	c.out = squeeze.AppendBare(c.out[:0], plain)
 	return c.out
 }
 

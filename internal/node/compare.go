@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -48,8 +49,9 @@ func (r *round) compare(ctx context.Context) error {
 // compareGroup goes by the peer's summaries, and asks for more only about the rooms that are unclear.
 func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summary, unclear []string) error {
 	damaged := unclear // in order
+	var memory store.RoomMemory
 	err := inSteps(ctx, r.tending, offered, func(theirs protocol.Summary) error {
-		mine, err := r.store.Room(theirs.Room)
+		mine, err := r.store.RoomIn(&memory, theirs.Room)
 		if _, listed := slices.BinarySearch(damaged, theirs.Room); err != nil || listed {
 			return err
 		}

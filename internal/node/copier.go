@@ -77,9 +77,10 @@ func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Par
 
 func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
 	var held store.Room
+	var memory store.RoomMemory
 	for i, p := range parts {
 		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
-			if held, err = c.node.store.Room(p.Log.Room); err != nil {
+			if held, err = c.node.store.RoomIn(&memory, p.Log.Room); err != nil {
 				return nil, err
 			}
 		}

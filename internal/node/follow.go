@@ -23,9 +23,10 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 		return err
 	}
 	return n.following.do(ctx, func() error {
+		var memory store.RoomMemory
 		for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
 			reply.Room()
-			if err := n.followRoom(&requests[i], reply); err != nil {
+			if err := n.followRoom(&requests[i], &memory, reply); err != nil {
 				return err
 			}
 		}
@@ -33,9 +34,9 @@ func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowReques
 	})
 }
 
-func (n *Node) followRoom(request *protocol.FollowRequest, reply *protocol.FollowWriter) error {
+func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMemory, reply *protocol.FollowWriter) error {
 	standing := n.standing.in(cluster.PartitionOf(request.Room))
-	room, err := n.store.Room(request.Room)
+	room, err := n.store.RoomIn(memory, request.Room)
 	if err != nil || !standing.Ready || len(room.Logs) != len(request.Logs) {
 		return err
 	}

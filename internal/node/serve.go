@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/store"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -22,11 +23,12 @@ func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol
 	if rooms, reply.Next, err = n.Changed(since); err != nil {
 		return reply, err
 	}
+	var memory store.RoomMemory
 	err = inSteps(ctx, n.serving, rooms, func(name string) error {
 		if !isCandidate(m, name, from.Name) {
 			return nil
 		}
-		room, err := n.store.Room(name)
+		room, err := n.store.RoomIn(&memory, name)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
 			reply.Rooms = append(reply.Rooms, summarize(name, room))
 		} else {

@@ -211,7 +211,7 @@ func (b *Builder) finish(dst []byte, codec byte) []byte {
 		b.contents = s2.Encode(b.contents[:cap(b.contents)], b.body)
 		dst = append(dst, b.contents...)
 	case byZstd:
-		dst = squeeze.Append(dst, b.body)
+		dst = squeeze.AppendBare(dst, b.body)
 	}
 	dst = binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], castagnoli))
 	*b = Builder{prevs: b.prevs[:0], heads: b.heads[:0], contents: b.contents[:0], body: b.body}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -40,13 +41,13 @@ type Copied struct {
 
 // HandleCopy has the server answer Copy.
 func HandleCopy(server *wire.Server, answer func(context.Context, CopyRequest) (CopyReply, error)) {
-	server.Handle(Copy, func(ctx context.Context, _ *wire.Session, body []byte) ([]byte, error) {
+	server.HandleInto(Copy, func(ctx context.Context, body, memory []byte) ([]byte, error) {
 		var request CopyRequest
 		if err := decode(requestDecoder, body, &request); err != nil {
 			return nil, err
 		}
 		reply, err := answer(ctx, request)
-		return reply.encode(), err
+		return reply.append(memory), err
 	})
 }
 
@@ -63,12 +64,12 @@ func CallCopy(ctx context.Context, peer *wire.Peer, request CopyRequest) (CopyRe
 	return reply, err
 }
 
-func (r CopyReply) encode() []byte {
+func (r CopyReply) append(body []byte) []byte {
 	size := 1 + binary.MaxVarintLen64
 	for _, c := range r.Blocks {
 		size += 2*binary.MaxVarintLen64 + len(c.Block)
 	}
-	body := field.Uints(append(make([]byte, 0, size), Version), r.Answered)
+	body = field.Uints(append(slices.Grow(body, size), Version), r.Answered)
 	for _, c := range r.Blocks {
 		body = field.Text(field.Uints(body, uint64(max(c.Age, 0))), c.Block)
 	}

@@ -3,8 +3,6 @@ package protocol
 import (
 	"context"
 	"encoding/binary"
-	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
@@ -43,20 +41,17 @@ type Bookmark struct {
 
 // HandleFollow has the server answer Follow.
 func HandleFollow(server *wire.Server, answer func(context.Context, []FollowRequest, *FollowWriter) error) {
-	server.Handle(Follow, func(ctx context.Context, _ *wire.Session, body []byte) ([]byte, error) {
+	server.HandleInto(Follow, func(ctx context.Context, body, memory []byte) ([]byte, error) {
 		var requests []FollowRequest
 		if err := decode(requestDecoder, body, &requests); err != nil {
 			return nil, err
 		}
-		w := followWriters.Get().(*FollowWriter)
-		defer followWriters.Put(w)
+		w := &FollowWriter{Body: memory}
 		w.Reset()
 		err := answer(ctx, requests, w)
-		return slices.Clone(w.Body), err
+		return w.Body, err
 	})
 }
-
-var followWriters = sync.Pool{New: func() any { return new(FollowWriter) }}
 
 // FollowWriter makes a reply. Its methods are called in the order of the layout.
 type FollowWriter struct {

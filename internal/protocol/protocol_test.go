@@ -61,13 +61,13 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzCopyReply(f *testing.F) {
-	f.Add(CopyReply{Answered: 1, Blocks: []Copied{{Age: 5, Block: []byte("one")}, {Block: []byte("two")}}}.encode())
+	f.Add(CopyReply{Answered: 1, Blocks: []Copied{{Age: 5, Block: []byte("one")}, {Block: []byte("two")}}}.append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		reply, err := decodeCopyReply(body)
 		if err != nil {
 			return
 		}
-		if again, err := decodeCopyReply(reply.encode()); err != nil || !reflect.DeepEqual(reply, again) {
+		if again, err := decodeCopyReply(reply.append(nil)); err != nil || !reflect.DeepEqual(reply, again) {
 			t.Fatalf("%+v came back as %+v, %v", reply, again, err)
 		}
 	})

@@ -20,15 +20,23 @@ var ErrTooLarge = errors.New("compressed data is too large")
 // Neither constructor can fail with these options.
 var (
 	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
-	encoders   = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
-		return e
-	}}
+	summing    = sync.Pool{New: func() any { return newEncoder(true) }}
+	bare       = sync.Pool{New: func() any { return newEncoder(false) }}
 )
 
+func newEncoder(checksum bool) *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(checksum),
+		zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
+	return e
+}
+
 // Append appends plain as one checksummed zstd frame.
-func Append(dst, plain []byte) []byte {
+func Append(dst, plain []byte) []byte { return appendBy(&summing, dst, plain) }
+
+// AppendBare is Append with no checksum, for a format that has its own.
+func AppendBare(dst, plain []byte) []byte { return appendBy(&bare, dst, plain) }
+
+func appendBy(encoders *sync.Pool, dst, plain []byte) []byte {
 	out, encoder := bytes.NewBuffer(dst), encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
 	encoder.ResetContentSize(out, int64(len(plain)))

@@ -53,7 +53,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 		return err
 	}
 	defer r.mu.Unlock()
-	held := summarize(r.runs)
+	held := new(RoomMemory).summarize(r.runs)
 	var spent [][]byte
 	var changes []func(*pebble.Batch)
 	for id, cuts := range floors {

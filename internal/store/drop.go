@@ -23,7 +23,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 		return false, err
 	}
 	defer r.mu.Unlock()
-	if !still(summarize(r.runs)) {
+	if !still(new(RoomMemory).summarize(r.runs)) {
 		return false, nil
 	}
 	// One key at a time, since each range tombstone slows every read until it is compacted.

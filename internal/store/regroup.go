@@ -133,7 +133,6 @@ func (s *Store) fileBatch(batch []made) error {
 		}
 		r.mu.Lock()
 		r.catchUp()
-		r.disturbed = true
 		var err error
 		if !r.gone {
 			err = s.file(r, describeHeading(b.at, &heading))

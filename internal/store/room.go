@@ -184,40 +184,50 @@ func (r *room) fenced(replica string, epoch uint64) bool {
 }
 
 // Room returns what is held of a room, at a cost that doesn't grow with its history.
-func (s *Store) Room(name string) (Room, error) {
+func (s *Store) Room(name string) (Room, error) { return s.RoomIn(new(RoomMemory), name) }
+
+// RoomMemory spares the garbage of callers that ask about every room in turn.
+type RoomMemory struct {
+	logs    []Log
+	runs    []Run
+	extents []Extent
+}
+
+// RoomIn is Room, with a result that is valid until the memory's next use.
+func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
 	if err := s.enter(); err != nil {
 		return Room{}, err
 	}
 	defer s.leave()
-	return s.summary(name)
+	return s.summaryIn(m, name)
 }
 
-func (s *Store) summary(name string) (Room, error) {
+func (s *Store) summary(name string) (Room, error) { return s.summaryIn(new(RoomMemory), name) }
+
+func (s *Store) summaryIn(m *RoomMemory, name string) (Room, error) {
 	if r := s.resident(name, false); r != nil {
 		defer r.mu.Unlock()
-		return summarize(r.runs), nil
+		return m.summarize(r.runs), nil
 	}
 	runs, err := s.index.runs(name)
-	return summarize(runs), err
+	return m.summarize(runs), err
 }
 
-// summarize allocates little, since the sweeper and repair ask about every room in turn.
-func summarize(runs []run) (summary Room) {
-	all, extents := make([]Run, len(runs)), make([]Extent, 0, len(runs))
-	summary.Logs = slices.Grow(summary.Logs, min(len(runs), 5))
+func (m *RoomMemory) summarize(runs []run) Room {
+	m.logs, m.runs, m.extents = slices.Grow(m.logs[:0], min(len(runs), 5)), slices.Grow(m.runs[:0], len(runs)), slices.Grow(m.extents[:0], len(runs))
 	for i, first := 0, 0; i < len(runs); i++ {
 		r := &runs[i]
-		all[i] = Run{Epoch: r.epoch, Claim: r.claim, checkpointed: r.checkpointed}
-		all[i].Expired, all[i].Damaged = r.held.Expired, slices.Clone(r.held.Damaged)
-		if start := len(extents); len(r.held.Extents) > 0 {
-			extents = append(extents, r.held.Extents...)
-			all[i].Extents = slices.Clip(extents[start:])
+		held := Holding{Expired: r.held.Expired, Damaged: slices.Clone(r.held.Damaged)}
+		if start := len(m.extents); len(r.held.Extents) > 0 {
+			m.extents = append(m.extents, r.held.Extents...)
+			held.Extents = slices.Clip(m.extents[start:])
 		}
+		m.runs = append(m.runs, Run{Epoch: r.epoch, Claim: r.claim, Holding: held, checkpointed: r.checkpointed})
 		if i+1 == len(runs) || runs[i+1].replica != r.replica {
-			summary.Logs, first = append(summary.Logs, Log{Replica: r.replica, Runs: slices.Clip(all[first : i+1])}), i+1
+			m.logs, first = append(m.logs, Log{Replica: r.replica, Runs: slices.Clip(m.runs[first:])}), i+1
 		}
 	}
-	return summary
+	return Room{Logs: m.logs}
 }
 
 // runs returns a replica's runs.

@@ -22,6 +22,22 @@ func (s *Server) HandleLent(m Method, h Handler) {
 	s.add(&route{Method: m, concurrent: h, lendable: semaphore.NewWeighted(maxLentBytes)})
 }
 
+// HandleInto is Handle for bulky replies, which the handler appends to memory that is used again once they have left.
+func (s *Server) HandleInto(m Method, h func(ctx context.Context, request, memory []byte) (reply []byte, err error)) {
+	s.add(&route{Method: m, reusesReplies: true, concurrent: func(ctx context.Context, _ *Session, request []byte) ([]byte, error) {
+		return h(ctx, request, (*spentReplies.Get().(*[]byte))[:0])
+	}})
+}
+
+var spentReplies = sync.Pool{New: func() any { return new([]byte) }}
+
+// sent is told of a reply that is no longer needed.
+func (r *route) sent(reply []byte) {
+	if r.reusesReplies {
+		spentReplies.Put(new(reply))
+	}
+}
+
 type previousKey struct{}
 
 // Previous gives a handler of HandleLent a channel that is closed once the session's

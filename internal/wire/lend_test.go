@@ -65,3 +65,23 @@ func TestALentCallCanWaitForTheOneBefore(t *testing.T) {
 		Equal(t, "order", order, []byte{0, 1, 2, 3, 4})
 	})
 }
+
+func TestAReplysMemoryIsNotUsedAgainBeforeItHasLeft(t *testing.T) {
+	withRig(t, func(r *rig) {
+		reply := func(memory []byte, mark byte) []byte {
+			return append(memory, bytes.Repeat([]byte{mark}, int(mark)*partLen/8)...)
+		}
+		r.server.HandleInto(custom, func(_ context.Context, request, memory []byte) ([]byte, error) { return reply(memory, request[0]), nil })
+		r.serve()
+		peer := r.peer(cluster.RoleRecorder)
+		var calls sync.WaitGroup
+		for first := range byte(8) {
+			calls.Go(func() {
+				for mark := first + 1; mark < 40; mark += 8 {
+					Equal(t, "as it was made", bytes.Equal(Must(peer.Call(r.t.Context(), custom, []byte{mark})), reply(nil, mark)), true)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}

@@ -32,8 +32,9 @@ type outbox struct {
 }
 
 type longReply struct {
-	call uint32
-	rest []byte
+	call       uint32
+	route      *route
+	body, rest []byte
 }
 
 func newOutbox() *outbox {
@@ -57,14 +58,15 @@ func (o *outbox) add(kind frameKind, code uint8, call uint32, body []byte) {
 }
 
 // addReply keeps body if it is long.
-func (o *outbox) addReply(call uint32, body []byte) {
+func (o *outbox) addReply(call uint32, body []byte, from *route) {
 	if len(body) <= partLen {
 		o.add(frameReply, 0, call, body)
+		from.sent(body)
 		return
 	}
 	o.add(frameLongReply, 0, call, binary.BigEndian.AppendUint32(nil, uint32(len(body))))
 	o.mu.Lock()
-	o.long = append(o.long, longReply{call, body})
+	o.long = append(o.long, longReply{call, from, body, body})
 	o.queued += len(body)
 	o.mu.Unlock()
 	signal(o.ready)
@@ -93,8 +95,10 @@ func (o *outbox) take(spare []byte) []byte {
 		n := min(partLen, len(r.rest))
 		out = appendFrame(out, framePart, 0, r.call, r.rest[:n])
 		o.queued -= n
-		if n < len(r.rest) {
-			o.long = append(o.long, longReply{r.call, r.rest[n:]})
+		if r.rest = r.rest[n:]; len(r.rest) > 0 {
+			o.long = append(o.long, r)
+		} else {
+			r.route.sent(r.body)
 		}
 	}
 	if len(o.long) > 0 {

@@ -34,9 +34,10 @@ type Server struct {
 
 type route struct {
 	Method
-	concurrent Handler
-	ordered    func(*Request)
-	lendable   *semaphore.Weighted // nil unless it lends
+	concurrent    Handler
+	ordered       func(*Request)
+	lendable      *semaphore.Weighted // nil unless it lends
+	reusesReplies bool
 
 	calls, failures, bytesIn, bytesOut atomic.Uint64
 }

@@ -64,7 +64,7 @@ func (r *Request) Reply(body []byte, err error) {
 		return
 	}
 	r.route.bytesOut.Add(uint64(len(body)))
-	s.link.out.addReply(r.call, body)
+	s.link.out.addReply(r.call, body, r.route)
 }
 
 func (s *Session) refuse(call uint32, err error) {
