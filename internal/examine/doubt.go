@@ -205,7 +205,7 @@ func (l *Ledger) open(clock Clock) error {
 	}
 	opening, err := l.stretch.newOpening()
 	if err == nil {
-		opening.Clock = clock
+		opening.Clock, opening.Veiled = clock, true // Begin couldn't tell, so there may be other keys
 		l.Add(opening)
 	}
 	return err

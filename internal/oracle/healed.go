@@ -39,7 +39,9 @@ func (s *split) healed() answer {
 		return max(maybe, min(p.end.holds(1-s.side, other[i]), answerOf(!more)))
 	}
 	if s.what == hiding {
-		return min(maybe, answerOf(slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
+		// A hash alone can't say whether some other change, on either side, has undone it or matched it.
+		hides := func(o *step) bool { return o.what == hiding }
+		return min(maybe, answerOf(slices.ContainsFunc(other, hides) || slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
 	}
 	healed := yes
 	for _, key := range s.keys() {
@@ -122,7 +124,7 @@ func (r *Ruling) healed(views []*split) answer {
 	healed := yes
 	for _, s := range views {
 		own := s.healed()
-		if own == no && r.partedByAnother(s) || s.what != hiding && s.pair.hidesInRestore() {
+		if own == no && (r.partedByAnother(s) || !r.retained(s.pair)) || s.what != hiding && s.pair.hidesInRestore() {
 			own = maybe
 		}
 		if healed = min(healed, own); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {

@@ -89,7 +89,8 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 				return t.faulty() && t.what != skipping && p.recorded(1-side, t.step) && t.Kind == history.Event
 			}
 			innocent := !slices.ContainsFunc(own.keys[key], spoils) && slices.ContainsFunc(p.sides[1-side].keys[key], shown)
-			if p.matchAt(at, key).differs() != no && !innocent {
+			passedOn := slices.Contains(p.sides[1-side].entries, e) && slices.ContainsFunc(own.keys[key], func(t *touch) bool { return spoils(t) && !p.recorded(side, t.step) })
+			if p.matchAt(at, key).differs() != no && !innocent || passedOn {
 				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
 			}
 		}
@@ -142,6 +143,9 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.Kind == history.Check && goesOn(false) && (s.healed() != no || !p.sides[side].last && !goesOn(true)) {
 		s.real = min(s.real, maybe) // it may have healed, or been rolled back, before the other side's log begins
 	}
+	if at.what == hiding && at.Kind == history.Restore && p.restoresBehind(side, at) && s.healed() != no {
+		s.real = min(s.real, maybe)
+	}
 	if at.what == skipping {
 		s.real = min(s.real, p.skipMatters(side, at))
 		if p.base.holds(side, at) == maybe {
@@ -155,6 +159,19 @@ func (p *pair) ownFault(side int, at *step) *split {
 		s.real = maybe
 	}
 	return s
+}
+
+// restoresBehind reports whether the other side began a new life while it lacked some event that precedes a step.
+func (p *pair) restoresBehind(side int, at *step) bool {
+	other, had := p.sides[1-side], events{}
+	for i, e := range other.entries {
+		goesOn := i > 0 && other.entries[i-1].replica == e.replica && other.entries[i-1].Pos == e.Pos-1
+		lacked := func(s *step) bool { return s.what == applying && !had[s.ID] }
+		if had[e.ID] = true; e.Kind == history.Restore && i > 0 && !goesOn && slices.ContainsFunc(p.sides[side].steps[:at.index], lacked) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkedFirst reports whether a check had caught just this drift before the event that names its key.
@@ -212,6 +229,8 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
+		case twin != nil && twin.entry == s.entry && s.Kind == history.Restore:
+			alike = min(alike, maybe) // the other side has this bad restore only from a later snapshot
 		case twin == nil || s.what == drifting && equalIn(fields, twin.before, twin.after) || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:

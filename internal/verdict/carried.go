@@ -107,7 +107,11 @@ func (t *thread) showsChangeBy(l *lead) (bool, error) {
 		unnamed := l.Residue() != history.StateHash{} && (f.Residue() != history.StateHash{} || slices.ContainsFunc(f.Damage, named))
 		return !copied && (echo || unnamed)
 	})
-	return len(found) > 0, err
+	if len(found) == 0 {
+		return false, err
+	}
+	end, err := t.ProbeEnd(nil) // such a change is in the running hash for as long as it lasts
+	return !end.Sure || end.Differs(), err
 }
 
 // beganUnequalIn reports whether a thread may have begun unequal in some damage's fields, and has stayed so.

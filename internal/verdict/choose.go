@@ -28,13 +28,13 @@ func (in *inquiry) decide() error {
 			in.report.Background = Background{Examined: in.report.Background.Examined + t.saved.Examined, Replayed: in.book.Replayed}
 		}
 	}
+	if err := in.examineRestores(); err != nil {
+		return err
+	}
 	if in.extent.since == nil && slices.ContainsFunc(in.extent.logs, (*log).beginsAtExpiry) {
 		if err := in.refuseExpired(); err != nil {
 			return err
 		}
-	}
-	if err := in.examineRestores(); err != nil {
-		return err
 	}
 	culprit, err := in.firstSplit(false)
 	if err != nil {

@@ -28,11 +28,11 @@ func (in *inquiry) refuseExpired() error {
 		}
 		older, err := t.find(filter{
 			page: func(t *thread, p marks.Page) bool {
-				return p.Healed >= t.rangeFrom && (p.Oldest[0] <= t.logs[0].Expired || p.Oldest[1] <= t.logs[1].Expired)
+				return p.Healed >= t.rangeFrom && (p.First <= t.rangeFrom || p.Oldest[0] <= t.logs[0].Expired || p.Oldest[1] <= t.logs[1].Expired)
 			},
 			finding: func(t *thread, f *examine.Finding) bool {
 				counts := f.Standing == examine.Firm || f.Standing == examine.Faint && f.Kind == examine.Opening && !f.Healed()
-				return counts && t.expired(f) && (outlives(f, start) || f.Kind == examine.Opening && f.At[f.Side] == t.Lives[f.Side].Base)
+				return counts && (t.expired(f) || f.Kind == examine.Opening && f.Clock < t.rangeFrom) && (outlives(f, start) || f.Kind == examine.Opening && f.At[f.Side] == t.Lives[f.Side].Base)
 			},
 		}, 0)
 		if len(older) > 0 || err != nil {

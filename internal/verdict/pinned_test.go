@@ -141,6 +141,11 @@ func TestRareRooms(t *testing.T) {
 		{"restores that hide drifts", "a_fault_among_lives_in_a_small_room", []uint64{40649, 41975, 47215, 50058}},
 		{"restores that hide drifts", "a_bug_that_comes_back_after_restores", []uint64{41734, 42431, 43094, 43651, 43941, 47413, 49494}},
 		{"a drift that a skipped event found, past a window's edge", "three_faults_on_one_key", []uint64{40406}},
+		{"what only a snapshot's hash shows", "a_fault_among_lives_in_a_small_room", []uint64{66152, 66030}},
+		{"what only a snapshot's hash shows", "a_bug_that_comes_back_after_restores", []uint64{61156, 62158, 62819, 63513, 64340, 64214}},
+		{"what only a snapshot's hash shows", "a_merge_bug_among_lives", []uint64{66300}},
+		{"what only a snapshot's hash shows", "a_fault_among_lives", []uint64{4300036, 4302475}},
+		{"what only a snapshot's hash shows", "very_hot_key_ragged", []uint64{4301402}},
 	} {
 		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {

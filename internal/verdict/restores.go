@@ -91,12 +91,15 @@ func (t *thread) explainOpening() error {
 			return nil // the restore is to blame whatever the rest shows
 		}
 	}
-	if len(unexplained) > 0 && len(opening.Keys) > 0 { // no order is to blame after all
-		firm := *opening.Finding
-		firm.Standing, firm.Keys, t.own = examine.Firm, unexplained, append(t.own, &firm)
-		return t.blameSnapshot(&firm, cut)
+	if len(unexplained) == 0 || len(opening.Keys) == 0 && opening.Healed() {
+		return nil
 	}
-	return nil
+	firm := *opening.Finding // no order is to blame after all
+	if firm.Standing, t.own = examine.Firm, append(t.own, &firm); len(firm.Keys) == 0 {
+		return nil
+	}
+	firm.Keys = unexplained
+	return t.blameSnapshot(&firm, cut)
 }
 
 // blameSnapshot moves an opening off a side whose own sound records gave the key
@@ -317,7 +320,7 @@ func (in *inquiry) examineAlone(life *timeline.Life) error {
 }
 
 // followToStart heals a lone restore's finding unless the difference that its thread
-// begins with lasts. It reports false if the other replica has taken the same change over, or joined too late to differ.
+// begins with lasts. It reports false if the other replica has taken the same change over.
 func (l *lead) followToStart() (bool, error) {
 	openings, err := l.thread.openings()
 	if len(openings) > 0 && openings[0].Complete() && len(l.Keys) > 0 && !shareKey(openings[0], l.Finding) {
@@ -331,9 +334,6 @@ func (l *lead) followToStart() (bool, error) {
 		return true, nil
 	}
 	life := l.life()
-	if other := l.thread.Lives[1-l.Side]; other.Start == timeline.Restored && other.Previous == nil {
-		return false, nil
-	}
 	restored, err := l.thread.Replayer.StateThrough(life, life.Base)
 	if err != nil {
 		return false, err
