@@ -179,135 +179,66 @@ func alreadyDiffered(t *thread, older []*examine.Finding, err error, reason sour
 	return &refusal{reason: reason, detail: detail}
 }
 
-// refuseEarlier refuses if the replicas differed where the range begins: if the
-// history up to there has a split that lasts, or one that can't be seen did.
-func (in *inquiry) refuseEarlier() error {
-	past, err := in.upToRange()
+// refuseOlderSnapshot refuses to blame a restore whose snapshot may hold a split
+// from before retention: one taken back then, or from a life never seen to be sound since.
+func (in *inquiry) refuseOlderSnapshot(l *lead) error {
+	first, err := l.life().First()
 	if err != nil {
 		return err
 	}
-	for _, t := range in.threads {
-		start := past.extent.logs[slices.Index(in.extent.logs, t.logs[0])].limit
-		unseen := func(t *thread, f *examine.Finding) bool {
-			hidden := f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored || t.expired(f)
-			return f.Standing == examine.Firm && hidden && outlives(f, start)
-		}
-		if t.start == nil && t.logs[0].Expired+t.logs[1].Expired == 0 {
+	if hidden, err := l.mayBeHiddenDrift(first.Cut); hidden || err != nil {
+		return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, err, source.Expired, "when a key was first used since retention began")
+	}
+	for _, log := range in.extent.logs {
+		if log.Expired == 0 {
 			continue
 		}
-		older, err := t.find(filter{page: func(t *thread, p marks.Page) bool { return p.Healed >= t.rangeFrom }, finding: unseen}, 0)
-		if len(older) > 0 || err != nil {
-			return alreadyDiffered(t, older, err, source.Earlier, "at --since")
-		}
-	}
-
-	past.weave()
-	err = past.eachThread(func(t *thread) error { return t.examine(false) })
-	in.examined.Add(past.examined.Load())
-	if err != nil {
-		return err
-	}
-	lasting, err := past.firstSplit(true)
-	if lasting == nil && err == nil {
-		// A fault comes before a time or a position even if the other replica gets its event only afterwards.
-		past = in
-		in.anywhere = true
-		defer func() { in.anywhere = false }() // the verdict is sought again if the marks prove unusable
-		lasting, err = in.firstSplit(true)
-	}
-	if lasting == nil && err == nil {
-		lasting, err = in.skippedUnseen()
-	}
-	if lasting == nil {
-		return err
-	}
-	if lasting.Kind != examine.Unexplained {
-		// With the wrong reducer, healthy replicas may seem to have split.
-		if _, err := past.name(lasting); err != nil {
+		kept, err := log.ProgressAt(log.Expired)
+		if err != nil {
 			return err
 		}
-	}
-	return alreadyDiffered(lasting.thread, []*examine.Finding{lasting.Finding}, nil, source.Earlier, "at --since")
-}
-
-// skippedUnseen finds a skip from before --since whose damage was still there at it, but
-// which only a later event shows to be a skip. Up to the range its replica seems to be just behind.
-func (in *inquiry) skippedUnseen() (*lead, error) {
-	since := in.extent.since
-	for _, t := range in.threads {
-		if since == nil {
-			break
-		}
-		skips, err := t.find(filter{
-			page: func(t *thread, p marks.Page) bool { return p.Healed >= t.rangeFrom },
-			finding: func(t *thread, f *examine.Finding) bool {
-				return f.Standing == examine.Firm && f.Kind == examine.Skipped && t.inRange(f) && since.Has(since.Origins().Dot(f.ID)) && outlives(f, since)
-			},
-		}, history.MaxPos)
+		life := log.lives[0]
+		last, err := life.Last()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, f := range skips {
-			skip := &lead{f, t}
-			last, err := skip.life().Last()
-			if err != nil {
-				return nil, err
-			} else if last.Cut.Reaches(since.Origins().Dot(f.ID)) {
-				continue
+		older := !first.Cut.Contains(kept.Cut) && (log == l.thread.logs[l.Side] || last.Cut.Contains(first.Cut))
+		if !older && life != l.life() && last.Cut.Contains(first.Cut) {
+			sound, err := in.beganEven(life)
+			if older = !sound; err != nil {
+				return err
 			}
-			w, err := skip.woundOn(1 - f.Side)
-			gone := err != nil || w.values == nil
-			if !gone {
-				gone, err = w.erasedBy(t.Replayer, since, w.from+overwriteReach)
-			}
-			if !gone || err != nil {
-				return skip, err
-			}
+		}
+		if older {
+			return &refusal{reason: source.Expired, detail: fmt.Sprintf(
+				"replica %q differs from its restore at %d on, but the snapshot may owe that to what has expired on %q",
+				l.life().Log.Replica, l.life().Base, log.Replica)}
 		}
 	}
-	return nil, nil
+	return nil
 }
 
-// upToRange returns an inquiry into the history that precedes the range.
-func (in *inquiry) upToRange() (*inquiry, error) {
-	x := &extent{room: in.extent.room, replicas: in.extent.replicas}
-	for _, l := range in.extent.logs {
-		earlier := &log{Log: l.Log, stop: l.stop, limit: in.extent.since, end: l.end}
-		if l.first > 0 {
-			earlier.stop = l.first - 1
-		}
-		if earlier.limit == nil {
-			var err error
-			if earlier.limit, _, err = x.cutAt(l.Replica, earlier.stop); err != nil {
-				return nil, err
-			}
-		}
-		earlier.lives = slices.DeleteFunc(slices.Clone(l.lives), func(life *timeline.Life) bool { return life.Base > earlier.stop })
-		x.logs = append(x.logs, earlier)
+// mayBeHiddenDrift reports whether an opening may be the other side's drift at a key's first use
+// since retention began. Only expired records could show that, or a third replica that went along.
+func (l *lead) mayBeHiddenDrift(cut *history.Cut) (bool, error) {
+	other := l.thread.Lives[1-l.Side]
+	if other.Start != timeline.AfterExpiry || len(l.Keys) > 0 {
+		return other.Start == timeline.AfterExpiry && l.Skew == history.StateHash{}, nil // the restore's hash didn't show it
 	}
-	q := in.Query
-	q.Since, q.Progress = Bound{}, nil
-	return &inquiry{Query: q, ctx: in.ctx, src: in.src, replayer: in.replayer, prover: in.prover, book: in.book, extent: x}, nil
-}
-
-// mayRepeatGap reports whether an event that a replica seems to have ignored may be a harmless
-// repeat of one from its gap. It can't be if the replica applied an ancestor, to effect, only afterwards.
-func (l *lead) mayRepeatGap() (bool, error) {
-	life := l.life()
-	if l.Kind != examine.Misapplied || !l.Healed() || l.At[l.Side] <= life.Base || !life.FollowsGap() {
-		return false, nil
-	}
-	ancestors := map[history.Dot]bool{l.thread.in.extent.room.Origins.Dot(l.ID): true}
-	for e, err := range life.Log.Backward(life.Base+1, l.At[l.Side]) {
-		if err != nil || e.Kind == history.Event && ancestors[e.Dot] && e.Changed() {
+	for _, t := range l.thread.in.compared(other) {
+		if witnessed, err := t.covers(cut); witnessed && t.last() || err != nil {
 			return false, err
-		}
-		if e.Kind == history.Event && ancestors[e.Dot] {
-			ancestors[history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}] = true
-			for _, parent := range e.ParentDots {
-				ancestors[parent] = true
-			}
 		}
 	}
 	return true, nil
+}
+
+// beganEven reports whether a life was equal to some other where their comparison begins.
+func (in *inquiry) beganEven(life *timeline.Life) (bool, error) {
+	for _, t := range in.compared(life) {
+		if first, _, err := t.Begin(); first.Even || err != nil {
+			return first.Even, err
+		}
+	}
+	return false, nil
 }
