@@ -10,7 +10,10 @@ import (
 	"example.com/splitpoint/internal/wire"
 )
 
-const roomsPerCall = 512
+const (
+	roomsPerCall = 512
+	urgentGroups = 8 // that a round compares at once, while the node can't vote
+)
 
 // compare saves the claims that the node lacks, and lists the records.
 func (r *round) compare(ctx context.Context) error {
@@ -38,7 +41,11 @@ func (r *round) compare(ctx context.Context) error {
 			r.compared++
 		}
 	}
-	return r.eachGroup(1, func(g int) error {
+	atOnce := 1
+	if r.urgent {
+		atOnce = urgentGroups
+	}
+	return r.eachGroup(atOnce, &r.copier.comparing, func(g int) error {
 		if len(offered[g])+len(damaged[g]) == 0 {
 			return nil
 		}

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/lineage"
 	"example.com/splitpoint/internal/protocol"
@@ -16,16 +18,44 @@ import (
 	"example.com/splitpoint/internal/wire"
 )
 
-// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
-const leastPartsPerRead, mostPartsPerRead = 256, 8192
+const (
+	// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
+	leastPartsPerRead, mostPartsPerRead = 256, 8192
+
+	// One connection seldom fills a network, and whatever else uses it waits behind the blocks.
+	// So a refill has several of its own to each peer, and each group of rooms takes them all.
+	lanes         = 4
+	groupsPerPeer = 2
+	// mostStreams bounds the memory of a refill, which is two replies for each.
+	mostStreams = 16
+	// longPart is a number of positions that is worth sharing among the lanes.
+	longPart = 1 << 16
+)
 
 // copier fetches blocks from peers and stores them as they are.
 type copier struct {
-	node *Node
+	node    *Node
+	lanes   [lanes]*wire.Client
+	streams *semaphore.Weighted
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
 	comparing, copying [groups]turn
 
 	bytes atomic.Uint64
+}
+
+func newCopier(n *Node, dial wire.Dialer) *copier {
+	c := &copier{node: n, streams: semaphore.NewWeighted(mostStreams)}
+	for i := range c.lanes {
+		c.lanes[i] = wire.NewClient(n.view, wire.ClientOptions{Dial: dial})
+	}
+	return c
+}
+
+func (c *copier) close() (err error) {
+	for _, lane := range c.lanes {
+		err = errors.Join(err, lane.Close())
+	}
+	return err
 }
 
 // fetch is for a log that is being opened, which waits for no turn.
@@ -44,6 +74,46 @@ func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.Fetc
 
 func errGone(peer string, gone []protocol.Part) error {
 	return fmt.Errorf("%s no longer has records of room %q", peer, gone[0].Log.Room)
+}
+
+// refill is copy over all the lanes at once.
+func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part) ([]protocol.Part, error) {
+	var gone [lanes][]protocol.Part
+	streams, ctx := errgroup.WithContext(ctx)
+	for lane, share := range deal(parts) {
+		streams.Go(func() (err error) {
+			if err := c.streams.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer c.streams.Release(1)
+			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), share, false)
+			return err
+		})
+	}
+	err := streams.Wait()
+	return slices.Concat(gone[:]...), err
+}
+
+// deal shares parts among the lanes. A room's replicas have their blocks in common,
+// so its short parts stay together, and its long ones are cut at about the same places.
+func deal(parts []protocol.Part) (shares [lanes][]protocol.Part) {
+	turn := 0
+	for i, p := range parts {
+		if i > 0 && p.Log.Room != parts[i-1].Log.Room {
+			turn = (turn + 1) % lanes
+		}
+		if p.To-p.From < longPart {
+			shares[turn] = append(shares[turn], p)
+			continue
+		}
+		for lane, length := 0, (p.To-p.From)/lanes+1; lane < lanes; lane++ {
+			piece := p
+			piece.From += history.Pos(lane) * length
+			piece.To = min(piece.From+length-1, p.To)
+			shares[lane] = append(shares[lane], piece)
+		}
+	}
+	return shares
 }
 
 // copy reads the next blocks while it stores the last. It changes parts, and returns

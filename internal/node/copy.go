@@ -20,7 +20,7 @@ func (r *round) copy(ctx context.Context) error {
 			}
 		}
 	})
-	return r.eachGroup(cap(r.importing.places), func(g int) error {
+	return r.eachGroup(groupsPerPeer, &r.copier.copying, func(g int) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
 		}
@@ -68,6 +68,9 @@ func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, er
 	}
 	parts := r.parts[g]
 	r.parts[g], r.expired[g], r.copied[g] = nil, nil, append(r.copied[g], roomsOf(parts)...)
+	if r.urgent {
+		return r.copier.refill(ctx, r.peer.Name(), parts)
+	}
 	return r.copier.copy(ctx, r.peer, parts, false)
 }
 

@@ -57,7 +57,7 @@ type Node struct {
 	vouches  *vouches
 	wear     *wear
 	standing *standing
-	copier   copier
+	copier   *copier
 	upkeep   upkeep
 
 	pressure pressure
@@ -83,7 +83,7 @@ func Open(options Options) (*Node, error) {
 		options.FS = disk.OS()
 	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
-	n.vouches, n.standing, n.copier.node = newVouches(n.now), newStanding(n), n
+	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n, options.Dial)
 	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, briskWhileFollowing)
 	n.importing = newLeisure(&n.pressure, briskWhileImporting)
 	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
@@ -95,7 +95,7 @@ func Open(options Options) (*Node, error) {
 	if err := n.openStore(options); err != nil {
 		n.stop()
 		n.workers.Wait()
-		return nil, errors.Join(err, n.cluster.Close())
+		return nil, errors.Join(err, n.cluster.Close(), n.copier.close())
 	}
 	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
 	n.workers.Go(func() { n.standing.run(ctx) })
@@ -185,5 +185,5 @@ func (n *Node) Status() protocol.NodeStatus {
 func (n *Node) Close() error {
 	n.stop()
 	n.workers.Wait()
-	return errors.Join(n.cluster.Close(), n.wear.close(), n.store.Close())
+	return errors.Join(n.cluster.Close(), n.copier.close(), n.wear.close(), n.store.Close())
 }

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/store"
@@ -27,8 +25,7 @@ const (
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 
-	urgentWorkers = 8
-	peerTimeout   = time.Minute // for one call to a peer whose disk may hang
+	peerTimeout = time.Minute // for one call to a peer whose disk may hang
 )
 
 var (
@@ -220,27 +217,4 @@ func (r *round) notePlace(ctx context.Context) error {
 	r.noted = reached
 	_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(reached)) // an older one only lists more
 	return nil
-}
-
-// eachGroup works on many groups at once only if the round is urgent. The
-// rounds of different peers begin at different groups, and so share the work.
-func (r *round) eachGroup(calmWorkers int, work func(g int) error) error {
-	var workers errgroup.Group
-	if workers.SetLimit(calmWorkers); r.urgent {
-		workers.SetLimit(urgentWorkers)
-	}
-	var failed atomic.Bool
-	first := groups * slices.IndexFunc(r.m.Nodes, func(n cluster.Node) bool { return n.Name == r.peer.Name() }) / len(r.m.Nodes)
-	for i := 0; i < groups && !failed.Load(); i++ {
-		g := (groups + first + i) % groups
-		workers.Go(func() error {
-			err := errMapChanged
-			if r.view.Map().Version == r.m.Version {
-				err = work(g)
-			}
-			failed.CompareAndSwap(false, err != nil)
-			return err
-		})
-	}
-	return workers.Wait()
 }

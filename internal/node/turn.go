@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/wire"
 )
 
@@ -47,4 +51,45 @@ func (t *turn) leave(mine chan struct{}) {
 	if close(mine); t.over == mine {
 		t.over = nil
 	}
+}
+
+func (t *turn) isFree() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.over == nil
+}
+
+// eachGroup works on so many groups at once. The rounds of different peers share the
+// work: they begin at different groups, and leave for later those whose turns are taken.
+func (r *round) eachGroup(atOnce int, turns *[groups]turn, work func(g int) error) error {
+	first := groups * slices.IndexFunc(r.m.Nodes, func(n cluster.Node) bool { return n.Name == r.peer.Name() }) / len(r.m.Nodes)
+	left := make([]int, groups)
+	for i := range left {
+		left[i] = (groups + first + i) % groups
+	}
+	var mu sync.Mutex
+	next := func(failed bool) (g int, ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if failed || len(left) == 0 {
+			left = nil
+			return 0, false
+		}
+		i := max(slices.IndexFunc(left, func(g int) bool { return turns[g].isFree() }), 0)
+		g = left[i]
+		left = slices.Delete(left, i, i+1)
+		return g, true
+	}
+	var workers errgroup.Group
+	for range atOnce {
+		workers.Go(func() (err error) {
+			for g, ok := next(false); ok; g, ok = next(err != nil) {
+				if err = errMapChanged; r.view.Map().Version == r.m.Version {
+					err = work(g)
+				}
+			}
+			return err
+		})
+	}
+	return workers.Wait()
 }
