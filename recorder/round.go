@@ -10,7 +10,7 @@ import (
 // What the pump has in progress at once. They bound its memory, and are how a
 // slow cluster pushes back: the rest waits in the spool.
 const (
-	streamBacklog    = 256 << 10 // a log with this much waiting gets a stream of its own
+	streamBacklog    = 256 << 10 // a log that gathers this much in a round gets a stream of its own
 	maxBatchBytes    = 4 << 20
 	maxShippingBytes = 8 << 20
 	maxStreams       = 32
@@ -76,10 +76,11 @@ func (r *round) step(w *writer) bool {
 }
 
 func (r *round) write(w *writer, backlog uint64) bool {
-	slice, maxBytes := w.slice(backlog, r.now), 2*streamBacklog
-	if slice >= streamBacklog || w.repeats {
+	if w.hot(backlog, r.now) || w.repeats {
 		return r.startStream(w)
-	} else if slice < backlog {
+	}
+	maxBytes := 2 * mostSliceBytes
+	if slice := w.slice(backlog, r.now); slice < backlog {
 		maxBytes, r.pace.sliced = bytesOfRun+int(slice), true
 	}
 	if r.shippingBytes >= maxShippingBytes {
@@ -96,7 +97,7 @@ func (r *round) write(w *writer, backlog uint64) bool {
 	w.busy = true
 	w.sent(w.unread-unread, backlog, r.now)
 	r.shippingBytes += r.batch.receipts[len(r.batch.receipts)-1].bytes
-	if r.batch.bytes >= maxBatchBytes {
+	if r.batch.bytes >= maxBatchBytes && !r.pace.sliced {
 		r.ship()
 	}
 	return true

@@ -7,8 +7,10 @@ import "time"
 // sent its whole backlog in turn, a cluster that had fallen behind would have twice
 // the work, and stay behind. So all logs go through their backlogs together, a slice at a time.
 const (
-	leastSlice = 1500 * time.Millisecond
-	mostSlices = 8 // so a recorder that is further behind than the others gains on them
+	leastSlice     = 1500 * time.Millisecond
+	mostSlices     = 8 // so a recorder that is further behind than the others gains on them
+	mostSliceBytes = 2 << 20
+	usualRound     = 150 * time.Millisecond // with the wait for its answer
 )
 
 // slice returns how many bytes of a log's backlog to send now.
@@ -17,7 +19,14 @@ func (w *writer) slice(backlog uint64, now time.Time) uint64 {
 	return uint64(float64(backlog) / max(slices, 1))
 }
 
+// hot reports whether a log needs a stream. One that only has a backlog because the cluster is
+// busy doesn't: a busy node takes one pack from each recorder in turn, so more packs only wait longer.
+func (w *writer) hot(backlog uint64, now time.Time) bool {
+	rounds := uint64(max(now.Sub(w.waiting)/usualRound, 1))
+	return w.slice(backlog, now) >= min(rounds*streamBacklog, mostSliceBytes)
+}
+
 // sent notes that some of a backlog has left. It takes the records to have come evenly.
 func (w *writer) sent(bytes, backlog uint64, now time.Time) {
-	w.waiting = w.waiting.Add(time.Duration(float64(now.Sub(w.waiting)) * min(float64(bytes)/float64(backlog), 1)))
+	w.waiting = w.waiting.Add(time.Duration(float64(now.Sub(w.waiting)) * min(float64(bytes)/float64(max(backlog, 1)), 1)))
 }

@@ -31,7 +31,7 @@ func (p *pump) startStream(w *writer) bool {
 		failure := s.run()
 		p.post(func() {
 			p.streams.Add(-1)
-			p.hurry, w.waiting = true, time.Now()
+			p.hurry = true
 			if failure != nil {
 				p.refused(w, failure)
 			} else {
@@ -75,7 +75,7 @@ func (s *stream) run() *Error {
 		} else if failure := s.compare(); failure != nil {
 			return failure
 		}
-		if s.oldest.wait() != nil || (!w.repeats && w.log.backlog(w.unread) < streamBacklog) {
+		if s.oldest.wait() != nil || (!w.repeats && !w.hot(w.log.backlog(w.unread), time.Now())) {
 			break
 		}
 	}
@@ -88,9 +88,11 @@ func (s *stream) run() *Error {
 func (s *stream) ship() {
 	p, w, b := s.pump, s.writer, newBatch()
 	var added bool
+	unread, backlog := w.unread, w.log.backlog(w.unread)
 	if s.read(func(r *reader) { added = b.add(r, w, min(streamBytes/int(p.streams.Load()), maxRunBytes)) }); !added {
 		return
 	}
+	w.sent(w.unread-unread, backlog, time.Now())
 	before, f := s.latest, &flight{chained: make(chan struct{}), over: make(chan struct{})}
 	s.oldest, s.previous, s.latest = s.previous, before, f
 	p.running.Go(func() {

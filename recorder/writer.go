@@ -47,7 +47,6 @@ type writer struct {
 	offset    uint64      // a position less its entry's number
 	placed    bool        // offset is known
 	released  uint64      // the spool offset before which all is saved
-	waiting   time.Time   // about when the oldest record that it hasn't sent came
 
 	tracker
 	chain   history.ChainHash
@@ -56,6 +55,7 @@ type writer struct {
 	wrote   bool
 
 	checkpointed time.Time // when it last wrote one, or else its first record
+	waiting      time.Time // about when the oldest record that it hasn't sent came
 }
 
 // tracker is a log's progress, in one piece with what that points to.
