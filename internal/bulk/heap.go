@@ -10,10 +10,10 @@ import (
 )
 
 // KeepUnder has the collector run often enough to hold the heap under so many bytes, until ctx ends.
-// It always lets the heap grow by a third. A hard limit would make the collector
+// It always lets the heap grow by a quarter. A hard limit would make the collector
 // take half the cores just when a backlog has filled the memory and needs them.
 func KeepUnder(ctx context.Context, bytes int64) {
-	const leastPercent, mostPercent = 33, 100
+	const leastPercent, mostPercent = 25, 100
 	defer debug.SetGCPercent(debug.SetGCPercent(mostPercent))
 	sample, set := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, int64(mostPercent)
 	for wait.For(ctx, 100*time.Millisecond) == nil {

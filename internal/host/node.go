@@ -31,7 +31,7 @@ type NodeOptions struct {
 }
 
 // nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
-const nodeMemory = 1650 << 20
+const nodeMemory = 1500 << 20
 
 var errRemoved = errors.New("this node has been removed or replaced")
 

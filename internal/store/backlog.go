@@ -18,7 +18,7 @@ const recordCost = 300
 // A draft comes due by a clock that both time and arriving records advance,
 // so that a restart has a bounded amount to replay at any load.
 type backlog struct {
-	limit   int64         // bytes: appends wait above it, and drafts come due early above three quarters of it
+	limit   int64         // bytes: appends wait above it, and drafts come due early above seven eighths of it
 	horizon int64         // how far the clock may run before a draft is due, in bytes of records and their recordCost
 	maxAge  time.Duration // how long that takes if no record arrives
 	began   time.Time
@@ -41,7 +41,7 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory * 5 / 8, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory / 2, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
@@ -124,7 +124,7 @@ func (b *backlog) queue(d *draft) {
 func (b *backlog) nextDue(now int64, all bool) *draft {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit*3/4) {
+	if len(b.waiting) == 0 || (!all && (b.waiting[0].at > now || !b.running.Load()) && b.bytes.Load()-b.leaving <= b.limit*7/8) {
 		return nil
 	}
 	return heap.Pop(&b.waiting).(due).draft
