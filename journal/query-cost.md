@@ -49,3 +49,17 @@ Four faults showed only at full size, or under load.
 I guessed that huge pages would help every process, since page faults stood high in each profile. On the shared machine the runs contradicted each other (3.2 and 1.2 s against 2.8 and 2.2), and they made the heap floor resident, so that was dropped unsettled.
 
 The unswept query then missed its two minutes, at 191 s and 9.5 µs of CPU an event, and read 21 GB of a 9.6 GB room. [A later entry](unswept-scan.md) says why.
+
+## Round trips were the cost, on real machines
+
+With 3 ms between machines, a query made 25 to 35 calls one after another. Threading a plan through the verdict's logic would have tied every rule to the network. So a separate step guesses what the logic will ask for (`verdict/foresee.go`), from the book alone, and fills the caches all at once. A wrong guess costs bytes and nothing else. With that, and the heap in huge pages, the median went from 120 to 50 ms with round trips of 3 ms.
+
+Three kinds of slow query went with it.
+
+| Query | Before | Now |
+| --- | --- | --- |
+| An `earlier` refusal with a damaged cold key | Traced the key back, 13 to 15 MB | The sweeper passed those records and found no drift, so there is none to trace |
+| A range that ends in a partition, in which a split healed | Replayed the partition, over 100,000 events | Replays that key alone |
+| A live end after a million unhealed splits | Read every finding, up to 12 s and 5 GB | Waits for the sweeper to pass the end, for at most as long as reading would take |
+
+What is left is flat. Of 85 ms of CPU on two shared cores, 14 are the program's start, and under a third of the rest decodes blocks.

@@ -72,3 +72,15 @@ With its cores full the sweeper fell seconds behind on the big room, and a query
 **A restarted node lists all its rooms.** That is news only if a record could be on no other node whose feed was unbroken. Otherwise the listing can only show lost marks, and its rooms are checked at 250 a second where it had been 4,000.
 
 **A split that was never listed.** Findings are saved before the earliest is worked out. If that second step failed and the split had healed, no later visit had a reason to try again. The book now says that it awaits a listing.
+
+## Slow nodes, takeovers and large machines
+
+On separate machines the lag still reached 35 to 40 s around a failure, with most of the sweeper's cores idle.
+
+**It was waiting, not working.** With 96 workers and one call under way to each node, 60,000 rooms got their turns only while a call took under about 6 ms. There are now 512, and a full call leaves without waiting for the last.
+
+**A takeover repeated minutes of every room.** A quiet room saves once in 512 events, so the heir read all of that again, for 30,000 rooms at once. Saving on each visit would have tripled the calls. Instead a sweeper leaves a few hundred bytes for each room in two nodes' memory, with the check-in that it makes anyway. Losing them costs only time.
+
+**More workers, longer tails.** The busy lane had two workers for each of `GOMAXPROCS`. The test of full cores passed on every small machine, and failed 12 runs of 12 at 32: the busiest room can overtake those that wait, but not those under way. A real sweeper on a large, shared machine would do the same. With 16 workers at any size, the longest tail in 100 runs was 6,000 events, against a limit of 10,000 and 11,000 to 13,000 before.
+
+**A gate that saved nothing.** Nodes held a sweeper's reads back as they do repair, down to a sixteenth while packs were slow. After an outage, splits were then listed up to 50 s late. The nodes' profiles showed that those reads take 6.7% of a node when nothing holds them back. A room that gave up on them was read through quorums instead, which no gate covered and which cost more. They now give way only when a pack takes two seconds, and a room waits for a node as long as that answers anyone.
