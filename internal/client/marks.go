@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,7 @@ import (
 	"example.com/splitpoint/internal/wire"
 )
 
-// Mark implements source.Source. Marks can be recomputed, so one that can't be
-// reached is absent, and no error.
+// Mark implements source.Source.
 func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
 	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
 	ask := func(ctx context.Context, node *wire.Peer) (source.Mark, error) {
@@ -20,22 +20,25 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 	}
 	// PutMarks waits for two homes, so all but one of them know the newest version.
 	var newest source.Mark
+	var failures []error
 	unheard := len(homes)
-	for r := range askAll(ctx, c, homes, 2*patience, ask) {
+	for r := range askAll(ctx, c, homes, quorumTimeout, ask) {
 		if r.err != nil {
+			failures = append(failures, r.err)
 			continue
 		}
 		if r.value.Version > newest.Version || newest.Key == "" {
 			newest = r.value
 		}
-		if unheard--; unheard <= 1 || (atLeast > 0 && newest.Version >= atLeast) {
-			break
+		if unheard--; unheard > 1 && (atLeast == 0 || newest.Version < atLeast) {
+			continue
 		}
+		if newest.Version < atLeast || len(newest.Value) == 0 {
+			newest = source.Mark{}
+		}
+		return newest, nil
 	}
-	if newest.Version < atLeast || len(newest.Value) == 0 {
-		newest = source.Mark{}
-	}
-	return newest, ctx.Err()
+	return source.Mark{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...)))
 }
 
 // PutMarks implements source.MarkWriter. It returns once two homes have the

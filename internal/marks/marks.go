@@ -34,6 +34,10 @@ const graceTime = time.Minute
 // ErrUnusable says that the marks can't be relied on.
 var ErrUnusable = errors.New("the sweeper's marks are lost, damaged or out of date")
 
+// ErrOutOfReach is the ErrUnusable of marks whose nodes didn't answer. A query can go on
+// without them, but a sweeper that took them for lost would throw a week's work away.
+var ErrOutOfReach = fmt.Errorf("%w, or out of reach", ErrUnusable)
+
 // Book is the sweeper's progress on one room.
 type Book struct {
 	Version   uint64
@@ -216,10 +220,14 @@ func (b *Book) get(ctx context.Context, ref Ref, into any) error {
 	if err == nil {
 		err = decode(mark.Value, into)
 	}
-	if err != nil && ctx.Err() == nil {
-		return fmt.Errorf("%w: %s: %v", ErrUnusable, ref.Key, err) //nolint:errorlint // the cause must not pass for a refusal
+	if err == nil || ctx.Err() != nil {
+		return err
 	}
-	return err
+	kind := ErrUnusable
+	if errors.Is(err, source.ErrUnavailable) {
+		kind = ErrOutOfReach
+	}
+	return fmt.Errorf("%w: %s: %v", kind, ref.Key, err) //nolint:errorlint // the cause must not pass for a refusal
 }
 
 // Findings reads one page.

@@ -54,3 +54,16 @@ func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
 		}
 	})
 }
+
+func TestAMarkIsAbsentOnlyIfItsHomesSaySo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.cut("n0", "*")
+		if mark, err := r.reader.Mark(r.soon(), "r", "k", 0); mark.Value != nil || err != nil {
+			t.Errorf("with one home cut off: %v, %v", mark, err)
+		}
+		r.cut("n1", "*")
+		if _, err := r.reader.Mark(r.soon(), "r", "k", 0); !errors.Is(err, source.ErrUnavailable) {
+			t.Errorf("with two: %v", err)
+		}
+	})
+}

@@ -43,7 +43,8 @@ type Source interface {
 	SeekTime(ctx context.Context, room, replica string, t time.Time) (history.Pos, error)
 
 	// Mark returns the sweeper's entry under key, in the newest version at hand
-	// that is atLeast or later. Where there is none it returns the zero Mark.
+	// that is atLeast or later. Where there is none it returns the zero Mark,
+	// and where too few nodes answer to tell it fails with ErrUnavailable.
 	Mark(ctx context.Context, room, key string, atLeast uint64) (Mark, error)
 
 	// BytesRead counts what the source has fetched so far, hedged reads included.

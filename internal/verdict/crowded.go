@@ -51,7 +51,7 @@ func (in *inquiry) judgeAfterSweeper() error {
 		}
 		newer, err := book.Newer(in.ctx)
 		if err != nil {
-			return err
+			break // the wait was only to save time
 		} else if newer == nil {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -175,5 +176,41 @@ func TestAKnownSplitIsNoAnswerToAnUnflushedUntil(t *testing.T) {
 	report, err := verdict.Bisect(t.Context(), stalling{r}, verdict.Query{Room: room, Reducer: kv.Reducer{}, Until: verdict.Bound{Replica: "a", Pos: 101}})
 	if err != nil || report.Reason != source.Unflushed {
 		t.Fatalf("got %+v, %v", report, err)
+	}
+}
+
+// unreachedMarks fails the reads of the marks with a prefix, so many times.
+type unreachedMarks struct {
+	source.Source
+	prefix   string
+	failures atomic.Int64
+}
+
+func (s *unreachedMarks) Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error) {
+	if strings.HasPrefix(key, s.prefix) && s.failures.Add(-1) >= 0 {
+		return source.Mark{}, source.ErrUnavailable
+	}
+	return s.Source.Mark(ctx, room, key, atLeast)
+}
+
+func TestMarksThatAreOutOfReachAreNotTakenForLost(t *testing.T) {
+	for _, prefix := range []string{"head", "f/"} {
+		r := newRegister(t)
+		r.put(5000, func(n int) bool { return n == 5000 })
+		r.sweep(verdict.NewSweeper(r, r, kv.Reducer{}))
+		r.put(10, nil)
+		src := &unreachedMarks{Source: r, prefix: prefix}
+		src.failures.Store(1000)
+		if report, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: kv.Reducer{}}); err != nil || report.Outcome != verdict.Split {
+			t.Fatalf("a query without %q: %+v, %v", prefix, report, err)
+		}
+		sweeper := verdict.NewSweeper(src, r, kv.Reducer{})
+		if swept, err := sweeper.Sweep(t.Context(), room); err == nil {
+			t.Fatalf("without %q it went on, and examined %d events", prefix, swept.Examined)
+		}
+		src.failures.Store(0)
+		if swept := r.sweep(sweeper); swept.Examined > 100 || swept.Split == nil {
+			t.Errorf("once %q was back: %+v", prefix, swept)
+		}
 	}
 }

@@ -160,7 +160,7 @@ func refuse(missing []source.Missing) *refusal {
 }
 
 func (in *inquiry) run() error {
-	head, err := in.readBookAndHead()
+	head, _, err := in.readBookAndHead() // a query can do without marks
 	if err != nil {
 		return err
 	}
@@ -191,24 +191,32 @@ func (in *inquiry) run() error {
 }
 
 // readBookAndHead returns a head that covers all that the book does, if any can.
-func (in *inquiry) readBookAndHead() (head source.Head, err error) {
+// If the book can't be read it says why, and leaves an empty one.
+func (in *inquiry) readBookAndHead() (head source.Head, unread, err error) {
 	var reading sync.WaitGroup
-	reading.Go(func() {
-		if !in.Exhaustive && !in.Quick {
-			// Marks can be done without, so only the end of ctx fails this.
-			if book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window)); err == nil {
-				in.book = book
-			}
-		}
-	})
+	reading.Go(func() { unread = in.readBook() })
 	head, err = in.src.Head(in.ctx, in.Room)
-	if reading.Wait(); err == nil && in.bookLeads(head) {
+	if reading.Wait(); err == nil && unread != nil {
+		unread = in.readBook() // the nodes may have just come back
+	}
+	if err == nil && in.bookLeads(head) {
 		head, err = in.src.Head(in.ctx, in.Room)
 	}
 	if err != nil {
-		return head, fmt.Errorf("room %q: %w", in.Room, err)
+		err = fmt.Errorf("room %q: %w", in.Room, err)
 	}
-	return head, nil
+	return head, unread, err
+}
+
+func (in *inquiry) readBook() error {
+	if in.Exhaustive || in.Quick {
+		return nil
+	}
+	book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window))
+	if err == nil {
+		in.book = book
+	}
+	return err
 }
 
 // bookLeads reports whether the book may have been saved after the head was read.

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -33,8 +34,8 @@ type visit struct {
 
 // open reads the book and the head. Gaps and silence don't stop a sweep: it examines what there is.
 func (v *visit) open() (room *timeline.Room, err error) {
-	head, err := v.readBookAndHead()
-	if err != nil {
+	head, unread, err := v.readBookAndHead()
+	if err = cmp.Or(err, unread); err != nil {
 		return nil, err
 	}
 	room = timeline.At(v.ctx, v.src, v.Room, head)
@@ -98,7 +99,7 @@ func (v *visit) expire() error {
 // advance sweeps one thread, from the start if its marks fail it.
 func (v *visit) advance(t *thread) error {
 	err := v.advanceFromMarks(t)
-	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
+	if errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) || errors.Is(err, examine.ErrStale) {
 		v.locked(func() { v.book.Discard(func(s *marks.Stretch) bool { return s == t.saved }) })
 		t.saved = nil
 		err = v.advanceFromMarks(t)
