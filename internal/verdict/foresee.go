@@ -19,8 +19,8 @@ type foresight struct {
 	stretches []*marks.Stretch // between compared replicas
 }
 
-// foresee returns at once.
-func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
+// foresee returns at once. The findings that it guesses go to suspects, which has room for them.
+func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log, suspects chan<- []*examine.Finding) {
 	f := foresight{inquiry: in, room: room, book: in.book}
 	compared := func(replica string) bool {
 		return slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Replica == replica })
@@ -31,6 +31,7 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 		}
 	}
 	if len(f.stretches) == 0 {
+		suspects <- nil
 		return
 	}
 	if near, err := marks.ReadProgress(room.Origins, f.stretches[0].Progress[0]); err == nil {
@@ -43,7 +44,7 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 	}
 	until := make(chan history.Pos, 1)
 	go func() { until <- f.bound(logs, timeline.Bound{}, in.Until, history.MaxPos) }()
-	go func() { f.culprits(f.bound(logs, in.Since, timeline.Bound{}, 0), <-until) }()
+	go func() { suspects <- f.culprits(f.bound(logs, in.Since, timeline.Bound{}, 0), <-until) }()
 }
 
 // bound approaches whichever of two bounds is set, and returns about where that lies.
@@ -73,7 +74,7 @@ func (f foresight) bound(logs []*timeline.Log, since, until Bound, unset history
 
 // culprits approaches the range's first finding, and if that heals, the first that lasts.
 // Where the range has none, that is one from before it.
-func (f foresight) culprits(since, until history.Pos) {
+func (f foresight) culprits(since, until history.Pos) []*examine.Finding {
 	clock := func(pos history.Pos) examine.Clock {
 		return min(examine.Boundary{From: [2]history.Pos{pos, pos}}.Clock(), examine.Never-1)
 	}
@@ -101,8 +102,28 @@ func (f foresight) culprits(since, until history.Pos) {
 		}
 		return nil
 	}
-	if approachFirst(since, until, 0) == nil {
-		approachFirst(0, since, clock(since))
+	first := approachFirst(since, until, 0)
+	if first == nil {
+		first = approachFirst(0, since, clock(since))
 	}
-	approachFirst(since, until, clock(until))
+	return []*examine.Finding{first, approachFirst(since, until, clock(until))}
+}
+
+// foreseePlaces starts to look for the suspects' events on each log. Some suspects may be nil.
+func foreseePlaces(logs []*log, suspects []*examine.Finding) {
+	for _, f := range suspects {
+		if f == nil || f.ID.Seq == 0 || f.Kind == examine.Skipped {
+			continue
+		}
+		for _, l := range logs {
+			for _, life := range l.lives {
+				if life.Base >= f.Rank.Pos || life.End < f.Rank.Pos {
+					continue
+				}
+				if life.ExpectEvent(f.ID, f.Rank.Pos, false); f.After.Seq > 0 {
+					life.ExpectEvent(f.After, f.At[f.Side], true)
+				}
+			}
+		}
+	}
 }

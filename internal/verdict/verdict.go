@@ -252,8 +252,11 @@ func (in *inquiry) judgeFresh(replicas []string) error {
 }
 
 func (in *inquiry) measure(head source.Head) (err error) {
-	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book, in.foresee)
+	suspects := make(chan []*examine.Finding, 1)
+	foresee := func(room *timeline.Room, logs []*timeline.Log) { in.foresee(room, logs, suspects) }
+	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book, foresee)
 	if err == nil {
+		go func(logs []*log) { foreseePlaces(logs, <-suspects) }(in.extent.logs)
 		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
 		for _, replica := range in.extent.departed {
 			in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
