@@ -62,22 +62,26 @@ func askAny[T any](ctx context.Context, c *Client, nodes []string, ask call[T]) 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	results := make(chan result[T], len(nodes))
-	began, failures := map[string]time.Time{}, []error{}
+	began, failures, left := map[string]time.Time{}, []error{}, time.Duration(0)
 	for len(failures) < len(nodes) {
 		var hedge <-chan time.Time
 		if asked := len(began); asked < len(nodes) {
-			began[nodes[asked]] = time.Now()
-			start(ctx, c, nodes[asked], ask, results)
-			hedge = time.After(c.pace.patience())
+			if left <= 0 {
+				began[nodes[asked]], left = time.Now(), c.pace.patience()
+				start(ctx, c, nodes[asked], ask, results)
+			}
+			hedge = time.After(left)
 		}
 		select {
 		case <-hedge:
+			last := nodes[len(began)-1]
+			left = c.pace.patienceLeft(last, began[last])
 		case r := <-results:
 			if r.err == nil {
-				c.pace.observe(time.Since(began[r.node]), nodes[:slices.Index(nodes, r.node)])
+				c.pace.observe(r.node, time.Since(began[r.node]), nodes[:slices.Index(nodes, r.node)])
 				return r.value, nil
 			}
-			failures = append(failures, r.err)
+			failures, left = append(failures, r.err), 0
 		}
 	}
 	var none T
@@ -111,6 +115,7 @@ var errNoCopy = errors.New("no node had it")
 type pace struct {
 	mu        sync.Mutex
 	typical   time.Duration
+	answered  map[string]time.Time
 	overtaken map[string]time.Time
 }
 
@@ -122,15 +127,24 @@ func (p *pace) patience() time.Duration {
 	return min(10*time.Millisecond+3*p.typical, 2*time.Second)
 }
 
-func (p *pace) observe(took time.Duration, overtaken []string) {
+// patienceLeft gives a node up to four times as long while it answers other calls.
+// This one is then most likely queued behind those, and a second reply would only crowd the link.
+func (p *pace) patienceLeft(node string, began time.Time) time.Duration {
+	patience := p.patience()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.typical += (took - p.typical) / 8
-	for _, node := range overtaken {
-		if p.overtaken == nil {
-			p.overtaken = map[string]time.Time{}
-		}
-		p.overtaken[node] = time.Now()
+	return min(time.Until(p.answered[node].Add(patience)), time.Until(began.Add(4*patience)))
+}
+
+func (p *pace) observe(node string, took time.Duration, overtaken []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.answered == nil {
+		p.answered, p.overtaken = map[string]time.Time{}, map[string]time.Time{}
+	}
+	p.typical, p.answered[node] = p.typical+(took-p.typical)/8, time.Now()
+	for _, slow := range overtaken {
+		p.overtaken[slow] = time.Now()
 	}
 }
 
