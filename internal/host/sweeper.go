@@ -5,16 +5,24 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
+	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"example.com/splitpoint/internal/bulk"
 	"example.com/splitpoint/internal/client"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/clusterdir"
 	"example.com/splitpoint/internal/sweep"
 	"example.com/splitpoint/internal/verdict"
 	"example.com/splitpoint/reducer"
+)
+
+const (
+	// sweeperFloor counts as heap, but is never touched and so costs no memory.
+	sweeperFloor = 512 << 20
+	// Past sweeperMemory, as in a long partition, the heap may grow by little between collections.
+	sweeperMemory = 2 << 30
 )
 
 // SweeperOptions configure RunSweeper.
@@ -44,13 +52,16 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	}
 
 	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
-	// A floor costs no memory itself, and unlike a limit can't turn a long partition into endless collection.
-	// It is high so that the heap may grow by little: that is what counts once a long partition has made it large.
-	heapFloor := make([]byte, 1<<30)
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(35))
-	}
+	heapFloor := make([]byte, sweeperFloor)
 	defer runtime.KeepAlive(heapFloor)
+	bulk.UseHugePages(sweeperMemory)
+	var pacing sync.WaitGroup
+	defer pacing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if os.Getenv("GOGC") == "" {
+		pacing.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
+	}
 	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
 	if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
 		examiner.PartitionBytes = memory / 2
