@@ -29,6 +29,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Transport](transport.md) | Framed TCP or gRPC? |
 | [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
+| [Restarts and refills at the full load](repair-under-load.md) | What may a restart skip, and what limits a refill? |
 | [Changing the map](membership.md) | Gossip, Raft or neither? |
 
 | Storage and files | The question |

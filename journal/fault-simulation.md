@@ -25,7 +25,10 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 10,000 (`-first 700001`), and 4,000 with expiry (`-first 800001`) | 0, 0 | `b21e033`, `e07d11f` |
 | 5,000 with rot (`-first 900001`) | 1 | `328c7c7`, before the fix of 26 |
 | 10,000 (`-first 1000001`), 7,000 with a second writer (`-first 1100001`), and 7,000 with rot (`-first 1200001`) | 0, 0, 1 | `6132160` |
-| 10,000 (`-first 1300001`) | 0 | `c19e4b0`, the last change to the capture tier |
+| 10,000 (`-first 1300001`) | 0 | `c19e4b0` |
+| 2,500 with a failing recorder, 2,000 with rot, twice 3,000 plain, 3,000 with an old disk | 0, 1, 0, 0, 0 | Between `56d8b1f` and `faa8e9e`, while repair was rewritten. The failure is 29. |
+| 3,000 (`-first 2500001`), 2,000 with expiry, 2,500 with expiry and a disk's fault | 0, 0, 0 | `faa8e9e` |
+| With expiry: 2,000 with a disk's fault, 2,000 with a change of nodes | 0, 0 | `26a8519` |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
@@ -59,6 +62,9 @@ The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 ve
 | 24 | A cluster passed for whole while a peer's memory of a disk was a round old. | A test in `internal/node`, about one run in a hundred | Show the wear after a round too |
 | 25 | With only most of the homes, a reader trusted an unfenced run, whose rival lay on the other nodes. | Promise 1, 502619 | `unavailable` from that base on |
 | 26 | A table's footer has no checksum, and a flipped bit in its version made Pebble panic at every start. | A panic, 907627 | Look at the version first |
+| 27 | An unacknowledged record rotted on the only node that had it. The next run built on that tail, hole included, and refused the record when the replica sent it again. | 1243210 | Begin before such a hole |
+| 28 | The checkpoint at which retention begins can be only on a node that has expired the later records too. Readers asked only the nodes that held those. | Liveness, 400837 and 401320 | Ask the others when they deny it |
+| 29 | Damaged records expired on the peers, which is in no feed, so the node never compared that room again and never became whole. | Liveness, 2152947 | Compare damaged rooms in every round |
 
 `TestSchedulesThatFailedOnce` runs these seeds in CI. 9, 13 to 15 and 18 have no other test.
 
@@ -66,11 +72,7 @@ The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 ve
 
 Plain schedules found about one failure in 3,000. Those with expiry and a failing recorder found one in 800, so `-with` and `-expiring` are worth a run after a change to either.
 
-## Still open
-
-Seed 1243210: an unacknowledged record reaches one node only, rots there, and its recorder loses its spool. The next run builds on that node's tail, hole included, so the record is refused when the replica sends it again. Queries refuse and name the position, and nothing acknowledged is lost. An opening that has heard every node could begin before such a hole instead.
-
-Seeds 400837 and 401320, 2 of 300 with `-expiring -with recorder -first 400001`: after recovery a whole room is refused as `unavailable`, in 401320 with every node up and for positions that were expiring during the query. It comes back in some runs only, and its cause is not traced. Asking again with a new head, in case expiry had overtaken the read, changed nothing: 26 of 48 runs still failed, against 24 of 40. The range that is read starts at the last expired position.
+28 stayed open for a while, because the first guess was that expiry had overtaken the read. Asking again with a new head changed nothing: 26 of 48 runs still failed, against 24 of 40. After the fixes, each of the last four seeds passed 24 runs of 24.
 
 ## Where the checkers were wrong
 

@@ -72,8 +72,8 @@ Two things brought that row under 5 s. Both peers' rounds had done the same work
 
 ## Restarting
 
-A node that has only restarted holds all that it acknowledged, so it could vote at once. I kept the catch-up: it is what covers a rollback too short for the witnesses below.
-Instead the node stores its place in each peer's feed, and compares only what has changed since. The place is stored after that peer has witnessed the writes that it stands for, so a disk that has lost any of them is found out by the same peer, and lists everything.
+A node that has only restarted holds all that it acknowledged, so it could vote at once. I kept the catch-up: it is what covers a rollback too short for the witnesses below. (It is now [mostly left to the peers](repair-under-load.md#a-restart-that-copies-nothing).)
+The node stores its place in each peer's feed, and compares only what has changed since. The place is stored after that peer has witnessed the writes that it stands for, so a disk that has lost any of them is found out by the same peer, and lists everything.
 Feeds live in memory, so after a power cut on all nodes every room is still compared.
 
 ## An old disk looks like a restart

@@ -25,7 +25,7 @@ const (
 	// One connection seldom fills a network, and whatever else uses it waits behind the blocks.
 	// So a refill has several of its own to each peer, and each group of rooms takes them all.
 	lanes         = 4
-	groupsPerPeer = 2
+	groupsPerPeer = 3
 	// mostStreams bounds the memory of a refill, which is two replies for each.
 	mostStreams = 16
 	// longPart is a number of positions that is worth sharing among the lanes.
