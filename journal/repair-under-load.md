@@ -20,7 +20,7 @@ A fixed share for repair is too much in an overload and too little otherwise. So
 A restarted node used to copy all that it had missed before it voted. That is three seconds of records in each of 240,000 logs, which its peers must first encode.
 But it needn't hold those to vote, since two other nodes do. The copying only covered a rollback too short for any witness: records that it had acknowledged, and forgotten.
 
-Those are on one of its peers too. So once the peers have repaired *each other* since its start, nothing depends on its disk alone with one other's. It asks them to as it starts, and they do it while it replays its log. With a peer down, or with two copies, it copies first as before.
+Those are on one of its peers too. So once the peers have repaired *each other* since its start, all that it ever acknowledged is on two homes without it. It asks them to as it starts, and they do it while it replays its log. With a peer down, or with two copies, it copies first as before.
 
 | From the start of the process until `ready` | Seconds |
 | --- | --- |

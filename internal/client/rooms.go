@@ -33,13 +33,14 @@ func (c *Client) Rooms(ctx context.Context) iter.Seq2[string, error] {
 }
 
 // roomsFrom merges a page from all nodes but one, as far as every page reaches.
+// After the loss of a node it needs them all, until they have mended.
 func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, more bool, err error) {
 	m := c.Map()
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RoomsReply, error) {
 		return protocol.Rooms.Call(ctx, node, protocol.RoomsRequest{From: from})
 	}
 	var reach string
-	lacking, failure := len(m.Nodes)-m.SaveCount()+1, errors.New("some are still catching up")
+	unheard, spare, failure := len(m.Nodes), m.SaveCount()-1, errors.New("some are still catching up")
 	for r := range askAll(ctx, c, names(m.Nodes), quorumTimeout, ask) {
 		if r.err != nil {
 			failure = r.err
@@ -51,9 +52,11 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 			reach, more = page[len(page)-1], true
 		}
 		if r.value.Ready {
-			lacking--
+			if unheard--; !r.value.Mended {
+				spare = 0
+			}
 		}
-		if lacking == 0 {
+		if unheard <= spare {
 			break
 		}
 	}
@@ -64,7 +67,7 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 		return c.roomsFrom(ctx, from)
 	case errors.Is(failure, wire.ErrDenied):
 		return nil, false, failure
-	case lacking > 0:
+	case unheard > spare:
 		return nil, false, fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
 	}
 	slices.Sort(rooms)

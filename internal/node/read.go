@@ -98,7 +98,7 @@ func (n *Node) seek(_ context.Context, _ *wire.Session, request protocol.SeekReq
 }
 
 func (n *Node) rooms(_ context.Context, _ *wire.Session, request protocol.RoomsRequest) (reply protocol.RoomsReply, err error) {
-	reply.Ready = n.standing.isReady() || n.standing.newcomer.Load()
+	reply.Ready, reply.Mended = n.standing.overall()
 	reply.Rooms, reply.More, err = n.roomsFrom(request.From)
 	return reply, err
 }

@@ -390,6 +390,29 @@ func TestTheLastCopyIsHeardAfterANodeIsLost(t *testing.T) {
 	})
 }
 
+func TestARoomWithOneCopyIsNotLeftOutOfTheList(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		list := func() (rooms string) {
+			for room, err := range r.reader.Rooms(r.soon()) {
+				if rooms += room; errors.Is(err, source.ErrUnavailable) {
+					return "unavailable"
+				}
+			}
+			return rooms
+		}
+		r.cut("n2", "n0", "n1", "recorder")
+		r.record("r", 1, 10, "x")
+		r.kill("n1")
+		r.cut("n0", "reader")
+		r.change(func(m *cluster.Map) { Check(membership.RemoveLost(m.Nodes[1])(m)) })
+		Equal(t, "without the only copy", list(), "unavailable")
+		r.heal()
+		r.awaitWhole()
+		r.kill("n0")
+		Equal(t, "once there were two", list(), "r")
+	})
+}
+
 func TestAClusterWithAFullDiskIsNotWhole(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		for _, full := range []bool{true, false} {

@@ -33,9 +33,9 @@ type standing struct {
 	settled     [groups]atomic.Uint64 // the version of the map under which each is
 	knowsClaims atomic.Bool           // of all peers
 	respread    atomic.Bool           // see awaitRespread
-	// newcomer says that the node has joined with no past. It has lost nothing, so
-	// it may vote while it fills, which can take hours.
-	newcomer   atomic.Bool
+	// joined is the map under which the node joined, if it did so in this life and with no
+	// past. Such a newcomer has lost nothing, so it may vote while it fills, which can take hours.
+	joined     atomic.Uint64
 	allReady   chan struct{}
 	progressed chan struct{}
 
@@ -64,8 +64,15 @@ func newStanding(n *Node) *standing {
 
 func (s *standing) in(p cluster.Partition) protocol.Standing {
 	m, settled := s.node.view.Map(), s.settled[groupOf(p)].Load()
-	return protocol.Standing{Map: m.Version, Ready: s.newcomer.Load() || s.ready[p].Load(), Settled: settled == m.Version, Mended: settled >= m.Lost}
+	return protocol.Standing{Map: m.Version, Ready: s.isNewcomer() || s.ready[p].Load(), Settled: settled == m.Version, Mended: settled >= m.Lost}
 }
+
+// overall is Ready and Mended for all partitions at once. A loss from before the node joined is for the others to mend.
+func (s *standing) overall() (ready, mended bool) {
+	return s.isNewcomer() || s.isReady(), max(s.leastSettled(), s.joined.Load()) >= s.node.view.Map().Lost
+}
+
+func (s *standing) isNewcomer() bool { return s.joined.Load() > 0 }
 
 func (s *standing) isReady() bool {
 	select {
@@ -76,13 +83,15 @@ func (s *standing) isReady() bool {
 	}
 }
 
-func (s *standing) isSettled(m *cluster.Map) bool {
+func (s *standing) isSettled(m *cluster.Map) bool { return s.leastSettled() == m.Version }
+
+// leastSettled returns the newest map under which every group has settled.
+func (s *standing) leastSettled() uint64 {
+	least := s.settled[0].Load()
 	for g := range s.settled {
-		if s.settled[g].Load() != m.Version {
-			return false
-		}
+		least = min(least, s.settled[g].Load())
 	}
-	return true
+	return least
 }
 
 // update records progress with a peer.
@@ -125,8 +134,8 @@ func (s *standing) run(ctx context.Context) {
 		var recheck <-chan time.Time
 		if !s.isReady() {
 			recheck = time.After(peerPatience / 5)
-			if !s.newcomer.Load() && s.allPeers(m, func(p *progress) bool { return p.witnessed }) && n.wear.unused() {
-				s.newcomer.Store(n.wear.renew() == nil)
+			if !s.isNewcomer() && s.allPeers(m, func(p *progress) bool { return p.witnessed }) && n.wear.unused() && n.wear.renew() == nil {
+				s.joined.Store(m.Version)
 			}
 			s.knowsClaims.Store(s.allPeers(m, func(p *progress) bool { return p.claims }))
 			behind := n.wear.behind.Load()

@@ -79,7 +79,8 @@ type RoomsRequest struct{ From string }
 type RoomsReply struct {
 	Rooms []string
 	More  bool
-	Ready bool // in every partition
+	// Ready and Mended hold in every partition; see Standing.
+	Ready, Mended bool
 }
 
 // MarkRequest asks for one of the sweeper's entries.
