@@ -1,24 +1,17 @@
 package recorder
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
 
-const (
-	minFlushInterval = 75 * time.Millisecond
-	// packsPerSecond is what a node should get from all recorders together, unless they are more than that.
-	packsPerSecond = 8000
-	// roundsAhead is how many rounds may follow one that isn't saved yet. The next waits
-	// for it, but only for maxHold, since other logs may lie on other nodes.
-	roundsAhead, maxHold = 2, 4 * time.Second
-)
+// roundsAhead is how many rounds may follow one that isn't saved yet. The next waits
+// for it, but only for maxHold, since other logs may lie on other nodes.
+const roundsAhead, maxHold = 2, 4 * time.Second
 
 // pace spaces the rounds. Each sends a pack to every node. A small pack costs a
 // node nearly as much as a large one, and a busy node takes one pack from each
-// recorder in turn. So rounds are further apart where recorders are many, and few
-// are under way while the cluster is slow or out of reach.
+// recorder in turn. So few are under way while the cluster is slow or out of reach.
 type pace struct {
 	last time.Time // when the last batch left
 	// unsaved is when each batch left, of those after the last that is saved.
@@ -35,13 +28,13 @@ func (p *pace) leave() time.Time {
 
 func (p *pace) saved(left time.Time) {
 	p.unsaved = slices.DeleteFunc(p.unsaved, func(other time.Time) bool { return !other.After(left) })
-	p.sliced = p.sliced && len(p.unsaved) > 0
+	if p.sliced && len(p.unsaved) == 0 {
+		*p = pace{} // the next slice is due at once
+	}
 }
 
-// next returns when the next round is due. It takes the interval that the options give, or zero.
-func (p *pace) next(given time.Duration, recorders int) time.Time {
-	shared := time.Duration(min(recorders, packsPerSecond)) * time.Second / packsPerSecond
-	interval := cmp.Or(given, max(minFlushInterval, shared))
+// next returns when the next round is due, given the usual interval.
+func (p *pace) next(interval time.Duration) time.Time {
 	if len(p.unsaved) > 0 && (p.sliced || p.last.Sub(p.unsaved[0]) >= roundsAhead*interval) {
 		interval = max(interval, maxHold)
 	}

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -116,7 +117,7 @@ func (p *pump) run() {
 
 // rest is how long the next round has yet to wait.
 func (p *pump) rest() time.Duration {
-	return time.Until(p.pace.next(p.recorder.options.FlushInterval, p.link.Recorders()))
+	return time.Until(p.pace.next(cmp.Or(p.recorder.options.FlushInterval, p.link.Interval())))
 }
 
 // gather takes the logs that the host has touched.

@@ -48,9 +48,9 @@ type Options struct {
 	// gap. It suits bulk loads, and not servers.
 	WaitWhenFull bool
 	// FlushInterval is the least time between batches. A longer one makes them
-	// larger and cheaper, and acknowledgements later. The default is 75 ms, or
-	// an eighth of a millisecond for each of the cluster's recorders if that is
-	// more, up to a second. While three batches wait, the next follows in 4 s.
+	// larger and cheaper, and acknowledgements later. The default is 75 ms, plus
+	// 0.4 ms for each of the cluster's recorders beyond 400, up to a second.
+	// While three batches wait, the next follows in 4 s.
 	FlushInterval time.Duration
 	// CheckpointInterval is the least distance between a log's checkpoints. The
 	// default is history.DefaultInterval.

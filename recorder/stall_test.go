@@ -70,6 +70,42 @@ func TestAHiccupOfAllNodesMakesNoMoreCopies(t *testing.T) {
 	})
 }
 
+func TestInALargeClusterOnlyALongStallOfTwoHomesSpills(t *testing.T) {
+	for stall, spills := range map[time.Duration]bool{800 * time.Millisecond: false, time.Minute: true} {
+		inWorld(t, 12, func(w *world) {
+			w.recorders = 1000
+			rec, nodes := w.start(recorder.Options{}), w.Map().Nodes
+			w.longestWait(rec, "room", 0)
+			w.set(paused, nodes[:2]...)
+			defer time.AfterFunc(stall, func() { w.set(healthy, nodes[:2]...) }).Stop()
+			if longest := w.longestWait(rec, "room", 4); longest > 3*time.Second {
+				w.Errorf("a stall of %v made a wait of %v", stall, longest)
+			}
+			if strays := w.strays(); (strays > 0) != spills {
+				w.Errorf("a stall of %v sent %d records to spares", stall, strays)
+			}
+			w.set(healthy, nodes...)
+		})
+	}
+}
+
+// strays counts the copies of records that were sent to others than their homes.
+func (w *world) strays() (n int) {
+	m := w.Map()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, log := range w.logs {
+		for _, record := range log.records {
+			for holder := range record.holders {
+				if !m.IsHome(cluster.PartitionOf(id.Room), holder) {
+					n++
+				}
+			}
+		}
+	}
+	return n
+}
+
 // queueing takes one node's packs one at a time, at half the pace at which they come.
 type queueing struct {
 	*model
@@ -185,20 +221,7 @@ func TestAnOutageLeavesFewPacksAndNoCopiesOnSpares(t *testing.T) {
 			if packs = nodes.packs.Load() - packs; f == paused && packs > 200 {
 				w.Errorf("%d packs were sent", packs)
 			}
-			m := w.Map()
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			strays := 0
-			for id, log := range w.logs {
-				for _, record := range log.records {
-					for holder := range record.holders {
-						if !m.IsHome(cluster.PartitionOf(id.Room), holder) {
-							strays++
-						}
-					}
-				}
-			}
-			if strays > 20 { // the first few leave before any spare is known to be as badly off
+			if strays := w.strays(); strays > 20 { // the first few leave before any spare is known to be as badly off
 				w.Errorf("fault %d: spares got %d records", f, strays)
 			}
 		})
@@ -255,7 +278,7 @@ func TestABacklogGoesToTwoHomesAndLaterRecordsToThree(t *testing.T) {
 }
 
 func TestManyRecordersSendLessOften(t *testing.T) {
-	for recorders, interval := range map[int]time.Duration{400: 75 * time.Millisecond, 4000: 500 * time.Millisecond, 1 << 30: time.Second} {
+	for recorders, interval := range map[int]time.Duration{400: 75 * time.Millisecond, 1000: 315 * time.Millisecond, 1 << 30: time.Second} {
 		inWorld(t, 3, func(w *world) {
 			w.recorders = recorders
 			rec, nodes := w.startCounting()

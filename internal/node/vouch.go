@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	vouchInterval = 2 * time.Second
+	// Tokens are a millisecond apart for each recorder, within these bounds.
+	minVouchInterval, maxVouchInterval = 2 * time.Second, 4 * time.Second
 	// A poke waits longer for a recorder that is connected, and so may only be
 	// slow, than for one that would have to reconnect first.
 	pokeAbsent    = 1500 * time.Millisecond
@@ -172,8 +173,9 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s.connection = from.Context()
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
-		for now := s.touched; s.poked < issued && now < issued+vouchInterval && ctx.Err() == nil; now = v.now() {
-			v.await(ctx, s, issued+vouchInterval-now)
+		due := issued + min(max(minVouchInterval, time.Duration(v.connected)*time.Millisecond), maxVouchInterval)
+		for now := s.touched; s.poked < issued && now < due && ctx.Err() == nil; now = v.now() {
+			v.await(ctx, s, due-now)
 		}
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}

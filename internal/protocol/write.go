@@ -167,7 +167,7 @@ type Refusal struct {
 	Detail string // for people
 }
 
-// VouchRequest echoes a token, and waits for the next: about two seconds, or
+// VouchRequest echoes a token, and waits for the next: two to four seconds, or
 // less when a query needs it. With no Echo it returns at once.
 type VouchRequest struct {
 	Session Session

@@ -46,6 +46,8 @@ type Shipment struct {
 	routes *routes // that chose the candidates
 	places []place // routes.width for each run
 	packs  []packed
+	// overdue says that it has waited for minHedge.
+	overdue bool
 }
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
@@ -102,7 +104,7 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 		case <-retry.C:
 			// In an overload or an outage many shipments wait, and their waking adds up.
 			retry.Reset(min(max(RetryDelay, time.Since(began)/8), 8*RetryDelay))
-			send = true
+			send, s.overdue = true, true
 		case <-ctx.Done():
 			return ctx.Err()
 		}

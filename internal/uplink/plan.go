@@ -47,23 +47,22 @@ type outlook struct {
 // outlooks also reports whether there is a rush.
 func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
 	l, r, now := s.link, s.routes, time.Now()
+	// In a large cluster some two nodes are always slow for a moment, and its recorders are in less of a hurry.
+	grace := 4 * (l.Interval() - minInterval)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	outlooks, lags := make([]outlook, len(r.health)), make([]time.Duration, len(r.health))
-	for node, h := range r.health {
-		lags[node] = h.lag(now)
-	}
-	slices.Sort(lags)
-	usual := lags[(len(lags)-1)/2]
+	outlooks, usual := make([]outlook, len(r.health)), r.median((*health).lag, now)
+	// Among many busy nodes some are always quick by chance, and aren't worth a spill.
+	likely := min(r.median((*health).delay, now), minStall)
 	for node, h := range r.health {
 		o, lag := &outlooks[node], h.lag(now)
-		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), delay: h.delay(now)}
+		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), delay: max(h.delay(now), likely)}
 		switch {
 		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		case h.failing || (!h.answering && r.homes <= r.enough):
 			o.late = max(lag, minHedge)
-		// Until some node answers, the hiccup may be our own, or every node's.
-		case lag >= minStall || (lag >= minHedge && now.Sub(l.answeredAt) < lag):
+		// Until some node answers, and the others have had time to show that they are quick, the hiccup may be our own, or every node's.
+		case lag >= minStall+grace || (lag >= minHedge+grace && now.Sub(l.answeredAt) < lag && s.overdue):
 			o.late = lag
 		}
 	}

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
@@ -28,6 +29,16 @@ func (l *Link) currentRoutes(m *cluster.Map) *routes {
 		l.routes = r
 	}
 	return l.routes
+}
+
+// median needs the link's mu.
+func (r *routes) median(of func(*health, time.Time) time.Duration, now time.Time) time.Duration {
+	all := make([]time.Duration, len(r.health))
+	for node, h := range r.health {
+		all[node] = of(h, now)
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/2]
 }
 
 // row needs the link's mu.

@@ -74,6 +74,8 @@ const (
 	RetryDelay = 50 * time.Millisecond
 	// bytesOfCall is about what a call holds besides its pack, most of it a goroutine.
 	bytesOfCall = 8 << 10
+
+	minInterval, maxInterval = 75 * time.Millisecond, time.Second
 )
 
 // Link is safe for concurrent use.
@@ -86,7 +88,7 @@ type Link struct {
 	hear    func()
 
 	coordinating atomic.Int64 // the work in coordinated calls, in logs
-	recorders    atomic.Int64
+	recorders    atomic.Int32 // that the cluster serves, by the latest word of a node
 
 	mu      sync.Mutex
 	nodes   map[string]*health
@@ -139,7 +141,13 @@ func (l *Link) Close() error {
 	return l.to.Close()
 }
 
-// health needs l.mu.
+// Interval is how far apart a recorder's packs should be. A call costs a node as much as a
+// hundred records, and the more recorders a cluster has, the more nodes share each one's records.
+func (l *Link) Interval() time.Duration {
+	const few, perFurther = 400, 400 * time.Microsecond
+	return min(minInterval+perFurther*time.Duration(max(l.recorders.Load()-few, 0)), maxInterval)
+}
+
 // Lap is history.Lap for the destination's retention.
 func (l *Link) Lap() time.Duration {
 	if retention := l.to.Map().Retention; retention > 0 {
@@ -148,6 +156,7 @@ func (l *Link) Lap() time.Duration {
 	return math.MaxInt64 // nothing expires
 }
 
+// health needs l.mu.
 func (l *Link) health(node string) *health {
 	if l.nodes[node] == nil {
 		l.nodes[node] = new(health)

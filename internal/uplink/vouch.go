@@ -11,8 +11,8 @@ import (
 	"example.com/splitpoint/internal/wait"
 )
 
-// vouchPatience is how long slow logs may hold up the vouch for all the others.
-const vouchPatience = 300 * time.Millisecond
+// vouchPatience is how many intervals slow logs may hold up the vouch for all the others.
+const vouchPatience = 4
 
 // Barrier marks all that the recorder has accepted so far, for as long as the context lasts.
 type Barrier func(context.Context) Wait
@@ -44,23 +44,21 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrie
 	}
 }
 
-// Recorders returns how many recorders the cluster serves, by the latest word of a node.
-func (l *Link) Recorders() int { return int(l.recorders.Load()) }
-
 func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
 	var late sync.WaitGroup
 	defer late.Wait()
-	patience, life := vouchPatience, protocol.MaxLag
-	if _, inProcess := l.to.(singleNode); inProcess { // its logs fail together, and it knows only whole vouches
-		patience, life = math.MaxInt64, math.MaxInt64
-	}
+	_, inProcess := l.to.(singleNode)
 	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		if l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply) != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
-		l.recorders.Store(int64(reply.Recorders))
+		l.recorders.Store(int32(reply.Recorders))
+		patience, life := vouchPatience*l.Interval(), protocol.MaxLag
+		if inProcess { // its logs fail together, and it knows only whole vouches
+			patience, life = math.MaxInt64, math.MaxInt64
+		}
 		ctx, cancel := context.WithTimeout(ctx, life)
 		await := raise(ctx)
 		behind, err := await(patience)
@@ -82,7 +80,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 func (l *Link) completeVouch(ctx context.Context, node string, request protocol.VouchRequest, await Wait) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for patience := vouchPatience; len(request.Behind) > 0; patience += patience / 2 {
+	for patience := vouchPatience * l.Interval(); len(request.Behind) > 0; patience += patience / 2 {
 		behind, err := await(patience)
 		if err != nil {
 			return
