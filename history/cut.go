@@ -212,7 +212,7 @@ func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
 		ID
 		holes []hole
 	}
-	var entries []entry
+	entries := make([]entry, 0, len(c.top))
 	for top := range c.Tops() {
 		entries = append(entries, entry{c.origins.ID(top), c.holes[top.Origin]})
 	}
@@ -250,6 +250,7 @@ func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
 			return nil, ErrMalformed
 		}
 	}
+	c.top = make([]uint64, 0, len(names))
 	for _, name := range names {
 		top := origins.Dot(ID{Origin: name, Seq: in.Uint()})
 		if top.Seq > MaxPos {
