@@ -49,6 +49,7 @@ type Log struct {
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu
 	seeks       sync.Map           // of time to its wait.Once
+	skips       sync.Map           // of a segment and keys to the wait.Once of namingIn
 }
 
 // Entry is a record with its ids numbered.

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 const (
@@ -29,7 +31,7 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 			var err error
 			if keys, floor := sought(); begun && stored && len(keys) <= skipKeys && to > max(floor, from) {
 				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers)))
-				parts, err = l.naming(blocks, keys, floor+1, to)
+				parts, err = l.naming(blocks, slices.Sorted(slices.Values(keys)), floor+1, to)
 				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
 			} else {
 				parts = []source.Range{{From: to + 1 - min(step, to+1-from), To: to}}
@@ -56,8 +58,13 @@ func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (
 	var group errgroup.Group
 	for i := range found {
 		first := from + history.Pos(i)*skipSegment
+		segment := source.Range{Replica: l.Replica, From: first, To: min(first+skipSegment-1, to)}
+		// Every pair that this log is in makes the same search.
+		look, _ := l.skips.LoadOrStore(fmt.Sprintf("%d %d %q", segment.From, segment.To, keys), wait.Once(func() ([]source.Range, error) {
+			return l.namingIn(blocks, keys, segment)
+		}))
 		group.Go(func() (err error) {
-			found[i], err = l.namingIn(blocks, keys, source.Range{Replica: l.Replica, From: first, To: min(first+skipSegment-1, to)})
+			found[i], err = look.(func() ([]source.Range, error))()
 			return err
 		})
 	}
