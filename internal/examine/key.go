@@ -29,7 +29,9 @@ func (s *Stretch) KeyAtEnd(from Place, key string) (values [2]replay.Value, touc
 func (s *Stretch) keyAt(life *timeline.Life, from *history.Progress, cut *history.Cut, key string) (value replay.Value, touched bool, err error) {
 	unsure := replay.Value{Status: replay.Unsure}
 	projection, applied := s.Replayer.Project(), from.Cut.Clone()
-	for cursor, lacking := life.Log.Cursor(from.Pos+1, life.End), cut.CountOutside(applied); lacking > 0; {
+	lacking := cut.CountOutside(applied)
+	life.Log.ReadAhead(from.Pos+1, min(from.Pos+min(history.Pos(lacking), life.Log.Room.Reach()/2), life.End))
+	for cursor := life.Log.Cursor(from.Pos+1, life.End); lacking > 0; {
 		e, err := cursor.Next()
 		if e == nil || e.Kind != history.Event {
 			return unsure, true, err
