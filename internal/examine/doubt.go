@@ -127,7 +127,6 @@ func (l *Ledger) Resolve() error {
 			if l.opening.Residue() != share {
 				share = share.Replace(d.key, d.values[0], d.values[1])
 			}
-			l.opening.Rank = slices.MinFunc([]Rank{l.opening.Rank, f.Rank}, Rank.Compare) // it precedes each event that shows it
 			l.fold(f, l.opening, share)
 		}
 	}
@@ -171,9 +170,16 @@ func (l *Ledger) open(clock Clock) error {
 		return nil
 	}
 	opening, err := l.stretch.newOpening()
-	if err == nil {
-		opening.Clock, opening.Veiled = clock, true // Begin couldn't tell, so there may be other keys
-		l.Add(opening)
+	if err != nil {
+		return err
 	}
+	start, _, _, err := l.stretch.Bounds()
+	if err != nil {
+		return err
+	}
+	first := l.stretch.Lives[0]
+	reached, _, err := first.LastInside(start, first.Base)
+	opening.Rank.Pos, opening.Clock, opening.Veiled = reached+1, clock, true // Begin couldn't tell, so there may be other keys
+	l.Add(opening)
 	return err
 }

@@ -120,8 +120,13 @@ func (w *window) rankBefore(r ref) (Rank, error) {
 	// It has no place on side 0, so it follows all that its own side had applied.
 	w.awaitRank(w.item(r))
 	last, skip := w.From.From[0], Rank{}
+	for _, it := range w.items[0] {
+		if it.role == prior { // in side 1's snapshot
+			last = max(last, it.Pos)
+		}
+	}
 	for _, it := range w.items[1][:r.index] {
-		switch {
+		switch w.awaitRank(&it); {
 		case it.role == shared && it.place == inside:
 			last = max(last, w.items[0][it.mate].Pos)
 		case it.role == lone:

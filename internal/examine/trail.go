@@ -142,7 +142,8 @@ type beginning struct {
 func (l *Ledger) clearRestore(d *doubt, begin func() (beginning, error)) error {
 	for side, life := range l.stretch.Lives {
 		t, other := &d.trails[side], &d.trails[1-side]
-		if t.end != untouched || life.Start != timeline.Restored || d.second || other.end != unbroken && (!other.known || t.known) {
+		restored := life.Start == timeline.Restored || life.Start == timeline.AfterExpiry && l.stretch.Lives[1-side].Start == timeline.Restored
+		if t.end != untouched || !restored || d.second || other.end != unbroken && (!other.known || t.known) {
 			continue
 		}
 		b, err := begin()

@@ -117,9 +117,10 @@ func (s *split) evenedByDrift(key string) bool {
 
 // healed joins the pairs' opinions. Damage that any two replicas still show is there.
 func (r *Ruling) healed(views []*split) answer {
+	unseen := r.copiedUnseen(views[0])
 	views = slices.DeleteFunc(slices.Clone(views), func(s *split) bool { return !s.pair.final() })
 	if len(views) == 0 { // a restore did away with the run that had it
-		return max(maybe, r.differAtEnd.not())
+		return max(maybe, min(r.differAtEnd.not(), answerOf(!unseen)))
 	}
 	healed := yes
 	for _, s := range views {
@@ -133,6 +134,19 @@ func (r *Ruling) healed(views []*split) answer {
 	}
 	return healed
 }
+
+// copiedUnseen reports whether the other replica has taken a drift over in a snapshot that gives just a hash. After
+// retention nothing says what that held: the drifted replica's own hash has traces that no record explains.
+func (r *Ruling) copiedUnseen(s *split) bool {
+	return r.Expired != nil && s.what == drifting && slices.ContainsFunc(r.pairs, func(p *pair) bool {
+		return p.final() && slices.ContainsFunc(p.sides[:], func(other *side) bool {
+			i := slices.Index(other.entries, s.entry)
+			return other.replica != s.replica && i >= 0 && slices.ContainsFunc(other.entries[i:], givesOnlyHash)
+		})
+	})
+}
+
+func givesOnlyHash(e entry) bool { return e.Kind == history.Restore && !e.Extra.Listed }
 
 // hidesInRestore reports whether a restore gives only a hash, and one that the logs don't explain.
 // No record then says what the replica held, so none says whose damage a later difference is.

@@ -127,9 +127,9 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && p.adrift() {
 		s.real = min(s.real, maybe)
 	}
-	// The peer's snapshot already held some change, and this may be it.
-	if at.what == drifting && at.since == 0 && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
-		return o.what == hiding && o.Kind == history.Restore && o.replica == at.replica && !p.recorded(side, p.sides[side].steps[0])
+	// A snapshot since the key's last use held some change, and this may be it.
+	if at.what == drifting && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
+		return o.what == hiding && o.Kind == history.Restore && o.replica == at.replica && o.Pos > at.since
 	}) {
 		s.real = min(s.real, maybe)
 	}

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -125,8 +126,11 @@ func (l *lead) repeatedAlike() (bool, error) {
 	}
 	twin := func(u use) bool { return u.extra && u.ID == l.ID && u.Changed() }
 	uses, err := l.usesNear(1-l.Side, l.Keys[0])
-	if !slices.ContainsFunc(uses, twin) {
-		return false, err
+	own, ownErr := l.usesNear(l.Side, l.Keys[0])
+	own = slices.DeleteFunc(own, func(u use) bool { return !twin(u) || u.Pos >= l.At[l.Side] })
+	// Each of the other side's repeats matches only one.
+	if uses = slices.DeleteFunc(uses, func(u use) bool { return !twin(u) }); len(uses) <= len(own) || ownErr != nil {
+		return false, cmp.Or(err, ownErr)
 	}
 	slots, err := l.slots(l.Keys[0])
 	s := slots[0]

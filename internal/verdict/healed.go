@@ -118,7 +118,7 @@ func (l *lead) goneUnseen() (bool, error) {
 			return gone, err
 		}
 	}
-	if l.Kind == examine.Opening && len(l.Keys) == 0 && l.thread.last() {
+	if l.Kind == examine.Opening && (len(l.Keys) == 0 || !l.Complete()) && l.thread.last() {
 		return l.thread.EndEqualIn(nil)
 	}
 	return false, nil

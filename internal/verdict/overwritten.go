@@ -33,6 +33,7 @@ func (l *lead) overwritten() (bool, error) {
 		return f.Standing == examine.Firm && shareKey(f, l.Finding) && (later || l.Kind != examine.Order && f.Compare(l.Finding) != 0)
 	}
 	unseen := !l.mutual() && !slices.ContainsFunc(l.Damage, func(d examine.Damage) bool { return d.LeftAt > 0 })
+	unseen = unseen || l.Kind == examine.Misapplied && l.At[1-l.Side] == 0 // the other side has it from a snapshot
 	if l.Residue() != (history.StateHash{}) || !unseen && t.inHand(hides) == nil {
 		return false, nil
 	}

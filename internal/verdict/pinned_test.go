@@ -146,6 +146,9 @@ func TestRareRooms(t *testing.T) {
 		{"what only a snapshot's hash shows", "a_merge_bug_among_lives", []uint64{66300}},
 		{"what only a snapshot's hash shows", "a_fault_among_lives", []uint64{4300036, 4302475}},
 		{"what only a snapshot's hash shows", "very_hot_key_ragged", []uint64{4301402}},
+		{"ranks beside a restore", "a_bug_that_comes_back_after_restores", []uint64{80295, 81564, 82919, 84690, 85256, 85795, 87098, 5000022, 5001208}},
+		{"a rank that a lagging side has yet to decide", "one_key_drifts_on_most_replicas", []uint64{5000394}},
+		{"one repeat more than the others", "a_shared_fault_and_another_on_its_key", []uint64{5000943}},
 	} {
 		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {
