@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -56,7 +55,7 @@ type Book struct {
 	room    string
 	src     source.Source
 	pending []source.Mark
-	fetched sync.Map // of Ref to its wait.Once, for entries that are likely to be wanted again
+	fetched wait.Memo[Ref, source.Mark]
 }
 
 // Anchor ties the book to a log's contents, as far as any stretch has read it.
@@ -191,22 +190,12 @@ func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	return nil
 }
 
-// fetch is the call that gets an entry.
-type fetch = func() (source.Mark, error)
-
-func (b *Book) fetcher(ctx context.Context, ref Ref) fetch {
-	if kept, ok := b.fetched.Load(ref); ok {
-		return kept.(fetch)
-	}
-	return wait.Once(func() (source.Mark, error) { return b.src.Mark(ctx, b.room, ref.Key, ref.Version) })
+func (b *Book) fetcher(ctx context.Context, ref Ref) func() (source.Mark, error) {
+	return func() (source.Mark, error) { return b.src.Mark(ctx, b.room, ref.Key, ref.Version) }
 }
 
 // expect starts to fetch an entry, and keeps it.
-func (b *Book) expect(ctx context.Context, ref Ref) {
-	if call, begun := b.fetched.LoadOrStore(ref, b.fetcher(ctx, ref)); !begun {
-		go call.(fetch)() //nolint:errcheck // whoever needs it is told
-	}
-}
+func (b *Book) expect(ctx context.Context, ref Ref) { b.fetched.Expect(ref, b.fetcher(ctx, ref)) }
 
 // ExpectPages starts to fetch pages for Findings.
 func (b *Book) ExpectPages(ctx context.Context, pages []Page) {
@@ -216,7 +205,7 @@ func (b *Book) ExpectPages(ctx context.Context, pages []Page) {
 }
 
 func (b *Book) get(ctx context.Context, ref Ref, into any) error {
-	mark, err := b.fetcher(ctx, ref)()
+	mark, err := b.fetched.Take(ref, b.fetcher(ctx, ref))
 	if err == nil {
 		err = decode(mark.Value, into)
 	}

@@ -3,7 +3,6 @@ package timeline
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +22,7 @@ type Life struct {
 
 	base, final func() (*history.Progress, error)
 	near        atomic.Pointer[history.Progress]
-	sought      sync.Map // of sought to its wait.Once
+	places      wait.Memo[sought, located]
 }
 
 // Start is how a life began.

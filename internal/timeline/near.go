@@ -111,9 +111,6 @@ func (l *Log) askCheckpoint(pos history.Pos) (history.Checkpoint, error) {
 
 // SeekTime returns the position of the first retained record at or after t, or one past the end.
 func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
-	seek, _ := l.seeks.LoadOrStore(t, wait.Once(func() (history.Pos, error) {
-		return l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t)
-	}))
-	pos, err := seek.(func() (history.Pos, error))()
+	pos, err := l.seeks.Get(t, func() (history.Pos, error) { return l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t) })
 	return min(pos, l.End+1), err
 }

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/source"
+	"example.com/splitpoint/internal/wait"
 )
 
 // ErrNoReplica reports a name that the room doesn't know.
@@ -48,8 +50,8 @@ type Log struct {
 
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu
-	seeks       sync.Map           // of time to its wait.Once
-	skips       sync.Map           // of a segment and keys to the wait.Once of namingIn
+	seeks       wait.Memo[time.Time, history.Pos]
+	skips       wait.Memo[string, []source.Range] // by segment and keys
 }
 
 // Entry is a record with its ids numbered.

@@ -11,7 +11,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/block"
 	"example.com/splitpoint/internal/source"
-	"example.com/splitpoint/internal/wait"
 )
 
 const (
@@ -59,12 +58,9 @@ func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (
 	for i := range found {
 		first := from + history.Pos(i)*skipSegment
 		segment := source.Range{Replica: l.Replica, From: first, To: min(first+skipSegment-1, to)}
-		// Every pair that this log is in makes the same search.
-		look, _ := l.skips.LoadOrStore(fmt.Sprintf("%d %d %q", segment.From, segment.To, keys), wait.Once(func() ([]source.Range, error) {
-			return l.namingIn(blocks, keys, segment)
-		}))
 		group.Go(func() (err error) {
-			found[i], err = look.(func() ([]source.Range, error))()
+			search := fmt.Sprintf("%d %d %q", segment.From, segment.To, keys) // every pair that the log is in makes the same
+			found[i], err = l.skips.Get(search, func() ([]source.Range, error) { return l.namingIn(blocks, keys, segment) })
 			return err
 		})
 	}

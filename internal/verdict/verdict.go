@@ -7,15 +7,15 @@
 //
 //  1. Prove the range whole, from the room's head, or refuse (extent.go).
 //  2. For each pair of replicas, take the sweeper's findings, and examine what
-//     lies past them (thread.go, and package examine). With no sweeper that is
-//     the whole history: slower, and the same answer.
+//     lies past them (thread.go, resume.go, pages.go, and package examine). With no
+//     sweeper that is the whole history: slower, and the same answer.
 //  3. Pick the finding that no other precedes (choose.go).
 //  4. Prove it again from the logs, and try the reducer on events around it (prove.go).
 //
 // A finding is one pair's view, and may be no split of the room. So step 3 passes
 // over a restore that only copied a split (inherited.go) and a mistake that both
 // replicas made (alike.go). It looks behind restores that no pair can judge
-// (restores.go), and refuses where the cause lies before the range (older.go).
+// (restores.go), and refuses where the cause lies before the range (earlier.go, expired.go).
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before
