@@ -29,7 +29,7 @@ Each extra message costs about 85 µs here, since a small pack also expands less
 - It logs every record twice. The log is already three quarters of what a node writes.
 - A room's newest records would lie on its senders' nodes, up to 15 of them. A verdict would have to ask those too, and fencing would need a quorum there. The experiment pays for none of that, nor for agreeing on which of three nodes forwards.
 
-What was built instead is one rule: on more than six nodes the default flush is 125 ms. Someone who can wait half a second gets 86% by setting it.
+What was built instead is a flush interval that grows with the cluster: at first 125 ms on more than six nodes, and now [by the number of recorders](#twelve-machines).
 
 The next step, not built, is to limit the fan-out: cells of about 12 nodes, each with its own rooms and servers. Separate clusters do that today, where rooms can be kept to a group of servers.
 
@@ -47,4 +47,26 @@ These overstate the cost: a nearly idle node wakes up and fsyncs for each pack, 
 
 The first 50-node run collapsed, saving 88,000 of 200,000 records a second at 216 CPU-s per million. Repair gave each peer a thirtieth of a core and at least two rounds a second, so its cost grew with the square of the cluster. The peers now share one budget. The runs above also have the longer flush, a lower rate and two threads a node instead of 32, so the gain is not that change's alone.
 
-No run used separate machines, and none came near 12.5 million records a second.
+## Twelve machines
+
+Each node had a virtual machine of four cores, and 250,000 small records a second from 80 senders in 12,000 rooms: a fiftieth of ten times today's load. Eight other machines sent. No sweeper ran.
+The same twelve machines served first as four clusters of three, and then as one of twelve. Each row is one run, from about a minute after its start. "Machine" is all CPU time inside the virtual machine, which includes the tunnel that carries its traffic.
+
+| Nodes | Code | Rounds, ms | Packs a second on a node | CPU-s per million: node; machine | Acknowledgement p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 3 | c6291c5 | 75 | 3,200 | 6.7; 9.3 | 53 / 93 |
+| 12 | c6291c5 | 120 | 4,400, held back | 8.6; 13.5 | 514 / 1,343 |
+| 12 | Longer rounds, fewer vouches | 180 | 4,400, held back | 8.7; 13.6 | 537 / 1,401 |
+| 12 | And a spare must beat the median node | 299 | 3,500 | 8.3; 13.0 | 302 / 956 |
+| 12 | And homes get a second's grace (65767b8) | 299 | 3,300 | 7.4; 11.3 | 205 / 1,007 |
+
+Every run saved its 3 million records a second. The first two of twelve did so with the machines full, so their CPU is a ceiling and not a cost. The last is 90% of linear by the nodes' own CPU, and 82% by the machines'. It sent 96% of the copies and left the rest to repair, since
+one or two of the slowest machines fell behind now and then.
+
+The one-node experiment had missed three things.
+
+- **Vouches.** Each recorder vouches to each node, and repeated a vouch as its late logs caught up. Once saving took over 0.3 s, a node got 1,774 vouches a second in place of 480. The patience is now four rounds, and tokens are up to 4 s apart.
+- **Spills.** With twelve nodes, some spare is nearly always four times as quick as two homes for a moment. One node held records of 22,700 of the 24,000 rooms that it was a spare for, all of which had to be compared and handed off. That went on at 70% of the load, so it was no mere overload. With the last two changes it held 2,800.
+- **A call's cost.** On these machines the tunnel spent about as much CPU as the node. I had guessed that longer rounds alone would do, and they changed nothing while the spills went on.
+
+The benchmark opens all its logs in the first seconds of the full load, which takes the nodes about 15 s, with waits of up to 13 s. I suspected hedged openings, since three in four `open` calls failed. But those are cancelled while they wait for their turn, and the bytes of claims showed no opening done twice.
