@@ -37,6 +37,7 @@ const (
 	healthy fault = iota
 	down
 	paused
+	refusing // it answers, but takes no packs
 )
 
 type modelLog struct {
@@ -115,7 +116,7 @@ func (c *model) Call(ctx context.Context, node string, method wire.Method, body 
 		delay = 100 * time.Millisecond
 	}
 	defer c.mu.Unlock()
-	if c.faults[node] == down {
+	if c.faults[node] == down || (c.faults[node] == refusing && method == protocol.Append) {
 		return nil, errors.New("node " + node + " is down")
 	}
 	switch method {
@@ -130,7 +131,7 @@ func (c *model) Call(ctx context.Context, node string, method wire.Method, body 
 	}
 	c.serial++
 	c.issued[c.serial] = time.Now()
-	return protocol.Encode(protocol.VouchReply{Token: protocol.Token{Serial: c.serial}, Recorders: c.recorders}), nil
+	return protocol.Encode(protocol.VouchReply{Token: protocol.Token{Serial: c.serial}, Recorders: c.recorders, Refuses: c.faults[node] == refusing}), nil
 }
 
 func answer[Request, Reply any](body []byte, handle func(Request) Reply) ([]byte, error) {

@@ -277,6 +277,26 @@ func TestABacklogGoesToTwoHomesAndLaterRecordsToThree(t *testing.T) {
 	})
 }
 
+func TestANodeGetsNoPacksWhileItSaysThatItRefusesThem(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(refusing, w.Map().Nodes[0])
+		rec, nodes := w.startCounting()
+		defer crash(rec)
+		w.pour(rec, 0, 1000)
+		before := nodes.records.Load()
+		w.pour(rec, 1000, 2000)
+		if sent := nodes.records.Load() - before; sent != 2*1000 {
+			w.Errorf("%d copies of 1,000 records were sent", sent)
+		}
+		w.set(healthy, w.Map().Nodes[0])
+		time.Sleep(time.Second)
+		w.pour(rec, 2000, 3000)
+		if sent := nodes.records.Load() - before; sent != 5*1000 {
+			w.Errorf("%d copies were sent in all, with the node back for the second 1,000 records", sent)
+		}
+	})
+}
+
 func TestManyRecordersSendLessOften(t *testing.T) {
 	for recorders, interval := range map[int]time.Duration{400: 75 * time.Millisecond, 1000: 315 * time.Millisecond, 1 << 30: time.Second} {
 		inWorld(t, 3, func(w *world) {

@@ -44,7 +44,7 @@ record may continue the logs, and first sends what a killed one left in the spoo
 	flags := cmd.Flags()
 	flags.StringVar(&options.Spool, "spool", "", "the `FOLDER` for lines that are not saved yet (default ~/.local/state/splitpoint/spool)")
 	flags.Uint32Var(&spoolMiB, "spool-mib", recorder.DefaultSpoolBytes>>20, "stop reading while the spool holds this many `MiB`")
-	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "the least `TIME` between batches (default 75ms, or 125ms on more than six nodes)")
+	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "the least `TIME` between batches (default 75ms, and more with over 400 recorders)")
 	flags.Uint64Var(&options.CheckpointInterval, "checkpoint-interval", history.DefaultInterval, "the least `NUMBER` of positions between checkpoints")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.SpoolBytes = int64(spoolMiB) << 20

@@ -179,7 +179,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 		}
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
-	return protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected}, ctx.Err()
+	return protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.lacksFences()}, ctx.Err()
 }
 
 func (n *Node) poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {

@@ -15,8 +15,10 @@ import (
 
 var errNoFences = errors.New("the node has lost its disk, and doesn't yet know which writers are fenced")
 
+func (n *Node) lacksFences() bool { return n.wear.behind.Load() && !n.standing.knowsClaims.Load() }
+
 func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte, error) {
-	if n.wear.behind.Load() && !n.standing.knowsClaims.Load() {
+	if n.lacksFences() {
 		return nil, errNoFences
 	}
 	defer n.pressure.note(time.Now())

@@ -181,6 +181,8 @@ type VouchReply struct {
 	Map   uint64 // the version of the node's map
 	// Recorders is how many are connected to the node. Each paces its packs by that.
 	Recorders int
+	// Refuses says that the node takes no packs for now, which spares sending them.
+	Refuses bool
 }
 
 // Token is a moment in one life of one node. Only that node can read it.

@@ -31,6 +31,7 @@ type health struct {
 	failing   bool          // a pack has failed, and no call has succeeded since
 	failedAt  time.Time
 	answering bool // its last call of any kind succeeded in time
+	refusing  bool // by its own word
 
 	peak   time.Duration
 	peakAt time.Time
@@ -79,7 +80,7 @@ func (h *health) delay(now time.Time) time.Duration {
 func (h *health) responsive(now time.Time) bool { return h.answering && h.lag(now) < minStall }
 
 func (h *health) takesPacks(now time.Time) bool {
-	return h.owedBytes < maxOwedBytes && now.Sub(h.failedAt) >= RetryDelay
+	return !h.refusing && h.owedBytes < maxOwedBytes && now.Sub(h.failedAt) >= RetryDelay
 }
 
 // spared reports whether the node should get only what can't be saved without it, given the others' usual lag.

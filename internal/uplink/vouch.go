@@ -50,7 +50,8 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 	_, inProcess := l.to.(singleNode)
 	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
-		if l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply) != nil {
+		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
+		if l.noteRefusing(node, reply.Refuses); err != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
@@ -73,6 +74,12 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 			cancel()
 		}
 	}
+}
+
+func (l *Link) noteRefusing(node string, refusing bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.health(node).refusing = refusing
 }
 
 // completeVouch echoes a token again as more partitions catch up with it.
