@@ -127,12 +127,15 @@ func (t *thread) examine(eager bool) error {
 // workload estimates the events that the threads have to examine.
 func (in *inquiry) workload() (events int64) {
 	for _, t := range in.threads {
-		first := t.Lives[0].Base
+		first, last := t.Lives[0].Base, t.Lives[0].End
 		if t.saved != nil {
 			first = t.saved.At[0]
 		}
-		if t.saved == nil || !t.saved.Done {
-			events += int64(min(t.Lives[0].End-first, t.Lives[1].End-t.Lives[1].Base))
+		if t.Limit != nil {
+			last = min(last, history.Pos(t.Limit.Size()))
+		}
+		if (t.saved == nil || !t.saved.Done) && first < last {
+			events += int64(min(last-first, t.Lives[1].End-t.Lives[1].Base))
 		}
 	}
 	return events
