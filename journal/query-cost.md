@@ -63,3 +63,21 @@ Three kinds of slow query went with it.
 | A live end after a million unhealed splits | Read every finding, up to 12 s and 5 GB | Waits for the sweeper to pass the end, for at most as long as reading would take |
 
 What is left is flat. Of 85 ms of CPU on two shared cores, 14 are the program's start, and under a third of the rest decodes blocks.
+
+## The slowest hundredth
+
+On the 400-million room under load, the slowest of 200 queries took 160 to 190 ms. Their traces showed three causes.
+
+- **Hedges crowded the link.** A query sends thirty reads at once, and the last of them takes longer than the 10 ms after which another node is asked. One query read 5.7 MB where its like read 1.8. A node that is answering other calls now gets up to four times as long.
+- **Searches across a partition** galloped and bisected for four or five round trips, and two or three of them came in a row. But a checkpoint's cut says by how many events it is off, and each of those takes a position. One jump by that count usually lands on the place.
+- **A culprit inside a partition** was looked for on the other replicas only once it had been chosen. The guessed ones are now looked for from the start.
+
+| 120 queries on 4 million events, with 10 ms added to each call; one run each, on four shared cores | Slowest split, ms | Slowest `earlier` | Mean of all |
+| --- | --- | --- | --- |
+| Before | 583 | 633 | 142 |
+| Later hedges, and the jump | 411 | 387 | 134 |
+| ... and the early search | 320 | 215 | 124 |
+
+I considered searching on the nodes, in one call. It would send a cut of 29 kB with each question, and every kind of source would need it. I also expected to save bytes by reading one replica alone inside a partition, but a block holds the same positions of all of them.
+
+A room whose one key takes every write replays about 5,700 events for a split. I put some 4,000 of those down to replaying that key with and without the fault, to see whether it was overwritten under a later split. Taking the recorded values for one of the two would halve it, and would be wrong where a second fault lies in between.

@@ -139,3 +139,11 @@ Memory still grows with the partition, at about 130 bytes a record, so a sweeper
 - A room with an unhealed split takes the full path on every visit. So does one with a gap within retention, and one visit is full for each repeat, check or restore.
 - A room with very many unhealed splits keeps them all in memory, with no bound.
 - Where a draft was shelved between two visits, its whole block is decoded for the last few records: 14% in busy rooms.
+
+## On separate machines
+
+At a million records a second, one sweeper took 2.3 to 2.4 cores of a virtual machine, against 9.4 for three nodes. The profile is flat again: decoding blocks 13%, numbering and hashing 10%, the collector 11%, walking the pairs 6%, replays 4%. Letting the heap double below 2 GB, in huge pages, halved the collector's share and gave about 2.1 cores, for 2.2 GB in place of 1.3. With a node dead the other two do no more than before, so the sweeper's share is then near a third.
+
+One busy room with an unhealed split costs 0.2 cores by itself. Its rate is taken from its highest recent sample, so it is visited five to ten times a second where two would do. I left that: the tail that it keeps short is what a query replays.
+
+A drift of a key that was never touched before stopped the sweep of the big room for over a minute, at 0.6 cores: the search back fetches every block, to look at its names. Both pairs made the same search, and now share it. It still grows with the history, and such a split can be listed late.

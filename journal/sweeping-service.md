@@ -84,3 +84,16 @@ On separate machines the lag still reached 35 to 40 s around a failure, with mos
 **More workers, longer tails.** The busy lane had two workers for each of `GOMAXPROCS`. The test of full cores passed on every small machine, and failed 12 runs of 12 at 32: the busiest room can overtake those that wait, but not those under way. A real sweeper on a large, shared machine would do the same. With 16 workers at any size, the longest tail in 100 runs was 6,000 events, against a limit of 10,000 and 11,000 to 13,000 before.
 
 **A gate that saved nothing.** Nodes held a sweeper's reads back as they do repair, down to a sixteenth while packs were slow. After an outage, splits were then listed up to 50 s late. The nodes' profiles showed that those reads take 6.7% of a node when nothing holds them back. A room that gave up on them was read through quorums instead, which no gate covered and which cost more. They now give way only when a pack takes two seconds, and a room waits for a node as long as that answers anyone.
+
+**A book that was only out of reach.** With the gate open, splits were still listed up to 38 s late after all three nodes had been paused for 12 s. The sweeper stayed at five cores, and its lag grew without end. The profile showed full visits of 600,000 events each, far more than the outage had left. A read of a mark that timed out counted as no mark, "since marks can be recomputed". The head's read is more patient, so a room that was opened during the pause got its head and no book. It was swept from the start, and the new book replaced the old one. That happened to the room of 400 million events too, whose queries would then have been full scans. Such a read now fails, and only a query goes on without the marks.
+
+| Longest wait for a listing, in seconds from the acknowledgement | `ba85ba8` | `7f680ec` |
+| --- | --- | --- |
+| Calm | 14.7 | |
+| A node killed; paused | 18.1; 18.3 | |
+| After a 12 s pause of all three | 38.5 | 17.4 |
+| Saved just before that pause, which counts | 31.6 | 28.3 |
+| One of two sweepers killed | | 18.5 |
+| All three killed, and one refilling an empty disk | | 15.7 |
+
+These are single runs of `tools/faultcheck` on virtual machines of eight cores, at a million records a second in 60,000 rooms. In the second, the judge also counted 13 refusals against the phase before all nodes were killed. My script marked that outage 0.3 s late. The two that I looked at ended in that gap, and I didn't keep the log.
