@@ -336,3 +336,34 @@ func TestABacklogGoesInSlicesAndIsSoonSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestARushThatIsNeededAgainLastsLongerAndWaitsForNoDeadNode(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec, nodes := w.startCounting()
+		defer crash(rec)
+		copies := func(from, to int) float64 {
+			before := nodes.records.Load()
+			w.pour(rec, from, to)
+			return float64(nodes.records.Load()-before) / float64(to-from)
+		}
+		w.pour(rec, 0, 1000)
+		for _, from := range []int{1000, 3000} {
+			w.set(paused, w.Map().Nodes...)
+			time.AfterFunc(2*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
+			w.pour(rec, from, from+2000)
+		}
+		if got := copies(5000, 6000); got != 2 {
+			w.Errorf("%.2f copies were sent 8 s after a relapse", got)
+		}
+		w.set(down, w.Map().Nodes[0])
+		if longest := w.longestWait(rec, "room", 6); longest > 200*time.Millisecond {
+			w.Errorf("a wait of %v", longest)
+		}
+		w.set(healthy, w.Map().Nodes[0])
+		time.Sleep(time.Minute)
+		w.pour(rec, 10_000, 11_000)
+		if got := copies(11_000, 12_000); got != 3 {
+			w.Errorf("%.2f copies were sent once it was calm again", got)
+		}
+	})
+}

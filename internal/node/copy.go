@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/lineage"
@@ -71,7 +72,7 @@ func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, er
 	if r.urgent {
 		return r.copier.refill(ctx, r.peer.Name(), parts)
 	}
-	return r.copier.copy(ctx, r.peer, parts, false)
+	return r.copier.copy(ctx, r.peer, parts, time.Since(r.began) > longestLeisure)
 }
 
 func roomsOf(parts []protocol.Part) (rooms []string) {

@@ -22,6 +22,9 @@ const (
 	restPerRoom = time.Millisecond
 	// fullRoundInterval bounds how long a difference that no feed names can last.
 	fullRoundInterval = 10 * time.Minute
+	// A round gives way to capture for this long at most. Where recorders keep sending two
+	// copies, the third must not fall ever further behind.
+	longestLeisure = 30 * time.Second
 	// inFlight is how long a record that a peer has may still be on its way here.
 	inFlight = 250 * time.Millisecond
 
@@ -59,6 +62,7 @@ type round struct {
 	cursor protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
+	began  time.Time
 
 	peerBehind bool
 	parts      [groups][]protocol.Part
@@ -124,7 +128,7 @@ func (f *follower) nextRound() *round {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
-	return &round{follower: f, m: m, cursor: f.Cursor, holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
+	return &round{follower: f, m: m, cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
 }
 
 func (f *follower) failed(err error, first bool) {
@@ -182,7 +186,6 @@ func (r *round) run(ctx context.Context) error {
 	if r.listed.IsZero() && r.wear.behind.Load() {
 		return errLostPlace
 	}
-	began := time.Now()
 	if err := r.compare(ctx); err != nil {
 		return err
 	}
@@ -201,7 +204,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.notePlace(ctx); err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = began })
+	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = r.began })
 	return nil
 }
 

@@ -22,7 +22,7 @@ var Copy = wire.Method{ID: 48, Name: "copy", Roles: cluster.RoleNode, MaxRequest
 // CopyRequest asks for blocks that cover the first of some parts, as many as the peer has time for.
 type CopyRequest struct {
 	Parts []Part
-	// Urgent says that a recorder waits for them. Otherwise they give way to capture.
+	// Urgent says that a recorder waits for them, or that they are overdue. Otherwise they give way to capture.
 	Urgent bool
 }
 

@@ -39,9 +39,9 @@ const minHedge = 60 * time.Millisecond
 
 // outlook is what can be expected of a node for now.
 type outlook struct {
-	takesPacks, spared bool
-	late               time.Duration // its lag, once that tells against it; else zero
-	delay              time.Duration
+	takesPacks, spared, failing bool
+	late                        time.Duration // its lag, once that tells against it; else zero
+	delay                       time.Duration
 }
 
 // outlooks also reports whether there is a rush.
@@ -56,7 +56,7 @@ func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
 	likely := min(r.median((*health).delay, now), minStall)
 	for node, h := range r.health {
 		o, lag := &outlooks[node], h.lag(now)
-		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), delay: max(h.delay(now), likely)}
+		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), failing: h.failing, delay: max(h.delay(now), likely)}
 		switch {
 		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		case h.refusing:
@@ -141,6 +141,7 @@ func (p *planner) needs(i int) bool {
 	likely := 0
 	for j, other := range p.places {
 		awaited := other.state == sent || (other.state == unsent && isSpare && j < p.homes)
+		awaited = awaited && (p.choice(i) != lastHome || !p.outlooks[other.node].failing)
 		if other.state == synced || (awaited && p.outlooks[other.node].late <= patience) {
 			likely++
 		}

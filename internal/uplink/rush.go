@@ -3,27 +3,35 @@ package uplink
 import "time"
 
 const (
-	// A rush begins when a run has taken rushFrom to save, and lasts until
-	// rushLingers after the last that took rushWhile.
-	rushFrom, rushWhile, rushLingers = 1500 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second
-	// maxRush is for a load that never lets up. Repair would never get to make
-	// the last copies, so they are sent again, and the cluster pushes back.
-	maxRush = 30 * time.Second
+	// A rush begins when a run has taken rushFrom to save, and lingers once none takes rushWhile.
+	rushFrom, rushWhile = 1500 * time.Millisecond, 300 * time.Millisecond
+	// One that is needed again within rushRelapse lingers ten times as long: the load is too
+	// much without it, and each rush leaves a hole in every log's last copy.
+	leastLinger, mostLinger, rushRelapse = 3 * time.Second, 5 * time.Minute, 30 * time.Second
 )
 
 // rush is a spell in which runs go only to as many homes as it takes to save
-// them. The nodes then work off a backlog half as fast again, and repair makes
-// the last copies afterwards from finished blocks, which costs far less.
-type rush struct{ began, ends time.Time }
+// them. The nodes then take half as many again, and repair makes the last copies
+// afterwards from finished blocks, which costs far less. If it falls behind, it pushes back.
+type rush struct {
+	slow    bool      // no run has been quick since one wasn't
+	ends    time.Time // unless slow
+	lingers time.Duration
+}
 
 // note takes in how long a run took to save.
 func (r *rush) note(took time.Duration, now time.Time) {
-	if now.After(r.ends) && took > rushFrom {
-		r.began = now
-	} else if now.After(r.ends) || took <= rushWhile {
-		return
+	switch {
+	case !r.on(now) && took > rushFrom:
+		if now.Sub(r.ends) > rushRelapse {
+			r.lingers = 0
+		}
+		r.slow, r.lingers = true, min(max(10*r.lingers, leastLinger), mostLinger)
+	case r.on(now) && took > rushWhile:
+		r.slow = true
+	case r.slow:
+		r.slow, r.ends = false, now.Add(r.lingers)
 	}
-	r.ends = now.Add(rushLingers)
 }
 
-func (r *rush) on(now time.Time) bool { return now.Before(r.ends) && now.Sub(r.began) < maxRush }
+func (r *rush) on(now time.Time) bool { return r.slow || now.Before(r.ends) }
