@@ -54,13 +54,13 @@ func (s *Store) findTips(in *intake, runs []pack.Run) {
 		}
 	}
 	for _, body := range in.Bodies() {
-		sink += s.models.slot(body)[0].Load()
+		sink += s.models.bucket(body).filled.Load()
 	}
 	in.sink, in.sizes = sink, in.sizes[:0]
 	for i := range runs {
 		size := 0
 		for n, body := range runs[i].Bodies {
-			if size += recordHeadBytes; !s.models.mayHave(body) {
+			if size += recordHeadBytes; s.models.slot(body) == nil {
 				size += len(runs[i].Contents[n])
 			}
 		}

@@ -31,7 +31,7 @@ const condemnedFile = "index-is-damaged"
 func open(options Options) (_ *Store, err error) {
 	s := &Store{
 		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 16), tips: newTips(options.Memory / 64),
-		models: bulk.Table[modelSlot](options.Memory / 32), chunks: chunkPool{slabBytes: options.Memory / 64},
+		models: bulk.Table[modelBucket](options.Memory / 32), chunks: chunkPool{slabBytes: options.Memory / 64},
 		admitting: make(turn, runtime.GOMAXPROCS(0)), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
 	}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
