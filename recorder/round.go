@@ -23,6 +23,7 @@ type round struct {
 	now          time.Time
 	reader       *reader
 	batch        *batch
+	waited       time.Duration              // by the batch's runs, in all
 	openings     [2]calls[protocol.Opening] // for each session
 	declarations calls[protocol.Declaration]
 }
@@ -76,11 +77,11 @@ func (r *round) step(w *writer) bool {
 }
 
 func (r *round) write(w *writer, backlog uint64) bool {
-	if w.hot(backlog, r.now) || w.repeats {
+	if r.hot(w, backlog, r.now) || w.repeats {
 		return r.startStream(w)
 	}
 	maxBytes := 2 * mostSliceBytes
-	if slice := w.slice(backlog, r.now); slice < backlog {
+	if slice := r.slice(w, backlog, r.now); slice < backlog {
 		maxBytes, r.pace.sliced = bytesOfRun+int(slice), true
 	}
 	if r.shippingBytes >= maxShippingBytes {
@@ -95,6 +96,7 @@ func (r *round) write(w *writer, backlog uint64) bool {
 		return r.step(w) // it met a repeat, or only flawed entries
 	}
 	w.busy = true
+	r.waited += r.now.Sub(w.waiting)
 	w.sent(w.unread-unread, backlog, r.now)
 	r.shippingBytes += r.batch.receipts[len(r.batch.receipts)-1].bytes
 	if r.batch.bytes >= maxBatchBytes && !r.pace.sliced {
@@ -108,6 +110,8 @@ func (r *round) ship() {
 	if r.batch = nil; b == nil || len(b.runs) == 0 {
 		return
 	}
+	p.link.NoteBacklog(r.waited / time.Duration(len(b.runs)))
+	r.waited = 0
 	left := p.pace.leave()
 	p.running.Go(func() {
 		b.chain()

@@ -75,7 +75,7 @@ func (s *stream) run() *Error {
 		} else if failure := s.compare(); failure != nil {
 			return failure
 		}
-		if s.oldest.wait() != nil || (!w.repeats && !w.hot(w.log.backlog(w.unread), time.Now())) {
+		if s.oldest.wait() != nil || (!w.repeats && !s.pump.hot(w, w.log.backlog(w.unread), time.Now())) {
 			break
 		}
 	}

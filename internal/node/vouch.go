@@ -37,7 +37,8 @@ type vouches struct {
 	last               moment
 	lastMono, lastWall time.Time
 	sessions           map[protocol.Session]*session
-	connected          int // of the sessions, as of the last forget
+	connected          int           // of the sessions, as of the last forget
+	backlog            time.Duration // their median
 }
 
 // proof is how lately, and for how long without a break, a session has vouched.
@@ -58,6 +59,7 @@ type session struct {
 	spare      []straggler // memory for the next apart
 	poked      moment
 	touched    moment
+	backlog    time.Duration
 	connection context.Context // nil if it has never called
 	changed    chan struct{}   // closed when a proof or poked moves
 }
@@ -170,7 +172,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
-	s.connection = from.Context()
+	s.connection, s.backlog = from.Context(), request.Backlog
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		due := issued + min(max(minVouchInterval, time.Duration(v.connected)*time.Millisecond), maxVouchInterval)
@@ -179,7 +181,11 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 		}
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
-	return protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.lacksFences()}, ctx.Err()
+	reply := protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.lacksFences()}
+	if n.store.Saturated() {
+		reply.Backlog = v.backlog
+	}
+	return reply, ctx.Err()
 }
 
 func (n *Node) poke(ctx context.Context, _ *wire.Session, request protocol.PokeRequest) (bool, error) {
@@ -243,13 +249,17 @@ func (v *vouches) forget() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
-	v.connected = 0
+	var backlogs []time.Duration
 	for id, s := range v.sessions {
 		if s.connected() {
-			v.connected++
+			backlogs = append(backlogs, s.backlog)
 		}
 		if idle := now - s.touched; idle > forgetAfter && (!s.connected() || idle > time.Hour) {
 			delete(v.sessions, id)
 		}
+	}
+	if v.connected, v.backlog = len(backlogs), 0; len(backlogs) > 0 {
+		slices.Sort(backlogs)
+		v.backlog = backlogs[(len(backlogs)-1)/2]
 	}
 }

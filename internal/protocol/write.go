@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
@@ -173,6 +174,7 @@ type VouchRequest struct {
 	Session Session
 	Echo    Token
 	Behind  []cluster.Partition // those that the echo says nothing about
+	Backlog time.Duration       // how long its records have lately waited to be sent
 }
 
 // VouchReply carries the next token.
@@ -183,6 +185,8 @@ type VouchReply struct {
 	Recorders int
 	// Refuses says that the node takes no packs for now, which spares sending them.
 	Refuses bool
+	// Backlog is the median of theirs, if the node is what holds them back. They then keep in step.
+	Backlog time.Duration
 }
 
 // Token is a moment in one life of one node. Only that node can read it.

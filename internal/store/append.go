@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/pack"
@@ -63,6 +64,7 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	// A commit wakes hundreds of calls. Those that wait here take no memory, and
 	// aren't ahead of a reader in the scheduler's queue.
 	defer s.admitting.take()()
+	defer func(began time.Time) { s.admitted.Add(int64(time.Since(began))) }(time.Now())
 	if err := s.awaitMemory(); err != nil {
 		return nil, nil, err
 	}
@@ -81,7 +83,7 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 		}
 	}
 	s.records.Add(int64(records))
-	s.backlog.arrived.Add(int64(bytes + records*recordCost))
+	s.backlog.clock.Add(int64(bytes + records*recordCost))
 	for _, i := range s.extendTips(in, runs, pin) {
 		if (replayed && in.tips[i].passes(&runs[i])) || s.extendAlone(in.tips[i], &runs[i], pin) {
 			continue

@@ -15,17 +15,18 @@ const recordCost = 300
 // backlog knows the drafts: how much memory they take, which is to become a
 // block next, and how much of the write-ahead log they still depend on.
 //
-// A draft comes due by a clock that both time and arriving records advance,
+// A draft comes due by a clock that arriving records advance, or else time,
 // so that a restart has a bounded amount to replay at any load.
 type backlog struct {
 	limit   int64         // bytes: appends wait above it, and drafts come due early above seven eighths of it
 	horizon int64         // how far the clock may run before a draft is due, in bytes of records and their recordCost
 	maxAge  time.Duration // how long that takes if no record arrives
-	began   time.Time
+	ticked  time.Time
+	read    int64 // from the clock then
 
 	running atomic.Bool // not while the log is replayed: a quick start comes first
 	bytes   atomic.Int64
-	arrived atomic.Int64
+	clock   atomic.Int64
 	wake    chan struct{} // tells the regrouper to look
 
 	mu      sync.Mutex
@@ -41,13 +42,18 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory / 2, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), began: time.Now(),
+		limit: options.Memory / 2, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), ticked: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
 
-func (b *backlog) clock() int64 {
-	return b.arrived.Load() + int64(float64(time.Since(b.began))/float64(b.maxAge)*float64(b.horizon))
+// tick advances the clock by the time since the last tick, unless records have moved it further. Only the regrouper calls it.
+func (b *backlog) tick() {
+	now := time.Now()
+	if elapsed := now.Sub(b.ticked); elapsed >= regroupEvery/2 {
+		least := b.read + int64(float64(elapsed)/float64(b.maxAge)*float64(b.horizon))
+		b.read, b.ticked = b.clock.Add(max(least-b.clock.Load(), 0)), now
+	}
 }
 
 func (b *backlog) poke() {
@@ -100,7 +106,7 @@ func (b *backlog) enlist(d *draft, commit uint64) {
 	if !d.room.sealedOne {
 		spread = b.horizon * 7 / 8
 	}
-	heap.Push(&b.waiting, due{b.clock() + b.horizon - b.jitter.Int64N(spread), d})
+	heap.Push(&b.waiting, due{b.clock.Load() + b.horizon - b.jitter.Int64N(spread), d})
 }
 
 // repin makes a draft depend on an earlier commit. It needs the room's lock.

@@ -32,6 +32,7 @@ func (s *Store) regroup() {
 	ticker := time.NewTicker(regroupEvery)
 	defer ticker.Stop()
 	for s.Err() == nil && s.stopped.Err() == nil {
+		s.backlog.tick()
 		s.sealDue(false)
 		if drafts := s.backlog.takeReady(s.options.Memory / 32); len(drafts) > 0 {
 			if batch, err := s.shelveDrafts(drafts); s.fail(err) == nil {
@@ -49,7 +50,7 @@ func (s *Store) regroup() {
 
 // sealDue seals the drafts that are due, or all.
 func (s *Store) sealDue(all bool) {
-	now := s.backlog.clock()
+	now := s.backlog.clock.Load()
 	for d := s.backlog.nextDue(now, all); d != nil; d = s.backlog.nextDue(now, all) {
 		d.room.mu.Lock()
 		if !d.sealed && !all {
@@ -153,7 +154,7 @@ func (s *Store) fileBatch(batch []made) error {
 
 // trimIfDue waits for an eighth of the backlog's horizon, since each trim adds a table to the index.
 func (s *Store) trimIfDue() {
-	if now := s.backlog.clock(); now >= s.trimDue {
+	if now := s.backlog.clock.Load(); now >= s.trimDue {
 		s.trimDue = now + s.backlog.horizon/8
 		_ = s.trim() // it has failed the store
 	}

@@ -88,6 +88,8 @@ type Store struct {
 
 	retention atomic.Int64
 	admitting turn
+	admitted  atomic.Int64 // the time that its turns have taken
+	saturated atomic.Bool
 	trimming  turn
 	trimDue   int64
 	trimmed   uint64
@@ -135,6 +137,7 @@ func Open(options Options) (*Store, error) {
 	s.every(regroupEvery, s.trimIfDue)
 	s.every(regroupEvery, s.saveRoomsIfDue)
 	s.every(time.Second, s.checkSpace)
+	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
 		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {
@@ -227,6 +230,9 @@ func (s *Store) Err() error { return context.Cause(s.failed) }
 
 // Failed is closed when Err is no longer nil.
 func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
+
+// Saturated reports whether packs have lately kept it so busy that it is what they wait for, not the disk or the network.
+func (s *Store) Saturated() bool { return s.saturated.Load() }
 
 // Full reports whether writes are refused until disk space is freed.
 func (s *Store) Full() bool { return s.full.Load() }

@@ -89,6 +89,8 @@ type Link struct {
 
 	coordinating atomic.Int64 // the work in coordinated calls, in logs
 	recorders    atomic.Int32 // that the cluster serves, by the latest word of a node
+	backlog      atomic.Int64
+	usualBacklog atomic.Pointer[heardBacklog]
 
 	mu      sync.Mutex
 	nodes   map[string]*health

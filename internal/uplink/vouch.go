@@ -44,18 +44,38 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrie
 	}
 }
 
+// NoteBacklog tells the nodes, in time, how long records have waited to be sent.
+func (l *Link) NoteBacklog(waited time.Duration) { l.backlog.Store(int64(waited)) }
+
+type heardBacklog struct {
+	median time.Duration
+	at     time.Time
+}
+
+// UsualBacklog is the median of what the cluster's recorders have noted, or zero if no node has lately been saturated.
+func (l *Link) UsualBacklog() time.Duration {
+	if heard := l.usualBacklog.Load(); heard != nil && time.Since(heard.at) < protocol.MaxLag {
+		return heard.median
+	}
+	return 0
+}
+
 func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
 	var late sync.WaitGroup
 	defer late.Wait()
 	_, inProcess := l.to.(singleNode)
 	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
+		request.Backlog = time.Duration(l.backlog.Load())
 		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
 		l.recorders.Store(int32(reply.Recorders))
+		if reply.Backlog > 0 {
+			l.usualBacklog.Store(&heardBacklog{reply.Backlog, time.Now()})
+		}
 		patience, life := vouchPatience*l.Interval(), protocol.MaxLag
 		if inProcess { // its logs fail together, and it knows only whole vouches
 			patience, life = math.MaxInt64, math.MaxInt64
