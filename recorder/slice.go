@@ -20,7 +20,7 @@ func (p *pump) slice(w *writer, backlog uint64, now time.Time) uint64 {
 	if waited <= leastSlice {
 		return backlog
 	}
-	length := max(2*usualSlice, waited/4)
+	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8)
 	if usual := p.link.UsualBacklog(); usual > 0 {
 		length = min(max(usualSlice+(waited-usual)/2, leastSlice), max(4*usualSlice, waited/8))
 	}
