@@ -149,14 +149,16 @@ func (s *Stretch) suspicion(side int, first *history.Progress) (uint64, error) {
 	return first.Cut.Size() + 3, nil
 }
 
-// Reblame moves an opening to the other side, if what has been captured since it was found clears its own.
+// Reblame moves an opening to the other side, or gives it keys, if what has been captured since it was found says so.
 func (s *Stretch) Reblame(opening *Finding) error {
-	if now, err := s.newOpening(); err != nil || now.Side == opening.Side {
+	if now, err := s.newOpening(); err != nil || now.Side == opening.Side && len(opening.Keys) > 0 {
 		return err
 	}
 	_, now, err := s.Begin()
 	if now != nil {
-		opening.Side, opening.Witness = now.Side, now.Witness
+		if opening.Side, opening.Witness = now.Side, now.Witness; len(opening.Keys) == 0 {
+			opening.Keys, opening.Damage = now.Keys, now.Damage
+		}
 	}
 	return err
 }

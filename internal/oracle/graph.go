@@ -99,16 +99,17 @@ type run struct {
 	last    bool
 }
 
-// traceRuns cuts the logs at their restores. A snapshot comes from a point of
+// traceRuns cuts the logs at their restores, other than plain restarts. A snapshot comes from a point of
 // some run with the same cut and, unless the restore was bad, the same state.
 func traceRuns(logs map[string][]history.Record) map[string][]*run {
 	runs := map[string][]*run{}
 	traced := []*run{{}} // every log may begin with a restore, one of them of the empty state
 	var orphans []*run
 	for _, replica := range slices.Sorted(maps.Keys(logs)) {
+		plain := plainRestarts(logs[replica])
 		for i := range logs[replica] {
 			record := &logs[replica][i]
-			if i == 0 || record.Kind == history.Restore {
+			if i == 0 || record.Kind == history.Restore && !plain[record.Pos] {
 				runs[replica] = append(runs[replica], &run{replica: replica, log: logs[replica]})
 			}
 			current := runs[replica][len(runs[replica])-1]
@@ -123,17 +124,13 @@ func traceRuns(logs map[string][]history.Record) map[string][]*run {
 		}
 	}
 	for len(orphans) > 0 {
-		best, bestScore, inherited, source := 0, 0, []entry(nil), traced[0]
+		best, bestScore, inherited := 0, 0, []entry(nil)
 		for i, orphan := range orphans {
 			for _, parent := range traced {
 				if prefix, score := parent.snapshotFor(orphan.entries[0]); score > bestScore {
-					best, bestScore, inherited, source = i, score, prefix, parent
+					best, bestScore, inherited = i, score, prefix
 				}
 			}
-		}
-		// After a plain restart the run just goes on.
-		if restore := orphans[best].entries[0]; bestScore == likeliest && len(inherited) > 0 && inherited[len(inherited)-1].Pos == restore.Pos-1 {
-			runs[restore.replica] = slices.DeleteFunc(runs[restore.replica], func(r *run) bool { return r == source && len(r.entries) == len(inherited) })
 		}
 		orphans[best].entries = slices.Concat(inherited, orphans[best].entries)
 		traced = append(traced, orphans[best])
@@ -142,8 +139,25 @@ func traceRuns(logs map[string][]history.Record) map[string][]*run {
 	return runs
 }
 
-// likeliest is the score of a snapshot of the same replica, with the same state.
-const likeliest = 1 + 3*int(yes)
+// plainRestarts lists the restores that leave a log's events and its state hash as they were.
+func plainRestarts(log []history.Record) map[history.Pos]bool {
+	origins, plain := new(history.Origins), map[history.Pos]bool{}
+	held, state := history.NewCut(origins), history.StateHash{}
+	for i, record := range log {
+		switch record.Kind {
+		case history.Event:
+			held.Add(origins.Dot(record.ID))
+			state = state.After(&record)
+		case history.Restore:
+			cut, _ := history.ReadCut(origins, record.Extra.Cut)
+			plain[record.Pos] = i > 0 && cut.Contains(held) && held.Contains(cut) && state == record.Extra.State
+			held, state = cut, record.Extra.State
+		default:
+			state = record.Extra.State
+		}
+	}
+	return plain
+}
 
 // snapshotFor returns the start of a run that a restore most likely goes on
 // from, and how likely: the same state counts most, and then the same replica.

@@ -163,7 +163,8 @@ func (r *Ruling) partedByAnother(s *split) bool {
 		return false
 	}
 	return !slices.ContainsFunc(s.keys(), func(key string) bool {
-		return !slices.ContainsFunc(r.splits, func(o *split) bool { return o.pair == s.pair && o.ID != s.ID && slices.Contains(o.keys(), key) })
+		earlier := s.pair.matchAt(s.pair.base, key).differs() == yes
+		return !earlier && !slices.ContainsFunc(r.splits, func(o *split) bool { return o.pair == s.pair && o.ID != s.ID && slices.Contains(o.keys(), key) })
 	})
 }
 

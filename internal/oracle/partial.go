@@ -48,7 +48,7 @@ func (r *Ruling) mayHaveDiffered() bool {
 // over other content that two replicas still show, and over what the culprit's rollback brought back.
 func (r *Ruling) expiredDamage(culprit *split) *split {
 	for _, s := range r.splits {
-		if s.kind == verdict.Content && r.stillShown(s) || culprit.bringsBack(s) {
+		if s.kind == verdict.Content && r.stillShown(s) || culprit.bringsBack(s) || r.cancelledAtExpiry(s) {
 			continue
 		}
 		own := s.what != skipping && s.Pos <= r.Expired[s.replica]
@@ -57,6 +57,16 @@ func (r *Ruling) expiredDamage(culprit *split) *split {
 		}
 	}
 	return nil
+}
+
+// cancelledAtExpiry reports whether a repeat that both sides make may hide a split just where retention begins.
+func (r *Ruling) cancelledAtExpiry(s *split) bool {
+	return r.unevenAtExpiry(s.pair) && !slices.ContainsFunc(s.keys(), func(key string) bool {
+		repeats := func(side *side) bool {
+			return slices.ContainsFunc(side.keys[key], func(t *touch) bool { return t.what == repeating && t.faulty() && t.Pos > r.Expired[t.replica] })
+		}
+		return !repeats(s.pair.sides[0]) || !repeats(s.pair.sides[1])
+	})
 }
 
 // stillShown reports whether some two replicas' retained records show an event's two payloads.
@@ -75,11 +85,14 @@ func (s *split) bringsBack(older *split) bool {
 	})
 }
 
-// unexcused lists what retention has left no excuse for: an overwritten drift whose twin has
-// expired, and a rollback into a life that an expired restore had ended.
+// unexcused lists what retention has left no excuse for: an overwritten drift whose twin has expired,
+// a repeat that an expired restore copied, and a rollback into a life that an expired restore had ended.
 func (r *Ruling) unexcused() []*split {
 	return slices.DeleteFunc(slices.Clone(r.excused), func(s *split) bool {
-		if s.shared {
+		if s.shared && s.what == repeating && s.twin.entry == s.entry { // the restore that copied it
+			other := s.pair.sides[1-s.side].replica
+			return !slices.ContainsFunc(r.Logs[other][:r.Expired[other]], isRestore)
+		} else if s.shared {
 			return s.what != drifting || s.twin.Pos > r.Expired[s.twin.replica] || !s.pair.erasedAtEnd(s.wounds[0])
 		}
 		expired := r.Expired[s.replica]

@@ -80,7 +80,8 @@ func (r *Ruling) checkPositions(c *verdict.Culprit, views []*split) error {
 // concerns reports whether a report may name a key. A change that a snapshot hides needs a record that finds it.
 func (s *split) concerns(key string) bool {
 	found := slices.ContainsFunc(s.pair.sides[s.side].keys[key], func(t *touch) bool { return t.what == drifting })
-	return s.what == hiding || slices.Contains(s.keys(), key) || s.hidden != history.StateHash{} && found
+	together := slices.ContainsFunc(s.pair.sides[s.side].keys[key], func(t *touch) bool { return t.what == drifting && t.entry == s.entry })
+	return s.what == hiding || slices.Contains(s.keys(), key) || s.Kind != history.Event && together || s.hidden != history.StateHash{} && found
 }
 
 // hasKeys checks a report's keys. For a wrong record they are beyond doubt.

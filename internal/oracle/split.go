@@ -161,6 +161,11 @@ func (p *pair) ownFault(side int, at *step) *split {
 	return s
 }
 
+// restoresAfter reports whether a step's replica restores at it or later.
+func (p *pair) restoresAfter(side int, at *step) bool {
+	return p.recorded(side, at) && slices.ContainsFunc(p.sides[side].log[at.Pos-1:], isRestore)
+}
+
 // restoresBehind reports whether the other side began a new life while it lacked some event that precedes a step.
 func (p *pair) restoresBehind(side int, at *step) bool {
 	other, had := p.sides[1-side], events{}
@@ -229,8 +234,8 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
-		case twin != nil && twin.entry == s.entry && s.Kind == history.Restore:
-			alike = min(alike, maybe) // the other side has this bad restore only from a later snapshot
+		case twin != nil && twin.entry == s.entry && s.what == drifting && p.restoresAfter(s.side, s.step):
+			alike = min(alike, maybe) // a restore of its own shows it, and the other side has it only from a later snapshot
 		case twin == nil || s.what == drifting && equalIn(fields, twin.before, twin.after) || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:

@@ -80,7 +80,7 @@ func (l *lead) precedes(cut *history.Cut) bool {
 	reached := func(id history.ID) bool { return id.Seq > 0 && cut.Reaches(cut.Origins().Dot(id)) }
 	if l.Kind == examine.Drift && l.Since > l.life().Base {
 		e, err := l.life().Log.At(l.Since)
-		return err != nil || e.Kind != history.Event || reached(e.ID)
+		return err != nil || e.Kind != history.Event || reached(e.ID) || l.After.Seq == 0 && reached(l.ID)
 	}
 	return l.Kind == examine.Drift || l.Kind == examine.Opening || reached(l.ID) || reached(l.With)
 }

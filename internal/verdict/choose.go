@@ -113,7 +113,7 @@ func (in *inquiry) firstSplit(lasting bool) (*lead, error) {
 func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (bool, error) {
 	pass, err := in.inherited(l, lasting, standing == examine.Faint && l.Standing == examine.Firm)
 	if err == nil && !pass {
-		pass, err = l.wrongAlike()
+		pass, err = in.shared(l)
 	}
 	if err == nil && !pass && standing == examine.Firm {
 		pass, err = l.repeatedAlike()
@@ -131,6 +131,17 @@ func (in *inquiry) passes(l *lead, lasting bool, standing examine.Standing) (boo
 		pass = !end.Differs()
 	}
 	return pass, err
+}
+
+// shared reports whether a lead's change parts nobody, since the other side copied it or made it too.
+func (in *inquiry) shared(l *lead) (bool, error) {
+	if taken, err := l.takenOver(); err != nil {
+		return false, err
+	} else if !taken {
+		return l.wrongAlike()
+	}
+	parts, err := in.partsOthers(l)
+	return !parts, err
 }
 
 // inRange reports whether a finding is past --since and retention. Those past --until are never made.

@@ -38,6 +38,9 @@ func (in *inquiry) refuseExpired() error {
 		if len(older) > 0 || err != nil {
 			return alreadyDiffered(t, older, err, source.Expired, "where retention begins")
 		}
+		if err := t.refuseOlderOpening(); err != nil {
+			return err
+		}
 		if veiled, err := t.veiled(); err != nil {
 			return err
 		} else if veiled {
@@ -46,6 +49,23 @@ func (in *inquiry) refuseExpired() error {
 		}
 	}
 	return nil
+}
+
+// refuseOlderOpening refuses if a thread began with a lasting difference that only an expired split may explain.
+func (t *thread) refuseOlderOpening() error {
+	if !t.last() {
+		return nil
+	}
+	found, err := t.unhealedOpenings(func(f *examine.Finding) bool {
+		return f.Kind == examine.Opening && f.Standing == examine.Firm && t.inRange(f)
+	})
+	if len(found) == 0 {
+		return err
+	}
+	if excused, err := t.in.passes(&lead{found[0], t}, true, examine.Firm); excused || err != nil {
+		return err
+	}
+	return t.in.refuseOlderSnapshot(&lead{found[0], t})
 }
 
 // refuseUncompared refuses if a snapshot that parts two replicas may come from a life which

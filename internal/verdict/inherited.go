@@ -20,12 +20,6 @@ func (in *inquiry) inherited(l *lead, lasting, lastResort bool) (bool, error) {
 				return err == nil, err
 			}
 		}
-		if taken, err := l.takenOver(); err != nil {
-			return false, err
-		} else if taken {
-			parts, err := in.partsOthers(l)
-			return !parts, err
-		}
 		return in.onlyTrace(l)
 	}
 	if lasting {
@@ -63,7 +57,8 @@ func (in *inquiry) inherited(l *lead, lasting, lastResort bool) (bool, error) {
 		}
 		if len(found) > 0 {
 			// A replica that lags may meet an event of the snapshot long after the restore.
-			if id := found[0].ID; id.Seq > 0 && found[0].After.Seq == 0 && start.Has(start.Origins().Dot(id)) {
+			held := func(id history.ID) bool { return id.Seq > 0 && start.Has(start.Origins().Dot(id)) }
+			if found[0].After.Seq == 0 && (held(found[0].ID) || held(found[0].With)) {
 				return true, nil
 			}
 			if side := found[0].Side; t.logs[side] == l.thread.logs[l.Side] && t.turns[side] < l.thread.turns[l.Side] {
@@ -151,7 +146,7 @@ func (in *inquiry) partsOthers(l *lead) (bool, error) {
 			return false
 		}
 		if (&lead{f, t}).echoes(l) {
-			return t.logs[1-f.Side] != l.thread.logs[l.Side]
+			return t.logs[1-f.Side] != l.thread.logs[l.Side] || t.turns[1-f.Side] > l.thread.turns[l.Side]
 		}
 		start, _, _, err := t.Bounds()
 		t.failure = cmp.Or(t.failure, err)

@@ -56,8 +56,9 @@ func (l *lead) asBlamed() (*examine.Finding, error) {
 	f := *l.Finding
 	f.Keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 		known, failure := l.thread.in.causeKnown(key, start)
-		err = cmp.Or(err, failure)
-		return known
+		written, writeFailure := l.thread.WroteBefore(l.Side, key, start) // so its order may be to blame
+		err = cmp.Or(err, failure, writeFailure)
+		return known || written
 	})
 	if len(f.Keys) == 0 {
 		f.Keys = keys

@@ -67,8 +67,8 @@ func (l *lead) overwrittenOn(t *thread, damage ...examine.Damage) (bool, error) 
 // erasedBy reports whether a cut's events are known to leave nothing of what a lead still damages.
 func (l *lead) erasedBy(cut *history.Cut) (bool, error) {
 	wounds, err := l.wounds()
-	if len(wounds) == 2 && wounds[0].life.Replaced != wounds[1].life.Replaced && l.Kind == examine.Order {
-		// Either side shows what the two orders come to, and one of them goes on for longer.
+	if len(wounds) == 2 && wounds[0].life.Replaced != wounds[1].life.Replaced {
+		// Either side shows what the two outcomes come to, and one of them goes on for longer.
 		wounds = slices.DeleteFunc(wounds, func(w wound) bool { return w.life.Replaced })
 	}
 	for _, w := range wounds {

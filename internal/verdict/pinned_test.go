@@ -149,6 +149,9 @@ func TestRareRooms(t *testing.T) {
 		{"ranks beside a restore", "a_bug_that_comes_back_after_restores", []uint64{80295, 81564, 82919, 84690, 85256, 85795, 87098, 5000022, 5001208}},
 		{"a rank that a lagging side has yet to decide", "one_key_drifts_on_most_replicas", []uint64{5000394}},
 		{"one repeat more than the others", "a_shared_fault_and_another_on_its_key", []uint64{5000943}},
+		{"drifts that snapshots pass on", "a_bug_that_comes_back_after_restores", []uint64{92709, 94834, 96874, 96647, 98285, 100950, 105264, 106272, 107555, 110431, 113095}},
+		{"drifts that snapshots pass on", "a_fault_among_lives_in_a_small_room", []uint64{92494, 108967, 109624, 109557, 112059}},
+		{"a shared fault cancels another", "a_shared_fault_and_another_on_its_key", []uint64{4400092, 4401107}},
 	} {
 		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/examine"
-	"example.com/splitpoint/internal/marks"
 	"example.com/splitpoint/internal/timeline"
 )
 
@@ -42,13 +41,7 @@ func (in *inquiry) earliest(want filter) (path []*lead, err error) {
 	// A skipped event ranks differently on different replicas, which can make the order circular.
 	beaten := map[*examine.Finding]bool{}
 	for improved := best != nil; improved; {
-		restore, err := best.ownRestore(want)
-		if err != nil {
-			return nil, err
-		}
-		if improved = restore != nil && !beaten[restore]; improved {
-			beaten[best.Finding], path, best = true, append(path, best), &lead{restore, best.thread}
-		}
+		improved = false
 		for i, t := range in.threads {
 			if len(firsts[i]) == 0 {
 				continue
@@ -82,25 +75,6 @@ func (in *inquiry) earliest(want filter) (path []*lead, err error) {
 		return nil, nil
 	}
 	return append(path, best), nil
-}
-
-// ownRestore returns the bad restore that began the life in which a lead drifted, if there is one. It
-// comes first, though it ranks where side 0 reaches its cut, and some of its keys may have drifted since.
-func (l *lead) ownRestore(want filter) (*examine.Finding, error) {
-	if l.Kind != examine.Drift || l.life().Start != timeline.Restored {
-		return nil, nil
-	}
-	found, err := l.thread.find(filter{
-		lasting: want.lasting,
-		page:    func(t *thread, p marks.Page) bool { return p.First == 0 && want.page(t, p) },
-		finding: func(t *thread, f *examine.Finding) bool {
-			return isOpening(t, f) && f.Side == l.Side && want.finding(t, f)
-		},
-	}, 0)
-	if len(found) == 0 {
-		return nil, err
-	}
-	return found[0], err
 }
 
 // remember saves looking up the positions that findings already give.
