@@ -57,6 +57,7 @@ type session struct {
 	proof                  // for every partition but those apart
 	apart      []straggler // that a recent vouch has left out, in order
 	spare      []straggler // memory for the next apart
+	oldest     moment      // up to which every partition is vouched for
 	poked      moment
 	touched    moment
 	backlog    time.Duration
@@ -142,16 +143,11 @@ func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
 	if len(s.apart) == 0 { // the overload is over
 		s.apart, s.spare = nil, nil
 	}
-	s.announce()
-}
-
-// oldest is the moment up to which every partition is vouched for.
-func (s *session) oldest() moment {
-	oldest := s.vouched
+	s.oldest = s.vouched
 	for _, p := range s.apart {
-		oldest = min(oldest, p.vouched)
+		s.oldest = min(s.oldest, p.vouched)
 	}
-	return oldest
+	s.announce()
 }
 
 // await lets go of the lock until the session changes, the time passes or ctx ends.
@@ -232,7 +228,7 @@ func (v *vouches) report(status *protocol.NodeStatus) {
 		if !s.connected() || s.vouched == 0 {
 			continue
 		}
-		oldest := proof{vouched: s.oldest()}
+		oldest := proof{vouched: s.oldest}
 		if oldest.vouched > 0 {
 			status.RecorderLag = max(status.RecorderLag, now-oldest.vouched)
 		}
