@@ -38,16 +38,35 @@ func (sh *shelf) get(h *hand, at location) (Block, error) {
 		h = new(hand)
 		defer h.close()
 	}
-	if h.file == nil || h.id != at.file {
-		h.close()
-		file, err := sh.fs.Open(sh.path(at.file))
-		if errors.Is(err, os.ErrNotExist) {
-			return Block{}, frame.ErrDamaged
-		} else if err != nil {
-			return Block{}, err
-		}
-		h.id, h.file = at.file, file
+	if err := sh.reach(h, at.file); err != nil {
+		return Block{}, err
 	}
 	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), h.file, at.offset)
 	return blockIn(found), err
+}
+
+func (sh *shelf) reach(h *hand, id fileID) error {
+	if h.file != nil && h.id == id {
+		return nil
+	}
+	h.close()
+	file, err := sh.fs.Open(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return frame.ErrDamaged
+	} else if err != nil {
+		return err
+	}
+	h.id, h.file = id, file
+	return nil
+}
+
+// announce has the system fetch many blocks at once. A room's are small and lie far apart, and a
+// disk serves one such read at a time at a fraction of its speed. A few are likely recent, and in the cache.
+func (sh *shelf) announce(h *hand, entries []entry) {
+	const few = 4
+	for i := 0; len(entries) > few && i < len(entries); i++ {
+		if at := entries[i].at; sh.reach(h, at.file) == nil {
+			_ = h.file.Prefetch(at.offset, int64(frame.HeadSize+at.size)) // the read will meet any error
+		}
+	}
 }

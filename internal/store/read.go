@@ -77,6 +77,7 @@ func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, e
 type shelfReader struct {
 	hand
 	heading block.Heading
+	entries []entry
 }
 
 // readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
@@ -84,28 +85,37 @@ func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []v
 	defer h.close()
 	seen, left := map[location]bool{}, slices.Clone(wants)
 	for i := range left {
-		w := left[i]
-		if maxBytes <= 0 && len(blocks) > 0 {
-			break
-		}
-		if inViews(views, w) {
-			continue
-		}
-		walkErr := s.entries(w.run(room), w.From, nil, func(e entry) bool {
-			if e.From <= w.To && !seen[e.at] {
-				var b Block
-				if b, err = s.fetch(&h.hand, w.run(room), e); b.Data != nil {
+		for w := left[i]; (maxBytes > 0 || len(blocks) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
+			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, seen, maxBytes); err != nil {
+				return nil, 0, err
+			} else if len(h.entries) == 0 {
+				break
+			}
+			s.shelf.announce(&h.hand, h.entries)
+			for _, e := range h.entries {
+				b, err := s.fetch(&h.hand, w.run(room), e)
+				if b.Data != nil && !seen[e.at] {
 					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
 					err = h.passOver(left[i+1:], b.Data)
 				}
+				if err != nil {
+					return nil, 0, err
+				}
 			}
-			return err == nil && e.To < w.To && (maxBytes > 0 || len(blocks) == 0)
-		})
-		if err = errors.Join(err, walkErr); err != nil {
-			return nil, 0, err
 		}
 	}
 	return blocks, maxBytes, nil
+}
+
+// unseen appends a want's first entries whose blocks are yet to be read, until those pass maxBytes.
+func (s *Store) unseen(entries []entry, id RunID, w Want, seen map[location]bool, maxBytes int) ([]entry, error) {
+	err := s.entries(id, w.From, nil, func(e entry) bool {
+		if e.From <= w.To && !seen[e.at] {
+			entries, maxBytes = append(entries, e), maxBytes-e.at.size
+		}
+		return e.To < w.To && (maxBytes > 0 || len(entries) == 0)
+	})
+	return entries, err
 }
 
 // passOver moves wants past what a block holds of their starts. Replicas share
