@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +23,7 @@ func TestALogInUseIsCutAtItsRecordersCheckpointsAndNeverEarly(t *testing.T) {
 			}
 			Check(s.Flush(t.Context()))
 			time.Sleep(step)
+			synctest.Wait() // for the pass that is due at this same moment
 			past := perStep * max(int(i)+2-int(time.Hour/step), 0) // positions that are an hour old
 			for _, l := range logs {
 				h := holdingOf(s, l, 1)
