@@ -29,6 +29,8 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 2,500 with a failing recorder, 2,000 with rot, twice 3,000 plain, 3,000 with an old disk | 0, 1, 0, 0, 0 | Between `56d8b1f` and `faa8e9e`, while repair was rewritten. The failure is 29. |
 | 3,000 (`-first 2500001`), 2,000 with expiry, 2,500 with expiry and a disk's fault | 0, 0, 0 | `faa8e9e` |
 | With expiry: 2,000 with a disk's fault, 2,000 with a change of nodes | 0, 0 | `26a8519` |
+| 2,000 with an empty disk, 2,000 with an old one; and the quick share 80 times over | 0, 0; 0 | The trial in which recorders spared a refilling node |
+| 3,000 (`-first 3200001`), 2,000 with a failing recorder | 0, 0 | `fed1431` |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 

@@ -2,7 +2,7 @@
 
 [Repair](repair.md) was built at a tenth of the load on one machine. On separate machines under a million records a second, a killed node took 8.6 s to be ready, an empty one refilled at 84 MB/s, and four nodes once buried themselves in their own repairs.
 
-The figures here are from three nodes on AMD EPYC virtual machines with a tunnelled network, under `bench load --small --replicas 3,4,5` from 400 senders in 60,000 rooms, with a sweeper. The machines' hosts were shared. Unless it says otherwise the nodes have eight cores, and the load is a million records a second.
+The figures here are from three nodes on AMD EPYC virtual machines with a tunnelled network, under `bench load --small --replicas 3,4,5` from 400 senders in 60,000 rooms, with a sweeper. The machines' hosts were shared. A refill is timed from the start of `splitpoint node`, after `kill -9` and the removal of its `data`. Unless it says otherwise the nodes have eight cores, and the load is a million records a second.
 
 ## Giving way to capture
 
@@ -28,6 +28,12 @@ Those are on one of its peers too. So once the peers have repaired *each other* 
 | Four cores and 750,000 records/s (`0c4ca0b`): started at once, and after 10 s | 1.9, 4.4 |
 | `faa8e9e`: started at once, three times | 2.5, 2.2, 1.9 |
 | ... with an empty page cache, and after 10 s | 2.1, 3.6 |
+| `cd43d64`: started at once, three times; after 30 s | 1.3, 1.4, 1.8; 3.7 |
+| ... two of the three at once, with empty page caches | 3.7, 3.9 |
+| `7a97546`: at once; with an empty page cache | 1.9; 2.3 |
+| ... all three at once, with empty page caches | 5.2, 5.1, 5.3 |
+
+What is left is the replay of the write-ahead log. A node that restarts while another is refilling must still copy first, and that once took 25 s.
 
 ## Refilling
 
@@ -48,6 +54,26 @@ With the connections fixed, the second half of a refill ran at half the speed of
 
 **Sparing the node lost**, though it is the only row that reaches half the disk's speed. The node asked recorders, in its vouch, for only the packs that the others couldn't save, so that it got the rest as blocks at an eighth of the bytes.
 But it was whole only after 30.8 s, against 28.9 to 39.1 without, and the p99 of acknowledgements was 214 to 356 ms. Worse, it still got 12% to 16% of the records whenever a peer hiccuped. Each such pack leaves a hole in every log, and no hole is filled until the round ends, which on a real disk is hours away.
+
+With three groups under way for each peer, and the default retention:
+
+| | MB | Seconds until `ready`, and until `status --wait` returns | MB/s until `ready` |
+| --- | --- | --- | --- |
+| A small node (`cd43d64`) | 93 | 4.4, 6.3 | |
+| The peers' blocks are in their page caches (`cd43d64`) | 4,566 | 41.7, 43.8 | 109 |
+| ... again (`7a97546`) | 5,255 | 64.5, 69.0 | 81 |
+| Their caches are emptied each second, for the first minute (`cd43d64`) | 6,405 | 141.3, 143.8 | 45; 33 until they had refilled |
+| **... all along, with readahead** (`7a97546`) | 3,241 | 56.2, 60.9 | 58 |
+
+Half the disk's speed would be 125 MB/s, and with capture's own writes 94% of the disk. The run at 81 began at 120, and gave way when packs on that node reached 900 ms. In that run and the last, the p99 of acknowledgements over ten seconds was at most 340 ms, against 90 to 160 when calm. The refilling node reached 2,053 MiB.
+
+### Only a test fits in the page cache
+
+All earlier figures, the 84 MB/s too, were of blocks that the peers still had in memory. A week's history isn't there. A refill goes room by room, and a room's blocks are about a kilobyte each and far apart, so each was a read of its own that waited for the one before.
+The disk gave 19,000 such reads a second to four readers and 74,000 to 32. So a long read now announces all its blocks to the kernel first.
+
+That doubled the speed, and moved the limit to the peers' disks: each reads 120 to 200 MB/s of whole pages to send 30. Sorting each batch of blocks by room would let neighbours share pages, but only while the cache holds many rooms' whole histories, so only in a test.
+The cure is to send the files in order. The receiver then meets each room once in every reply, and today that costs a write of the room to the index for each block. It wasn't built.
 
 ### A cluster older than its retention
 
