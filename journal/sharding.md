@@ -70,3 +70,22 @@ The one-node experiment had missed three things.
 - **A call's cost.** On these machines the tunnel spent about as much CPU as the node. I had guessed that longer rounds alone would do, and they changed nothing while the spills went on.
 
 The benchmark opens all its logs in the first seconds of the full load, which takes the nodes about 15 s, with waits of up to 13 s. I suspected hedged openings, since three in four `open` calls failed. But those are cancelled while they wait for their turn, and the bytes of claims showed no opening done twice.
+
+## Fifty machines
+
+At c8ea1ec, with the same load for each node, on machines of six cores, and 32 of eight cores to send. Fifty nodes ran once, for 130 s. Then 24 of the same machines served as eight clusters of three, and 24 as two of twelve, for 85 s.
+
+| Nodes | Senders | Saved a second | CPU-s per million: node; machine | Of linear | Acknowledgement p50 / p99 / worst, ms | Largest node |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3, eight times | 240 each | 750,000 each | 7.1; 9.9 | | 51 / 90 / 431 | 1,199 MiB |
+| 12, twice | 960 each | 3,000,000 each | 7.2; 11.0 | 99%; 90% | 165 / 312 / 685 | 1,499 MiB |
+| 50 | 4,000 | 12,500,000 | 8.2; 13.5 | 87%; 73% | 537 / 1,031 / 1,815 | 2,036 MiB |
+
+The figures are of seconds 40 to 78, and for fifty nodes 60 to 130. Three of the fifty nodes' samples weren't collected, and their CPU is taken to be the others' mean. The percentiles are each second's, at the median.
+
+- **By the nodes' own CPU the target of 80% is met, and by the whole machines' it is missed at fifty.** What lies outside the process went from 0.7 cores a node to 1.3. That is mostly the tunnel, whose cost grows with calls and with peers.
+- The host's own measure of the machines gives only a median over all 98 that were up, the senders and 16 unrelated ones among them: 79% busy with fifty nodes, and 66% with the small clusters. That agrees in kind, and is no figure for the nodes.
+- **The price is a second's wait.** Rounds are that far apart with 4,000 recorders, which is what keeps a pack at 190 records.
+- Opening 2.4 million logs at once made waits of up to 14.7 s at the start, and one sender was still 9 s behind after 40 s. On twelve nodes the worst was 6.3 s, and on three 2.7.
+- The machines were given up during the read-back. Two of the 32 senders had finished theirs, with all 108 million records as sent. The smaller clusters weren't read back.
+- No sweeper ran, no node failed, and the payloads were small.
