@@ -156,7 +156,8 @@ func (w *writer) begin(opened *protocol.Opened) error {
 	if err := w.resume(opened.Tail); err != nil {
 		return err
 	}
-	w.log.remember(wordEpoch, w.epoch)
+	// Two recorders may be granted one dead run at once, and the loser must see that it is taken up.
+	w.log.remember(wordEpoch, max(w.epoch, w.log.recall(wordEpoch)))
 	// A claim that added nothing may have come between the close and us.
 	if w.wasClosed = opened.Closed || (w.closedAt > 0 && w.closedAt == opened.End); w.wasClosed {
 		w.closedAt = opened.End
