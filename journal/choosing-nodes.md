@@ -68,3 +68,24 @@ third home is used only once another is 2 s later than that. Both changes were m
 | Copies that a node takes in a second, at best | 1.8 to 2.5 million | 2.0 to 3.2 million |
 
 The second column also has e2406cd, which makes less garbage on the nodes, and the first had the probe of `faultcheck` beside the load.
+
+## Slices, and a node that bounces packs
+
+Meanwhile backlogs came to be sent [in slices](node-capacity.md), which cured a lasting overload. Then the whole check was rehearsed, with its probe and two sweepers. Every fault of one node stayed
+within 337 ms, but the judge failed both outages (65767b8: 170 late acknowledgements and 19 needless refusals).
+
+- After a power loss on all, with one disk emptied, the emptied node had no fences for over 20 s, and refused 3,500 packs a second. A run reached its other home only after that refusal, which doubled a round. A node's vouch now says that it refuses packs (c8ea1ec).
+- Slices themselves were the rest. The table has the same two outages on three nodes, with da9075f and with that commit's slices turned off.
+
+| The load's longest wait for a record sent as the outage ended, and the time until its median was under 0.3 s | In slices | Whole |
+| --- | --- | --- |
+| Cut off from all for 12 s | 8.3 s; 9 s | 6.0 s; 6 s |
+| Power loss on all, and one disk emptied | 7.6 s; 11 s | 6.6 s; 9 s |
+| Copies that a node took in a second, after the cut | 1.3 to 1.9 million | 1.8 to 2.4 million |
+| The judge | 27 findings | None |
+
+All 27 were the probe's, whose recorders were still those of 65767b8, so that row overstates the difference. But the cause is in both: a slice is a share of a log's bytes, as if they had come evenly.
+A log that had a burst and then fell quiet is taken for a slow and steady one, and its old records leave only as the whole catch-up ends.
+
+After an outage every recorder begins at the same moment, so a room's replicas come together without any help, and long runs are cheap. So a backlog now goes whole, and slices begin only once saving has been slow for 15 s.
+In such an overload a burst still waits longer than it should.

@@ -5,7 +5,8 @@ import "time"
 // A node hashes, keeps and encodes an event once for all the replicas that bring
 // it within a few seconds of each other, and otherwise once for each. If each log
 // sent its whole backlog in turn, a cluster that had fallen behind would have twice
-// the work, and stay behind. So all logs go through their backlogs together, a slice at a time.
+// the work, and stay behind. So in an overload all logs go through their backlogs together, a
+// slice at a time. An outage's backlog goes whole: all of it leaves at once, and long runs are cheap.
 const (
 	leastSlice, usualSlice = 400 * time.Millisecond, 750 * time.Millisecond
 
@@ -17,7 +18,7 @@ const (
 // up half of its distance from the others. Elsewhere slices grow with the backlog, since saving may just be slow.
 func (p *pump) slice(w *writer, backlog uint64, now time.Time) uint64 {
 	waited := now.Sub(w.waiting)
-	if waited <= leastSlice {
+	if waited <= leastSlice || !p.link.Overloaded(now) {
 		return backlog
 	}
 	length := max(2*usualSlice, min(waited/4, 2*time.Second), waited/8)

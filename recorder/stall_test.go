@@ -175,11 +175,15 @@ func (w *world) longestWait(rec *recorder.Recorder, prefix string, after int) (l
 // counting counts the packs, and the records in them, that the nodes are sent.
 type counting struct {
 	*model
+	slow                       atomic.Bool
 	packs, records, longestRun atomic.Int64
 }
 
 func (c *counting) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	if method == protocol.Append {
+		if c.slow.Load() {
+			_ = wait.For(ctx, 1600*time.Millisecond)
+		}
 		runs, _ := new(pack.Decoder).Decode(body) // the model complains of a bad one
 		c.packs.Add(1)
 		for _, run := range runs {
@@ -313,28 +317,32 @@ func TestManyRecordersSendLessOften(t *testing.T) {
 	}
 }
 
-func TestABacklogGoesInSlicesAndIsSoonSaved(t *testing.T) {
+func TestABacklogIsSoonSavedAndGoesInSlicesOnlyInAnOverload(t *testing.T) {
 	const logs, perSecond, outage = 20, 50, 12
-	inWorld(t, 3, func(w *world) {
-		rec, nodes := w.startCounting()
-		defer crash(rec)
-		time.AfterFunc(time.Second, func() { w.set(paused, w.Map().Nodes...) })
-		time.AfterFunc((1+outage)*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
-		for pos := 1; pos <= (1+outage+2)*perSecond; pos++ {
+	for _, overload := range []int{0, 20} {
+		inWorld(t, 3, func(w *world) {
+			rec, nodes := w.startCounting()
+			defer crash(rec)
+			began := time.Duration(1+overload) * time.Second
+			time.AfterFunc(time.Second, func() { nodes.slow.Store(overload > 0) })
+			time.AfterFunc(began, func() { w.set(paused, w.Map().Nodes...) })
+			time.AfterFunc(began+outage*time.Second, func() { nodes.slow.Store(false); w.set(healthy, w.Map().Nodes...) })
+			for pos := 1; pos <= (1+overload+outage+2)*perSecond; pos++ {
+				for room := range logs {
+					w.write(rec, fmt.Sprint("room", room), pos, pos)
+				}
+				time.Sleep(time.Second / perSecond)
+			}
+			if longest := nodes.longestRun.Load(); (longest <= 2*perSecond) != (overload > 0) {
+				w.Errorf("after %d s of overload a run had %d records, of %d a second", overload, longest, perSecond)
+			}
 			for room := range logs {
-				w.write(rec, fmt.Sprint("room", room), pos, pos)
+				if saved := w.open(rec, fmt.Sprint("room", room)).Saved(); int(saved) < (1+overload+outage+1)*perSecond {
+					w.Errorf("two seconds after the outage, log %d is saved up to %d", room, saved)
+				}
 			}
-			time.Sleep(time.Second / perSecond)
-		}
-		if longest := nodes.longestRun.Load(); longest > 2*perSecond {
-			w.Errorf("a run had %d records, of %d a second", longest, perSecond)
-		}
-		for room := range logs {
-			if saved := w.open(rec, fmt.Sprint("room", room)).Saved(); saved < (1+outage+1)*perSecond {
-				w.Errorf("two seconds after the outage, log %d is saved up to %d", room, saved)
-			}
-		}
-	})
+		})
+	}
 }
 
 func TestARushThatIsNeededAgainLastsLongerAndWaitsForNoDeadNode(t *testing.T) {
