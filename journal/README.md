@@ -25,7 +25,8 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
-| [Sharding](sharding.md) | By room, or by server? |
+| [Choosing nodes](choosing-nodes.md) | Why did help for slow nodes make them slower, and what kept an outage's backlog waiting? |
+| [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |
 | [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |

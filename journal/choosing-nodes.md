@@ -89,3 +89,10 @@ A log that had a burst and then fell quiet is taken for a slow and steady one, a
 
 After an outage every recorder begins at the same moment, so a room's replicas come together without any help, and long runs are cheap. So a backlog now goes whole, and slices begin only once saving has been slow for 15 s.
 In such an overload a burst still waits longer than it should.
+
+It takes spare cores all the same. Three nodes held to four cores each, and three quarters busy with 900,000 records of the default size a second, were paused for 12 s. They needed 35 s to catch up, and records sent afterwards waited up to 22.6 s.
+
+## What is left of a node's death
+
+With one of three nodes down, every acknowledgement needs both of the others, and so meets each hiccup of either. Timers inside the node (at c6291c5 and just before) showed where: the longest waits, 245 to 400 ms where other seconds had 120 to 140, came exactly with a survivor's garbage collections.
+Marking 0.95 GB took 350 to 470 ms every ten seconds. Meanwhile seven block encoders and two markers filled the eight cores, and packs queued for 100 to 150 ms. Two encoders gave 210 to 305 ms, and once 396, in one run: too little to be sure of. The fault itself adds nothing that can be seen.

@@ -115,3 +115,8 @@ TLS and system calls 0.8, the chain 0.4, and the compressor.
 On 50 nodes a record is packed three times and travels in packs of two dozen, which cost 17 µs with S2 and 25 with zstd (one run each).
 
 Not built: a recorder could keep the packs that a slow or restarting node has missed, and send them later. That might spare it a repair, but the two would race.
+
+## An append's own misses
+
+With 750 logs `Append` took 540 ns on a busy machine, and a third of it was in `Unlock`. Unlocking waits until earlier stores are done, and a new spool page was labelled under one lock and filled under another, so their cache misses came one after the other.
+Labelling outside the spool's lock took it from 584, 572, 596 and 547 ns to 552, 550, 496 and 516, alternately, at a load average of 46.
