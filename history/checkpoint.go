@@ -16,19 +16,33 @@ type Checkpoint struct {
 	Chain ChainHash
 	State StateHash
 	Cut   []byte // from Cut.AppendBinary
-	// Blind says that a gap lies between the last Restore or Check and Pos, so
-	// that State lacks what the replica did there.
-	Blind bool
+	Sight
 }
 
-// AppendBinary appends the position, the two hashes, Blind and the cut.
+// Sight says what a gap in a log still hides at some position.
+type Sight struct {
+	// Blind says that a gap lies after the last Restore or Check, so that State lacks what the replica did there.
+	Blind bool
+	// Gapped says that one lies after the last Restore, so that Cut may lack events. No Check mends that.
+	Gapped bool
+}
+
+// PassGap notes that some positions are missing.
+func (s *Sight) PassGap() { s.Blind, s.Gapped = true, true }
+
+const blindFlag, gappedFlag = 1, 2
+
+// AppendBinary appends the position, the two hashes, the Sight's flags and the cut.
 func (c *Checkpoint) AppendBinary(b []byte) ([]byte, error) {
 	b = appendState(append(binary.AppendUvarint(b, uint64(c.Pos)), c.Chain[:]...), c.State)
-	var blind byte
+	var flags byte
 	if c.Blind {
-		blind = 1
+		flags |= blindFlag
 	}
-	return field.Text(append(b, blind), c.Cut), nil
+	if c.Gapped {
+		flags |= gappedFlag
+	}
+	return field.Text(append(b, flags), c.Cut), nil
 }
 
 // UnmarshalBinary reads what AppendBinary wrote.
@@ -36,7 +50,9 @@ func (c *Checkpoint) UnmarshalBinary(encoded []byte) error {
 	in := newReader(encoded)
 	c.Pos = Pos(in.Uint())
 	c.Chain = in.Hash()
-	c.State, c.Blind, c.Cut = in.state(), in.Byte() != 0, append([]byte(nil), in.text()...)
+	c.State = in.state()
+	flags := in.Byte()
+	c.Blind, c.Gapped, c.Cut = flags&blindFlag != 0, flags != 0, append([]byte(nil), in.text()...)
 	return in.finish()
 }
 
@@ -46,7 +62,7 @@ type Progress struct {
 	Pos   Pos
 	State StateHash
 	Cut   *Cut
-	Blind bool
+	Sight
 }
 
 // Resume returns the progress at a checkpoint. The zero Checkpoint is a log's start.
@@ -55,13 +71,16 @@ func Resume(origins *Origins, c Checkpoint) (*Progress, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Progress{Pos: c.Pos, State: c.State, Cut: cut, Blind: c.Blind}, nil
+	return &Progress{Pos: c.Pos, State: c.State, Cut: cut, Sight: c.Sight}, nil
 }
 
 // Advance moves past the log's next record, and reports whether that was an
 // event which the replica had applied before.
 func (p *Progress) Advance(r *Record) (repeat bool, err error) {
-	p.Blind = r.Kind == Event && (p.Blind || r.Pos != p.Pos+1)
+	if r.Pos != p.Pos+1 {
+		p.PassGap()
+	}
+	p.Blind, p.Gapped = p.Blind && r.Kind == Event, p.Gapped && r.Kind != Restore
 	p.Pos, p.State = r.Pos, p.State.After(r)
 	origins := p.Cut.origins
 	switch r.Kind {
@@ -103,7 +122,7 @@ func (p *Progress) Spacing(interval uint64) uint64 {
 
 // Checkpoint freezes p, whose chain hash is given.
 func (p *Progress) Checkpoint(chain ChainHash) Checkpoint {
-	return Checkpoint{Pos: p.Pos, Chain: chain, State: p.State, Cut: p.Cut.Bytes(), Blind: p.Blind}
+	return Checkpoint{Pos: p.Pos, Chain: chain, State: p.State, Cut: p.Cut.Bytes(), Sight: p.Sight}
 }
 
 // Span is a run of one log's records at consecutive positions.

@@ -88,7 +88,7 @@ func FuzzReadContent(f *testing.F) {
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	encoded, _ := (&Checkpoint{Pos: 1024, Cut: []byte{0}, Blind: true}).AppendBinary(nil)
+	encoded, _ := (&Checkpoint{Pos: 1024, Cut: []byte{0}, Sight: Sight{Gapped: true}}).AppendBinary(nil)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second Checkpoint

@@ -128,7 +128,10 @@ func (c *Client) tail(ctx context.Context, v *view) (history.Checkpoint, error) 
 		_, err := progress.Advance(r)
 		return err
 	})
-	progress.Pos, progress.Blind = log.Tip.Pos, progress.Blind || progress.Pos < log.Tip.Pos
+	if progress.Pos < log.Tip.Pos {
+		progress.Pos = log.Tip.Pos
+		progress.PassGap()
+	}
 	return progress.Checkpoint(log.Tip.Chain), err
 }
 

@@ -41,6 +41,10 @@ func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Se
 			if !offer(nil, err) {
 				return
 			}
+			copied, err := s.copiedByOther(side)
+			if !offer(nil, err) {
+				return
+			}
 			var next *timeline.Entry
 			repeats := map[history.Dot]*timeline.Entry{}
 			for e, err := range s.lineage(side, key, cut) {
@@ -50,7 +54,7 @@ func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Se
 				if next = e; e.Pos <= s.Lives[side].Base && !first.Cut.Has(e.Dot) {
 					continue // the rollback undid it
 				}
-				if !offer(s.faultAt(side, e, repeats[e.Dot])) {
+				if !copied(e) && !offer(s.faultAt(side, e, repeats[e.Dot])) {
 					return
 				}
 				if cut.Has(e.Dot) && len(recent[side]) < orderReach {
@@ -69,6 +73,17 @@ func (s *Stretch) Behind(opening *Finding, key string, cut *history.Cut) iter.Se
 		}
 		offer(s.orderBehind(key, recent))
 	}
+}
+
+// copiedByOther tells which of a side's records the other side's snapshot holds the outcome of, right or wrong.
+func (s *Stretch) copiedByOther(side int) (func(*timeline.Entry) bool, error) {
+	other := s.Lives[1-side]
+	first, err := other.First()
+	var source *timeline.Life
+	if err == nil && other.Start == timeline.Restored {
+		source, err = s.Replayer.PastThatHad(other, s.Lives[side])
+	}
+	return func(e *timeline.Entry) bool { return source != nil && e.Pos <= source.End && first.Cut.Has(e.Dot) }, err
 }
 
 // rankBehind places a finding where side 0 first applied one of its events, or else at that side's start.

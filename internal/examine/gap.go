@@ -14,9 +14,6 @@ func (a *aligner) mayLieInGap(i int, e *timeline.Entry) bool {
 	if a.start == nil || a.sides[i].final.Has(e.Dot) || !a.Lives[i].FollowsGap() {
 		return false
 	}
-	if base, err := a.Lives[i].First(); err == nil && !a.sides[i].final.Reaches(e.Dot) && a.start.Size() >= base.Cut.Size()+a.Lives[i].Unseen() {
-		return false // the gap is full, so the side is only behind
-	}
 	seen := map[history.Dot]bool{}
 	for waiting := []*timeline.Entry{e}; len(waiting) > 0; waiting = waiting[1:] {
 		for parent := range causes(waiting[0]) {
@@ -30,7 +27,8 @@ func (a *aligner) mayLieInGap(i int, e *timeline.Entry) bool {
 			waiting = append(waiting, repeat)
 		}
 	}
-	return true
+	// Once the gap is full, the side is only behind.
+	return a.sides[i].final.Reaches(e.Dot) || a.start.CountOutside(a.sides[i].final) < a.Lives[i].Unseen()
 }
 
 // asRepeat returns side i's record of an event's ancestor, if that may repeat one from

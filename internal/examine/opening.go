@@ -74,7 +74,7 @@ func (s *Stretch) Begin() (Place, *Finding, error) {
 		return place, nil, nil
 	}
 	if place.Even = at[0].Hash == at[1].Hash; place.Even {
-		place.Counted, place.Start = [2]history.Pos{at[0].Pos, at[1].Pos}, nil // so no gap hides anything
+		place.Counted = [2]history.Pos{at[0].Pos, at[1].Pos}
 		return place, nil, nil
 	}
 	opening, err := s.newOpening()

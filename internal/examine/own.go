@@ -54,7 +54,9 @@ func (s *Stretch) AgainstOwnPast(side int) (*Finding, error) {
 	if f.Skew = states[1].Held().Sub(states[0].Held()); f.Skew == (history.StateHash{}) {
 		return nil, nil
 	}
-	if f.nameKeys(states, 1-side, 0); len(f.Keys) != 1 {
+	if f.nameKeys(states, 1-side, 0); len(f.Keys) == 0 && past.Start == timeline.AfterExpiry {
+		return nil, nil // it may be the trace of a drift that only expired records could show
+	} else if len(f.Keys) != 1 {
 		return f, nil
 	}
 	// A faithful rollback keeps a drift that the life found only after the cut.

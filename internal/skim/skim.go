@@ -169,7 +169,7 @@ func (x *reading) follow(log int, pairs []*Pair) bool {
 		if len(stops) == 0 || l.first+history.Pos(i) < stops[0] {
 			continue
 		}
-		here := &history.Progress{Pos: stops[0], State: state, Cut: cut, Blind: l.base.Blind}
+		here := &history.Progress{Pos: stops[0], State: state, Cut: cut, Sight: l.base.Sight}
 		if stops = stops[1:]; int(i+1) < len(l.notes) {
 			here.Cut = cut.Clone()
 		}

@@ -129,14 +129,13 @@ func (life *Life) Spans(cut *history.Cut) (bool, error) {
 func (life *Life) Expect(near *history.Progress) { life.near.CompareAndSwap(nil, near) }
 
 // FollowsGap reports whether the life may have begun with events that its cut doesn't
-// show. A gap goes on hiding them after it has expired, and once a check has mended
-// the hash, only holes in the cut are left of it. An error is left to First's other callers.
+// show. A gap goes on hiding them after it has expired. An error is left to First's other callers.
 func (life *Life) FollowsGap() bool {
 	if life.Start != AfterExpiry {
 		return life.Start == AfterGap
 	}
 	first, err := life.First()
-	return err == nil && (first.Blind || first.Cut.Filled().Size() > first.Cut.Size())
+	return err == nil && (first.Gapped || first.Cut.Filled().Size() > first.Cut.Size())
 }
 
 // Unseen counts the log's missing positions before this life, or those that may have been.

@@ -55,7 +55,9 @@ func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
 				return err
 			}
 		}
-		progress.Blind, progress.Pos = progress.Blind || last != resume, resume
+		if progress.Pos = resume; last != resume {
+			progress.PassGap()
+		}
 	}
 	return nil
 }

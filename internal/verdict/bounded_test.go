@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/expect"
 	"example.com/splitpoint/internal/oracle"
 	"example.com/splitpoint/internal/source"
 	"example.com/splitpoint/internal/verdict"
@@ -62,31 +64,42 @@ func TestRangesPastAGap(t *testing.T) {
 	faulty := slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		return !slices.Contains([]string{"healthy", "healthy, busy and partitioned", "one fault", "first event"}, s.name)
 	})
-	eachRoom(t, faulty, func(trial *trial, _ scenario) error {
-		ruling := oracle.Judge(oracle.Case{Logs: maps.Clone(trial.logs)})
-		expired := map[string]history.Pos{}
-		for replica, log := range trial.logs {
-			expired[replica] = history.Pos(len(log) / 2)
+	eachRoom(t, faulty, func(trial *trial, _ scenario) error { return examinePastAGap(t.Context(), trial) })
+}
+
+// A gap may hide events that leave no trace in the hash, and more than the cuts' sizes suggest.
+func TestNoSkipIsBlamedOnAnExpiredGap(t *testing.T) {
+	for _, seed := range []uint64{7000068, 7000176, 7000282, 7000360, 7000480} {
+		if err := examinePastAGap(t.Context(), expect.Must(newTrial(scenarioNamed("healthy_busy_and_partitioned"), seed))); err != nil {
+			t.Error(seed, err)
 		}
-		replica := pick(trial.plan, trial.replicas()...)
-		log := trial.logs[replica]
-		from := trial.IntN(len(log) / 4)
-		to := from + 1 + trial.IntN(len(log)/8)
-		trial.logs[replica] = slices.Concat(log[:from], log[to:])
-		since := verdict.Bound{Replica: pick(trial.plan, trial.replicas()...), Pos: history.Pos(to + 1 + trial.IntN(len(log)/2))}
-		for _, s := range []setup{trial.circumstances(setup{Since: since}), trial.circumstances(setup{Expired: expired})} {
-			s.Interval = 4
-			report, err := bisect(t.Context(), trial, s)
-			// Where a report's positions or keys lie in the gap, it can't give them.
-			if ruling.Expired = expired; err == nil && report.Outcome == verdict.Split {
-				err = ruling.CheckCulprit(report.Culprit)
-			} else if err == nil && s.Expired != nil && report.Reason != source.Expired {
-				err = ruling.CheckPartial(report)
-			}
-			if err != nil {
-				return fmt.Errorf("%w\nreport: %s\nsetup: %s, gap on %s from %d to %d", err, gist(report), s, replica, from+1, to)
-			}
+	}
+}
+
+func examinePastAGap(ctx context.Context, trial *trial) error {
+	ruling := oracle.Judge(oracle.Case{Logs: maps.Clone(trial.logs)})
+	expired := map[string]history.Pos{}
+	for replica, log := range trial.logs {
+		expired[replica] = history.Pos(len(log) / 2)
+	}
+	replica := pick(trial.plan, trial.replicas()...)
+	log := trial.logs[replica]
+	from := trial.IntN(len(log) / 4)
+	to := from + 1 + trial.IntN(len(log)/8)
+	trial.logs[replica] = slices.Concat(log[:from], log[to:])
+	since := verdict.Bound{Replica: pick(trial.plan, trial.replicas()...), Pos: history.Pos(to + 1 + trial.IntN(len(log)/2))}
+	for _, s := range []setup{trial.circumstances(setup{Since: since}), trial.circumstances(setup{Expired: expired})} {
+		s.Interval = 4
+		report, err := bisect(ctx, trial, s)
+		// Where a report's positions or keys lie in the gap, it can't give them.
+		if ruling.Expired = expired; err == nil && report.Outcome == verdict.Split {
+			err = ruling.CheckCulprit(report.Culprit)
+		} else if err == nil && s.Expired != nil && report.Reason != source.Expired {
+			err = ruling.CheckPartial(report)
 		}
-		return nil
-	})
+		if err != nil {
+			return fmt.Errorf("%w\nreport: %s\nsetup: %s, gap on %s from %d to %d", err, gist(report), s, replica, from+1, to)
+		}
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ func (l *lead) lasts(twins []*lead) (bool, error) {
 			continue
 		}
 		carried := false
-		if !slices.ContainsFunc(twins, func(twin *lead) bool { return twin.thread == later }) {
+		if !slices.ContainsFunc(twins, func(twin *lead) bool { return twin.thread == later && !twin.Veiled }) {
 			if carried, err = l.carriedInto(later); err != nil {
 				return false, err
 			}

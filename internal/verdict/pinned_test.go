@@ -152,6 +152,8 @@ func TestRareRooms(t *testing.T) {
 		{"drifts that snapshots pass on", "a_bug_that_comes_back_after_restores", []uint64{92709, 94834, 96874, 96647, 98285, 100950, 105264, 106272, 107555, 110431, 113095}},
 		{"drifts that snapshots pass on", "a_fault_among_lives_in_a_small_room", []uint64{92494, 108967, 109624, 109557, 112059}},
 		{"a shared fault cancels another", "a_shared_fault_and_another_on_its_key", []uint64{4400092, 4401107}},
+		{"a fault that the other side's snapshot holds too", "a_bug_that_comes_back_after_restores", []uint64{120379, 125544, 127667}},
+		{"a fault that the other side's snapshot holds too", "a_fault_among_lives", []uint64{121070}},
 	} {
 		s := scenarioNamed(rare.scenario)
 		for _, seed := range rare.seeds {

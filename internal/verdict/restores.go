@@ -52,7 +52,7 @@ func (t *thread) explainOpening() error {
 	if err != nil {
 		return err
 	}
-	openings, err := t.openings()
+	openings, err := t.find(filter{page: anyPage, finding: func(t *thread, f *examine.Finding) bool { return isOpening(t, f) && !slices.Contains(t.own, f) }}, 0)
 	if len(openings) == 0 && err == nil {
 		var opening *examine.Finding
 		if opening, cut, err = t.unaccounted(); opening != nil {

@@ -34,7 +34,7 @@ func TestSpansChainAcrossAGap(t *testing.T) {
 			t.Fatalf("the span %d-%d doesn't follow position %d", s.First(), s.Last(), last)
 		}
 		for _, c := range s.Checkpoints {
-			if c.Pos%8 != 0 || c.Chain != s.ChainAt(c.Pos) || c.Blind != (c.Pos > 20) {
+			if c.Pos%8 != 0 || c.Chain != s.ChainAt(c.Pos) || c.Blind != (c.Pos > 20) || c.Gapped != c.Blind {
 				t.Errorf("wrong checkpoint %+v", c)
 			}
 		}
