@@ -135,7 +135,7 @@ func (life *Life) FollowsGap() bool {
 		return life.Start == AfterGap
 	}
 	first, err := life.First()
-	return err == nil && (first.Gapped || first.Cut.Filled().Size() > first.Cut.Size())
+	return err == nil && first.Gapped
 }
 
 // Unseen counts the log's missing positions before this life, or those that may have been.
