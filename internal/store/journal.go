@@ -145,7 +145,7 @@ func (s *Store) save(r *room, changes ...func(*pebble.Batch)) error {
 			if len(changes) > 0 {
 				kept = nil
 			}
-			if cap(run.recent) > rowEntries {
+			if cap(run.recent) > rowEntries/2 { // as few need more, but all would come to have it
 				run.recent = nil
 			}
 			run.recent, run.unsaved = append(run.recent[:0], kept...), 0
