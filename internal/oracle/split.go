@@ -234,8 +234,8 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
-		case twin != nil && twin.entry == s.entry && s.what == drifting && p.restoresAfter(s.side, s.step):
-			alike = min(alike, maybe) // a restore of its own shows it, and the other side has it only from a later snapshot
+		case twin != nil && (twin.entry == s.entry || twin.Kind == history.Restore) && s.what == drifting && p.restoresAfter(s.side, s.step):
+			alike = min(alike, maybe) // the other side has it from a snapshot, and a restore of its own may show it or undo it
 		case twin == nil || s.what == drifting && equalIn(fields, twin.before, twin.after) || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:

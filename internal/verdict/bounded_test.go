@@ -21,20 +21,30 @@ func TestBoundsAmongLives(t *testing.T) {
 	lives := slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		return !strings.Contains(s.name, "lives") && !strings.Contains(s.name, "rest") && s.name != "one fault"
 	})
-	eachRoom(t, lives, func(trial *trial, _ scenario) error {
-		ruling := oracle.Judge(oracle.Case{Logs: trial.logs})
-		for range 4 {
-			s := trial.circumstances(trial.anyBounds())
-			report, err := bisect(t.Context(), trial, s)
-			if err == nil {
-				err = ruling.CheckBounded(report, s.Since, s.Until)
-			}
-			if err != nil {
-				return fmt.Errorf("%w\nreport: %s\nsetup: %s", err, gist(report), s)
-			}
+	eachRoom(t, lives, func(trial *trial, _ scenario) error { return examineWithinBounds(t.Context(), trial) })
+}
+
+func TestRareRoomsWithinBounds(t *testing.T) {
+	for _, seed := range []uint64{7100672, 7101498} {
+		if err := examineWithinBounds(t.Context(), expect.Must(newTrial(scenarioNamed("a_bug_that_comes_back_after_restores"), seed))); err != nil {
+			t.Error(seed, err)
 		}
-		return nil
-	})
+	}
+}
+
+func examineWithinBounds(ctx context.Context, trial *trial) error {
+	ruling := oracle.Judge(oracle.Case{Logs: trial.logs})
+	for range 4 {
+		s := trial.circumstances(trial.anyBounds())
+		report, err := bisect(ctx, trial, s)
+		if err == nil {
+			err = ruling.CheckBounded(report, s.Since, s.Until)
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nreport: %s\nsetup: %s", err, gist(report), s)
+		}
+	}
+	return nil
 }
 
 func (t *trial) anyBounds() (s setup) {

@@ -88,7 +88,7 @@ func (t *thread) explainOpening() error {
 			return nil // the restore is to blame whatever the rest shows
 		}
 	}
-	if len(unexplained) == 0 || len(opening.Keys) == 0 && opening.Healed() {
+	if len(unexplained) == 0 || len(opening.Keys) == 0 && (opening.Healed() || slices.Contains(t.own, opening.Finding)) {
 		return nil
 	}
 	firm := *opening.Finding // no order is to blame after all
