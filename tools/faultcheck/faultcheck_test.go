@@ -131,6 +131,7 @@ func verdicts(outcome string, change func(*answer)) func(*entry) {
 const slowLoad = `101.1    1 s     250 saved   ack p50 / p99 / max 52 / 91 / 98 ms
 114.0    2 s       0 saved   ack p50 / p99 / max 9000 / 11000 / 12000 ms
 115.0 Load: 40 senders
+116.0   read back   250 records in 0.3 s, all as sent, no gaps
 `
 
 func TestOnlyAnOutageExcusesASlowLoad(t *testing.T) {
@@ -143,11 +144,18 @@ func TestOnlyAnOutageExcusesASlowLoad(t *testing.T) {
 	}
 }
 
+func TestALoadMustReadItsRecordsBack(t *testing.T) {
+	load, err := parseLoad("101.1 1 s 250 saved ack p50 / p99 / max 52 / 91 / 98 ms\n")
+	if findings := judgeLoad(load, phases{{}}); err != nil || len(findings) != 1 || findings[0].kind != failure {
+		t.Errorf("%v, %v; want a failure", findings, err)
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	f.Add(slowLoad)
 	f.Fuzz(func(t *testing.T, text string) {
-		if load, err := parseLoad(text); (err == nil) != (len(load) > 0) {
-			t.Errorf("%d seconds, and %v", len(load), err)
+		if load, err := parseLoad(text); (err == nil) != (len(load.seconds) > 0) {
+			t.Errorf("%d seconds, and %v", len(load.seconds), err)
 		}
 	})
 }

@@ -14,8 +14,15 @@ type loadSecond struct {
 	longest time.Duration // wait for an acknowledgement
 }
 
+// shard is what one process of the load printed.
+type shard struct {
+	seconds  []loadSecond
+	readBack bool // it found all its records as it had sent them
+}
+
 // parseLoad reads the load's output, with the Unix time before each line.
-func parseLoad(text string) (seconds []loadSecond, err error) {
+func parseLoad(text string) (shard, error) {
+	var seconds []loadSecond
 	// A second's line is printed at its end or later, so the promptest one dates the load's start.
 	var began time.Time
 	var numbers []int
@@ -32,17 +39,21 @@ func parseLoad(text string) (seconds []loadSecond, err error) {
 		seconds = append(seconds, loadSecond{saved: saved, longest: time.Duration(longest * float64(time.Millisecond))})
 	}
 	if len(seconds) == 0 {
-		return nil, errors.New("the load's output has no line 'UNIX-SECONDS N s RECORDS saved ...'")
+		return shard{}, errors.New("the load's output has no line 'UNIX-SECONDS N s RECORDS saved ...'")
 	}
 	for i, number := range numbers {
 		seconds[i].start = began.Add(time.Duration(number-1) * time.Second)
 	}
-	return seconds, nil
+	return shard{seconds, strings.Contains(text, "all as sent, no gaps")}, nil
 }
 
 // judgeLoad holds the load's recorders to the same lag as the probe's, which have far less to send.
-func judgeLoad(seconds []loadSecond, phases phases) (findings []finding) {
-	for _, s := range seconds {
+// A second that was never saved has no line, so only the reading back shows that none is missing.
+func judgeLoad(load shard, phases phases) (findings []finding) {
+	if !load.readBack {
+		findings = append(findings, finding{failure, load.seconds[len(load.seconds)-1].start, "the load didn't read its records back as sent"})
+	}
+	for _, s := range load.seconds {
 		end := s.start.Add(time.Second)
 		p := phases.at(end)
 		p.loadSaved, p.loadWaits = p.loadSaved+s.saved, append(p.loadWaits, s.longest)

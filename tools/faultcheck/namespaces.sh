@@ -139,7 +139,7 @@ fail_in_turn
 
 broken=0
 kill -0 $probe && ! grep -q 'read back' "$out/load" || { echo "the load ended before the last fault: raise SECONDS_OF_LOAD" >&2; broken=1; }
-wait $probe && "$bin/faultcheck" judge --phases "$out/phases" --load "$out/load" "$out/log.gz" | tee "$out/judgement" || broken=1
 wait $load || broken=1
+wait $probe && "$bin/faultcheck" judge --phases "$out/phases" --load "$out/load" "$out/log.gz" | tee "$out/judgement" || broken=1
 tail -n 12 "$out/load" | cut -d ' ' -f 2-
 exit $broken

@@ -89,7 +89,7 @@ func judgeFiles(w io.Writer, logPath, phasesPath string, loadPaths ...string) er
 	}
 	findings := judge(entries, all)
 	for _, path := range loadPaths {
-		var load []loadSecond
+		var load shard
 		if err := parseFile(path, parseLoad, &load); err != nil {
 			return err
 		}
