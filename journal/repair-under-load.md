@@ -62,10 +62,10 @@ With three groups under way for each peer, and the default retention:
 | A small node (`cd43d64`) | 93 | 4.4, 6.3 | |
 | The peers' blocks are in their page caches (`cd43d64`) | 4,566 | 41.7, 43.8 | 109 |
 | ... again (`7a97546`) | 5,255 | 64.5, 69.0 | 81 |
-| Their caches are emptied each second, for the first minute (`cd43d64`) | 6,405 | 141.3, 143.8 | 45; 33 until they had refilled |
+| Their caches are emptied each second, for the first minute (`cd43d64`) | 6,405 | 141.3, 143.8 | 45; 33 until the caches were warm again |
 | **... all along, with readahead** (`7a97546`) | 3,241 | 56.2, 60.9 | 58 |
 
-Half the disk's speed would be 125 MB/s, and with capture's own writes 94% of the disk. The run at 81 began at 120, and gave way when packs on that node reached 900 ms. In that run and the last, the p99 of acknowledgements over ten seconds was at most 340 ms, against 90 to 160 when calm. The refilling node reached 2,053 MiB.
+Half the disk's speed would be 125 MB/s, and with capture's own writes 94% of the disk. The run at 81 began at 120, and gave way when packs on that node reached 900 ms. In that run and the last, the typical second's p99 of acknowledgements was at most 340 ms in any ten, against 90 to 160 when calm. The refilling node reached 2,053 MiB.
 
 ### Only a test fits in the page cache
 
