@@ -3,7 +3,6 @@ package node_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	. "example.com/splitpoint/internal/expect"
+	"example.com/splitpoint/internal/frame"
 	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
@@ -123,14 +123,16 @@ func TestTheClusterComesUpAfterAPowerLossWithANodeGone(t *testing.T) {
 	})
 }
 
-// rot flips a byte in the middle of each of a node's block files.
+// rot flips a byte in the middle of each of a node's blocks.
 func (r *rig) rot(name string) {
 	h := r.hosts[name]
 	Check(h.node.Store().Flush(r.soon()))
 	for _, file := range Must(h.fs.List("data/blocks")) {
 		f := Must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
-		if content := Must(io.ReadAll(f)); len(content) > 0 {
-			Must(f.WriteAt([]byte{^content[len(content)/2]}, int64(len(content)/2)))
+		for found, err := range frame.Scan(f, 0, Must(f.Stat()).Size()) { // how many there are depends on what came by repair
+			Check(err)
+			middle := len(found.Payload) / 2
+			Must(f.WriteAt([]byte{^found.Payload[middle]}, found.Offset+frame.HeadSize+int64(middle)))
 		}
 		Check(errors.Join(f.Sync(), f.Close()))
 	}
@@ -171,10 +173,13 @@ func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
 		first := r.recorder("first")
 		r.save(first, "r", 1, 10, "x")
 		r.awaitWhole()
+		r.save(first, "other", 1, 1, "x") // an idle recorder might send 11 alone, and no more until that is saved
 		r.kill("n1", "n2")
 		give(first, "r", 11, 15, "x")
-		for r.holds("n0", "r") < 15 {
-			time.Sleep(time.Millisecond)
+		for ctx := r.soon(); r.holds("n0", "r") < 15; time.Sleep(time.Millisecond) {
+			if ctx.Err() != nil {
+				r.Fatalf("n0 holds %d records", r.holds("n0", "r"))
+			}
 		}
 		crash(first)
 		r.rot("n0")
