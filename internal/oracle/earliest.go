@@ -44,6 +44,9 @@ func (s *split) pasts(g graph) (pasts []events) {
 func (r *Ruling) earlierThan(s *split) (earlier *split) {
 	for way, past := range s.pasts(r.graph) {
 		precedes := func(other *split) bool {
+			if other.unranked {
+				return false
+			}
 			if other.kind == verdict.Drift && s.kind != verdict.Drift && s.events[way] == other.rank() {
 				return true
 			}

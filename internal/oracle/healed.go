@@ -40,7 +40,9 @@ func (s *split) healed() answer {
 	}
 	if s.what == hiding {
 		// A hash alone can't say whether some other change, on either side, has undone it or matched it.
-		hides := func(o *step) bool { return o.what == hiding }
+		hides := func(o *step) bool {
+			return o.what == hiding && (s.Kind == history.Restore || o.Kind == history.Restore)
+		}
 		return min(maybe, answerOf(slices.ContainsFunc(other, hides) || slices.ContainsFunc(p.sides[s.side].steps[s.index:], func(o *step) bool { return o.what == drifting || o != s.step && o.what == hiding })))
 	}
 	healed := yes
@@ -125,7 +127,7 @@ func (r *Ruling) healed(views []*split) answer {
 	healed := yes
 	for _, s := range views {
 		own := s.healed()
-		if own == no && (r.partedByAnother(s) || !r.retained(s.pair)) || s.what != hiding && s.pair.hidesInRestore() {
+		if own == no && (r.partedByAnother(s) || !r.retained(s.pair) && s.overwritten() || s.copiedInHiding()) {
 			own = maybe
 		}
 		if healed = min(healed, own); healed == yes && s.kind == verdict.Order && r.hasLastingKin(s) {
@@ -148,11 +150,24 @@ func (r *Ruling) copiedUnseen(s *split) bool {
 
 func givesOnlyHash(e entry) bool { return e.Kind == history.Restore && !e.Extra.Listed }
 
-// hidesInRestore reports whether a restore gives only a hash, and one that the logs don't explain.
-// No record then says what the replica held, so none says whose damage a later difference is.
-func (p *pair) hidesInRestore() bool {
-	return slices.ContainsFunc(slices.Concat(p.sides[0].steps, p.sides[1].steps), func(s *step) bool {
-		return s.what == hiding && s.Kind == history.Restore
+// copiedInHiding reports whether the other side may have taken a drift over: it has a restore
+// that gives only a hash, one that the logs don't explain, and then finds the same key changed.
+func (s *split) copiedInHiding() bool {
+	other := s.pair.sides[1-s.side]
+	i := slices.IndexFunc(other.steps, func(o *step) bool { return o.what == hiding && o.Kind == history.Restore })
+	return s.what == drifting && i >= 0 && slices.ContainsFunc(other.keys[s.keys()[0]], func(t *touch) bool { return t.what == drifting && t.index > i })
+}
+
+// overwritten reports whether a split's damage is gone by the end of its own side's log, which may lie past the pair's last cut.
+func (s *split) overwritten() bool {
+	return !slices.ContainsFunc(s.wounds, func(w wound) bool {
+		touches := s.pair.sides[w.side].keys[w.at.key]
+		for _, t := range touches[slices.Index(touches, w.at)+1:] {
+			if t.what == applying {
+				w.have, w.want = t.replay(w.have), t.replay(w.want)
+			}
+		}
+		return w.have != w.want
 	})
 }
 

@@ -80,7 +80,7 @@ func (p *pair) orderDuties() (duties [][]*split) {
 	return duties
 }
 
-// met reports whether the two lives that end a burst ever had a cut in common. If one was replaced
+// met reports whether the two lives that end a burst ever had a cut in common. If a restore undid the burst in one
 // before it had all that the other began with, that healed an order split before they held the same events.
 func (p *pair) met(burst [2][]*touch) bool {
 	origins := new(history.Origins)
@@ -89,17 +89,17 @@ func (p *pair) met(burst [2][]*touch) bool {
 		if len(touches) == 0 {
 			return true
 		}
-		var replaced bool
-		first[side], last[side], replaced = lifeAround(origins, p.sides[side].log, touches[len(touches)-1].Pos)
-		if !replaced {
+		var next *history.Cut
+		first[side], last[side], next = lifeAround(origins, p.sides[side].log, touches[len(touches)-1].Pos)
+		if next == nil || !slices.ContainsFunc(touches, func(t *touch) bool { return t.Kind == history.Event && !next.Has(origins.Dot(t.ID)) }) {
 			last[side] = nil
 		}
 	}
 	return (last[0] == nil || last[0].Contains(first[1])) && (last[1] == nil || last[1].Contains(first[0]))
 }
 
-// lifeAround returns the cuts between which a log's cut only grows, around a position.
-func lifeAround(origins *history.Origins, log []history.Record, pos history.Pos) (first, last *history.Cut, replaced bool) {
+// lifeAround returns the cuts between which a log's cut only grows, around a position, and the next life's first.
+func lifeAround(origins *history.Origins, log []history.Record, pos history.Pos) (first, last, next *history.Cut) {
 	first, last = history.NewCut(origins), history.NewCut(origins)
 	for _, r := range log {
 		if r.Kind == history.Event {
@@ -109,10 +109,10 @@ func lifeAround(origins *history.Origins, log []history.Record, pos history.Pos)
 			if cut.Contains(last) && last.Contains(cut) {
 				continue
 			} else if r.Pos > pos {
-				return first, last, true
+				return first, last, cut
 			}
 			first, last = cut, cut.Clone()
 		}
 	}
-	return first, last, false
+	return first, last, nil
 }

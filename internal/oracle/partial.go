@@ -45,10 +45,10 @@ func (r *Ruling) mayHaveDiffered() bool {
 
 // expiredDamage returns a split that can't go unreported, whose record has
 // expired on the replica at fault, and whose damage lasts to the end. It passes
-// over other content that two replicas still show, and over what the culprit's rollback brought back.
+// over the culprit itself, and over what the culprit's rollback brought back.
 func (r *Ruling) expiredDamage(culprit *split) *split {
 	for _, s := range r.splits {
-		if s.kind == verdict.Content && r.stillShown(s) || culprit.bringsBack(s) || r.cancelledAtExpiry(s) {
+		if s.kind == verdict.Content && culprit.kind == s.kind && culprit.ID == s.ID || culprit.bringsBack(s) {
 			continue
 		}
 		own := s.what != skipping && s.Pos <= r.Expired[s.replica]
@@ -57,24 +57,6 @@ func (r *Ruling) expiredDamage(culprit *split) *split {
 		}
 	}
 	return nil
-}
-
-// cancelledAtExpiry reports whether a repeat that both sides make may hide a split just where retention begins.
-func (r *Ruling) cancelledAtExpiry(s *split) bool {
-	return r.unevenAtExpiry(s.pair) && !slices.ContainsFunc(s.keys(), func(key string) bool {
-		repeats := func(side *side) bool {
-			return slices.ContainsFunc(side.keys[key], func(t *touch) bool { return t.what == repeating && t.faulty() && t.Pos > r.Expired[t.replica] })
-		}
-		return !repeats(s.pair.sides[0]) || !repeats(s.pair.sides[1])
-	})
-}
-
-// stillShown reports whether some two replicas' retained records show an event's two payloads.
-func (r *Ruling) stillShown(content *split) bool {
-	kept := func(s *step) bool { return s.Pos > r.Expired[s.replica] }
-	return slices.ContainsFunc(r.splits, func(s *split) bool {
-		return s.kind == verdict.Content && s.ID == content.ID && kept(s.step) && kept(s.pair.sides[1].event[s.ID])
-	})
 }
 
 // bringsBack reports whether a split is a rollback to a state that held another split's record.
@@ -98,24 +80,6 @@ func (r *Ruling) unexcused() []*split {
 		expired := r.Expired[s.replica]
 		return s.Pos <= expired || s.from >= expired || !slices.ContainsFunc(r.Logs[s.replica][s.from:expired], isRestore)
 	})
-}
-
-// checksAfterUnseenDrifts lists the checks that are the first sign of a drift: it came before the
-// key's first use since a restore that gives only a hash, and the snapshot's values have expired.
-func (r *Ruling) checksAfterUnseenDrifts() (checks []*split) {
-	for _, s := range r.splits {
-		log := r.Logs[s.replica]
-		if s.what != drifting || s.Kind != history.Event || s.since > r.Expired[s.replica] || r.Expired[s.replica] == 0 {
-			continue
-		}
-		unlisted := func(record history.Record) bool { return isRestore(record) && !record.Extra.Listed }
-		next := slices.IndexFunc(log[s.Pos:], func(record history.Record) bool { return record.Kind != history.Event })
-		if slices.ContainsFunc(log[s.since:s.Pos], unlisted) && next >= 0 {
-			check := &step{entry: entry{&log[int(s.Pos)+next], s.replica}, what: inheriting}
-			checks = append(checks, &split{step: check, pair: s.pair, side: s.side, kind: verdict.Drift, real: maybe})
-		}
-	}
-	return checks
 }
 
 func isRestore(record history.Record) bool { return record.Kind == history.Restore }

@@ -16,7 +16,7 @@ func (r *Ruling) recognize(c *verdict.Culprit, quick bool) (*split, error) {
 		return nil, errors.New("is malformed")
 	}
 	var views []*split // of the one split, from each pair that sees it
-	for _, s := range slices.Concat(r.splits, r.unexcused(), r.checksAfterUnseenDrifts()) {
+	for _, s := range slices.Concat(r.splits, r.unexcused()) {
 		if s.is(c) {
 			views = append(views, s)
 		}

@@ -12,15 +12,16 @@ import (
 // split is one split, as one pair of replicas sees it.
 type split struct {
 	*step
-	pair   *pair
-	side   int
-	kind   verdict.Kind
-	real   answer
-	events []history.ID // that rank it; none for a drift that a check or a repeat found
-	wounds []wound
-	shared bool        // it is no split only because the other side went wrong alike
-	twin   *touch      // where it did
-	from   history.Pos // inheriting: the replica's own position that it rolled back to, if it did
+	pair     *pair
+	side     int
+	kind     verdict.Kind
+	real     answer
+	events   []history.ID // that rank it; none for a drift that a check or a repeat found
+	wounds   []wound
+	unranked bool        // a restore may have shown it first, so it is no split's ancestor
+	shared   bool        // it is no split only because the other side went wrong alike
+	twin     *touch      // where it did
+	from     history.Pos // inheriting: the replica's own position that it rolled back to, if it did
 }
 
 // wound is one key's value just after a split, and the value without the split.
@@ -89,8 +90,7 @@ func (p *pair) inheritedDamage(side int) (splits []*split) {
 				return t.faulty() && t.what != skipping && p.recorded(1-side, t.step) && t.Kind == history.Event
 			}
 			innocent := !slices.ContainsFunc(own.keys[key], spoils) && slices.ContainsFunc(p.sides[1-side].keys[key], shown)
-			passedOn := slices.Contains(p.sides[1-side].entries, e) && slices.ContainsFunc(own.keys[key], func(t *touch) bool { return spoils(t) && !p.recorded(side, t.step) })
-			if p.matchAt(at, key).differs() != no && !innocent || passedOn {
+			if p.matchAt(at, key).differs() != no && !innocent {
 				s.wounds = append(s.wounds, wound{side: side, at: &touch{key: key}})
 			}
 		}
@@ -127,11 +127,14 @@ func (p *pair) ownFault(side int, at *step) *split {
 	if at.what == drifting && at.since == 0 && !p.recorded(side, p.sides[side].steps[0]) && p.adrift() {
 		s.real = min(s.real, maybe)
 	}
-	// A snapshot since the key's last use held some change, and this may be it.
-	if at.what == drifting && slices.ContainsFunc(p.sides[side].steps[:at.index], func(o *step) bool {
-		return o.what == hiding && o.Kind == history.Restore && o.replica == at.replica && o.Pos > at.since
-	}) {
-		s.real = min(s.real, maybe)
+	// A snapshot since the key's last use held some change, and this may be it. It then ranks
+	// with the restore, and may go unreported only if the restore may.
+	for _, o := range p.sides[side].steps[:at.index] {
+		if at.what == drifting && o.what == hiding && o.Kind == history.Restore && o.replica == at.replica && o.Pos > at.since {
+			if s.unranked = true; p.restoresBehind(side, o) && s.healed() != no {
+				s.real = min(s.real, maybe)
+			}
+		}
 	}
 	// goesOn reports whether the side goes on to an event that the other has in its own log, or else in its snapshot.
 	goesOn := func(inLog bool) bool {
@@ -234,15 +237,15 @@ func (s *split) alike() answer {
 		before, after := p.matches[w.at.key][next-1], p.matches[w.at.key][next]
 		fields := differingFields(w.have, w.want)
 		switch {
-		case twin != nil && (twin.entry == s.entry || twin.Kind == history.Restore) && s.what == drifting && p.restoresAfter(s.side, s.step):
+		case twin != nil && (twin.entry == s.entry || twin.Kind == history.Restore && equalIn(fields, twin.after, w.have)) && s.what == drifting && p.restoresAfter(s.side, s.step):
 			alike = min(alike, maybe) // the other side has it from a snapshot, and a restore of its own may show it or undo it
-		case twin == nil || s.what == drifting && equalIn(fields, twin.before, twin.after) || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
+		case twin == nil || p.matchAfter(1-s.side, twin) != next || s.what == repeating && p.end.holds(1-s.side, twin.step) == no:
 			alike = min(alike, maybe)
 		case twin.before == w.at.before && s.what == applying:
 			alike = min(alike, answerOf(twin.after == w.have))
 		case before.differs() == no && after.known && !equalIn(fields, after.values[0], after.values[1]) && p.faults(w.at.key, next) == 2 && len(p.orderSplits(w.at.key, next)) == 0:
 			alike = no
-		case after.differs() != no || (s.what == drifting || p.erased(w, after)) && !equalIn(fields, twin.after, w.have):
+		case after.differs() != no || s.what == drifting && equalIn(fields, twin.before, twin.after) || (s.what == drifting || p.erased(w, after)) && !equalIn(fields, twin.after, w.have):
 			alike = min(alike, maybe)
 		}
 	}

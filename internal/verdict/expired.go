@@ -68,6 +68,18 @@ func (t *thread) refuseOlderOpening() error {
 	return t.in.refuseOlderSnapshot(&lead{found[0], t})
 }
 
+// refuseSharedRepeat refuses to blame a repeat that both sides made. If they still
+// differ, the first to make it may only have hidden an expired split for a moment.
+func (l *lead) refuseSharedRepeat() error {
+	if l.thread.logs[0].Expired+l.thread.logs[1].Expired == 0 {
+		return nil
+	}
+	if shared, err := l.repeatedAlike(); !shared {
+		return err
+	}
+	return alreadyDiffered(l.thread, []*examine.Finding{l.Finding}, nil, source.Expired, "where retention begins")
+}
+
 // refuseUncompared refuses if a snapshot that parts two replicas may come from a life which
 // was replaced before it could be compared with any other, and so may hold an expired split.
 func (in *inquiry) refuseUncompared() error {

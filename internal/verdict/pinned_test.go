@@ -132,7 +132,7 @@ func TestRareRooms(t *testing.T) {
 		}},
 		{"restores of one another's states", "a_fault_among_lives_in_a_small_room", []uint64{13007, 14097, 15910, 20427, 26633, 32712, 33940, 34430, 36107, 36570}},
 		{"order splits that snapshots keep", "a_merge_bug_among_lives", []uint64{
-			110, 618, 902, 2055, 2648, 10327, 10350, 10897, 10970, 11607, 13974, 14318, 15162, 16391, 21348, 21875, 23667,
+			110, 618, 902, 2055, 2648, 10327, 10350, 10897, 10970, 11607, 13974, 14318, 15162, 21348, 21875, 23667,
 			24700, 25817, 33600, 34711,
 		}},
 		{"faults that mask each other", "three_faults_on_one_key", []uint64{21305, 23607, 24405}},

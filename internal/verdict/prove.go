@@ -46,7 +46,10 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 			logs[0].Replica, logs[1].Replica, l.Keys[0], l.ID)}
 	}
 	f := l.Finding
-	var err error
+	err := l.refuseSharedRepeat()
+	if err != nil {
+		return nil, err
+	}
 	if l.Kind == examine.Opening {
 		if err = in.refuseOlderSnapshot(l); err == nil {
 			f, err = l.asBlamed()
