@@ -96,3 +96,39 @@ It takes spare cores all the same. Three nodes held to four cores each, and thre
 
 With one of three nodes down, every acknowledgement needs both of the others, and so meets each hiccup of either. Timers inside the node (at c6291c5 and just before) showed where: the longest waits, 245 to 400 ms where other seconds had 120 to 140, came exactly with a survivor's garbage collections.
 Marking 0.95 GB took 350 to 470 ms every ten seconds. Meanwhile seven block encoders and two markers filled the eight cores, and packs queued for 100 to 150 ms. Two encoders gave 210 to 305 ms, and once 396, in one run: too little to be sure of. The fault itself adds nothing that can be seen.
+
+## The rehearsal of the check
+
+At 326d3d3, with `tools/faultcheck` and one run of 335 s each. Unlike [the independent check](independent-check.md), it was run by the author of these changes, and no node was lost for good. The table has the load's longest wait in ms,
+from the fault until the next one. For the outages it is that of records sent after they ended.
+
+| | Three nodes | Four nodes |
+| --- | --- | --- |
+| No fault: a usual second; the worst | 97; 368 | 96; 391 |
+| Power loss on one, and its restart | 354 | 518 |
+| Killed, and its restart | 336 | 324 |
+| Paused, and resumed | 295 | 275 |
+| Old disk | 368 | 287 |
+| Cut off from the other nodes | 387 | 265 |
+| Cut off from the recorders | 388 | 220 |
+| Slow disk | 434 | 325 |
+| Recorders cut off from all for 12 s | 8,199 | 5,009 |
+| 27 s later, power loss on all, with one disk emptied | **11,055** | About 4,000 |
+| The judge | **14 late acknowledgements and 13 needless refusals**, all in the last row | No finding |
+
+Both loads' 336 million records read back as sent, with a node dead. In the second of a kill the p99 was 271 ms on three nodes and 159 on four, against about 91; a pause didn't move it.
+
+**Three nodes still fail the last row.** It passed once, on the same machines, in the comparison above, so it is on the edge. Two nodes then take everything, at about 1.3 million records a second with a million arriving. The emptied one had no fences
+for 25 s, because its peers rest while serving repair under such pressure. A restarted sweeper's reads took a seventh of their time, and collecting a tenth. The refusals came because a query waits 6 s for a recorder's vouch, not 10.
+
+Two changes to the order of service were tried on the two outages alone, once each, and neither is kept.
+
+| The longest wait after the outage, s | Cut | Power loss |
+| --- | --- | --- |
+| As it is (the run above) | 8.2 | 11.1 |
+| Batches of 1 MB in place of 4, for shorter turns | 6.9 | 13.3, counted from when both nodes took packs |
+| A connection that has waited brings 96 KB of small packs along | 8.3 | 9.7 |
+
+The second may help, but by less than runs differ, and it loosens the node's bound on memory. What is missing is capacity, so the next things to try are fences served without rest, and a gate on sweepers' reads.
+
+On four nodes the intact ones took 11 to 17 s to be `ready` after that power loss. They took packs meanwhile, but no new log could open.
