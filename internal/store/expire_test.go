@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,7 @@ func TestALogInUseIsCutAtItsRecordersCheckpointsAndNeverEarly(t *testing.T) {
 			}
 			Check(s.Flush(t.Context()))
 			time.Sleep(step)
-			synctest.Wait() // for the pass that is due at this same moment
+			synctest.Wait()                                        // for the pass that is due at this same moment
 			past := perStep * max(int(i)+2-int(time.Hour/step), 0) // positions that are an hour old
 			for _, l := range logs {
 				h := holdingOf(s, l, 1)
@@ -59,5 +60,33 @@ func TestOldRecordsBehindYoungOnesExpire(t *testing.T) {
 		h := holdingOf(s, l, 1)
 		Equal(t, "expired and damaged", []int{int(h.Expired), len(h.Damaged)}, []int{200, 0})
 		readable(t, s, l, 1)
+	})
+}
+
+func TestAPassRestsUnlessItIsLateOrSpaceIsShort(t *testing.T) {
+	const worked = 10 * time.Millisecond
+	for _, c := range []struct {
+		name      string
+		age, rest time.Duration
+		crowded   bool
+	}{{"calm", 0, 9 * worked, false}, {"late", 2*history.Period(time.Hour) + time.Second, 0, false}, {"crowded", 0, 0, true}} {
+		bubble(t, func(t *testing.T) {
+			s, now := openOn(t, vfs.NewMem()), time.Now()
+			s.crowded.Store(c.crowded)
+			Check((&pass{store: s, began: now.Add(-c.age), woke: now.Add(-worked)}).rest())
+			Equal(t, c.name, time.Since(now), c.rest)
+		})
+	}
+}
+
+// Version 1 had no period in a row's key, so its rows would be misread.
+func TestAnIndexOfAnotherVersionIsRefused(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s := openOn(t, vfs.NewMem())
+		Check(s.index.set([]byte(versionKey), []byte{1}))
+		Check(s.Close())
+		if _, err := Open(s.options); err == nil || !strings.Contains(err.Error(), "index has version [1]") {
+			t.Errorf("opening it gave %v", err)
+		}
 	})
 }

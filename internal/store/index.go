@@ -36,7 +36,7 @@ const (
 	floorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
 	indexFormat  = pebble.FormatVirtualSSTables
-	indexVersion = 1
+	indexVersion = 2
 )
 
 // index is a Pebble database without a log of its own. What it loses in a

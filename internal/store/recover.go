@@ -103,7 +103,7 @@ func (s *Store) completeIndex() error {
 	if err != nil {
 		return err
 	} else if version != nil && !bytes.Equal(version, []byte{indexVersion}) {
-		return fmt.Errorf("its version is %v, where this program reads %d", version, indexVersion)
+		return fmt.Errorf("its index has version %v, and this program reads only version %d", version, indexVersion)
 	}
 	if err := s.replayJournal(); err != nil || version != nil {
 		return err
