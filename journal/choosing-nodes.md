@@ -113,7 +113,7 @@ from the fault until the next one. For the outages it is that of records sent af
 | Cut off from the recorders | 388 | 220 |
 | Slow disk | 434 | 325 |
 | Recorders cut off from all for 12 s | 8,199 | 5,009 |
-| 27 s later, power loss on all, with one disk emptied | **11,055** | About 4,000 |
+| 27 s later, power loss on all, with one disk emptied | **11,055** | 4,238, from when three took packs |
 | The judge | **14 late acknowledgements and 13 needless refusals**, all in the last row | No finding |
 
 Both loads' 336 million records read back as sent, with a node dead. In the second of a kill the p99 was 271 ms on three nodes and 159 on four, against about 91; a pause didn't move it.

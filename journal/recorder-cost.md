@@ -120,3 +120,20 @@ Not built: a recorder could keep the packs that a slow or restarting node has mi
 
 With 750 logs `Append` took 540 ns on a busy machine, and a third of it was in `Unlock`. Unlocking waits until earlier stores are done, and a new spool page was labelled under one lock and filled under another, so their cache misses came one after the other.
 Labelling outside the spool's lock took it from 584, 572, 596 and 547 ns to 552, 550, 496 and 516, alternately, at a load average of 46.
+
+## Measured again
+
+At 326d3d3. The virtual machine had eight cores and ran nothing else, but was one of the slower ones. On the shared machine the load average was 25 to 45, and 68e8fff ran alternately.
+
+| | The virtual machine | Shared | 68e8fff, shared | Target |
+| --- | --- | --- | --- | --- |
+| `Append`, one log, ns | 396, 344, 355 | 315, 306, 278 | | 500 |
+| `Append`, 750 logs, ns; no allocation | 583, 604, 649 | 511, 602, 669 | 707, 592, 634 | 500: missed |
+| Its whole cost with quiet logs, µs | 9.0, 8.6, 8.7 | 8.4, 8.6, 8.3 | 7.5, 7.5, 7.5 | |
+| `record --cluster` on one core, thousand lines a second | 256, 246, 300 | 210, 238, 251 | 238, 252, 254 | 300: missed |
+| `record --local` | 192, 214, 166 | | | |
+
+The older commit met both targets on a quiet machine and misses them here, so most of the miss is the machines'. But a quiet log costs about a tenth more than it did, and `record` was slower in each pair. I didn't find out why.
+
+One room that `sim` recorded flat out, at about 1.1 million records a second, left the waits of 4,800 other rooms as they were: p99 88 ms before and meanwhile, and 102 and 104 at worst. That was on three nodes of eight cores, with 100,000 records a second in the other rooms.
+The slowest node took only four fifths of the hot room's copies, and left the rest to repair.
