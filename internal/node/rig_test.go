@@ -287,6 +287,7 @@ func (r *rig) recorder(name string) *recorder.Recorder {
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
 	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
+	synctest.Wait() // for its first vouches, or a reader at this same moment might find its logs silent
 	return rec
 }
 
