@@ -121,9 +121,9 @@ The last column is my reading of each failure, not a run of the older code. The 
 
 Small rooms that concentrate one combination found in a minute what 100,000 general ones met once. Four such scenarios are now in the set.
 
-## Where it stands
+## Three more big runs
 
-The full set is now 42 scenarios. Each of these runs is 2,400 rooms of each, 100,800 in all, on seeds not used before:
+The full set was then 42 scenarios. Each of these runs is 2,400 rooms of each, 100,800 in all, on seeds not used before:
 
 | Commit | `-first` | Failed | A wrong or missed culprit | Fixed since |
 | --- | --- | --- | --- | --- |
@@ -133,16 +133,56 @@ The full set is now 42 scenarios. Each of these runs is 2,400 rooms of each, 100
 
 Between them came 280,000 rooms of the twelve hardest scenarios, where about one in 7,000 failed, and nearly every failure was of a new kind. So the rate fell from 32 in 100,000 to about 4, and has stopped falling. I don't expect more rounds of single fixes to reach zero. Most of what is left is two replicas that go wrong on one key at nearly the same moment. A finding is made by one pair in one window, and `verdict` then has to undo what the window's edges did to it. The next thing to try is to decide drifts and repeats from each replica's own log, and only then ask whether two of them match.
 
-These still fail:
-
-| Room | What happens |
-| --- | --- |
-| `a_shared_fault_and_another_on_its_key` 2001777 | A drift happens to cancel another replica's repeat. Both are real, and which is named changes with the window |
-| `a_shared_fault_and_another_on_its_key` 2002306 | `healed: false` for an order split that was overwritten, while another pair of the same burst lasts |
-| `a_run_of_skipped_events` 3000338 | `agree`, where the oracle wants `earlier`: a skip just before `--since` heals just after it |
-| `many_faults` 3002006 | `healed: true` for two errors that cancel between matches. The oracle is probably too strict |
-| `a_fault_among_lives` 1200184, only if the sweeper starts after retention began | A restore is blamed for a drift that it copied. The record that would show the drift has expired |
-
 The oracle was changed in about twenty-five places on the way, mostly to accept more. Readers who wrote none of them checked each, and measured most against deliberately wrong reports. Two excused the debugger, which was then fixed, and seven were wider than their reason. On 5,200 rooms it catches as many wrong reports as before, to within 1% for six kinds of mistake. It catches 5% fewer of `agree` in place of `earlier`, and 616 needless refusals as `expired` where it had caught none.
 
 One allowance, `foundEqual`, is known to be wider than its reason: it doesn't ask that both sides hold the same events for the key.
+
+## Aiming at the rare rooms
+
+Waiting for 100,000 general rooms to fail four times is a slow way to find a kind of mistake. So six scenarios were added that do nothing else than what had failed: a fault among lives in a small room, a bug that comes back every few events while its replica restores, a merge bug among lives, three faults on one key, and runs of events that are delivered or applied again. Each row is on new seeds, after the fixes for the row before.
+
+| Scenarios | Rooms | Failed |
+| --- | --- | --- |
+| The twelve hardest of the old set | 86,400 | 8 |
+| | 86,400 | 5 |
+| | 57,600 | 3 |
+| | 43,200 | 3 |
+| | 57,600 | 2 |
+| The first four new ones | 13,440 | 20 |
+| | 26,880 | 24 |
+| | 40,320 | 16 |
+| | 40,320 | 12 |
+| | 28,800 | 7 |
+| ... with `a_fault_among_lives` | 60,000 | 5 |
+
+The recurring bug among restores is the worst. It began at 45 in 10,000, and its last run had 4 in 12,000.
+
+| Mistake | Change |
+| --- | --- |
+| A search for an event began near a hint, and took a redelivered run for the original | It always starts from a checkpoint |
+| A restore was excused by a drift, and the drift by the restore: `agree`, though the replicas differed | A finding that still parts two lives is named as a last resort |
+| A joiner was blamed or excused as a whole, because one of its keys had some other finding | Each key is explained by itself, and only by what came before the snapshot |
+| A fault that both sides held, since one had copied the other, was named as what parts them | Records behind the other side's exact snapshot are passed over |
+| `healed` went by the replica's first life | Each damaged key is followed into later lives |
+| A snapshot's values were sought only in lives with the same running hash, which keeps the trace of every drift | Any life that held that state will do |
+| A drift, copied by one replica and then undone on its own, parted them for good, and got `agree` | Lives are told apart there, not logs |
+| A rank depended on whether the other side had caught up when the sweeper saved the window | The window waits |
+| A healthy replica was blamed for a skip after its gap had expired: 5 of 600 busy rooms | See below |
+
+**The gap was the worst of them, and the big runs could not have found it.** They run one test, and the test of gaps had passed its quick share. Three things were wrong. Equal hashes at the start were taken to mean that the gap hid nothing, though an overwritten event leaves no trace. The room left in the gap was counted with events that the replica applied later. And an expired gap was guessed from holes in the cut, which a real skip leaves too, and which the last event of an origin doesn't. Checkpoints now carry a flag for it. The lesson is to run every seeded test at length, not only the main one.
+
+**Two of my fixes made things worse**, and only new seeds showed it. Both tried to put a bad restore before its replica's later drifts. Lowering its rank in the ledger, and then a special step in the search for the earliest, each broke the order in about 1 in 6,000 of the recurring rooms. Both are gone, and the contract allows either answer. A third dropped a bad restore that had healed before the other replica joined. That passed the rooms which had prompted it, and then missed real ones, 2 in 3,600.
+
+**A second reader found that I had twice bent the oracle to the debugger.** One allowance excused a false culprit after retention, which is now a refusal. The other excused a miss, which stays below. Five more were wider than their reasons, or not needed, and were narrowed or removed. The reader measured the result with deliberately wrong reports on 12,200 rooms:
+
+| Wrong report | Tried | Caught before | Caught now |
+| --- | --- | --- | --- |
+| An innocent replica | 12,685 | 12,377 | 12,377 |
+| A wrong position | 20,245 | 20,235 | 20,235 |
+| A later culprit | 2,977 | 1,728 | 1,725 |
+| `agree` for a split | 20,245 | 17,847 | 17,843 |
+| `healed` flipped | 20,245 | 19,343 | 19,335 |
+| A needless `expired` | 5,913 | 2,839 | 2,839 |
+| A restore blamed | 30,954 | 30,648 | 30,656 |
+
+Some of those reports are right by the contract, such as a concurrent culprit, so only the last two columns can be compared.
