@@ -2,14 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/wait"
-	"example.com/splitpoint/internal/wire"
 )
 
 // Health is the state of the whole cluster.
@@ -89,28 +86,4 @@ func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
 		}
 	}
 	return last, err
-}
-
-// Answer is one node's reply, or why there is none.
-type Answer[Reply any] struct {
-	Reply Reply
-	Err   error
-}
-
-// AskEach returns every node's answer, in the map's order.
-func AskEach[Request, Reply any](
-	ctx context.Context, c *Client, m *cluster.Map, timeout time.Duration, method protocol.Method[Request, Reply], request Request,
-) []Answer[Reply] {
-	nodes := names(m.Nodes)
-	answers := make([]Answer[Reply], len(nodes))
-	for r := range askAll(ctx, c, nodes, timeout, func(ctx context.Context, node *wire.Peer) (Answer[Reply], error) {
-		reply, err := method.Call(ctx, node, request)
-		if err != nil && ctx.Err() != nil {
-			err = fmt.Errorf("no answer within %v", timeout)
-		}
-		return Answer[Reply]{reply, err}, nil
-	}) {
-		answers[slices.Index(nodes, r.node)] = r.value
-	}
-	return answers
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/internal/protocol"
 	"example.com/splitpoint/internal/source"
@@ -72,32 +71,4 @@ func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, mo
 	}
 	slices.Sort(rooms)
 	return slices.DeleteFunc(slices.Compact(rooms), func(room string) bool { return more && room > reach }), more, nil
-}
-
-// EachNode keeps one call of work running for each node in the map. It ends a
-// call's context when that node leaves, and returns once ctx has ended them all.
-func (c *Client) EachNode(ctx context.Context, work func(context.Context, *wire.Peer)) {
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	running := map[string]context.CancelFunc{}
-	for ctx.Err() == nil {
-		m, changed := c.wire.View().Watch()
-		for _, node := range m.Nodes {
-			if running[node.Name] == nil {
-				ctx, cancel := context.WithCancel(ctx)
-				running[node.Name] = cancel
-				workers.Go(func() { work(ctx, c.wire.Peer(node.Name)) })
-			}
-		}
-		for name, cancel := range running {
-			if _, present := m.Node(name); !present {
-				cancel()
-				delete(running, name)
-			}
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
 }

@@ -1,17 +1,21 @@
 // Package node is a capture node: it answers package protocol's calls from a
 // store, and keeps that store in step with its peers.
 //
-//	write.go, read.go  the calls of recorders and of readers
-//	vouch.go           which recorders are alive
-//	wear.go            whether the disk is the one that the node last had
-//	standing.go        for which partitions the node may vote
-//	repair.go          following each peer, round after round
-//	compare.go         finding what a peer has and this node lacks
-//	copy.go, copier.go fetching it
-//	serve.go           answering the peers that do the same
-//	leisure.go         keeping all that out of capture's way
-//	handoff.go         letting go of rooms that belong elsewhere
-//	upkeep.go          looking for those, and for damage
+//	write.go, read.go   the calls of recorders and of readers
+//	follow.go           the sweeper's
+//	vouch.go            which recorders are alive
+//	wear.go             whether the disk is the one that the node last had
+//	standing.go         for which partitions the node may vote
+//	respread.go         how a restarted one may without copying
+//	repair.go           following each peer, round after round
+//	compare.go          finding what a peer has and this node lacks
+//	copy.go, copier.go  fetching it
+//	turn.go             sharing that work among the peers' rounds
+//	serve.go            answering the peers that do the same
+//	leisure.go          keeping all that out of capture's way
+//	handoff.go          letting go of rooms that belong elsewhere
+//	damage.go           finding rotten blocks
+//	upkeep.go           surveying the store for both
 package node
 
 import (

@@ -1,9 +1,7 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,8 +10,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	. "example.com/splitpoint/internal/expect"
-	"example.com/splitpoint/internal/frame"
-	"example.com/splitpoint/internal/membership"
 	"example.com/splitpoint/internal/pack"
 	"example.com/splitpoint/internal/pack/packtest"
 	"example.com/splitpoint/internal/protocol"
@@ -123,99 +119,6 @@ func TestTheClusterComesUpAfterAPowerLossWithANodeGone(t *testing.T) {
 	})
 }
 
-// rot flips a byte in the middle of each of a node's blocks.
-func (r *rig) rot(name string) {
-	h := r.hosts[name]
-	Check(h.node.Store().Flush(r.soon()))
-	for _, file := range Must(h.fs.List("data/blocks")) {
-		f := Must(h.fs.OpenReadWrite("data/blocks/"+file, ""))
-		for found, err := range frame.Scan(f, 0, Must(f.Stat()).Size()) { // how many there are depends on what came by repair
-			Check(err)
-			middle := len(found.Payload) / 2
-			Must(f.WriteAt([]byte{^found.Payload[middle]}, found.Offset+frame.HeadSize+int64(middle)))
-		}
-		Check(errors.Join(f.Sync(), f.Close()))
-	}
-}
-
-func TestRotIsMendedOrNamed(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 100, "x")
-		r.awaitWhole()
-		r.rot("n0")
-		r.rot("n1")
-		r.expect("r", "x1-100 closed")
-		time.Sleep(2 * time.Minute) // nobody need ask
-		for _, name := range r.names() {
-			if v := Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{})); len(v.Damage) > 0 || r.holds(name, "r") != 100 {
-				r.Errorf("%s has not mended: %+v", name, v)
-			}
-		}
-	})
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 100, "x")
-		r.awaitWhole()
-		for _, name := range r.names() {
-			r.rot(name)
-		}
-		_, err := r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 1, To: 100}})
-		want := []source.Missing{{Range: source.Range{Replica: "a", From: 1, To: 100}, Reason: source.Chain}}
-		if missing := new(source.MissingError); !errors.As(err, &missing) || !slices.Equal(missing.Missing, want) {
-			r.Errorf("reading gave %v", err)
-		}
-		r.record("r", 101, 110, "y")
-		r.expect("r", "chain1-100 y101-110 closed")
-	})
-}
-
-func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
-	rotUnsaved := func(r *rig) {
-		first := r.recorder("first")
-		r.save(first, "r", 1, 10, "x")
-		r.awaitWhole()
-		r.save(first, "other", 1, 1, "x") // an idle recorder might send 11 alone, and no more until that is saved
-		r.kill("n1", "n2")
-		give(first, "r", 11, 15, "x")
-		for ctx := r.soon(); r.holds("n0", "r") < 15; time.Sleep(time.Millisecond) {
-			if ctx.Err() != nil {
-				r.Fatalf("n0 holds %d records", r.holds("n0", "r"))
-			}
-		}
-		crash(first)
-		r.rot("n0")
-		r.start("n1", "n2")
-		r.awaitReady(r.names()...)
-		time.Sleep(5 * time.Second)
-	}
-	withCluster(t, 3, func(r *rig) {
-		rotUnsaved(r)
-		r.record("r", 9, 20, "x")
-		r.expect("r", "x1-20 closed")
-	})
-	withCluster(t, 3, func(r *rig) { // if they aren't sent again, they are still missed
-		rotUnsaved(r)
-		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(protocol.NextEpoch(0))}
-		r.cut("reader", "n2") // or the opening might not see them at all
-		time.AfterFunc(100*time.Millisecond, r.heal)
-		if opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]; opened.Tail.Pos != 10 {
-			r.Errorf("opened %+v", opened)
-		}
-		Must(r.reader.Seal(r.soon(), opening.Log))
-		r.expect("r", "x1-10 gap11-15 sealed")
-	})
-	withCluster(t, 3, func(r *rig) { // saved records keep their places
-		first := r.recorder("first")
-		r.save(first, "r", 1, 10, "x")
-		r.awaitWhole()
-		crash(first)
-		for _, name := range r.names() {
-			r.rot(name)
-		}
-		r.record("r", 11, 12, "y")
-		r.expect("r", "chain1-10 y11-12 closed")
-	})
-}
-
 func TestExpiredIsNotLost(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.leaveUnacknowledgedTail("r", 40, 45)
@@ -235,92 +138,6 @@ func TestExpiredIsNotLost(t *testing.T) {
 		if at := Must(r.reader.Checkpoint(r.soon(), "r", "a", 40)); at.Pos != 40 {
 			r.Errorf("the checkpoint where retention begins is %+v", at)
 		}
-	})
-}
-
-// change issues the next map, and tells only the reader.
-func (r *rig) change(edit func(*cluster.Map)) {
-	next := r.reader.Map().Next()
-	edit(next)
-	Check(r.admin.Authority.Sign(next))
-	Check(r.reader.Wire().View().Adopt(next.Signed()))
-}
-
-func TestRoomsMoveWithTheMap(t *testing.T) {
-	const rooms = 30
-	withCluster(t, 8, func(r *rig) {
-		rec, stale := r.recorder("recorder"), r.client(r.admin)
-		round := func(n int) {
-			r.Helper()
-			for i := range rooms {
-				give(rec, fmt.Sprint("room ", i), 10*n-9, 10*n, "x")
-			}
-			Check(rec.Flush(r.soon()))
-			for i := range rooms {
-				r.expect(fmt.Sprint("room ", i), fmt.Sprintf("x1-%d live", 10*n))
-			}
-		}
-		round(1)
-		// The nodes can't repair each other, so nothing moves, and one is down besides.
-		for _, name := range r.names() {
-			r.cut(name, slices.DeleteFunc(r.names(), func(other string) bool { return other == name })...)
-		}
-		r.change(func(m *cluster.Map) {
-			for i := range 4 {
-				m.Nodes[i].State = cluster.Draining
-			}
-		})
-		r.kill("n7")
-		round(2)
-
-		r.start("n7")
-		r.heal()
-		r.awaitWhole()
-		for i := range rooms {
-			room := fmt.Sprint("room ", i)
-			for place, name := range r.order(room) {
-				if got := r.holds(name, room); (place < 3) != (got == 20) || (place >= 3 && got != 0) {
-					r.Errorf("%s, at place %d for %s, holds %d records", name, place, room, got)
-				}
-			}
-		}
-		r.change(func(m *cluster.Map) { m.Nodes = m.Nodes[4:] })
-		round(3)
-		r.kill("n0", "n1", "n2", "n3", "n4")
-		if got := r.describe(stale, "room 0"); got != "x1-30 live" {
-			r.Errorf("a reader with the first map finds %q", got)
-		}
-		listed := 0
-		for _, err := range r.reader.Rooms(r.soon()) {
-			Check(err)
-			listed++
-		}
-		if listed != rooms {
-			r.Errorf("%d rooms are listed", listed)
-		}
-	})
-}
-
-func TestTwoNodesJoinAtOnce(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		r.change(func(m *cluster.Map) {
-			for _, name := range []string{"n3", "n4"} {
-				config := Must(r.admin.Authority.Issue(name, cluster.RoleNode, r.admin.Map))
-				m.Nodes = append(m.Nodes, cluster.Node{Name: name, Addr: name + ":1", State: cluster.Active, Credential: config.ID})
-				r.mu.Lock()
-				r.hosts[name] = &host{config: config, fs: vfs.NewCrashableMem()}
-				r.mu.Unlock()
-			}
-		})
-		for _, name := range []string{"n3", "n4"} {
-			r.hosts[name].config = r.hosts[name].config.WithMap(r.reader.Map())
-			r.start(name)
-		}
-		r.expect("r", "x1-10 closed")
-		r.kill("n0")
-		r.record("r", 11, 20, "y")
-		r.expect("r", "x1-10 y11-20 closed")
 	})
 }
 
@@ -366,55 +183,6 @@ func TestMissedPacksShortenTheRestBetweenRounds(t *testing.T) {
 		put(3, r.names()...)
 		time.Sleep(2 * time.Second)
 		Equal(r.T, "records once a hole has shown", r.holds("n0", "room 0"), 3)
-	})
-}
-
-func TestADrainEndsThoughARoomExpiresMeanwhile(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		time.Sleep(2*time.Minute + time.Second)
-		r.change(func(m *cluster.Map) { m.Nodes[0].State, m.Retention = cluster.Draining, time.Second })
-		r.awaitWhole()
-	})
-}
-
-func TestTheLastCopyIsHeardAfterANodeIsLost(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		r.awaitWhole()
-		r.cut("n2", "n0", "n1", "recorder")
-		r.record("r", 11, 20, "y")
-		r.kill("n1")
-		r.cut("n0", "reader")
-		r.change(func(m *cluster.Map) { Check(membership.RemoveLost(m.Nodes[1])(m)) })
-		r.expect("r", "unavailable")
-		r.heal()
-		r.awaitWhole()
-		r.kill("n0")
-		r.expect("r", "x1-10 y11-20 closed")
-	})
-}
-
-func TestARoomWithOneCopyIsNotLeftOutOfTheList(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		list := func() (rooms string) {
-			for room, err := range r.reader.Rooms(r.soon()) {
-				if rooms += room; errors.Is(err, source.ErrUnavailable) {
-					return "unavailable"
-				}
-			}
-			return rooms
-		}
-		r.cut("n2", "n0", "n1", "recorder")
-		r.record("r", 1, 10, "x")
-		r.kill("n1")
-		r.cut("n0", "reader")
-		r.change(func(m *cluster.Map) { Check(membership.RemoveLost(m.Nodes[1])(m)) })
-		Equal(t, "without the only copy", list(), "unavailable")
-		r.heal()
-		r.awaitWhole()
-		r.kill("n0")
-		Equal(t, "once there were two", list(), "r")
 	})
 }
 
