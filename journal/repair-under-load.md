@@ -32,8 +32,9 @@ Those are on one of its peers too. So once the peers have repaired *each other* 
 | ... two of the three at once, with empty page caches | 3.7, 3.9 |
 | `7a97546`: at once; with an empty page cache | 1.9; 2.3 |
 | ... all three at once, with empty page caches | 5.2, 5.1, 5.3 |
+| `cdeead2`, on other machines: at once, three times; with an empty page cache; after 10 s | 2.0, 1.6, 2.5; 2.4; 2.8 |
 
-What is left is the replay of the write-ahead log. A node that restarts while another is refilling must still copy first, and that once took 25 s.
+What is left is the replay of the write-ahead log. A node that restarts while another is refilling must still copy first, and that once took 25 s. After a power loss on all of four nodes, one of them emptied, the other three took 11 to 17 s.
 
 ## Refilling
 
@@ -64,8 +65,12 @@ With three groups under way for each peer, and the default retention:
 | ... again (`7a97546`) | 5,255 | 64.5, 69.0 | 81 |
 | Their caches are emptied each second, for the first minute (`cd43d64`) | 6,405 | 141.3, 143.8 | 45; 33 until the caches were warm again |
 | **... all along, with readahead** (`7a97546`) | 3,241 | 56.2, 60.9 | 58 |
+| `cdeead2`, on other machines and a disk of 229 MB/s: a small node | 92 | 5.3, 8.9 | |
+| ... from the peers' page caches | 3,176 | 44.0, 48.1 | 72 |
+| ... from their disks | 3,897 | 55.2, 58.1 | 71 |
 
-Half the disk's speed would be 125 MB/s, and with capture's own writes 94% of the disk. The run at 81 began at 120, and gave way when packs on that node reached 900 ms. In that run and the last, the typical second's p99 of acknowledgements was at most 340 ms in any ten, against 90 to 160 when calm. The refilling node reached 2,053 MiB.
+**That misses half the disk's speed.** It would be 125 MB/s, and with capture's own writes 94% of the disk. The runs at 81 and 72 began at 120 to 140, and gave way when packs on that node reached 560 to 900 ms.
+Capture held its rate throughout. In the last four large refills the typical second's p99 of acknowledgements was at most 432 ms in any ten, against 90 to 160 when calm. A refilling node reached 2,053 MiB, and a peer 2,014.
 
 ### Only a test fits in the page cache
 
