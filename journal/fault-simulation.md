@@ -31,7 +31,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | With expiry: 2,000 with a disk's fault, 2,000 with a change of nodes | 0, 0 | `26a8519` |
 | 2,000 with an empty disk, 2,000 with an old one; and the quick share 80 times over | 0, 0; 0 | The trial in which recorders spared a refilling node |
 | 3,000 (`-first 3200001`), 2,000 with a failing recorder | 0, 0 | `fed1431` |
-| 3,000 (`-first 3400001`), 2,000 with a slow disk or network | 0, 0 | `8a1f5ce` |
+| 3,000 (`-first 3400001`), 2,000 with a slow disk or network | 0, 0 | `61110f6` |
 | **10,000 (`-first 4000001`)**, with 2.9 million acknowledged records, 132,668 verdicts and 17,447 refusals | 0 | `cdeead2`, after the last change to the capture tier |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
