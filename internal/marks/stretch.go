@@ -195,6 +195,26 @@ func (b *Book) BoundaryBefore(ctx context.Context, s *Stretch, within [2]history
 	return examine.Boundary{}, false, nil
 }
 
+// BoundaryAfter returns the first recorded boundary past a position of side 0, or else the stretch's place.
+func (b *Book) BoundaryAfter(ctx context.Context, s *Stretch, pos history.Pos) (examine.Boundary, error) {
+	past := func(at Boundary) bool { return at[0] > pos }
+	for _, run := range s.Buckets {
+		for bucket := max(run[0], Boundary{pos}.bucket()); bucket <= run[1]; bucket++ {
+			var list []Boundary
+			if err := b.get(ctx, s.bucketRef(bucket), &list); err != nil {
+				return examine.Boundary{}, err
+			}
+			if i := slices.IndexFunc(list, past); i >= 0 {
+				return list[i].Boundary(), nil
+			}
+		}
+	}
+	if i := slices.IndexFunc(s.Recent, past); i >= 0 {
+		return s.Recent[i].Boundary(), nil
+	}
+	return s.At.Boundary(), nil
+}
+
 // Write replaces a stretch's i-th page, or adds one if i is past the last.
 func (b *Book) Write(s *Stretch, i int, findings []*examine.Finding) error {
 	version := b.next()

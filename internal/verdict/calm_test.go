@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -202,6 +203,33 @@ func TestALongBacklogIsNotLeftToOneCore(t *testing.T) {
 	for swept := (verdict.Swept{Skimmed: true, Behind: true}); swept.Skimmed; swept = Must(sweeper.Sweep(t.Context(), room)) {
 		if !swept.Behind {
 			t.Fatal("it was all skimmed")
+		}
+	}
+}
+
+// Where a visit ends is not recorded as a boundary, and yet the partition's window may start there.
+func TestARangeThatEndsInsideAPartitionShowsItsSplitWhereverVisitsEnded(t *testing.T) {
+	logs, truth, _ := sim.Generate(sim.Config{
+		Room: room, Events: 42_000, Rate: 100, Keys: 500,
+		Partitions: []sim.Partition{{Event: 1400, Lasts: 300 * time.Second, Side: []int{2}}},
+		Faults:     []sim.Fault{{Kind: sim.Misapplied, Event: 5000, Replicas: []int{2}, Key: "planted"}},
+	})
+	planted := truth.Splits[0]
+	for _, ends := range [][]int{{}, {1100, 1300}, {1100, 1400, 2000}} {
+		src, sent := new(memory.Source), 0
+		sweeper := verdict.NewSweeper(src, src, kv.Reducer{})
+		for _, end := range append(ends, math.MaxInt) {
+			for i, replica := range truth.Replicas {
+				Check(src.Append(room, replica, logs[i][sent:min(end, len(logs[i]))]...))
+				src.SetTail(room, replica, source.Live)
+			}
+			for sent = end; Must(sweeper.Sweep(t.Context(), room)).Behind; {
+			}
+		}
+		until := verdict.Bound{Replica: "c", Pos: planted.Positions[2] + 100}
+		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: kv.Reducer{}, Until: until}))
+		if report.Outcome != verdict.Split || *report.Culprit.ID != *planted.ID || report.Culprit.Healed || report.Replayed > 2000 {
+			t.Errorf("after visits that ended at %v: %s, with %d replays", ends, gist(report), report.Replayed)
 		}
 	}
 }

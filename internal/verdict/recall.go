@@ -46,8 +46,12 @@ func (t *thread) recall(from examine.Boundary) (bool, error) {
 	if near := last < from.From[0]+recallDistance; near && later.From[0] >= last && (!t.crowded || slices.ContainsFunc(t.saved.Pages, eventful)) {
 		return false, nil
 	}
-	t.recalledTo = later.Clock() + 1
-	return true, nil
+	if t.recalledTo = later.Clock() + 1; later.From[0] < last {
+		// The cut lies in a wide window. Not every boundary is recorded, so that may start anywhere before the next.
+		later, err = t.in.book.BoundaryAfter(t.in.ctx, t.saved, last+recallDistance)
+		t.recalledTo = later.Clock()
+	}
+	return true, err
 }
 
 // showsOnlyDamage reports whether a partial examination found nothing but keys
