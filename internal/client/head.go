@@ -198,7 +198,7 @@ func (c *Client) poke(ctx context.Context, room string, request protocol.PokeReq
 		return protocol.Poke.Call(ctx, node, request)
 	}
 	silent := 0
-	for r := range askAll(ctx, c, nodes, quorumTimeout, ask) {
+	for r := range askAll(ctx, c, nodes, protocol.MaxLag+patience, ask) {
 		if r.err == nil && r.value {
 			return true
 		}

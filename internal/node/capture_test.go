@@ -156,6 +156,18 @@ func TestVouches(t *testing.T) {
 			}
 		})
 	})
+	t.Run("a recorder that lags by less than is promised is waited for", func(t *testing.T) {
+		withCluster(t, 3, func(r *rig) {
+			rec := r.recorder("recorder")
+			r.save(rec, "r", 1, 10, "x")
+			r.cut("recorder", "n0", "n1")
+			give(rec, "r", 11, 20, "x")
+			time.AfterFunc(6500*time.Millisecond, r.heal)
+			if log := Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0]; log.Tail != source.Live || log.End != 20 {
+				r.Errorf("the log is %+v", log)
+			}
+		})
+	})
 	t.Run("a vouch that was held up is as old as its token", func(t *testing.T) {
 		withCluster(t, 1, func(r *rig) {
 			peer, session := r.reader.Wire().Peer("n0"), protocol.Session{1}

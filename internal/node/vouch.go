@@ -192,8 +192,12 @@ func (n *Node) poke(ctx context.Context, _ *wire.Session, request protocol.PokeR
 	poked := s.touched
 	s.poked = poked
 	s.announce()
+	patience := pokeConnected
+	if request.Partition != nil {
+		patience = protocol.MaxLag // it must also save all that it has, which may take that long
+	}
 	for s.proofFor(request.Partition).vouched < poked && ctx.Err() == nil {
-		if waited := v.now() - poked; waited >= pokeConnected || (waited >= pokeAbsent && !s.connected()) {
+		if waited := v.now() - poked; waited >= patience || (waited >= pokeAbsent && !s.connected()) {
 			break
 		}
 		v.await(ctx, s, pokeAbsent/6)
