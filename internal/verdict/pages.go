@@ -108,6 +108,9 @@ func (t *thread) earliest(want filter, through history.Pos) ([]*examine.Finding,
 		consider(t.pages[i])
 	}
 	found = slices.DeleteFunc(found, func(f *examine.Finding) bool { return f.Rank.Pos > through })
+	if err := t.settleAstride(through); err != nil {
+		return nil, err
+	}
 	if settled, err := t.settleUnsure(found); err != nil {
 		return nil, err
 	} else if settled {

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -9,9 +10,9 @@ import (
 	"example.com/splitpoint/internal/replay"
 )
 
-// recallDistance is how many events it must take to construct the range's last
-// cut before the sweeper's findings are used instead.
-const recallDistance = 4096
+// recallWindows is how many windows' events it must take to construct the range's
+// last cut before the sweeper's findings are used instead.
+const recallWindows = 8
 
 // recall tries to do without examining the end of a range that ends in the past.
 //
@@ -34,6 +35,7 @@ func (t *thread) recall(from examine.Boundary) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	recallDistance := history.Pos(recallWindows * cmp.Or(t.in.Window, examine.DefaultWindow))
 	last, found, err := t.Lives[0].LastInside(end.Intersect(applied.Cut), from.From[0])
 	if !found || last+recallDistance > t.from.From[0] {
 		return false, err
@@ -68,7 +70,11 @@ func (t *thread) swept() examine.Clock { return max(t.upTo, t.recalledTo) }
 func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
 	outside := func(id history.ID) bool { return id.Seq > 0 && !t.Limit.Has(t.Limit.Origins().Dot(id)) }
 	findings = slices.DeleteFunc(findings, func(f *examine.Finding) bool {
-		return f.Clock >= t.upTo && (outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side])
+		past := f.Clock >= t.upTo && (outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side] || t.trails(f))
+		if past && f.Kind == examine.Order {
+			t.astride = append(t.astride, f)
+		}
+		return past
 	})
 	for _, f := range findings {
 		f.Rewind(t.recalledTo)
@@ -81,6 +87,43 @@ func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
 		}
 	}
 	return findings
+}
+
+// trails reports whether a finding is of a repeat or a check, which is in no cut, that follows
+// its side's last event in the range. The bound's own replica says itself where the range ends.
+func (t *thread) trails(f *examine.Finding) bool {
+	life := t.Lives[f.Side]
+	if f.After.Seq == 0 || f.Kind == examine.Skipped || life.Log.Replica == t.in.Until.Replica {
+		return false
+	}
+	end, err := t.End()
+	var last history.Pos
+	if err == nil {
+		last, _, err = life.LastInside(end, f.At[f.Side])
+	}
+	t.failure = cmp.Or(t.failure, err)
+	return err == nil && f.At[f.Side] > last
+}
+
+// settleAstride makes sure that order splits which reach past the range have left their keys
+// equal at its last cut. The sweeper names one pair of a burst, and another may lie inside.
+func (t *thread) settleAstride(through history.Pos) error {
+	for i, f := range slices.Backward(t.astride) {
+		if f.Rank.Pos > through {
+			continue
+		}
+		t.astride = slices.Delete(t.astride, i, i+1)
+		for _, key := range f.Keys {
+			values, touched, err := t.KeyAtEnd(t.from, key)
+			if err != nil {
+				return err
+			} else if touched && !equal(values) {
+				t.exact = true
+				return errPartial
+			}
+		}
+	}
+	return nil
 }
 
 // unsureDamage is recalled, and healed in a window that may lie before the range's last cut or after it.
@@ -102,7 +145,8 @@ func (t *thread) settleUnsure(findings []*examine.Finding) (bool, error) {
 	alone := t.inHand(func(f *examine.Finding) bool {
 		return f != d.of && slices.ContainsFunc(f.Damage, func(other examine.Damage) bool { return other.Key == d.Key && other.Until >= t.upTo })
 	}) == nil
-	if alone && d.of.Standing == examine.Firm && d.of.Skew == (history.StateHash{}) && len(t.saved.Pages) == len(t.pages) {
+	inCut := d.of.Kind != examine.Skipped && d.of.After.Seq == 0 // a skipped event or a repeat is in no cut that both sides hold
+	if alone && inCut && d.of.Standing == examine.Firm && d.of.Skew == (history.StateHash{}) && len(t.saved.Pages) == len(t.pages) {
 		values, touched, err := t.KeyAtEnd(t.from, d.Key)
 		if err != nil || !touched {
 			return true, err

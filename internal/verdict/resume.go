@@ -16,7 +16,7 @@ import (
 // the damage there. It reports whether there is nothing left to examine.
 func (t *thread) prepare(eager bool) (ledger *examine.Ledger, done bool, err error) {
 	ledger, t.pages, t.fresh, t.partial, t.upTo, t.recalledTo = examine.NewLedger(&t.Stretch), map[int][]*examine.Finding{}, nil, false, 0, 0
-	if t.ledger, t.laterHurt, t.unsure = nil, nil, nil; t.saved != nil && t.saved.Empty {
+	if t.ledger, t.laterHurt, t.unsure, t.astride = nil, nil, nil, nil; t.saved != nil && t.saved.Empty {
 		t.empty = true
 		return ledger, true, nil
 	}

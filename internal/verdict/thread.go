@@ -28,8 +28,9 @@ type thread struct {
 	failure    error          // of a read that a filter made
 	recalledTo examine.Clock  // see recall
 	unsure     []unsureDamage
-	exact      bool // recall won't do
-	crowded    bool // recall is worth it even for a near cut: see showsOnlyDamage
+	astride    []*examine.Finding // order splits that were recalled, and reach past the range
+	exact      bool               // recall won't do
+	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
 	laterHurt  map[string]bool // keys that the sweeper found more damage to, from upTo on; nil if that wasn't read
 	fresh      []*examine.Finding
