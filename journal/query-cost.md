@@ -81,3 +81,7 @@ On the 400-million room under load, the slowest of 200 queries took 160 to 190 m
 I considered searching on the nodes, in one call. It would send a cut of 29 kB with each question, and every kind of source would need it. I also expected to save bytes by reading one replica alone inside a partition, but a block holds the same positions of all of them.
 
 A room whose one key takes every write replays about 5,700 events for a split. I put some 4,000 of those down to replaying that key with and without the fault, to see whether it was overwritten under a later split. Taking the recorded values for one of the two would halve it, and would be wrong where a second fault lies in between.
+
+## A wrong `agree`
+
+The last run on the one-hour partition had two wrong answers in a hundred, which no earlier run had shown. A range that ends inside a partition takes the sweeper's findings as far as the last recorded boundary near its cut. But the end of a visit is a boundary that isn't recorded. Where a visit had ended just before the partition, the partition's window began after the last recorded one, and its findings were left out. So it depended on when the sweeper had come by. Findings now count up to the next recorded boundary. The oracle's rooms were too small to take this path at all.
