@@ -50,5 +50,5 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
-| [Capture against the peer](capture-against-the-peer.md) | Why is NATS five times as fast? |
+| [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |

@@ -8,7 +8,9 @@ over 2 million ([ingest-cost.md](ingest-cost.md)). The question was where the re
 All runs are `splitpoint bench load` with its defaults (400 senders, 60,000 rooms, payloads of 20-200 bytes) and a sweeper, on
 separate virtual machines. They are single runs. The machines shared their hosts with others, and the same work took up to
 half as long again from one node or minute to the next. Their network is a tunnel that took about a core of each node.
-These three were slow ones: offered 1.25 million records a second, the peer saved about 1.05 million on them.
+On the three that gave the figures below, the peer saved about 1.05 million of 1.25 million offered, in one short run. On three others it later saved
+2.1 million flat out, where we did hardly better than here. So I was wrong, for an hour, to think that we had nearly caught up with it.
+[Performance](../docs/performance.md#capture) has the final runs.
 
 ## It was a cliff, not a slope
 
@@ -32,6 +34,9 @@ So the largest gains were in the recorder.
 | A backlog is one pack a round, with no streams (f09900f) | Flat out, p50 was 2.6 s and p99 17 s. A busy node takes one pack from each recorder in turn, and the further one fell behind, the more packs it made. | p99 4 s. Two of the nodes went from 3.2 µs a copy to 2.1. |
 | Saturated nodes tell the median backlog, and recorders close half their distance from it (6d25395) | Equal slices keep any offset for ever: p50 6 s, p99 12 s | p50 5.6 s, p99 6.8 s, and hashing back to 1.0-1.2 times linking |
 | A rush lasts as long as the load (37a5c6a) | It began and ended with every few packs, and each time left a hole in every log. One node reached 3.7 GB and 12 µs a copy. | 967,000 flat out for 210 s, with third copies, in 2.0-2.2 GB |
+
+Slices then turned out to slow the catch-up after a short outage, so they begin only after 15 s of slow saving ([choosing-nodes.md](choosing-nodes.md)).
+The flat-out rate stayed as it was.
 
 My first fix for the stragglers was to be a queue by age on the node. I dropped it unbuilt, since servers that return from a
 long outage would then delay all those that had none.
@@ -99,4 +104,8 @@ None reaches half the peer's CPU. Expanding, checking and encoding a record once
 
 - Offered 1.25 million, these nodes saved 1.2 million until repair began, and then about a million. Once the backlog passed 30 s the recorders lost
   step, and the cluster fell to about 700,000 and its nodes grew to 3 GB. Some spools, of 50 MB, must have been full by then; I did not find out if that is all of it.
+- Near its capacity a cluster's slowest node keeps missing packs. Each hole takes memory until it is filled, and repair brings blocks that overlap what the
+  node has. One reached 3.9 GB, and stored 35 bytes a record where the others stored 24.
+- Small packs are dear: at 400,000 records a second these machines were already 80% busy.
+- A pass of expiry and its compactions take about a fifth of a small node while they run.
 - Records that are still in drafts go to the sweeper uncompressed. In one overload that was half as many bytes as the node received.
