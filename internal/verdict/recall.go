@@ -70,8 +70,13 @@ func (t *thread) swept() examine.Clock { return max(t.upTo, t.recalledTo) }
 func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
 	outside := func(id history.ID) bool { return id.Seq > 0 && !t.Limit.Has(t.Limit.Origins().Dot(id)) }
 	findings = slices.DeleteFunc(findings, func(f *examine.Finding) bool {
-		past := f.Clock >= t.upTo && (outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side] || t.trails(f))
-		if past && f.Kind == examine.Order {
+		if f.Clock < t.upTo {
+			return false
+		} else if f.At[f.Side] > t.Stop[f.Side] && f.Kind != examine.Order || t.trails(f) {
+			return true
+		}
+		past := outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side]
+		if past && (f.Kind == examine.Order || f.Kind == examine.Drift && f.ID.Seq == 0) {
 			t.astride = append(t.astride, f)
 		}
 		return past
@@ -105,8 +110,8 @@ func (t *thread) trails(f *examine.Finding) bool {
 	return err == nil && f.At[f.Side] > last
 }
 
-// settleAstride makes sure that order splits which reach past the range have left their keys
-// equal at its last cut. The sweeper names one pair of a burst, and another may lie inside.
+// settleAstride makes sure that findings which reach past the range have left their keys equal at its last cut.
+// The sweeper names one pair of a burst, and another may lie inside. So may the event that finds a check's drift.
 func (t *thread) settleAstride(through history.Pos) error {
 	for i, f := range slices.Backward(t.astride) {
 		if f.Rank.Pos > through {

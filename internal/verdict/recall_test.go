@@ -38,8 +38,12 @@ func TestRangesThatTheSweeperHasPassed(t *testing.T) {
 }
 
 func TestRareRangesThatTheSweeperHasPassed(t *testing.T) {
-	// The sweeper names a pair that reaches past the range, a repeat follows the range's last event, and a skip heals after it.
-	for seed, s := range map[uint64]scenario{100: parted("one fault", 1), 8: parted("three faults", 3), 1338: parted("three faults", 3)} {
+	for seed, s := range map[uint64]scenario{
+		100:  parted("one fault", 1),    // the sweeper names a pair that reaches past the range
+		2540: parted("one fault", 1),    // a check past the range sees a drift before an event inside it does
+		8:    parted("three faults", 3), // a repeat follows the range's last event
+		1338: parted("three faults", 3), // a skip heals after it
+	} {
 		if err := examineUntilInPartition(t.Context(), expect.Must(newTrial(s, seed))); err != nil {
 			t.Error(seed, err)
 		}

@@ -28,7 +28,7 @@ type thread struct {
 	failure    error          // of a read that a filter made
 	recalledTo examine.Clock  // see recall
 	unsure     []unsureDamage
-	astride    []*examine.Finding // order splits that were recalled, and reach past the range
+	astride    []*examine.Finding // recalled, and may lie on either side of the range's end
 	exact      bool               // recall won't do
 	crowded    bool               // recall is worth it even for a near cut: see showsOnlyDamage
 	pages      map[int][]*examine.Finding
