@@ -186,3 +186,41 @@ The recurring bug among restores is the worst. It began at 45 in 10,000, and its
 | A restore blamed | 30,954 | 30,648 | 30,656 |
 
 Some of those reports are right by the contract, such as a concurrent culprit, so only the last two columns can be compared.
+
+## A path that no small room could reach
+
+The benchmark, not the oracle, then found a wrong `agree`: 2 of 100 queries with both bounds inside a one-hour partition. A range that ends far inside a partition is answered from the sweeper's findings, and "far" was 4,096 events, whatever the window. No generated room is that long. The distance is now eight windows, and a test ends ranges inside such partitions. It failed 3 of its first 600 rooms, and 2 of the next 3,600.
+
+| Mistake | Change |
+| --- | --- |
+| The sweeper names one pair of a burst that doesn't commute. That pair reached past the range, while another lay inside | The key is constructed at the last cut, and the end is examined if it differs |
+| A check past the range saw a drift before an event inside it did | The same |
+| A repeat after the range's last event was counted in | It is placed by its own side's last event in the range |
+| A skip was taken for healed, by constructing a cut that leaves the skipped event out on both sides | The end is examined |
+
+The fifth is the contract's faint case: an order split that is overwritten inside the partition, after `--until`. The sweeper never saw it, and only constructing the whole cut would, at a cost that grows with the partition. That test leaves such rooms out. The main one doesn't, and counts them as failures.
+
+Any other size that doesn't scale with the window may hide the like. `settleDistance`, `lookBackReach` and `overwriteReach` are three.
+
+## Where it stands
+
+The full set is 48 scenarios, and harder than the 42 before it. Each run is 2,100 rooms of each, 100,800 in all, on seeds not used before.
+
+| Commit | `-first` | Failed | A wrong or missed culprit | Fixed since |
+| --- | --- | --- | --- | --- |
+| `1e90214` | 5000000 | 4 | 1 | 3, and 1 was the oracle's |
+| `a905d57` | 6000000 | 1 | 0 | 0 |
+| `fc6f17c` | 9000000 | 6 | 3, and 2 faint ones | 0 |
+
+The second run was luck as much as progress. These still fail:
+
+| Room | What happens |
+| --- | --- |
+| `a_merge_bug_among_lives` 16391, 9001794 | An order split goes unreported. One of its events lies before a rollback and one after, and it healed before those lives shared a cut |
+| `a_fault_among_lives_in_a_small_room` 9000500 | A repeat that a rollback undid at once goes unreported |
+| `a_bug_that_comes_back_after_restores` 9001496 | The oracle doesn't accept the drift that is named as `lasting`. Not studied |
+| `inside_a_partition` 9002077, `merge_bug_on_a_key_that_takes_every_write` 9002029 | `agree`, in the faint case above |
+| `content_names_another_key` 9001380 | A needless `expired` |
+| `a_bug_that_comes_back_after_restores` 96312, 96356, 105600, 123801, 6000738 | A wrong `healed`, mostly where both replicas took the damage over and a later drift parts them on the same key |
+
+The first three rows have one cause: the debugger compares lives, and a rollback cuts a replica's history into two. The oracle compares lineages, in which a restored replica simply goes on from the records behind its snapshot. Examining lineages would need no openings to explain, and is the next thing to try. It would replace most of `restores.go`, `inherited.go`, `carried.go` and `lone.go`.
