@@ -32,7 +32,8 @@ Real processes can't lose power, and a run takes minutes. So `internal/faultsim`
 | 2,000 with an empty disk, 2,000 with an old one; and the quick share 80 times over | 0, 0; 0 | The trial in which recorders spared a refilling node |
 | 3,000 (`-first 3200001`), 2,000 with a failing recorder | 0, 0 | `fed1431` |
 | 3,000 (`-first 3400001`), 2,000 with a slow disk or network | 0, 0 | `61110f6` |
-| **10,000 (`-first 4000001`)**, with 2.9 million acknowledged records, 132,668 verdicts and 17,447 refusals | 0 | `cdeead2`, after the last change to the capture tier |
+| 10,000 (`-first 4000001`), with 2.9 million acknowledged records, 132,668 verdicts and 17,447 refusals | 0 | `cdeead2` |
+| 10,000 (`-first 5000001`) | 1 | `692265f`, before the fix of 30. No long run has followed that fix. |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 
@@ -69,6 +70,7 @@ The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 ve
 | 27 | An unacknowledged record rotted on the only node that had it. The next run built on that tail, hole included, and refused the record when the replica sent it again. | 1243210 | Begin before such a hole |
 | 28 | The checkpoint at which retention begins can be only on a node that has expired the later records too. Readers asked only the nodes that held those. | Liveness, 400837 and 401320 | Ask the others when they deny it |
 | 29 | Damaged records expired on the peers, which is in no feed, so the node never compared that room again and never became whole. | Liveness, 2152947 | Compare damaged rooms in every round |
+| 30 | A slow node told a reader of a close, and the others had answered before the last record came. The reader took that record for lost. The seed failed 9 runs of 40, and none of 80 afterwards. | Liveness, 5004170 | Poll again |
 
 `TestSchedulesThatFailedOnce` runs these seeds in CI. 9, 13 to 15 and 18 have no other test.
 
@@ -76,7 +78,7 @@ The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 ve
 
 Plain schedules found about one failure in 3,000. Those with expiry and a failing recorder found one in 800, so `-with` and `-expiring` are worth a run after a change to either.
 
-28 stayed open for a while, because the first guess was that expiry had overtaken the read. Asking again with a new head changed nothing: 26 of 48 runs still failed, against 24 of 40. After the fixes, each of the last four seeds passed 24 runs of 24.
+28 stayed open for a while, because the first guess was that expiry had overtaken the read. Asking again with a new head changed nothing: 26 of 48 runs still failed, against 24 of 40. After the fixes, each seed of 27 to 29 passed 24 runs of 24.
 
 ## Where the checkers were wrong
 

@@ -103,7 +103,8 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 			if doubts++; doubts == 2 {
 				want = everyone
 			}
-		case doubts < 2 && doubtful:
+		case doubts < 2 && (doubtful || slices.ContainsFunc(v.logs, func(l *lineage.Log) bool { return l.End > l.Tip.Pos })):
+			// Likewise one node may have told of a close, and the others answered before the last records came.
 			doubts++
 		default:
 			if err := c.settleRivals(ctx, v); err != nil {
