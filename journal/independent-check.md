@@ -2,9 +2,9 @@
 
 Written by one model and repeated by another, neither of which had written any of splitpoint's code. The tool is `tools/faultcheck`; [docs/testing.md](../docs/testing.md) says how to run it.
 
-Its runs at the full load were made by a third.
+Runs 1 to 4 at the full load were made by a third, and runs 5 to 7 by a fourth.
 
-**At the full load, on separate machines, nothing acknowledged was lost and no verdict was wrong. But the last runs fail: capture can lag more than 10 seconds, and `splits` can take more than 30.** Three nodes kept the 10 seconds through every fault of one node, and missed them while catching up after an outage. Four nodes also missed them with one old disk. See [At the full load](#at-the-full-load) and [Not checked](#not-checked).
+**The last runs at the full load pass, on three nodes and on four.** No run has lost an acknowledged record or given a wrong verdict. The run before them failed on two needless refusals, whose cause is fixed. Three nodes pass with no margin: after a cut from all, a record waited 10.6 s beyond the cut's end, which only the judge's 3 s of grace excuse. See [At the full load](#at-the-full-load) and [Not checked](#not-checked).
 
 ## What is promised
 
@@ -28,10 +28,13 @@ The README and docs/ promise more, which this check doesn't judge:
 
 | Promise | Where | Who checks it |
 | --- | --- | --- |
-| The culprit is the earliest of several; `healed` and `lasting`; restores; `content` and `drift`; `--since`; only two faint kinds go unreported | README, verdicts | The oracle. **It [still finds](oracle.md) rare rooms with a wrong verdict.** A probe room has one fault at most. |
+| The culprit is the earliest of several; `healed` and `lasting`; restores; `content` and `drift`; `--since`; only two faint kinds go unreported | README, verdicts | The [oracle](oracle.md), which **has found rare rooms with a wrong verdict**. A probe room has one fault at most, and no partition. |
 | The answer is the same with or without the sweeper's marks | README, verdicts | The oracle's tests. Here a sweeper runs, and questions come both before and after its visit. |
-| A later writer fences the earlier; sealing; retention; rot is mended; a full or failing disk acknowledges nothing; a full or torn spool; draining; wrong clocks | capture, storage, recording, operations | The [fault simulation](fault-simulation.md), which has open findings |
+| A later writer fences the earlier; sealing; retention; rot is mended; a full or failing disk acknowledges nothing; a full or torn spool; draining; wrong clocks | capture, storage, recording, operations | The [fault simulation](fault-simulation.md) |
 | Damaged exports, cases and local folders give no verdict; credentials and revocation; limits on input; `Append` never waits | commands, storage, operations, recording | The packages' tests |
+| Third copies that recorders leave out are made within about two minutes | capture | Not timed. Here every node loses its data once, and `status --wait` must pass before the last kill. |
+| A sweeper takes over within about four seconds, and visits a changing room every 15 | operations | The sweeper's tests. Here only the 30 s of row 13. |
+| A node's heap stays under 1,500 MiB, or a quarter above what is in use | storage | Not judged. The runs give the largest process. |
 | A webhook is retried | operations | The sweeper's tests, not under load with faults |
 | A rolling upgrade | operations | Nothing with two builds |
 
@@ -39,7 +42,7 @@ The README and docs/ promise more, which this check doesn't judge:
 
 A probe room has three to five replicas that apply each round of concurrent events in different orders. It is healthy, or has a `misapplied` (lasting or healed), `order`, `skipped` or `duplicate` split, or a gap. Its generator and reducer share no code with splitpoint's. Live rooms go through the recorder package, and the others through `splitpoint record`.
 
-Six askers run `bisect`, `cat` and `replay` as new processes all the while. Writers and askers share one machine's clock, so "acknowledged before the question began" needs no agreement between clocks. `splitpoint bench load` supplies the load, and reads all of its own records back.
+Six askers run `bisect`, `cat` and `replay` as new processes all the while. Writers and askers share one machine's clock, so "acknowledged before the question began" needs no agreement between clocks. `splitpoint bench load` supplies the load, and reads all of its own records back, which the judge demands.
 
 Running and judging are apart, so that a log can be judged again, and so that the judge can be tested: its test forges a passing log in 18 ways, and each must be noticed.
 
@@ -64,14 +67,70 @@ Each was corrected by its own author after a failure, and then read by the secon
 | Store | A failing disk strikes within 130 writes, not 300, and power is cut at every 7th, not 23rd. | Yes: the test still demands that the failure strikes. |
 | Recorder | Its model counts an opening as a second copy of a tail. | Yes, for a model: the simulation audits the real disks. |
 
+The fourth read these later corrections. The check's own code had not changed since run 4.
+
+| Test | The correction, and its reason | As strict? |
+| --- | --- | --- |
+| Recorder, 326d3d3 | A backlog goes in slices only after an overload, since slices broke the 10 seconds. | Yes: the old limits hold after an overload, and the time to save holds in both cases. |
+| Sweeper, f3744f7 | A takeover is told by the dead sweeper's share, not by visits from both. | Yes, and it covers more rooms. |
+| Node, c5411c0 and cdeead2 | Rot hits every block, a wait is bounded, and a recorder vouches before it is read. | Yes: only set-ups changed. |
+
 ## Failures found
 
 | Commit | What happened | Cause | Fix |
 | --- | --- | --- | --- |
 | bbb96ff | With four nodes under load, an old disk took 15.3 s to be `ready` and an empty one 15.9 s. `status --wait` took 16 s more. | Both waited for every peer's next round of repair, and under load rounds are up to 15 s apart. | The waiting side now hurries the peers. The next two runs took 3.7 to 6.4 s, and 2 s more. |
 | e326997 | After a replacement, and with one node dead, the load couldn't read its records back. | Its cluster file was older than the replacement. It learned the new map, but its back-off for the node's old address still failed the next call. In a small repeat, 30 of 60 reads were refused. | eac7fd0, with a test: 0 of 60. The probe had missed it, since `admin` refreshes the file that it used. It is now given a copy of the first file. |
+| 61e78f2 | Two queries, begun 2 s after the nodes were back from a power loss on all, were refused as `unflushed`. | They waited 6 s for recorders that were up to 6.7 s behind, which the fifth promise allows. | d3100df, with a test: they wait 10 s. |
 
 ## At the full load
+
+`bench load --small --replicas 3,4,5 --rate 1000000` for 690 s, from 400 senders on three machines, in 60,000 rooms. Each node had a virtual machine of eight cores. So had one sweeper, and the other shared the probe's. The network is tunnelled, and the machines' speeds differ.
+The schedule and the seeds were fixed before run 5, and are the same in all three.
+
+| Run | Commit | Nodes | Lost, altered or wrong | Late acknowledgements | Needless refusals | Late in `splits` | The load's records read back, with a node dead |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 61e78f2 | 3 | 0 | 0 | **2** | 0 | 691 million |
+| 6 | f95e55a | 4 | 0 | 0 | 0 | 0 | 691 million |
+| 7 | 51b6eb6 | 3 | 0 | 0 | 0 | 0 | 691 million |
+
+Run 7 repeats run 5 after [the fix](#failures-found), which run 6 also lacks. Each probe sent about 4.2 million lines, and got over 5,000 verdicts and 11,000 reads.
+
+The table gives the load's longest wait for an acknowledgement in ms, from the fault until the next, and the time from a node's start until `ready`. A kill, pause, cut or slow disk lasts 12 s.
+
+| Fault | Run 5, 3 nodes | Run 6, 4 nodes | Run 7, 3 nodes |
+| --- | --- | --- | --- |
+| None: a usual second; the worst | 97; 482 | 98; 441 | 100; 382 |
+| Power loss on one; its restart | 471; 316, 3.5 s | 387; 442, 3.8 s | 322; 336, 3.5 s |
+| Killed; its restart | 153; 206, 3.2 s | 371; 541, 2.7 s | 288; 301, 3.0 s |
+| Paused; resumed | 299; 356 | 396; 427 | 327; 368 |
+| Empty disk | 417, 19 s at 83 MB/s | 433, 9 s at 113 MB/s | 487, 15 s at 99 MB/s |
+| Power loss on all for 4 s, and one disk emptied | 14,298, 2.6 s | 12,184, 9 to 14 s | 15,276, 2.8 s |
+| ... while that one still refills | 7,457, 42 s at 56 MB/s | 549, 24 s at 64 MB/s | 8,728, 41 s at 58 MB/s |
+| Old disk | 476, 27 s at 104 MB/s | 592, 16 s at 117 MB/s | 1,950, 28 s at 99 MB/s |
+| Cut off from the other nodes | 492 | 488 | 488 |
+| Cut off from the recorders | 374 | 426 | 489 |
+| Heard by nobody | 640 | 443 | 445 |
+| Slow disk: 20 operations and 2 MiB a second | 504 | 484 | 420 |
+| Recorders cut off from all; from 3 s after | 20,948; 8,009 | 16,966; 4,767 | 22,209; 9,818 |
+| Lost for good; replaced after 25 s | 480; 511, 72 s at 82 MB/s | 462; 682, 33 s at 118 MB/s | 583; 1,095, 90 s at 65 MB/s |
+| One of two sweepers killed for 40 s | 412 | 525 | 464 |
+| Another node killed, until the end | 388 | 587 | 453 |
+| Largest node: before any fault; at the most | 1.6; 2.7 GB | 1.6; 2.3 GB | 1.6; 2.6 GB |
+
+- **Three nodes have no margin after an outage.** The judge excuses a cut from all and the 3 s after it, as it did in the earlier runs. Counted from the cut's real end, the longest waits were 10.0, 5.2 and 10.6 s. Catching up took 6.1 to 6.9 of a machine's eight cores on three nodes, over half a minute.
+- A power loss on all counts as an outage until all nodes but one are `ready`. That took 7 s on three nodes, and 18 s on four, where no new log could open meanwhile.
+- A kill or a pause added 56 to 298 ms to a usual second's longest wait, where the aim is 100. Seconds with no fault had waits as long.
+- Refills are the blocks copied, 1 to 6 GB, over the time until `ready`. The node takes its share of the load meanwhile. Half the disk's speed is 108 MB/s for the empty disk, and 120 for the others: only run 6 reached it, once.
+- The slowest listings in `splits` took 25.4, 33.4 and 25.0 s. Run 6's spanned the power loss on all, whose time the judge leaves out. With a sweeper killed they took at most 14.5 s.
+- Opening all 240,000 logs at the start made waits of 2.5 to 3.9 s.
+
+The disk that can lose power writes 215 to 268 MB/s, and holds 8 GB, which is too little for a run. So a node moved to a larger disk, capped at 241 MB/s, when it lost its data anyway: from the power loss on all onwards. No disk filled.
+A lost node was cut off, killed and erased. On three nodes its replacement ran on another machine, and on four on the same one at another port. The old disk was a copy of `data/` that was 250 s old.
+
+## The first runs at the full load
+
+All four failed on lateness, which led to the work in [Choosing nodes](choosing-nodes.md) and [Restarts and refills](repair-under-load.md).
 
 `bench load --small --replicas 3,4,5 --rate 1000000`, from 400 senders on three or four machines, in 60,000 rooms. Each node, each of two sweepers and the probe had a virtual machine of eight cores (one sweeper in run 4 had four). The network is tunnelled, and the machines' speeds differ by up to a factor of two. The nodes' disks write 210 to 275 MB/s.
 
@@ -155,6 +214,8 @@ Judged without the load's waits, it broke no promise in 1.5 million lines, 2,015
 
 ## Not checked
 
-- Eight nodes on the final capture code, and any commit after c19e4b0.
-- In runs 3 and 4: a one-way cut, and a node left dead under load for minutes. Run 4 killed its sweeper only after the load had ended.
-- Payloads of the default size, retention, and runs longer than 13 minutes.
+- Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.
+- Four nodes after f95e55a, more than four after 9c65d9d, and any commit after 51b6eb6. A later one, e710dfa, changes when a reader polls again.
+- Nodes of four cores, payloads of the default size, retention, and runs longer than 13 minutes.
+- A history larger than the nodes' memory. These refills were served from the peers' page caches.
+- A node left dead under load for more than 30 s, and a rollback of a whole machine.
