@@ -258,24 +258,26 @@ func TestRoundsWaitForEarlierOnesAndNoLonger(t *testing.T) {
 	})
 }
 
+// copiesSent pours some records, and returns how many copies of each the nodes got.
+func (w *world) copiesSent(rec *recorder.Recorder, nodes *counting, from, to int) float64 {
+	before := nodes.records.Load()
+	w.pour(rec, from, to)
+	return float64(nodes.records.Load()-before) / float64(to-from)
+}
+
 func TestABacklogGoesToTwoHomesAndLaterRecordsToThree(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec, nodes := w.startCounting()
 		defer crash(rec)
-		copies := func(from, to int) float64 {
-			before := nodes.records.Load()
-			w.pour(rec, from, to)
-			return float64(nodes.records.Load()-before) / float64(to-from)
-		}
 		w.pour(rec, 0, 1000)
 		w.set(paused, w.Map().Nodes...)
 		time.AfterFunc(20*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
 		// The first record of each log is on its way to three homes already.
-		if got := copies(1000, 5000); got > 2.3 {
+		if got := w.copiesSent(rec, nodes, 1000, 5000); got > 2.3 {
 			w.Errorf("%.2f copies of the backlog were sent", got)
 		}
 		w.pour(rec, 5000, 6000)
-		if got := copies(6000, 7000); got != 3 {
+		if got := w.copiesSent(rec, nodes, 6000, 7000); got != 3 {
 			w.Errorf("%.2f copies were sent once it was calm again", got)
 		}
 	})
@@ -349,18 +351,13 @@ func TestARushThatIsNeededAgainLastsLongerAndWaitsForNoDeadNode(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec, nodes := w.startCounting()
 		defer crash(rec)
-		copies := func(from, to int) float64 {
-			before := nodes.records.Load()
-			w.pour(rec, from, to)
-			return float64(nodes.records.Load()-before) / float64(to-from)
-		}
 		w.pour(rec, 0, 1000)
 		for _, from := range []int{1000, 3000} {
 			w.set(paused, w.Map().Nodes...)
 			time.AfterFunc(2*time.Second, func() { w.set(healthy, w.Map().Nodes...) })
 			w.pour(rec, from, from+2000)
 		}
-		if got := copies(5000, 6000); got != 2 {
+		if got := w.copiesSent(rec, nodes, 5000, 6000); got != 2 {
 			w.Errorf("%.2f copies were sent 8 s after a relapse", got)
 		}
 		w.set(down, w.Map().Nodes[0])
@@ -370,7 +367,7 @@ func TestARushThatIsNeededAgainLastsLongerAndWaitsForNoDeadNode(t *testing.T) {
 		w.set(healthy, w.Map().Nodes[0])
 		time.Sleep(time.Minute)
 		w.pour(rec, 10_000, 11_000)
-		if got := copies(11_000, 12_000); got != 3 {
+		if got := w.copiesSent(rec, nodes, 11_000, 12_000); got != 3 {
 			w.Errorf("%.2f copies were sent once it was calm again", got)
 		}
 	})

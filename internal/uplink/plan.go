@@ -58,9 +58,9 @@ func (s *Shipment) outlooks() (outlooks []outlook, rush bool) {
 		o, lag := &outlooks[node], h.lag(now)
 		*o = outlook{takesPacks: h.takesPacks(now), spared: h.spared(usual, now), failing: h.failing, delay: max(h.delay(now), likely)}
 		switch {
-		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		case h.refusing:
 			o.late = maxPeak
+		// With no home to spare, a node that has just held up an opening mustn't hold up its records too.
 		case h.failing || (!h.answering && r.homes <= r.enough):
 			o.late = max(lag, minHedge)
 		// Until some node answers, and the others have had time to show that they are quick, the hiccup may be our own, or every node's.

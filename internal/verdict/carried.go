@@ -102,7 +102,7 @@ func (t *thread) showsChangeBy(l *lead) (bool, error) {
 		echo := f.Kind == examine.Opening && opening.echoes(l)
 		copied := echo && l.Kind == examine.Drift && t.logs[1-f.Side] == l.thread.logs[l.Side]
 		named := func(d examine.Damage) bool {
-			return d.Until == examine.Never && (d.Share == l.Residue() || d.Share.Add(l.Residue()) == history.StateHash{})
+			return d.Until == examine.Never && sameChange(d.Share, l.Residue())
 		}
 		unnamed := l.Residue() != history.StateHash{} && (f.Residue() != history.StateHash{} || slices.ContainsFunc(f.Damage, named))
 		return !copied && (echo || unnamed)

@@ -23,7 +23,7 @@ func (in *inquiry) refuseEarlier() error {
 			hidden := f.Kind == examine.Opening && t.Lives[f.Side].Start != timeline.Restored || t.expired(f)
 			return f.Standing == examine.Firm && hidden && outlives(f, start)
 		}
-		if t.start == nil && t.logs[0].Expired+t.logs[1].Expired == 0 {
+		if t.start == nil && !t.partlyExpired() {
 			continue
 		}
 		older, err := t.find(filter{page: func(t *thread, p marks.Page) bool { return p.Healed >= t.rangeFrom }, finding: unseen}, 0)

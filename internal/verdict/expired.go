@@ -71,7 +71,7 @@ func (t *thread) refuseOlderOpening() error {
 // refuseSharedRepeat refuses to blame a repeat that both sides made. If they still
 // differ, the first to make it may only have hidden an expired split for a moment.
 func (l *lead) refuseSharedRepeat() error {
-	if l.thread.logs[0].Expired+l.thread.logs[1].Expired == 0 {
+	if !l.thread.partlyExpired() {
 		return nil
 	}
 	if shared, err := l.repeatedAlike(); !shared {
@@ -85,7 +85,7 @@ func (l *lead) refuseSharedRepeat() error {
 func (in *inquiry) refuseUncompared() error {
 	for _, l := range in.extent.logs {
 		life := l.lives[0]
-		original := func(t *thread) bool { return t.Lives[1-slices.Index(t.Lives[:], life)].Start != timeline.Restored }
+		original := func(t *thread) bool { return t.opposite(life).Start != timeline.Restored }
 		if life.Start != timeline.AfterExpiry || !life.Replaced || slices.ContainsFunc(in.compared(life), original) {
 			continue
 		}
@@ -173,7 +173,7 @@ func (in *inquiry) refuseUnseen() error {
 // compare at.
 func (t *thread) partedByRetention() (bool, error) {
 	if !t.empty {
-		return t.logs[0].Expired+t.logs[1].Expired > 0, nil
+		return t.partlyExpired(), nil
 	}
 	for side, life := range t.Lives {
 		other := t.Lives[1-side]
@@ -254,8 +254,10 @@ func (in *inquiry) refuseOlderSnapshot(l *lead) error {
 // since retention began. Only expired records could show that, or a third replica that went along.
 func (l *lead) mayBeHiddenDrift(cut *history.Cut) (bool, error) {
 	other := l.thread.Lives[1-l.Side]
-	if other.Start != timeline.AfterExpiry || len(l.Keys) > 0 {
-		return other.Start == timeline.AfterExpiry && l.Skew == history.StateHash{}, nil // the restore's hash didn't show it
+	if other.Start != timeline.AfterExpiry {
+		return false, nil
+	} else if len(l.Keys) > 0 {
+		return l.Skew == history.StateHash{}, nil // the restore's hash didn't show it
 	}
 	for _, t := range l.thread.in.compared(other) {
 		if witnessed, err := t.covers(cut); witnessed && t.last() || err != nil {

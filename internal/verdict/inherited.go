@@ -94,6 +94,9 @@ func (l *lead) mirrors(cause *lead) bool {
 	return change != history.StateHash{} && change.Add(l.OwnSkew()) == history.StateHash{}
 }
 
+// sameChange reports whether two differences of hashes are one change, seen from either side.
+func sameChange(x, y history.StateHash) bool { return x == y || x.Add(y) == history.StateHash{} }
+
 // changeBy is what a finding did to its replica's hash, if it may be behind an opening.
 func (l *lead) changeBy(cause *lead) (change history.StateHash) {
 	switch {
@@ -172,7 +175,7 @@ func (in *inquiry) copied(l *lead) (bool, error) {
 		return false, err
 	}
 	for _, t := range in.compared(other) {
-		source := t.Lives[1-slices.Index(t.Lives[:], other)]
+		source := t.opposite(other)
 		same, err := t.covers(first.Cut)
 		if same {
 			same, err = in.replayer.Had(source, first)

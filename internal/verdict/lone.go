@@ -22,7 +22,7 @@ func (in *inquiry) lone(life *timeline.Life) (bool, error) {
 		return false, err
 	}
 	for _, t := range threads {
-		other, err := t.Lives[1-slices.Index(t.Lives[:], life)].First()
+		other, err := t.opposite(life).First()
 		if err != nil || first.Cut.Contains(other.Cut) && len(in.compared(life.Previous)) > 0 {
 			return false, err
 		}
@@ -57,7 +57,7 @@ func (in *inquiry) examineAlone(life *timeline.Life) error {
 		// If no later life begins unequal to another, it was overwritten or copied.
 		shown, err := in.anyFinding(func(other *thread, g *examine.Finding) bool {
 			side := slices.Index(other.logs[:], t.logs[f.Side])
-			shows := shareKey(f, g) || g.Skew == f.Skew || g.Skew.Add(f.Skew) == history.StateHash{}
+			shows := shareKey(f, g) || sameChange(g.Skew, f.Skew)
 			return g.Kind == examine.Opening && g.Standing != examine.Void && side >= 0 && other.turns[side] >= t.turns[f.Side] && shows
 		})
 		if !shown {

@@ -39,7 +39,7 @@ func (in *inquiry) name(l *lead) (*Culprit, error) {
 		reason := source.Reducer
 		if l.thread.start != nil && !in.Since.IsZero() {
 			reason = source.Earlier // the cause may lie in the gap
-		} else if logs[0].Expired+logs[1].Expired > 0 {
+		} else if l.thread.partlyExpired() {
 			reason = source.Expired
 		}
 		return nil, &refusal{reason: reason, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",

@@ -70,12 +70,13 @@ func (t *thread) swept() examine.Clock { return max(t.upTo, t.recalledTo) }
 func (t *thread) recalled(findings []*examine.Finding) []*examine.Finding {
 	outside := func(id history.ID) bool { return id.Seq > 0 && !t.Limit.Has(t.Limit.Origins().Dot(id)) }
 	findings = slices.DeleteFunc(findings, func(f *examine.Finding) bool {
+		pastStop := f.At[f.Side] > t.Stop[f.Side]
 		if f.Clock < t.upTo {
 			return false
-		} else if f.At[f.Side] > t.Stop[f.Side] && f.Kind != examine.Order || t.trails(f) {
+		} else if pastStop && f.Kind != examine.Order || t.trails(f) {
 			return true
 		}
-		past := outside(f.ID) || outside(f.With) || outside(f.After) || f.At[f.Side] > t.Stop[f.Side]
+		past := outside(f.ID) || outside(f.With) || outside(f.After) || pastStop
 		if past && (f.Kind == examine.Order || f.Kind == examine.Drift && f.ID.Seq == 0) {
 			t.astride = append(t.astride, f)
 		}

@@ -53,7 +53,8 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	openings, err := t.find(filter{page: anyPage, finding: func(t *thread, f *examine.Finding) bool { return isOpening(t, f) && !slices.Contains(t.own, f) }}, 0)
-	if len(openings) == 0 && err == nil {
+	atEnd := len(openings) == 0
+	if atEnd && err == nil {
 		var opening *examine.Finding
 		if opening, cut, err = t.unaccounted(); opening != nil {
 			openings, t.own = append(openings, opening), append(t.own, opening)
@@ -63,7 +64,7 @@ func (t *thread) explainOpening() error {
 		return err
 	}
 	opening := &lead{openings[0], t}
-	if !slices.Contains(t.own, opening.Finding) {
+	if !atEnd {
 		if err := t.Reblame(opening.Finding); err != nil {
 			return err
 		}
@@ -88,7 +89,7 @@ func (t *thread) explainOpening() error {
 			return nil // the restore is to blame whatever the rest shows
 		}
 	}
-	if len(unexplained) == 0 || len(opening.Keys) == 0 && (opening.Healed() || slices.Contains(t.own, opening.Finding)) {
+	if len(unexplained) == 0 || len(opening.Keys) == 0 && (opening.Healed() || atEnd) {
 		return nil
 	}
 	firm := *opening.Finding // no order is to blame after all
@@ -128,7 +129,7 @@ func (t *thread) explainAtSource(opening *lead, cut *history.Cut) error {
 			continue
 		}
 		var same bool
-		if same, err = t.in.replayer.Had(at.Lives[1-slices.Index(at.Lives[:], other)], first); same {
+		if same, err = t.in.replayer.Had(at.opposite(other), first); same {
 			known := len(at.own)
 			if _, err = at.explainKey(opening, opening.Keys[0], cut); len(at.own) > known {
 				for i := range at.own[known].Damage {
@@ -197,7 +198,7 @@ func (in *inquiry) judgedElsewhere(opening *lead) (bool, error) {
 	other := opening.thread.Lives[1-opening.Side]
 	for _, t := range in.compared(other) {
 		// A replica that joined it later may have begun with a copy of its fault.
-		if t.Lives[1-slices.Index(t.Lives[:], other)].Start == timeline.Restored && other.Start != timeline.Restored {
+		if t.opposite(other).Start == timeline.Restored && other.Start != timeline.Restored {
 			continue
 		}
 		if covers, err := t.covers(start); covers || err != nil {
@@ -240,7 +241,7 @@ func (l *lead) accountsFor(opening *lead, key string, cut *history.Cut) (bool, e
 		}
 		// A snapshot that no life is known to have had may hold the same drift, and more.
 		change := history.StateHash{}.Replace(key, w.values[key][0].Seen, w.values[key][1].Seen)
-		exact := func(d examine.Damage) bool { return d.Share == change || d.Share.Add(change) == history.StateHash{} }
+		exact := func(d examine.Damage) bool { return sameChange(d.Share, change) }
 		if l.Kind == examine.Drift && l.life() != opening.life() && !slices.ContainsFunc(opening.Damage, exact) {
 			if faithful, err := l.thread.Replayer.Faithful(opening.life()); !faithful {
 				return false, err

@@ -100,6 +100,14 @@ func (t *thread) last() bool {
 	return t.turns[0] == len(t.logs[0].lives)-1 && t.turns[1] == len(t.logs[1].lives)-1
 }
 
+// opposite returns the life that the thread compares with one of its two.
+func (t *thread) opposite(life *timeline.Life) *timeline.Life {
+	return t.Lives[1-slices.Index(t.Lives[:], life)]
+}
+
+// partlyExpired reports whether either log has records past retention.
+func (t *thread) partlyExpired() bool { return t.logs[0].Expired+t.logs[1].Expired > 0 }
+
 // examine finds the thread's findings, from the sweeper's last usable place on.
 func (t *thread) examine(eager bool) error {
 	ledger, done, err := t.prepare(eager)
