@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"example.com/splitpoint/internal/command"
+	"example.com/splitpoint/internal/cli"
 	"example.com/splitpoint/reducer"
 )
 
@@ -24,6 +24,6 @@ import (
 func Main(r reducer.Reducer) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	app := &command.App{Program: filepath.Base(os.Args[0]), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Reducer: r}
+	app := &cli.App{Program: filepath.Base(os.Args[0]), Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, Reducer: r}
 	os.Exit(app.Run(ctx, os.Args[1:]))
 }

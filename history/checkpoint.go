@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // DefaultInterval is the least distance between a log's checkpoints.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"math"
 
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // A record's content is what the chain hash covers, so it has exactly one

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"strings"
 
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // Cut is a set of events: those that a replica has applied. For each origin it

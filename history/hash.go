@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // StateHash is the sum, modulo 2^128, of KeyHash over a replica's keys. The

@@ -103,9 +103,16 @@ type Extra struct {
 	OwnHash  string    // the product's own state hash after this record
 	Whole    bool      // the reducer can't be split by key, and Changes holds only WholeKey
 	Snapshot []byte    // with Whole, at intervals: the whole state before the event, as canonical JSON
-	Cut      []byte    // Restore: the events that the snapshot holds, from Cut.AppendBinary
+	Cut      []byte    // Restore, and a Check that gives one: the events that the state holds, from Cut.AppendBinary
 	State    StateHash // Restore, Check: the state hash of the real state
 	Listed   bool      // Restore, Check: Changes lists the whole state
+	From     Place     // Restore: where the snapshot was taken; zero if the replica didn't say
+}
+
+// Place is a position in one of a room's logs.
+type Place struct {
+	Replica string
+	Pos     Pos
 }
 
 // DefaultBuild is the build of a record that names none.

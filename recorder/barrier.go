@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // barrier waits for everything that was accepted before it was raised.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/pack"
+	"example.com/splitpoint/internal/format/pack"
 )
 
 // About what a batch needs for each of these, besides contents and cuts.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/uplink"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 

@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // checkShape makes the checks that are cheap enough for the applying goroutine.

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/uplink"
-	"example.com/splitpoint/internal/wait"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // calls is what some logs ask in one Open or Declare.

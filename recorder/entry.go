@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/protocol"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // What the recorder keeps in its spool, under the spool's version. Each run of

@@ -6,8 +6,8 @@ import (
 	"unicode/utf8"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/spool"
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // Event is an event that a replica has applied. JSON may have any spelling.

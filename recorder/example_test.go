@@ -11,10 +11,10 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cli/host"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/clusterdir"
-	"example.com/splitpoint/internal/host"
-	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/recorder"
 )
 

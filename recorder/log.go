@@ -10,8 +10,8 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // ending says whether a log takes more records, and if not, what becomes of it.

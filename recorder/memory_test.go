@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wait"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/recorder"
 )
 

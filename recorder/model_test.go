@@ -9,9 +9,9 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/pack"
 )
 
 // model is the plainest cluster that a recorder can talk to. It keeps one copy

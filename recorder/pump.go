@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // pump moves records from the spool to the nodes. One goroutine owns its state.

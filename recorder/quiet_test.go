@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 const (

@@ -26,9 +26,9 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // DefaultSpoolBytes is the default of Options.SpoolBytes.

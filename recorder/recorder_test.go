@@ -19,9 +19,9 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/lines"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/recorder"
 )
 

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
-	"example.com/splitpoint/internal/uplink"
-	"example.com/splitpoint/internal/wait"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool

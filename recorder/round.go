@@ -3,8 +3,8 @@ package recorder
 import (
 	"time"
 
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/uplink"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // What the pump has in progress at once. They bound its memory, and are how a

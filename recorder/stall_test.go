@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wait"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/recorder"
 )
 

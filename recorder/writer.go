@@ -5,8 +5,8 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // phase is how far a run has got with claiming its log.

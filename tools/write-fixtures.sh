@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Writes one room in each stored format to a new folder, for internal/acceptance/testdata.
+# Writes one room in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
 #
-#   tools/write-fixtures.sh internal/acceptance/testdata/v2    # with splitpoint on the PATH
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v2    # with splitpoint on the PATH
 set -euo pipefail
 mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.com/splitpoint/internal/bench"
+	"example.com/splitpoint/internal/lab/bench"
 )
 
 func main() {

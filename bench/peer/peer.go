@@ -11,7 +11,7 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"example.com/splitpoint/internal/bench"
+	"example.com/splitpoint/internal/lab/bench"
 )
 
 // duplicateWindow is how long a stream remembers messages' ids. It can't exceed the retention.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/bench"
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/lab/bench"
 )
 
 // reading is what has been read back of one sender's messages.

@@ -11,8 +11,8 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/bench"
-	"example.com/splitpoint/internal/field"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/lab/bench"
 )
 
 // packsInFlight lets a sender go on while an acknowledgement is slow.

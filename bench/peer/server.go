@@ -16,7 +16,7 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 
-	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/internal/cluster/launch"
 )
 
 const maxMessageBytes = 32 << 20

@@ -11,8 +11,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/sim"
-	"example.com/splitpoint/internal/squeeze"
+	"example.com/splitpoint/internal/format/squeeze"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // packs returns the contents of one replica's records, two from each room.

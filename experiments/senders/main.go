@@ -26,12 +26,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/bench"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/clusterdir"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wait"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/recorder"
 )
 

@@ -19,9 +19,9 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/sim"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // Today's peak and ten times it have the same rates for a sender and for a room.

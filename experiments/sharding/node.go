@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/capture/store/wal"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/disk"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/store"
-	"example.com/splitpoint/internal/store/wal"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/pack"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/splitpoint/internal/spool"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // Both spools drain after every so many entries, as a flush would drain them.

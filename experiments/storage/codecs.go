@@ -6,9 +6,9 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/squeeze"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/squeeze"
 )
 
 // compareCodecs compresses the bodies of a corpus's last packs in other ways.

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 // traffic describes a corpus: packs as senders would flush them, made ahead of

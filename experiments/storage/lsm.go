@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/pack"
 )
 
 // lsm is Pebble for everything, given every advantage: it keeps no summary of

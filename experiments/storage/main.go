@@ -1,5 +1,5 @@
 // Storage loads one node's storage, with no network, from packs made ahead of
-// time. It measures internal/store and the design that lost to it, Pebble for
+// time. It measures internal/capture/store and the design that lost to it, Pebble for
 // everything (lsm.go). The results are in journal/node-storage.md and ingest-cost.md.
 //
 //	go run ./experiments/storage -corpus /dev/shm/peak                 # makes it
@@ -24,9 +24,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/internal/bulk"
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/format/field"
 )
 
 // engine is what both designs can do.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/store"
+	"example.com/splitpoint/internal/capture/store"
 )
 
 // probe times a debugger's step in the busiest room until ctx ends: the

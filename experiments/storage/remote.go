@@ -13,10 +13,10 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/pack"
-	"example.com/splitpoint/internal/protocol"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/pack"
 )
 
 // sender is one connection to a real node, and its share of the corpus.

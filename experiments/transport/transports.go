@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/wire"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // A transport carries requests whose first four bytes say how long a reply they want.

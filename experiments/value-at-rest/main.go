@@ -17,9 +17,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/block"
-	"example.com/splitpoint/internal/field"
-	"example.com/splitpoint/internal/sim"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 type codec struct {

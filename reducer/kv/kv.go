@@ -20,7 +20,7 @@ import (
 	"strconv"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 	"example.com/splitpoint/reducer/kv"
 )

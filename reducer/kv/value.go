@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 )
 
 // value is a key's members, as JSON. One that is absent is nil.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/canon"
+	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/splitpoint/internal/launch"
+	"example.com/splitpoint/internal/cluster/launch"
 )
 
 // The promises hold on real processes under signals, and the judge notices when the log says otherwise.

@@ -1,0 +1,109 @@
+package folder
+
+import (
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/frame"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// draft is what a pack adds to one room.
+type draft struct {
+	room    string
+	runs    []pack.Run
+	framed  []byte
+	extents []block.Extent
+}
+
+// append stores what is new in a pack, as one block for each room.
+func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
+	runs, err := w.decoder.Decode(packed)
+	if err != nil {
+		return nil, err
+	}
+	var drafts []*draft
+	byRoom, tips := map[string]*draft{}, map[protocol.LogID]protocol.Base{}
+	for i, run := range runs {
+		id := protocol.LogID{Room: run.Room, Replica: run.Replica}
+		l := w.log(id)
+		tip, moved := tips[id]
+		if !moved {
+			tip = protocol.Base{Pos: l.tip(), Chain: l.chain}
+		}
+		if tip.Pos >= run.First && tip.Pos < run.Last() {
+			run = run.Slice(tip.Pos+1, run.Last())
+		}
+		switch {
+		case l.claim.Epoch > run.Epoch:
+			refused = append(refused, protocol.Refusal{Span: i, Fenced: true, Detail: "a later run has the log"})
+		case run.Last() <= tip.Pos && w.holds(l, tip, &run):
+		case run.First-history.Pos(run.Gap) != tip.Pos+1 || (tip.Pos > 0 && run.Prev != tip.Chain):
+			refused = append(refused, protocol.Refusal{Span: i, Detail: "the records don't continue the log"})
+		default:
+			if byRoom[run.Room] == nil {
+				byRoom[run.Room] = &draft{room: run.Room}
+				drafts = append(drafts, byRoom[run.Room])
+			}
+			byRoom[run.Room].runs = append(byRoom[run.Room].runs, run)
+			tips[id] = protocol.Base{Pos: run.Last(), Chain: run.Chain}
+		}
+	}
+	return refused, w.store(drafts)
+}
+
+// holds reports whether a run that was sent again is as it was saved.
+func (w *Writer) holds(l *log, tip protocol.Base, run *pack.Run) bool {
+	if run.Last() == tip.Pos {
+		return run.Chain == tip.Chain
+	}
+	i := l.reaching(run.Last())
+	if i == len(l.spans) || l.spans[i].first > run.Last() {
+		return false
+	}
+	saved, err := w.decode(run.Replica, l.spans[i])
+	return err == nil && saved.ChainAt(run.Last()) == run.Chain
+}
+
+func (w *Writer) store(drafts []*draft) error {
+	var encoders errgroup.Group
+	encoders.SetLimit(runtime.GOMAXPROCS(0))
+	for _, d := range drafts {
+		encoders.Go(d.encode)
+	}
+	if err := encoders.Wait(); err != nil {
+		return err
+	}
+	var blocks, items []byte
+	for _, d := range drafts {
+		at := location{offset: w.catalog.blocksEnd + int64(len(blocks)), size: len(d.framed) - frame.HeadSize}
+		frame.Seal(d.framed, at.offset, version)
+		blocks = append(blocks, d.framed...)
+		for i := range d.extents {
+			items = appendSpan(items, d.room, &d.extents[i], at)
+		}
+	}
+	return w.commit(blocks, items)
+}
+
+func (d *draft) encode() (err error) {
+	spans := make([]history.Span, len(d.runs))
+	for i := range d.runs {
+		if spans[i], err = d.runs[i].Span(); err != nil {
+			return err
+		}
+	}
+	if d.framed, err = block.Append(frame.Begin(nil), d.room, spans); err != nil {
+		return err
+	}
+	encoded, err := block.Open(d.framed[frame.HeadSize:])
+	if err != nil {
+		return err
+	}
+	d.extents = encoded.Extents
+	return nil
+}

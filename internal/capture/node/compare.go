@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+const (
+	roomsPerCall = 512
+	urgentGroups = 8 // that a round compares at once, while the node can't vote
+)
+
+// compare saves the claims that the node lacks, and lists the records.
+func (r *round) compare(ctx context.Context) error {
+	var offered [groups][]protocol.Summary
+	for more := true; more; more = r.cursor.From != "" {
+		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
+		if err != nil {
+			return err
+		}
+		if reply.Map != r.m.Version {
+			return errMapChanged
+		}
+		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
+		r.compared += len(reply.Rooms)
+		for _, summary := range reply.Rooms {
+			g := groupOf(cluster.PartitionOf(summary.Room))
+			offered[g] = append(offered[g], summary)
+		}
+	}
+	// Damage is in no peer's feed, and nor is the expiry that may end it.
+	var damaged [groups][]string
+	for _, d := range r.damage() {
+		if g := groupOf(cluster.PartitionOf(d.Room)); r.isHome(d.Room) && isCandidate(r.m, d.Room, r.peer.Name()) {
+			damaged[g] = append(damaged[g], d.Room)
+			r.compared++
+		}
+	}
+	atOnce := 1
+	if r.urgent {
+		atOnce = urgentGroups
+	}
+	return r.eachGroup(atOnce, &r.copier.comparing, func(g int) error {
+		if len(offered[g])+len(damaged[g]) == 0 {
+			return nil
+		}
+		return r.inTurn(ctx, &r.copier.comparing[g], func() error { return r.compareGroup(ctx, g, offered[g], slices.Compact(damaged[g])) })
+	})
+}
+
+// compareGroup goes by the peer's summaries, and asks for more only about the rooms that are unclear.
+func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summary, unclear []string) error {
+	damaged := unclear // in order
+	var memory store.RoomMemory
+	err := inSteps(ctx, r.tending, offered, func(theirs protocol.Summary) error {
+		mine, err := r.store.RoomIn(&memory, theirs.Room)
+		if _, listed := slices.BinarySearch(damaged, theirs.Room); err != nil || listed {
+			return err
+		}
+		if digestRuns(mine) != theirs.Runs {
+			unclear = append(unclear, theirs.Room)
+		} else if !r.isHome(theirs.Room) {
+			return nil
+		} else if parts, ok := lackedBySummary(theirs, mine); ok {
+			r.parts[g] = append(r.parts[g], parts...)
+		} else {
+			unclear = append(unclear, theirs.Room)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.compareRooms(ctx, g, unclear)
+}
+
+func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
+
+func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.Holding, error) {
+	reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: rooms})
+	if err == nil && len(reply.Rooms) != len(rooms) {
+		err = protocol.ErrMalformed
+	}
+	return reply.Rooms, err
+}
+
+func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
+	for page := range slices.Chunk(rooms, roomsPerCall) {
+		if err := r.comparePage(ctx, g, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) comparePage(ctx context.Context, g int, rooms []string) error {
+	theirs, err := holdings(ctx, r.peer, rooms)
+	if err != nil {
+		return err
+	}
+	var claims []protocol.LogClaim
+	for i, room := range rooms {
+		mine, err := r.holding(room, nil)
+		if err == nil {
+			err = r.forgetSpent(room, mine)
+		}
+		if err != nil {
+			return err
+		}
+		lacks := lacking(room, mine, theirs[i])
+		if claims = append(claims, lacks.claims...); r.isHome(room) {
+			if r.parts[g] = append(r.parts[g], lacks.parts...); lacks.floors {
+				r.expired[g] = append(r.expired[g], room)
+			}
+		}
+	}
+	return r.saveClaims(claims)
+}

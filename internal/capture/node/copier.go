@@ -1,0 +1,212 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/block"
+)
+
+const (
+	// A peer answers for few of the parts of a refill at a time, so it is asked for not many more.
+	leastPartsPerRead, mostPartsPerRead = 256, 8192
+
+	// One connection seldom fills a network, and whatever else uses it waits behind the blocks.
+	// So a refill has several of its own to each peer, and each group of rooms takes them all.
+	lanes         = 4
+	groupsPerPeer = 3
+	// mostStreams bounds the memory of a refill, which is two replies for each.
+	mostStreams = 16
+	// longPart is a number of positions that is worth sharing among the lanes.
+	longPart = 1 << 16
+)
+
+// copier fetches blocks from peers and stores them as they are.
+type copier struct {
+	node    *Node
+	lanes   [lanes]*wire.Client
+	streams *semaphore.Weighted
+	// These keep the rounds of two peers from fetching the same claims, or the same records.
+	comparing, copying [groups]turn
+
+	bytes atomic.Uint64
+}
+
+func newCopier(n *Node, dial wire.Dialer) *copier {
+	c := &copier{node: n, streams: semaphore.NewWeighted(mostStreams)}
+	for i := range c.lanes {
+		c.lanes[i] = wire.NewClient(n.view, wire.ClientOptions{Dial: dial})
+	}
+	return c
+}
+
+func (c *copier) close() (err error) {
+	for _, lane := range c.lanes {
+		err = errors.Join(err, lane.Close())
+	}
+	return err
+}
+
+// fetch is for a log that is being opened, which waits for no turn.
+func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.None, error) {
+	defer n.wear.note()
+	parts, err := n.copier.stillLacking(request.Parts)
+	if err != nil {
+		return protocol.None{}, err
+	}
+	gone, err := n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
+	if err == nil && len(gone) > 0 {
+		err = errGone(request.From, gone)
+	}
+	return protocol.None{}, err
+}
+
+func errGone(peer string, gone []protocol.Part) error {
+	return fmt.Errorf("%s no longer has records of room %q", peer, gone[0].Log.Room)
+}
+
+// refill is copy over all the lanes at once.
+func (c *copier) refill(ctx context.Context, peer string, parts []protocol.Part) ([]protocol.Part, error) {
+	var gone [lanes][]protocol.Part
+	streams, ctx := errgroup.WithContext(ctx)
+	for lane, share := range deal(parts) {
+		streams.Go(func() (err error) {
+			if err := c.streams.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer c.streams.Release(1)
+			gone[lane], err = c.copy(ctx, c.lanes[lane].Peer(peer), share, false)
+			return err
+		})
+	}
+	err := streams.Wait()
+	return slices.Concat(gone[:]...), err
+}
+
+// deal shares parts among the lanes. A room's replicas have their blocks in common,
+// so its short parts stay together, and its long ones are cut at about the same places.
+func deal(parts []protocol.Part) (shares [lanes][]protocol.Part) {
+	turn := 0
+	for i, p := range parts {
+		if i > 0 && p.Log.Room != parts[i-1].Log.Room {
+			turn = (turn + 1) % lanes
+		}
+		if p.To-p.From < longPart {
+			shares[turn] = append(shares[turn], p)
+			continue
+		}
+		for lane, length := 0, (p.To-p.From)/lanes+1; lane < lanes; lane++ {
+			piece := p
+			piece.From += history.Pos(lane) * length
+			piece.To = min(piece.From+length-1, p.To)
+			shares[lane] = append(shares[lane], piece)
+		}
+	}
+	return shares
+}
+
+// copy reads the next blocks while it stores the last. It changes parts, and returns
+// what the peer no longer has of them: records expire, rot and are handed off.
+func (c *copier) copy(ctx context.Context, peer *wire.Peer, parts []protocol.Part, urgent bool) (gone []protocol.Part, err error) {
+	saver, ctx := errgroup.WithContext(ctx)
+	saver.SetLimit(1)
+	for count := leastPartsPerRead; len(parts) > 0; {
+		asked := parts[:min(len(parts), count)]
+		blocks, answered, err := c.read(ctx, peer, protocol.CopyRequest{Parts: asked, Urgent: urgent})
+		if err != nil {
+			return nil, errors.Join(saver.Wait(), err)
+		}
+		covered := coverageOf(blocks)
+		rest := covered.leaves(asked[answered:])
+		if slices.Equal(rest, asked) {
+			return nil, errors.Join(saver.Wait(), errGone(peer.Name(), rest))
+		}
+		gone = append(gone, covered.leaves(asked[:answered])...)
+		count = min(max(2*answered, leastPartsPerRead), mostPartsPerRead)
+		parts = slices.Replace(parts, 0, len(asked), rest...)
+		saver.Go(func() error {
+			if urgent {
+				return c.node.store.Import(blocks)
+			}
+			return c.node.importing.do(ctx, func() error { return c.node.store.Import(blocks) })
+		})
+	}
+	return gone, saver.Wait()
+}
+
+func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, err error) {
+	var held store.Room
+	var memory store.RoomMemory
+	for i, p := range parts {
+		if i == 0 || p.Log.Room != parts[i-1].Log.Room {
+			if held, err = c.node.store.RoomIn(&memory, p.Log.Room); err != nil {
+				return nil, err
+			}
+		}
+		run := &store.Run{}
+		for _, log := range held.Logs {
+			if at := slices.IndexFunc(log.Runs, func(r store.Run) bool { return r.Epoch == p.Epoch }); at >= 0 && log.Replica == p.Log.Replica {
+				run = &log.Runs[at]
+			}
+		}
+		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
+	}
+	return lacking, nil
+}
+
+// read returns some blocks, and the number of parts that the peer has answered for in full.
+func (c *copier) read(ctx context.Context, peer *wire.Peer, request protocol.CopyRequest) (blocks []store.Block, answered int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	reply, err := protocol.CallCopy(ctx, peer, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	blocks, now := make([]store.Block, len(reply.Blocks)), c.node.store.Now()
+	for i, b := range reply.Blocks {
+		opened, err := block.Open(b.Block)
+		if err != nil {
+			return nil, 0, err
+		}
+		blocks[i] = store.Block{Data: b.Block, Arrived: now.Add(-b.Age), Opened: opened}
+		c.bytes.Add(uint64(len(b.Block)))
+	}
+	return blocks, int(reply.Answered), nil
+}
+
+// coverage is the positions that some blocks hold.
+type coverage map[store.RunID]succession.Set
+
+func coverageOf(blocks []store.Block) coverage {
+	c := coverage{}
+	for _, b := range blocks {
+		for i := range b.Opened.Extents {
+			e := &b.Opened.Extents[i]
+			id := store.RunID{Room: b.Opened.Room, Replica: e.Replica, Epoch: e.Epoch}
+			c[id] = append(c[id], protocol.Interval{From: e.First, To: e.Last})
+		}
+	}
+	for id, intervals := range c {
+		c[id] = succession.SetOf(intervals)
+	}
+	return c
+}
+
+// leaves returns what the blocks don't hold of some parts.
+func (c coverage) leaves(parts []protocol.Part) (rest []protocol.Part) {
+	for _, p := range parts {
+		rest = append(rest, succession.Between(p.From, p.To).Without(c[runID(p.Log, p.Epoch)]).Parts(p.Log, p.Epoch)...)
+	}
+	return rest
+}

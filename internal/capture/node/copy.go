@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+)
+
+// copy fetches the records, and reports each group as soon as it has them.
+func (r *round) copy(ctx context.Context) error {
+	r.standing.update(r.peer.Name(), func(p *progress) {
+		for g, parts := range r.parts {
+			p.missing[g] = 0
+			for _, part := range parts {
+				p.missing[g] += uint64(part.To-part.From) + 1
+			}
+		}
+	})
+	return r.eachGroup(groupsPerPeer, &r.copier.copying, func(g int) error {
+		if err := r.copyGroup(ctx, g); err != nil {
+			return err
+		}
+		if r.wear.behind.Load() { // it has lost all its marks, where one that restarted has only missed the newest
+			r.copyMarks(ctx, r.copied[g])
+			r.copied[g] = nil
+		}
+		r.standing.update(r.peer.Name(), func(p *progress) {
+			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
+				p.settled[g] = r.m.Version
+			}
+		})
+		return nil
+	})
+}
+
+// copyGroup fetches what the node still lacks of a group. A refill can take hours, and
+// meanwhile the peer's records go on expiring, so rooms that have lost some are compared again.
+func (r *round) copyGroup(ctx context.Context, g int) error {
+	if len(r.parts[g])+len(r.expired[g]) == 0 {
+		return nil
+	}
+	return r.inTurn(ctx, &r.copier.copying[g], func() error {
+		for before := []protocol.Part(nil); ; {
+			gone, err := r.copyListed(ctx, g)
+			if err != nil || len(gone) == 0 {
+				return err
+			} else if slices.Equal(gone, before) {
+				return errGone(r.peer.Name(), gone)
+			}
+			if err := r.compareRooms(ctx, g, roomsOf(gone)); err != nil {
+				return err
+			}
+			before = gone
+		}
+	})
+}
+
+func (r *round) copyListed(ctx context.Context, g int) (gone []protocol.Part, err error) {
+	if err := r.copyFloors(ctx, r.expired[g]); err != nil {
+		return nil, err
+	}
+	if err := r.recheck(ctx, g); err != nil {
+		return nil, err
+	}
+	parts := r.parts[g]
+	r.parts[g], r.expired[g], r.copied[g] = nil, nil, append(r.copied[g], roomsOf(parts)...)
+	if r.urgent {
+		return r.copier.refill(ctx, r.peer.Name(), parts)
+	}
+	return r.copier.copy(ctx, r.peer, parts, time.Since(r.began) > longestLeisure)
+}
+
+func roomsOf(parts []protocol.Part) (rooms []string) {
+	for _, p := range parts {
+		rooms = append(rooms, p.Log.Room)
+	}
+	return slices.Compact(rooms)
+}
+
+// copyFloors takes over the peer's expiry of records that never came here.
+func (r *round) copyFloors(ctx context.Context, rooms []string) error {
+	return askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
+		mine, err := r.holding(room, nil)
+		if err != nil {
+			return err
+		}
+		floors := store.Floors{}
+		for _, f := range theirs {
+			run := findRun(mine, f.Replica, f.Epoch)
+			newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
+			if len(newer) > 0 && adopts(newer[len(newer)-1].Pos, run.Expired, succession.Readable(run)) && !findLog(mine, f.Replica).IsSpent(f.Epoch) {
+				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
+			}
+		}
+		return r.store.Expire(room, floors)
+	})
+}
+
+// recheck leaves out the parts of a group that have arrived meanwhile.
+func (r *round) recheck(ctx context.Context, g int) error {
+	if len(r.parts[g]) == 0 {
+		return nil
+	}
+	return r.tending.do(ctx, func() (err error) {
+		r.parts[g], err = r.copier.stillLacking(r.parts[g])
+		return err
+	})
+}
+
+// copyMarks does its best: marks can be recomputed, so repair goes on without them.
+func (r *round) copyMarks(ctx context.Context, rooms []string) {
+	err := askInPages(ctx, r, protocol.ListMarks, rooms, func(room string, theirs protocol.RoomMarks) error {
+		if len(theirs.Marks) == 0 {
+			return nil
+		}
+		return r.store.PutMarks(room, theirs.Marks)
+	})
+	if err != nil {
+		r.log.Debug("can't copy marks", "peer", r.peer.Name(), "error", err)
+	}
+}
+
+// askInPages takes in the peer's answer about each room. The method answers for as many of the first as it likes.
+func askInPages[T any](ctx context.Context, r *round, method protocol.Method[[]string, []T], rooms []string, take func(string, T) error) error {
+	for len(rooms) > 0 {
+		asked := rooms[:min(len(rooms), roomsPerCall)]
+		answers, err := ask(ctx, r.peer, method, asked)
+		if err != nil {
+			return err
+		} else if len(answers) == 0 || len(answers) > len(asked) {
+			return protocol.ErrMalformed
+		}
+		err = inSteps(ctx, r.tending, answers, func(answer T) error {
+			room := rooms[0]
+			rooms = rooms[1:]
+			return take(room, answer)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

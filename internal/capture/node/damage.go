@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const (
+	// A store of at most this many bytes is checked outright when the node starts.
+	smallStore = 256 << 20
+
+	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time
+	scrubRest     = 9
+	minScrubPause = time.Minute
+	maxScrubPause = 24 * time.Hour
+)
+
+// damageIn leaves out superseded records. They are no part of any log, and no peer may have them.
+func (n *Node) damageIn(name string, room store.Room) (damage []protocol.Damage) {
+	for _, stored := range room.Logs {
+		for _, run := range stored.Runs {
+			for _, d := range run.Damaged {
+				for _, part := range succession.Between(d.From, d.To).Without(n.superseded(name, stored.Replica, run.Epoch)) {
+					damage = append(damage, protocol.Damage{Room: name, Range: source.Range{Replica: stored.Replica, From: part.From, To: part.To}})
+				}
+			}
+		}
+	}
+	return damage
+}
+
+// superseded returns the positions at which a run is known to have given way to a later one.
+func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
+	held, err := n.holding(room, &replica)
+	log := succession.Find(succession.Resolve([]succession.Answer{{Holding: held}}), replica)
+	if err != nil || log == nil || log.Tip.Epoch == epoch {
+		return nil
+	}
+	positions := succession.Between(1, history.MaxPos)
+	for _, piece := range log.Pieces {
+		if piece.Run.Epoch == epoch {
+			positions = positions.Without(piece.Positions())
+		}
+	}
+	return positions
+}
+
+// damage lists what is still damaged in the rooms that the survey found.
+func (n *Node) damage() (damage []protocol.Damage) {
+	n.upkeep.mu.Lock()
+	damaged := n.upkeep.damaged
+	n.upkeep.mu.Unlock()
+	for _, name := range damaged {
+		if room, err := n.store.Room(name); err == nil { // the survey reports an unreadable store
+			damage = append(damage, n.damageIn(name, room)...)
+		}
+	}
+	return damage
+}
+
+// scrub reads all blocks over and over. The survey sees what it finds.
+func (n *Node) scrub(ctx context.Context) {
+	for pause := minScrubPause; wait.For(ctx, pause) == nil; {
+		began := time.Now()
+		scrubbed, err := n.store.Scrub(ctx, scrubRate)
+		if ctx.Err() == nil && (err != nil || scrubbed.DamagedBlocks > 0) {
+			n.log.Warn("the scrubber met trouble", "damaged_blocks", scrubbed.DamagedBlocks, "error", err)
+		}
+		pause = min(max(minScrubPause, scrubRest*time.Since(began)), maxScrubPause)
+	}
+}
+
+// verify reads every block, and lists what is damaged. It first has the newest
+// records put in blocks, so that nothing rests on the write-ahead log unread.
+func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (verified protocol.Verified, err error) {
+	s := n.store
+	if err := s.Flush(ctx); err != nil {
+		return verified, err
+	}
+	scrubbed, err := s.Scrub(ctx, 0)
+	if err != nil {
+		return verified, err
+	}
+	verified.Bytes = scrubbed.Bytes
+	for name, err := range s.Rooms("") {
+		var room store.Room
+		if err == nil {
+			room, err = s.Room(name)
+		}
+		if err != nil {
+			return verified, err
+		}
+		verified.Damage = append(verified.Damage, n.damageIn(name, room)...)
+	}
+	return verified, nil
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// briskWhileFollowing lets sweepers give way last. They take under a tenth of
+// what their records cost to capture, and have a deadline of their own.
+const briskWhileFollowing = 2 * time.Second
+
+// Busy lists the rooms that may be getting many records.
+func (n *Node) Busy() []string { return n.store.Busy() }
+
+func (n *Node) followRooms(ctx context.Context, requests []protocol.FollowRequest, reply *protocol.FollowWriter) error {
+	if err := checkBatch(len(requests), protocol.MaxBatch); err != nil {
+		return err
+	}
+	return n.following.do(ctx, func() error {
+		var memory store.RoomMemory
+		for i := 0; i < len(requests) && len(reply.Body) < replyBytes && ctx.Err() == nil; i++ {
+			reply.Room()
+			if err := n.followRoom(&requests[i], &memory, reply); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMemory, reply *protocol.FollowWriter) error {
+	standing := n.standing.in(cluster.PartitionOf(request.Room))
+	room, err := n.store.RoomIn(memory, request.Room)
+	if err != nil || !standing.Ready || len(room.Logs) != len(request.Logs) {
+		return err
+	}
+	type end struct {
+		pos   history.Pos
+		chain history.ChainHash
+	}
+	ends, wants, wanted := make([]end, 0, 8), make([]store.Want, 0, 8), make([]int, 0, 8) // wanted has each want's log
+	for i, mark := range request.Logs {
+		run := &room.Logs[i].Runs[len(room.Logs[i].Runs)-1]
+		if ends = append(ends, end{}); room.Logs[i].Replica != mark.Replica || run.Epoch != mark.Epoch {
+			return nil
+		}
+		if len(run.Extents) == 0 {
+			continue
+		}
+		last := &run.Extents[len(run.Extents)-1]
+		if ends[i] = (end{last.To, last.Chain}); min(last.To, mark.To) < mark.From {
+			continue
+		}
+		if last.From > mark.From || mark.To-mark.From >= source.MaxSequel {
+			return nil
+		}
+		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, i)
+	}
+	for _, e := range ends {
+		reply.End(e.pos, e.chain)
+	}
+	if len(wants) == 0 {
+		reply.Finish()
+		return nil
+	}
+	take := func(l store.Loose) { reply.Loose(wanted[l.Want], l.Pos, l.Twin, l.Content) }
+	// A room gets a whole budget, since half an answer is of no use.
+	return n.store.ReadLoose(request.Room, wants, replyBytes, take, func(blocks []store.Block) {
+		encoded := make([][]byte, len(blocks))
+		for i, b := range blocks {
+			encoded[i] = b.Data
+		}
+		reply.Finish(encoded...)
+	})
+}

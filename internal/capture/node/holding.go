@@ -1,0 +1,113 @@
+package node
+
+import (
+	"bytes"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// mergeClaims is store.Options.MergeClaims. Both values were encoded by a node,
+// and the store keeps checksums, so they decode.
+func mergeClaims(old, update []byte) []byte {
+	if old == nil || bytes.Equal(old, update) {
+		return bytes.Clone(update)
+	}
+	var merged protocol.Claim
+	for _, encoded := range [][]byte{old, update} {
+		var claim protocol.Claim
+		if protocol.Decode(encoded, &claim) == nil {
+			merged = merged.Merge(claim)
+		}
+	}
+	return protocol.Encode(merged)
+}
+
+// claimBase is store.Options.ClaimBase.
+func claimBase(encoded []byte) (epoch uint64, pos history.Pos) {
+	var claim protocol.Claim
+	if protocol.Decode(encoded, &claim) != nil {
+		return 0, 0
+	}
+	return claim.Base.Epoch, claim.Base.Pos
+}
+
+func runID(log protocol.LogID, epoch uint64) store.RunID {
+	return store.RunID{Room: log.Room, Replica: log.Replica, Epoch: epoch}
+}
+
+// holding returns what the node holds of a room, or of one replica's log.
+func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
+	// The standing comes first: it must not vouch for a catch-up that the rest predates.
+	standing := n.standing.in(cluster.PartitionOf(room))
+	stored, err := n.store.Room(room)
+	if err != nil {
+		return protocol.Holding{}, err
+	}
+	holding, err := n.describeRoom(room, stored, only)
+	holding.Standing = standing
+	return holding, err
+}
+
+func (n *Node) describeRoom(room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
+	for _, log := range stored.Logs {
+		if only != nil && log.Replica != *only {
+			continue
+		}
+		runs := make([]protocol.Run, len(log.Runs))
+		for i := range runs {
+			if runs[i], err = n.describe(protocol.LogID{Room: room, Replica: log.Replica}, &log.Runs[i]); err != nil {
+				return holding, err
+			}
+		}
+		holding.Logs = append(holding.Logs, protocol.Log{Replica: log.Replica, Runs: runs})
+	}
+	return holding, nil
+}
+
+func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, error) {
+	run := protocol.Run{Claim: protocol.Claim{Epoch: stored.Epoch}, Expired: stored.Expired}
+	if stored.Claim != nil {
+		if err := protocol.Decode(stored.Claim, &run.Claim); err != nil {
+			return run, err
+		}
+	}
+	for _, e := range stored.Extents {
+		run.Extents = append(run.Extents, protocol.Extent{From: e.From, To: e.To, Gap: e.Gap, Prev: e.Prev, Chain: e.Chain, Time: e.Time})
+		run.Restores = append(run.Restores, e.Restores...)
+	}
+	for _, d := range stored.Damaged {
+		run.Damaged = append(run.Damaged, protocol.Interval{From: d.From, To: d.To})
+	}
+	if len(run.Extents) == 0 && run.Expired > 0 {
+		last, err := n.store.Checkpoint(runID(log, stored.Epoch), run.Expired)
+		if err != nil {
+			return run, err
+		}
+		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: last.Chain, Chain: last.Chain}}
+	}
+	return run, nil
+}
+
+// findLog returns one log of a holding, or an empty one.
+func findLog(holding protocol.Holding, replica string) protocol.Log {
+	for _, log := range holding.Logs {
+		if log.Replica == replica {
+			return log
+		}
+	}
+	return protocol.Log{Replica: replica}
+}
+
+// findRun returns one run of a holding, or an empty one.
+func findRun(holding protocol.Holding, replica string, epoch uint64) *protocol.Run {
+	runs := findLog(holding, replica).Runs
+	for i := range runs {
+		if runs[i].Claim.Epoch == epoch {
+			return &runs[i]
+		}
+	}
+	return &protocol.Run{Claim: protocol.Claim{Epoch: epoch}}
+}

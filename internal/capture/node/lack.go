@@ -1,0 +1,43 @@
+package node
+
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+)
+
+// lack is what one holding has and another doesn't.
+type lack struct {
+	claims []protocol.LogClaim
+	parts  []protocol.Part
+	floors bool // records have expired there that never came here
+}
+
+// adopts reports whether a peer's expiry of a run is to be taken over. Its clock
+// may be wrong, so its word never expires records that are here.
+func adopts(theirs, mine history.Pos, held succession.Set) bool {
+	return theirs > mine && (len(held) == 0 || held[0].From > theirs)
+}
+
+// lacking says what repair would copy from there to here.
+func lacking(room string, here, there protocol.Holding) (l lack) {
+	for _, log := range there.Logs {
+		id := protocol.LogID{Room: room, Replica: log.Replica}
+		myLog := findLog(here, log.Replica)
+		for i := range log.Runs {
+			theirs := &log.Runs[i]
+			epoch := theirs.Claim.Epoch
+			if log.IsSpent(epoch) || myLog.IsSpent(epoch) {
+				continue
+			}
+			mine := findRun(here, log.Replica, epoch)
+			if !mine.Claim.Includes(theirs.Claim) {
+				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
+			}
+			held := succession.Readable(mine)
+			l.floors = l.floors || adopts(theirs.Expired, mine.Expired, held)
+			l.parts = append(l.parts, succession.Readable(theirs).Without(held).Without(succession.Between(0, mine.Expired)).Parts(id, epoch)...)
+		}
+	}
+	return l
+}

@@ -1,0 +1,193 @@
+// Package node is a capture node: it answers package protocol's calls from a
+// store, and keeps that store in step with its peers.
+//
+//	write.go, read.go   the calls of recorders and of readers
+//	follow.go           the sweeper's
+//	vouch.go            which recorders are alive
+//	wear.go             whether the disk is the one that the node last had
+//	standing.go         for which partitions the node may vote
+//	respread.go         how a restarted one may without copying
+//	repair.go           following each peer, round after round
+//	compare.go          finding what a peer has and this node lacks
+//	copy.go, copier.go  fetching it
+//	turn.go             sharing that work among the peers' rounds
+//	serve.go            answering the peers that do the same
+//	leisure.go          keeping all that out of capture's way
+//	handoff.go          letting go of rooms that belong elsewhere
+//	damage.go           finding rotten blocks
+//	upkeep.go           surveying the store for both
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// Options configure a node. View and Dir are required.
+type Options struct {
+	View *cluster.View // with the node's own credential
+	// Dir holds the captured data. The node also keeps a small file beside it,
+	// by which it notices if Dir has been emptied or rolled back.
+	Dir    string
+	FS     disk.FS
+	Dial   wire.Dialer
+	Now    func() time.Time // the wall clock, which may be wrong
+	Memory int64            // see store.Options
+	Logger *slog.Logger
+}
+
+// Node is a running capture node.
+type Node struct {
+	name    string
+	view    *cluster.View
+	log     *slog.Logger
+	now     func() time.Time
+	store   *store.Store
+	cluster *client.Client
+
+	vouches  *vouches
+	wear     *wear
+	standing *standing
+	copier   *copier
+	upkeep   upkeep
+
+	pressure pressure
+	// Work that can wait has a leisure for each kind, so that a disk that hangs on writes holds up no peer.
+	serving, tending, importing, following leisure
+	reading                                chan struct{} // has a place for each read in progress
+
+	// wantedSince is the latest moment, since the start, from which someone awaits a round.
+	wantedSince atomic.Int64
+
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+}
+
+// Open recovers the node's store, and starts to catch up with its peers.
+func Open(options Options) (*Node, error) {
+	n := &Node{name: options.View.Config().Name, view: options.View, now: options.Now}
+	n.log = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if n.now == nil {
+		n.now = time.Now
+	}
+	if options.FS == nil {
+		options.FS = disk.OS()
+	}
+	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
+	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n, options.Dial)
+	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, briskWhileFollowing)
+	n.importing = newLeisure(&n.pressure, briskWhileImporting)
+	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
+	n.upkeep.strayCount.Store(-1)
+
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.standing.awaitRespread(ctx) }) // the peers get to it while the store recovers
+	if err := n.openStore(options); err != nil {
+		n.stop()
+		n.workers.Wait()
+		return nil, errors.Join(err, n.cluster.Close(), n.copier.close())
+	}
+	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
+	n.workers.Go(func() { n.standing.run(ctx) })
+	n.workers.Go(func() { n.survey(ctx) })
+	n.workers.Go(func() { n.scrub(ctx) })
+	return n, nil
+}
+
+func (n *Node) openStore(options Options) (err error) {
+	n.store, err = store.Open(store.Options{
+		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
+		Retention: n.view.Map().Retention, MergeClaims: mergeClaims, ClaimBase: claimBase,
+	})
+	if err != nil {
+		return err
+	}
+	if n.wear, err = openWear(options.FS, options.Dir, n.store, n.log); err != nil {
+		return errors.Join(err, n.store.Close())
+	}
+	if n.store.Stats().BlockBytes <= smallStore {
+		if _, err := n.store.Scrub(context.Background(), 0); err != nil {
+			n.log.Warn("can't check the store", "error", err)
+		}
+	}
+	return nil
+}
+
+// Register has the server answer for the node.
+func (n *Node) Register(server *wire.Server) {
+	server.HandleLent(protocol.Append, n.append)
+	protocol.Open.Handle(server, n.open)
+	protocol.Declare.Handle(server, n.declare)
+	protocol.Compare.Handle(server, n.compare)
+	protocol.Vouch.Handle(server, n.vouch)
+	protocol.PutClaims.Handle(server, n.putClaims)
+
+	protocol.Head.Handle(server, n.head)
+	protocol.Poke.Handle(server, n.poke)
+	protocol.Read.Handle(server, n.read)
+	protocol.HandleFollow(server, n.followRooms)
+	protocol.Checkpoint.Handle(server, n.checkpoint)
+	protocol.Seek.Handle(server, n.seek)
+	protocol.Rooms.Handle(server, n.rooms)
+	protocol.Mark.Handle(server, n.mark)
+	protocol.PutMarks.Handle(server, n.putMarks)
+
+	protocol.Fetch.Handle(server, n.fetch)
+	protocol.HandleCopy(server, n.serveCopy)
+	protocol.Floors.Handle(server, n.floors)
+	protocol.Inventory.Handle(server, n.inventory)
+	protocol.ListMarks.Handle(server, n.listMarks)
+	protocol.Witness.Handle(server, n.witness)
+	protocol.Hurry.Handle(server, n.hurry)
+	protocol.Verify.Handle(server, n.verify)
+	protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) {
+		return n.Status(), nil
+	})
+}
+
+// Ready is closed once the node has caught up in every partition.
+func (n *Node) Ready() <-chan struct{} { return n.standing.allReady }
+
+// Store returns the node's store, for its counters and its feed of changes.
+func (n *Node) Store() *store.Store { return n.store }
+
+// Status returns the node's account of itself.
+func (n *Node) Status() protocol.NodeStatus {
+	status := protocol.NodeStatus{
+		Behind: n.wear.behind.Load(), Damage: n.damage(),
+		RepairedBytes: n.copier.bytes.Load(), PackTime: n.pressure.felt(),
+		Strays: int(n.upkeep.strayCount.Load()), HandedOff: n.upkeep.handedOff.Load(),
+	}
+	n.standing.report(&status)
+	n.vouches.report(&status)
+	if n.upkeep.surveyedMap.Load() != status.Map {
+		status.Strays = -1
+	}
+	if err := n.store.Err(); err != nil {
+		status.Failure = err.Error()
+	} else if n.store.Full() {
+		status.Failure = store.ErrFull.Error()
+	}
+	return status
+}
+
+// Close stops the node. Stop its server first.
+func (n *Node) Close() error {
+	n.stop()
+	n.workers.Wait()
+	return errors.Join(n.cluster.Close(), n.copier.close(), n.wear.close(), n.store.Close())
+}

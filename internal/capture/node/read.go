@@ -1,0 +1,138 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const (
+	replyBytes   = 8 << 20 // a reply of blocks or marks ends once it has passed this
+	roomsPerPage = 8192
+)
+
+func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {
+	if err := checkBatch(len(request.Rooms), protocol.MaxBatch); err != nil {
+		return reply, err
+	}
+	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
+	for i, room := range request.Rooms {
+		var only *string
+		if i < len(request.Replicas) {
+			only = &request.Replicas[i]
+		}
+		if reply.Rooms[i], err = n.holding(room, only); err != nil || ctx.Err() != nil {
+			return reply, cmp.Or(err, ctx.Err())
+		}
+	}
+	if len(reply.Rooms) == 1 {
+		reply.Live = n.vouches.live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
+	}
+	return reply, nil
+}
+
+func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part) (reply protocol.ReadReply, err error) {
+	// However many readers come, they get no more of the cores and of memory than this.
+	select {
+	case n.reading <- struct{}{}:
+		defer func() { <-n.reading }()
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	}
+	budget := replyBytes
+	for room, wants := range wantsByRoom(parts) {
+		blocks, err := n.store.Read(room, wants, budget)
+		if err != nil {
+			return reply, err
+		}
+		for _, b := range blocks {
+			reply.Blocks, budget = append(reply.Blocks, b.Data), budget-len(b.Data)
+		}
+		if budget <= 0 || ctx.Err() != nil {
+			break
+		}
+	}
+	return reply, ctx.Err()
+}
+
+func wantsByRoom(parts []protocol.Part) iter.Seq2[string, []store.Want] {
+	return func(yield func(string, []store.Want) bool) {
+		var wants []store.Want
+		for i, p := range parts {
+			wants = append(wants, store.Want{Replica: p.Log.Replica, Epoch: p.Epoch, From: p.From, To: p.To})
+			if i+1 < len(parts) && parts[i+1].Log.Room == p.Log.Room {
+				continue
+			}
+			if !yield(p.Log.Room, wants) {
+				return
+			}
+			wants = wants[:0]
+		}
+	}
+}
+
+func (n *Node) checkpoint(_ context.Context, _ *wire.Session, parts []protocol.Part) (history.Checkpoint, error) {
+	for _, p := range parts {
+		if found, err := n.store.Checkpoint(runID(p.Log, p.Epoch), p.To); err != nil || found.Pos > 0 {
+			return found, err
+		}
+	}
+	return history.Checkpoint{}, nil
+}
+
+func (n *Node) seek(_ context.Context, _ *wire.Session, request protocol.SeekRequest) (history.Pos, error) {
+	for _, p := range request.Parts {
+		if found, err := n.store.SeekTime(runID(p.Log, p.Epoch), p.From, p.To, time.Unix(0, request.Time)); err != nil || found > 0 {
+			return found, err
+		}
+	}
+	return 0, nil
+}
+
+func (n *Node) rooms(_ context.Context, _ *wire.Session, request protocol.RoomsRequest) (reply protocol.RoomsReply, err error) {
+	reply.Ready, reply.Mended = n.standing.overall()
+	reply.Rooms, reply.More, err = n.roomsFrom(request.From)
+	return reply, err
+}
+
+func (n *Node) roomsFrom(from string) (page []string, more bool, err error) {
+	for room, err := range n.store.Rooms(from) {
+		if err != nil || len(page) == roomsPerPage {
+			return page, true, err
+		}
+		page = append(page, room)
+	}
+	return page, false, nil
+}
+
+// Changed returns a page of the rooms that have changed since a cursor.
+func (n *Node) Changed(since protocol.Cursor) (rooms []string, next protocol.Cursor, err error) {
+	next = since
+	if since.From == "" {
+		rooms, now, complete := n.store.Changed(store.Cursor{Life: since.Life, Serial: since.Serial})
+		if next = (protocol.Cursor{Life: now.Life, Serial: now.Serial}); complete && since != (protocol.Cursor{}) {
+			return rooms, next, nil
+		}
+	}
+	rooms, more, err := n.roomsFrom(since.From)
+	if next.From = ""; more && err == nil {
+		next.From = rooms[len(rooms)-1] + "\x00"
+	}
+	return rooms, next, err
+}
+
+func (n *Node) mark(_ context.Context, _ *wire.Session, request protocol.MarkRequest) (source.Mark, error) {
+	mark, err := n.store.Mark(request.Room, request.Key)
+	if mark.Version < request.AtLeast {
+		mark = source.Mark{}
+	}
+	return mark, err
+}

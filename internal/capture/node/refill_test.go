@@ -1,0 +1,80 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+// callsOf counts the calls that some nodes have received.
+func (r *rig) callsOf(names ...string) (calls int) {
+	for _, name := range names {
+		for _, method := range r.hosts[name].server.Stats().Methods {
+			calls += int(method.Calls)
+		}
+	}
+	return calls
+}
+
+func (r *rig) recordInRooms(rooms, from, to int) {
+	r.Helper()
+	rec := r.recorder("recorder")
+	for i := range rooms {
+		give(rec, fmt.Sprint("r", i), from, to, "x")
+	}
+	Check(rec.Close(r.soon()))
+	r.awaitWhole()
+}
+
+func (r *rig) expectExpired(name string, rooms, upTo, held int) {
+	r.Helper()
+	for i := range rooms {
+		room := fmt.Sprint("r", i)
+		run := Must(r.hosts[name].node.Store().Room(room)).Logs[0].Runs[0]
+		if int(run.Expired) != upTo || r.holds(name, room) != held {
+			r.Fatalf("%s has %+v of room %s, and %d records in all", name, run, room, r.holds(name, room))
+		}
+	}
+}
+
+// A cluster that is older than its retention has a floor in every log.
+func TestARefillTakesFloorsInBulk(t *testing.T) {
+	const rooms = 1500
+	withCluster(t, 3, func(r *rig) {
+		r.recordInRooms(rooms, 1, 2)
+		time.Sleep(retention * 3 / 2)
+		r.kill("n0")
+		r.hosts["n0"].fs = vfs.NewCrashableMem()
+		before := r.callsOf("n1", "n2")
+		r.start("n0")
+		r.awaitReady("n0")
+		if calls := r.callsOf("n1", "n2") - before; calls >= rooms {
+			r.Errorf("the refill made %d calls for %d logs", calls, rooms)
+		}
+		r.expectExpired("n0", rooms, 2, 0)
+	})
+}
+
+func TestRecordsThatExpireDuringARefillAreNoHoles(t *testing.T) {
+	const rooms = 200
+	withCluster(t, 3, func(r *rig) {
+		r.recordInRooms(rooms, 1, 2)
+		time.Sleep(retention * 3 / 4)
+		r.recordInRooms(rooms, 3, 5)
+		h := r.hosts["n0"]
+		r.kill("n0")
+		h.fs = vfs.NewCrashableMem()
+		h.stalled.Store(true)
+		defer h.stalled.Store(false)
+		r.start("n0")
+		time.Sleep(retention * 3 / 4)
+		h.stalled.Store(false)
+		r.awaitReady("n0")
+		time.Sleep(10 * time.Second) // what it copied before the stall expires here too
+		r.expectExpired("n0", rooms, 2, 3)
+	})
+}

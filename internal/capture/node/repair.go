@@ -1,0 +1,223 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+const (
+	minRoundPause = 500 * time.Millisecond
+	maxRoundPause = time.Minute
+	// restPerRoom keeps comparing to a small share of one core, however many rooms change.
+	restPerRoom = time.Millisecond
+	// fullRoundInterval bounds how long a difference that no feed names can last.
+	fullRoundInterval = 10 * time.Minute
+	// A round gives way to capture for this long at most. Where recorders keep sending two
+	// copies, the third must not fall ever further behind.
+	longestLeisure = 30 * time.Second
+	// inFlight is how long a record that a peer has may still be on its way here.
+	inFlight = 250 * time.Millisecond
+
+	peerTimeout = time.Minute // for one call to a peer whose disk may hang
+)
+
+var (
+	errMapChanged = errors.New("the map has changed")
+	errLostPlace  = errors.New("the disk may lack what the node had when it noted its place")
+)
+
+// place is how far the node has followed one peer. It outlasts a restart.
+type place struct {
+	Map    uint64
+	Cursor protocol.Cursor
+}
+
+// follower repairs the node from one peer, round after round.
+type follower struct {
+	*Node
+	peer *wire.Peer
+	place
+	noted  place
+	listed time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
+	// outOfTouch says that the node may have missed marks, as well as records.
+	outOfTouch bool
+	unheard    atomic.Bool // the peer has failed to witness since the round began
+}
+
+// round copies what one peer has and this node lacks, of the rooms that changed
+// on the peer since the last round.
+type round struct {
+	*follower
+	m      *cluster.Map
+	cursor protocol.Cursor
+	// urgent says that the node's word doesn't count until it has what it lacks.
+	urgent bool
+	began  time.Time
+
+	peerBehind bool
+	parts      [groups][]protocol.Part
+	expired    [groups][]string // rooms whose floors the node lacks
+	copied     [groups][]string // rooms
+	compared   int              // rooms
+	holes      int64            // that the store had counted when the round began
+}
+
+func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
+	if peer.Name() == n.name {
+		return
+	}
+	f := &follower{Node: n, peer: peer, outOfTouch: true}
+	if n.store.Stats().DamagedBlocks == 0 {
+		f.place, _ = loadMeta[place](n.store, placeKey+peer.Name()) // without it, all rooms are listed
+	}
+	var witnessing sync.WaitGroup
+	defer witnessing.Wait()
+	witnessing.Go(func() { f.keepWitnessed(ctx) })
+	for failures := 0; ctx.Err() == nil; {
+		f.unheard.Store(false)
+		r, began := f.nextRound(), time.Since(n.standing.started)
+		err := r.run(ctx)
+		for g := 0; g < groups && f.outOfTouch; g++ {
+			r.copyMarks(ctx, r.copied[g])
+		}
+		pause := r.rest()
+		if f.outOfTouch = err != nil; err == nil {
+			f.Cursor, failures = r.cursor, 0
+		} else if errors.Is(err, errLostPlace) {
+			f.place, pause = place{}, 0
+		} else if ctx.Err() == nil {
+			failures++
+			f.failed(err, failures == 1)
+			pause = min(pause, time.Duration(failures)*20*time.Millisecond)
+		}
+		// A round costs the same whoever asks, so even a hurried one waits the least pause.
+		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
+			rested += minRoundPause
+			wanted := n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load()
+			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
+			if wanted || (rested >= pause/8 && n.store.Holes()-r.holes > int64(r.compared/8)) {
+				break
+			}
+		}
+	}
+}
+
+// keepWitnessed keeps the peer's memory of this disk fresh, however long a round or a rest takes.
+func (f *follower) keepWitnessed(ctx context.Context) {
+	for wait.For(ctx, minRoundPause) == nil {
+		if f.showWear(ctx) != nil {
+			f.unheard.Store(true)
+		}
+	}
+}
+
+// nextRound leaves the idle rooms until the node is ready, so that a restart doesn't grow with them.
+func (f *follower) nextRound() *round {
+	m, ready := f.view.Map(), f.standing.isReady()
+	if m.Version != f.Map || (ready && time.Since(f.listed) > fullRoundInterval) {
+		f.outOfTouch = f.outOfTouch || m.Version != f.Map
+		f.place, f.listed = place{Map: m.Version}, time.Now()
+	}
+	return &round{follower: f, m: m, cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
+}
+
+func (f *follower) failed(err error, first bool) {
+	if first && !errors.Is(err, errMapChanged) {
+		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
+		f.wantRounds(0) // what it shared with only one other node now has one copy
+	}
+	// A node with no room for what it missed can still answer for what it has.
+	excused := errors.Is(err, store.ErrFull) && !f.wear.behind.Load()
+	f.standing.update(f.peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
+}
+
+// rest is the pause before the next round. It grows with the peers, since each
+// has rounds of its own, and they share one budget.
+func (r *round) rest() time.Duration {
+	peers := time.Duration(len(r.m.Nodes) - 1)
+	rest := min(restPerRoom*time.Duration(r.compared)*peers/2, maxRoundPause)
+	return max(minRoundPause, minRoundPause*peers/4, rest)
+}
+
+func (n *Node) hurry(_ context.Context, _ *wire.Session, maxLag time.Duration) (protocol.NodeStatus, error) {
+	n.wantRounds(maxLag)
+	return n.Status(), nil
+}
+
+// wantRounds ends the rest from each peer that the node lags by more than maxLag.
+func (n *Node) wantRounds(maxLag time.Duration) {
+	since := int64(time.Since(n.standing.started) - max(maxLag, 0))
+	for wanted := n.wantedSince.Load(); wanted < since && !n.wantedSince.CompareAndSwap(wanted, since); {
+		wanted = n.wantedSince.Load()
+	}
+}
+
+// ask makes one call to a peer.
+func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protocol.Method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return method.Call(ctx, peer, request)
+}
+
+func (f *follower) showWear(ctx context.Context) error {
+	shown, err := ask(ctx, f.peer, protocol.Witness, f.wear.shown())
+	if err != nil {
+		return err
+	}
+	return f.wear.learn(shown)
+}
+
+func (r *round) run(ctx context.Context) error {
+	err := r.showWear(ctx)
+	if err != nil {
+		return err
+	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.witnessed = true })
+	if r.listed.IsZero() && r.wear.behind.Load() {
+		return errLostPlace
+	}
+	if err := r.compare(ctx); err != nil {
+		return err
+	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
+	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
+		_ = wait.For(ctx, inFlight+min(2*r.pressure.felt(), longestRest))
+		for g := range groups {
+			if err := r.recheck(ctx, g); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.copy(ctx); err != nil {
+		return err
+	}
+	if err := r.notePlace(ctx); err != nil {
+		return err
+	}
+	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = r.began })
+	return nil
+}
+
+// notePlace first has the peer witness the writes that the place stands for, so that it would notice their loss.
+func (r *round) notePlace(ctx context.Context) error {
+	reached := place{r.m.Version, r.cursor}
+	if reached == r.noted || !r.standing.isReady() {
+		return nil
+	}
+	if err := r.showWear(ctx); err != nil {
+		return err
+	}
+	r.noted = reached
+	_ = r.store.NoteMeta(placeKey+r.peer.Name(), protocol.Encode(reached)) // an older one only lists more
+	return nil
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// A reply to Copy is one step of leisure, and ends once it has passed either of these.
+const (
+	copyBytes = 2 << 20
+	copyTime  = 20 * time.Millisecond
+)
+
+func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+	m := n.view.Map()
+	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
+	var rooms []string
+	if rooms, reply.Next, err = n.Changed(since); err != nil {
+		return reply, err
+	}
+	var memory store.RoomMemory
+	err = inSteps(ctx, n.serving, rooms, func(name string) error {
+		if !isCandidate(m, name, from.Name) {
+			return nil
+		}
+		room, err := n.store.RoomIn(&memory, name)
+		if m.IsHome(cluster.PartitionOf(name), from.Name) {
+			reply.Rooms = append(reply.Rooms, summarize(name, room))
+		} else {
+			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest) (reply protocol.CopyReply, err error) {
+	step := func() error {
+		size, began, now := 0, time.Now(), n.store.Now()
+		for room, wants := range wantsByRoom(request.Parts) {
+			blocks, err := n.store.Read(room, wants, copyBytes-size)
+			if err != nil {
+				return err
+			}
+			for _, b := range blocks {
+				c := protocol.Copied{Block: b.Data}
+				if !b.Arrived.IsZero() {
+					c.Age = now.Sub(b.Arrived)
+				}
+				reply.Blocks, size = append(reply.Blocks, c), size+len(b.Data)
+			}
+			if size >= copyBytes {
+				break
+			}
+			if reply.Answered += uint64(len(wants)); time.Since(began) >= copyTime {
+				break
+			}
+		}
+		return nil
+	}
+	if request.Urgent {
+		err = step()
+	} else {
+		err = n.serving.do(ctx, step)
+	}
+	return reply, err
+}
+
+func (n *Node) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {
+	budget := replyBytes
+	err = inSteps(ctx, n.serving, rooms, func(room string) error {
+		if budget <= 0 {
+			return nil
+		}
+		floors, err := n.store.Floors(room)
+		var runs []protocol.RunFloors
+		for id, checkpoints := range floors {
+			runs = append(runs, protocol.RunFloors{Replica: id.Replica, Epoch: id.Epoch, Checkpoints: checkpoints})
+			for i := range checkpoints {
+				budget -= len(checkpoints[i].Cut)
+			}
+		}
+		reply = append(reply, runs)
+		return err
+	})
+	return reply, err
+}
+
+// listMarks answers for as many of the rooms, from the first on, as fit in a reply.
+func (n *Node) listMarks(ctx context.Context, _ *wire.Session, rooms []string) (reply []protocol.RoomMarks, err error) {
+	budget := replyBytes
+	err = inSteps(ctx, n.serving, rooms, func(room string) error {
+		if budget <= 0 {
+			return nil
+		}
+		listed := protocol.RoomMarks{Room: room}
+		for mark, err := range n.store.Marks(room) {
+			if err != nil {
+				return err
+			}
+			listed.Marks, budget = append(listed.Marks, mark), budget-len(mark.Key)-len(mark.Value)
+			if budget < -replyBytes {
+				break // a room with a million splits has hundreds of megabytes, and readers ask every home
+			}
+		}
+		reply = append(reply, listed)
+		return nil
+	})
+	return reply, err
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/field"
+)
+
+func summarize(name string, room store.Room) protocol.Summary {
+	held, place := make([]byte, 0, 128), uint64(0)
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			if run := &log.Runs[i]; len(run.Extents) > 0 || run.Expired > 0 {
+				stretches := readable(run)
+				held = field.Uints(held, place, uint64(run.Expired), uint64(len(stretches)))
+				for _, s := range stretches {
+					held = field.Uints(held, uint64(s.From), uint64(s.To))
+				}
+			}
+			place++
+		}
+	}
+	return protocol.Summary{Room: name, Runs: digestRuns(room), Held: cbor.ByteString(held)}
+}
+
+func digestRuns(room store.Room) (digest uint64) {
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			digest += xxh3.HashSeed(log.Runs[i].Claim, xxh3.HashStringSeed(log.Replica, log.Runs[i].Epoch))
+		}
+	}
+	return digest
+}
+
+// readable returns the positions of a run that this node can serve.
+func readable(run *store.Run) succession.Set {
+	held := make([]protocol.Interval, len(run.Extents))
+	for i := range run.Extents {
+		held[i] = protocol.Interval{From: run.Extents[i].From, To: run.Extents[i].To}
+	}
+	set := succession.SetOf(held)
+	for _, d := range run.Damaged {
+		set = set.Without(succession.Between(d.From, d.To))
+	}
+	return set
+}
+
+// nearby is how few records may lie between two holes that are fetched as one. A
+// slow node misses every other pack, and a peer looks up each hole by itself.
+const nearby = 256
+
+// lackedOf returns those of some positions that have neither expired here nor are
+// held, and the short stretches between them.
+func lackedOf(run *store.Run, from, to history.Pos) succession.Set {
+	if e := run.Extents; len(e) == 1 && len(run.Damaged) == 0 && e[0].From <= from && to <= e[0].To {
+		return nil
+	}
+	holes := succession.Between(max(from, run.Expired+1), to).Without(readable(run))
+	for i := 1; i < len(holes); i++ {
+		if holes[i].From-holes[i-1].To <= nearby {
+			holes[i-1].To = holes[i].From
+		}
+	}
+	return succession.SetOf(holes)
+}
+
+// lackedBySummary lists the records that a peer has and this node lacks. It
+// reports false if there may be more to copy than records, which takes a Head.
+func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol.Part, ok bool) {
+	in, place := field.NewReader([]byte(theirs.Held)), uint64(0)
+	for _, log := range mine.Logs {
+		for i := range log.Runs {
+			peek := in
+			if place++; in.Done() || peek.Uint() != place-1 {
+				continue
+			}
+			in = peek
+			run, expired := &log.Runs[i], history.Pos(in.Uint())
+			if expired > run.Expired && adopts(expired, run.Expired, readable(run)) {
+				return nil, false
+			}
+			for range in.Count() {
+				lacked := lackedOf(run, history.Pos(in.Uint()), min(history.Pos(in.Uint()), history.MaxPos))
+				parts = append(parts, lacked.Parts(protocol.LogID{Room: theirs.Room, Replica: log.Replica}, run.Epoch)...)
+			}
+		}
+	}
+	return parts, in.Done()
+}

@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+var errNoFences = errors.New("the node has lost its disk, and doesn't yet know which writers are fenced")
+
+func (n *Node) lacksFences() bool { return n.wear.behind.Load() && !n.standing.knowsClaims.Load() }
+
+func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte, error) {
+	if n.lacksFences() {
+		return nil, errNoFences
+	}
+	defer n.pressure.note(time.Now())
+	refusals, err := n.store.AppendAfter(ctx, wire.Previous(ctx), pack)
+	if err != nil {
+		return nil, err
+	}
+	n.wear.note()
+	reply := protocol.AppendReply{Map: n.view.Map().Version}
+	for _, r := range refusals {
+		reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Fenced: errors.Is(r.Err, store.ErrFenced), Detail: r.Err.Error()})
+	}
+	return protocol.Encode(reply), nil
+}
+
+func checkBatch(size, limit int) error {
+	if size > limit {
+		return fmt.Errorf("%w: %d items in one call, and the limit is %d", wire.ErrTooLarge, size, limit)
+	}
+	return nil
+}
+
+func (n *Node) open(ctx context.Context, _ *wire.Session, request protocol.OpenRequest) (protocol.OpenReply, error) {
+	if err := checkBatch(len(request.Logs), protocol.MaxBatch); err != nil {
+		return protocol.OpenReply{}, err
+	}
+	return n.cluster.Open(ctx, request)
+}
+
+func (n *Node) declare(ctx context.Context, _ *wire.Session, request protocol.DeclareRequest) (protocol.DeclareReply, error) {
+	if err := checkBatch(len(request.Logs), protocol.MaxBatch); err != nil {
+		return protocol.DeclareReply{}, err
+	}
+	return n.cluster.Declare(ctx, request)
+}
+
+func (n *Node) compare(ctx context.Context, _ *wire.Session, request protocol.CompareRequest) (protocol.CompareReply, error) {
+	if err := checkBatch(len(request.Digests), protocol.MaxDigests); err != nil {
+		return protocol.CompareReply{}, err
+	}
+	if request.From == 0 || request.From > history.MaxPos {
+		return protocol.CompareReply{}, fmt.Errorf("%w: position %d", protocol.ErrMalformed, request.From)
+	}
+	return n.cluster.Compare(ctx, request)
+}
+
+func checkClaim(c *protocol.LogClaim) error {
+	if len(c.Log.Room) > history.MaxNameBytes || len(c.Log.Replica) > history.MaxNameBytes {
+		return fmt.Errorf("%w: a name is longer than %d bytes", protocol.ErrMalformed, history.MaxNameBytes)
+	}
+	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.Base.Pos) > history.MaxPos {
+		return fmt.Errorf("%w: a claim's epoch or position is out of range", protocol.ErrMalformed)
+	}
+	return nil
+}
+
+func (n *Node) putClaims(_ context.Context, _ *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
+	if err := checkBatch(len(claims), protocol.MaxBatch); err != nil {
+		return nil, err
+	}
+	var kept []protocol.LogClaim
+	for i, c := range claims {
+		if err := checkClaim(&claims[i]); err != nil {
+			return nil, err
+		}
+		if late, err := n.tooLate(c); err != nil {
+			return nil, err
+		} else if !late {
+			kept = append(kept, c)
+		}
+	}
+	if err := n.saveClaims(kept); err != nil {
+		return nil, err
+	}
+	holdings := make([]protocol.Holding, len(claims))
+	for i, c := range claims {
+		var err error
+		if holdings[i], err = n.holding(c.Log.Room, &c.Log.Replica); err != nil {
+			return nil, err
+		}
+	}
+	return holdings, nil
+}
+
+// forgetSpent drops the spent runs that a crash has brought back, or that still held records when their time came.
+func (n *Node) forgetSpent(room string, held protocol.Holding) error {
+	for _, log := range held.Logs {
+		if slices.ContainsFunc(log.Runs, func(r protocol.Run) bool { return log.IsSpent(r.Claim.Epoch) }) {
+			if err := n.store.Forget(room, log.Replica, log.IsSpent); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// tooLate reports whether a claim opens a run below the log's newest. Most
+// restarts begin with such a guess, and storing it would only lengthen every Head.
+func (n *Node) tooLate(c protocol.LogClaim) (bool, error) {
+	if c.Claim.Session == (protocol.Session{}) {
+		return false, nil
+	}
+	room, err := n.store.Room(c.Log.Room)
+	for _, log := range room.Logs {
+		if log.Replica == c.Log.Replica && len(log.Runs) > 0 {
+			return log.Runs[len(log.Runs)-1].Epoch > c.Claim.Epoch, nil
+		}
+	}
+	return false, err
+}
+
+func (n *Node) saveClaims(claims []protocol.LogClaim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	updates := make([]store.Claim, len(claims))
+	for i, c := range claims {
+		updates[i] = store.Claim{RunID: runID(c.Log, c.Claim.Epoch), Value: protocol.Encode(protocol.Claim{}.Merge(c.Claim))}
+	}
+	defer n.wear.note()
+	err := n.store.Claim(updates)
+	for _, c := range claims {
+		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
+			err = n.store.Forget(c.Log.Room, c.Log.Replica, spent.Covers)
+		}
+	}
+	return err
+}
+
+func (n *Node) putMarks(_ context.Context, _ *wire.Session, request protocol.RoomMarks) (protocol.None, error) {
+	return protocol.None{}, n.store.PutMarks(request.Room, request.Marks)
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// Block is an encoded block, with the time from which its retention counts.
+type Block struct {
+	Data    []byte
+	Arrived time.Time    // zero means now
+	Opened  *block.Block // Data, if the caller of Import has opened it already
+}
+
+// Import durably stores other nodes' blocks as they are, of any rooms. It
+// ignores fences, mends damage, and passes over blocks that hold nothing new.
+// It checks their checksums and how they link to what is held; their chains
+// were checked by the node that made them.
+func (s *Store) Import(blocks []Block) (err error) {
+	if err := s.enterToWrite(); err != nil {
+		return err
+	}
+	defer s.leave()
+	imported := make([]shelved, 0, len(blocks))
+	defer func() {
+		for i := range imported {
+			s.shelf.filed(imported[i].at)
+		}
+	}()
+	var entry, framed []byte
+	for _, b := range blocks {
+		if b.Opened == nil {
+			if b.Opened, err = block.Open(b.Data); err != nil {
+				return err
+			}
+		}
+		if needed, err := s.needs(b.Opened); err != nil {
+			return err
+		} else if !needed {
+			continue
+		}
+		if now := s.Now(); b.Arrived.IsZero() || b.Arrived.After(now) {
+			b.Arrived = now
+		}
+		framed = append(frame.Begin(framed[:0]), b.Data...)
+		at, err := s.shelf.put(framed, b.Arrived)
+		if err != nil {
+			return s.fail(err)
+		}
+		imported, entry = append(imported, describeBlock(at, b.Opened)), at.append(entry)
+	}
+	if len(imported) == 0 {
+		return nil
+	}
+	// Another call's sync may have met the error that this one's bytes caused.
+	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
+		return err
+	}
+	if err := s.flushDamage(); err != nil {
+		return err
+	}
+	return s.logged(importEntry, entry, func(uint64) error {
+		for rest := imported; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].room == rest[0].room {
+				n++
+			}
+			if err := s.fileImported(rest[:n]...); err != nil {
+				return err
+			}
+			rest = rest[n:]
+		}
+		return nil
+	})
+}
+
+// needs reports whether a block holds anything that is lacking here.
+func (s *Store) needs(b *block.Block) (bool, error) {
+	r, err := s.lock(b.Room)
+	if err != nil {
+		return false, err
+	}
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(b.Extents, func(span block.Extent) bool {
+		i, found := r.find(span.Replica, span.Epoch)
+		return !found || len(r.runs[i].held.lacks(nil, span.First, span.Last)) > 0
+	}), nil
+}
+
+// fileImported takes blocks of one room.
+func (s *Store) fileImported(blocks ...shelved) error {
+	r, err := s.lock(blocks[0].room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	s.feed.note(r)
+	return s.file(r, blocks...)
+}
+
+// adopt files a durable block that was found on the shelf.
+func (s *Store) adopt(at location, b Block) error {
+	opened, err := block.Open(b.Data)
+	if err != nil {
+		return err
+	}
+	return s.fileImported(describeBlock(at, opened))
+}
+
+func (s *Store) replayImport(entry []byte) error {
+	for in := field.NewReader(entry); len(in.Rest()) > 0; {
+		at := readLocation(&in)
+		b, err := s.shelf.get(nil, at)
+		if errors.Is(err, frame.ErrDamaged) {
+			continue // expired or rotten since; it shows as a hole
+		} else if err != nil {
+			return err
+		}
+		end := at.offset + frame.HeadSize + int64(at.size)
+		err = s.shelf.update(at.file, func(f *blockFile) { f.durable = max(f.durable, end) })
+		if err = errors.Join(err, s.adopt(at, b)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

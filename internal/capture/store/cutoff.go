@@ -1,0 +1,110 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
+)
+
+// Floors has checkpoints that outlive their records, for runs of one room. Each
+// run's are in order, and it has expired up to the last.
+type Floors map[RunID][]history.Checkpoint
+
+// Floors returns all that a room has.
+func (s *Store) Floors(room string) (floors Floors, err error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	floors = Floors{}
+	walkErr := s.index.walk(walk{prefix: roomPrefix(floorKeys, room)}, func(key, value []byte) bool {
+		var floor history.Checkpoint
+		in := field.NewReader(key)
+		id := RunID{Room: room, Replica: string(in.Bytes()), Epoch: binary.BigEndian.Uint64(in.Rest())}
+		err = floor.UnmarshalBinary(value)
+		floors[id] = append(floors[id], floor)
+		return err == nil
+	})
+	return floors, errors.Join(err, walkErr)
+}
+
+// Expire adopts a peer's floors. They become durable within seconds.
+func (s *Store) Expire(room string, floors Floors) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	defer s.unflushed.Store(true)
+	return s.setFloors(room, floors)
+}
+
+// setFloors stores floors and expires their runs, in one write, since each holds the whole room.
+func (s *Store) setFloors(room string, floors Floors) error {
+	if len(floors) == 0 {
+		return nil
+	}
+	r, err := s.lockSaved(room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	held := new(RoomMemory).summarize(r.runs)
+	var spent [][]byte
+	var changes []func(*pebble.Batch)
+	for id, cuts := range floors {
+		expired, last := held.run(id).Expired, cuts[len(cuts)-1].Pos
+		if last > expired && !slices.Contains(s.bases(held, id), expired) {
+			spent = append(spent, appendPos(runPrefix(floorKeys, id), expired))
+		}
+		// Before the old floor there are only tombstones to wade through.
+		change, err := s.index.edit(id, Stretch{expired, last}, func(e *entry) bool { return e.To > last })
+		if err != nil {
+			return err
+		}
+		changes = append(changes, change)
+	}
+	return s.save(r, append(changes, func(batch *pebble.Batch) {
+		for _, key := range spent {
+			_ = batch.Delete(key, nil)
+		}
+		for id, cuts := range floors {
+			for _, floor := range cuts {
+				encoded, _ := floor.AppendBinary(nil)
+				_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
+			}
+			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
+			run.held.expire(last.Pos, last.Chain)
+			run.filed.expire(last.Pos, last.Chain)
+		}
+	})...)
+}
+
+// bases returns the positions of a run after which later runs may begin, by
+// their claims or by their records.
+func (s *Store) bases(held Room, id RunID) (bases []history.Pos) {
+	for _, later := range held.runs(id.Replica) {
+		if later.Epoch > id.Epoch && len(later.Extents) > 0 {
+			bases = append(bases, later.Extents[0].after())
+		}
+		if later.Claim != nil && s.options.ClaimBase != nil {
+			if epoch, pos := s.options.ClaimBase(later.Claim); epoch == id.Epoch {
+				bases = append(bases, pos)
+			}
+		}
+	}
+	return bases
+}
+
+// floor returns a run's last floor at or before pos, or the zero Checkpoint.
+func (x index) floor(id RunID, pos history.Pos) (floor history.Checkpoint, err error) {
+	walkErr := x.walk(walk{prefix: runPrefix(floorKeys, id), start: appendPos(nil, pos+1), backward: true}, func(_, value []byte) bool {
+		err = floor.UnmarshalBinary(value)
+		return false
+	})
+	return floor, errors.Join(err, walkErr)
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+const (
+	// windowPositions is how many positions of each replica a busy room's block covers.
+	windowPositions = 2048
+	// A draft with fewer records than this takes any, whatever their window.
+	smallDraft = 1024
+	// A draft that has reached either of these takes no more.
+	draftRecords = 32 << 10
+	draftBytes   = 8 << 20
+	// waypointEvery is in positions of one replica.
+	waypointEvery = 32
+)
+
+func windowOf(pos history.Pos) uint64 { return uint64(pos-1) / windowPositions }
+
+// draft is a future block: one room's newest records, in the order they came.
+//
+// The longer a quiet room's records can wait, the fewer and denser its blocks,
+// so drafts are kept small. Most records have the body that another replica has
+// just sent, and only refer to that model. A record on the tape is:
+//
+//	piece    2 bytes
+//	model    2 bytes: models are numbered as they come
+//	time     8 bytes
+//	content  if the model is new: 4 bytes of size, and then the bytes
+type draft struct {
+	// Adding a record needs only the first cache line.
+	tape    tape
+	pin     uint64
+	serial  uint64
+	records uint16
+	models  uint16
+	bytes   int32 // of content and cuts
+
+	counted   int64 // what the backlog has been told of its size
+	pieces    []*piece
+	copies    *[]piece // what its pieces point into, once its tips are handed on
+	low, high uint64   // its windows
+	room      *room
+	sealed    bool
+	users     atomic.Int32 // its room, and views: the last frees the tape
+}
+
+const (
+	recordHeadBytes = 12
+	modelHeadBytes  = recordHeadBytes + 4
+)
+
+// piece is a span in the making. One that was handed on has no records at first.
+type piece struct {
+	// Continuing it needs only the first cache line.
+	room   *room // never changes
+	draft  *draft
+	epoch  uint64
+	to     history.Pos
+	chain  history.ChainHash
+	time   int64 // of the record at to
+	number uint16
+	isTip  bool
+	ahead  bool // of its run's holding
+	passed bool // it has no draft, and never changes (passed.go)
+
+	log         uint64 // its hash among the tips
+	replica     string
+	from        history.Pos
+	gap         uint64
+	prev        history.ChainHash
+	checkpoints []history.Checkpoint
+	waypoints   []waypoint
+	_           [24]byte // to a whole number of lines, which aligns it
+}
+
+// waypoint is a later start for a piece, so that a read of a draft's newest
+// records needn't encode all the others.
+type waypoint struct {
+	from history.Pos
+	prev history.ChainHash
+}
+
+// pieceFor returns the piece that a run continues, or a new one. Replica is in memory that lasts.
+func (d *draft) pieceFor(replica string, r *pack.Run) *piece {
+	for _, p := range slices.Backward(d.pieces) {
+		if p.to+1 == r.First && p.epoch == r.Epoch && p.replica == replica {
+			return p
+		}
+	}
+	p := &piece{room: d.room, replica: replica, epoch: r.Epoch, from: r.First, prev: r.Prev, gap: r.Gap}
+	d.adopt(p)
+	return p
+}
+
+func (d *draft) adopt(p *piece) {
+	p.draft, p.number = d, uint16(len(d.pieces))
+	d.pieces = append(d.pieces, p)
+}
+
+func (d *draft) cover(window uint64) { d.low, d.high = min(d.low, window), max(d.high, window) }
+
+// newDraft adds a draft to a locked room, and expects it to take so many chunks.
+func (s *Store) newDraft(r *room, window uint64, chunks int) *draft {
+	d := &draft{room: r, serial: s.drafts.Add(1), pieces: make([]*piece, 0, min(len(r.runs), 5)), low: window, high: window}
+	d.tape.chunks = make([]*chunk, 0, chunks*5/4+2)
+	d.users.Store(1)
+	r.drafts = append(r.drafts, d)
+	return d
+}
+
+// addToPiece copies a decoded run of one window to the end of a piece. It needs the room's lock.
+func (s *Store) addToPiece(p *piece, r *pack.Run, pin uint64) {
+	d := p.draft
+	if d.records == 0 {
+		s.backlog.enlist(d, pin)
+	} else if pin < d.pin {
+		s.backlog.repin(d, pin)
+	}
+	chunks, bytes, beside := len(d.tape.chunks), int(d.bytes), 0
+	if (r.First-1)/waypointEvery != r.Last()/waypointEvery && r.First > p.from {
+		p.waypoints, beside = append(p.waypoints, waypoint{r.First, r.Prev}), int(unsafe.Sizeof(waypoint{}))
+	}
+	p.to, p.chain, p.time = r.Last(), r.Chain, r.Times[len(r.Times)-1]
+	for _, c := range r.Checkpoints {
+		p.checkpoints, beside, bytes = append(p.checkpoints, c), beside+len(c.Cut), bytes+len(c.Cut)
+	}
+	var head [modelHeadBytes]byte
+	binary.LittleEndian.PutUint16(head[:], p.number)
+	for i, content := range r.Contents {
+		model, known := s.models.find(d, r.Bodies[i])
+		binary.LittleEndian.PutUint16(head[2:], model)
+		binary.LittleEndian.PutUint64(head[4:], uint64(r.Times[i]))
+		if bytes += len(content); known {
+			d.tape.write(head[:recordHeadBytes], &s.chunks)
+			continue
+		}
+		binary.LittleEndian.PutUint32(head[recordHeadBytes:], uint32(len(content)))
+		d.tape.write(head[:], &s.chunks)
+		d.tape.write(content, &s.chunks)
+	}
+	d.records, d.bytes = d.records+uint16(len(r.Contents)), int32(bytes)
+	if grown := int64((len(d.tape.chunks)-chunks)*chunkBytes + beside); grown > 0 {
+		s.backlog.bytes.Add(grown)
+		d.counted += grown
+	}
+	if d.records >= draftRecords || d.bytes >= draftBytes {
+		s.seal(d)
+	}
+}
+
+// seal ends a draft, and queues it to become a block. It needs the room's lock.
+func (s *Store) seal(d *draft) {
+	if !d.sealed {
+		for _, p := range d.pieces {
+			s.tips.unset(p)
+		}
+		d.sealed, d.room.sealedOne = true, true
+		s.backlog.queue(d)
+	}
+}
+
+// letGo ends one use of a draft.
+func (s *Store) letGo(d *draft) {
+	if d.users.Add(-1) == 0 {
+		s.chunks.put(d.tape.chunks)
+		if d.copies != nil {
+			clear(*d.copies)
+			pieceCopies.Put(d.copies)
+		}
+		d.tape.chunks, d.pieces, d.copies = nil, nil, nil // it may stay among the waiting for a while
+	}
+}

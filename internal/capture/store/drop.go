@@ -1,0 +1,121 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// Drop forgets a room's records and marks, and its claims unless they are to
+// be kept, if still approves of the room as it is. Nothing can change the room
+// between that call and the drop. A crash soon afterwards may bring the room
+// back, or some of it.
+func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropped bool, err error) {
+	if err := s.enter(); err != nil {
+		return false, err
+	}
+	defer s.leave()
+	r, err := s.lockSaved(name)
+	if err != nil {
+		return false, err
+	}
+	defer r.mu.Unlock()
+	if !still(new(RoomMemory).summarize(r.runs)) {
+		return false, nil
+	}
+	// One key at a time, since each range tombstone slows every read until it is compacted.
+	keys, waste := [][]byte{namedKey(pastKeys, name)}, map[location]bool{}
+	for _, kind := range []byte{entryKeys, floorKeys, markKeys} {
+		prefix := roomPrefix(kind, name)
+		err := s.index.walk(walk{prefix: prefix}, func(key, value []byte) bool {
+			if keys = append(keys, slices.Concat(prefix, key)); kind == entryKeys {
+				for _, e := range appendRow(nil, key, value) {
+					waste[e.at] = true
+				}
+			}
+			return true
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	var kept []run
+	for _, old := range r.runs {
+		if keepClaims && old.claim != nil {
+			kept = append(kept, run{replica: old.replica, epoch: old.epoch, claim: old.claim})
+		}
+	}
+	defer s.unflushed.Store(true)
+	defer s.forget(r) // which also voids its drafts
+	return true, errors.Join(s.noteWaste(waste), s.index.write(func(batch *pebble.Batch) {
+		if len(kept) > 0 {
+			_ = batch.Set(namedKey(roomKeys, name), appendRuns(nil, kept), nil)
+		} else {
+			_ = batch.Delete(namedKey(roomKeys, name), nil)
+		}
+		for _, key := range keys {
+			_ = batch.Delete(key, nil)
+		}
+	}))
+}
+
+// Shed forgets those of a room's extents that are wholly in sound blocks, and that
+// aren't needed. It is for a room that changes too often for Drop, and a crash may undo it too.
+func (s *Store) Shed(name string, needless func(RunID, Stretch) bool) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	r, err := s.lockSaved(name)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	var changes []func(*pebble.Batch)
+	waste := map[location]bool{}
+	for i := range r.runs {
+		run := &r.runs[i]
+		id, shed := RunID{name, run.replica, run.epoch}, Holding{}
+		for _, e := range run.held.Extents {
+			if len(run.filed.lacks(nil, e.From, e.To)) == 0 && needless(id, Stretch{e.From, e.To}) {
+				shed.Extents = append(shed.Extents, e)
+			}
+		}
+		if len(shed.Extents) == 0 {
+			continue
+		}
+		change, err := s.index.edit(id, Stretch{shed.Extents[0].From, shed.last().To}, func(e *entry) bool {
+			keep := shed.extentAt(e.To) == nil
+			waste[e.at] = waste[e.at] || !keep
+			return keep
+		})
+		if err != nil {
+			return s.fail(err) // earlier runs have changed in memory only
+		}
+		isShed := func(e Extent) bool { return shed.extentAt(e.To) != nil }
+		run.held.Extents, run.filed.Extents = slices.DeleteFunc(run.held.Extents, isShed), slices.DeleteFunc(run.filed.Extents, isShed)
+		changes = append(changes, change)
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	defer s.unflushed.Store(true)
+	return errors.Join(s.noteWaste(waste), s.save(r, changes...))
+}
+
+// noteWaste counts blocks as waste in their files. That only tells reclaim where to look.
+func (s *Store) noteWaste(blocks map[location]bool) (err error) {
+	waste := map[fileID]int64{}
+	for at, wasted := range blocks {
+		if wasted {
+			waste[at.file] += frame.HeadSize + int64(at.size)
+		}
+	}
+	for id, bytes := range waste {
+		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.waste += bytes }))
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/block"
+)
+
+// Before a file goes, each run that it holds is cut at a checkpoint, its floor,
+// which stays in the index. A file is kept for one period past retention, so that
+// a log which is still in use can be cut at one of its recorder's checkpoints in
+// the next file (history.Lap). Only a log that fell idle needs its last records read.
+
+const defaultRetention = 7 * 24 * time.Hour
+
+// SetRetention changes how long records are kept, also for those already held.
+func (s *Store) SetRetention(retention time.Duration) {
+	retention = cmp.Or(retention, defaultRetention)
+	s.retention.Store(int64(retention))
+	s.shelf.period.Store(int64(history.Period(retention) / time.Second))
+}
+
+// pass is one round of expiry.
+type pass struct {
+	store     *Store
+	past, due int64 // the last period that is past retention, and the last whose files go
+	hand      hand
+
+	began, woke time.Time
+}
+
+// ending is a run's part in a pass.
+type ending struct {
+	RunID
+	end        history.Pos // its last position in a file that goes, or zero
+	checkpoint entry       // its last entry that has one and is past retention, or zero
+}
+
+// expireOld frees the block files that are due.
+func (s *Store) expireOld() error {
+	if err := s.saveClock(); err != nil {
+		return err
+	}
+	p := pass{store: s, past: s.Now().Add(-time.Duration(s.retention.Load())).Unix(), began: time.Now(), woke: time.Now()}
+	p.due = p.past - s.shelf.period.Load()
+	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > p.due || f.size > f.durable || f.unfiled > 0 })
+	if len(old) == 0 {
+		return nil
+	}
+	if err := s.saveRooms(); err != nil { // so that all the files' entries are in rows
+		return err
+	}
+	if err := p.cutRooms(); err != nil {
+		return err
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	for _, f := range old {
+		if err := s.shelf.remove(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutRooms walks the rows that are past retention, which lie in order of room and run.
+func (p *pass) cutRooms() (err error) {
+	defer p.hand.close()
+	var runs []ending
+	listErr := p.store.listRows(arrivedBy(p.past), func(id RunID, row []entry) bool {
+		if len(runs) > 0 && runs[0].Room != id.Room {
+			err, runs = errors.Join(p.cutRoom(runs), p.rest()), runs[:0]
+		}
+		if len(runs) == 0 || runs[len(runs)-1].RunID != id {
+			runs = append(runs, ending{RunID: id})
+		}
+		run := &runs[len(runs)-1]
+		for _, e := range row {
+			if e.at.file.period <= p.due {
+				run.end = e.To
+			}
+			if e.at.file.period <= p.past && e.checkpoint > 0 {
+				run.checkpoint = e
+			}
+		}
+		return err == nil
+	})
+	if err = errors.Join(err, listErr); err != nil {
+		return err
+	}
+	return p.cutRoom(runs)
+}
+
+// rest holds a pass to a tenth of a core, until it has fallen two periods behind or space is short.
+func (p *pass) rest() error {
+	const restFactor, shortestStint, longestRest = 9, 2 * time.Millisecond, time.Second
+	s, worked := p.store, time.Since(p.woke)
+	if worked < shortestStint || s.crowded.Load() || time.Since(p.began) > 2*history.Period(time.Duration(s.retention.Load())) {
+		return s.closing.Err()
+	}
+	defer func() { p.woke = time.Now() }()
+	return wait.For(s.closing, min(restFactor*worked, longestRest))
+}
+
+// cutRoom cuts a room's runs. All floors are worked out before any is set,
+// since a run's may need the records of the run before it.
+func (p *pass) cutRoom(runs []ending) error {
+	if runs = slices.DeleteFunc(runs, func(run ending) bool { return run.end == 0 }); len(runs) == 0 {
+		return nil
+	}
+	s, room := p.store, runs[0].Room
+	held, err := s.summary(room)
+	if err != nil {
+		return err
+	}
+	memory := floorMemory.Get().(*block.Memory)
+	defer floorMemory.Put(memory)
+	defer memory.Reset()
+	finder := floorFinder{store: s, held: held, memory: memory, hand: &p.hand}
+	floors := Floors{}
+	for _, run := range runs {
+		if cuts, err := finder.floors(run); err != nil {
+			return err
+		} else if len(cuts) > 0 {
+			floors[run.RunID] = cuts
+		}
+	}
+	if err := s.setFloors(room, floors); err != nil {
+		return err
+	}
+	for _, run := range runs {
+		if cuts := floors[run.RunID]; len(cuts) == 0 || cuts[len(cuts)-1].Pos < run.end {
+			if err := p.loseRest(run); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// loseRest is for records that a hole keeps from being cut off. They show as
+// damage once their file is gone, until a peer's floor is adopted.
+func (p *pass) loseRest(run ending) (err error) {
+	walkErr := p.store.entries(run.RunID, 0, nil, func(e entry) bool {
+		if e.To <= run.end && e.at.file.period <= p.due {
+			err = p.store.lose(run.RunID, e)
+		}
+		return e.To < run.end && err == nil
+	})
+	return errors.Join(err, walkErr)
+}

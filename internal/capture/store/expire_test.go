@@ -1,0 +1,92 @@
+package store
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/pack/packtest"
+)
+
+func TestALogInUseIsCutAtItsRecordersCheckpointsAndNeverEarly(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		const step, perStep, steps = 30 * time.Second, 70, 140 // so each lap has a checkpoint
+		s := openOn(t, vfs.NewMem())
+		logs := []*packtest.Log{packtest.NewLog("q", "a", 1, perStep*steps), packtest.NewLog("r", "a", 1, perStep*steps), packtest.NewLog("r", "b", 1, perStep*steps)}
+		for i := range history.Pos(steps) {
+			for _, l := range logs {
+				put(t, s, l.Run(1, i*perStep+1, (i+1)*perStep))
+			}
+			Check(s.Flush(t.Context()))
+			time.Sleep(step)
+			synctest.Wait()                                        // for the pass that is due at this same moment
+			past := perStep * max(int(i)+2-int(time.Hour/step), 0) // positions that are an hour old
+			for _, l := range logs {
+				h := holdingOf(s, l, 1)
+				if int(h.Expired) > past || int(h.Expired) < past-6*perStep || h.Expired%packtest.Interval != 0 || len(h.Damaged) > 0 {
+					t.Fatalf("with %d positions past retention, %s/%s holds %+v", past, l.Room, l.Replica, h)
+				}
+				if h.Expired > 0 {
+					Equal(t, "floor", Must(s.Checkpoint(idOf(l, 1), h.Expired)), l.After[h.Expired])
+				}
+			}
+		}
+		for _, l := range logs {
+			readable(t, s, l, 1)
+		}
+		time.Sleep(time.Hour + 3*time.Minute)
+		for _, l := range logs {
+			Equal(t, "floor once it is idle", Must(s.Checkpoint(idOf(l, 1), l.End())), l.After[l.End()])
+			Equal(t, "expired once it is idle", holdingOf(s, l, 1).Expired, l.End())
+		}
+		Equal(t, "files", len(Must(s.options.FS.List("data/blocks"))), 0)
+		Check(s.listRows(nil, func(id RunID, _ []entry) bool { t.Errorf("%v still has a row", id); return false }))
+	})
+}
+
+// A hole that is filled late puts young records before old ones.
+func TestOldRecordsBehindYoungOnesExpire(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, l := openOn(t, vfs.NewMem()), packtest.NewLog("r", "a", 1, 300)
+		put(t, s, l.Run(1, 101, 200))
+		time.Sleep(30 * time.Minute)
+		put(t, s, l.Run(1, 1, 100), l.Run(1, 201, 300))
+		time.Sleep(35 * time.Minute)
+		h := holdingOf(s, l, 1)
+		Equal(t, "expired and damaged", []int{int(h.Expired), len(h.Damaged)}, []int{200, 0})
+		readable(t, s, l, 1)
+	})
+}
+
+func TestAPassRestsUnlessItIsLateOrSpaceIsShort(t *testing.T) {
+	const worked = 10 * time.Millisecond
+	for _, c := range []struct {
+		name      string
+		age, rest time.Duration
+		crowded   bool
+	}{{"calm", 0, 9 * worked, false}, {"late", 2*history.Period(time.Hour) + time.Second, 0, false}, {"crowded", 0, 0, true}} {
+		bubble(t, func(t *testing.T) {
+			s, now := openOn(t, vfs.NewMem()), time.Now()
+			s.crowded.Store(c.crowded)
+			Check((&pass{store: s, began: now.Add(-c.age), woke: now.Add(-worked)}).rest())
+			Equal(t, c.name, time.Since(now), c.rest)
+		})
+	}
+}
+
+// Version 1 had no period in a row's key, so its rows would be misread.
+func TestAnIndexOfAnotherVersionIsRefused(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s := openOn(t, vfs.NewMem())
+		Check(s.index.set([]byte(versionKey), []byte{1}))
+		Check(s.Close())
+		if _, err := Open(s.options); err == nil || !strings.Contains(err.Error(), "index has version [1]") {
+			t.Errorf("opening it gave %v", err)
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"os"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// hand is the file that one caller read from last. A quiet room's blocks are so
+// small that opening their file costs more than reading them.
+type hand struct {
+	id     fileID
+	file   disk.File
+	memory *[]byte // if set, blocks are read into this, and last only until it is emptied
+}
+
+func (h *hand) close() {
+	if h.file != nil {
+		_ = h.file.Close() // it was only read
+		h.file = nil
+	}
+}
+
+func (h *hand) space(size int) []byte {
+	if h.memory == nil || cap(*h.memory)-len(*h.memory) < size {
+		return make([]byte, size)
+	}
+	start := len(*h.memory)
+	*h.memory = (*h.memory)[:start+size]
+	return (*h.memory)[start : start+size : start+size]
+}
+
+// get reads a block. A missing or short file is frame.ErrDamaged too. The hand may be nil.
+func (sh *shelf) get(h *hand, at location) (Block, error) {
+	if h == nil {
+		h = new(hand)
+		defer h.close()
+	}
+	if err := sh.reach(h, at.file); err != nil {
+		return Block{}, err
+	}
+	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), h.file, at.offset)
+	return blockIn(found), err
+}
+
+func (sh *shelf) reach(h *hand, id fileID) error {
+	if h.file != nil && h.id == id {
+		return nil
+	}
+	h.close()
+	file, err := sh.fs.Open(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return frame.ErrDamaged
+	} else if err != nil {
+		return err
+	}
+	h.id, h.file = id, file
+	return nil
+}
+
+// announce has the system fetch many blocks at once. A room's are small and lie far apart, and a
+// disk serves one such read at a time at a fraction of its speed. A few are likely recent, and in the cache.
+func (sh *shelf) announce(h *hand, entries []entry) {
+	const few = 4
+	for i := 0; len(entries) > few && i < len(entries); i++ {
+		if at := entries[i].at; sh.reach(h, at.file) == nil {
+			_ = h.file.Prefetch(at.offset, int64(frame.HeadSize+at.size)) // the read will meet any error
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"example.com/splitpoint/internal/base/wait"
+)
+
+// checkIndexFiles reads the index's files. A walk through the index would pass rot that lies behind its cache.
+func (s *Store) checkIndexFiles(ctx context.Context, pace func(int) error) error {
+	levels, err := s.index.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if err == nil {
+			err = errors.Join(s.checkTable(ctx, table.BackingSSTNum.String()+".sst"), pace(int(table.Size)))
+		}
+	}
+	if err == nil {
+		err = s.checkManifest(ctx)
+	}
+	if errors.Is(err, ErrIndex) {
+		s.condemnIndex(err)
+	}
+	return err
+}
+
+func (s *Store) checkTable(ctx context.Context, name string) error {
+	file, err := indexFS{s.options.FS, s}.Open(s.options.FS.PathJoin(s.path(indexDir), name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // it has been compacted meanwhile
+	} else if err != nil {
+		return classify(err)
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(ctx, readable, sstable.ReaderOptions{})
+	if err != nil {
+		return errors.Join(classify(err), readable.Close())
+	}
+	return errors.Join(classify(reader.ValidateBlockChecksums()), reader.Close())
+}
+
+// checkManifest finds rot that the next start would take for a torn end, and so
+// drop the index's newest part. A record that is being written is whole a moment later.
+func (s *Store) checkManifest(ctx context.Context) error {
+	described, err := pebble.Peek(s.path(indexDir), s.options.FS)
+	if err != nil || !described.Exists {
+		return nil //nolint:nilerr // Pebble is moving on to another
+	}
+	for flawed := -1; ; {
+		sound, err := s.readManifest(described.ManifestFilename)
+		switch {
+		case errors.Is(err, os.ErrNotExist):
+			return nil
+		case !record.IsInvalidRecord(err):
+			return err
+		case sound == flawed:
+			return fmt.Errorf("%w: record %d of its manifest: %w", ErrIndex, sound, err)
+		}
+		flawed = sound
+		if err := wait.For(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+// readManifest counts the sound records at its start.
+func (s *Store) readManifest(path string) (sound int, err error) {
+	file, err := s.options.FS.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for records := record.NewReader(file, 0); ; sound++ {
+		content, err := records.Next()
+		if errors.Is(err, io.EOF) {
+			return sound, nil
+		} else if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return sound, err
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/internal/base/disk"
+)
+
+// indexFS shields Pebble from a bad disk, on which it retries a flush at once
+// and for ever, and panics if it can't sync a folder. Once the store has failed
+// no change reaches the disk, which is left as after a crash.
+//
+// A running store parks Pebble's background work. But pebble.Open waits for a
+// flush, so it is told that all went well, and the store closes it unused.
+type indexFS struct {
+	disk.FS
+	store *Store
+}
+
+// change makes a change to the disk, unless the store has failed.
+func (x indexFS) change(do func() error) error {
+	err := x.store.Err()
+	if err == nil {
+		err = x.store.fail(do())
+	}
+	if !x.store.opened.Load() {
+		return nil
+	}
+	return err
+}
+
+// park holds up Pebble's background work from the store's failure until the index is closed.
+func (x indexFS) park() error {
+	err := x.store.Err()
+	if err == nil || !x.store.opened.Load() {
+		return nil
+	}
+	<-x.store.index.closing
+	return err
+}
+
+// GetDiskUsage ends every compaction, also one that failed to read and so created nothing.
+func (x indexFS) GetDiskUsage(name string) (vfs.DiskUsage, error) {
+	if err := x.park(); err != nil {
+		return vfs.DiskUsage{}, err
+	}
+	return x.FS.GetDiskUsage(name)
+}
+
+func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File, error) {
+	if err := x.park(); err != nil {
+		return nil, err
+	}
+	created := vfs.NewMemFile(nil)
+	err := x.change(func() error {
+		// A marker names a file that Pebble has just made, and must not outlast it in a power cut.
+		if strings.HasPrefix(x.PathBase(name), "marker.") {
+			if err := disk.SyncDir(x.FS, x.PathDir(name)); err != nil {
+				return err
+			}
+		}
+		file, err := x.FS.Create(name, category)
+		if err == nil {
+			created = file
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return indexFile{created, x}, nil
+}
+
+// Open looks at a table's version, which has no checksum. Pebble panics if rot has made it a later one.
+func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error) {
+	file, err := x.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	var end [12]byte // the version, and a magic number
+	info, err := file.Stat()
+	if err == nil && info.Size() >= int64(len(end)) {
+		_, err = file.ReadAt(end[:], info.Size()-int64(len(end)))
+	}
+	if _, newest := indexFormat.MaxTableFormat().AsTuple(); err == nil && binary.LittleEndian.Uint32(end[:]) > newest {
+		err = fmt.Errorf("the version of %s: %w", name, pebble.ErrCorruption)
+		x.store.condemnIndex(err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (x indexFS) OpenDir(name string) (disk.File, error) {
+	folder, err := x.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return indexFolder{folder, x}, nil
+}
+
+func (x indexFS) Remove(name string) error {
+	if x.store.Err() != nil {
+		return nil //nolint:nilerr // a failed store's files are kept, and Pebble need not know
+	}
+	return x.FS.Remove(name)
+}
+
+func (x indexFS) Rename(from, to string) error {
+	return x.change(func() error { return x.FS.Rename(from, to) })
+}
+
+type indexFile struct {
+	disk.File
+	fs indexFS
+}
+
+func (f indexFile) Write(b []byte) (n int, err error) {
+	if err := f.fs.change(func() error { _, err := f.File.Write(b); return err }); err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+func (f indexFile) Sync() error     { return f.fs.change(f.File.Sync) }
+func (f indexFile) SyncData() error { return f.fs.change(f.File.SyncData) }
+
+type indexFolder indexFile
+
+func (f indexFolder) Sync() error {
+	_ = f.fs.change(f.File.Sync) // the next change gets the error
+	return nil
+}

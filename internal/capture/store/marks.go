@@ -1,0 +1,72 @@
+package store
+
+import (
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func markKey(room, key string) []byte { return append(roomPrefix(markKeys, room), key...) }
+
+func readMark(key string, encoded []byte) source.Mark {
+	in := field.NewReader(encoded)
+	return source.Mark{Key: key, Version: in.Uint(), Value: in.Rest()}
+}
+
+// Mark returns a mark, or the zero Mark.
+func (s *Store) Mark(room, key string) (source.Mark, error) {
+	if err := s.enter(); err != nil {
+		return source.Mark{}, err
+	}
+	defer s.leave()
+	encoded, err := s.index.get(markKey(room, key))
+	if encoded == nil {
+		return source.Mark{}, err
+	}
+	return readMark(key, encoded), nil
+}
+
+// Marks lists a room's marks, in order of key.
+func (s *Store) Marks(room string) iter.Seq2[source.Mark, error] {
+	return func(yield func(source.Mark, error) bool) {
+		err := s.list(walk{prefix: roomPrefix(markKeys, room)}, func(key, value []byte) bool { return yield(readMark(string(key), value), nil) })
+		if err != nil {
+			yield(source.Mark{}, err)
+		}
+	}
+}
+
+// PutMarks stores marks together, as source.MarkWriter does. They become
+// durable within seconds, and a crash before that loses them together.
+func (s *Store) PutMarks(room string, marks []source.Mark) error {
+	if err := s.enterToWrite(); err != nil {
+		return err
+	}
+	defer s.leave()
+	sh := s.shard(room)
+	sh.marking.Lock()
+	defer sh.marking.Unlock()
+	var newer []source.Mark
+	for _, mark := range marks {
+		held, err := s.index.get(markKey(room, mark.Key))
+		if err != nil {
+			return err
+		}
+		if held == nil || readMark(mark.Key, held).Version < mark.Version {
+			newer = append(newer, mark)
+		}
+	}
+	defer s.unflushed.Store(true)
+	return s.index.write(func(batch *pebble.Batch) {
+		for _, mark := range newer {
+			if key := markKey(room, mark.Key); len(mark.Value) == 0 {
+				_ = batch.Delete(key, nil)
+			} else {
+				_ = batch.Set(key, append(field.Uints(nil, mark.Version), mark.Value...), nil)
+			}
+		}
+	})
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/bulk"
+)
+
+// models finds the drafts' models by their bodies. It is a cache of fixed size,
+// and a body that it has forgotten only becomes a model again.
+type models []modelBucket
+
+// A modelBucket is one cache line. Its slots are filled in turn, so a body is
+// seldom forgotten within the second or two by which a replica may lag.
+type modelBucket struct {
+	slots  [3]modelSlot
+	filled atomic.Uint64
+	_      uint64
+}
+
+// A slot needs no lock, since each half must match. The second has the draft
+// and the model's number XORed into it.
+type modelSlot [2]atomic.Uint64
+
+func (m models) bucket(body history.BodyHash) *modelBucket {
+	return bulk.Slot(m, binary.LittleEndian.Uint64(body[:]))
+}
+
+// slot returns the one that seems to be a body's, or nil.
+func (m models) slot(body history.BodyHash) *modelSlot {
+	bucket := m.bucket(body)
+	for i := range bucket.slots {
+		if bucket.slots[i][0].Load() == binary.LittleEndian.Uint64(body[:]) {
+			return &bucket.slots[i]
+		}
+	}
+	return nil
+}
+
+// find returns the number of a draft's model with this body, or else numbers a new one.
+func (m models) find(d *draft, body history.BodyHash) (model uint16, known bool) {
+	slot, low, high := m.slot(body), binary.LittleEndian.Uint64(body[:]), binary.LittleEndian.Uint64(body[8:])
+	if slot == nil {
+		bucket := m.bucket(body)
+		slot = &bucket.slots[bucket.filled.Add(1)%uint64(len(bucket.slots))]
+	} else if owner := slot[1].Load() ^ high; owner>>16 == d.serial {
+		return uint16(owner), true
+	}
+	model, d.models = d.models, d.models+1
+	slot[0].Store(low)
+	slot[1].Store(high ^ (d.serial<<16 | uint64(model)))
+	return model, false
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// Want asks for a range of one run.
+type Want struct {
+	Replica  string
+	Epoch    uint64
+	From, To history.Pos
+}
+
+func (w Want) run(room string) RunID { return RunID{room, w.Replica, w.Epoch} }
+
+func (w Want) meets(p *piece) bool {
+	return p.to >= w.From && p.from <= w.To && p.epoch == w.Epoch && p.replica == w.Replica
+}
+
+// fetch reads an entry's block. If that is damaged it notes so, and returns no data.
+func (s *Store) fetch(h *hand, id RunID, e entry) (Block, error) {
+	b, err := s.shelf.get(h, e.at)
+	if !errors.Is(err, frame.ErrDamaged) {
+		return b, err
+	}
+	if now, _ := s.current(id, e); now != e && now.To > 0 { // its file was rewritten meanwhile
+		return s.fetch(h, id, now)
+	}
+	return Block{}, s.lose(id, e)
+}
+
+// Read returns blocks, each once, that hold whatever is soundly held of the
+// wants. They may hold other replicas and epochs too. It stops after passing
+// maxBytes, so their headers must be checked for what they cover.
+func (s *Store) Read(room string, wants []Want, maxBytes int) ([]Block, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.leave()
+	return s.read(room, wants, maxBytes)
+}
+
+func (s *Store) read(room string, wants []Want, maxBytes int) (blocks []Block, err error) {
+	views := s.views(room, wants...)
+	defer s.closeViews(views)
+	if blocks, maxBytes, err = s.readShelved(new(shelfReader), room, wants, views, maxBytes); err != nil {
+		return nil, err
+	}
+	for _, v := range views {
+		if maxBytes <= 0 && len(blocks) > 0 {
+			break
+		}
+		for i := range v.pieces {
+			first := v.pieces[i].to
+			for _, w := range wants {
+				if w.meets(&v.pieces[i].piece) {
+					first = min(first, w.From)
+				}
+			}
+			v.pieces[i].startNear(first)
+		}
+		data, err := v.encode(nil)
+		if err != nil {
+			return nil, err
+		}
+		blocks, maxBytes = append(blocks, Block{Data: data}), maxBytes-len(data)
+	}
+	return blocks, nil
+}
+
+// shelfReader is scratch space for readShelved.
+type shelfReader struct {
+	hand
+	heading block.Heading
+	entries []entry
+}
+
+// readShelved reads the blocks for wants that the views don't hold, and returns what is left of maxBytes.
+func (s *Store) readShelved(h *shelfReader, room string, wants []Want, views []view, maxBytes int) (blocks []Block, _ int, err error) {
+	defer h.close()
+	seen, left := map[location]bool{}, slices.Clone(wants)
+	for i := range left {
+		for w := left[i]; (maxBytes > 0 || len(blocks) == 0) && !inViews(views, w); w.From = h.entries[len(h.entries)-1].To + 1 {
+			if h.entries, err = s.unseen(h.entries[:0], w.run(room), w, seen, maxBytes); err != nil {
+				return nil, 0, err
+			} else if len(h.entries) == 0 {
+				break
+			}
+			s.shelf.announce(&h.hand, h.entries)
+			for _, e := range h.entries {
+				b, err := s.fetch(&h.hand, w.run(room), e)
+				if b.Data != nil && !seen[e.at] {
+					blocks, seen[e.at], maxBytes = append(blocks, b), true, maxBytes-len(b.Data)
+					err = h.passOver(left[i+1:], b.Data)
+				}
+				if err != nil {
+					return nil, 0, err
+				}
+			}
+		}
+	}
+	return blocks, maxBytes, nil
+}
+
+// unseen appends a want's first entries whose blocks are yet to be read, until those pass maxBytes.
+func (s *Store) unseen(entries []entry, id RunID, w Want, seen map[location]bool, maxBytes int) ([]entry, error) {
+	err := s.entries(id, w.From, nil, func(e entry) bool {
+		if e.From <= w.To && !seen[e.at] {
+			entries, maxBytes = append(entries, e), maxBytes-e.at.size
+		}
+		return e.To < w.To && (maxBytes > 0 || len(entries) == 0)
+	})
+	return entries, err
+}
+
+// passOver moves wants past what a block holds of their starts. Replicas share
+// blocks, so mostly the index is asked about only one of them.
+func (h *shelfReader) passOver(wants []Want, data []byte) error {
+	if len(wants) == 0 {
+		return nil
+	}
+	if err := h.heading.ReadBlock(data); err != nil {
+		return err
+	}
+	for n := range h.heading.Extents {
+		span := &h.heading.Extents[n]
+		for i := range wants {
+			if w := &wants[i]; span.First <= w.From && w.From <= span.Last && span.Epoch == w.Epoch && span.Replica == w.Replica {
+				w.From = span.Last + 1
+			}
+		}
+	}
+	return nil
+}
+
+// inViews reports whether drafts hold all of a want, which saves a look at the index.
+func inViews(views []view, w Want) bool {
+	for _, v := range views {
+		for i := range v.pieces {
+			if p := &v.pieces[i].piece; w.meets(p) && p.from <= w.From {
+				w.From = p.to + 1
+			}
+		}
+	}
+	return w.From > w.To
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// reclaim rewrites the files of which a quarter or more belongs to dropped
+// rooms, so that adding a node frees space on the others at once.
+func (s *Store) reclaim() error {
+	for _, f := range s.shelf.list() {
+		// Damage is left for the scrub to account for: it may be put right.
+		if f.waste == 0 || f.waste < f.size/4 || f.bad > 0 || !s.shelf.finish(f.id) {
+			continue
+		}
+		if err := s.rewrite(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copied is a block that has been copied, and the entries that point at the original.
+type copied struct {
+	room     string
+	from, to location
+	entries  map[RunID]Stretch // from the first to the last
+}
+
+func (s *Store) rewrite(f blockFile) error {
+	var moves []copied
+	var framed []byte
+	defer func() {
+		for _, m := range moves {
+			s.shelf.filed(m.to)
+		}
+	}()
+	unread := f.durable
+	err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
+		unread -= frame.HeadSize + int64(at.size)
+		m, err := s.users(at, b.Data)
+		if err != nil || len(m.entries) == 0 {
+			return err
+		}
+		framed = append(frame.Begin(framed[:0]), b.Data...)
+		m.to, err = s.shelf.put(framed, b.Arrived)
+		moves = append(moves, m)
+		return errors.Join(s.fail(err), s.closing.Err())
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.fail(s.shelf.sync()), s.Err()); err != nil {
+		return err
+	}
+	for _, m := range moves {
+		if err := s.repoint(m); err != nil {
+			return err
+		}
+	}
+	if unread > 0 { // what it couldn't read becomes a hole now, not when a reader comes
+		if _, err := s.checkEntries(map[fileID]int64{f.id: unread}, func(int) error { return s.closing.Err() }); err != nil {
+			return err
+		}
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	return s.shelf.remove(f)
+}
+
+// users finds the entries that point at a block.
+func (s *Store) users(at location, data []byte) (copied, error) {
+	opened, err := block.Open(data)
+	if err != nil {
+		return copied{}, err
+	}
+	m := copied{room: opened.Room, from: at, entries: map[RunID]Stretch{}}
+	for _, span := range opened.Extents {
+		id := RunID{opened.Room, span.Replica, span.Epoch}
+		err = errors.Join(err, s.entries(id, span.First, nil, func(e entry) bool {
+			if e.at == at {
+				m.entries[id] = Stretch{min(e.From, cmp.Or(m.entries[id].From, e.From)), max(e.To, m.entries[id].To)}
+			}
+			return e.To < span.Last
+		}))
+	}
+	return m, err
+}
+
+func (s *Store) repoint(m copied) error {
+	r, err := s.lockSaved(m.room)
+	if err != nil {
+		return err
+	}
+	defer r.mu.Unlock()
+	for id, stretch := range m.entries {
+		change, err := s.index.edit(id, stretch, func(e *entry) bool {
+			if e.at == m.from { // else it was dropped meanwhile
+				e.at = m.to
+			}
+			return true
+		})
+		if err == nil {
+			err = s.save(r, change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/store/wal"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// The kinds of entry in the write-ahead log.
+const (
+	packEntry   = 1 // a pack
+	claimEntry  = 2 // claims (claims.go)
+	importEntry = 3 // the locations of imported blocks
+)
+
+// condemnedFile, while it exists, says that the index is to be built again.
+const condemnedFile = "index-is-damaged"
+
+func open(options Options) (_ *Store, err error) {
+	s := &Store{
+		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 16), tips: newTips(options.Memory / 64),
+		models: bulk.Table[modelBucket](options.Memory / 32), chunks: chunkPool{slabBytes: options.Memory / 64},
+		admitting: make(turn, runtime.GOMAXPROCS(0)), trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
+	}
+	s.failed, s.setFail = context.WithCancelCause(context.Background())
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	s.closing, s.shut = context.WithCancel(context.Background())
+	for i := range s.shards {
+		s.shards[i].rooms = map[string]*room{}
+	}
+	defer func() {
+		if err = errors.Join(err, s.Err()); err != nil {
+			if errors.Is(err, ErrIndex) {
+				s.condemnIndex(err)
+			}
+			_ = s.release() // the first error says more
+		}
+	}()
+	for _, dir := range []string{options.Dir, s.path(indexDir)} {
+		if err := disk.MakeDir(options.FS, dir); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.discardCondemned(); err != nil {
+		return nil, err
+	}
+	if err := s.openIndex(); err != nil {
+		return nil, err
+	}
+	s.opened.Store(true)
+	if s.shelf, err = openShelf(options.FS, s.path(blockDir), s.index); err != nil {
+		return nil, err
+	}
+	s.SetRetention(options.Retention)
+	if err := s.startClock(); err != nil {
+		return nil, err
+	}
+	if err := s.completeIndex(); err != nil {
+		return nil, err
+	}
+	s.workers.Go(s.regroup)
+	return s, s.replay()
+}
+
+// condemnIndex fails the store, and has its next start build the index again from the blocks.
+func (s *Store) condemnIndex(cause error) {
+	_ = s.fail(fmt.Errorf("%w: %w", ErrIndex, cause))
+	if file, err := disk.Create(s.options.FS, s.path(condemnedFile)); err == nil {
+		_ = file.Close() // if it can't be made, the damage will be found again
+	}
+}
+
+func (s *Store) discardCondemned() error {
+	fs := s.options.FS
+	if _, err := fs.Stat(s.path(condemnedFile)); err != nil {
+		return nil //nolint:nilerr // it isn't condemned, as far as can be told
+	}
+	s.options.Logger.Warn("building the index again; claims must come from other nodes")
+	if err := fs.RemoveAll(s.path(indexDir)); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(fs, s.path(indexDir)); err != nil {
+		return err
+	}
+	return errors.Join(fs.Remove(s.path(condemnedFile)), disk.SyncDir(fs, s.options.Dir))
+}
+
+// completeIndex replays the journal. An index that has no version yet is completed from whatever blocks there are.
+func (s *Store) completeIndex() error {
+	version, err := s.index.get([]byte(versionKey))
+	if err != nil {
+		return err
+	} else if version != nil && !bytes.Equal(version, []byte{indexVersion}) {
+		return fmt.Errorf("its index has version %v, and this program reads only version %d", version, indexVersion)
+	}
+	if err := s.replayJournal(); err != nil || version != nil {
+		return err
+	}
+	if err := s.adoptUnknown(); err != nil {
+		return err
+	}
+	if err := s.index.set([]byte(versionKey), []byte{indexVersion}); err != nil {
+		return err
+	}
+	return s.flushIndex()
+}
+
+// adoptUnknown files the blocks that lie past what the index knows of their files.
+func (s *Store) adoptUnknown() error {
+	for _, f := range s.shelf.list() {
+		size, err := s.shelf.syncFound(f)
+		if err == nil {
+			err = s.shelf.scan(f.id, f.durable, size, s.adopt)
+		}
+		if err != nil {
+			return err
+		}
+		s.saveRoomsIfDue()
+		s.evict()
+	}
+	return nil
+}
+
+// replay takes in the write-ahead log from where the index ends. Packs don't
+// depend on each other, so they go in parallel.
+func (s *Store) replay() error {
+	encoded, err := s.index.get([]byte(replayKey))
+	if err != nil {
+		return err
+	}
+	s.trimmed, _ = binary.Uvarint(encoded)
+	var packs errgroup.Group
+	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
+	copies := sync.Pool{New: func() any { return new([]byte) }}
+	var lost uint64
+	s.wal, lost, err = wal.Open(s.options.FS, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
+		switch kind {
+		case packEntry:
+			packed := copies.Get().(*[]byte)
+			*packed = append((*packed)[:0], entry...)
+			packs.Go(func() error {
+				defer copies.Put(packed)
+				// An invalid pack was refused the first time too. Fences are ignored: a
+				// run may have been acknowledged just before its claim came, and one
+				// that wasn't is superseded like any other tail.
+				_, _, err := s.admit(*packed, commit, true)
+				return err
+			})
+			return nil
+		case claimEntry:
+			return s.applyClaims(entry)
+		case importEntry:
+			return s.replayImport(entry)
+		}
+		return fmt.Errorf("an entry is of unknown kind %d", kind)
+	})
+	defer s.backlog.running.Store(true)
+	defer s.tips.forgetPassed()
+	if err = errors.Join(err, packs.Wait()); err != nil || lost == 0 {
+		return err
+	}
+	s.options.Logger.Error("acknowledged writes are missing from the write-ahead log, and must come from other nodes", "commits", lost)
+	s.damagedBlocks.Add(int64(lost))
+	// It may be the index that has lost its newest part, after the log was trimmed.
+	defer s.unflushed.Store(true)
+	return s.adoptUnknown()
+}

@@ -1,0 +1,199 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+const regroupEvery = 250 * time.Millisecond
+
+// regroup turns drafts into blocks until the store stops. One batch is
+// encoded while the one before it is synced and filed.
+func (s *Store) regroup() {
+	batches := make(chan []made, 2)
+	defer close(batches)
+	s.workers.Go(func() {
+		for batch := range batches {
+			if s.Err() == nil {
+				_ = s.fail(s.fileBatch(batch))
+			}
+		}
+	})
+	ticker := time.NewTicker(regroupEvery)
+	defer ticker.Stop()
+	for s.Err() == nil && s.stopped.Err() == nil {
+		s.backlog.tick()
+		s.sealDue(false)
+		if drafts := s.backlog.takeReady(s.options.Memory / 32); len(drafts) > 0 {
+			if batch, err := s.shelveDrafts(drafts); s.fail(err) == nil {
+				batches <- batch
+			}
+			continue
+		}
+		select {
+		case <-ticker.C:
+		case <-s.backlog.wake:
+		case <-s.stopped.Done():
+		}
+	}
+}
+
+// sealDue seals the drafts that are due, or all.
+func (s *Store) sealDue(all bool) {
+	now := s.backlog.clock.Load()
+	for d := s.backlog.nextDue(now, all); d != nil; d = s.backlog.nextDue(now, all) {
+		d.room.mu.Lock()
+		if !d.sealed && !all {
+			s.handOn(d)
+		}
+		s.seal(d)
+		d.room.mu.Unlock()
+	}
+}
+
+func (s *Store) shelveDrafts(drafts []*draft) ([]made, error) {
+	batch, now := make([]made, len(drafts)), s.Now()
+	var next atomic.Int64
+	var encoders errgroup.Group
+	// Appends and reads keep a core to themselves.
+	for range min(len(drafts), max(runtime.GOMAXPROCS(0)-1, 1)) {
+		encoders.Go(func() (err error) {
+			w, rested := blockWriters.Get().(*blockWriter), time.Now()
+			defer blockWriters.Put(w)
+			for i := next.Add(1) - 1; i < int64(len(drafts)) && err == nil; i = next.Add(1) - 1 {
+				batch[i], err = w.shelve(s.shelf, drafts[i], now)
+				yieldAfter(&rested)
+			}
+			return err
+		})
+	}
+	return batch, encoders.Wait()
+}
+
+// yieldAfter lets waiting calls run once a millisecond. Each yield may wake a thread, which costs as much as a small block.
+func yieldAfter(rested *time.Time) {
+	if time.Since(*rested) > time.Millisecond {
+		runtime.Gosched()
+		*rested = time.Now()
+	}
+}
+
+// blockWriter is scratch space for making blocks.
+type blockWriter struct {
+	pieces  []cutting
+	framed  []byte
+	heading block.Heading
+}
+
+var blockWriters = sync.Pool{New: func() any { return new(blockWriter) }}
+
+// made is a draft whose block has been written.
+type made struct {
+	draft  *draft
+	at     location
+	header []byte
+}
+
+func (w *blockWriter) shelve(to *shelf, d *draft, now time.Time) (m made, err error) {
+	d.room.mu.Lock()
+	whole, _ := d.view(w.pieces, func(*piece) bool { return true })
+	d.room.mu.Unlock()
+	w.pieces = whole.pieces
+	if w.framed, err = whole.encode(frame.Begin(w.framed[:0])); err != nil {
+		return m, err
+	}
+	if err := w.heading.ReadBlock(w.framed[frame.HeadSize:]); err != nil {
+		return m, err
+	}
+	at, err := to.put(w.framed, now)
+	return made{d, at, slices.Clone(w.heading.Header)}, err
+}
+
+// fileBatch makes blocks durable, and only then lets the index point at them.
+func (s *Store) fileBatch(batch []made) error {
+	if err := s.shelf.sync(); err != nil {
+		return err
+	}
+	drafts := make([]*draft, len(batch))
+	var heading block.Heading
+	for i, b := range batch {
+		r := b.draft.room
+		drafts[i] = b.draft
+		if err := heading.Read(b.header); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		r.catchUp()
+		var err error
+		if !r.gone {
+			err = s.file(r, describeHeading(b.at, &heading))
+		} else {
+			err = s.shelf.update(b.at.file, func(f *blockFile) { f.waste += frame.HeadSize + int64(b.at.size) })
+		}
+		r.drafts = slices.DeleteFunc(r.drafts, func(d *draft) bool { return d == b.draft })
+		r.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		s.shelf.filed(b.at)
+		s.letGo(b.draft)
+	}
+	s.backlog.discharge(drafts)
+	return nil
+}
+
+// trimIfDue waits for an eighth of the backlog's horizon, since each trim adds a table to the index.
+func (s *Store) trimIfDue() {
+	if now := s.backlog.clock.Load(); now >= s.trimDue {
+		s.trimDue = now + s.backlog.horizon/8
+		_ = s.trim() // it has failed the store
+	}
+}
+
+// trim frees the part of the write-ahead log that the index has taken in.
+func (s *Store) trim() error {
+	defer s.trimming.take()()
+	needed := s.backlog.oldestPin(s.nextCommit)
+	if needed == s.trimmed && !s.unflushed.Swap(false) {
+		return nil
+	}
+	if err := s.index.set([]byte(replayKey), field.Uints(nil, needed)); err != nil {
+		return s.fail(err)
+	}
+	if err := s.flushIndex(); err != nil {
+		return err
+	}
+	s.trimmed = needed
+	return s.fail(s.wal.Trim(needed))
+}
+
+// Flush puts everything appended so far into blocks, and frees the write-ahead log of it.
+func (s *Store) Flush(ctx context.Context) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.flush(ctx)
+}
+
+func (s *Store) flush(ctx context.Context) error {
+	s.sealDue(true)
+	if err := s.backlog.awaitSealed(ctx, s.failed); err != nil {
+		return err
+	}
+	if err := s.saveRooms(); err != nil {
+		return err
+	}
+	s.unflushed.Store(true)
+	return s.trim()
+}

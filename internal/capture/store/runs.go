@@ -1,0 +1,73 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
+)
+
+// putRuns writes a locked room's runs. Each restart of a recorder adds one. So
+// those that have been succeeded lie apart, and are written only when they change.
+func (r *room) putRuns(batch *pebble.Batch) {
+	newest, past := make([]byte, 0, 640), []byte(nil)
+	for i := range r.runs {
+		if r.isNewest(i) {
+			newest = appendRuns(newest, r.runs[i:i+1])
+		} else {
+			past = appendRuns(past, r.runs[i:i+1])
+		}
+	}
+	_ = batch.Set(namedKey(roomKeys, r.name), newest, nil)
+	if hash := xxh3.Hash(past); past != nil && hash != r.past {
+		r.past, _ = hash, batch.Set(namedKey(pastKeys, r.name), past, nil)
+	}
+}
+
+// isNewest reports whether a run is the last of its log.
+func (r *room) isNewest(i int) bool {
+	return i+1 == len(r.runs) || r.runs[i+1].replica != r.runs[i].replica
+}
+
+// runs reads a room, with or without its lock. A run only ever moves from the
+// first key to the second, so a save in between can repeat one but not hide it.
+func (x index) runs(room string) (runs []run, err error) {
+	for _, kind := range []byte{roomKeys, pastKeys} {
+		encoded, err := x.get(namedKey(kind, room))
+		if encoded == nil {
+			return runs, err
+		}
+		more, err := readRuns(encoded)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(more, runs...)
+	}
+	slices.SortStableFunc(runs, func(a, b run) int { return a.compare(b.replica, b.epoch) })
+	return slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 }), nil
+}
+
+// appendRuns writes, for each run, its replica, epoch, last checkpoint, claim and holding.
+func appendRuns(b []byte, runs []run) []byte {
+	for i := range runs {
+		r := &runs[i]
+		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch, uint64(r.checkpointed)), r.claim))
+	}
+	return b
+}
+
+func readRuns(encoded []byte) (runs []run, err error) {
+	for in := field.NewReader(encoded); !in.Done(); {
+		r := run{replica: in.Text(), epoch: in.Uint(), checkpointed: history.Pos(in.Uint()), claim: append([]byte(nil), in.Bytes()...), filed: readHolding(&in)}
+		if in.Failed() {
+			return nil, fmt.Errorf("a room's entry: %w", ErrIndex)
+		}
+		r.held = r.filed.clone()
+		runs = append(runs, r)
+	}
+	return runs, nil
+}

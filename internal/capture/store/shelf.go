@@ -1,0 +1,265 @@
+package store
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+const (
+	blockFileBytes = 1 << 30
+	writeBytes     = 128 << 10 // most blocks are too small for a system call each
+)
+
+// shelf is the folder of block files.
+type shelf struct {
+	fs     disk.FS
+	dir    string
+	period atomic.Int64 // in seconds
+	index  index
+
+	syncing turn // held while files are synced, closed or removed
+
+	mu      sync.Mutex
+	files   map[fileID]*blockFile
+	writing map[int64]*blockFile // by period
+	open    []*blockFile
+	serial  uint64
+}
+
+type blockFile struct {
+	id      fileID
+	handle  disk.File     // while it is open for writing
+	buffer  *bufio.Writer // in front of handle
+	size    int64
+	durable int64
+	bad     int64 // bytes whose loss the index already knows of
+	waste   int64 // bytes of rooms that were dropped
+	unfiled int   // blocks between put and filed
+	idle    int   // syncs since its last write
+}
+
+func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
+	sh := &shelf{
+		fs: fs, dir: dir, index: x, syncing: newTurn(),
+		files: map[fileID]*blockFile{}, writing: map[int64]*blockFile{},
+	}
+	if err := disk.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, ok := parseFileID(name); ok {
+			sh.files[id] = &blockFile{id: id}
+		}
+	}
+	// The index also knows the files that should be there and aren't.
+	err = x.walk(walk{prefix: []byte{fileKeys}}, func(name, value []byte) bool {
+		id, _ := parseFileID(string(name))
+		in := field.NewReader(value)
+		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint())}
+		return true
+	})
+	for id, f := range sh.files {
+		sh.serial, f.size = max(sh.serial, id.serial), f.durable
+	}
+	return sh, err
+}
+
+func (sh *shelf) path(id fileID) string { return sh.fs.PathJoin(sh.dir, id.String()) }
+
+// put writes a frame from frame.Begin, which is durable after the next
+// sync. The caller owes a call of filed.
+func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
+	length := sh.period.Load()
+	period := (max(arrived.Unix(), 0)/length + 1) * length
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.writing[period]
+	if f == nil || f.size >= blockFileBytes {
+		sh.serial++
+		f = &blockFile{id: fileID{period, sh.serial}}
+		var err error
+		if f.handle, err = disk.Create(sh.fs, sh.path(f.id)); err != nil {
+			return location{}, err
+		}
+		f.buffer = bufio.NewWriterSize(f.handle, writeBytes)
+		sh.files[f.id], sh.writing[period], sh.open = f, f, append(sh.open, f)
+	}
+	at := location{file: f.id, offset: f.size, size: len(framed) - frame.HeadSize}
+	frame.Seal(framed, at.offset, uint64(arrived.UnixNano()))
+	f.size, f.unfiled, f.idle = f.size+int64(len(framed)), f.unfiled+1, 0
+	if _, err := f.buffer.Write(framed); err != nil {
+		return location{}, err
+	}
+	return at, nil
+}
+
+// filed says that a block is in the index now, or never will be.
+func (sh *shelf) filed(at location) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if f := sh.files[at.file]; f != nil {
+		f.unfiled--
+	}
+}
+
+// sync makes all earlier puts durable, and closes the files that are done with.
+func (sh *shelf) sync() error {
+	const patience = 1000 // syncs that a file stays open for, since a peer's old blocks come in any order
+	defer sh.syncing.take()()
+	sh.mu.Lock()
+	open := slices.Clone(sh.open)
+	sh.mu.Unlock()
+	for _, f := range open {
+		sh.mu.Lock()
+		size, unsynced, err := f.size, f.size > f.durable, f.buffer.Flush()
+		f.idle++
+		done := sh.writing[f.id.period] != f || f.idle > patience
+		if done {
+			sh.retire(f)
+		}
+		sh.mu.Unlock()
+		if unsynced && err == nil {
+			if err = f.handle.SyncData(); err == nil {
+				err = sh.update(f.id, func(f *blockFile) { f.durable = size })
+			}
+		}
+		if done {
+			err = errors.Join(err, f.handle.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncFound makes all of a file durable, and returns its size.
+func (sh *shelf) syncFound(found blockFile) (int64, error) {
+	const mostUnsynced = 64 << 20 // more than the batches and imports between two syncs
+	id := found.id
+	info, err := sh.fs.Stat(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	if err := disk.Rewrite(sh.fs, sh.path(id), max(found.durable, info.Size()-mostUnsynced), info.Size()); err != nil {
+		return 0, err
+	}
+	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = max(f.durable, info.Size()) })
+}
+
+// finish stops writes to a file, and reports whether the index has heard of them all.
+func (sh *shelf) finish(id fileID) bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.files[id]
+	if sh.writing[id.period] == f {
+		delete(sh.writing, id.period)
+	}
+	return f.unfiled == 0
+}
+
+// retire stops writes to a file, and reports whether it was open. It needs mu.
+func (sh *shelf) retire(f *blockFile) bool {
+	if sh.writing[f.id.period] == f {
+		delete(sh.writing, f.id.period)
+	}
+	open := len(sh.open)
+	f.buffer = nil
+	sh.open = slices.DeleteFunc(sh.open, func(other *blockFile) bool { return other == f })
+	return len(sh.open) < open
+}
+
+// update changes what is known of a file, in the index too.
+func (sh *shelf) update(id fileID, change func(*blockFile)) error {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	f := sh.files[id]
+	if f == nil {
+		return nil
+	}
+	change(f)
+	f.size = max(f.size, f.durable)
+	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste)))
+}
+
+// list returns the files, oldest first.
+func (sh *shelf) list() []blockFile {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	var files []blockFile
+	for f := range maps.Values(sh.files) {
+		files = append(files, *f)
+	}
+	slices.SortFunc(files, func(a, b blockFile) int {
+		return cmp.Or(cmp.Compare(a.id.period, b.id.period), cmp.Compare(a.id.serial, b.id.serial))
+	})
+	return files
+}
+
+func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
+
+// scan visits the sound blocks in a part of a file.
+func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) error {
+	file, err := sh.fs.Open(sh.path(id))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for found, err := range frame.Scan(file, from, end) {
+		if err == nil {
+			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, blockIn(found))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// remove deletes a file, unless it has grown since it was listed.
+func (sh *shelf) remove(listed blockFile) error {
+	defer sh.syncing.take()()
+	sh.mu.Lock()
+	f := sh.files[listed.id]
+	if f.size > listed.durable {
+		sh.mu.Unlock()
+		return nil
+	}
+	delete(sh.files, f.id)
+	if sh.retire(f) {
+		_ = f.handle.Close() // nothing in it matters any more
+	}
+	sh.mu.Unlock()
+	if err := sh.fs.Remove(sh.path(f.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return sh.index.db.Delete(namedKey(fileKeys, f.id.String()), pebble.NoSync)
+}
+
+func (sh *shelf) close() (err error) {
+	for _, f := range sh.open {
+		err = errors.Join(err, f.handle.Close())
+	}
+	return err
+}

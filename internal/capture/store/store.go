@@ -1,0 +1,284 @@
+// Package store is one capture node's storage. It knows logs, runs and chains,
+// but nothing of other nodes or of what a claim says.
+//
+// A pack is appended to the write-ahead log as it came, checked, and then added
+// to its rooms' drafts (draft.go, tips.go), which readers see. A draft becomes a block
+// once it is full or old. The order of writes follows from three invariants:
+//
+//  1. What a call has acknowledged, or Room has shown, is in the write-ahead
+//     log or in a block that the durable index points at.
+//  2. The index points only at blocks that are synced.
+//  3. A commit is trimmed from the log only when nothing in memory depends on
+//     it and the index has been flushed since. Replaying one twice is harmless.
+//
+// The folder holds wal/ (package wal), blocks/ (shelf.go) and index/ (index.go).
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/store/wal"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// Options configure a store. Only Dir is required.
+type Options struct {
+	Dir       string
+	FS        disk.FS          // default disk.OS()
+	Now       func() time.Time // the wall clock, which may be wrong: see clock
+	Retention time.Duration    // by time of arrival; default seven days
+	Memory    int64            // for records not yet in blocks, and for caches; default 1 GB
+	Logger    *slog.Logger
+	// MergeClaims joins two values of one run's claim. It must be commutative and
+	// idempotent, and change neither argument. Old is nil for the first.
+	MergeClaims func(old, update []byte) []byte
+	// ClaimBase says after which record of which run a claim's own run begins.
+	// Retention keeps a checkpoint there.
+	ClaimBase func(claim []byte) (epoch uint64, pos history.Pos)
+}
+
+// Errors of a store.
+var (
+	ErrFenced   = errors.New("a later run has claimed the log")
+	ErrConflict = errors.New("the records contradict those held")
+	ErrFull     = errors.New("the disk is full")
+	ErrFailed   = errors.New("the store takes no more writes")
+	// ErrIndex is a failure that opening the store again mends: it builds a new index from the blocks.
+	ErrIndex  = errors.New("the index is damaged")
+	ErrClosed = errors.New("the store is closed")
+)
+
+const (
+	walDir   = "wal"
+	blockDir = "blocks"
+	indexDir = "index"
+
+	expireEvery = 5 * time.Second
+	evictEvery  = 30 * time.Second
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	clock      clock
+	options    Options
+	wal        *wal.Log
+	index      index
+	shelf      *shelf
+	memo       *pack.Memo
+	tips       tips
+	models     models
+	chunks     chunkPool
+	drafts     atomic.Uint64 // made so far
+	backlog    *backlog
+	feed       feed
+	milestones milestones
+	shards     [256]shard
+
+	noteSerial atomic.Uint64 // of the journal's last note
+	noteCount  atomic.Int64
+
+	retention atomic.Int64
+	admitting turn
+	admitted  atomic.Int64 // the time that its turns have taken
+	saturated atomic.Bool
+	trimming  turn
+	trimDue   int64
+	trimmed   uint64
+	unflushed atomic.Bool // the index has writes that the log doesn't
+
+	failed  context.Context // ends with the first error that leaves the disk in doubt
+	setFail context.CancelCauseFunc
+	stopped context.Context
+	stop    context.CancelFunc
+	opened  atomic.Bool
+	full    atomic.Bool
+	crowded atomic.Bool // less than a quarter of the disk is free
+	workers sync.WaitGroup
+
+	callsMu sync.RWMutex
+	closed  bool
+	closing context.Context
+	shut    context.CancelFunc
+	calls   sync.WaitGroup
+
+	records, holes, blocks, damagedBlocks, flushedDamage atomic.Int64
+}
+
+// Open recovers a store, or creates one.
+func Open(options Options) (*Store, error) {
+	options.Retention, options.Memory = cmp.Or(options.Retention, defaultRetention), cmp.Or(options.Memory, 1<<30)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.FS == nil {
+		options.FS = disk.OS()
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	if options.MergeClaims == nil {
+		options.MergeClaims = func(_, update []byte) []byte { return update }
+	}
+	s, err := open(options)
+	if errors.Is(err, ErrIndex) { // it is condemned by now, and so will be rebuilt
+		s, err = open(options)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the store in %s: %w", options.Dir, err)
+	}
+	s.checkSpace()
+	s.every(regroupEvery, s.trimIfDue)
+	s.every(regroupEvery, s.saveRoomsIfDue)
+	s.every(time.Second, s.checkSpace)
+	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
+	s.every(evictEvery, s.evict)
+	s.every(expireEvery, func() {
+		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {
+			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
+		}
+	})
+	return s, nil
+}
+
+// every runs a chore, as if it were a call, until the store closes or fails.
+func (s *Store) every(interval time.Duration, chore func()) {
+	s.workers.Go(func() {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+			case <-s.stopped.Done():
+			}
+			if s.Err() != nil || s.enter() != nil {
+				return
+			}
+			chore()
+			s.leave()
+		}
+	})
+}
+
+// Close waits for the calls in progress, and puts what is in memory into blocks.
+func (s *Store) Close() error {
+	s.callsMu.Lock()
+	closed := s.closed
+	s.closed = true
+	s.shut()
+	s.callsMu.Unlock()
+	if closed {
+		return nil
+	}
+	s.calls.Wait()
+	var err error
+	if s.Err() == nil {
+		err = s.flush(context.Background())
+	}
+	return errors.Join(err, s.release())
+}
+
+// release stops the workers and closes whatever is open.
+func (s *Store) release() (err error) {
+	s.stop()
+	s.workers.Wait()
+	if s.wal != nil {
+		err = s.wal.Close()
+	}
+	if s.shelf != nil {
+		err = errors.Join(err, s.shelf.close())
+	}
+	if s.index.db != nil {
+		close(s.index.closing)
+		err = errors.Join(err, s.index.db.Close())
+	}
+	return err
+}
+
+// enter begins a call, which leave ends.
+func (s *Store) enter() error {
+	s.callsMu.RLock()
+	defer s.callsMu.RUnlock()
+	if s.closed {
+		return ErrClosed
+	}
+	s.calls.Add(1)
+	return nil
+}
+
+func (s *Store) enterToWrite() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if s.full.Load() {
+		return ErrFull
+	}
+	return s.enter()
+}
+
+func (s *Store) leave() { s.calls.Done() }
+
+// Err returns the failure after which the store takes no writes, or nil. Only
+// opening it again, which reads what really is on the disk, ends that.
+func (s *Store) Err() error { return context.Cause(s.failed) }
+
+// Failed is closed when Err is no longer nil.
+func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
+
+// Saturated reports whether packs have lately kept it so busy that it is what they wait for, not the disk or the network.
+func (s *Store) Saturated() bool { return s.saturated.Load() }
+
+// Full reports whether writes are refused until disk space is freed.
+func (s *Store) Full() bool { return s.full.Load() }
+
+// fail stops all writes if err isn't nil.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	if s.Err() == nil {
+		s.options.Logger.Error("the store has failed", "error", err)
+		s.setFail(fmt.Errorf("%w: %w", ErrFailed, err))
+	}
+	return s.Err()
+}
+
+// checkSpace stops writes while there is still room to regroup and to expire,
+// so that a full disk mends itself.
+func (s *Store) checkSpace() {
+	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
+		s.crowded.Store(usage.AvailBytes < usage.TotalBytes/4)
+		full := usage.AvailBytes < min(uint64(s.options.Memory), usage.TotalBytes/10)
+		if s.full.Swap(full) != full {
+			s.options.Logger.Warn("disk space", "full", full, "free", usage.AvailBytes)
+		}
+	}
+}
+
+func (s *Store) path(name string) string { return s.options.FS.PathJoin(s.options.Dir, name) }
+
+// Commits grows with each durable write, across restarts.
+func (s *Store) Commits() uint64 { return s.wal.Commits() }
+
+func (s *Store) nextCommit() uint64 { return s.wal.Commits() + 1 }
+
+// logged makes an entry durable and then applies it. Whatever apply leaves in
+// memory must pin the commit that it is given.
+func (s *Store) logged(kind byte, entry []byte, apply func(pin uint64) error) error {
+	pin := s.backlog.pin(s.nextCommit)
+	err := s.wal.Append(kind, entry)
+	if err == nil {
+		err = apply(pin)
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	s.backlog.unpin(pin)
+	return nil
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/internal/base/bulk"
+)
+
+const (
+	chunkBytes = 1 << 10
+	lineBytes  = 64 // of the cache
+)
+
+type chunk [chunkBytes]byte
+
+// tape is bytes that only grow. It takes its memory a chunk at a time, so that
+// tens of thousands of tapes leave little unused, copy nothing as they grow,
+// and give the collector no work.
+type tape struct {
+	last   *chunk
+	free   int // bytes of that
+	chunks []*chunk
+}
+
+func (t *tape) size() int { return len(t.chunks)*chunkBytes - t.free }
+
+func (t *tape) write(b []byte, from *chunkPool) {
+	for len(b) > 0 {
+		if t.free == 0 {
+			t.last, t.free = from.get(), chunkBytes
+			t.chunks = append(t.chunks, t.last)
+		}
+		n := copy(t.last[chunkBytes-t.free:], b)
+		t.free, b = t.free-n, b[n:]
+	}
+}
+
+// peek reads where the next so many bytes will go, only to bring that into the cache.
+func (t *tape) peek(bytes int) (sink byte) {
+	for at, end := chunkBytes-t.free, min(chunkBytes-t.free+bytes, chunkBytes); at < end; at = (at + lineBytes) &^ (lineBytes - 1) {
+		sink += t.last[at]
+	}
+	return sink
+}
+
+// appendTo appends all that was written.
+func (t *tape) appendTo(b []byte) []byte {
+	start, size := len(b), t.size()
+	b = slices.Grow(b, len(t.chunks)*chunkBytes)
+	for _, c := range t.chunks {
+		b = append(b, c[:min(start+size-len(b), chunkBytes)]...)
+	}
+	return b
+}
+
+// chunkPool keeps all the chunks that it ever made, and so has as many as were once needed.
+type chunkPool struct {
+	slabBytes int64
+
+	mu   sync.Mutex
+	free []*chunk
+}
+
+func (p *chunkPool) get() *chunk {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.free) == 0 {
+		slab := bulk.Table[chunk](p.slabBytes)
+		for i := range slab {
+			p.free = append(p.free, &slab[i])
+		}
+	}
+	last := len(p.free) - 1
+	c := p.free[last]
+	p.free = p.free[:last]
+	return c
+}
+
+func (p *chunkPool) put(chunks []*chunk) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free = append(p.free, chunks...)
+}

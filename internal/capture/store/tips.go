@@ -1,0 +1,143 @@
+package store
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/splitpoint/internal/base/bulk"
+)
+
+// A log's tip is the piece that holds its last record. At the usual load a run
+// is a record or two, and finding its room, its run and its draft by name costs
+// some twenty cache misses, each waiting for the one before. So a run that
+// simply continues a tip is added to it directly, and leaves the room's account
+// of what it holds to be brought up to date by whoever next locks the room.
+
+// tips finds tips. It is a cache of fixed size: a log that isn't in it takes the long way.
+type tips struct {
+	seed    maphash.Seed
+	buckets []tipBucket
+}
+
+// A tipBucket is one cache line.
+type tipBucket [4]struct {
+	log   atomic.Uint64
+	piece atomic.Pointer[piece]
+}
+
+func newTips(bytes int64) tips { return tips{maphash.MakeSeed(), bulk.Table[tipBucket](bytes)} }
+
+// hash identifies a log. Two that share one are told apart by their chains, which start from their names.
+func (t *tips) hash(room, replica string) uint64 {
+	return maphash.String(t.seed, room)*3 + maphash.String(t.seed, replica)
+}
+
+func (t *tips) bucket(log uint64) *tipBucket { return bulk.Slot(t.buckets, log) }
+
+// find returns a piece that was the log's tip a moment ago, or nil.
+func (t *tips) find(log uint64) *piece {
+	bucket := t.bucket(log)
+	for i := range bucket {
+		if bucket[i].log.Load() == log {
+			return bucket[i].piece.Load()
+		}
+	}
+	return nil
+}
+
+// set makes a piece its log's tip. It needs the room's lock.
+func (t *tips) set(log uint64, p *piece) {
+	p.log, p.isTip = log, true
+	t.put(log, p)
+}
+
+func (t *tips) put(log uint64, p *piece) {
+	bucket := t.bucket(log)
+	slot := &bucket[log%uint64(len(bucket))]
+	for i := range bucket {
+		if bucket[i].log.Load() == log {
+			slot = &bucket[i]
+			break
+		} else if bucket[i].piece.Load() == nil {
+			slot = &bucket[i]
+		}
+	}
+	slot.log.Store(log)
+	slot.piece.Store(p)
+}
+
+// unset ends a piece's time as a tip. It needs the room's lock.
+func (t *tips) unset(p *piece) {
+	if p.isTip {
+		bucket := t.bucket(p.log)
+		for i := range bucket {
+			bucket[i].piece.CompareAndSwap(p, nil)
+		}
+	}
+	p.isTip = false
+}
+
+var pieceCopies = sync.Pool{New: func() any { return new([]piece) }}
+
+// handOn moves a draft's tips to a new draft, as empty pieces, and leaves copies
+// in their places. That spares each log the long way. It needs the room's lock.
+func (s *Store) handOn(d *draft) {
+	var next *draft
+	d.copies = pieceCopies.Get().(*[]piece)
+	*d.copies = slices.Grow((*d.copies)[:0], len(d.pieces))[:len(d.pieces)]
+	copies := *d.copies
+	for i, p := range d.pieces {
+		if !p.isTip {
+			continue
+		}
+		if next == nil {
+			next = s.newDraft(d.room, windowOf(p.to), len(d.tape.chunks))
+		}
+		copies[i], d.pieces[i] = *p, &copies[i]
+		copies[i].isTip, copies[i].ahead = false, false
+		p.from, p.gap, p.prev, p.checkpoints, p.waypoints = p.to+1, 0, p.chain, nil, nil
+		next.adopt(p)
+		next.cover(windowOf(p.to))
+	}
+}
+
+// catchUp enters in a locked room's runs what their tips have taken.
+func (r *room) catchUp() {
+	if !r.ahead {
+		return
+	}
+	r.ahead = false
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			if p.ahead {
+				last := r.run(p.replica, p.epoch).held.last()
+				p.ahead, last.To, last.Chain, last.Time = false, p.to, p.chain, p.time
+			}
+		}
+	}
+}
+
+// checkTips unsets a locked room's tips that no longer are such, after any
+// change to the room: a claim, an import, expiry or a drop.
+func (s *Store) checkTips(r *room) {
+	r.disturbed = false
+	for _, d := range r.drafts {
+		for _, p := range d.pieces {
+			if p.isTip && !r.endsWith(p) {
+				s.tips.unset(p)
+			}
+		}
+	}
+}
+
+// endsWith reports whether a piece holds the last record of a run that may go on.
+func (r *room) endsWith(p *piece) bool {
+	i, found := r.find(p.replica, p.epoch)
+	if r.gone || !found || r.fenced(p.replica, p.epoch) {
+		return false
+	}
+	last := r.runs[i].held.last()
+	return last != nil && last.To == p.to
+}

@@ -1,0 +1,143 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/internal/base/disk"
+)
+
+const (
+	defaultFileBytes = 64 << 20
+	mostSpares       = 4
+	spareSuffix      = ".spare"
+)
+
+func (l *Log) path(first uint64) string { return l.fs.PathJoin(l.dir, fmt.Sprintf("%020d.wal", first)) }
+
+func (l *Log) listFiles() error {
+	if err := disk.MakeDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if first, err := strconv.ParseUint(strings.TrimSuffix(name, ".wal"), 10, 64); err == nil && first > 0 {
+			l.files = append(l.files, file{first: first})
+		} else if strings.HasSuffix(name, spareSuffix) {
+			// Should the count of commits have been lost, a spare's would pass for new.
+			if err := l.fs.Remove(l.fs.PathJoin(l.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// startFile ends the current file. Only a log that has filled one is likely to fill a spare.
+func (l *Log) startFile(busy bool) error {
+	first := l.Commits() + 1
+	created, err := l.create(l.path(first), busy)
+	if err != nil {
+		return err
+	}
+	if l.current != nil {
+		err = l.current.Close()
+	}
+	l.current = created
+	l.out.Reset(created)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.files = slices.DeleteFunc(l.files, func(f file) bool { return f.first == first }) // it held only a torn commit
+	l.files = append(l.files, file{first: first})
+	return err
+}
+
+func (l *Log) create(path string, fromSpare bool) (disk.File, error) {
+	var spare string
+	if fromSpare {
+		spare = l.takeSpare(0)
+	}
+	if spare == "" {
+		return disk.Create(l.fs, path)
+	}
+	reused, err := l.fs.ReuseForWrite(spare, path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := disk.SyncDir(l.fs, l.dir); err != nil {
+		return nil, errors.Join(err, reused.Close())
+	}
+	return reused, nil
+}
+
+// takeSpare returns one if there are more than so many, or else "".
+func (l *Log) takeSpare(beyond int) (path string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.spares) > beyond {
+		path, l.spares = l.spares[0], l.spares[1:]
+	}
+	return path
+}
+
+// Trim frees the files that hold only commits before the given one. It must
+// not be called concurrently with itself.
+func (l *Log) Trim(before uint64) error {
+	l.mu.Lock()
+	quiet := l.files[len(l.files)-1].first <= before
+	spent := l.files[len(l.files)-1].first < before
+	l.mu.Unlock()
+	if spent {
+		if err := l.commit(func(*group) {}); err != nil {
+			return err
+		}
+	}
+	for oldest, ok := l.takeSpent(before); ok; oldest, ok = l.takeSpent(before) {
+		if err := l.retire(oldest); err != nil {
+			return err
+		}
+	}
+	kept := mostSpares
+	if quiet { // so that no record outstays its retention here
+		kept = 0
+	}
+	for spare := l.takeSpare(kept); spare != ""; spare = l.takeSpare(kept) {
+		if err := l.fs.Remove(spare); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeSpent unlists the oldest file, if it holds only commits before the given one.
+func (l *Log) takeSpent(before uint64) (oldest file, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if oldest, ok = l.files[0], len(l.files) > 1 && l.files[1].first <= before; ok {
+		l.files = l.files[1:]
+	}
+	return oldest, ok
+}
+
+func (l *Log) retire(f file) error {
+	path := l.path(f.first)
+	if f.size < l.fileBytes {
+		return l.fs.Remove(path)
+	}
+	if err := l.fs.Rename(path, path+spareSuffix); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spares = append(l.spares, path+spareSuffix)
+	return nil
+}

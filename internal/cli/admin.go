@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+func newAdmin(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "admin",
+		Short: "Change a running cluster's nodes, settings and credentials",
+		Long: `These commands take the cluster's admin.json as --cluster, and need a majority of
+the nodes. Recorders, debuggers and sweepers learn of a change by themselves.
+
+A change that moves rooms first waits until the last one is finished.`,
+		Example: `  export SPLITPOINT_CLUSTER=./prod/admin.json
+  splitpoint admin add d=d.example:7400@south
+  splitpoint admin remove a`,
+	}
+	cmd.AddCommand(newAdminAdd(app), newAdminDrain(app), newAdminActivate(app), newAdminRemove(app), newAdminReplace(app),
+		newAdminSet(app), newAdminIssue(app), newAdminRevoke(app))
+	return cmd
+}
+
+// admin is a connection to a cluster under its authority.
+type admin struct {
+	*App
+	ctx    context.Context
+	dir    string // of admin.json
+	nodes  *wire.Client
+	config *cluster.Config
+}
+
+// adminCommand completes cmd so that it runs with the newest map, and leaves the newest in the files.
+func adminCommand(app *App, cmd *cobra.Command, run func(a *admin, args []string) error) *cobra.Command {
+	from := addClusterFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := client.Load(from.cluster)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		a := &admin{App: app, ctx: cmd.Context(), dir: filepath.Dir(from.cluster), nodes: c.Wire(), config: c.Wire().View().Config()}
+		if a.config.Authority == nil {
+			return fmt.Errorf("%w, not %s", membership.ErrNotAdmin, from.cluster)
+		}
+		if err := membership.Sync(a.ctx, a.nodes); err != nil {
+			return err
+		}
+		return errors.Join(run(a, args), clusterdir.Refresh(from.cluster, a.config.WithMap(c.Map())))
+	}
+	return cmd
+}
+
+func (a *admin) newest() *cluster.Map { return a.nodes.View().Map() }
+
+func (a *admin) change(edit membership.Edit) error {
+	_, err := membership.Change(a.ctx, a.nodes, edit)
+	return err
+}
+
+func (a *admin) move(edit membership.Edit) error {
+	_, err := membership.Move(a.ctx, a.nodes, edit, a.waiting)
+	return err
+}
+
+func (a *admin) waiting(reasons []string) {
+	fmt.Fprintln(a.Stderr, "waiting:", render.Line(strings.Join(reasons, "; ")))
+}
+
+func newAdminSet(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "set [--copies N] [--retention TIME]",
+		Short:   "Change the number of copies or the retention",
+		Long:    "Set changes the cluster's settings, and prints them. A shorter retention deletes records for good, so it takes --delete-older.",
+		Example: "  splitpoint admin set --retention 30d --cluster ./prod/admin.json",
+		Args:    cobra.NoArgs,
+	}
+	settings := addSettingsFlags(cmd)
+	deleteOlder := cmd.Flags().Bool("delete-older", false, "allow a shorter retention")
+	return adminCommand(app, cmd, func(a *admin, _ []string) error {
+		if now := a.newest().Retention; settings.retention != 0 && settings.retention < now && !*deleteOlder {
+			return usagef("the retention is %v, so this would delete every record older than %v for good: add --delete-older if you mean that", now, settings.retention)
+		}
+		// One copy at a time, so that a room's old and new homes overlap.
+		for settings.copies != 0 && a.newest().Copies != settings.copies {
+			if settings.copies < a.newest().SaveCount() || settings.copies > cluster.MaxNodes {
+				return usagef("--copies must be from %d to %d", a.newest().SaveCount(), cluster.MaxNodes)
+			}
+			step := min(max(settings.copies, a.newest().Copies-1), a.newest().Copies+1)
+			if err := a.move(func(m *cluster.Map) error { m.Copies = step; return nil }); err != nil {
+				return err
+			}
+		}
+		if settings.retention != 0 {
+			if err := a.change(func(m *cluster.Map) error { m.Retention = settings.retention; return nil }); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintf(a.Stdout, "The cluster keeps %d copies for %v.\n", a.newest().Copies, a.newest().Retention)
+		return nil
+	})
+}

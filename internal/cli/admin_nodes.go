@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/membership"
+)
+
+func addNodeDirFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("out", "", "write the node's folder to `DIR` (default NAME, beside admin.json)")
+}
+
+func newAdminAdd(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add NAME=HOST:PORT[@ZONE]",
+		Short:   "Add a node",
+		Long:    "Add puts a node in the map and writes its folder. Start it soon: until then it counts as a node that is down.",
+		Example: "  splitpoint admin add d=d.example:7400@south --cluster ./prod/admin.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := addNodeDirFlag(cmd)
+	return adminCommand(app, cmd, func(a *admin, args []string) error {
+		node, err := parseNode(args[0])
+		if err != nil {
+			return err
+		}
+		if _, taken := a.newest().Node(node.Name); taken {
+			return fmt.Errorf("the cluster already has a node %q", node.Name)
+		}
+		return a.enrol(node, *out, func(credential string) error {
+			node.Credential = credential
+			return a.move(membership.Add(node))
+		})
+	})
+}
+
+func newAdminReplace(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NAME=HOST:PORT",
+		Short: "Give a lost node's rooms to a new one",
+		Long: `Replace gives the name and zone of a node that is down for good to a new one, and
+revokes the old one's credential. The new node refills from the others, and no
+other room moves. To retire a node that works, add another and remove it.`,
+		Example: "  splitpoint admin replace b=b2.example:7400 --cluster ./prod/admin.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := addNodeDirFlag(cmd)
+	return adminCommand(app, cmd, func(a *admin, args []string) error {
+		node, err := parseNode(args[0])
+		if err != nil {
+			return err
+		}
+		old, err := a.lostNode(node.Name)
+		if err != nil {
+			return err
+		}
+		if node.Zone != "" && node.Zone != old.Zone {
+			return fmt.Errorf("a replacement stays in its zone, %q: remove the node and add another instead", old.Zone)
+		}
+		return a.enrol(node, *out, func(credential string) error {
+			return a.change(membership.Replace(old, node.Addr, credential))
+		})
+	})
+}
+
+// enrol issues a node's credential, has it put in the map, and writes the node's folder.
+func (a *admin) enrol(node cluster.Node, dir string, putInMap func(credential string) error) error {
+	if dir == "" {
+		dir = filepath.Join(a.dir, node.Name)
+	}
+	// What could fail is tried first: a node in the map whose credential is lost has to be replaced.
+	if old, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && (old.Name != node.Name || !old.SameCluster(a.config)) {
+		return fmt.Errorf("%s is another node's folder: choose one with --out", dir)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	config, err := a.config.Authority.Issue(node.Name, cluster.RoleNode, a.newest())
+	if err != nil {
+		return err
+	}
+	if err := putInMap(config.ID); err != nil {
+		return err
+	}
+	if err := clusterdir.SaveNode(dir, config.WithMap(a.newest())); err != nil {
+		return fmt.Errorf("node %s is in the map, but has no folder, so replace it: %w", node.Name, err)
+	}
+	a.explainNode(dir, node)
+	return nil
+}
+
+func (a *admin) node(name string) (cluster.Node, error) {
+	node, ok := a.newest().Node(name)
+	if !ok {
+		return node, fmt.Errorf("the cluster has no node %q", name)
+	}
+	return node, nil
+}
+
+// lostNode guards against a slip of the name, which would throw good copies away.
+func (a *admin) lostNode(name string) (cluster.Node, error) {
+	node, err := a.node(name)
+	if err == nil && membership.Answers(a.ctx, a.nodes, name) {
+		err = fmt.Errorf("node %s answers, so it isn't lost: 'splitpoint admin remove %[1]s' hands its rooms off first", name)
+	}
+	return node, err
+}
+
+func newAdminDrain(app *App) *cobra.Command {
+	return adminCommand(app, &cobra.Command{
+		Use:     "drain NAME",
+		Short:   "Move a node's rooms to the others",
+		Long:    "Drain returns once the node holds no room. If it is interrupted the nodes carry on.",
+		Example: "  splitpoint admin drain a --cluster ./prod/admin.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(a *admin, args []string) error {
+		if err := a.move(membership.SetState(args[0], cluster.Draining)); err != nil {
+			return err
+		}
+		if _, err := membership.Settle(a.ctx, a.nodes, a.waiting); err != nil {
+			return err
+		}
+		fmt.Fprintf(a.Stdout, "Node %s is drained.\n", args[0])
+		return nil
+	})
+}
+
+func newAdminActivate(app *App) *cobra.Command {
+	return adminCommand(app, &cobra.Command{
+		Use:     "activate NAME",
+		Short:   "Give a drained node its rooms back",
+		Example: "  splitpoint admin activate a --cluster ./prod/admin.json",
+		Args:    cobra.ExactArgs(1),
+	}, func(a *admin, args []string) error {
+		if err := a.move(membership.SetState(args[0], cluster.Active)); err != nil {
+			return err
+		}
+		fmt.Fprintf(a.Stdout, "Node %s is active.\n", args[0])
+		return nil
+	})
+}
+
+func newAdminRemove(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NAME [--lost]",
+		Short: "Drain a node, and take it out",
+		Long: `Remove drains a node, takes it out of the map and revokes its credential. The
+node's process then ends by itself.`,
+		Example: `  splitpoint admin remove a --cluster ./prod/admin.json
+  splitpoint admin remove b --lost --cluster ./prod/admin.json`,
+		Args: cobra.ExactArgs(1),
+	}
+	lost := cmd.Flags().Bool("lost", false, "the node is down for good: don't wait for it to hand its rooms off")
+	return adminCommand(app, cmd, func(a *admin, args []string) error {
+		remove := a.removeDrained
+		if *lost {
+			remove = a.removeLost
+		}
+		if err := remove(args[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(a.Stdout, "Node %s is removed.\n", args[0])
+		return nil
+	})
+}
+
+func (a *admin) removeLost(name string) error {
+	node, err := a.lostNode(name)
+	if err != nil {
+		return err
+	}
+	return a.change(membership.RemoveLost(node))
+}
+
+func (a *admin) removeDrained(name string) error {
+	node, err := a.node(name)
+	if err != nil {
+		return err
+	}
+	if !membership.Answers(a.ctx, a.nodes, name) {
+		return fmt.Errorf("node %s doesn't answer, so it can't hand its rooms off: start it, or give --lost", name)
+	}
+	if err := a.move(membership.SetState(name, cluster.Draining)); err != nil {
+		return err
+	}
+	return a.move(func(m *cluster.Map) error {
+		if now, ok := m.Node(name); ok && now.State != cluster.Draining {
+			return fmt.Errorf("node %s has been made active meanwhile", name)
+		}
+		return membership.Remove(node)(m)
+	})
+}

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/lab/bench"
+	"example.com/splitpoint/recorder"
+)
+
+func newBench(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure capture and verdicts on a temporary cluster",
+		Long: `Starts a cluster, records a big room with planted faults, times cold verdicts
+on it, and then loads the cluster with many small rooms. Every verdict is checked
+against what was planted and every record is read back: a miss fails the run.`,
+		Example: `  splitpoint bench
+  splitpoint bench --events 1000000 --rooms 6000 --senders 40 --duration 5s
+  splitpoint bench --busy 1250000`,
+		Args: cobra.NoArgs,
+	}
+	suite := bench.Suite{Room: bench.BigRoom{Name: "big"}}
+	setup := addBenchSetupFlags(cmd)
+	flags := cmd.Flags()
+	suite.Traffic.AddFlags(flags)
+	addBigRoomFlags(cmd, &suite.Room, "room-replicas")
+	flags.IntVar(&suite.Queries, "queries", 200, "queries about the big room")
+	flags.Float64Var(&suite.Busy, "busy", 0, "ask again under so many records a second, with every node up, one paused and one dead")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		suite.Room.Seed = suite.Traffic.Seed
+		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
+			debugger, err := benchDebugger(&sourceFlags{cluster: cluster.Recorders.Cluster}, nil)
+			if err != nil {
+				return err
+			}
+			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
+		})
+	}
+	cmd.AddCommand(newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchFailures(app), newBenchWatch(app))
+	return cmd
+}
+
+func (app *App) benchOutput() bench.Output {
+	return bench.Output{Figures: app.Stdout, Narration: app.Stderr}
+}
+
+func addBigRoomFlags(cmd *cobra.Command, room *bench.BigRoom, replicasFlag string) {
+	flags := cmd.Flags()
+	flags.Uint64Var(&room.Events, "events", 10_000_000, "events in the big room")
+	flags.IntVar(&room.Replicas, replicasFlag, 3, "replicas of the big room, from 3 to 5")
+	flags.StringVar(&room.Shape, "shape", "faults", "the kind of big room: "+strings.Join(bench.Shapes(), ", "))
+}
+
+func benchDebugger(from *sourceFlags, flags []string) (bench.Debugger, error) {
+	program, err := os.Executable()
+	return bench.Debugger{Program: program, Flags: append(from.args(), flags...)}, err
+}
+
+// benchSetup is the cluster that a benchmark starts, and its recorders.
+type benchSetup struct {
+	launch.Options
+	recorders recorder.Options
+}
+
+func addBenchSetupFlags(cmd *cobra.Command) *benchSetup {
+	s, flags := new(benchSetup), cmd.Flags()
+	flags.StringVar(&s.Dir, "dir", "", "make the temporary cluster's folder in `DIR`, on the disk to measure (default $TMPDIR)")
+	flags.IntVar(&s.Nodes, "nodes", launch.DefaultNodes, "nodes of the temporary cluster")
+	flags.IntVar(&s.Copies, "copies", 0, "copies that it keeps (default 3)")
+	flags.IntVar(&s.Sweepers, "sweepers", 1, "its sweepers")
+	flags.DurationVar(&s.Retention, "retention", 0, "how long it keeps records (default 168h)")
+	addBenchRecorderFlags(cmd, &s.recorders)
+	return s
+}
+
+func addBenchRecorderFlags(cmd *cobra.Command, options *recorder.Options) {
+	cmd.Flags().StringVar(&options.Spool, "spools", "", "make the recorders' temporary spools in `DIR` (default $TMPDIR)")
+	cmd.Flags().Int64Var(&options.SpoolBytes, "spool-bytes", recorder.DefaultSpoolBytes, "the limit of each recorder's spool; at the limit the load waits")
+	cmd.Flags().DurationVar(&options.FlushInterval, "flush", 0, "how long a recorder's records gather before they are sent (default: the recorder's own)")
+}
+
+// withNewCluster runs a benchmark on a cluster that exists only meanwhile.
+func (s *benchSetup) withNewCluster(ctx context.Context, run func(*bench.Cluster) error) (err error) {
+	options := s.Options
+	if options.Dir, err = os.MkdirTemp(s.Dir, "splitpoint-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(options.Dir)
+	running, err := launch.Start(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer running.Stop()
+	return withBenchCluster(ctx, running.File, s.recorders, func(cluster *bench.Cluster) error {
+		cluster.Nodes = running.Nodes
+		return run(cluster)
+	})
+}
+
+func withBenchCluster(ctx context.Context, file string, options recorder.Options, run func(*bench.Cluster) error) error {
+	src, err := openCluster(ctx, file)
+	if err != nil {
+		return err
+	}
+	defer src.Close()
+	if options.Spool, err = os.MkdirTemp(options.Spool, "splitpoint-spools-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(options.Spool)
+	options.Cluster = file
+	cluster, err := bench.NewCluster(options, src)
+	if err != nil {
+		return err
+	}
+	return run(cluster)
+}
+
+func newBenchLoad(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "load",
+		Short: "Offer many rooms' traffic through real recorders, and read it back",
+		Example: `  splitpoint bench load --rate 1250000 --duration 10m
+  splitpoint bench load --cluster cluster.json --rate 1250000 --shards 4 --shard 0`,
+		Args: cobra.NoArgs,
+	}
+	var traffic bench.Traffic
+	traffic.AddFlags(cmd.Flags())
+	setup := addBenchSetupFlags(cmd)
+	// The environment's cluster is likely a real one, so it is no default here.
+	file := cmd.Flags().String("cluster", "", "load the running cluster that `FILE` describes, not a temporary one")
+	for _, flag := range []string{"dir", "nodes", "copies", "sweepers", "retention"} {
+		cmd.MarkFlagsMutuallyExclusive("cluster", flag)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		run := func(cluster *bench.Cluster) error {
+			_, err := bench.Load(cmd.Context(), app.benchOutput(), traffic, cluster, cluster.Meter())
+			return err
+		}
+		if *file != "" {
+			return withBenchCluster(cmd.Context(), *file, setup.recorders, run)
+		}
+		return setup.withNewCluster(cmd.Context(), run)
+	}
+	return cmd
+}
+
+func newBenchFailures(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "failures",
+		Short:   "Time acknowledgements and repair as a node is killed, paused and emptied",
+		Long:    "Runs on a temporary cluster. Each stage lasts --duration.",
+		Example: "  splitpoint bench failures --rate 1250000 --duration 5s",
+		Args:    cobra.NoArgs,
+	}
+	var traffic bench.Traffic
+	traffic.AddFlags(cmd.Flags())
+	setup := addBenchSetupFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if traffic.Rate == 0 || setup.Nodes < 3 {
+			return usagef("give a --rate, and at least three nodes")
+		}
+		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) error {
+			return bench.Failures(cmd.Context(), app.benchOutput(), traffic, cluster)
+		})
+	}
+	return cmd
+}
+
+func newBenchWatch(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "watch DIR",
+		Short:   "Print the CPU, memory and disk that the nodes in a folder use",
+		Long:    "For machines that run nodes while others offer the load. DIR holds node-I folders.",
+		Example: "  splitpoint bench watch ./cluster --duration 1m",
+		Args:    cobra.ExactArgs(1),
+	}
+	duration := cmd.Flags().Duration("duration", 20*time.Second, "how long to watch")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return bench.Watch(cmd.Context(), app.benchOutput(), bench.Meter{Dir: args[0]}, *duration)
+	}
+	return cmd
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+func newDiff(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "diff ROOM REPLICA REPLICA",
+		Short: "Print the keys on which two replicas differ at a matching cut",
+		Long: `Diff brings two replicas to the same events, all that they share or those up to
+--at, and prints the keys that differ. A replica that is only behind shows no
+difference. It exits 1 if any key differs.`,
+		Example: `  splitpoint diff doc-42 a b
+  splitpoint diff doc-42 a b --at b:7 --key likes`,
+		Args: cobra.ExactArgs(3),
+	}
+	states := addStateFlags(cmd, app)
+	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each key, with the values in full")
+	cmd.Flags().BoolVar(&states.query.Quick, "quick", false, "stop once the keys found account for the difference in the state hashes")
+	completeNames(cmd, states.from, 3)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if args[1] == args[2] {
+			return usagef("name two different replicas")
+		}
+		return states.withPoints(cmd, args, func(points []*inspect.Point, bar *progress) error {
+			found, err := inspect.Diff(points[0], points[1], states.query)
+			bar.Stop()
+			if err == nil && len(found) > 0 {
+				err = exitSplit
+			} else if err == nil {
+				fmt.Fprintln(app.Stderr, sameKeys(points[0], points[1], states.query))
+			}
+			return cmp.Or(app.buffered(func(out *bufio.Writer) error {
+				for _, d := range found {
+					if err := printDifference(out, args[1], args[2], d, *asJSON); err != nil {
+						return err
+					}
+				}
+				return nil
+			}), err)
+		})
+	}
+	return cmd
+}
+
+func sameKeys(x, y *inspect.Point, q inspect.StateQuery) string {
+	switch {
+	case len(q.Keys) > 0:
+		return "none of those keys differs"
+	case x.Sure && y.Sure && x.Hash != y.Hash:
+		return "no recorded key differs, but the hashes do: a state has changed outside the reducer, which bisect reports as drift"
+	default:
+		return "no key differs"
+	}
+}
+
+func printDifference(out *bufio.Writer, a, b string, d inspect.Difference, asJSON bool) error {
+	if asJSON {
+		return render.JSON(out, map[string]any{"key": d.Key, "values": map[string]json.RawMessage{a: d.Values[0], b: d.Values[1]}})
+	}
+	x, y := render.Contrast(d.Values[0], d.Values[1], render.TextWidth)
+	table := render.Table(out)
+	fmt.Fprintf(table, "key %s\n  %s\t%s\n  %s\t%s\n", render.Name(d.Key), render.Name(a), x, render.Name(b), y)
+	return table.Flush()
+}

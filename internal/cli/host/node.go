@@ -1,0 +1,199 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/capture/node"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/sweep"
+)
+
+// NodeOptions configure RunNode.
+type NodeOptions struct {
+	Options
+	Listen string // optional
+}
+
+// nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
+const nodeMemory = 1500 << 20
+
+var errRemoved = errors.New("this node has been removed or replaced")
+
+// RunNode runs the node in Dir, until ctx ends or the node is removed from the cluster.
+func RunNode(ctx context.Context, options NodeOptions) error {
+	options.OnReady = sync.OnceFunc(options.OnReady)
+	for {
+		// A store that finds its index damaged builds another as it is opened.
+		if err := runNode(ctx, options); !errors.Is(err, store.ErrIndex) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(time.Second) // should it happen again and again
+	}
+}
+
+func runNode(ctx context.Context, options NodeOptions) (err error) {
+	// Checked before the claim, which would leave files in any folder named by mistake.
+	if _, err := os.Stat(filepath.Join(options.Dir, clusterdir.NodeFile)); err != nil {
+		return fmt.Errorf("%s is no node's folder: %w", options.Dir, err)
+	}
+	release, err := clusterdir.Claim(ctx, options.Dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	view, err := openView(options.Dir)
+	if err != nil {
+		return err
+	}
+	self, err := findSelf(view)
+	if err != nil {
+		return err
+	}
+	options.Log = options.Log.With("node", self.Name)
+	voter, err := openVoter(options.Dir, view)
+	if err != nil {
+		return err
+	}
+	bulk.UseHugePages(2 << 30)
+	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, n.Close()); errors.Is(n.Store().Err(), store.ErrIndex) {
+			err = errors.Join(err, store.ErrIndex)
+		}
+		options.Log.Info("stopped")
+	}()
+
+	running := &runningNode{node: n, view: view, board: sweep.NewBoard(), server: wire.NewServer(view, options.Log)}
+	n.Register(running.server)
+	voter.Register(running.server)
+	running.board.Register(running.server, n)
+	metrics, err := options.startMonitor(running)
+	if err != nil {
+		return err
+	}
+	defer metrics.Close()
+	// Last, so that callers are refused at once while the store recovers, and don't wait.
+	listener, err := listen(ctx, options.Listen, self.Addr)
+	if err != nil {
+		return err
+	}
+	options.Log.Info("listening", "addr", listener.Addr(), "map", view.Map().Version)
+
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if os.Getenv("GOGC") == "" {
+		watching.Go(func() { bulk.KeepUnder(ctx, nodeMemory) })
+	}
+	watching.Go(func() {
+		defer stop()
+		running.watch(ctx, options.Options)
+	})
+	return running.server.Serve(ctx, listener)
+}
+
+type runningNode struct {
+	node   *node.Node
+	view   *cluster.View
+	board  *sweep.Board
+	server *wire.Server
+}
+
+// watch tells of readiness and of new maps, and returns once the node should stop.
+func (r *runningNode) watch(ctx context.Context, options Options) {
+	for ready, failed := r.node.Ready(), r.node.Store().Failed(); ; {
+		_, replaced := r.view.Watch()
+		if _, err := findSelf(r.view); err != nil {
+			options.Log.Warn("stopping", "reason", err)
+			return
+		}
+		select {
+		case <-ready:
+			ready = nil
+			options.OnReady()
+		case <-failed:
+			if failed = nil; errors.Is(r.node.Store().Err(), store.ErrIndex) {
+				return
+			}
+		case <-replaced:
+			options.Log.Info("has a new map", "map", r.view.Map().Version)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func openView(dir string) (*cluster.View, error) {
+	config, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile))
+	if err != nil {
+		return nil, err
+	}
+	view := cluster.NewView(config)
+	view.Persist(func(m *cluster.Map) error {
+		// After `admin replace` the file may be the successor's.
+		if now, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && now.ID != config.ID {
+			return nil
+		}
+		return clusterdir.SaveNode(dir, config.WithMap(m))
+	})
+	return view, nil
+}
+
+func findSelf(view *cluster.View) (cluster.Node, error) {
+	m, config := view.Map(), view.Config()
+	if slices.Contains(m.Revoked, config.ID) {
+		return cluster.Node{}, errRemoved
+	}
+	self, ok := m.Node(config.Name)
+	if !ok || self.Credential != config.ID {
+		return self, fmt.Errorf("%s doesn't hold a node's credential", clusterdir.NodeFile)
+	}
+	return self, nil
+}
+
+func openVoter(dir string, view *cluster.View) (*membership.Voter, error) {
+	path := filepath.Join(dir, clusterdir.VoteFile)
+	saved, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return membership.NewVoter(view, saved, func(vote []byte) error { return disk.WriteFile(path, vote) })
+}
+
+// listen defaults to every interface: the address that others dial may be a
+// NAT's, or a name that the node's own host resolves to loopback.
+func listen(ctx context.Context, addr, dialled string) (net.Listener, error) {
+	if addr == "" {
+		host, port, _ := net.SplitHostPort(dialled) // the map has checked it
+		if addr = ":" + port; host == "localhost" || net.ParseIP(host).IsLoopback() {
+			addr = dialled
+		}
+	}
+	config := net.ListenConfig{KeepAlive: -1} // package wire has heartbeats
+	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := config.Listen(ctx, "tcp", addr)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(start) > clusterdir.ExitGrace || ctx.Err() != nil {
+			return listener, err
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package host
+
+import (
+	"errors"
+
+	"example.com/splitpoint/internal/cluster/monitor"
+)
+
+// Healthy implements monitor.Subject. The failure's own text stays in the log: it may name a room.
+func (r *runningNode) Healthy() error {
+	if r.node.Store().Err() != nil || r.node.Store().Full() {
+		return errors.New("the disk takes no writes")
+	}
+	return nil
+}
+
+// Ready implements monitor.Subject.
+func (r *runningNode) Ready() error {
+	if !r.node.Status().Ready {
+		return errors.New("catching up")
+	}
+	return nil
+}
+
+// Measure implements monitor.Subject.
+func (r *runningNode) Measure(m monitor.Sample) {
+	status := r.node.Status()
+	m.Gauge("node_map_version", "Version of its cluster map.", float64(status.Map))
+	m.Flag("node_ready", "It holds all that it ever acknowledged.", status.Ready)
+	m.Flag("node_settled", "It also holds what was saved under earlier maps.", status.Settled)
+	m.Flag("node_disk_failing", "Its disk takes no writes.", status.Failure != "")
+	m.Gauge("node_repair_lag_seconds", "Time since it last knew that it holds all that its peers have for it.", status.Lag.Seconds())
+	m.Gauge("node_missing_records", "Records that it is about to copy from its peers.", float64(status.Missing))
+	m.Gauge("node_damaged_ranges", "Ranges that it holds but can't read.", float64(len(status.Damage)))
+	m.Gauge("node_stray_rooms", "Rooms that it has yet to hand off; -1 until counted.", float64(status.Strays))
+	m.Counter("node_repaired_bytes_total", "Bytes copied from its peers.", float64(status.RepairedBytes))
+	m.Gauge("node_recorders", "Recorders that have vouched lately.", float64(status.Recorders))
+	m.Gauge("node_stalled_recorders", "Recorders that are connected but can't vouch.", float64(status.Stalled))
+	m.Gauge("node_capture_lag_seconds", "Age of the oldest vouch of a connected recorder.", status.RecorderLag.Seconds())
+	m.Gauge("node_pack_seconds", "Time from a pack's arrival to its acknowledgement, of late.", status.PackTime.Seconds())
+	m.Gauge("node_sweepers", "Sweepers that check in with it.", float64(r.board.Sweepers()))
+
+	stored := r.node.Store().Stats()
+	m.Counter("node_records_total", "Records taken in.", float64(stored.Records))
+	m.Gauge("node_memory_bytes", "Records in memory, not yet in blocks.", float64(stored.HeldBytes))
+	for part, size := range map[string]int64{"wal": stored.WALBytes, "blocks": stored.BlockBytes, "index": stored.IndexBytes} {
+		m.Gauge("node_stored_bytes", "Bytes on disk.", float64(size), "part", part)
+	}
+
+	served := r.server.Stats()
+	m.Gauge("node_connections", "Open connections from clients and peers.", float64(served.Sessions))
+	m.Counter("node_refused_connections_total", "Connections that failed the TLS handshake.", float64(served.Refused))
+	for _, method := range served.Methods {
+		m.Counter("node_calls_total", "Calls received.", float64(method.Calls), "method", method.Name)
+		m.Counter("node_call_failures_total", "Calls refused, failed or cancelled.", float64(method.Failures), "method", method.Name)
+		m.Counter("node_received_bytes_total", "Bytes of requests.", float64(method.BytesIn), "method", method.Name)
+		m.Counter("node_sent_bytes_total", "Bytes of replies.", float64(method.BytesOut), "method", method.Name)
+	}
+}

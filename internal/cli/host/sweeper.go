@@ -1,0 +1,82 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"example.com/splitpoint/internal/base/bulk"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/clusterdir"
+	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
+)
+
+const (
+	// sweeperFloor counts as heap, but is never touched and so costs no memory.
+	sweeperFloor = 512 << 20
+	// Past sweeperMemory, as in a long partition, the heap may grow by little between collections.
+	sweeperMemory = 2 << 30
+)
+
+// SweeperOptions configure RunSweeper.
+type SweeperOptions struct {
+	Options
+	ClusterFile string
+	Reducer     reducer.Reducer
+	Webhook     func(context.Context, sweep.Finding) error
+}
+
+// RunSweeper runs a sweeper until ctx ends. It is ready at once, whether or not a node is.
+func RunSweeper(ctx context.Context, options SweeperOptions) error {
+	nodes, err := client.Load(options.ClusterFile)
+	if err != nil {
+		return err
+	}
+	defer nodes.Close()
+	if nodes.Wire().View().Config().Role&cluster.RoleSweeper == 0 {
+		return fmt.Errorf("%s doesn't allow sweeping: use the cluster's %s", options.ClusterFile, clusterdir.SweeperFile)
+	}
+	if options.Dir != "" {
+		release, err := clusterdir.Claim(ctx, options.Dir)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+
+	// Nearly all that a visit allocates dies with it, so on the usual small heap the collector would run all the time.
+	heapFloor := make([]byte, sweeperFloor)
+	defer runtime.KeepAlive(heapFloor)
+	bulk.UseHugePages(sweeperMemory)
+	var pacing sync.WaitGroup
+	defer pacing.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if os.Getenv("GOGC") == "" {
+		pacing.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
+	}
+	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
+	if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		examiner.PartitionBytes = memory / 2
+	}
+	sweeper := sweep.New(sweep.Options{
+		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
+		Visit: examiner.Sweep, TakeOver: examiner.TakeOver,
+	})
+	metrics, err := options.startMonitor(sweeper)
+	if err != nil {
+		return err
+	}
+	defer metrics.Close()
+	options.OnReady()
+	sweeper.Run(ctx)
+	options.Log.Info("stopped")
+	return nil
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/reducer"
+	"example.com/splitpoint/reducer/process"
+)
+
+// reducerFlags says what replays events, where that isn't the program's own reducer.
+type reducerFlags struct {
+	app     *App
+	command string
+	builds  []string // BUILD=COMMAND
+	version string
+	timeout time.Duration
+}
+
+func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
+	r := &reducerFlags{app: app}
+	flags := cmd.Flags()
+	flags.Func("reducer-cmd", "replay through the shell `COMMAND`, which answers each line {id,payload,before} with {after}", func(text string) error {
+		if r.command = text; strings.TrimSpace(text) == "" {
+			return errors.New("the command is empty")
+		}
+		return nil
+	})
+	flags.StringArrayVar(&r.builds, "build-cmd", nil, "as --reducer-cmd, for the events that one build applied: `BUILD=COMMAND`, repeatable")
+	flags.StringVar(&r.version, "reducer-version", "", "the `VERSION` of the commands' code: the sweeper's work on a command is used only where both give the same")
+	flags.DurationVar(&r.timeout, "reducer-timeout", process.DefaultTimeout, "how long a reducer command may take over one event")
+	return r
+}
+
+// open returns the reducer. Its answers stand only if finish returns nil.
+func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
+	var processes []*process.Reducer
+	run := func(command string) reducer.Reducer {
+		p := process.New(ctx, process.Options{Command: command, Version: r.version, Timeout: r.timeout, Unflushed: func() {
+			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", command)
+		}})
+		processes = append(processes, p)
+		return p
+	}
+	finish = func() (err error) {
+		for _, p := range processes {
+			err = errors.Join(err, p.Close())
+		}
+		return err
+	}
+	if chosen = r.app.Reducer; r.command != "" {
+		chosen = run(r.command)
+	}
+	if len(r.builds) == 0 {
+		return chosen, finish, nil
+	}
+	byBuild := reducer.ByBuild{Default: chosen, Builds: map[string]reducer.Reducer{}}
+	for _, text := range r.builds {
+		build, command, _ := strings.Cut(text, "=")
+		if build == "" || command == "" || byBuild.Builds[build] != nil {
+			return nil, nil, errors.Join(usagef("--build-cmd %q: want BUILD=COMMAND, once for each build", text), finish())
+		}
+		byBuild.Builds[build] = run(command)
+	}
+	return byBuild, finish, nil
+}
+
+// with runs work with the reducer, and fails if either does.
+func (r *reducerFlags) with(ctx context.Context, work func(reducer.Reducer) error) error {
+	chosen, finish, err := r.open(ctx)
+	if err != nil {
+		return err
+	}
+	err = work(chosen)
+	if failed := finish(); failed != nil && err == nil {
+		return failed
+	}
+	return err
+}
+
+// replaying is with, for work that replays through package replay.
+func (r *reducerFlags) replaying(ctx context.Context, work func(*replay.Replayer) error) error {
+	return r.with(ctx, func(chosen reducer.Reducer) error { return work(replay.New(chosen, 0)) })
+}
+
+// args returns the flags that choose this reducer, for a command that we suggest or start.
+func (r *reducerFlags) args() (args []string) {
+	if r.command != "" {
+		args = append(args, "--reducer-cmd", r.command)
+	}
+	for _, build := range r.builds {
+		args = append(args, "--build-cmd", build)
+	}
+	if r.version != "" {
+		args = append(args, "--reducer-version", r.version)
+	}
+	if r.timeout != process.DefaultTimeout {
+		args = append(args, "--reducer-timeout", r.timeout.String())
+	}
+	return args
+}

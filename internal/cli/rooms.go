@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func newRooms(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rooms [PREFIX]",
+		Short: "List the captured rooms, and how fresh and whole each is",
+		Long: `Rooms lists the captured rooms, or those whose names start with PREFIX. RECORDS
+is the length of the longest log. HISTORY is "whole", or else the reasons for
+which bisect would refuse; replicas has the ranges.`,
+		Example: `  splitpoint rooms doc-
+  splitpoint rooms --json | jq -r 'select(.whole | not) | .room'`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	from := addSourceFlags(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each room")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		src, err := openSource(cmd.Context(), from)
+		if err != nil {
+			return err
+		}
+		defer src.Close()
+		bar := app.startProgress("listing")
+		rooms, err := listRooms(cmd.Context(), src, strings.Join(args, ""), bar)
+		if bar.Stop(); err != nil {
+			return err
+		}
+		rows := newRows(app.Stdout, *asJSON, "ROOM", "REPLICAS", "RECORDS", "LAST RECORD", "LIVE", "HISTORY")
+		for _, r := range rooms {
+			history := cmp.Or(strings.Join(r.Reasons, ", "), "whole")
+			if err := rows.add(r, render.Name(r.Room), len(r.Replicas), r.Records, clock(r.Time), r.Live, history); err != nil {
+				return err
+			}
+		}
+		return rows.flush()
+	}
+	return cmd
+}
+
+type roomRow struct {
+	Room     string      `json:"room"`
+	Replicas []string    `json:"replicas"`
+	Records  history.Pos `json:"records"`
+	Time     time.Time   `json:"time,omitzero"`
+	Live     int         `json:"live"`
+	Whole    bool        `json:"whole"`
+	Reasons  []string    `json:"reasons,omitempty"`
+}
+
+func listRooms(ctx context.Context, src source.Source, prefix string, bar *progress) ([]roomRow, error) {
+	var rooms []roomRow
+	for name, err := range src.Rooms(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if strings.HasPrefix(name, prefix) {
+			rooms = append(rooms, roomRow{Room: name, Replicas: []string{}})
+		}
+	}
+	heads, ctx := errgroup.WithContext(ctx)
+	heads.SetLimit(64)
+	for i := range rooms {
+		bar.Update(int64(i), int64(len(rooms)))
+		heads.Go(func() error { return rooms[i].fill(ctx, src) })
+	}
+	return rooms, heads.Wait()
+}
+
+func (r *roomRow) fill(ctx context.Context, src source.Source) error {
+	head, err := src.Head(ctx, r.Room)
+	switch {
+	case errors.Is(err, source.ErrUnavailable):
+		r.Reasons = []string{string(source.Unavailable)}
+	case errors.Is(err, source.ErrNoRoom): // it has just passed out of retention
+		r.Reasons = []string{string(source.Expired)}
+	case err != nil:
+		return err
+	}
+	for _, replica := range replicaRows(head) {
+		r.Replicas, r.Records = append(r.Replicas, replica.Replica), max(r.Records, replica.To+1-replica.From)
+		if replica.Time.After(r.Time) {
+			r.Time = replica.Time
+		}
+		if replica.Tail == tailNames[source.Live] {
+			r.Live++
+		}
+		for _, m := range replica.Missing {
+			r.Reasons = append(r.Reasons, string(m.Reason))
+		}
+	}
+	slices.Sort(r.Reasons)
+	r.Reasons, r.Whole = slices.Compact(r.Reasons), len(r.Reasons) == 0
+	return nil
+}

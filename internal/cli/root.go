@@ -1,0 +1,165 @@
+// Package cli is the command line: a file for each command, and the flags,
+// exit codes and progress bar that they share. Results go to standard output
+// and narration to standard error.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer"
+)
+
+// App is what a command gets from its process.
+type App struct {
+	Program        string // the name that it was run by, if not splitpoint
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+	Reducer        reducer.Reducer // the one that the program was built with
+}
+
+func (app *App) program() string { return cmp.Or(app.Program, "splitpoint") }
+
+// The help lists commands in the order in which they are needed.
+func init() { cobra.EnableCommandSorting = false }
+
+// exitStatus ends a command that has already said all that it has to say.
+type exitStatus int
+
+const (
+	exitOK      exitStatus = 0
+	exitSplit   exitStatus = 1
+	exitError   exitStatus = 2
+	exitRefused exitStatus = 3
+)
+
+func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
+
+// Run runs the command that args name, and returns the exit code.
+func (app *App) Run(ctx context.Context, args []string) int {
+	root := newRoot(app)
+	root.SetArgs(append([]string{}, args...)) // cobra takes nil to mean os.Args
+	cmd, err := root.ExecuteContextC(ctx)
+	var status exitStatus
+	if err == nil || errors.As(err, &status) {
+		return int(status)
+	}
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	fmt.Fprintf(app.Stderr, "%s: %s\n", cmd.CommandPath(), render.Lines(err.Error()))
+	if errors.As(err, new(usageError)) {
+		fmt.Fprintf(app.Stderr, "Usage: %s\nSee '%s --help'.\n", cmd.UseLine(), cmd.CommandPath())
+	}
+	if errors.Is(err, source.ErrNoRoom) {
+		fmt.Fprintf(app.Stderr, "'%s rooms' lists the rooms.\n", app.program())
+	} else if errors.Is(err, timeline.ErrNoReplica) {
+		fmt.Fprintf(app.Stderr, "'%s replicas ROOM' lists the replicas.\n", app.program())
+	}
+	if isRefusal(err) {
+		return int(exitRefused)
+	}
+	return int(exitError)
+}
+
+func isRefusal(err error) bool {
+	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)
+}
+
+func newRoot(app *App) *cobra.Command {
+	root := &cobra.Command{
+		Use:   app.program(),
+		Short: "Name the event at which replicas first diverged",
+		Long: `Splitpoint captures what each replica of a room applied, and names the earliest
+event at which their states split.
+
+Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
+3 a refusal because history is missing.`,
+		Example: `  splitpoint demo
+  splitpoint up --dir ./cluster --nodes 3 &
+  export SPLITPOINT_CLUSTER=./cluster/cluster.json
+  splitpoint record < history.jsonl
+  splitpoint bisect doc-42`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(app.Stdin)
+	root.SetOut(app.Stdout)
+	root.SetErr(app.Stderr)
+	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
+
+	addGroup(root, "Debug a room", []*cobra.Command{
+		newBisect(app), newShow(app), newDiff(app), newState(app),
+		newCat(app), newReplay(app), newRooms(app), newReplicas(app),
+
+		newSplits(app),
+
+		newExport(app),
+	})
+	addGroup(root, "Capture", []*cobra.Command{
+		newRecord(app),
+
+		newSeal(app),
+	})
+	addGroup(root, "Run a cluster", []*cobra.Command{
+		newUp(app), newInit(app), newNode(app), newSweeper(app), newAdmin(app),
+
+		newStatus(app), newVerify(app), newDump(app),
+	})
+	addGroup(root, "Try it out", []*cobra.Command{
+		newDemo(app), newSim(app),
+
+		newBench(app),
+	})
+	root.AddCommand(newVersion(app))
+	root.InitDefaultCompletionCmd()
+	rejectWrongCalls(root)
+	return root
+}
+
+func addGroup(root *cobra.Command, title string, commands []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// usageError is a wrong call, which earns a pointer to the help.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// rejectWrongCalls makes every wrong call an error. Left alone, cobra answers
+// a missing or unknown subcommand with the help and exit code 0.
+func rejectWrongCalls(cmd *cobra.Command) {
+	if !cmd.Runnable() {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 {
+				return usagef("unknown command %q", args[0])
+			}
+			cmd.SetOut(cmd.ErrOrStderr())
+			return errors.Join(cmd.Help(), exitError)
+		}
+	}
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(cmd, args); err != nil {
+				return usageError{err}
+			}
+			return nil
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		rejectWrongCalls(sub)
+	}
+}

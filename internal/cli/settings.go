@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// clusterSettings are zero unless given.
+type clusterSettings struct {
+	copies    int
+	retention time.Duration
+}
+
+func addSettingsFlags(cmd *cobra.Command) *clusterSettings {
+	s := new(clusterSettings)
+	addCountFlag(cmd, &s.copies, "copies", fmt.Sprintf("keep each room on `N` nodes (%d in a new cluster)", cluster.DefaultCopies))
+	cmd.Flags().Func("retention", "keep records for `TIME`, such as 36h or 30d (7d in a new cluster)", func(text string) (err error) {
+		s.retention, err = parseRetention(text)
+		return err
+	})
+	return s
+}
+
+// addCountFlag adds a flag that refuses zero, so that zero can mean "not given".
+func addCountFlag(cmd *cobra.Command, count *int, name, usage string) {
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
+		if *count, err = strconv.Atoi(text); err != nil || *count < 1 {
+			return errors.New("want a whole number from 1 up")
+		}
+		return nil
+	})
+}
+
+func parseRetention(text string) (time.Duration, error) {
+	scale := time.Duration(1)
+	if days, ok := strings.CutSuffix(text, "d"); ok && !strings.ContainsAny(days, "hms") {
+		text, scale = days+"h", 24
+	}
+	d, err := time.ParseDuration(text)
+	if err != nil || d <= 0 || d > math.MaxInt64/scale {
+		return 0, errors.New("want a time such as 90m, 36h or 30d")
+	}
+	return d * scale, nil
+}
+
+// parseNode reads NAME=HOST:PORT or NAME=HOST:PORT@ZONE. The map checks the parts.
+func parseNode(text string) (cluster.Node, error) {
+	name, place, ok := strings.Cut(text, "=")
+	if !ok {
+		return cluster.Node{}, usagef("node %q: want NAME=HOST:PORT, or NAME=HOST:PORT@ZONE", text)
+	}
+	addr, zone, _ := strings.Cut(place, "@")
+	node := cluster.Node{Name: name, Addr: addr, Zone: zone, State: cluster.Active}
+	return node, node.Validate()
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+func newState(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "state ROOM REPLICA",
+		Short: "Print a replica's state, a line a key",
+		Long: `State prints a replica's keys and values at the end of its log, or at the cut
+that --at names. That may be another replica's position: this one is then
+brought to the same events, in its own order.`,
+		Example: `  splitpoint state doc-42 b
+  splitpoint state doc-42 b --at a:1200 --key likes`,
+		Args: cobra.ExactArgs(2),
+	}
+	states := addStateFlags(cmd, app)
+	completeNames(cmd, states.from, 2)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return states.withPoints(cmd, args, func(points []*inspect.Point, bar *progress) error {
+			values, err := inspect.State(points[0], states.query)
+			bar.Stop()
+			return cmp.Or(app.buffered(func(out *bufio.Writer) error {
+				for _, value := range values {
+					if err := render.JSON(out, value); err != nil {
+						return err
+					}
+				}
+				return nil
+			}), err)
+		})
+	}
+	return cmd
+}
+
+// stateFlags is what state and diff share.
+type stateFlags struct {
+	app      *App
+	from     *sourceFlags
+	reducers *reducerFlags
+	at       timeline.Bound
+	query    inspect.StateQuery
+}
+
+func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
+	s := &stateFlags{app: app, from: addSourceFlags(cmd), reducers: addReducerFlags(cmd, app)}
+	cmd.Flags().Var((*boundFlag)(&s.at), "at", "take only the events up to `P`, an RFC 3339 time or REPLICA:POS")
+	cmd.Flags().StringArrayVar(&s.query.Keys, "key", nil, "look only at this `KEY`, which is much quicker; repeatable")
+	return s
+}
+
+// withPoints brings the replicas that args name to a matching cut, says which, and runs work there.
+func (s *stateFlags) withPoints(cmd *cobra.Command, args []string, work func([]*inspect.Point, *progress) error) error {
+	return s.from.withRoom(cmd.Context(), args[0], func(room *timeline.Room) error {
+		logs, err := findLogs(room, args[1:]...)
+		if err != nil {
+			return err
+		}
+		return s.reducers.replaying(cmd.Context(), func(r *replay.Replayer) error {
+			points, err := inspect.Match(logs, s.at, r)
+			if err != nil {
+				return err
+			}
+			for i, p := range points {
+				hash := "unknown"
+				if p.Sure {
+					hash = p.Hash.String()
+				}
+				fmt.Fprintf(s.app.Stderr, "%s at a cut of %s: state hash %s\n", render.Name(logs[i].Replica), render.Count(p.Events, "event"), hash)
+			}
+			bar := s.app.startProgress("reading back")
+			defer bar.Stop()
+			s.query.Progress = bar.Update
+			return work(points, bar)
+		})
+	})
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+// statusMaxLag allows for two slow rounds of repair, and the pause between them.
+const statusMaxLag = 3 * time.Minute
+
+func newStatus(app *App) *cobra.Command {
+	var wait, asJSON bool
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, their lag and their missing copies",
+		Long: `Status asks every node how it is doing. It exits 0 if the cluster is whole, with
+every node up and no copy missing, and 3 if not.
+
+CAPTURE LAG is the age of the oldest vouch from a connected recorder. REPAIR LAG is
+how long ago the node last held all that its peers had for it.`,
+		Example: `  splitpoint status --cluster cluster.json
+  splitpoint status --wait --timeout 10m && systemctl restart splitpoint-node`,
+		Args: cobra.NoArgs,
+	}
+	from := addClusterFlag(cmd)
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until all that is saved by now has all its copies")
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "with --wait, give up after this `TIME` (default never)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if timeout < 0 || (timeout > 0 && !wait) {
+			return usagef("--timeout takes a positive time, and needs --wait")
+		}
+		c, err := client.Load(from.cluster)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		health, err := checkHealth(cmd.Context(), c, wait, timeout)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			err = render.JSON(app.Stdout, health)
+		} else {
+			err = printHealth(app.Stdout, health)
+		}
+		if err == nil && !health.Whole {
+			return exitRefused
+		}
+		return err
+	}
+	return cmd
+}
+
+func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.Duration) (client.Health, error) {
+	if !wait {
+		return c.Health(ctx, statusMaxLag)
+	}
+	began, waiting := time.Now(), ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if health, err := c.AwaitWhole(waiting); err == nil {
+		return health, nil
+	}
+	return c.Health(ctx, time.Since(began))
+}
+
+func printHealth(w io.Writer, health client.Health) error {
+	table := render.Table(w)
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS")
+	for _, node := range health.Nodes {
+		state, figures := "down", "-\t-\t-\t-"
+		if s := node.Status; s != nil {
+			const precision = 100 * time.Millisecond
+			state = string(node.State)
+			figures = fmt.Sprintf("%d\t%v\t%v\t%d", s.Recorders+s.Stalled, s.RecorderLag.Round(precision), s.Lag.Round(precision), s.Missing)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", render.Name(node.Name), render.Line(node.Addr), render.Line(node.Zone), state, figures)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	for _, node := range health.Nodes {
+		if node.Problem != "" {
+			fmt.Fprintf(w, "%s: %s\n", render.Name(node.Name), render.Line(node.Problem))
+		}
+		if node.Status != nil {
+			printDamage(w, node.Status.Damage)
+		}
+	}
+	verdict := "whole"
+	if !health.Whole {
+		verdict = "not whole"
+	}
+	_, err := fmt.Fprintf(w, "the cluster is %s, under map %d\n", verdict, health.Map)
+	return err
+}
+
+func printDamage(w io.Writer, damage []protocol.Damage) {
+	for _, d := range damage {
+		fmt.Fprintf(w, "  damaged: room %s, replica %s, positions %d-%d\n", render.Name(d.Room), render.Name(d.Replica), d.From, d.To)
+	}
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/audit"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// verifyTimeout is longer than reading any disk takes. A node that dies or
+// pauses meanwhile is noticed by its connection.
+const verifyTimeout = 7 * 24 * time.Hour
+
+func newVerify(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify [ROOM...]",
+		Short: "Check every stored byte",
+		Long: `On a cluster, verify has every node read all its copies against their checksums,
+at its disk's full speed. Nodes mend what they find from another copy; see
+'splitpoint status --wait'.
+
+With rooms, or with --local, it reads one copy of every record and computes each
+log's hash chain again from start to end.
+
+It exits 0 if all is sound, and 3 if anything is damaged, missing or out of reach.`,
+		Example: `  splitpoint verify --cluster cluster.json
+  splitpoint verify doc-42 --cluster cluster.json
+  splitpoint verify --local doc-42.split`,
+	}
+	from := addSourceFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, rooms []string) error {
+		src, err := openSource(cmd.Context(), from)
+		if err != nil {
+			return err
+		}
+		defer src.Close()
+		var sound bool
+		if cluster, is := src.(*client.Client); is && len(rooms) == 0 {
+			sound, err = verifyNodes(cmd.Context(), app.Stdout, cluster)
+		} else {
+			sound, err = verifyRooms(cmd.Context(), app.Stdout, src, rooms)
+		}
+		if err == nil && !sound {
+			return exitRefused
+		}
+		return err
+	}
+	return cmd
+}
+
+func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool, err error) {
+	m := c.Map()
+	answers := client.AskEach(ctx, c, m, verifyTimeout, protocol.Verify, protocol.None{})
+	if ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	sound = true
+	for i, answer := range answers {
+		name, damage := render.Name(m.Nodes[i].Name), answer.Reply.Damage
+		if answer.Err != nil {
+			fmt.Fprintf(w, "%s: not checked: %s\n", name, render.Line(answer.Err.Error()))
+		} else {
+			fmt.Fprintf(w, "%s: %s read, %s\n", name, render.Count(answer.Reply.Bytes, "byte"), render.Count(len(damage), "damaged range"))
+		}
+		printDamage(w, damage)
+		sound = sound && answer.Err == nil && len(damage) == 0
+	}
+	return sound, nil
+}
+
+func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []string) (sound bool, err error) {
+	if len(rooms) == 0 {
+		for room, err := range src.Rooms(ctx) {
+			if err != nil {
+				return false, err
+			}
+			rooms = append(rooms, room)
+		}
+	}
+	var records uint64
+	var flaws int
+	for _, room := range rooms {
+		checked, missing, err := audit.Room(ctx, src, room)
+		if damaged := new(source.MissingError); errors.As(err, &damaged) {
+			missing = append(missing, damaged.Missing...)
+		} else if err != nil {
+			return false, fmt.Errorf("room %q: %w", room, err)
+		}
+		for _, m := range missing {
+			fmt.Fprintf(w, "room %s: %s\n", render.Name(room), m)
+		}
+		records, flaws = records+checked, flaws+len(missing)
+	}
+	_, err = fmt.Fprintf(w, "%s of %s checked, %s\n", render.Count(records, "record"), render.Count(len(rooms), "room"), render.Count(flaws, "damaged or missing range"))
+	return flaws == 0, err
+}

@@ -1,0 +1,77 @@
+// Package client reads a cluster's rooms, and carries out the calls that need
+// several nodes to agree: opening, closing and sealing logs. Package protocol
+// states the rules that it follows.
+package client
+
+import (
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// rememberedRooms bounds the views kept between a Head and the reads after it.
+const rememberedRooms = 4096
+
+// Client is a source.Source over a cluster. It is safe for concurrent use.
+type Client struct {
+	wire  *wire.Client
+	views *lru.Cache[string, *view]
+	pace  pace
+	// coordinating admits openings and declarations by their logs: see admit.
+	coordinating *semaphore.Weighted
+
+	couriers sync.Map // of node to *courier
+}
+
+var (
+	_ source.Source     = (*Client)(nil)
+	_ source.MarkWriter = (*Client)(nil)
+	_ block.Source      = (*Client)(nil)
+)
+
+// New takes over the connections, which Close closes.
+func New(connections *wire.Client) *Client {
+	c := &Client{wire: connections, coordinating: semaphore.NewWeighted(protocol.MaxBatch)}
+	c.views, _ = lru.New[string, *view](rememberedRooms) // fails only for a size below one
+	return c
+}
+
+// Load returns a client for the cluster that a file describes.
+func Load(path string) (*Client, error) {
+	config, err := cluster.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(wire.NewClient(cluster.NewView(config), wire.ClientOptions{})), nil
+}
+
+// Close ends the calls in progress.
+func (c *Client) Close() error { return c.wire.Close() }
+
+// Wire returns the connections, for calls that this package doesn't make.
+func (c *Client) Wire() *wire.Client { return c.wire }
+
+// Map returns the newest map that the client has seen.
+func (c *Client) Map() *cluster.Map { return c.wire.View().Map() }
+
+// BytesRead implements source.Source.
+func (c *Client) BytesRead() int64 { return c.wire.BytesReceived() }
+
+func names(nodes []cluster.Node) []string {
+	list := make([]string, len(nodes))
+	for i := range nodes {
+		list[i] = nodes[i].Name
+	}
+	return list
+}
+
+func (c *Client) candidates(room string) []string {
+	return names(protocol.Candidates(c.Map(), cluster.PartitionOf(room)))
+}

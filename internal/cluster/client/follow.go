@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
+)
+
+var _ source.Follower = (*Client)(nil)
+
+// Follow implements source.Follower. It asks one home for the records, and
+// another for any that come after those, since a saved record is on two.
+func (c *Client) Follow(ctx context.Context, room string, sequels []source.Sequel) (done func(), err error) {
+	m := c.Map()
+	homes := m.Homes(cluster.PartitionOf(room))
+	needed := len(homes) - m.SaveCount() + 1
+	// The first homes are the likeliest to lack nothing. A slow one is waited for only if the others won't do.
+	queue := slices.Clip(homes)
+	answers := make([]protocol.Followed, 0, 4)
+	for turn := 0; len(answers) < needed; turn++ {
+		if turn == len(queue) {
+			return nil, source.ErrNotPlain
+		}
+		request := protocol.FollowRequest{Room: room, Logs: make([]protocol.Bookmark, len(sequels))}
+		for i := range sequels {
+			s := &sequels[i]
+			request.Logs[i] = protocol.Bookmark{Replica: s.Replica, Epoch: s.Epoch, From: s.Next(), To: s.From + source.MaxSequel - 1}
+		}
+		home, patient := queue[turn], turn >= len(homes)
+		answer, err := c.courierTo(home.Name).ask(ctx, request, patient)
+		// A home with a hole among the records may yet say what follows another's answer.
+		if holed := err == nil && answer.Done() && len(answers) == 0; !patient && (holed || errors.Is(err, errStalled)) {
+			queue = append(queue, home)
+		}
+		if err != nil || answer.Done() {
+			continue
+		}
+		for i := range sequels {
+			sequels[i].Extend(answer.End())
+		}
+		answers = append(answers, answer)
+	}
+	// Many rooms wait for nodes at once. Only those that are done waiting take memory, which so stays in the cache.
+	memory := followMemories.Get().(*followMemory)
+	for i := 0; i < len(answers) && err == nil; i++ {
+		err = memory.fill(sequels, room, &answers[i])
+	}
+	return memory.recycle, err
+}
+
+// followMemory holds one room's records.
+type followMemory struct {
+	blocks  block.Memory
+	records []*history.Record // those that came in no block; each keeps the room in its lists
+	used    int
+}
+
+var followMemories = sync.Pool{New: func() any { return new(followMemory) }}
+
+func (b *followMemory) recycle() {
+	b.blocks.Reset()
+	b.used = 0
+	followMemories.Put(b)
+}
+
+func (b *followMemory) next() *history.Record {
+	if b.used == len(b.records) {
+		more := make([]history.Record, 64)
+		for i := range more {
+			b.records = append(b.records, &more[i])
+		}
+	}
+	b.used++
+	return b.records[b.used-1]
+}
+
+// fill reads what follows an answer's ends.
+func (b *followMemory) fill(sequels []source.Sequel, room string, answer *protocol.Followed) error {
+	for first := b.used; ; {
+		log, pos, twin, content, ok := answer.Loose()
+		if !ok {
+			break
+		}
+		if log >= uint64(len(sequels)) || pos < sequels[log].From || pos >= sequels[log].Next() || twin > uint64(b.used-first) {
+			return protocol.ErrMalformed
+		}
+		place := &sequels[log].Records[pos-sequels[log].From]
+		if twin > 0 {
+			*place = b.records[first+int(twin)-1]
+		} else if *place = b.next(); (*place).ReadContent(content) != nil {
+			return protocol.ErrMalformed
+		}
+	}
+	for encoded, ok := answer.Block(); ok; encoded, ok = answer.Block() {
+		opened, err := block.Open(encoded)
+		if err != nil || opened.Room != room {
+			return errors.Join(protocol.ErrMalformed, err)
+		}
+		spans, err := opened.SpansIn(&b.blocks)
+		if err != nil {
+			return err
+		}
+		for i := range sequels {
+			sequels[i].Fill(spans)
+		}
+	}
+	if !answer.Done() {
+		return protocol.ErrMalformed
+	}
+	return nil
+}

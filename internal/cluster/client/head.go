@@ -1,0 +1,215 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// catchUpWait is how long a query waits for nodes that answer, but aren't ready.
+const catchUpWait = 3 * time.Second
+
+// view is a room as one poll found it. It doesn't change once it is shared.
+type view struct {
+	room  string
+	logs  []*succession.Log
+	level level
+	live  map[protocol.Session]bool
+}
+
+// Head implements source.Source.
+func (c *Client) Head(ctx context.Context, room string) (source.Head, error) {
+	v, err := c.look(ctx, room, whole)
+	if err != nil {
+		return source.Head{}, err
+	}
+	return v.head(v.live), nil
+}
+
+// Logs returns a room's runs and copies, from as many nodes as will answer.
+func (c *Client) Logs(ctx context.Context, room string) ([]*succession.Log, error) {
+	v, err := c.look(ctx, room, everyone)
+	if err != nil {
+		return nil, err
+	}
+	return v.logs, nil
+}
+
+func (v *view) head(live map[protocol.Session]bool) source.Head {
+	head := source.Head{Members: succession.Members(v.logs)}
+	for _, l := range v.logs {
+		log := l.Describe(v.level == everyone)
+		// The records that the answers lack may be on nodes that didn't answer.
+		if v.level < whole && log.Tail != source.Closed && log.Tail != source.Sealed {
+			log.Tail = source.Unreachable
+		} else if log.Tail == source.Silent && live[l.Newest().Session] && begun(l) {
+			log.Tail = source.Live
+		}
+		if last := len(log.Missing) - 1; v.level < whole && last >= 0 && log.Missing[last].From > l.Tip.Pos {
+			log.Missing[last].Reason = source.Unavailable
+		}
+		if from := max(l.Exposed, l.Expired+1); v.level < whole && l.Exposed > 0 && from <= log.End {
+			log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
+		}
+		head.Logs = append(head.Logs, log)
+	}
+	return head
+}
+
+// unavailableFrom ends a list with a log's last positions, at which an earlier
+// writer may have saved other records on the nodes that didn't answer.
+func unavailableFrom(missing []source.Missing, last source.Range) []source.Missing {
+	missing = slices.DeleteFunc(missing, func(m source.Missing) bool { return m.From >= last.From })
+	if n := len(missing); n > 0 {
+		missing[n-1].To = min(missing[n-1].To, last.From-1)
+	}
+	return append(missing, source.Missing{Range: last, Reason: source.Unavailable})
+}
+
+// begun reports whether the newest run has taken up the log. Its session's
+// vouches say nothing about a claim that it has given up, or hasn't heard of.
+func begun(l *succession.Log) bool {
+	return l.Tip.Pos == 0 || l.Tip.Epoch == l.Newest().Epoch || l.Newest().Base.Pos > 0
+}
+
+// look polls a room's nodes, and remembers the view for the reads that follow.
+func (c *Client) look(ctx context.Context, room string, want level) (*view, error) {
+	for began, doubts := time.Now(), 0; ; {
+		v, t, doubtful, err := c.lookOnce(ctx, room, want)
+		switch {
+		case err != nil:
+			return nil, err
+		case v.level < majority:
+			catchingUp := slices.ContainsFunc(t.answers, func(a succession.Answer) bool { return !a.Standing.Ready })
+			if !catchingUp || time.Since(began) > catchUpWait {
+				return nil, t.err()
+			}
+			if err := wait.For(ctx, 50*time.Millisecond); err != nil {
+				return nil, err
+			}
+		case len(v.logs) == 0:
+			return nil, source.ErrNoRoom
+		case doubts < 2 && slices.ContainsFunc(v.logs, func(l *succession.Log) bool { return len(l.Holes()) > 0 }):
+			// Nodes answer at different moments, so a hole may be a pack that was on its way.
+			if doubts++; doubts == 2 {
+				want = everyone
+			}
+		case doubts < 2 && (doubtful || slices.ContainsFunc(v.logs, func(l *succession.Log) bool { return l.End > l.Tip.Pos })):
+			// Likewise one node may have told of a close, and the others answered before the last records came.
+			doubts++
+		default:
+			if err := c.settleRivals(ctx, v); err != nil {
+				return nil, err
+			}
+			c.views.Add(room, v)
+			return v, nil
+		}
+	}
+}
+
+// lookOnce also reports whether a vouch was left out for having arrived during the poll.
+func (c *Client) lookOnce(ctx context.Context, room string, want level) (v *view, t *tally, doubtful bool, err error) {
+	var mu sync.Mutex
+	var vouches []protocol.Live
+	began := time.Now()
+	p := poll{rooms: []string{room}, want: want, accept: majority}
+	p.ask = func(ctx context.Context, node *wire.Peer, _ []int) ([]protocol.Holding, error) {
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: p.rooms})
+		mu.Lock()
+		defer mu.Unlock()
+		vouches = append(vouches, reply.Live...)
+		return reply.Rooms, err
+	}
+	tallies, err := p.run(ctx, c)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	t = &tallies[0]
+	v = &view{room: room, logs: succession.Resolve(t.answers), level: t.level, live: map[protocol.Session]bool{}}
+	mu.Lock()
+	defer mu.Unlock()
+	took := time.Since(began)
+	for _, vouch := range vouches {
+		if vouch.Steady >= took && vouch.Age+took <= protocol.MaxLag {
+			v.live[vouch.Session] = true
+		}
+	}
+	return v, t, slices.ContainsFunc(vouches, func(l protocol.Live) bool { return !v.live[l.Session] }), nil
+}
+
+// FreshHead implements source.Source.
+func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	const maxRounds = 3 // each further one takes a log that changed hands meanwhile
+	fresh := map[protocol.Session]bool{}
+	for round := 0; ; round++ {
+		v, err := c.look(ctx, room, whole)
+		if err != nil {
+			return source.Head{}, err
+		}
+		var unasked []protocol.Session
+		for _, log := range v.logs {
+			run := log.Newest()
+			if run.Closed || (len(replicas) > 0 && !slices.Contains(replicas, log.Replica)) {
+				continue
+			}
+			if _, asked := fresh[run.Session]; !asked {
+				fresh[run.Session], unasked = false, append(unasked, run.Session)
+			}
+		}
+		if len(unasked) == 0 || round == maxRounds || v.level < whole {
+			live := maps.Clone(v.live)
+			maps.Copy(live, fresh)
+			return v.head(live), nil
+		}
+		vouched := make([]bool, len(unasked))
+		var pokes sync.WaitGroup
+		for i, session := range unasked {
+			pokes.Go(func() { vouched[i] = c.flushed(ctx, room, session) })
+		}
+		pokes.Wait()
+		for i, session := range unasked {
+			fresh[session] = vouched[i]
+		}
+	}
+}
+
+// flushed reports whether all that a session had accepted for a room before the call is now saved.
+func (c *Client) flushed(ctx context.Context, room string, session protocol.Session) bool {
+	partition := cluster.PartitionOf(room)
+	return c.poke(ctx, room, protocol.PokeRequest{Session: session, Partition: &partition})
+}
+
+// alive reports whether a session answers a room's nodes, however far behind it is.
+func (c *Client) alive(ctx context.Context, room string, session protocol.Session) bool {
+	return c.poke(ctx, room, protocol.PokeRequest{Session: session})
+}
+
+func (c *Client) poke(ctx context.Context, room string, request protocol.PokeRequest) bool {
+	nodes := c.candidates(room)
+	ask := func(ctx context.Context, node *wire.Peer) (bool, error) {
+		return protocol.Poke.Call(ctx, node, request)
+	}
+	silent := 0
+	for r := range askAll(ctx, c, nodes, protocol.MaxLag+patience, ask) {
+		if r.err == nil && r.value {
+			return true
+		}
+		// A recorder that can save reaches two nodes, so one that doesn't answer isn't waited for.
+		if r.err == nil {
+			silent++
+		}
+		if silent >= max(1, len(nodes)-1) {
+			break
+		}
+	}
+	return false
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// Health is the state of the whole cluster.
+type Health struct {
+	Map uint64 `json:"map"`
+	// Whole says that every node is up, and holds every copy that it should.
+	Whole bool         `json:"whole"`
+	Nodes []NodeHealth `json:"nodes"`
+}
+
+// NodeHealth is one node's part in Health.
+type NodeHealth struct {
+	Name  string        `json:"name"`
+	Addr  string        `json:"addr"`
+	Zone  string        `json:"zone,omitempty"`
+	State cluster.State `json:"state"`
+	// Problem says why the node keeps the cluster from being whole, if it does.
+	Problem string `json:"problem,omitempty"`
+	// Status is nil if the node didn't answer.
+	Status *protocol.NodeStatus `json:"status"`
+}
+
+// Health asks every node. The cluster is whole only if each has compared itself
+// with all the others within maxLag, and any that hasn't is told to.
+func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
+	m := c.Map()
+	answers := AskEach(ctx, c, m, 2*patience, protocol.Hurry, maxLag)
+	if ctx.Err() == nil && c.Map().Version != m.Version {
+		return c.Health(ctx, maxLag)
+	}
+	health := Health{Map: m.Version, Whole: true}
+	for i, node := range m.Nodes {
+		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State}
+		if err := answers[i].Err; err != nil {
+			h.Problem = err.Error()
+		} else {
+			h.Status = &answers[i].Reply
+			h.Problem = problem(m, node, h.Status, maxLag)
+		}
+		health.Nodes, health.Whole = append(health.Nodes, h), health.Whole && h.Problem == ""
+	}
+	return health, ctx.Err()
+}
+
+func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag time.Duration) string {
+	switch {
+	case status.Failure != "":
+		return status.Failure
+	case status.Behind:
+		return "refilling an old or empty disk, which needs all its peers"
+	case !status.Ready:
+		return "catching up"
+	case !status.Settled:
+		return "taking on the new map"
+	case len(status.Damage) > 0:
+		return "holds damaged records"
+	case status.Missing > 0:
+		return "lacks copies"
+	case status.Lag >= maxLag || len(status.Lags) < len(m.Nodes)-1:
+		return "has yet to compare itself with a peer"
+	case node.State == cluster.Draining && status.Strays != 0:
+		return "handing off rooms"
+	}
+	return ""
+}
+
+// AwaitWhole returns once the cluster has every copy of all that was saved
+// before the call or, with the last Health that it saw, once ctx ends.
+func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
+	for began := time.Now(); err == nil; err = wait.For(ctx, 100*time.Millisecond) {
+		health, err := c.Health(ctx, time.Since(began))
+		if err != nil {
+			return last, err
+		}
+		if last = health; health.Whole {
+			return last, nil
+		}
+	}
+	return last, err
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Rooms implements source.Source.
+func (c *Client) Rooms(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for from, more := "", true; more; {
+			var rooms []string
+			var err error
+			if rooms, more, err = c.roomsFrom(ctx, from); err != nil {
+				yield("", err)
+				return
+			}
+			for _, room := range rooms {
+				if from = room + "\x00"; !yield(room, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// roomsFrom merges a page from all nodes but one, as far as every page reaches.
+// After the loss of a node it needs them all, until they have mended.
+func (c *Client) roomsFrom(ctx context.Context, from string) (rooms []string, more bool, err error) {
+	m := c.Map()
+	ask := func(ctx context.Context, node *wire.Peer) (protocol.RoomsReply, error) {
+		return protocol.Rooms.Call(ctx, node, protocol.RoomsRequest{From: from})
+	}
+	var reach string
+	unheard, spare, failure := len(m.Nodes), m.SaveCount()-1, errors.New("some are still catching up")
+	for r := range askAll(ctx, c, names(m.Nodes), quorumTimeout, ask) {
+		if r.err != nil {
+			failure = r.err
+			continue
+		}
+		page := r.value.Rooms
+		rooms = append(rooms, page...)
+		if r.value.More && len(page) > 0 && (!more || page[len(page)-1] < reach) {
+			reach, more = page[len(page)-1], true
+		}
+		if r.value.Ready {
+			if unheard--; !r.value.Mended {
+				spare = 0
+			}
+		}
+		if unheard <= spare {
+			break
+		}
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, false, ctx.Err()
+	case c.Map().Version != m.Version:
+		return c.roomsFrom(ctx, from)
+	case errors.Is(failure, wire.ErrDenied):
+		return nil, false, failure
+	case unheard > spare:
+		return nil, false, fmt.Errorf("%w: %w", source.ErrUnavailable, failure)
+	}
+	slices.Sort(rooms)
+	return slices.DeleteFunc(slices.Compact(rooms), func(room string) bool { return more && room > reach }), more, nil
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Checkpoint implements source.Source.
+func (c *Client) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (found history.Checkpoint, err error) {
+	if v, remembered := c.views.Peek(room); remembered {
+		if log := succession.Find(v.logs, replica); log == nil || log.End < pos {
+			c.views.Remove(room)
+		}
+	}
+	err = c.withView(ctx, room, func(v *view) error {
+		found, err = c.checkpoint(ctx, v, replica, pos)
+		return err
+	})
+	return found, err
+}
+
+func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos history.Pos) (history.Checkpoint, error) {
+	log := succession.Find(v.logs, replica)
+	if log == nil || pos < log.Expired {
+		return history.Checkpoint{}, nil
+	}
+	s := newSearch(v.room, log, max(log.Expired, 1), pos)
+	slices.Reverse(s.parts)
+	var denied atomic.Bool
+	ask := func(ctx context.Context, node *wire.Peer) (history.Checkpoint, error) {
+		checkpoint, err := protocol.Checkpoint.Call(ctx, node, s.parts)
+		if err == nil && checkpoint.Pos < log.Expired {
+			err = errNoCopy
+			denied.Store(true)
+		}
+		return checkpoint, err
+	}
+	found, err := consult(ctx, c, s, ask)
+	if err != nil && denied.Load() && len(s.complete) > 0 {
+		// The checkpoint at which retention begins may be only on a node that has expired the records after it too.
+		others := &search{Range: s.Range, parts: s.parts, partial: slices.DeleteFunc(s.partial, func(node string) bool { return slices.Contains(s.complete, node) })}
+		if len(others.partial) > 0 {
+			found, err = consult(ctx, c, others, ask)
+		}
+	}
+	var last history.Checkpoint
+	for _, checkpoint := range found {
+		if checkpoint.Pos > last.Pos {
+			last = checkpoint
+		}
+	}
+	return last, err
+}
+
+// SeekTime implements source.Source.
+func (c *Client) SeekTime(ctx context.Context, room, replica string, t time.Time) (first history.Pos, err error) {
+	nanos := int64(t.Sub(time.Unix(0, 0))) // unlike UnixNano, Sub saturates
+	settled := false                       // no newer record can change the answer
+	seek := func(v *view) error {
+		log := succession.Find(v.logs, replica)
+		if first = 1; log == nil {
+			return nil
+		}
+		s := newSearch(room, log, log.Expired+1, log.End)
+		found, err := consult(ctx, c, s, func(ctx context.Context, node *wire.Peer) (history.Pos, error) {
+			return protocol.Seek.Call(ctx, node, protocol.SeekRequest{Parts: s.parts, Time: nanos})
+		})
+		first = log.End + 1
+		for _, pos := range found {
+			if pos > 0 {
+				first = min(first, pos)
+			}
+		}
+		settled = first <= log.End
+		return err
+	}
+	if err = c.withView(ctx, room, seek); err == nil && !settled {
+		c.views.Remove(room)
+		err = c.withView(ctx, room, seek)
+	}
+	return first, err
+}
+
+// search is a question about a range of a log, which a node answers from the
+// records that it holds.
+type search struct {
+	source.Range
+	parts []protocol.Part
+	// complete holds all of the range that anyone does, and partial some of it.
+	complete, partial []string
+}
+
+func newSearch(room string, log *succession.Log, from, to history.Pos) *search {
+	s := &search{Range: source.Range{Replica: log.Replica, From: from, To: to}}
+	runsHeld := map[string]int{}
+	for _, p := range log.Pieces {
+		if p.From > to || p.To < from {
+			continue
+		}
+		part := protocol.Part{Log: protocol.LogID{Room: room, Replica: log.Replica}, Epoch: p.Run.Epoch, From: max(from, p.From), To: min(to, p.To)}
+		s.parts = append(s.parts, part)
+		wanted := succession.Between(max(part.From, log.Expired+1), part.To).Intersect(p.Run.Held)
+		for _, held := range p.Run.Copies {
+			if len(wanted.Without(held.Held)) == 0 {
+				runsHeld[held.Node]++
+			}
+			if !slices.Contains(s.partial, held.Node) {
+				s.partial = append(s.partial, held.Node)
+			}
+		}
+	}
+	for _, i := range rand.Perm(len(s.partial)) {
+		if node := s.partial[i]; runsHeld[node] == len(s.parts) {
+			s.complete = append(s.complete, node)
+		}
+	}
+	return s
+}
+
+// consult returns one complete node's answer or, if there is no such node, every node's.
+func consult[T any](ctx context.Context, c *Client, s *search, ask call[T]) (found []T, err error) {
+	switch {
+	case len(s.parts) == 0:
+	case len(s.complete) > 0:
+		limit := callTimeout
+		if len(s.complete) == 1 {
+			limit = 2 * patience // if it has paused, a new view will name others
+		}
+		limited, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		found = make([]T, 1)
+		found[0], err = askHolders(limited, c, c.pace.quickFirst(s.complete), nil, ask)
+	default:
+		for r := range askAll(ctx, c, s.partial, quorumTimeout, ask) {
+			if r.err == nil {
+				found = append(found, r.value)
+			} else if !errors.Is(r.err, errNoCopy) || len(found) == 0 {
+				err = r.err
+			}
+		}
+		if errors.Is(err, errNoCopy) && len(found) > 0 {
+			err = nil
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		return nil, &source.MissingError{Missing: []source.Missing{{Range: s.Range, Reason: source.Unavailable}}}
+	}
+	return found, nil
+}

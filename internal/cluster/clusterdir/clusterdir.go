@@ -1,0 +1,150 @@
+// Package clusterdir lays a cluster's files out in a folder:
+//
+//	cluster.json    records and reads; written last, so it marks a finished set-up
+//	recorder.json   only records
+//	reader.json     only reads
+//	sweeper.json    reads, and writes marks
+//	admin.json      does all that, changes the cluster and issues credentials
+//	NAME/           all that the node NAME needs, on whichever host it runs
+//	    node.json   its credential, and the newest map that it has seen
+//	    vote.json   its part in choosing the next map
+//	    data/       what it has captured
+//	    data.wear   by which it notices that data/ was emptied or rolled back
+//	    pid, lock   of the process that runs it
+//	    metrics     the address of that process's metrics
+package clusterdir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/cluster"
+)
+
+// The names in a cluster's folder, and in a node's.
+const (
+	ClusterFile  = "cluster.json"
+	RecorderFile = "recorder.json"
+	ReaderFile   = "reader.json"
+	SweeperFile  = "sweeper.json"
+	AdminFile    = "admin.json"
+
+	NodeFile    = "node.json"
+	VoteFile    = "vote.json"
+	DataDir     = "data"
+	PidFile     = "pid"
+	MetricsFile = "metrics"
+	lockFile    = "lock"
+)
+
+var clientFiles = []struct {
+	file, name string
+	role       cluster.Role
+}{
+	{RecorderFile, "recorder", cluster.RoleRecorder},
+	{ReaderFile, "reader", cluster.RoleReader},
+	{SweeperFile, "sweeper", cluster.RoleReader | cluster.RoleSweeper},
+	{ClusterFile, "client", cluster.RoleRecorder | cluster.RoleReader},
+}
+
+// Exists reports whether a cluster was set up in dir.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, ClusterFile))
+	return err == nil
+}
+
+// Create sets a new cluster up in dir. It never replaces the credentials of one that has been used.
+func Create(dir string, first *cluster.Map) error {
+	admin, nodes, err := cluster.Create(first)
+	if err != nil {
+		return err
+	}
+	if err := checkUnused(dir); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(disk.OS(), dir); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := SaveNode(filepath.Join(dir, node.Name), node); err != nil {
+			return err
+		}
+	}
+	if err := disk.WriteFile(filepath.Join(dir, AdminFile), admin.Marshal()); err != nil {
+		return err
+	}
+	for _, f := range clientFiles {
+		config, err := admin.Authority.Issue(f.name, f.role, admin.Map)
+		if err != nil {
+			return err
+		}
+		if err := disk.WriteFile(filepath.Join(dir, f.file), config.Marshal()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnused lets a set-up that was cut short be done again, which leaves
+// admin.json only in its last instants.
+func checkUnused(dir string) error {
+	for _, pattern := range []string{ClusterFile, AdminFile, "*/" + PidFile} {
+		if found, _ := fs.Glob(os.DirFS(dir), pattern); len(found) > 0 {
+			return fmt.Errorf("%s already holds a cluster's files (%s): use another folder", dir, found[0])
+		}
+	}
+	return nil
+}
+
+// SaveNode writes a node's credential and map into its folder, which it makes if need be.
+func SaveNode(nodeDir string, config *cluster.Config) error {
+	if err := disk.MakeDir(disk.OS(), nodeDir); err != nil {
+		return err
+	}
+	return rewrite(filepath.Join(nodeDir, NodeFile), config)
+}
+
+// Newest returns dir's cluster.json, with the newest map that it or a node in dir has seen.
+func Newest(dir string) (*cluster.Config, error) {
+	config, err := cluster.Load(filepath.Join(dir, ClusterFile))
+	if err != nil {
+		return nil, err
+	}
+	paths, _ := fs.Glob(os.DirFS(dir), "*/"+NodeFile)
+	for _, path := range paths {
+		// A node with a damaged file says so itself, and must not keep the others down.
+		node, err := cluster.Load(filepath.Join(dir, path))
+		if err == nil && node.SameCluster(config) && node.Map.Version > config.Map.Version {
+			config = config.WithMap(node.Map)
+		}
+	}
+	return config, nil
+}
+
+// Refresh puts newest's map into the file at path, and into the files that
+// Create wrote beside it. Stale files work too, as long as they name a node that runs.
+func Refresh(path string, newest *cluster.Config) error {
+	paths := []string{path}
+	for _, f := range clientFiles {
+		paths = append(paths, filepath.Join(filepath.Dir(path), f.file))
+	}
+	var errs []error
+	for _, path := range paths {
+		if old, err := cluster.Load(path); err == nil && old.SameCluster(newest) && old.Map.Version < newest.Map.Version {
+			errs = append(errs, rewrite(path, old.WithMap(newest.Map)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// rewrite follows a link, so that no second copy of a key takes the link's place.
+func rewrite(path string, config *cluster.Config) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	return disk.WriteFile(path, config.Marshal())
+}

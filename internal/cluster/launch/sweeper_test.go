@@ -1,0 +1,107 @@
+package launch_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/debug/sweep"
+)
+
+// splitRoom is a room whose replica b gets event a:5 wrong.
+func splitRoom(room string) string {
+	var last strings.Builder
+	writeEvent(&last, room, "b", 5, 99)
+	return events(room, "a", 5) + events(room, "b", 4) + last.String()
+}
+
+func get(t *testing.T, p *launch.Process, path string) string {
+	t.Helper()
+	addr := strings.TrimSpace(string(Must(os.ReadFile(filepath.Join(p.Dir, "metrics")))))
+	wantText(t, addr, "127.0.0.1:")
+	response, err := http.Get("http://" + addr + path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body := string(Must(io.ReadAll(response.Body)))
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("%s%s: %s: %s", p.Name, path, response.Status, body)
+	}
+	return body
+}
+
+func TestSweepersListAnnounceAndMeasure(t *testing.T) {
+	t.Parallel()
+	posted := make(chan sweep.Finding, 100)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var f sweep.Finding
+		_ = json.NewDecoder(r.Body).Decode(&f)
+		posted <- f
+	}))
+	defer hook.Close()
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: hook.URL})
+	listed := func(count int) func() bool {
+		return func() bool {
+			var summary sweep.Summary
+			out, _ := command(t, "splits", "--json", "--cluster", c.File).Output()
+			return json.Unmarshal(out, &summary) == nil && len(summary.Splits) == count
+		}
+	}
+
+	run(t, 0, splitRoom("secret")+events("healthy", "a", 5)+events("healthy", "b", 5), "record", "--cluster", c.File)
+	eventually(t, "the split is listed", listed(1))
+	select {
+	case f := <-posted:
+		if f.Room != "secret" || f.ID != "a:5" || f.Kind != "misapplied" || f.Replica != "b" {
+			t.Fatalf("the webhook got %+v", f)
+		}
+	case <-time.After(patience):
+		t.Fatal("the webhook got nothing")
+	}
+
+	var metrics string
+	for _, p := range []*launch.Process{c.Nodes[0], c.Sweepers[0], c.Sweepers[1]} {
+		get(t, p, "/healthz")
+		metrics += get(t, p, "/metrics")
+	}
+	get(t, c.Nodes[0], "/readyz")
+	if strings.Contains(metrics, "secret") {
+		t.Error("the metrics name a room")
+	}
+	for _, page := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
+		for _, name := range regexp.MustCompile(`splitpoint_\w+`).FindAllString(string(Must(os.ReadFile(page))), -1) {
+			if !strings.Contains(metrics, "\n"+name) {
+				t.Errorf("%s names %s, which is no metric", page, name)
+			}
+		}
+	}
+
+	c.Sweepers[0].Pause()
+	c.Nodes[1].Pause()
+	var input string
+	for _, room := range strings.Split("abcdefghijk\x1b", "") {
+		input += strings.ReplaceAll(splitRoom(room), `\x1b`, `\u001b`)
+	}
+	run(t, 0, input, "record", "--cluster", c.File)
+	eventually(t, "the other sweeper has taken over", listed(13))
+	if table := run(t, 0, "", "splits", "--cluster", c.File); strings.Count(table, "a:5") != 13 || strings.Contains(table, "\x1b") {
+		t.Fatalf("splits printed %q", table)
+	}
+}
+
+// A sweeper exits at once on such a URL, so each start shows whether it was given it.
+func TestOnlyUpTakesTheWebhookFromTheEnvironment(t *testing.T) {
+	t.Setenv(launch.WebhookVariable, "no URL")
+	get(t, start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1}).Sweepers[0], "/healthz")
+	wantText(t, run(t, 2, "", "up", "--dir", t.TempDir()), "webhook")
+}

@@ -1,0 +1,192 @@
+package membership
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// pollTimeout is how long a node gets to answer.
+const pollTimeout = 5 * time.Second
+
+var (
+	// ErrNotAdmin reports a credential that can't sign maps.
+	ErrNotAdmin = errors.New("this needs the cluster's admin.json")
+	// ErrNoMajority reports that too few nodes answered.
+	ErrNoMajority = errors.New("a majority of the nodes must answer")
+
+	errOutbid = errors.New("another admin got in first")
+)
+
+// Edit changes the next map in place. It may be applied to several versions in
+// turn, also to one that already has its change, which it must then leave as it is.
+type Edit func(next *cluster.Map) error
+
+// Change applies edit to the newest map, and returns the map that is then in force.
+func Change(ctx context.Context, client *wire.Client, edit Edit) (*cluster.Map, error) {
+	view := client.View()
+	authority := view.Config().Authority
+	if authority == nil {
+		return nil, ErrNotAdmin
+	}
+	p := &proposer{client: client}
+	for {
+		base := view.Map()
+		chosen, ours, err := p.choose(ctx, base, edit)
+		switch {
+		case err == nil && chosen == nil:
+			return base, nil
+		case err == nil:
+			if err := authority.Sign(chosen); err != nil {
+				return nil, err
+			}
+			if err := view.Adopt(chosen.Signed()); err != nil {
+				return nil, err
+			}
+			if err := announce(ctx, client); err != nil || ours {
+				return chosen, err
+			}
+		case view.Map() != base: // an answer brought a newer map
+		case errors.Is(err, errOutbid):
+			time.Sleep(rand.N(100 * time.Millisecond)) // so that two admins don't keep outbidding each other
+		default:
+			return nil, err
+		}
+	}
+}
+
+type proposer struct {
+	client  *wire.Client
+	highest uint64 // ballot number seen
+}
+
+// choose has base's nodes choose its successor. That is an earlier proposal,
+// ours or not, if one may already have been chosen; otherwise it is base with
+// edit, or nil where edit changes nothing.
+func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (chosen *cluster.Map, ours bool, err error) {
+	const randomBits = 48 // no two admins may use one number
+	b := ballot{Format: format, Version: base.Version + 1, Number: (p.highest>>randomBits+1)<<randomBits | rand.Uint64N(1<<randomBits)}
+	p.highest = b.Number
+	latest, err := p.poll(ctx, base, b)
+	if err != nil {
+		return nil, false, err
+	}
+	chosen = base.Next()
+	if ours = latest.Proposal == nil; ours {
+		if err := edit(chosen); err != nil {
+			return nil, false, err
+		}
+		if same(chosen, base.Next()) {
+			return nil, false, nil
+		}
+	} else {
+		chosen = new(cluster.Map)
+		if err := json.Unmarshal(latest.Proposal, chosen); err != nil {
+			return nil, false, err
+		}
+	}
+	if err := chosen.Validate(); err != nil {
+		return nil, false, err
+	}
+	b.Proposal = encode(chosen)
+	if _, err := p.poll(ctx, base, b); err != nil {
+		return nil, false, fmt.Errorf("the change is undecided, and the next change may complete it: %w", err)
+	}
+	return chosen, ours, nil
+}
+
+func same(a, b *cluster.Map) bool { return bytes.Equal(encode(a), encode(b)) }
+
+// poll returns once a majority has granted b, with the vote among them that has the latest proposal.
+func (p *proposer) poll(ctx context.Context, base *cluster.Map, b ballot) (latest vote, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	answers := askAll(ctx, p.client, base.Nodes, castVote, encode(b))
+	granted := 0
+	var failures []error
+	for range base.Nodes {
+		a := <-answers
+		var v vote
+		if a.err == nil {
+			v, a.err = decode[vote](a.body)
+		}
+		switch {
+		case p.client.View().Map() != base:
+			return vote{}, errOutbid
+		case a.err != nil:
+			failures = append(failures, a.err)
+		case v.Promised != b.Number:
+			p.highest = max(p.highest, v.Promised)
+			return vote{}, errOutbid
+		default:
+			if v.Accepted > latest.Accepted {
+				latest = v
+			}
+			if granted++; granted > len(base.Nodes)/2 {
+				return latest, nil
+			}
+		}
+	}
+	return vote{}, fmt.Errorf("%w, and %d of %d did:\n%w", ErrNoMajority, granted, len(base.Nodes), errors.Join(failures...))
+}
+
+type answer struct {
+	node string
+	body []byte
+	err  error
+}
+
+// askAll yields one answer for each node.
+func askAll(ctx context.Context, client *wire.Client, nodes []cluster.Node, method wire.Method, request []byte) <-chan answer {
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		done := func(body []byte, err error) {
+			if errors.Is(err, context.DeadlineExceeded) {
+				err = fmt.Errorf("node %s doesn't answer", node.Name)
+			}
+			answers <- answer{node.Name, body, err}
+		}
+		if err := client.Peer(node.Name).Go(ctx, method, request, done); err != nil {
+			done(nil, err)
+		}
+	}
+	return answers
+}
+
+// announce brings the client's map to the nodes. One that has it passes it on to all the others.
+func announce(ctx context.Context, client *wire.Client) error {
+	if err := Sync(ctx, client); err != nil {
+		return fmt.Errorf("the change is decided, but takes effect only with the next one: %w", err)
+	}
+	return nil
+}
+
+// Sync exchanges maps with the nodes. It fails only if none answers.
+func Sync(ctx context.Context, client *wire.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	m := client.View().Map()
+	answers := askAll(ctx, client, m.Nodes, ping, nil)
+	var failures []error
+	for range m.Nodes {
+		if a := <-answers; a.err != nil {
+			failures = append(failures, a.err)
+		} else {
+			defer time.AfterFunc(stragglerWait, cancel).Stop()
+		}
+	}
+	if len(failures) == len(m.Nodes) {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+// stragglerWait is how long Sync waits for the others, once one node has answered.
+const stragglerWait = 300 * time.Millisecond

@@ -1,0 +1,174 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// voters is a cluster of nodes that only vote, and that note every map they adopt.
+type voters struct {
+	t     *testing.T
+	admin *cluster.Config
+	all   []*Voter
+	stop  []func()
+
+	mu      sync.Mutex
+	adopted map[uint64]string
+}
+
+func startVoters(t *testing.T, count int) *voters {
+	var (
+		first     cluster.Map
+		listeners []net.Listener
+	)
+	for i := range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, listener)
+		first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: listener.Addr().String()})
+	}
+	admin, nodes, err := cluster.Create(&first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &voters{t: t, admin: admin, adopted: map[uint64]string{}}
+	for i, config := range nodes {
+		view := c.view(config)
+		voter, _ := NewVoter(view, nil, func([]byte) error { return nil })
+		server := wire.NewServer(view, nil)
+		voter.Register(server)
+		ctx, cancel := context.WithCancel(context.Background())
+		var serving sync.WaitGroup
+		serving.Go(func() { _ = server.Serve(ctx, listeners[i]) })
+		c.all, c.stop = append(c.all, voter), append(c.stop, func() { cancel(); serving.Wait() })
+		t.Cleanup(c.stop[i])
+	}
+	return c
+}
+
+func (c *voters) view(config *cluster.Config) *cluster.View {
+	view := cluster.NewView(config)
+	view.Persist(func(m *cluster.Map) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if other, ok := c.adopted[m.Version]; ok && other != string(m.Signed()) {
+			c.t.Errorf("two maps have version %d", m.Version)
+		}
+		c.adopted[m.Version] = string(m.Signed())
+		return nil
+	})
+	return view
+}
+
+// change is a fresh admin, with the file from set-up.
+func (c *voters) change(edit Edit) (*cluster.Map, error) {
+	client := wire.NewClient(c.view(c.admin), wire.ClientOptions{})
+	defer client.Close()
+	return Change(c.t.Context(), client, edit)
+}
+
+func TestConcurrentAdminsAllTakeEffectInOneLine(t *testing.T) {
+	c := startVoters(t, 5)
+	c.stop[4]()
+	const admins, changes = 4, 5
+	var running sync.WaitGroup
+	for admin := range admins {
+		running.Go(func() {
+			for i := range changes {
+				id := fmt.Sprint(admin, "-", i)
+				if m, err := c.change(Revoke(id)); err != nil || !slices.Contains(m.Revoked, id) {
+					t.Errorf("revoking %s: %v", id, err)
+				}
+			}
+		})
+	}
+	running.Wait()
+	m, err := c.change(func(*cluster.Map) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(m.Revoked) != admins*changes || m.Version != 1+admins*changes {
+		t.Fatalf("map %d has %v", m.Version, m.Revoked)
+	}
+}
+
+func TestChosenButUnannouncedMapIsCompleted(t *testing.T) {
+	c := startVoters(t, 3)
+	// An admin had two nodes accept this, signed it, and died.
+	orphan := c.admin.Map.Next()
+	orphan.Revoked = []string{"first"}
+	for _, voter := range c.all[:2] {
+		if _, err := voter.cast(ballot{Version: 2, Number: 1 << 60, Proposal: encode(orphan)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.stop[0]()
+	m, err := c.change(Revoke("second"))
+	if err != nil || m.Version != 3 || !slices.Equal(m.Revoked, []string{"first", "second"}) {
+		t.Fatalf("got %s, %v", encode(m), err)
+	}
+}
+
+func TestMinorityChangesNothing(t *testing.T) {
+	c := startVoters(t, 3)
+	c.stop[0]()
+	c.stop[1]()
+	if _, err := c.change(Revoke("x")); !errors.Is(err, ErrNoMajority) || len(c.adopted) > 0 {
+		t.Fatalf("got %v, and %d maps", err, len(c.adopted))
+	}
+}
+
+func TestOnlyAdminChanges(t *testing.T) {
+	c := startVoters(t, 1)
+	reader, _ := c.admin.Authority.Issue("reader", cluster.RoleReader, c.admin.Map)
+	client := wire.NewClient(cluster.NewView(reader), wire.ClientOptions{})
+	defer client.Close()
+	if _, err := Change(t.Context(), client, Revoke("x")); !errors.Is(err, ErrNotAdmin) {
+		t.Fatal(err)
+	}
+}
+
+func TestVoterKeepsItsPromiseAcrossRestart(t *testing.T) {
+	c := startVoters(t, 1)
+	var saved []byte
+	save := func(b []byte) error { saved = b; return nil }
+	before, _ := NewVoter(cluster.NewView(c.admin), nil, save)
+	if _, err := before.cast(ballot{Version: 2, Number: 9}); err != nil {
+		t.Fatal(err)
+	}
+	after, err := NewVoter(cluster.NewView(c.admin), saved, save)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v, _ := after.cast(ballot{Version: 2, Number: 8, Proposal: []byte("{}")}); v.Promised != 9 || v.Proposal != nil {
+		t.Fatalf("voted %+v", v)
+	}
+}
+
+func FuzzBallot(f *testing.F) {
+	admin, _, _ := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "a", Addr: "a:1"}}})
+	f.Add(encode(ballot{Format: format, Version: 2, Number: 1, Proposal: encode(admin.Map.Next())}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		b, err := decode[ballot](data)
+		if err != nil {
+			return
+		}
+		voter, _ := NewVoter(cluster.NewView(admin), nil, func(saved []byte) error {
+			if _, err := decode[vote](saved); err != nil {
+				t.Fatalf("saved %q, which it can't read: %v", saved, err)
+			}
+			return nil
+		})
+		_, _ = voter.cast(b)
+	})
+}

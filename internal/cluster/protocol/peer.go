@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const coordinators = cluster.RoleNode | cluster.RoleAdmin
+
+// The methods for nodes and operators.
+var (
+	// PutClaims saves claims, and then says what the node holds of each one's log.
+	PutClaims = method[[]LogClaim, []Holding](40, "put claims", coordinators, maxBatchBytes)
+	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
+	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
+	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
+	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.
+	Floors = method[[]string, [][]RunFloors](49, "floors", cluster.RoleNode, maxBatchBytes)
+	// Witness has a peer note the caller's wear, and returns the most that it has seen.
+	Witness = method[Wear, Wear](44, "witness", cluster.RoleNode, 256)
+	Status  = method[None, NodeStatus](45, "status", readers, 256)
+	// Hurry is Status, and also ends the node's rest from each peer that it lags by more than is given.
+	Hurry  = method[time.Duration, NodeStatus](47, "hurry", readers, 256)
+	Verify = method[None, Verified](46, "verify", readers, 256)
+)
+
+// LogClaim is a claim with its log.
+type LogClaim struct {
+	_     struct{} `cbor:",toarray"`
+	Log   LogID
+	Claim Claim
+}
+
+// RunFloors has the checkpoints that outlive a run's records, in order: those
+// after which later runs begin, and the one up to which it has expired.
+type RunFloors struct {
+	_           struct{} `cbor:",toarray"`
+	Replica     string
+	Epoch       uint64
+	Checkpoints []history.Checkpoint
+}
+
+// FetchRequest has a node copy parts from another, all of them, before it answers.
+type FetchRequest struct {
+	From  string
+	Parts []Part
+}
+
+// Cursor is a place in one node's feed of changed rooms. The zero Cursor, like
+// one that the node no longer knows, starts with all its rooms.
+type Cursor struct {
+	Life, Serial uint64
+	From         string // while all rooms are being listed, the next name
+}
+
+// InventoryReply lists the changed rooms for which the asking node is a candidate.
+type InventoryReply struct {
+	Map    uint64 // the version of the node's map, before it looked
+	Behind bool   // its disk may lack what it has acknowledged
+	Rooms  []Summary
+	Next   Cursor // if it has a From, ask again at once
+}
+
+// Summary says in short what a node holds of a room. Under load two nodes never
+// hold the same records, so a digest of those would tell nothing.
+type Summary struct {
+	_    struct{} `cbor:",toarray"`
+	Room string
+	// Runs digests the room's runs and their claims. It is zero if there are none.
+	Runs uint64
+	// Held has varints, for each run with records or an expiry: the run's place in
+	// the room, Run.Expired, a count, and the bounds of each stretch that can be read.
+	// A node that is no home to the room gets none.
+	Held cbor.ByteString
+}
+
+// Wear tells states of one node's disk apart: a later one has more. A node that
+// starts with less than it once showed has an old or an empty disk.
+type Wear struct {
+	Generation uint64 // grows each time that the node has caught up
+	Commits    uint64
+}
+
+// Less reports whether w is the earlier.
+func (w Wear) Less(other Wear) bool {
+	return w.Generation < other.Generation || (w.Generation == other.Generation && w.Commits < other.Commits)
+}
+
+// NodeStatus is a node's account of itself.
+type NodeStatus struct {
+	Map uint64 `json:"map"`
+	// Ready and Settled hold in all the node's partitions; see Standing.
+	Ready   bool   `json:"ready"`
+	Settled bool   `json:"settled"`
+	Behind  bool   `json:"behind"`            // it came back with an old or empty disk, and has yet to catch up
+	Failure string `json:"failure,omitempty"` // why its disk takes no writes
+
+	// Lag is the age of the oldest moment up to which it is known to hold all that
+	// one of its peers had for it, and Lags is that age for each peer.
+	Lag  time.Duration            `json:"lag_ns"`
+	Lags map[string]time.Duration `json:"lags_ns"`
+	// Missing counts the records that it is about to copy from its peers.
+	Missing uint64 `json:"missing"`
+	Strays  int    `json:"strays"` // rooms whose records it holds, but is no home to; -1 until counted
+	// Damage is what it holds but can't read, and has not yet mended.
+	Damage []Damage `json:"damage,omitempty"`
+
+	Recorders int `json:"recorders"` // those that have vouched within MaxLag
+	// Stalled counts recorders that are connected, but can't vouch.
+	Stalled     int           `json:"stalled"`
+	RecorderLag time.Duration `json:"recorder_lag_ns"` // the oldest vouch of a connected recorder
+	// PackTime is how long a pack has lately taken on the node. Repair gives way as it grows.
+	PackTime time.Duration `json:"pack_time_ns"`
+
+	RepairedBytes uint64 `json:"repaired_bytes"`
+	HandedOff     uint64 `json:"handed_off"` // rooms
+}
+
+// Damage is a range of a room that a node can't read.
+type Damage struct {
+	Room string `json:"room"`
+	source.Range
+}
+
+// Verified is the outcome of reading every byte that a node holds.
+type Verified struct {
+	Bytes  int64    `json:"bytes"`
+	Damage []Damage `json:"damage,omitempty"`
+}

@@ -1,0 +1,160 @@
+// Package protocol defines what recorders, debuggers and capture nodes say to
+// each other, and the rules that make the answers true. There is no leader and
+// no consensus: every fact is written once, by one writer, and copies merge.
+//
+// # Where facts lie
+//
+// A room's Candidates are its homes and the next two nodes in its order.
+// A fact is saved once two candidates have fsynced it (one, on a cluster of
+// one node). A reader hears from all candidates but
+// one, so it meets every saved fact, and never waits for one faulty node.
+//
+// # Runs
+//
+// A log is written in runs. Each has an epoch that no other writer has, so a
+// position within a run names one record for ever. A run starts from a Base in
+// an earlier run, and supersedes whatever that run holds beyond it.
+//
+// # A recorder's rules
+//
+//  1. Pick a random Session when starting.
+//  2. Open each log with NextEpoch(0). Any node coordinates the call: ask the
+//     room's first home, and the next one too if it is slow or fails. Repeating
+//     a call is harmless. If the answer is Later, try NextEpoch(Later).
+//  3. If the Tail is not empty, Declare it as the run's Base before appending,
+//     and before reporting any position as saved. A run has one Base for ever.
+//  4. Saved positions that are given again go to Compare, not Append.
+//  5. Append each pack to the room's homes, or in a backlog to two of them, and to
+//     further candidates while fewer than two homes answer. Send a node a span
+//     only if each earlier record of the run is saved, or that node has
+//     acknowledged it. So a hole on a node is always of saved records, which
+//     repair fills in. Repeats are harmless, and need not be cut alike.
+//  6. An answer whose Map is newer than the one that chose the nodes counts for
+//     nothing. The new map has arrived with it: send again.
+//  7. A span refused as Fenced ends the run. Open the log again, as Meek and
+//     with Resumes: that succeeds if the other writer is dead and wrote nothing.
+//     If the Base then lies in a run after one's own, give up without declaring it.
+//  8. To close a log, wait until its records are saved and Declare its End.
+//     Declare an End without Closed for records that were lost at the tail.
+//  9. Keep one Vouch call open to every node. When it returns a token, wait
+//     until all that was accepted before that moment is saved or declared lost,
+//     and echo the token in the next call. The token holds the node's own time
+//     of issue, so no clocks are compared, and an idle log costs nothing. If
+//     some logs are slow, echo it with their partitions as Behind, and again
+//     when they have caught up.
+//
+// What a dead recorder left in its spool may be appended and declared under
+// its old epochs, with no Open and no vouch.
+//
+// # A node's rules
+//
+//  1. Acknowledge only what is fsynced, and read the map's version afterwards.
+//  2. Once a run is claimed, refuse spans of earlier runs from recorders.
+//  3. Open first looks whether the epoch Succeeds the newest. Then it fences all
+//     candidates but one, so that the old writer can save nothing more, and sees
+//     to it that the Tail is on two nodes. Its claim names the runs that are Spent.
+//  4. After a start, call a partition Ready only once its peers' copies have
+//     been fetched; after a change of map, call it Settled only then.
+//  5. Drop a copy only on receipts from all its homes under the same map.
+//
+// # Encoding
+//
+// A call is a method's number and a body. A body is Version and then the
+// message in CBOR, except that Append's is a bare pack, with its own version,
+// and that the replies to Follow and Copy have layouts of their own.
+package protocol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// Version leads every message.
+const Version = 1
+
+// Candidates returns the nodes on which a partition's facts may be saved.
+func Candidates(m *cluster.Map, p cluster.Partition) []cluster.Node {
+	order := m.Order(p)
+	return order[:min(len(order), m.HomeCount()+2)]
+}
+
+// Method is a call with the types of its request and its reply.
+type Method[Request, Reply any] struct{ wire.Method }
+
+func method[Request, Reply any](id uint8, name string, roles cluster.Role, maxRequest int) Method[Request, Reply] {
+	return Method[Request, Reply]{wire.Method{ID: id, Name: name, Roles: roles, MaxRequest: maxRequest}}
+}
+
+// Call makes the call.
+func (m Method[Request, Reply]) Call(ctx context.Context, node *wire.Peer, request Request) (reply Reply, err error) {
+	body, err := node.Call(ctx, m.Method, Encode(request))
+	if err == nil {
+		err = Decode(body, &reply)
+	}
+	return reply, err
+}
+
+// Handle has the server answer the method.
+func (m Method[Request, Reply]) Handle(server *wire.Server, answer func(context.Context, *wire.Session, Request) (Reply, error)) {
+	server.Handle(m.Method, func(ctx context.Context, from *wire.Session, body []byte) ([]byte, error) {
+		var request Request
+		if err := decode(requestDecoder, body, &request); err != nil {
+			return nil, err
+		}
+		reply, err := answer(ctx, from, request)
+		if err != nil {
+			return nil, err
+		}
+		return Encode(reply), nil
+	})
+}
+
+// None is a request or a reply that says nothing.
+type None struct{}
+
+// ErrMalformed reports bytes that are not a message of this Version.
+var ErrMalformed = errors.New("malformed message")
+
+// A decoder checks lengths against the bytes at hand before it allocates, and
+// the transport bounds those. A node takes only short lists, since an item of
+// one byte can take a hundred in memory.
+var (
+	decoder        = newDecoder(1 << 22)
+	requestDecoder = newDecoder(2 * MaxDigests)
+)
+
+func newDecoder(maxItems int) cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: maxItems, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+// Encode returns a message's bytes.
+func Encode(message any) []byte {
+	body, err := cbor.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("protocol: %T is not a message: %v", message, err))
+	}
+	return append([]byte{Version}, body...)
+}
+
+// Decode reads what Encode wrote. The message doesn't alias body.
+func Decode(body []byte, message any) error { return decode(decoder, body, message) }
+
+func decode(decoder cbor.DecMode, body []byte, message any) error {
+	if len(body) == 0 || body[0] != Version {
+		return fmt.Errorf("%w: not of version %d", ErrMalformed, Version)
+	}
+	if err := decoder.Unmarshal(body[1:], message); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package protocol
+
+import (
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const readers = cluster.RoleReader | cluster.RoleNode
+
+// The methods for debuggers and sweepers.
+var (
+	Head       = method[HeadRequest, HeadReply](20, "head", readers, maxBatchBytes)
+	Poke       = method[PokeRequest, bool](21, "poke", readers, 256)
+	Read       = method[[]Part, ReadReply](22, "read", readers, maxBatchBytes)
+	Checkpoint = method[[]Part, history.Checkpoint](23, "checkpoint", readers, maxBatchBytes)
+	Seek       = method[SeekRequest, history.Pos](24, "seek", readers, maxBatchBytes)
+	Rooms      = method[RoomsRequest, RoomsReply](25, "rooms", readers, 0)
+	Mark       = method[MarkRequest, source.Mark](27, "mark", readers, 0)
+	PutMarks   = method[RoomMarks, None](28, "put marks", cluster.RoleSweeper, maxBatchBytes)
+)
+
+// MaxLag is how old a vouch may be while its logs count as live.
+const MaxLag = 10 * time.Second
+
+// HeadRequest asks what a node holds of at most MaxBatch rooms.
+type HeadRequest struct {
+	Rooms    []string
+	Replicas []string // if given, the one log that is wanted of each room
+}
+
+// HeadReply answers for each room, in order.
+type HeadReply struct {
+	Rooms []Holding
+	Live  []Live // those of the open logs' sessions that have vouched within MaxLag
+}
+
+// PokeRequest asks whether a session echoes a token that is issued from now on.
+type PokeRequest struct {
+	Session   Session
+	Partition *cluster.Partition // that the echo must cover; nil asks only for a sign of life
+}
+
+// Live is a session that has vouched for the room lately. Times are by the node's own clock.
+type Live struct {
+	_       struct{} `cbor:",toarray"`
+	Session Session
+	Age     time.Duration // since the token that it last echoed was issued
+	// Steady is how long it has been live without a break. A vouch that arrived
+	// during a query says nothing of answers that other nodes gave before it.
+	Steady time.Duration
+}
+
+// Part is a stretch of one run. Checkpoint and Seek take a log's parts in the
+// order in which to search them, and answer zero if they find nothing.
+type Part struct {
+	_        struct{} `cbor:",toarray"`
+	Log      LogID
+	Epoch    uint64
+	From, To history.Pos
+}
+
+// ReadReply holds blocks that cover as much of the parts
+// as the node has and as fits in some megabytes. They may hold more.
+type ReadReply struct{ Blocks [][]byte }
+
+// SeekRequest asks for the first record whose time is Time or later.
+type SeekRequest struct {
+	Parts []Part
+	Time  int64
+}
+
+// RoomsRequest asks for the rooms from a name on.
+type RoomsRequest struct{ From string }
+
+// RoomsReply is a page of rooms, in order.
+type RoomsReply struct {
+	Rooms []string
+	More  bool
+	// Ready and Mended hold in every partition; see Standing.
+	Ready, Mended bool
+}
+
+// MarkRequest asks for one of the sweeper's entries.
+type MarkRequest struct {
+	Room, Key string
+	AtLeast   uint64 // an older version is answered as none
+}
+
+// RoomMarks are some of one room's marks.
+type RoomMarks struct {
+	Room  string
+	Marks []source.Mark
+}

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/frame"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// manifest says what a file holds. The plan at the front is a manifest too,
+// with only what was known before the copy, so that a file that has lost its
+// end can still name what it lacks.
+type manifest struct {
+	Version    int         `json:"version"`
+	Room       string      `json:"room"`
+	Members    []string    `json:"members,omitempty"`
+	Logs       []*logEntry `json:"logs"`
+	Marks      []markPage  `json:"marks,omitempty"`
+	Stripes    []int64     `json:"stripes,omitempty"` // offsets of frames, at which a check can split its work
+	Attachment []byte      `json:"attachment,omitempty"`
+}
+
+// logEntry is a source.Log, in a form that doesn't change when that type does.
+type logEntry struct {
+	Replica  string            `json:"replica"`
+	Expired  history.Pos       `json:"expired"`
+	End      history.Pos       `json:"end"`
+	Chain    history.ChainHash `json:"chain"`
+	Time     time.Time         `json:"time"`
+	Tail     string            `json:"tail"`
+	Missing  []hole            `json:"missing,omitempty"`
+	Restores []history.Pos     `json:"restores,omitempty"`
+	Bases    [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
+	Pages    []indexPage       `json:"pages,omitempty"`
+
+	bases []history.Checkpoint // Bases, decoded
+}
+
+type hole struct {
+	From   history.Pos   `json:"from"`
+	To     history.Pos   `json:"to"`
+	Reason source.Reason `json:"reason"`
+}
+
+var tailNames = map[source.Tail]string{
+	source.Silent: "silent", source.Closed: "closed", source.Sealed: "sealed",
+	source.Excerpt: "excerpt", source.Unreachable: "unreachable",
+	// Nobody vouches for a file, but it ends at a point that was vouched for.
+	source.Live: "excerpt",
+}
+
+func (l *logEntry) log() source.Log {
+	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent}
+	for tail, name := range tailNames {
+		if name == l.Tail && tail != source.Live {
+			log.Tail = tail
+		}
+	}
+	for _, h := range l.Missing {
+		log.Missing = append(log.Missing, l.missing(h.From, h.To, h.Reason))
+	}
+	log.Restores = append(log.Restores, l.Restores...)
+	return log
+}
+
+func (l *logEntry) missing(from, to history.Pos, reason source.Reason) source.Missing {
+	return source.Missing{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: reason}
+}
+
+// held returns the positions that the log should have records for.
+func (l *logEntry) held() succession.Set {
+	held := succession.Between(l.Expired+1, l.End)
+	for _, h := range l.Missing {
+		held = held.Without(lostPositions(h.From, h.To))
+	}
+	return held
+}
+
+// lostPositions is a missing range as a set. It has no end if to is zero.
+func lostPositions(from, to history.Pos) succession.Set {
+	return succession.Between(from, cmp.Or(to, history.MaxPos))
+}
+
+func (m *manifest) head() source.Head {
+	head := source.Head{Members: append([]string(nil), m.Members...)}
+	for _, l := range m.Logs {
+		head.Logs = append(head.Logs, l.log())
+	}
+	return head
+}
+
+func parseManifest(body []byte) (*manifest, error) {
+	m := new(manifest)
+	err := json.Unmarshal(body, m)
+	if m.Version > version {
+		return nil, fmt.Errorf("the export has format version %d, and this program reads version %d", m.Version, version)
+	}
+	if err != nil || m.Version != version {
+		return nil, frame.ErrDamaged
+	}
+	for _, l := range m.Logs {
+		if l == nil || l.End > history.MaxPos {
+			return nil, frame.ErrDamaged
+		}
+		l.bases = make([]history.Checkpoint, len(l.Bases))
+		for i, encoded := range l.Bases {
+			if l.bases[i].UnmarshalBinary(encoded) != nil {
+				return nil, frame.ErrDamaged
+			}
+		}
+	}
+	return m, nil
+}

@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Plan says what to export.
+type Plan struct {
+	Room string
+	// Head is what the source said of the room. Records that have arrived since
+	// are left out.
+	Head source.Head
+	// Ranges are the positions to keep, or nil for all. Each is widened back to
+	// a checkpoint. What lies before a replica's first range is expired in the
+	// file, and what lies between its ranges is a gap. A replica with no range
+	// is left out. A To past the log's end, such as history.MaxPos, keeps the
+	// state of its tail; any other makes it an excerpt.
+	Ranges     []source.Range
+	Marks      []source.Mark
+	Attachment []byte                  // the caller's own, for File.Attachment
+	Progress   func(done, total int64) // optional; in records, called from any goroutine
+}
+
+// outline returns the manifest as far as it is known before the copy.
+func (p *Plan) outline(ctx context.Context, src source.Source) (*manifest, error) {
+	m := &manifest{Version: version, Room: p.Room, Members: slices.Clone(p.Head.Members)}
+	for _, log := range p.Head.Logs {
+		ranges := slices.DeleteFunc(slices.Clone(p.Ranges), func(r source.Range) bool { return r.Replica != log.Replica })
+		if p.Ranges == nil {
+			ranges = []source.Range{{From: 1, To: history.MaxPos}}
+		}
+		if len(ranges) == 0 {
+			m.Members = slices.DeleteFunc(m.Members, func(name string) bool { return name == log.Replica })
+			continue
+		}
+		entry, err := p.outlineLog(ctx, src, log, ranges)
+		if err != nil {
+			return nil, fmt.Errorf("replica %q: %w", log.Replica, err)
+		}
+		m.Logs = append(m.Logs, entry)
+	}
+	return m, nil
+}
+
+func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log, ranges []source.Range) (*logEntry, error) {
+	l := &logEntry{Replica: log.Replica, Chain: log.Chain, Time: log.Time, Tail: tailNames[log.Tail]}
+	slices.SortFunc(ranges, func(a, b source.Range) int { return cmp.Compare(a.From, b.From) })
+	var kept succession.Set
+	keepsTail := false
+	for i, r := range ranges {
+		keepsTail = keepsTail || r.To > log.End || r.To == log.End && log.Tail == source.Closed
+		to := max(min(r.To, log.End), log.Expired)
+		var base history.Checkpoint
+		if before := max(min(max(r.From, 1)-1, to), log.Expired); before > 0 {
+			var err error
+			if base, err = src.Checkpoint(ctx, p.Room, log.Replica, before); err != nil {
+				return nil, err
+			}
+		}
+		kept = kept.Union(succession.Between(base.Pos+1, to))
+		if i > 0 && base.Pos <= l.End {
+			l.End = max(l.End, to)
+			continue
+		}
+		if i == 0 {
+			l.Expired = base.Pos
+		} else {
+			l.Missing = append(l.Missing, hole{l.End + 1, base.Pos, source.Gap})
+		}
+		if base.Pos > 0 {
+			encoded, _ := base.AppendBinary(nil)
+			l.Bases, l.bases = append(l.Bases, encoded), append(l.bases, base)
+		}
+		l.End = to
+	}
+	if !keepsTail {
+		l.Tail = tailNames[source.Excerpt]
+	}
+	for _, m := range log.Missing {
+		if m.To == 0 && keepsTail && m.From > l.Expired {
+			l.Missing = append(l.Missing, hole{m.From, 0, m.Reason})
+			continue
+		}
+		for _, r := range kept.Intersect(lostPositions(m.From, m.To)) {
+			l.Missing = append(l.Missing, hole{r.From, r.To, m.Reason})
+		}
+	}
+	for _, pos := range log.Restores {
+		if kept.Has(pos) {
+			l.Restores = append(l.Restores, pos)
+		}
+	}
+	return l, nil
+}

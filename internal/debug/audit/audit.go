@@ -1,0 +1,118 @@
+// Package audit proves a room's logs whole the slow way: by reading every
+// record and computing the hash chains again.
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const pageSize = 1 << 16
+
+// page is a range of records, and what reading it showed.
+type page struct {
+	source.Range
+	prev, chain history.ChainHash
+	flaws       []source.Missing
+}
+
+// Room returns the number of records that it found sound, and the ranges that
+// are missing or don't lie on their log's chain.
+func Room(ctx context.Context, src source.Source, room string) (records uint64, flaws []source.Missing, err error) {
+	head, err := src.Head(ctx, room)
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, log := range head.Logs {
+		pages := paginate(log)
+		readers, reading := errgroup.WithContext(ctx)
+		readers.SetLimit(runtime.GOMAXPROCS(0))
+		for i := range pages {
+			readers.Go(func() error { return pages[i].read(reading, src, room) })
+		}
+		if err := readers.Wait(); err != nil {
+			return records, flaws, err
+		}
+		link(room, log, pages)
+		flaws = append(flaws, log.Missing...)
+		for _, p := range pages {
+			if flaws = append(flaws, p.flaws...); len(p.flaws) == 0 {
+				records += uint64(p.To-p.From) + 1
+			}
+		}
+	}
+	return records, flaws, nil
+}
+
+func paginate(log source.Log) (pages []page) {
+	held := succession.Between(log.Expired+1, log.End)
+	for _, m := range log.Missing {
+		held = held.Without(succession.Between(m.From, cmp.Or(m.To, log.End)))
+	}
+	for _, r := range held {
+		for from := r.From; from <= r.To; from += pageSize {
+			pages = append(pages, page{Range: source.Range{Replica: log.Replica, From: from, To: min(r.To, from+pageSize-1)}})
+		}
+	}
+	return pages
+}
+
+func (p *page) breaks() { p.flaws = []source.Missing{{Range: p.Range, Reason: source.Chain}} }
+
+// read computes the chain across the page, and checks what each span says of it.
+func (p *page) read(ctx context.Context, src source.Source, room string) error {
+	spans, err := src.Read(ctx, room, []source.Range{p.Range})
+	if missing := new(source.MissingError); errors.As(err, &missing) {
+		p.flaws = missing.Missing
+		return nil
+	} else if err != nil {
+		return err
+	}
+	slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+	var chainer history.Chainer
+	next := p.From
+	for _, s := range spans {
+		if s.Replica != p.Replica || next > p.To || next < s.First() || next > s.Last() {
+			continue
+		}
+		chain := s.Prev
+		for i := range s.Records {
+			r := &s.Records[i]
+			if r.Pos == p.From && next == p.From {
+				p.prev, p.chain = chain, chain
+			}
+			linked := r.Pos == next && next <= p.To && chain == p.chain
+			if chain = chainer.NextRecord(chain, r); linked {
+				p.chain, next = chain, next+1
+			}
+		}
+		if chain != s.Chain {
+			p.breaks()
+		}
+	}
+	if next <= p.To {
+		p.breaks()
+	}
+	return nil
+}
+
+// link checks that neighbouring pages join, and that the last ends where the head says.
+func link(room string, log source.Log, pages []page) {
+	last, chain, known := history.Pos(0), history.ChainStart(room, log.Replica), true
+	for i := range pages {
+		p := &pages[i]
+		if len(p.flaws) == 0 && ((known && p.From == last+1 && p.prev != chain) || (p.To == log.End && p.chain != log.Chain)) {
+			p.breaks()
+		}
+		last, chain, known = p.To, p.chain, len(p.flaws) == 0
+	}
+}

@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+)
+
+// tampered changes one record's payload, and with mend also its span's chain hash.
+type tampered struct {
+	source.Source
+	pos  history.Pos
+	mend bool
+}
+
+func (t tampered) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	spans, err := t.Source.Read(ctx, room, ranges)
+	for i := range spans {
+		if s := &spans[i]; s.First() <= t.pos && t.pos <= s.Last() {
+			s.Records = slices.Clone(s.Records)
+			if s.Records[t.pos-s.First()].Payload = []byte("2"); t.mend {
+				s.Chain = s.ChainAt(s.Last())
+			}
+		}
+	}
+	return spans, err
+}
+
+func TestAChangedRecordIsFound(t *testing.T) {
+	const end = pageSize + 100
+	var src memory.Source
+	records := make([]history.Record, end)
+	for i := range records {
+		records[i] = history.Record{Pos: history.Pos(i + 1), ID: history.ID{Origin: "a", Seq: uint64(i + 1)}, Payload: []byte("1")}
+	}
+	if err := src.Append("r", "a", records...); err != nil {
+		t.Fatal(err)
+	}
+	if sound, flaws, err := Room(t.Context(), &src, "r"); sound != end || len(flaws) > 0 || err != nil {
+		t.Fatalf("a sound room: %d records, %v, %v", sound, flaws, err)
+	}
+	for _, pos := range []history.Pos{1, 5000, pageSize, end} {
+		for _, mend := range []bool{false, true} {
+			_, flaws, err := Room(t.Context(), tampered{&src, pos, mend}, "r")
+			if err != nil || len(flaws) == 0 || flaws[0].Reason != source.Chain {
+				t.Errorf("a change at %d (mended: %t): %v, %v", pos, mend, flaws, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,114 @@
+// Package inspect answers the questions around a verdict: what a log holds,
+// what replaying it gives, what a state was, what became of an event, and what
+// two reported hashes mean. Its memory grows with a room's state, never with
+// its history.
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Open opens a room for one goroutine, which has no use for the large cache that a verdict wants.
+func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
+	room, err := timeline.Open(ctx, src, name)
+	if err == nil {
+		room.CacheBytes = 96 << 20
+	}
+	return room, err
+}
+
+// Visit takes a record and the state hash after it.
+type Visit func(e *timeline.Entry, state history.StateHash) error
+
+// Walk visits what is saved of a range, in order, with the recorded state
+// hashes. It steps over the ranges that the log is known to lack.
+func Walk(log *timeline.Log, from, to history.Pos, visit Visit) error {
+	for _, part := range Saved(log, from, to) {
+		state, err := stateBefore(log, part.From)
+		if err != nil {
+			return err
+		}
+		for e, err := range log.Scan(part.From, part.To) {
+			if err != nil {
+				return err
+			}
+			state = state.After(e.Record)
+			if err := visit(e, state); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Saved splits a range into its readable parts.
+func Saved(log *timeline.Log, from, to history.Pos) (parts []source.Range) {
+	to = min(to, log.End)
+	for _, m := range log.Lacks(from, to) {
+		if m.From > from {
+			parts = append(parts, source.Range{Replica: log.Replica, From: from, To: m.From - 1})
+		}
+		from = max(from, cmp.Or(m.To, to)+1)
+	}
+	if from <= to {
+		parts = append(parts, source.Range{Replica: log.Replica, From: from, To: to})
+	}
+	return parts
+}
+
+// stateBefore returns the recorded state hash just before pos. After records
+// that were captured and then lost, only a later checkpoint knows it.
+func stateBefore(log *timeline.Log, pos history.Pos) (history.StateHash, error) {
+	progress, err := log.ProgressAt(pos - 1)
+	if err != nil {
+		return history.StateHash{}, err
+	}
+	if !progress.Blind {
+		return progress.State, nil
+	}
+	end := Saved(log, pos, log.End)[0].To
+	var next history.Checkpoint
+	for reach, at := history.Pos(history.DefaultInterval), pos-1; next.Pos < pos && at < end; reach *= 2 {
+		at = min(pos+reach, end)
+		if next, err = log.Checkpoint(at); err != nil {
+			return history.StateHash{}, err
+		}
+	}
+	if next.Pos < pos {
+		return progress.State, nil
+	}
+	var change history.StateHash
+	for e, err := range log.Scan(pos, next.Pos) {
+		if err != nil || e.Kind != history.Event {
+			return progress.State, err
+		}
+		change = change.After(e.Record)
+	}
+	return next.State.Sub(change), nil
+}
+
+// Lacking is an error that names missing ranges, or nil if there are none.
+func Lacking(missing []source.Missing) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	return &source.MissingError{Missing: missing}
+}
+
+// CheckPos fails if a position lies past a log's end: with a refusal if the log may yet reach it.
+func CheckPos(log *timeline.Log, pos history.Pos) error {
+	switch {
+	case pos <= log.End:
+		return nil
+	case log.Tail == source.Closed:
+		return fmt.Errorf("replica %q has no position %d: its log was closed at %d", log.Replica, pos, log.End)
+	default:
+		return Lacking([]source.Missing{{Range: source.Range{Replica: log.Replica, From: log.End + 1, To: pos}, Reason: source.Unflushed}})
+	}
+}

@@ -1,0 +1,34 @@
+package marks
+
+import (
+	"errors"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/splitpoint/internal/format/squeeze"
+)
+
+// formatVersion also covers the rules of the examination: marks made under
+// other rules are recomputed, not migrated.
+const formatVersion = 1
+
+const maxBytes = 1 << 30 // of a mark, once expanded
+
+// These options are valid.
+var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+func encode(value any) ([]byte, error) {
+	plain, err := cbor.Marshal(value)
+	return squeeze.Append([]byte{formatVersion}, plain), err
+}
+
+func decode(stored []byte, into any) error {
+	if len(stored) == 0 || stored[0] != formatVersion {
+		return errors.New("missing, or in another format")
+	}
+	plain, err := squeeze.Expand(nil, stored[1:], maxBytes)
+	if err != nil {
+		return err
+	}
+	return decoder.Unmarshal(plain, into)
+}

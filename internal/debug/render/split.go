@@ -1,0 +1,198 @@
+package render
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+const mostValues = 10
+
+// split is one culprit in words.
+type split struct {
+	Headline, Meaning string
+	Facts             []fact
+	Expected, Actual  side
+	Even              bool // neither side is the right one
+	Values            []contrast
+	MoreValues        int
+}
+
+type fact struct {
+	Name, Text string
+	Code       bool
+}
+
+// side labels a column of values: with a word, and with what it stands for.
+type side struct{ Word, Means string }
+
+type contrast struct {
+	Key, Before      string
+	Expected, Actual Excerpt
+}
+
+func describe(c *verdict.Culprit, width int) split {
+	s := explain(c)
+	add := func(name, text string, code bool) {
+		if text != "" {
+			s.Facts = append(s.Facts, fact{name, text, code})
+		}
+	}
+	add("event", eventName(c.ID), true)
+	add("kind", Line(string(c.Kind)), false)
+	if c.Replica != "" {
+		add("replica", Name(c.Replica), true)
+	}
+	add("keys", Names(c.Keys), true)
+	if c.Kind != verdict.Drift {
+		add("applied on", positions(c.Positions), false)
+	}
+	evidence := c.Evidence
+	first, second := evidence.Payloads[evidence.Pair[0]], evidence.Payloads[evidence.Pair[1]]
+	if first != nil && second != nil && !bytes.Equal(first, second) {
+		x, y := Contrast(first, second, width)
+		add("payload on "+Name(evidence.Pair[0]), x.String(), true)
+		add("payload on "+Name(evidence.Pair[1]), y.String(), true)
+	} else if first != nil {
+		add("payload", Value(first, width), true)
+	} else if second != nil {
+		add("payload", Value(second, width), true)
+	}
+	if c.With != nil {
+		add("with event", eventName(c.With), true)
+		add("applied on", positions(c.WithPositions), false)
+		if evidence.WithPayload != nil {
+			add("payload", Value(evidence.WithPayload, width), true)
+		}
+	}
+	add("builds", builds(evidence.Builds), false)
+	switch {
+	case c.Unfollowed:
+	case c.Healed:
+		add("healed", "yes: the damage is gone by the end of the range", false)
+	default:
+		add("healed", "no: the damage is still there at the end of the range", false)
+	}
+	if evidence.Reproduced > 0 {
+		add("reducer", "reproduces the replicas on "+Count(evidence.Reproduced, "event")+" nearby", false)
+	}
+
+	shown := evidence.Values[:min(len(evidence.Values), mostValues)]
+	s.MoreValues = len(evidence.Values) - len(shown)
+	for _, value := range shown {
+		expected, actual := Contrast(value.Expected, value.Actual, width)
+		s.Values = append(s.Values, contrast{Name(value.Key), Value(value.Before, width), expected, actual})
+	}
+	return s
+}
+
+// Headline says in a few words what a culprit did.
+func Headline(c *verdict.Culprit) string { return explain(c).Headline }
+
+// explain says what a kind of split means, and what its two columns of values are.
+func explain(c *verdict.Culprit) split {
+	event, replica := eventName(c.ID), Name(c.Replica)
+	first, second := c.Evidence.Pair[0], c.Evidence.Pair[1]
+	say := fmt.Sprintf
+	switch c.Kind {
+	case verdict.Misapplied:
+		return split{
+			Headline: say("replica %s misapplied event %s", replica, event),
+			Meaning:  say("From the same inputs, %s got another outcome than the reducer gives.", replica),
+			Expected: side{"expected", "what the reducer gives"},
+			Actual:   side{"actual", say("what %s recorded", replica)},
+		}
+	case verdict.Order:
+		return split{
+			Headline: say("events %s and %s don't commute", event, eventName(c.With)),
+			Meaning: say("Replicas %s and %s applied them in different orders. Each followed the reducer, so the fault is in the merge.",
+				Name(first), Name(second)),
+			Expected: side{"on " + Name(first), order(c, first)},
+			Actual:   side{"on " + Name(second), order(c, second)},
+			Even:     true,
+		}
+	case verdict.Content:
+		return split{
+			Headline: say("event %s has different content on %s and %s", event, Name(first), Name(second)),
+			Meaning:  "One id stands for two payloads, and they don't have the same effect.",
+			Expected: side{"on " + Name(first), "what its payload gives"},
+			Actual:   side{"on " + Name(second), "what its payload gives"},
+			Even:     true,
+		}
+	case verdict.Duplicate:
+		return split{
+			Headline: say("replica %s applied event %s twice", replica, event),
+			Meaning:  say("It applied the event at position %d and again at %d, and the repeat changed its state.", c.Original, c.Positions[c.Replica]),
+			Expected: side{"expected", "a repeat changes nothing"},
+			Actual:   side{"actual", "after the repeat"},
+		}
+	case verdict.Skipped:
+		return split{
+			Headline: say("replica %s skipped event %s", replica, event),
+			Meaning:  "It applied the event's descendants but never the event, which changes the state. Its capture has no gap there.",
+			Expected: side{"expected", say("with the event, as on %s", Name(first))},
+			Actual:   side{"actual", "without it"},
+		}
+	default:
+		return split{
+			Headline: say("replica %s's state drifted %s", replica, between(c.Between)),
+			Meaning:  "No event is to blame: " + driftCause(c.Cause),
+			Expected: side{"expected", "what the last event left"},
+			Actual:   side{"actual", "what was found next"},
+		}
+	}
+}
+
+func order(c *verdict.Culprit, replica string) string {
+	first, second := c.ID, c.With
+	if c.WithPositions[replica] < c.Positions[replica] {
+		first, second = second, first
+	}
+	return eventName(first) + ", then " + eventName(second)
+}
+
+func between(ends *[2]history.Pos) string {
+	switch {
+	case ends == nil:
+		return "between events"
+	case ends[0] == 0:
+		return fmt.Sprintf("before position %d", ends[1])
+	default:
+		return fmt.Sprintf("between positions %d and %d", ends[0], ends[1])
+	}
+}
+
+func driftCause(cause string) string {
+	switch cause {
+	case "restore":
+		return "it was restored from a snapshot that isn't the state of the events that it claims to hold."
+	case "check":
+		return "a whole-state check found a change that no event made."
+	default:
+		return "something outside the reducer changed the state."
+	}
+}
+
+func builds(byReplica map[string]string) string {
+	var runs []string
+	named := false
+	for _, replica := range slices.Sorted(maps.Keys(byReplica)) {
+		named = named || byReplica[replica] != history.DefaultBuild
+		runs = append(runs, Name(replica)+" ran "+Name(byReplica[replica]))
+	}
+	if !named {
+		return ""
+	}
+	return list(runs)
+}
+
+func eventName(id *history.ID) string {
+	if id == nil {
+		return ""
+	}
+	return Name(id.String())
+}

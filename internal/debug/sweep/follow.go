@@ -1,0 +1,219 @@
+package sweep
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	// leaveTimeout bounds the farewell, which only saves the others rosterTTL.
+	leaveTimeout = 300 * time.Millisecond
+)
+
+// follower is a sweeper's dealings with one node. Sweeper.mu guards it.
+type follower struct {
+	peer      *wire.Peer
+	handovers []handover // for the next check-in
+	roster    heard[[]string]
+	listed    uint64 // the takeover since which the node has listed all its rooms
+	// Its feed has told of every change between these times.
+	unbrokenSince, fed time.Time
+}
+
+func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
+
+// follow deals with one node, until ctx ends.
+func (s *Sweeper) follow(ctx context.Context, peer *wire.Peer) {
+	f := &follower{peer: peer}
+	s.mu.Lock()
+	s.followers[peer.Name()] = f
+	s.mu.Unlock()
+	var running sync.WaitGroup
+	running.Go(func() { s.followChanges(ctx, f, peer) })
+	s.keepCheckingIn(ctx, f, peer)
+	running.Wait()
+	s.mu.Lock()
+	maps.DeleteFunc(s.followers, func(_ string, other *follower) bool { return other == f })
+	s.mu.Unlock()
+}
+
+func call[Request, Reply any](ctx context.Context, peer *wire.Peer, m protocol.Method[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return m.Call(ctx, peer, request)
+}
+
+func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Peer) {
+	var (
+		life, sent uint64 // the Board's life, and the last report that it has had
+		sentUnder  *cluster.Map
+		failing    bool
+	)
+	for ok := true; ok; ok = wait.For(ctx, checkInEvery) == nil {
+		m := s.options.Cluster.Map()
+		if m != sentUnder {
+			sent, sentUnder = 0, m
+		}
+		// The status comes first, so that it claims no more than the findings show.
+		request := checkIn{Status: s.Status()}
+		var serial uint64
+		request.Findings, serial = s.findingsSince(sent, m, peer.Name())
+		s.mu.Lock()
+		request.Handovers, f.handovers = f.handovers, nil
+		s.mu.Unlock()
+		reply, err := call(ctx, peer, checkInMethod, request)
+		if err != nil && !failing && ctx.Err() == nil {
+			s.options.Log.Warn("can't check in", "node", peer.Name(), "error", err)
+		}
+		if failing = err != nil; failing {
+			sent = 0 // it may come back with an empty Board
+			continue
+		}
+		if reply.Life != life && sent > 0 {
+			serial = 0
+		}
+		life, sent = reply.Life, serial
+		s.mu.Lock()
+		f.roster = heard[[]string]{reply.Sweepers, time.Now()}
+		s.mu.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	_, _ = checkInMethod.Call(ctx, peer, checkIn{Status: s.Status(), Leaving: true})
+}
+
+// shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
+func (s *Sweeper) shareOut(ctx context.Context) {
+	roster := s.tallyRoster()
+	if roster == nil || slices.Equal(roster, s.roster) {
+		return
+	}
+	self := s.Status().Name
+	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", roster)
+	var ours, gained share
+	for p := range cluster.Partition(cluster.Partitions) {
+		own := p.Weight(self)
+		ours[p] = !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
+		gained[p] = ours[p] && !s.owned[p]
+	}
+	gains := gained != share{}
+	if gains {
+		s.takeOver(ctx, gained)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roster, s.owned = roster, ours; gains {
+		s.takeovers++
+	}
+	for _, r := range s.rooms {
+		s.reassign(r)
+	}
+}
+
+// tallyRoster lists the sweepers at work, or none if no node answers. One counts only if
+// most of the nodes that answer us hear from it: one that reaches few can't do its share.
+func (s *Sweeper) tallyRoster() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	votes, voters := map[string]int{}, 0
+	for _, f := range s.followers {
+		if f.answers() {
+			voters++
+			for _, name := range f.roster.value {
+				votes[name]++
+			}
+		}
+	}
+	if voters == 0 {
+		return nil
+	}
+	roster := []string{s.status.Name}
+	for name, count := range votes {
+		if name != s.status.Name && count > voters/2 {
+			roster = append(roster, name)
+		}
+	}
+	slices.Sort(roster)
+	return roster
+}
+
+// followChanges reads a node's feed. After a takeover it has the node list all
+// its rooms again, since nobody knows how far the last owner had got.
+func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Peer) {
+	var (
+		cursor   protocol.Cursor
+		takeover uint64
+		take     func(rooms []string)
+	)
+	for {
+		s.mu.Lock()
+		if takeover != s.takeovers {
+			takeover, cursor = s.takeovers, protocol.Cursor{}
+		}
+		pause := min(s.pace/2, time.Second)
+		s.mu.Unlock()
+
+		if takeover > 0 {
+			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
+				if cursor.From == "" {
+					take = s.takerFor(f, takeover, reply.Next.From != "" || cursor.Life != reply.Next.Life)
+				}
+				take(reply.Rooms)
+				s.hasten(reply.Busy)
+				if cursor = reply.Next; cursor.From != "" {
+					continue
+				}
+				s.mu.Lock()
+				f.listed, f.fed = takeover, time.Now()
+				s.mu.Unlock()
+			}
+		}
+		if wait.For(ctx, pause) != nil {
+			return
+		}
+	}
+}
+
+// takerFor says what to do with a feed's reply, and with any further pages of it.
+//
+// A node lists all its rooms when it has restarted. But each saved record is on
+// another node too, so if no other feed has had a break, the listing is no news.
+func (s *Sweeper) takerFor(f *follower, takeover uint64, listing bool) func(rooms []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, m := time.Now(), s.options.Cluster.Map()
+	covered := listing && f.listed == takeover && m.SaveCount() > 1 && len(s.followers) == len(m.Nodes)
+	for _, other := range s.followers {
+		covered = covered && (other == f || other.unbrokenSince.Before(f.fed) && now.Sub(other.fed) < rosterTTL)
+	}
+	if listing {
+		f.unbrokenSince = now
+	}
+	if covered {
+		return s.check
+	}
+	return func(rooms []string) { s.note(rooms, listing) }
+}
+
+// allListed reports whether the nodes that answer have listed their rooms since the last takeover.
+func (s *Sweeper) allListed() bool {
+	listed := false
+	for _, f := range s.followers {
+		if f.answers() {
+			if listed = f.listed == s.takeovers; !listed {
+				break
+			}
+		}
+	}
+	return listed && s.takeovers > 0
+}

@@ -1,0 +1,264 @@
+package sweep
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/cluster/wire/wiretest"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// world is three nodes with real Boards, on a fake clock, over rooms that are only counters.
+type world struct {
+	t       *testing.T
+	network wiretest.Network
+	admin   *cluster.Config
+	nodes   []*cluster.Config
+	stop    [3]func()
+
+	mu     sync.Mutex
+	serial uint64
+	rooms  map[string]*counters
+	marks  map[string]source.Mark
+	hooked []string      // rooms, as the webhook took them
+	hook   error         // what it answers
+	down   bool          // visits fail
+	delay  time.Duration // that a visit waits for nodes
+	cores  chan struct{} // if set, a visit takes one for its time
+}
+
+type counters struct {
+	ragged                uint64 // events that every visit examines again
+	serial, events, swept uint64
+	splitAt               uint64
+	milestone             time.Time
+	visits                map[*Sweeper]int
+	handed                map[*Sweeper]string // the handover that each was given
+	trouble               func()              // runs in each visit
+}
+
+const slice = 12000 // events in a visit
+
+func withWorld(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{t: t, rooms: map[string]*counters{}, marks: map[string]source.Mark{}}
+		var first cluster.Map
+		for i := range w.stop {
+			first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprintf("n%d:1", i)})
+		}
+		var err error
+		if w.admin, w.nodes, err = cluster.Create(&first); err != nil {
+			t.Fatal(err)
+		}
+		for i := range w.stop {
+			w.startNode(i)
+		}
+		test(w)
+	})
+}
+
+func (w *world) startNode(i int) {
+	server, board := wire.NewServer(cluster.NewView(w.nodes[i]), nil), NewBoard()
+	board.Register(server, feed{w, board.life})
+	w.stop[i] = w.network.Serve(w.t, w.admin.Map.Nodes[i].Addr, server.Serve)
+}
+
+type feed struct {
+	*world
+	life uint64
+}
+
+func (f feed) Changed(since protocol.Cursor) (rooms []string, _ protocol.Cursor, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, r := range f.rooms {
+		if since.Life != f.life || r.serial > since.Serial {
+			rooms = append(rooms, name)
+		}
+	}
+	return rooms, protocol.Cursor{Life: f.life, Serial: f.serial}, nil
+}
+
+func (f feed) Busy() (rooms []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, r := range f.rooms {
+		if time.Since(r.milestone) < 3*time.Second {
+			rooms = append(rooms, name)
+		}
+	}
+	return rooms
+}
+
+// change edits a room, and puts it in the feed.
+func (w *world) change(name string, edit func(*counters)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rooms[name] == nil {
+		w.rooms[name] = &counters{visits: map[*Sweeper]int{}, handed: map[*Sweeper]string{}}
+	}
+	w.serial++
+	w.rooms[name].serial = w.serial
+	edit(w.rooms[name])
+}
+
+func (w *world) write(name string, events uint64) {
+	w.change(name, func(r *counters) {
+		if r.events/3072 != (r.events+events)/3072 { // 1,024 positions, for three pairs
+			r.milestone = time.Now()
+		}
+		r.events += events
+	})
+}
+
+func (w *world) split(name string) {
+	w.change(name, func(r *counters) { r.events++; r.splitAt = r.events })
+}
+
+func (w *world) room(name string) counters {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := *w.rooms[name]
+	r.visits, r.handed = maps.Clone(r.visits), maps.Clone(r.handed)
+	return r
+}
+
+// fakeMarks is a real client, but for marks.
+type fakeMarks struct {
+	*client.Client
+	w *world
+}
+
+func (f fakeMarks) Mark(_ context.Context, room, key string, _ uint64) (source.Mark, error) {
+	f.w.mu.Lock()
+	defer f.w.mu.Unlock()
+	return f.w.marks[room+"/"+key], nil
+}
+
+func (f fakeMarks) PutMarks(_ context.Context, room string, marks []source.Mark) error {
+	f.w.mu.Lock()
+	defer f.w.mu.Unlock()
+	for _, mark := range marks {
+		f.w.marks[room+"/"+mark.Key] = mark
+	}
+	return nil
+}
+
+func (w *world) connect() *wire.Client {
+	return wire.NewClient(cluster.NewView(w.admin), wire.ClientOptions{Dial: w.network.Dial})
+}
+
+// startSweeper returns a way to end it without a word, as a crash or a pause does.
+func (w *world) startSweeper() (s *Sweeper, crash func()) {
+	nodes := client.New(w.connect())
+	s = New(Options{
+		Cluster: fakeMarks{nodes, w},
+		Visit: func(_ context.Context, name string) (verdict.Swept, error) {
+			w.mu.Lock()
+			down := w.down
+			w.mu.Unlock()
+			if down {
+				return verdict.Swept{}, source.ErrUnavailable
+			}
+			return w.visit(s, name), nil
+		},
+		TakeOver: func(name string, handover []byte) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.rooms[name].handed[s] = string(handover)
+		},
+		Webhook: func(_ context.Context, f Finding) error {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if w.hook == nil {
+				w.hooked = append(w.hooked, f.Room)
+			}
+			return w.hook
+		},
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	crash = func() {
+		nodes.Close()
+		cancel()
+		running.Wait()
+	}
+	w.t.Cleanup(crash)
+	return s, crash
+}
+
+func (w *world) visit(by *Sweeper, name string) verdict.Swept {
+	if trouble := w.room(name).trouble; trouble != nil {
+		trouble()
+	}
+	w.mu.Lock()
+	r := w.rooms[name]
+	events := min(r.events-r.swept, slice)
+	r.swept += events
+	r.visits[by]++
+	swept := verdict.Swept{Examined: int64(events + r.ragged), Held: int64(r.ragged), Behind: r.swept < r.events, Handover: []byte(name)}
+	if r.splitAt != 0 && r.swept >= r.splitAt {
+		swept.Split = &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: r.splitAt}, Replica: "b"}
+	}
+	cores, delay := w.cores, w.delay
+	w.mu.Unlock()
+	time.Sleep(delay)
+	if cores != nil {
+		cores <- struct{}{}
+		defer func() { <-cores }()
+	}
+	time.Sleep(time.Millisecond + time.Duration(events)*time.Second/slice/10)
+	return swept
+}
+
+func (w *world) survey() Summary {
+	w.t.Helper()
+	nodes := w.connect()
+	defer nodes.Close()
+	summary, err := Survey(w.t.Context(), nodes)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return summary
+}
+
+func (w *world) wantSplits(want ...string) {
+	w.t.Helper()
+	var got []string
+	for _, f := range w.survey().Splits {
+		got = append(got, f.Room)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		w.t.Fatalf("listed %d splits, want %d: %.10q", len(got), len(want), got)
+	}
+}
+
+func roomNames(n int) (names []string) {
+	for i := range n {
+		names = append(names, fmt.Sprint("room-", i))
+	}
+	return names
+}
+
+// chatter gives each room an event every other second, for a time.
+func (w *world) chatter(rooms []string, d time.Duration) {
+	for range d / (2 * time.Second) {
+		for _, name := range rooms {
+			w.write(name, 1)
+		}
+		time.Sleep(2 * time.Second)
+	}
+}

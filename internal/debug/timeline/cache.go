@@ -1,0 +1,252 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// recordBytes is a decoded record's cost apart from its payload.
+const recordBytes = 260
+
+// chunk is a range of one log that has been asked for. A log's chunks never overlap.
+type chunk struct {
+	log      *Log
+	from, to history.Pos
+	ready    chan struct{} // closed once spans or err is set
+	spans    []*history.Span
+	err      error
+	weight   int
+
+	number  sync.Once
+	entries []Entry
+}
+
+// chunkAt returns the loaded chunk that holds pos. On a miss it reads up to through.
+func (l *Log) chunkAt(pos, through history.Pos) (*chunk, error) {
+	if lacking := l.Lacks(pos, pos); len(lacking) > 0 {
+		return nil, &source.MissingError{Missing: lacking}
+	}
+	if pos == 0 || pos > l.End {
+		return nil, l.lost(pos, pos)
+	}
+	for {
+		l.Room.mu.Lock()
+		var claimed []*chunk
+		c := l.find(pos)
+		if c == nil {
+			claimed = l.claim(pos, through)
+			c = claimed[0]
+		}
+		l.Room.mu.Unlock()
+		l.Room.load(claimed)
+		<-c.ready
+		// Another caller's read may have failed on a range that isn't needed here.
+		if c.err == nil || claimed != nil {
+			c.number.Do(c.numberEntries)
+			return c, c.err
+		}
+	}
+}
+
+// prefetch starts reading a range, and the same range of the logs that are read together with this one.
+func (l *Log) prefetch(from, to history.Pos, together bool) {
+	l.Room.mu.Lock()
+	claimed := l.claim(from, to)
+	if together && len(claimed) > 0 {
+		for _, other := range l.Room.together {
+			// Logs of very different lengths don't hold the same events at the same positions.
+			if max(l.End, other.End)-min(l.End, other.End) <= 1<<18 {
+				claimed = append(claimed, other.claim(from, to)...)
+			}
+		}
+	}
+	l.Room.mu.Unlock()
+	if len(claimed) > 0 {
+		go l.Room.load(claimed)
+	}
+}
+
+// Reach estimates how many positions of the logs that are read together fill half the cache.
+func (r *Room) Reach() history.Pos {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return history.Pos(r.CacheBytes / 2 / max(len(r.together), 2) / max(r.weight/max(r.records, 1), recordBytes))
+}
+
+// Preload starts one read of what follows a position on each of some logs.
+func (r *Room) Preload(after map[*Log]history.Pos) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var claimed []*chunk
+	for _, l := range r.Logs {
+		if pos, wanted := after[l]; wanted {
+			claimed = append(claimed, l.claim(pos+1, pos+scanRead)...)
+		}
+	}
+	if len(claimed) > 0 {
+		go r.load(claimed)
+	}
+}
+
+func (l *Log) search(pos history.Pos) int {
+	return sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to >= pos })
+}
+
+func (l *Log) find(pos history.Pos) *chunk {
+	if i := l.search(pos); i < len(l.chunks) && l.chunks[i].from <= pos {
+		return l.chunks[i]
+	}
+	return nil
+}
+
+// claim adds a chunk for each readable part of a range that has none.
+func (l *Log) claim(from, to history.Pos) []*chunk {
+	var claimed []*chunk
+	for from, to = max(from, l.Expired+1), min(to, l.End); from <= to; {
+		i, last := l.search(from), to
+		if i < len(l.chunks) {
+			if l.chunks[i].from <= from {
+				from = l.chunks[i].to + 1
+				continue
+			}
+			last = min(last, l.chunks[i].from-1)
+		}
+		if lacking := l.Lacks(from, last); len(lacking) > 0 {
+			if lacking[0].From <= from {
+				from = cmp.Or(lacking[0].To, to) + 1
+				continue
+			}
+			last = lacking[0].From - 1
+		}
+		c := &chunk{log: l, from: from, to: last, ready: make(chan struct{})}
+		l.chunks, claimed, from = slices.Insert(l.chunks, i, c), append(claimed, c), last+1
+	}
+	return claimed
+}
+
+// load fills claimed chunks with one read, and keeps whatever else came with them.
+func (r *Room) load(claimed []*chunk) {
+	if len(claimed) == 0 {
+		return
+	}
+	ranges := make([]source.Range, len(claimed))
+	for i, c := range claimed {
+		ranges[i] = source.Range{Replica: c.log.Replica, From: c.from, To: c.to}
+	}
+	spans, err := r.src.Read(r.ctx, r.Name, ranges)
+	slices.SortFunc(spans, func(x, y history.Span) int { return cmp.Compare(x.First(), y.First()) })
+	for _, c := range claimed {
+		if c.err = err; err == nil {
+			c.take(spans)
+			c.number.Do(c.numberEntries)
+		}
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range spans {
+		if log, err := r.Log(spans[i].Replica); err == nil {
+			for _, c := range log.claim(spans[i].First(), spans[i].Last()) {
+				c.take(spans[i : i+1])
+				claimed = append(claimed, c)
+			}
+		}
+	}
+	for _, c := range claimed {
+		if c.err != nil {
+			c.drop()
+		} else {
+			r.loaded, r.weight, r.records = append(r.loaded, c), r.weight+c.weight, r.records+c.len()
+		}
+		close(c.ready)
+	}
+	for r.weight > r.CacheBytes && len(r.loaded) > len(claimed) {
+		r.loaded[0].drop()
+		r.weight, r.records = r.weight-r.loaded[0].weight, r.records-r.loaded[0].len()
+		r.loaded[0], r.loaded = nil, r.loaded[1:]
+	}
+}
+
+// take keeps the spans that cover the chunk, from a list in order of position.
+func (c *chunk) take(spans []history.Span) {
+	next := c.from
+	for i := range spans {
+		if span := &spans[i]; span.Replica == c.log.Replica && span.First() <= next && next <= min(span.Last(), c.to) {
+			last := min(span.Last(), c.to)
+			for j := next - span.First(); j <= last-span.First(); j++ {
+				c.weight += recordBytes + 2*len(span.Records[j].Payload)
+			}
+			if c.replaced(span) {
+				c.err = c.log.Inconsistent(span.First(), span.Last())
+				return
+			}
+			c.spans, next = append(c.spans, span), last+1
+		}
+	}
+	if next <= c.to {
+		c.err = c.log.lost(next, c.to)
+	}
+}
+
+// replaced reports whether a span belongs to another chain than the one being
+// read, as when a new run has overwritten a tail that was never acknowledged.
+func (c *chunk) replaced(span *history.Span) bool {
+	if n := len(c.spans); n > 0 && c.spans[n-1].Last()+1 == span.First() && c.spans[n-1].Chain != span.Prev {
+		return true
+	}
+	return c.to == c.log.End && span.Last() >= c.to && span.ChainAt(c.to) != c.log.Chain
+}
+
+func (c *chunk) len() int { return int(c.to + 1 - c.from) }
+
+func (c *chunk) drop() {
+	i := c.log.search(c.from)
+	c.log.chunks = slices.Delete(c.log.chunks, i, i+1)
+}
+
+func (c *chunk) numberEntries() {
+	if c.err != nil {
+		return
+	}
+	// A memo of its own keeps each parallel load off the shared table's lock.
+	origins := c.log.Room.Origins
+	memo := originMemos.Get().(*originMemo)
+	defer originMemos.Put(memo)
+	if memo.origins != origins {
+		*memo = originMemo{origins, map[string]uint32{}}
+	}
+	dot := func(id history.ID) history.Dot {
+		number, known := memo.numbers[id.Origin]
+		if !known {
+			dot := origins.Dot(id)
+			number, memo.numbers[origins.ID(dot).Origin] = dot.Origin, dot.Origin // the table's copy of the name pins no block
+		}
+		return history.Dot{Origin: number, Seq: id.Seq}
+	}
+	c.entries = make([]Entry, c.len())
+	parents, next := make([]history.Dot, 0, 2*len(c.entries)), c.from
+	for _, span := range c.spans {
+		for ; next <= min(span.Last(), c.to); next++ {
+			e := &c.entries[next-c.from]
+			if e.Record, e.Log = &span.Records[next-span.First()], c.log; e.Kind == history.Event {
+				first := len(parents)
+				for _, parent := range e.Parents {
+					parents = append(parents, dot(parent))
+				}
+				e.Dot, e.ParentDots = dot(e.ID), parents[first:len(parents):len(parents)]
+			}
+		}
+	}
+}
+
+type originMemo struct {
+	origins *history.Origins
+	numbers map[string]uint32
+}
+
+var originMemos = sync.Pool{New: func() any { return new(originMemo) }}

@@ -1,0 +1,116 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// A query works at a few places in a room, and its time is the round trips that
+// it makes one after another. So a place is fetched whole, in one: the checkpoint
+// before it, and the records from there on.
+
+const (
+	// nearby is how far one event usually lies from the same position on another replica, at most.
+	nearby = 512
+	// blockRead is the length of a busy room's blocks. Reads that end where they do decode none twice.
+	blockRead       = 2048
+	keptCheckpoints = 64
+)
+
+// askedCheckpoint is the answer for every position in a range.
+type askedCheckpoint struct {
+	from, to history.Pos
+	get      func() (history.Checkpoint, error)
+}
+
+// NoteSpacing has the room expect checkpoints as far apart as they are at some progress.
+func (r *Room) NoteSpacing(p *history.Progress) {
+	r.spacing.Store(p.Spacing(history.DefaultInterval))
+}
+
+// between returns the positions that most likely have the same last checkpoint as pos.
+func (r *Room) between(pos history.Pos) (first, last history.Pos) {
+	spacing := history.Pos(max(r.spacing.Load(), history.DefaultInterval))
+	first = pos / spacing * spacing
+	return first, first + spacing - 1
+}
+
+// Approach starts to fetch what it takes to know the cuts near a position, on all the logs that are read together.
+func (r *Room) Approach(pos history.Pos) {
+	r.mu.Lock()
+	together := r.together
+	r.mu.Unlock()
+	for _, l := range together {
+		l.approach(pos-min(pos, 2*nearby), pos+nearby)
+	}
+}
+
+// approach starts to fetch what ProgressAt takes at any of a few positions.
+func (l *Log) approach(from, to history.Pos) {
+	if from, to = max(from, l.Expired), min(to, l.End); from > to {
+		return
+	}
+	go l.checkpointThrough(from) //nolint:errcheck // whoever needs it is told
+	first, last := l.Room.between(from)
+	if to > last {
+		go l.checkpointThrough(to) //nolint:errcheck // the same
+	}
+	l.readAhead(first+1, (to+blockRead-1)/blockRead*blockRead, blockRead)
+}
+
+// Checkpoint returns the log's last checkpoint at or before pos.
+func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
+	checkpoint, _, err := l.checkpointThrough(pos)
+	return checkpoint, err
+}
+
+// checkpointThrough is Checkpoint, with a position through which there is no later one.
+func (l *Log) checkpointThrough(pos history.Pos) (_ history.Checkpoint, through history.Pos, _ error) {
+	// All who want this checkpoint ask the same question, and so share one call.
+	if _, last := l.Room.between(pos); pos < min(last, l.End) && len(l.Lacks(pos, last)) == 0 && pos > 0 {
+		if checkpoint, err := l.askCheckpoint(min(last, l.End)); err == nil && checkpoint.Pos <= pos {
+			return checkpoint, min(last, l.End), nil
+		}
+	}
+	checkpoint, err := l.askCheckpoint(pos)
+	return checkpoint, pos, err
+}
+
+func (l *Log) askCheckpoint(pos history.Pos) (history.Checkpoint, error) {
+	if pos == 0 {
+		return history.Checkpoint{}, nil
+	}
+	l.Room.mu.Lock()
+	i := slices.IndexFunc(l.checkpoints, func(c *askedCheckpoint) bool { return c.from <= pos && pos <= c.to })
+	if i < 0 {
+		asked := &askedCheckpoint{from: pos, to: pos}
+		asked.get = wait.Once(func() (history.Checkpoint, error) {
+			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
+			if err == nil && pos >= l.Expired && checkpoint.Pos < l.Expired { // retention has moved on since the head
+				expired := source.Range{Replica: l.Replica, From: 1, To: pos}
+				err = &source.MissingError{Missing: []source.Missing{{Range: expired, Reason: source.Expired}}}
+			}
+			if err == nil {
+				l.Room.mu.Lock()
+				defer l.Room.mu.Unlock()
+				asked.from = checkpoint.Pos
+			}
+			return checkpoint, err
+		})
+		l.checkpoints = append(l.checkpoints[max(len(l.checkpoints)-keptCheckpoints, 0):], asked)
+		i = len(l.checkpoints) - 1
+	}
+	get := l.checkpoints[i].get
+	l.Room.mu.Unlock()
+	return get()
+}
+
+// SeekTime returns the position of the first retained record at or after t, or one past the end.
+func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
+	pos, err := l.seeks.Get(t, func() (history.Pos, error) { return l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t) })
+	return min(pos, l.End+1), err
+}

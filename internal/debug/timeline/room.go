@@ -1,0 +1,156 @@
+// Package timeline reads one room's logs from a source: in order, backwards or
+// at a point, through one cache, and with each event's origin numbered so that
+// cuts are cheap.
+package timeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// ErrNoReplica reports a name that the room doesn't know.
+var ErrNoReplica = errors.New("no such replica")
+
+// Room is a room as one Head describes it. It is safe for concurrent use, and
+// lives no longer than the context that it was opened with.
+type Room struct {
+	Name    string
+	Members []string
+	Logs    []*Log // in order of replica
+	Origins *history.Origins
+	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
+	CacheBytes int
+
+	ctx     context.Context
+	src     source.Source
+	spacing atomic.Uint64 // of checkpoints, if known
+
+	mu       sync.Mutex
+	together []*Log
+	loaded   []*chunk // oldest first
+	weight   int
+	records  int
+}
+
+// Log is one replica's log.
+type Log struct {
+	source.Log
+	Room *Room
+	// Restarts says of each restore whether it left the cut and the state as they
+	// were. Such a one begins no new life.
+	Restarts map[history.Pos]bool
+
+	chunks      []*chunk           // by position, under Room.mu
+	checkpoints []*askedCheckpoint // the latest few, under Room.mu
+	seeks       wait.Memo[time.Time, history.Pos]
+	skips       wait.Memo[string, []source.Range] // by segment and keys
+}
+
+// Entry is a record with its ids numbered.
+type Entry struct {
+	*history.Record
+	Log        *Log
+	Dot        history.Dot
+	ParentDots []history.Dot
+	// Reproduced is for package replay to note that the reducer gives this record.
+	Reproduced atomic.Bool
+}
+
+// Open reads the room's head.
+func Open(ctx context.Context, src source.Source, name string) (*Room, error) {
+	head, err := src.Head(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", name, err)
+	}
+	return At(ctx, src, name, head), nil
+}
+
+// At returns the room as a head describes it.
+func At(ctx context.Context, src source.Source, name string, head source.Head) *Room {
+	room := &Room{Name: name, Members: head.Members, Origins: &history.Origins{}, CacheBytes: 768 << 20, ctx: ctx, src: src}
+	for _, log := range head.Logs {
+		room.Logs = append(room.Logs, &Log{Log: log, Room: room})
+	}
+	return room
+}
+
+// Context is the context that the room was opened with.
+func (r *Room) Context() context.Context { return r.ctx }
+
+// Log finds a replica's log.
+func (r *Room) Log(replica string) (*Log, error) {
+	for _, log := range r.Logs {
+		if log.Replica == replica {
+			return log, nil
+		}
+	}
+	return nil, fmt.Errorf("room %q: %w %q", r.Name, ErrNoReplica, replica)
+}
+
+// ReadTogether says that these logs will be scanned side by side. A stored
+// block holds every replica, so one read then serves them all.
+func (r *Room) ReadTogether(logs []*Log) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.together = logs
+}
+
+// Lacks lists what is missing between two positions, expired ones included.
+func (l *Log) Lacks(from, to history.Pos) []source.Missing {
+	var lacking []source.Missing
+	expired := source.Missing{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Expired}
+	if from <= min(to, l.Expired) {
+		lacking = append(lacking, expired)
+	}
+	for _, m := range l.Missing {
+		if m.From <= to && (m.To == 0 || m.To >= from) {
+			lacking = append(lacking, m)
+		}
+	}
+	return lacking
+}
+
+// ChainAt returns the chain hash after the record at pos.
+func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
+	if pos == l.End && len(l.Lacks(pos, pos)) == 0 {
+		return l.Chain, nil
+	}
+	// Whoever asks is about to read on from here, so one read serves both.
+	if pos < l.End && len(l.Lacks(pos+1, pos+1)) == 0 {
+		l.prefetch(pos+1, pos+firstRead, false)
+		if c, err := l.chunkAt(pos+1, pos+1); err == nil {
+			for _, span := range c.spans {
+				if span.First()-1 <= pos && pos <= span.Last() {
+					return span.ChainAt(pos), nil
+				}
+			}
+		}
+	}
+	c, err := l.chunkAt(pos, pos)
+	if err != nil {
+		return history.ChainHash{}, err
+	}
+	for _, span := range c.spans {
+		if span.First() <= pos && pos <= span.Last() {
+			return span.ChainAt(pos), nil
+		}
+	}
+	return history.ChainHash{}, l.lost(pos, pos)
+}
+
+// Inconsistent is the error for records that don't bear out the log's checkpoints or its head.
+func (l *Log) Inconsistent(from, to history.Pos) error { return l.missing(from, to, source.Chain) }
+
+func (l *Log) lost(from, to history.Pos) error { return l.missing(from, to, source.Gap) }
+
+func (l *Log) missing(from, to history.Pos, reason source.Reason) error {
+	return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: reason}}}
+}

@@ -1,0 +1,194 @@
+package verdict
+
+import (
+	"bytes"
+	"encoding/json"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Outcome is the verdict in one word.
+type Outcome string
+
+// The outcomes.
+const (
+	Agree   Outcome = "agree"
+	Split   Outcome = "split"
+	Refused Outcome = "refused"
+)
+
+// Report is a verdict with its evidence, as `bisect --json` prints it.
+type Report struct {
+	Room     string   `json:"room"`
+	Replicas []string `json:"replicas"`
+	Outcome  Outcome  `json:"outcome"`
+
+	Culprit *Culprit `json:"culprit,omitempty"`
+	Lasting *Culprit `json:"lasting,omitempty"`
+	// Behind lists the replicas in use that lack events which another has. A refusal has none.
+	Behind []Behind `json:"behind,omitempty"`
+	// Quick says that the culprit comes from bisection alone: it is a real
+	// split, but an earlier one has not been ruled out.
+	Quick bool `json:"quick,omitempty"`
+
+	Reason  source.Reason `json:"reason,omitempty"`
+	Detail  string        `json:"detail,omitempty"` // the reason, as a sentence
+	Missing []Missing     `json:"missing,omitempty"`
+	// Lead is the split of the newest whole range that has one. It is real, and not known to be the earliest.
+	Lead *Culprit `json:"lead,omitempty"`
+	// Whole is the range that gave Lead or, with no lead, the newest whole one.
+	Whole *Range `json:"whole,omitempty"`
+
+	Logs   []Log    `json:"logs,omitempty"`
+	Probes []Probe  `json:"probes,omitempty"`
+	Notes  []string `json:"notes,omitempty"`
+
+	Reducer    string     `json:"reducer"`
+	Replayed   int64      `json:"replayed"`
+	BytesRead  int64      `json:"bytes_read"`
+	Examined   int64      `json:"examined"` // events that this query compared, once for each pair of replicas
+	Background Background `json:"background"`
+}
+
+// Range is a pair of bounds, each REPLICA:POS or empty.
+type Range struct {
+	Since string `json:"since,omitempty"`
+	Until string `json:"until,omitempty"`
+}
+
+// Behind is a replica that lacks events. A lost message looks just like this.
+type Behind struct {
+	Replica string     `json:"replica"`
+	First   history.ID `json:"first"` // ranks as culprits do
+	Events  uint64     `json:"events"`
+	Since   time.Time  `json:"since"` // when another replica first applied First
+}
+
+// Background is the sweeper's earlier work that the verdict rests on.
+type Background struct {
+	Examined int64 `json:"examined"`
+	Replayed int64 `json:"replayed"`
+}
+
+// Missing is a range that stands in the way of a verdict.
+type Missing struct {
+	Replica string        `json:"replica"`
+	From    history.Pos   `json:"from"`
+	To      *history.Pos  `json:"to"` // nil where the end is unknown
+	Reason  source.Reason `json:"-"`
+}
+
+// Log is the extent of one compared replica's log.
+type Log struct {
+	Replica string      `json:"replica"`
+	From    history.Pos `json:"from"`
+	To      history.Pos `json:"to"`
+}
+
+// Probe is one comparison of two replicas' state hashes at a constructed cut.
+type Probe struct {
+	Replicas [2]string            `json:"replicas"`
+	Events   uint64               `json:"events"` // the size of the cut
+	Hashes   [2]history.StateHash `json:"hashes"`
+}
+
+// Kind is what happened at a split.
+type Kind string
+
+// The kinds of split.
+const (
+	Misapplied Kind = "misapplied"
+	Disputed   Kind = "disputed"
+	Order      Kind = "order"
+	Content    Kind = "content"
+	Duplicate  Kind = "duplicate"
+	Skipped    Kind = "skipped"
+	Drift      Kind = "drift"
+)
+
+// Culprit is one split.
+type Culprit struct {
+	ID      *history.ID `json:"id"` // nil for drift
+	Kind    Kind        `json:"kind"`
+	Replica string      `json:"replica,omitempty"`
+	Keys    []string    `json:"keys"`
+	// Positions says where each replica applied the event. On the replica of a
+	// duplicate that is the repeat, and for drift it is the end of Between.
+	Positions map[string]history.Pos `json:"positions"`
+	Healed    bool                   `json:"healed"`
+	// Witnessed is false where only the reducer shows the split, and the records alone don't.
+	Witnessed bool      `json:"witnessed"`
+	Outcomes  []Result  `json:"outcomes,omitempty"` // misapplied and disputed
+	Time      time.Time `json:"time,omitzero"`      // of the record that shows it
+	Command   string    `json:"command,omitempty"`  // in a lead: the command that proves it
+	// Unfollowed says that nobody looked whether it healed, which is then written as null.
+	Unfollowed bool `json:"unfollowed,omitempty"`
+
+	With          *history.ID            `json:"with,omitempty"`           // order: the other event
+	WithPositions map[string]history.Pos `json:"with_positions,omitempty"` // order
+	Between       *[2]history.Pos        `json:"between,omitempty"`        // drift; 0 is the log's start
+	Original      history.Pos            `json:"original,omitempty"`       // duplicate: the first application
+	Cause         string                 `json:"cause,omitempty"`          // drift: "restore" or "check", where one of these exposed it
+
+	Evidence Evidence `json:"evidence"`
+	// Proof tells Prove where to look. Its form is private.
+	Proof json.RawMessage `json:"proof,omitempty"`
+}
+
+// Result is what some replicas recorded for an event, from the same inputs.
+type Result struct {
+	Replicas []string                   `json:"replicas"`
+	Builds   []string                   `json:"builds"`
+	After    map[string]json.RawMessage `json:"after"` // null where a key is absent
+}
+
+// MarshalJSON keeps an unfollowed culprit from claiming that its damage lasts.
+func (c *Culprit) MarshalJSON() ([]byte, error) {
+	type plain Culprit
+	var value any = (*plain)(c)
+	if c.Unfollowed {
+		value = struct {
+			*plain
+			Healed *bool `json:"healed"`
+		}{plain: (*plain)(c)}
+	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // the caller's encoder decides that
+	err := encoder.Encode(value)
+	return text.Bytes(), err
+}
+
+// Evidence is what the proof of a culprit saw.
+type Evidence struct {
+	// Pair is the two replicas between which the split was proved: the one
+	// whose values are Expected, and then the one whose values are Actual.
+	Pair   [2]string `json:"pair"`
+	Values []Value   `json:"values,omitempty"`
+	// Payloads holds the event's payload, and Builds the reducer build that
+	// applied it, on each replica of the pair that has it.
+	Payloads    map[string]json.RawMessage `json:"payloads,omitempty"`
+	Builds      map[string]string          `json:"builds,omitempty"`
+	WithPayload json.RawMessage            `json:"with_payload,omitempty"` // order
+	// Reproduced counts the events near the culprit on which the reducer was
+	// tried and gave what the replicas recorded.
+	Reproduced int `json:"reproduced"`
+}
+
+// Value is one key at a split, as JSON. What Expected and Actual are depends on the kind:
+//
+//	misapplied  what the reducer gives; what the replica recorded
+//	disputed    what Pair[0] recorded; what Pair[1] did
+//	order       the two events from Before in Pair[0]'s order; in Pair[1]'s
+//	content     Pair[0]'s payload applied to Before; Pair[1]'s
+//	duplicate   the value before the repeat; after it
+//	skipped     the value after the event on Pair[0]; the value without it
+//	drift       what the last event left; what the next one found
+type Value struct {
+	Key      string          `json:"key"`
+	Before   json.RawMessage `json:"before"`
+	Expected json.RawMessage `json:"expected"`
+	Actual   json.RawMessage `json:"actual"`
+}

@@ -1,0 +1,202 @@
+// Package lines reads and writes history lines: one JSON object for each record
+// of a log. docs/recording.md describes their fields.
+package lines
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// Line is a parsed history line.
+type Line struct {
+	Room, Replica string
+	Members       []string // if not nil, the line has these in place of a record
+	Record        history.Record
+}
+
+// Parser parses lines. The zero value is ready.
+type Parser struct {
+	canonical []byte
+	line      Line
+}
+
+// fields holds a line's members as canonical JSON, and nil where one is absent.
+type fields struct {
+	room, replica, pos, id, parents, payload, before, after []byte
+	time, reducer, ownHash, members, restore, check, whole  []byte
+}
+
+// named returns where a member belongs, or nil for one that is the writer's own business.
+func (f *fields) named(name []byte) *[]byte {
+	switch string(name) {
+	case "room":
+		return &f.room
+	case "replica":
+		return &f.replica
+	case "pos":
+		return &f.pos
+	case "id":
+		return &f.id
+	case "parents":
+		return &f.parents
+	case "payload":
+		return &f.payload
+	case "before":
+		return &f.before
+	case "after":
+		return &f.after
+	case "time":
+		return &f.time
+	case "reducer":
+		return &f.reducer
+	case "own_hash":
+		return &f.ownHash
+	case "members":
+		return &f.members
+	case "restore":
+		return &f.restore
+	case "check":
+		return &f.check
+	case "whole":
+		return &f.whole
+	}
+	return nil
+}
+
+func (p *Parser) split(text []byte, f *fields) (err error) {
+	var repeat error
+	p.canonical, err = canon.Fields(p.canonical, text, func(name, value []byte) {
+		if field := f.named(name); field != nil && *field != nil {
+			repeat = fmt.Errorf("%q occurs twice", name)
+		} else if field != nil {
+			*field = value
+		}
+	})
+	return cmp.Or(err, repeat)
+}
+
+// Parse parses one line. The result, strings included, may alias the
+// text, and is valid until the next call.
+func (p *Parser) Parse(text []byte) (_ *Line, err error) {
+	var f fields
+	if err := p.split(text, &f); err != nil {
+		return nil, err
+	}
+	line := &p.line
+	*line = Line{Record: history.Record{Parents: line.Record.Parents[:0], Changes: line.Record.Changes[:0]}}
+	if line.Room, err = parseName("room", f.room); err != nil {
+		return nil, err
+	}
+	if line.Replica, err = parseName("replica", f.replica); err != nil {
+		return nil, err
+	}
+	switch forms := given(f.id) + given(f.members) + given(f.restore) + given(f.check); {
+	case forms > 1:
+		return nil, errors.New(`a line takes only one of "id", "members", "restore" and "check"`)
+	case !canon.IsNull(f.members):
+		line.Members, err = parseMembers(f.members)
+	default:
+		err = f.record(&line.Record)
+	}
+	return line, err
+}
+
+func (f *fields) record(r *history.Record) error {
+	pos, ok := canon.Int(f.pos)
+	if !ok || pos < 1 || pos > history.MaxPos {
+		return wrong("pos", f.pos, "a whole number from 1 to 2^62")
+	}
+	r.Pos = history.Pos(pos)
+	var extra history.Extra
+	var err error
+	switch {
+	case !canon.IsNull(f.restore):
+		r.Kind, err = history.Restore, parseRestore(f.restore, r, &extra)
+	case !canon.IsNull(f.check):
+		r.Kind, err = history.Check, parseState("check", f.check, r, &extra)
+	default:
+		err = f.event(r, &extra)
+	}
+	if err != nil {
+		return err
+	}
+	if extra.Build, err = optionalText("reducer", f.reducer); err != nil {
+		return err
+	}
+	if extra.OwnHash, err = optionalText("own_hash", f.ownHash); err != nil {
+		return err
+	}
+	if extra.Build == history.DefaultBuild {
+		extra.Build = ""
+	}
+	if r.Kind != history.Event || extra.Whole || extra.Build != "" || extra.OwnHash != "" {
+		r.Extra = new(extra)
+	}
+	if r.Stamped = canon.IsNull(f.time); !r.Stamped {
+		r.Time, err = parseTime(f.time)
+	}
+	return err
+}
+
+func (f *fields) event(r *history.Record, extra *history.Extra) (err error) {
+	if r.ID, err = parseID("id", f.id); err != nil {
+		return err
+	}
+	if !canon.IsNull(f.parents) && !canon.IsArray(f.parents) {
+		return wrong("parents", f.parents, "an array of event ids")
+	}
+	for element := range canon.Elements(f.parents) {
+		parent, err := parseID("parents", element)
+		if err != nil {
+			return err
+		}
+		r.Parents = append(r.Parents, parent)
+	}
+	slices.SortFunc(r.Parents, history.ID.Compare)
+	r.Parents = slices.Compact(r.Parents)
+	if r.Payload = f.payload; r.Payload == nil {
+		return wrong("payload", nil, "any JSON value")
+	}
+	if !canon.IsNull(f.whole) {
+		return f.wholeChange(r, extra)
+	}
+	return f.changes(r)
+}
+
+// changes pairs before with after. A key on one side only would have to be
+// guessed at on the other, and a wrong guess is a false culprit.
+func (f *fields) changes(r *history.Record) error {
+	if !canon.IsObject(f.before) {
+		return wrong("before", f.before, "an object of keys and values")
+	}
+	if !canon.IsObject(f.after) {
+		return wrong("after", f.after, "an object of keys and values")
+	}
+	for key, value := range canon.Members(f.before) {
+		r.Changes = append(r.Changes, history.Change{Key: borrow(key), Before: present(value)})
+	}
+	paired := 0
+	for key, value := range canon.Members(f.after) {
+		if paired == len(r.Changes) || r.Changes[paired].Key > borrow(key) {
+			return unpaired(borrow(key), "before")
+		}
+		if r.Changes[paired].Key < borrow(key) {
+			break
+		}
+		r.Changes[paired].After = present(value)
+		paired++
+	}
+	if paired < len(r.Changes) {
+		return unpaired(r.Changes[paired].Key, "after")
+	}
+	return nil
+}
+
+func unpaired(key, side string) error {
+	return fmt.Errorf(`%q lacks the key %.80q: "before" and "after" list the same keys, with null where one is absent`, side, key)
+}

@@ -1,0 +1,189 @@
+package pack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/squeeze"
+)
+
+// Decoder opens packs. The zero value is ready. What it returns, names and
+// cuts included, is valid only until its next use, and may alias the pack.
+type Decoder struct {
+	// Memo, if set, spares it the bodies that it or another Decoder has just checked.
+	Memo *Memo
+
+	body     []byte
+	runs     []Run
+	contents [][]byte
+	times    []int64
+	chains   []history.ChainHash
+	bodies   []history.BodyHash
+	prints   []uint64
+	record   history.Record
+}
+
+// Decode returns a pack's runs, having checked every record and chain.
+func (d *Decoder) Decode(pack []byte) ([]Run, error) {
+	runs, err := d.open(pack)
+	if err != nil {
+		return nil, err
+	}
+	seal := history.ChainHash(pack[1:])
+	if err = d.check(seal, d.Memo); err != nil && d.Memo != nil {
+		err = d.check(seal, nil) // the memo may have taken one body for another
+	}
+	if err != nil {
+		return nil, err
+	}
+	return runs, nil
+}
+
+// Bodies returns the Bodies of all the last pack's runs.
+func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
+
+// open returns runs that lack their chains, Restores and own times.
+func (d *Decoder) open(pack []byte) ([]Run, error) {
+	end := max(len(pack)-checksumBytes, 0)
+	in := field.NewReader(pack[:end])
+	if v := in.Byte(); v != version {
+		return nil, fmt.Errorf("%w: version %d, where this program reads %d", ErrMalformed, v, version)
+	}
+	if crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
+	}
+	in.Hash()
+	count := in.Count()
+	prevs := field.NewReader(in.Take(count * len(history.ChainHash{})))
+	codec := in.Byte()
+	if in.Failed() || count > MaxRecords {
+		return nil, ErrMalformed
+	}
+	body, err := d.expand(codec, in.Rest())
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	d.contents, d.times = d.contents[:0], d.times[:0]
+	d.runs = slices.Grow(d.runs[:0], count)[:count]
+	contents := field.NewReader(body)
+	heads := field.NewReader(contents.Bytes())
+	var stamp int64
+	for i := range d.runs {
+		d.runs[i].Prev, d.runs[i].Checkpoints = prevs.Hash(), nil
+		if !d.readRun(&d.runs[i], &heads, &contents, &stamp) {
+			return nil, ErrMalformed
+		}
+	}
+	if !heads.Done() || !contents.Done() {
+		return nil, ErrMalformed
+	}
+	return d.runs, nil
+}
+
+func (d *Decoder) expand(codec byte, body []byte) (_ []byte, err error) {
+	switch codec {
+	case plain:
+		if len(body) > MaxBytes {
+			return nil, squeeze.ErrTooLarge
+		}
+		return body, nil
+	case byS2:
+		if size, _ := s2.DecodedLen(body); size > MaxBytes { // Decode meets the same error
+			return nil, squeeze.ErrTooLarge
+		}
+		d.body, err = s2.Decode(d.body[:cap(d.body)], body)
+	case byZstd:
+		d.body, err = squeeze.Expand(d.body, body, MaxBytes)
+	default:
+		err = fmt.Errorf("unknown codec %d", codec)
+	}
+	return d.body, err
+}
+
+func (d *Decoder) readRun(r *Run, heads, contents *field.Reader, stamp *int64) bool {
+	r.Room, r.Replica = heads.View(), heads.View()
+	r.Epoch, r.First, r.Gap = heads.Uint(), history.Pos(heads.Uint()), heads.Uint()
+	records, checkpoints, start := heads.Count(), heads.Count(), len(d.contents)
+	if records == 0 || start+records > MaxRecords || r.Gap >= uint64(r.First) || r.First > history.Pos(history.MaxPos+1-records) ||
+		len(r.Room) > history.MaxNameBytes || len(r.Replica) > history.MaxNameBytes {
+		return false
+	}
+	for range records {
+		d.contents = append(d.contents, contents.Take(int(min(heads.Uint(), MaxBytes))))
+		*stamp += heads.Int()
+		d.times = append(d.times, *stamp*int64(time.Millisecond))
+	}
+	r.Contents, r.Times = slices.Clip(d.contents[start:]), slices.Clip(d.times[start:])
+	for next := r.First; len(r.Checkpoints) < checkpoints; {
+		var c history.Checkpoint
+		if c.UnmarshalBinary(heads.Bytes()) != nil || c.Pos < next || c.Pos > r.Last() {
+			return false
+		}
+		r.Checkpoints, next = append(r.Checkpoints, c), c.Pos+1
+	}
+	return true
+}
+
+// check reads the records of the runs from open, and computes their chains.
+func (d *Decoder) check(seal history.ChainHash, memo *Memo) error {
+	count := len(d.contents)
+	d.chains, d.bodies = slices.Grow(d.chains[:0], count)[:count], slices.Grow(d.bodies[:0], count)[:count]
+	d.prints = memo.recall(d.prints[:0], d.contents, d.bodies)
+	start := 0
+	for i := range d.runs {
+		r := &d.runs[i]
+		end := start + len(r.Contents)
+		r.Chains, r.Bodies = d.chains[start:end:end], d.bodies[start:end:end]
+		if err := d.checkRun(r, memo, d.prints[start:end]); err != nil {
+			return err
+		}
+		xor(&seal, &r.Chain)
+		start = end
+	}
+	if seal != (history.ChainHash{}) {
+		return ErrChain
+	}
+	return nil
+}
+
+func (d *Decoder) checkRun(r *Run, memo *Memo, prints []uint64) error {
+	if uint64(r.First) == r.Gap+1 && r.Prev != history.ChainStart(r.Room, r.Replica) {
+		return ErrChain
+	}
+	r.Chain, r.Restores = r.Prev, nil
+	checkpoints := r.Checkpoints
+	for i, content := range r.Contents {
+		pos := r.First + history.Pos(i)
+		body, time := history.SplitContent(content)
+		hash := r.Bodies[i]
+		if prints[i] != recalled {
+			if len(content) > history.MaxRecordBytes || d.record.ReadContent(content) != nil {
+				return fmt.Errorf("%w: record %d of replica %q in room %q", ErrMalformed, pos, r.Replica, r.Room)
+			}
+			if hash = history.HashBody(body); d.record.Kind == history.Restore {
+				r.Restores = append(r.Restores, pos)
+			} else {
+				memo.note(prints[i], hash)
+			}
+		}
+		if len(time) > 0 {
+			r.Times[i] = int64(binary.LittleEndian.Uint64(time))
+		}
+		r.Chain = r.Chain.Link(pos, hash, time)
+		r.Chains[i], r.Bodies[i] = r.Chain, hash
+		if len(checkpoints) > 0 && checkpoints[0].Pos == pos {
+			if checkpoints[0].Chain != r.Chain {
+				return ErrChain
+			}
+			checkpoints = checkpoints[1:]
+		}
+	}
+	return nil
+}

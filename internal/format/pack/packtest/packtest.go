@@ -1,0 +1,98 @@
+// Package packtest makes logs for tests of code that stores packs.
+package packtest
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// Interval is the distance between a Log's checkpoints.
+const Interval = 64
+
+// Start is the time of a Log's position zero. Its clock sometimes steps back.
+var Start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Log is a made-up log that knows everything about itself.
+type Log struct {
+	Room, Replica string
+	Records       []history.Record     // by position; the first is unused
+	After         []history.Checkpoint // where the log stood after each position
+}
+
+// NewLog makes a log. Those of one seed hold the same events, with values that differ here and there.
+func NewLog(room, replica string, seed uint64, length int) *Log {
+	l := &Log{Room: room, Replica: replica, Records: make([]history.Record, length+1)}
+	l.After = append(l.After, history.Checkpoint{Chain: history.ChainStart(room, replica)})
+	random, seqs := rand.New(rand.NewPCG(seed, 0)), map[string]uint64{}
+	progress, _ := history.Resume(new(history.Origins), history.Checkpoint{})
+	var chainer history.Chainer
+	for pos := 1; pos <= length; pos++ {
+		origin := fmt.Sprint("o", random.IntN(3))
+		seqs[origin]++
+		r := &l.Records[pos]
+		*r = history.Record{
+			Pos: history.Pos(pos), ID: history.ID{Origin: origin, Seq: seqs[origin]},
+			Payload: fmt.Appendf(nil, `{"n":%d}`, random.Uint64()), Stamped: random.IntN(4) > 0,
+			Changes: []history.Change{{Key: fmt.Sprint("k", random.IntN(9)), After: fmt.Appendf(nil, "%d", pos)}},
+			Time:    Start.Add(time.Duration(pos-random.IntN(3)) * time.Second).UnixNano(),
+		}
+		if pos%7 == 0 {
+			r.Changes[0].Before = fmt.Appendf(nil, "%q", replica)
+		}
+		if pos%500 == 0 {
+			*r = history.Record{Pos: r.Pos, Time: r.Time, Kind: history.Restore, Extra: &history.Extra{Cut: progress.Cut.Bytes(), State: progress.State}}
+			seqs[origin]--
+		}
+		_, _ = progress.Advance(r)
+		l.After = append(l.After, progress.Checkpoint(chainer.NextRecord(l.After[pos-1].Chain, r)))
+	}
+	return l
+}
+
+// End is the log's last position.
+func (l *Log) End() history.Pos { return history.Pos(len(l.Records) - 1) }
+
+// Span returns the positions from..to.
+func (l *Log) Span(epoch uint64, from, to history.Pos) history.Span {
+	span := history.Span{Replica: l.Replica, Epoch: epoch, Prev: l.After[from-1].Chain, Chain: l.After[to].Chain, Records: l.Records[from : to+1]}
+	for pos := from; pos <= to; pos++ {
+		if pos%Interval == 0 {
+			span.Checkpoints = append(span.Checkpoints, l.After[pos])
+		}
+	}
+	return span
+}
+
+// Run is Span, for a pack.
+func (l *Log) Run(epoch uint64, from, to history.Pos) pack.Run {
+	span := l.Span(epoch, from, to)
+	return pack.FromSpan(l.Room, &span)
+}
+
+// Check returns an error unless the span is a part of the log.
+func (l *Log) Check(span *history.Span) error {
+	if span.Last() > l.End() || span.Prev != l.After[span.First()-1].Chain || span.Chain != l.After[span.Last()].Chain {
+		return fmt.Errorf("%s/%s %d-%d is not on the log's chain", l.Room, l.Replica, span.First(), span.Last())
+	}
+	for i := range span.Records {
+		got, want := &span.Records[i], &l.Records[span.First()+history.Pos(i)]
+		if got.Pos != want.Pos || got.Time != want.Time || !bytes.Equal(got.AppendContent(nil), want.AppendContent(nil)) {
+			return fmt.Errorf("%s/%s has %+v, want %+v", l.Room, l.Replica, got, want)
+		}
+	}
+	return nil
+}
+
+// Pack packs runs.
+func Pack(runs ...pack.Run) []byte {
+	var b pack.Builder
+	for i := range runs {
+		b.Add(&runs[i])
+	}
+	return b.Finish(nil)
+}

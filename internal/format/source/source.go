@@ -1,0 +1,155 @@
+// Package source is the debugger's view of captured history, wherever it lies:
+// on a cluster, in a folder, in an exported file or in memory.
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+// Source reads rooms. It is safe for concurrent use, and verifies every byte
+// that it returns. A read that can't be served whole fails with *MissingError.
+type Source interface {
+	// Rooms lists the captured rooms, in order.
+	Rooms(ctx context.Context) iter.Seq2[string, error]
+
+	// Head says what is saved of a room, at a cost that doesn't grow with its
+	// history. It covers every record acknowledged before the call. It fails
+	// with ErrNoRoom for a room that is known not to exist, and with
+	// ErrUnavailable where too few nodes answer to tell.
+	Head(ctx context.Context, room string) (Head, error)
+
+	// FreshHead is Head, once capture has passed the moment of the call for
+	// the named replicas. One that doesn't get there in time is Silent.
+	FreshHead(ctx context.Context, room string, replicas []string) (Head, error)
+
+	// Read returns spans that cover all the ranges, in any order. They may
+	// overlap, and may reach past the ranges or hold other replicas where that
+	// costs nothing, but never hold a superseded or forked record.
+	Read(ctx context.Context, room string, ranges []Range) ([]history.Span, error)
+
+	// Checkpoint returns a log's last checkpoint at or before pos, or the zero
+	// Checkpoint. There is always one at a Log.Expired that isn't zero.
+	Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error)
+
+	// SeekTime returns the position of a log's first retained record whose
+	// time is t or later, or one past its end.
+	SeekTime(ctx context.Context, room, replica string, t time.Time) (history.Pos, error)
+
+	// Mark returns the sweeper's entry under key, in the newest version at hand
+	// that is atLeast or later. Where there is none it returns the zero Mark,
+	// and where too few nodes answer to tell it fails with ErrUnavailable.
+	Mark(ctx context.Context, room, key string, atLeast uint64) (Mark, error)
+
+	// BytesRead counts what the source has fetched so far, hedged reads included.
+	BytesRead() int64
+}
+
+// MarkWriter stores the sweeper's work.
+type MarkWriter interface {
+	// PutMarks stores marks together. Each replaces an older version under its
+	// key, and one with no value deletes it.
+	PutMarks(ctx context.Context, room string, marks []Mark) error
+}
+
+// Mark is an entry of the sweeper's work. Stores don't look inside it, and may lose it.
+type Mark struct {
+	Key     string
+	Version uint64
+	Value   []byte
+}
+
+// Errors of Source.Head.
+var (
+	ErrNoRoom      = errors.New("no such room")
+	ErrUnavailable = errors.New("too few of the room's nodes can be reached")
+)
+
+// Head is what is saved of a room.
+type Head struct {
+	Logs    []Log    // in order of replica
+	Members []string // the replicas that recorders declared, captured or not
+}
+
+// Log is what is saved of one replica.
+type Log struct {
+	Replica string
+	// Epoch is that of its newest run. While it stays the same, the log only grows.
+	Epoch    uint64
+	Expired  history.Pos       // positions up to this one are past retention
+	End      history.Pos       // the last position known to exist
+	Chain    history.ChainHash // after End, unless End is missing
+	Time     time.Time         // of the last record
+	Tail     Tail
+	Missing  []Missing     // in order, between Expired and End
+	Restores []history.Pos // the positions of its Restore records, in order
+}
+
+// Tail says what is known about a log beyond its End.
+type Tail uint8
+
+const (
+	// Silent: its recorder has neither closed it nor vouched in the last 10 seconds.
+	Silent Tail = iota
+	// Live: its recorder vouched for End, or less, at most 10 seconds ago.
+	Live
+	// Closed: it ends at End, and no later run exists.
+	Closed
+	// Sealed: an operator declared its recorder gone for good.
+	Sealed
+	// Excerpt: it goes on, but this export ends at End by choice.
+	Excerpt
+	// Unreachable: the nodes that would know can't be reached.
+	Unreachable
+)
+
+// Range is an inclusive range of one replica's positions.
+type Range struct {
+	Replica  string
+	From, To history.Pos
+}
+
+// Reason is why there is no verdict, in the words of the report.
+type Reason string
+
+// The reasons for a refusal.
+const (
+	Gap         Reason = "gap"
+	Chain       Reason = "chain"
+	Unflushed   Reason = "unflushed"
+	Unavailable Reason = "unavailable"
+	Expired     Reason = "expired"
+	Earlier     Reason = "earlier"
+	Reducer     Reason = "reducer"
+	Disjoint    Reason = "disjoint"
+)
+
+// Missing is a range that can't be read. To is zero where the end is unknown.
+type Missing struct {
+	Range
+	Reason Reason
+}
+
+func (m Missing) String() string {
+	if m.To == 0 {
+		return fmt.Sprintf("replica %q lacks positions from %d on (%s)", m.Replica, m.From, m.Reason)
+	}
+	return fmt.Sprintf("replica %q lacks positions %d-%d (%s)", m.Replica, m.From, m.To, m.Reason)
+}
+
+// MissingError names what a read lacked.
+type MissingError struct{ Missing []Missing }
+
+func (e *MissingError) Error() string {
+	ranges := make([]string, len(e.Missing))
+	for i, m := range e.Missing {
+		ranges[i] = m.String()
+	}
+	return strings.Join(ranges, "; ")
+}

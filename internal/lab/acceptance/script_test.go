@@ -1,0 +1,61 @@
+package acceptance
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/splitpoint"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// TestMain puts this binary on the PATH as splitpoint, with cmd/splitpoint's main.
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"splitpoint": func() { splitpoint.Main(kv.Reducer{}) }})
+}
+
+func TestScripts(t *testing.T) {
+	t.Parallel()
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("EXAMPLES", Must(filepath.Abs("../../../docs/examples")))
+			env.Setenv("TESTDATA", Must(filepath.Abs("testdata")))
+			env.Setenv("HOME", env.WorkDir)
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits},
+	})
+}
+
+// The credential in this file is of a cluster that was deleted as soon as the fixtures were written.
+func TestAClusterFileOfVersion1(t *testing.T) {
+	config := Must(cluster.Load("testdata/v1/reader.json"))
+	Equal(t, "role", config.Role, cluster.RoleReader)
+	Equal(t, "node", config.Map.Nodes[0].Name, "node-1")
+	Equal(t, "retention", config.Map.Retention, 7*24*time.Hour)
+}
+
+// exits runs a program and wants an exact exit code: exits CODE PROGRAM ARGS...
+func exits(ts *testscript.TestScript, negated bool, args []string) {
+	if negated || len(args) < 2 {
+		ts.Fatalf("usage: exits CODE PROGRAM ARGS...")
+	}
+	code := 0
+	var exit *exec.ExitError
+	if err := ts.Exec(args[1], args[2:]...); errors.As(err, &exit) {
+		code = exit.ExitCode()
+	} else {
+		ts.Check(err)
+	}
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}

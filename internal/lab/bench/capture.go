@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+)
+
+// Output is where a benchmark prints: figures on one side, progress on the other.
+type Output struct{ Figures, Narration io.Writer }
+
+func (o Output) figure(label, format string, args ...any) {
+	fmt.Fprintf(o.Figures, "  %-38s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+func (o Output) heading(format string, args ...any) { fmt.Fprintf(o.Figures, format+"\n", args...) }
+
+// Capture is what a stretch of recording saved and cost.
+type Capture struct {
+	Elapsed time.Duration
+	Records int64
+	Waits   Spread[time.Duration]
+	Delays  Spread[time.Duration] // the part of the waits before a sender had taken the record
+	Held    time.Duration         // how long a load that ran flat out was held back
+	Used    Reading
+}
+
+func (c Capture) print(out Output) {
+	out.figure("saved", "%.0f records/s for %.1f s", float64(c.Records)/c.Elapsed.Seconds(), c.Elapsed.Seconds())
+	if c.Waits.Count > 0 {
+		out.figure("acknowledgement p50 / p99 / max", "%s", formatTimes(c.Waits))
+	}
+	c.Used.Nodes.print(out, "nodes", c)
+	c.Used.Sweepers.print(out, "sweepers", c)
+	c.Used.Senders.print(out, "senders and generator", c)
+}
+
+func (u Usage) print(out Output, name string, c Capture) {
+	if u.Processes == 0 {
+		return
+	}
+	cost := fmt.Sprintf("%.2f cores, %s MB written, largest process %s MB",
+		u.CPU.Seconds()/c.Elapsed.Seconds(), megabytes(u.Written), megabytes(u.PeakMemory))
+	if c.Records > 0 {
+		cost = fmt.Sprintf("%.2f CPU-s per million records, %s", u.CPU.Seconds()/float64(c.Records)*1e6, cost)
+	}
+	out.figure(name, "%s", cost)
+}
+
+// Watch prints what the processes of a cluster's folder use for a while. It is
+// for machines that hold nodes but offer no load.
+func Watch(ctx context.Context, out Output, meter Meter, duration time.Duration) error {
+	start, before := time.Now(), meter.Read()
+	if before.Nodes.Processes+before.Sweepers.Processes == 0 {
+		return fmt.Errorf("no node or sweeper of %s runs on this machine", meter.Dir)
+	}
+	if err := wait.For(ctx, duration); err != nil {
+		return err
+	}
+	c := Capture{Elapsed: time.Since(start), Used: meter.Read().since(before)}
+	c.Used.Nodes.print(out, "nodes", c)
+	c.Used.Sweepers.print(out, "sweepers", c)
+	stored, err := meter.Stored()
+	out.figure("stored", "%s MB", megabytes(stored))
+	return err
+}
+
+// Load offers traffic to a target, prints what was saved and what that cost,
+// and then reads everything back. It returns the rooms, busiest first.
+func Load(ctx context.Context, out Output, traffic Traffic, target Target, meter Meter) ([]string, error) {
+	if traffic.Shards > 1 {
+		meter = Meter{} // the nodes' cost isn't this shard's alone
+	}
+	storedBefore, err := meter.storedAtRest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l, err := startLoad(ctx, traffic, target, out.Narration)
+	if err != nil {
+		return nil, err
+	}
+	_ = wait.For(l.ctx, traffic.WarmUp) // measure reports a failure
+	capture, err := l.measure(meter, func(ctx context.Context) error { return wait.For(ctx, traffic.Duration) })
+	if stopErr := l.stop(); err != nil || stopErr != nil {
+		return nil, cmp.Or(stopErr, err)
+	}
+	offered := "flat out"
+	if traffic.Rate > 0 {
+		offered = fmt.Sprintf("offered %.0f records/s", l.share())
+	}
+	out.heading("Load: %d senders, %d rooms, %d logs, %s", len(l.senders), len(l.rooms), l.logs, offered)
+	capture.print(out)
+	if traffic.Rate > 0 {
+		out.figure("of the waits, in the generator", "%s", formatTimes(capture.Delays))
+	} else {
+		out.figure("generator held back", "%.0f%% of the time; near 0, it set the rate itself", 100*capture.Held.Seconds()/capture.Elapsed.Seconds())
+	}
+	records, err := l.check(ctx, out)
+	if err != nil {
+		return nil, err
+	}
+	return l.rooms, printStored(ctx, out, meter, storedBefore, records, target.Copies())
+}
+
+// printStored prints how much the nodes' folders have grown, indexes included.
+func printStored(ctx context.Context, out Output, meter Meter, before int64, records uint64, copies int) error {
+	after, err := meter.storedAtRest(ctx)
+	if err == nil && after > 0 {
+		out.figure("stored", "%.1f bytes a record a copy, %s MB in %d copies",
+			float64(after-before)/float64(records)/float64(copies), megabytes(after-before), copies)
+	}
+	return err
+}

@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/launch"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+// Cluster is a running splitpoint cluster as a Target.
+type Cluster struct {
+	Recorders recorder.Options
+	Source    source.Source
+	Nodes     []*launch.Process // if the benchmark started them
+	config    *cluster.Config
+	dir       string
+	copies    int
+}
+
+// NewCluster reads the cluster file that the options name.
+func NewCluster(options recorder.Options, src source.Source) (*Cluster, error) {
+	config, err := cluster.Load(options.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role&cluster.RoleRecorder == 0 {
+		return nil, fmt.Errorf("the credential in %s may not record", options.Cluster)
+	}
+	m := config.Map
+	options.WaitWhenFull = true // an overload then shows as waits, and no record is left unchecked
+	c := &Cluster{Recorders: options, Source: src, config: config, copies: len(m.Homes(0))}
+	// What only some of the nodes use would understate the cost of a record.
+	if local := (Meter{Dir: filepath.Dir(options.Cluster)}); len(local.pids("node")) == len(m.Nodes) {
+		c.dir = local.Dir
+	}
+	return c, nil
+}
+
+// Meter watches the cluster's processes, if all its nodes' folders lie beside its file.
+func (c *Cluster) Meter() Meter { return Meter{Dir: c.dir, Nodes: c.Nodes} }
+
+// Copies implements Target.
+func (c *Cluster) Copies() int { return c.copies }
+
+// NewSender opens a recorder. All share one reading of the cluster file, whose
+// placement of the rooms takes megabytes in a large cluster.
+func (c *Cluster) NewSender() (Sender, error) {
+	options := c.Recorders
+	options.Destination = uplink.Cluster(c.config, nil)
+	r, err := recorder.Open(options)
+	return recorderSender{r}, err
+}
+
+type recorderSender struct{ *recorder.Recorder }
+
+func (s recorderSender) Log(name LogName, members []string) (Log, error) {
+	return s.Recorder.Log(name.Room, name.Replica, members...)
+}
+
+// ReadBack implements Target.
+func (c *Cluster) ReadBack(ctx context.Context, rooms []string) (map[LogName]*Tally, error) {
+	const readers = 32
+	var mu sync.Mutex
+	tallies := map[LogName]*Tally{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for _, room := range rooms {
+		group.Go(func() error {
+			logs, err := c.readRetained(ctx, room)
+			if err != nil {
+				return fmt.Errorf("room %s: %w", room, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for replica, log := range logs {
+				tallies[LogName{Room: room, Replica: replica}] = &log.Tally
+			}
+			return nil
+		})
+	}
+	return tallies, group.Wait()
+}
+
+// readRetained starts again if the oldest records expire while it reads.
+func (c *Cluster) readRetained(ctx context.Context, room string) (map[string]*logReader, error) {
+	for {
+		logs, err := c.readRoom(ctx, room)
+		var failed *source.MissingError
+		if !errors.As(err, &failed) || !c.hasExpired(ctx, room, failed.Missing[0].Range) {
+			return logs, err
+		}
+	}
+}
+
+func (c *Cluster) hasExpired(ctx context.Context, room string, r source.Range) bool {
+	head, err := c.Source.Head(ctx, room)
+	return err == nil && slices.ContainsFunc(head.Logs, func(log source.Log) bool { return log.Replica == r.Replica && log.Expired >= r.From })
+}
+
+// logReader tallies a log from spans that may overlap.
+type logReader struct {
+	Tally
+	next, end history.Pos
+}
+
+// readRoom reads the same positions of all the replicas together, since they share blocks.
+func (c *Cluster) readRoom(ctx context.Context, room string) (map[string]*logReader, error) {
+	const page = 16 << 10
+	head, err := c.Source.Head(ctx, room)
+	if errors.Is(err, source.ErrNoRoom) {
+		return nil, nil // right for a room that had no event
+	} else if err != nil {
+		return nil, err
+	}
+	logs := map[string]*logReader{}
+	for _, log := range head.Logs {
+		logs[log.Replica] = &logReader{Tally: Tally{Expired: log.Expired}, next: log.Expired + 1, end: log.End}
+	}
+	var content []byte
+	for {
+		var ranges []source.Range
+		for replica, log := range logs {
+			if log.next <= log.end {
+				ranges = append(ranges, source.Range{Replica: replica, From: log.next, To: min(log.end, log.next+page-1)})
+			}
+		}
+		if len(ranges) == 0 {
+			return logs, nil
+		}
+		spans, err := c.Source.Read(ctx, room, ranges)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+		for _, span := range spans {
+			for i, log := 0, logs[span.Replica]; log != nil && i < len(span.Records); i++ {
+				if r := &span.Records[i]; r.Pos == log.next {
+					content = r.AppendContent(content[:0])
+					log.Add(r.Pos, content)
+					log.next++
+				}
+			}
+		}
+		for _, r := range ranges {
+			if logs[r.Replica].next <= r.To {
+				return nil, fmt.Errorf("a read of replica %s left out position %d and gave no error", r.Replica, logs[r.Replica].next)
+			}
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// recording is a big room on its way through one sender for each replica.
+type recording struct {
+	room    *sim.Room
+	senders []Sender
+	logs    []Log
+}
+
+// RecordRoom records a big room as fast as it can, prints what that cost and
+// passes the truth to saved. Then it goes on in real time, if the room is to,
+// until that or the context ends.
+func RecordRoom(ctx context.Context, out Output, big BigRoom, cluster *Cluster, saved func(*sim.Truth) error) (err error) {
+	config, err := big.config(time.Now())
+	if err != nil {
+		return err
+	}
+	if _, err := cluster.Source.Head(ctx, big.Name); !errors.Is(err, source.ErrNoRoom) {
+		return cmp.Or(err, fmt.Errorf("the cluster already has a room %q", big.Name))
+	}
+	var r recording
+	if r.room, err = sim.NewRoom(config); err != nil {
+		return err
+	}
+	closeAll := sync.OnceValue(func() error { return r.close(ctx) })
+	defer func() { err = cmp.Or(err, closeAll()) }()
+	if err := r.open(cluster); err != nil {
+		return err
+	}
+
+	meter := cluster.Meter()
+	storedBefore, err := meter.storedAtRest(ctx)
+	if err != nil {
+		return err
+	}
+	start, before := time.Now(), meter.Read()
+	ends, err := r.runHistory(ctx, out, big)
+	if err != nil {
+		return err
+	}
+	if big.Live == 0 {
+		err = closeAll()
+	} else {
+		err = r.awaitSaved(ctx, ends)
+	}
+	if err != nil {
+		return err
+	}
+	capture := Capture{Elapsed: time.Since(start), Used: meter.Read().since(before)}
+	for _, end := range ends {
+		capture.Records += int64(end)
+	}
+	truth := *r.room.Truth()
+	truth.Points = slices.DeleteFunc(slices.Clone(truth.Points), func(p sim.Point) bool { return uint64(p.Pos) > big.Events })
+	out.heading("Room %s (%s): %d events on %d replicas, a state of %s MB, %d faults",
+		big.Name, big.Shape, big.Events, big.Replicas, megabytes(truth.StateBytes), len(truth.Splits))
+	capture.print(out)
+	if err := errors.Join(printStored(ctx, out, meter, storedBefore, uint64(capture.Records), cluster.Copies()), saved(&truth)); err != nil {
+		return err
+	}
+	return r.runLive(ctx)
+}
+
+func (r *recording) open(target Target) error {
+	for _, replica := range r.room.Replicas() {
+		sender, err := target.NewSender()
+		if err != nil {
+			return err
+		}
+		r.senders = append(r.senders, sender)
+		log, err := sender.Log(LogName{Room: r.room.Name(), Replica: replica}, r.room.Replicas())
+		if err != nil {
+			return err
+		}
+		r.logs = append(r.logs, log)
+	}
+	return nil
+}
+
+// runHistory runs the room up to where it goes live, and returns each log's last position.
+func (r *recording) runHistory(ctx context.Context, out Output, big BigRoom) ([]history.Pos, error) {
+	running, pause := context.WithCancel(ctx)
+	defer pause()
+	start, step := time.Now(), history.Pos(big.Events/10)
+	last := make([]struct {
+		pos history.Pos
+		_   [56]byte // the replicas' goroutines would otherwise share a cache line
+	}, len(r.logs))
+	err := r.room.Run(running, func(replica int, record *history.Record) error {
+		last[replica].pos = record.Pos
+		if replica == 0 && record.Pos%step == 0 {
+			fmt.Fprintf(out.Narration, "%4.0f s %10d events recorded\n", time.Since(start).Seconds(), record.Pos)
+		}
+		if big.Live > 0 && uint64(record.Pos) == big.Events {
+			pause()
+		}
+		return r.logs[replica].AppendRecord(record)
+	})
+	if errors.Is(err, context.Canceled) {
+		err = ctx.Err()
+	}
+	ends := make([]history.Pos, len(last))
+	for i := range last {
+		ends[i] = last[i].pos
+	}
+	return ends, err
+}
+
+func (r *recording) awaitSaved(ctx context.Context, ends []history.Pos) error {
+	for i, log := range r.logs {
+		for log.Saved() < ends[i] {
+			if err := wait.For(ctx, 10*pollEvery); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// runLive holds each remaining record back until its time. An interrupt is its ordinary end.
+func (r *recording) runLive(ctx context.Context) error {
+	err := r.room.Run(ctx, func(replica int, record *history.Record) error {
+		if early := time.Until(time.Unix(0, record.Time)); early > 0 {
+			if err := wait.For(ctx, early); err != nil {
+				return err
+			}
+		}
+		return r.logs[replica].AppendRecord(record)
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// close ends the logs cleanly even after an interrupt, so that the room still gets verdicts.
+func (r *recording) close(ctx context.Context) error {
+	wait := patience
+	if ctx.Err() != nil {
+		wait = 5 * time.Second
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)
+	defer cancel()
+	return closeSenders(ctx, r.senders)
+}

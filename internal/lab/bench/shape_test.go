@@ -1,0 +1,92 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+func truthOf(t *testing.T, shape string, events uint64) *sim.Truth {
+	t.Helper()
+	config, err := BigRoom{Name: "big", Shape: shape, Events: events, Replicas: 3, Seed: 1}.config(time.Unix(1e9, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	room, err := sim.NewRoom(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := room.Run(context.Background(), func(int, *history.Record) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	return room.Truth()
+}
+
+func TestEveryShapeButHealthySplits(t *testing.T) {
+	for _, shape := range Shapes() {
+		split := len(truthOf(t, shape, minRoomEvents).Expect(sim.Range{}).Earliest) > 0
+		if split != (shape != "healthy") {
+			t.Errorf("%s: split is %v", shape, split)
+		}
+	}
+}
+
+func TestQuestionsAreNewAndCoverEveryKindAndGroup(t *testing.T) {
+	asker := newAsker(truthOf(t, "faults", 200_000), 1)
+	asked, seen := map[string]bool{}, map[string]bool{}
+	for _, q := range append(asker.ask(200), asker.ask(200)...) {
+		asked[strings.Join(q.args, " ")], seen[q.group()] = true, true
+		for _, s := range q.want.Earliest {
+			seen[string(s.Kind)+map[bool]string{true: " lasting", false: " healed"}[slices.Contains(q.want.Lasting, s)]] = true
+		}
+	}
+	if len(asked) != 400 {
+		t.Errorf("got %d different questions, want 400", len(asked))
+	}
+	want := []string{groupSplit, groupAgree, groupAgreeOpen, groupEarlier, "duplicate lasting"}
+	for _, kind := range []string{"misapplied", "order", "content", "skipped", "drift"} {
+		want = append(want, kind+" healed", kind+" lasting")
+	}
+	for _, name := range want {
+		if !seen[name] {
+			t.Errorf("no question is about %s", name)
+		}
+	}
+}
+
+func TestJudge(t *testing.T) {
+	id, other := history.ID{Origin: "a", Seq: 4}, history.ID{Origin: "a", Seq: 5}
+	planted := []*sim.Split{{Kind: sim.Misapplied, ID: &id, Replica: "c"}}
+	split := question{want: sim.Expected{Earliest: planted, Lasting: planted}}
+	naming := func(c verdict.Culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
+	culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c"}
+	refusal := func(r source.Reason) verdict.Report { return verdict.Report{Outcome: verdict.Refused, Reason: r} }
+	for name, c := range map[string]struct {
+		question
+		report verdict.Report
+		right  bool
+	}{
+		"the culprit":        {split, naming(culprit), true},
+		"another event":      {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &other, Replica: "c"}), false},
+		"another replica":    {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "b"}), false},
+		"another kind":       {split, naming(verdict.Culprit{Kind: verdict.Skipped, ID: &id, Replica: "c"}), false},
+		"wrongly healed":     {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c", Healed: true}), false},
+		"a missed split":     {split, verdict.Report{Outcome: verdict.Agree}, false},
+		"a false culprit":    {question{}, naming(culprit), false},
+		"a needless refusal": {question{}, refusal(source.Unflushed), false},
+		"agreement":          {question{}, verdict.Report{Outcome: verdict.Agree}, true},
+		"earlier":            {question{want: sim.Expected{Earlier: true}}, refusal(source.Earlier), true},
+		"another reason":     {question{want: sim.Expected{Earlier: true}}, refusal(source.Gap), false},
+	} {
+		if err := c.judge(&c.report); (err == nil) != c.right {
+			t.Errorf("%s: judged %v", name, err)
+		}
+	}
+}

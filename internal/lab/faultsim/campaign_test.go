@@ -1,0 +1,132 @@
+// Handshakes are a fifth of a schedule's cost, and cheaper without the post-quantum exchange.
+//go:debug tlsmlkem=0
+
+package faultsim
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules runs")
+	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
+	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
+	onlyShort = flag.Bool("expiring", false, "pass over the schedules in which nothing expires")
+	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
+	hangAfter = flag.Duration("hang", 2*time.Minute, "the real time after which a schedule counts as hung")
+	oneSeed   = flag.Uint64("seed", 0, "the schedule that TestOne runs")
+	breakIt   = flag.String("sabotage", "", "how TestOne breaks the system")
+)
+
+// outcome is what a process reports of its schedule, after outcomeMark.
+type outcome struct {
+	Violations []violation
+	Tally      tally
+	story      []byte
+}
+
+const outcomeMark = "OUTCOME "
+
+// TestOne runs one schedule, and tells its story.
+func TestOne(t *testing.T) {
+	if *oneSeed == 0 {
+		t.Skip("it needs -seed")
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	// For -count: two collections empty Pebble's pools, whose channels can't leave the last bubble.
+	runtime.GC()
+	runtime.GC()
+	s, spools := newSchedule(*oneSeed), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		told := &story{out: os.Stdout, verbose: testing.Verbose(), began: time.Now()}
+		told.note("%v", s)
+		tally := play(s, sabotages[*breakIt], spools, told)
+		fmt.Printf("%s%s\n", outcomeMark, Must(json.Marshal(outcome{Violations: told.violations, Tally: tally})))
+		for _, v := range told.violations {
+			t.Error(v)
+		}
+	})
+}
+
+// runApart runs a schedule in a process of its own, so that a panic or a hang is one more failure.
+func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
+	args := append([]string{"-test.run=^TestOne$", "-test.v", "-test.timeout=" + hangAfter.String(), fmt.Sprint("-seed=", seed)}, flags...)
+	child := exec.CommandContext(t.Context(), os.Args[0], args...)
+	child.Env = append(os.Environ(), "GOMAXPROCS=1") // the cheapest, and the nearest to repeatable
+	var err error
+	o.story, err = child.CombinedOutput()
+	if _, rest, found := bytes.Cut(o.story, []byte("\n"+outcomeMark)); found {
+		Check(json.NewDecoder(bytes.NewReader(rest)).Decode(&o))
+	}
+	if err != nil && len(o.Violations) == 0 {
+		_, trace, _ := bytes.Cut(o.story, []byte("\npanic: "))
+		o.Violations = []violation{{survival, fmt.Sprintf("%v: %.1500s", err, trace)}}
+	}
+	return o
+}
+
+// TestSchedulesThatFailedOnce keeps the seeds that have found a bug. Some found it in only one run of several.
+func TestSchedulesThatFailedOnce(t *testing.T) {
+	for _, seed := range []uint64{237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792, 130574, 148224, 156784, 173197, 181034, 202483, 400837, 401320, 402118, 411380, 426183, 502619, 907627, 1243210, 2152947, 5004170} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if o := runApart(t, seed); len(o.Violations) > 0 {
+				t.Error(o.Violations)
+			}
+		})
+	}
+}
+
+func TestSchedules(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	total, failed := newTally(), 0
+	named := func(k kind) bool { return strings.Contains(k.name, *onlyWith) }
+	if !slices.ContainsFunc(kinds, named) {
+		t.Fatalf("no kind of fault is named %q", *onlyWith)
+	}
+	for seed, begun := *firstSeed, uint64(0); begun < *schedules; seed++ {
+		if s := newSchedule(seed); !slices.ContainsFunc(s.faults, func(f fault) bool { return named(*f.kind) }) || (*onlyShort && !s.expiring()) {
+			continue
+		}
+		begun++
+		workers.Go(func() error {
+			o := runApart(t, seed)
+			mu.Lock()
+			defer mu.Unlock()
+			if total.add(o.Tally); len(o.Violations) == 0 {
+				return nil
+			}
+			failed++
+			t.Errorf("seed %d: %v\nrepeat: go test ./internal/lab/faultsim -run TestOne -v -cpu 1 -count 20 -failfast -seed %[1]d", seed, o.Violations)
+			if *keepIn == "" {
+				return nil
+			}
+			return os.WriteFile(filepath.Join(*keepIn, fmt.Sprint(seed, ".txt")), o.story, 0o600)
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Error(err)
+	}
+	t.Logf("%d schedules, %d failed: %+v", *schedules, failed, total)
+}

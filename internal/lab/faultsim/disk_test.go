@@ -1,0 +1,283 @@
+package faultsim
+
+import (
+	"io"
+	"math/rand/v2"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+const (
+	dataDir  = "data"
+	wearFile = dataDir + ".wear" // which a node keeps beside its data
+)
+
+// drive is a machine's disk with its page cache. It outlives the processes that mount it.
+type drive struct {
+	mu     sync.Mutex
+	random *rand.Rand
+	fs     *vfs.MemFS
+	lying  bool // syncs do nothing
+	ailments
+
+	// After a failed fsync Linux takes the pages for clean: they read back, and
+	// later syncs succeed, but they never reach the disk.
+	unwritten []extent
+
+	fuse int    // so many changes from now,
+	blow func() // this is called in the midst of one
+}
+
+// ailments add up, as faults overlap.
+type ailments struct {
+	slowness  time.Duration // the most that a sync of records takes, beyond the usual
+	hanging   int           // syncs of records don't return
+	full      int           // writes fail
+	crowded   int           // the disk reports no free space
+	badSyncs  int           // half of the syncs fail
+	badAccess int           // a fifth of the reads and writes fail
+}
+
+type extent struct {
+	name     string
+	from, to int
+}
+
+func (d *drive) change(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f()
+}
+
+// afterPowerCut returns what the disk would hold, with a share of the unsynced pages.
+func (d *drive) afterPowerCut(percent int) *vfs.MemFS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	fs := d.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: d.random})
+	for _, e := range d.unwritten {
+		edit(fs, e.name, func(b []byte) { clear(b[min(e.from, len(b)):min(e.to, len(b))]) })
+	}
+	return fs
+}
+
+// swap puts another disk in. No live process may have the old one mounted.
+func (d *drive) swap(fs *vfs.MemFS) { d.change(func() { d.fs, d.unwritten = fs, nil }) }
+
+// edit changes a file's bytes durably, if there is such a file.
+func edit(fs *vfs.MemFS, name string, change func([]byte)) {
+	if _, err := fs.Stat(name); err != nil {
+		return
+	}
+	f := Must(fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified))
+	defer f.Close()
+	content, _ := io.ReadAll(f) // memory doesn't fail
+	change(content)
+	Must(f.WriteAt(content, 0))
+	Check(f.Sync())
+}
+
+// rot flips a bit in one of the files of a folder, and returns its name.
+func (d *drive) rot(random *rand.Rand, folder string) (name string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	names, _ := d.fs.List(path.Join(dataDir, folder)) // it may not be there yet
+	if slices.Sort(names); len(names) == 0 {
+		return "nothing"
+	}
+	name = path.Join(dataDir, folder, oneOf(random, names...))
+	edit(d.fs, name, func(b []byte) {
+		if len(b) > 0 {
+			b[random.IntN(len(b))] ^= 1 << random.IntN(8)
+		}
+	})
+	return name
+}
+
+// mount is a drive as one process sees it. Once that is dead, nothing gets through.
+type mount struct {
+	*vfs.MemFS
+	drive *drive
+	owner *process
+}
+
+func (d *drive) mount(p *process) *mount {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return &mount{d.fs, d, p}
+}
+
+// alter makes a change, unless the disk refuses it. A torn one is to be done in part.
+func (m *mount) alter(needsRoom bool, do func(torn bool) error) error {
+	d := m.drive
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case m.owner.dead.Load():
+		return syscall.EIO
+	case d.blow != nil && d.fuse == 0:
+		_ = do(true)
+		d.blow()
+		d.blow = nil
+		return syscall.EIO
+	case needsRoom && d.full > 0:
+		_ = do(true)
+		return syscall.ENOSPC
+	case d.badAccess > 0 && d.random.IntN(5) == 0:
+		_ = do(true)
+		return syscall.EIO
+	}
+	d.fuse--
+	return do(false)
+}
+
+// atomically is alter for a change that can't be torn.
+func (m *mount) atomically(needsRoom bool, do func() error) error {
+	return m.alter(needsRoom, func(torn bool) error {
+		if torn {
+			return nil
+		}
+		return do()
+	})
+}
+
+func (m *mount) wrap(name string, f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: f, mount: m, name: name}, nil
+}
+
+func (m *mount) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
+	err = m.atomically(true, func() error {
+		m.drive.unwritten = slices.DeleteFunc(m.drive.unwritten, func(e extent) bool { return e.name == name })
+		f, err = m.MemFS.Create(name, category)
+		return err
+	})
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (f vfs.File, err error) {
+	err = m.atomically(false, func() error { f, err = m.MemFS.OpenReadWrite(name, category); return err })
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	f, err := m.MemFS.Open(name)
+	return m.wrap(name, f, err)
+}
+
+func (m *mount) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
+
+func (m *mount) Remove(name string) error {
+	return m.atomically(false, func() error { return m.MemFS.Remove(name) })
+}
+
+func (m *mount) RemoveAll(name string) error {
+	return m.atomically(false, func() error { return m.MemFS.RemoveAll(name) })
+}
+
+func (m *mount) Rename(from, to string) error {
+	return m.atomically(false, func() error { return m.MemFS.Rename(from, to) })
+}
+
+func (m *mount) MkdirAll(name string, mode os.FileMode) error {
+	return m.atomically(false, func() error { return m.MemFS.MkdirAll(name, mode) })
+}
+
+// Lock does nothing, so that a killed process holds no lock while it is cleared away.
+func (m *mount) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}
+	m.drive.change(func() {
+		if m.drive.full+m.drive.crowded > 0 {
+			usage.AvailBytes = 0
+		}
+	})
+	return usage, nil
+}
+
+type file struct {
+	vfs.File
+	mount           *mount
+	name            string
+	written, synced int
+	rewritten       extent
+}
+
+func (f *file) write(b []byte, do func([]byte) (int, error)) (n int, err error) {
+	err = f.mount.alter(true, func(torn bool) error {
+		if torn {
+			b = b[:f.mount.drive.random.IntN(len(b)+1)]
+		}
+		n, err = do(b)
+		return err
+	})
+	return n, err
+}
+
+func (f *file) Write(b []byte) (int, error) {
+	return f.write(b, func(b []byte) (int, error) {
+		f.written += len(b)
+		return f.File.Write(b)
+	})
+}
+
+func (f *file) WriteAt(b []byte, offset int64) (int, error) {
+	return f.write(b, func(b []byte) (int, error) {
+		f.rewritten = extent{f.name, int(offset), int(offset) + len(b)}
+		return f.File.WriteAt(b, offset)
+	})
+}
+
+func (f *file) ReadAt(b []byte, offset int64) (int, error) {
+	d, bad := f.mount.drive, false
+	if d.change(func() { bad = d.badAccess > 0 && d.random.IntN(5) == 0 }); bad {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+// SyncData takes time only for records. The fake clock stands still while anyone
+// waits for a mutex, and the index is written with some held.
+func (f *file) SyncData() error {
+	for d, waiting := f.mount.drive, path.Ext(f.name) == ".wal" || path.Ext(f.name) == ".blocks"; waiting; {
+		var takes time.Duration
+		d.change(func() {
+			waiting = d.hanging > 0 && !f.mount.owner.dead.Load()
+			if takes = between(d.random, time.Millisecond, 5*time.Millisecond+d.slowness); waiting {
+				takes = 200 * time.Millisecond
+			}
+		})
+		time.Sleep(takes)
+	}
+	return f.Sync()
+}
+
+func (f *file) Sync() error {
+	d := f.mount.drive
+	return f.mount.atomically(false, func() error {
+		dirty := extent{f.name, f.synced, f.written}
+		switch f.synced = f.written; {
+		case d.badSyncs > 0 && d.random.IntN(2) == 0:
+			if dirty.from < dirty.to {
+				d.unwritten = append(d.unwritten, dirty)
+			}
+			return syscall.EIO
+		case d.lying:
+			return nil
+		}
+		d.unwritten = slices.DeleteFunc(d.unwritten, func(e extent) bool {
+			return e.name == f.name && f.rewritten.from <= e.from && e.to <= f.rewritten.to
+		})
+		return f.File.Sync()
+	})
+}

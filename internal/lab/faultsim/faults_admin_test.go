@@ -1,0 +1,86 @@
+package faultsim
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// administer repeats a change of the map until it is made.
+func (s *spell) administer(change func(context.Context, *wire.Client) (*cluster.Map, error)) *cluster.Map {
+	admin := s.connect(adminMachine)
+	defer admin.Close()
+	ctx, cancel := context.WithTimeout(s.ctx, mostRecovery)
+	defer cancel()
+	for {
+		m, err := change(ctx, admin.Wire())
+		if err == nil {
+			s.note("the map is at version %d", m.Version)
+			return m
+		}
+		if wait.For(ctx, time.Second) != nil {
+			s.violate(liveness, "%s: the change can't be made: %v", s.name, err)
+			return admin.Map()
+		}
+	}
+}
+
+func (s *spell) move(edit membership.Edit) *cluster.Map {
+	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+		return membership.Move(ctx, admin, edit, func(reasons []string) { s.detail("the admin waits: %v", reasons) })
+	})
+}
+
+func (s *spell) change(edit membership.Edit) *cluster.Map {
+	return s.administer(func(ctx context.Context, admin *wire.Client) (*cluster.Map, error) {
+		return membership.Change(ctx, admin, edit)
+	})
+}
+
+func (s *spell) addNode() {
+	name := nodeName(s.nodes)
+	config := Must(s.adminFile.Authority.Issue(name, cluster.RoleNode, s.adminFile.Map))
+	s.addHost(config.WithMap(s.move(membership.Add(cluster.Node{Name: name, Addr: name + ":1", Credential: config.ID}))))
+}
+
+// drainNode then gives the node its rooms back, or removes it.
+func (s *spell) drainNode() {
+	h := s.everyHost()[s.random.IntN(s.nodes)]
+	s.note("%s is to be drained", h.name)
+	node, _ := s.move(membership.SetState(h.name, cluster.Draining)).Node(h.name)
+	if s.chance() {
+		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
+	} else {
+		s.mu.Lock()
+		s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim)
+		s.mu.Unlock()
+		s.move(membership.Remove(node))
+		h.retire()
+	}
+}
+
+// loseNode then replaces the node, or does without it.
+func (s *spell) loseNode() {
+	h := s.host
+	resume := s.swapDisk(vfs.NewCrashableMem(), false)
+	time.Sleep(s.lasts)
+	node, _ := s.adminFile.Map.Node(h.name)
+	if s.chance() {
+		s.change(membership.RemoveLost(node))
+		h.retire()
+		return
+	}
+	config := Must(s.adminFile.Authority.Issue(h.name, cluster.RoleNode, s.adminFile.Map))
+	m := s.change(membership.Replace(node, node.Addr, config.ID))
+	s.mu.Lock()
+	h.config, h.vote = config.WithMap(m), nil
+	s.mu.Unlock()
+	resume()
+}

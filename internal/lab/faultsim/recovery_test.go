@@ -1,0 +1,161 @@
+package faultsim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func (w *world) awaitWhole(operator *client.Client) bool {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	health, err := operator.AwaitWhole(ctx)
+	whole := len(health.Nodes) > 0
+	if !whole {
+		w.violate(liveness, "the cluster never tells its health: %v", err)
+	}
+	for _, node := range health.Nodes {
+		if err != nil && node.Problem != "" && !w.beyondRepair(operator, node) {
+			w.violate(liveness, "the cluster doesn't become whole: %s: %s: %+v", node.Name, node.Problem, node.Status)
+			whole = false
+		}
+	}
+	return whole
+}
+
+// beyondRepair reports whether a node's only trouble is rot in records that were
+// never acknowledged, and that reached no other node.
+func (w *world) beyondRepair(operator *client.Client, node client.NodeHealth) bool {
+	w.mu.Lock()
+	rotten := w.rotten && node.Name == nodeName(w.victim)
+	w.mu.Unlock()
+	if !rotten || node.Problem != "holds damaged records" {
+		return false
+	}
+	// A node names only its first problem, so the later ones are looked for here.
+	status := node.Status
+	if status.Missing > 0 || status.Lag > mostLag || len(status.Lags) < len(operator.Map().Nodes)-1 || (node.State == cluster.Draining && status.Strays != 0) {
+		return false
+	}
+	return !slices.ContainsFunc(status.Damage, func(d protocol.Damage) bool {
+		logs, _ := operator.Logs(w.ctx, d.Room)
+		if log := succession.Find(logs, d.Replica); log == nil || len(succession.Between(d.From, d.To).Without(log.Holes())) > 0 {
+			return true
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return slices.ContainsFunc(w.ledgers(), func(l *ledger) bool {
+			return l.room.name == d.Room && l.replica == d.Replica && l.lowest(d.From, d.To, ackedBefore(time.Now())) > 0
+		})
+	})
+}
+
+// recover waits until the recorders have flushed and the cluster says that it is whole, and checks that on the disks.
+func (w *world) recover() bool {
+	w.note("the faults are over")
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	for _, s := range w.servers {
+		if err := s.recorder.Flush(ctx); ctx.Err() != nil { // other errors have been judged as they came
+			w.violate(liveness, "%s can't flush: %v", s.name, err)
+			return false
+		}
+	}
+	operator := w.connect(adminMachine)
+	defer operator.Close()
+	if !w.awaitWhole(operator) {
+		return false
+	}
+	if w.rotten { // as `splitpoint verify` does: the scrubber would take a minute to come by
+		client.AskEach(ctx, operator, operator.Map(), mostRecovery, protocol.Verify, protocol.None{})
+		if time.Sleep(2 * time.Second); !w.awaitWhole(operator) {
+			return false
+		}
+	}
+	w.note("the cluster is whole")
+	w.mu.Lock()
+	w.lostAt, w.rotten = time.Time{}, false
+	audit := w.audit(operator.Map().HomeCount())
+	for _, l := range w.ledgers() {
+		late := func(e *entry) bool { return !e.first.IsZero() && (e.acked.IsZero() || e.acked.Sub(e.first) > mostLag) }
+		if pos := l.lowest(1, l.end(), late); pos > 0 && w.oneFaulty && !w.spareless {
+			w.violate(promise5, "with one faulty node, %v at %d waits more than %v to be saved", l, pos, mostLag)
+		}
+	}
+	w.mu.Unlock()
+	audit()
+	return true
+}
+
+// checkEveryRoom demands all that is owed, and a verdict wherever nothing is missing.
+func (w *world) checkEveryRoom(when string) {
+	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
+	defer cancel()
+	nodes := w.connect(readerMachine)
+	defer nodes.Close()
+	src := w.sabotage.source(nodes)
+	for _, r := range w.rooms {
+		whole := true
+		for _, l := range r.logs {
+			whole = w.checkOwed(l, w.readBack(ctx, src, l), when) && whole
+		}
+		if slices.ContainsFunc(r.logs, w.abandoned) {
+			w.ask(ctx, src, r, verdict.Query{})
+			whole = w.sealAbandoned(ctx, nodes, r) && whole
+		}
+		asked := time.Now()
+		report := w.ask(ctx, src, r, verdict.Query{})
+		// Nodes expire a gap at different moments, so it may show again. checkRefusal has seen that it is true.
+		if shownAgain := w.expiring() && report != nil && report.Reason == source.Gap; whole && !shownAgain {
+			w.demandVerdict(r, report, asked, when)
+		}
+	}
+}
+
+// checkOwed looks for all that a recorder accepted and had no excuse to lose, and reports whether the log is whole.
+func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	owed := func(e *entry) bool { return e.owed && !l.contested && !w.mayHaveExpired(e, time.Now()) }
+	if log == nil {
+		if l.highest(owed) > 0 && !w.expiring() {
+			w.violate(liveness, "%s, %v can't be read", when, l)
+		}
+		return false
+	}
+	for _, m := range append(log.Missing, source.Missing{Range: source.Range{From: log.End + 1, To: l.end()}}) {
+		if pos := l.lowest(m.From, m.To, owed); pos > 0 {
+			w.violate(liveness, "%s, %v lacks %d, which a recorder accepted: %+v", when, l, pos, log)
+		}
+	}
+	return len(log.Missing) == 0 && log.End > 0
+}
+
+// abandoned reports whether a log may be neither closed nor open on a recorder that lives.
+func (w *world) abandoned(l *ledger) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !l.sealed && (l.contested || !slices.ContainsFunc(w.writers, func(wr *writer) bool { return wr.ledger == l && (wr.closed || wr.log != nil) }))
+}
+
+// sealAbandoned reports whether each log now has a known end.
+func (w *world) sealAbandoned(ctx context.Context, nodes *client.Client, r *room) bool {
+	for _, l := range slices.DeleteFunc(slices.Clone(r.logs), func(l *ledger) bool { return !w.abandoned(l) }) {
+		_, err := nodes.Seal(ctx, protocol.LogID{Room: r.name, Replica: l.replica})
+		w.note("sealing %v: %v", l, err)
+		w.mu.Lock()
+		l.sealed = err == nil
+		w.mu.Unlock()
+		if err != nil && err != client.ErrClosed && err != client.ErrAlive { //nolint:errorlint // they are not wrapped
+			return false
+		}
+	}
+	return true
+}

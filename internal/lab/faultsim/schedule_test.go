@@ -1,0 +1,99 @@
+package faultsim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+const (
+	workTime       = 16 * time.Second // records come due, and faults begin, within it
+	shortRetention = 20 * time.Second
+)
+
+// schedule is all that a seed decides in advance.
+type schedule struct {
+	seed uint64
+	// oneFaulty confines the faults to the victim. Then nothing may be refused or delayed.
+	oneFaulty bool
+	nodes     int
+	// victim is the one node that may lose data, since no more is promised.
+	victim     int
+	retention  time.Duration
+	spoolBytes int64
+	memory     int64     // a node's; with little, it makes blocks and trims its log all the time
+	payloads   sim.Sizes // large ones make backlogs that a recorder streams
+	sweeping   bool
+	faults     []fault
+}
+
+// fault is one spell of trouble. Spells may overlap.
+type fault struct {
+	*kind
+	at, lasts time.Duration
+	node      int
+}
+
+func newSchedule(seed uint64) *schedule {
+	s := &schedule{seed: seed, retention: cluster.DefaultRetention}
+	random := s.randomFor("schedule")
+	s.oneFaulty, s.nodes, s.sweeping = random.IntN(3) == 0, oneOf(random, 3, 3, 5), random.IntN(2) == 0
+	s.victim = random.IntN(s.nodes)
+	if random.IntN(5) == 0 {
+		s.retention = shortRetention
+	}
+	if !s.oneFaulty && random.IntN(4) == 0 {
+		s.spoolBytes = oneOf[int64](random, 4<<10, 8<<10)
+	}
+	// Each schedule draws on a few kinds, which meet each other more often that way.
+	var palette []*kind
+	for size := 2 + random.IntN(5); len(palette) < size; {
+		if k := &kinds[random.IntN(len(kinds))]; k.oneNode || !s.oneFaulty {
+			palette = append(palette, k)
+		}
+	}
+	for range 3 + random.IntN(8) {
+		f := fault{kind: oneOf(random, palette...), at: between(random, 0, workTime), node: random.IntN(s.nodes)}
+		f.lasts = between(random, 0, oneOf(random, 300*time.Millisecond, 3*time.Second, 14*time.Second))
+		if f.lossy || s.oneFaulty {
+			f.node = s.victim
+		}
+		if f.once == "" || !slices.ContainsFunc(s.faults, func(other fault) bool { return other.once == f.once }) {
+			s.faults = append(s.faults, f)
+		}
+	}
+	s.memory = oneOf[int64](random, 8<<20, 16<<10)
+	if s.spoolBytes == 0 && random.IntN(10) == 0 {
+		s.payloads = sim.Sizes{Min: 2 << 10, Max: 16 << 10}
+	}
+	return s
+}
+
+func (s *schedule) String() string {
+	return fmt.Sprintf("seed %d: %d nodes, victim %s, one faulty %v, retention %v, spool %d, memory %d, sweeper %v, %d faults",
+		s.seed, s.nodes, nodeName(s.victim), s.oneFaulty, s.retention, s.spoolBytes, s.memory, s.sweeping, len(s.faults))
+}
+
+// randomFor gives each part its own numbers, so that none depends on when another draws.
+func (s *schedule) randomFor(part string) *rand.Rand {
+	return rand.New(rand.NewPCG(xxh3.HashStringSeed(part, s.seed), s.seed))
+}
+
+func (s *schedule) expiring() bool { return s.retention == shortRetention }
+
+// mostSkew is how wrong a node's clock gets. Retention goes by that clock, so this is a small part of it.
+func (s *schedule) mostSkew() time.Duration { return s.retention / 10 }
+
+func nodeName(i int) string { return fmt.Sprint("n", i) }
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)+1))
+}

@@ -1,0 +1,191 @@
+package uplink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/pack"
+)
+
+// ErrFenced says that a later writer has the log.
+var ErrFenced = errors.New("another recorder has taken the log over")
+
+// Outcome is the end of one run of a shipment: saved, unless Err is set.
+type Outcome struct {
+	Run int
+	Err error
+}
+
+// copyState is how far one run has got on one of its candidates.
+type copyState uint8
+
+const (
+	unsent copyState = iota
+	sent
+	synced
+	refused
+)
+
+// place is one candidate of one run.
+type place struct {
+	node  uint16 // its number in the map
+	state copyState
+}
+
+// Shipment is some runs, of different logs, on their way to being saved. Each
+// node gets one pack with all its runs, however many sets of homes they have.
+type Shipment struct {
+	link   *Link
+	runs   []pack.Run
+	done   []bool
+	left   int
+	routes *routes // that chose the candidates
+	places []place // routes.width for each run
+	packs  []packed
+	// overdue says that it has waited for minHedge.
+	overdue bool
+}
+
+// Prepare compresses the runs for their homes, so that Save starts at once.
+func (l *Link) Prepare(runs []pack.Run) *Shipment {
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs)}
+	s.route(l.to.Map())
+	for _, runs := range s.plan() {
+		if len(runs) > 0 {
+			s.pack(runs)
+		}
+	}
+	return s
+}
+
+// answer is a node's answer to one pack.
+type answer struct {
+	routes *routes
+	node   int
+	runs   []int32
+	reply  protocol.AppendReply
+	err    error
+}
+
+// Save sends the runs, for as long as it takes, and reports each one's outcome
+// as soon as it is known. Every earlier record of their logs must be saved.
+// Once it returns, the runs' memory is the caller's again.
+func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
+	answers, over := make(chan answer), make(chan struct{})
+	defer close(over)
+	began, retry := time.Now(), time.NewTicker(minHedge)
+	defer retry.Stop()
+	for send := true; s.left > 0; {
+		if m := s.link.to.Map(); m != s.routes.m {
+			s.route(m)
+			send = true
+		}
+		if send {
+			for node, runs := range s.plan() {
+				if len(runs) > 0 {
+					s.send(node, runs, answers, over)
+				}
+			}
+		}
+		select {
+		case a := <-answers:
+			send = a.err != nil || len(a.reply.Refused) > 0
+			if a.routes != s.routes {
+				continue
+			}
+			if outcomes := s.count(a); len(outcomes) > 0 {
+				s.link.noteSaved(time.Since(began))
+				report(outcomes)
+			}
+		case <-retry.C:
+			// In an overload or an outage many shipments wait, and their waking adds up.
+			retry.Reset(min(max(RetryDelay, time.Since(began)/8), 8*RetryDelay))
+			send, s.overdue = true, true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (l *Link) noteSaved(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trouble = nil
+	l.rush.note(took, time.Now())
+}
+
+// send starts a call that outlives the shipment: the third copy is not waited for.
+func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-chan struct{}) {
+	for _, run := range runs {
+		s.placeOn(run, node).state = sent
+	}
+	l, body, a := s.link, s.pack(runs), answer{routes: s.routes, node: node, runs: runs}
+	h, size, sentAt := s.routes.health[node], len(body)+bytesOfCall, time.Now()
+	l.mu.Lock()
+	h.sent(size, sentAt)
+	l.mu.Unlock()
+	l.running.Go(func() {
+		a.err = l.call(l.ctx, a.routes.m.Nodes[node].Name, protocol.Append, body, &a.reply)
+		l.mu.Lock()
+		if now := time.Now(); a.err == nil {
+			h.answered(size, now.Sub(sentAt), now)
+			l.answeredAt = now
+		} else {
+			h.failed(size, now)
+		}
+		l.mu.Unlock()
+		select {
+		case answers <- a:
+		case <-over:
+		}
+	})
+}
+
+// count takes in an answer, and returns the runs that it decides.
+func (s *Shipment) count(a answer) (outcomes []Outcome) {
+	refusals := map[int]protocol.Refusal{}
+	for _, refusal := range a.reply.Refused {
+		refusals[refusal.Span] = refusal
+	}
+	enough := s.routes.enough
+	for i, run := range a.runs {
+		candidates, here := s.candidates(run), s.placeOn(run, a.node)
+		refusal, isRefused := refusals[i]
+		var err error
+		switch {
+		case s.done[run]:
+			continue
+		case a.err != nil || a.reply.Map > s.routes.m.Version:
+			here.state = unsent
+			continue
+		case !isRefused:
+			if here.state = synced; tally(candidates, synced) < enough {
+				continue
+			}
+		case refusal.Fenced:
+			err = ErrFenced
+		default: // one node's copy may be damaged, so its word alone doesn't end the log
+			if here.state = refused; tally(candidates, refused) < enough && len(candidates)-tally(candidates, refused) >= enough {
+				continue
+			}
+			err = fmt.Errorf("the nodes refuse the records: %s", refusal.Detail)
+		}
+		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err})
+		s.left--
+	}
+	return outcomes
+}
+
+func tally(candidates []place, state copyState) (n int) {
+	for _, p := range candidates {
+		if p.state == state {
+			n++
+		}
+	}
+	return n
+}

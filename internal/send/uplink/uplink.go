@@ -1,0 +1,188 @@
+// Package uplink is a recorder's side of package protocol: it chooses nodes,
+// repeats and hedges calls, and counts acknowledgements. It knows nothing of
+// spools, or of what a record holds.
+package uplink
+
+import (
+	"context"
+	"encoding/hex"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// Destination is where records go: a cluster, or something that acts as one.
+type Destination interface {
+	// ID tells this destination from any other, for as long as it exists.
+	ID() string
+	Map() *cluster.Map
+	Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error)
+	Close() error
+}
+
+// Cluster returns the destination that a cluster file describes.
+func Cluster(config *cluster.Config, dial wire.Dialer) Destination {
+	authority := config.TLS().Certificates[0].Leaf.AuthorityKeyId
+	return clusterNodes{wire.NewClient(cluster.NewView(config), wire.ClientOptions{Dial: dial}), hex.EncodeToString(authority)}
+}
+
+type clusterNodes struct {
+	*wire.Client
+	id string
+}
+
+func (c clusterNodes) ID() string        { return c.id }
+func (c clusterNodes) Map() *cluster.Map { return c.View().Map() }
+
+func (c clusterNodes) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	return c.Peer(node).Call(ctx, method, body)
+}
+
+// Node is something that answers as a capture node does.
+type Node interface {
+	Call(ctx context.Context, method wire.Method, body []byte) ([]byte, error)
+	Close() error
+}
+
+// Single returns a destination of one node, which keeps one copy.
+func Single(id string, node Node) Destination {
+	return singleNode{node, id, &cluster.Map{Version: 1, Copies: 1, Nodes: []cluster.Node{{Name: id, State: cluster.Active}}}}
+}
+
+type singleNode struct {
+	Node
+	id string
+	m  *cluster.Map
+}
+
+func (s singleNode) ID() string        { return s.id }
+func (s singleNode) Map() *cluster.Map { return s.m }
+
+func (s singleNode) Call(ctx context.Context, _ string, method wire.Method, body []byte) ([]byte, error) {
+	return s.Node.Call(ctx, method, body)
+}
+
+const (
+	// RetryDelay is the pause before a call that failed is made again.
+	RetryDelay = 50 * time.Millisecond
+	// bytesOfCall is about what a call holds besides its pack, most of it a goroutine.
+	bytesOfCall = 8 << 10
+
+	minInterval, maxInterval = 75 * time.Millisecond, time.Second
+)
+
+// Link is safe for concurrent use.
+type Link struct {
+	to      Destination
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	heard   chan struct{} // closed by the first answer of any node
+	hear    func()
+
+	coordinating atomic.Int64 // the work in coordinated calls, in logs
+	recorders    atomic.Int32 // that the cluster serves, by the latest word of a node
+	backlog      atomic.Int64
+	usualBacklog atomic.Pointer[heardBacklog]
+
+	mu      sync.Mutex
+	nodes   map[string]*health
+	routes  *routes
+	trouble error
+	turn    int // moves on whenever a coordinator can't finish
+	rush    rush
+	// answeredAt is when any node last answered a pack.
+	answeredAt time.Time
+}
+
+// New returns a link, which owns the destination.
+func New(to Destination) *Link {
+	ctx, stop := context.WithCancel(context.Background())
+	heard := make(chan struct{})
+	return &Link{to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
+}
+
+// Trouble returns why a call last failed, or nil if a pack was saved since.
+func (l *Link) Trouble() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.trouble
+}
+
+// Linger gives nodes a moment to take the last copies of packs that are saved
+// already, which spares them a repair.
+func (l *Link) Linger(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minStall/2)
+	defer cancel()
+	for l.owed() && wait.For(ctx, time.Millisecond) == nil {
+	}
+}
+
+func (l *Link) owed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, h := range l.nodes {
+		if h.owedBytes > 0 && h.responsive(time.Now()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Close ends all calls and closes the destination. No method may be running.
+func (l *Link) Close() error {
+	l.stop()
+	l.running.Wait()
+	return l.to.Close()
+}
+
+// Interval is how far apart a recorder's packs should be. A call costs a node as much as a
+// hundred records, and the more recorders a cluster has, the more nodes share each one's records.
+func (l *Link) Interval() time.Duration {
+	const few, perFurther = 400, 400 * time.Microsecond
+	return min(minInterval+perFurther*time.Duration(max(l.recorders.Load()-few, 0)), maxInterval)
+}
+
+// Lap is history.Lap for the destination's retention.
+func (l *Link) Lap() time.Duration {
+	if retention := l.to.Map().Retention; retention > 0 {
+		return history.Lap(retention)
+	}
+	return math.MaxInt64 // nothing expires
+}
+
+// health needs l.mu.
+func (l *Link) health(node string) *health {
+	if l.nodes[node] == nil {
+		l.nodes[node] = new(health)
+	}
+	return l.nodes[node]
+}
+
+// call makes one call, decodes its reply, and notes how the node did.
+func (l *Link) call(ctx context.Context, node string, method wire.Method, request []byte, reply any) error {
+	body, err := l.to.Call(ctx, node, method, request)
+	if err == nil {
+		err = protocol.Decode(body, reply)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.health(node)
+	if h.answering = err == nil; err != nil && ctx.Err() == nil {
+		l.trouble = err
+	}
+	if err == nil {
+		l.hear()
+		if h.failing { // a node that is spared gets no pack with which to show that it is back
+			h.restart(time.Now())
+		}
+	}
+	return err
+}

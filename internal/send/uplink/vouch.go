@@ -1,0 +1,121 @@
+package uplink
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// vouchPatience is how many intervals slow logs may hold up the vouch for all the others.
+const vouchPatience = 4
+
+// Barrier marks all that the recorder has accepted so far, for as long as the context lasts.
+type Barrier func(context.Context) Wait
+
+// Wait returns once all that a Barrier marked is saved or declared lost. If that
+// takes more than the patience, it lists the partitions where some of it isn't.
+type Wait func(patience time.Duration) (behind []cluster.Partition, err error)
+
+// Vouch tells every node, until the context ends, which of the session's logs are up to date.
+func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrier) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	stops := map[string]context.CancelFunc{}
+	for more := true; more; more = wait.For(ctx, time.Second/2) == nil {
+		m := l.to.Map()
+		for _, node := range m.Nodes {
+			if stops[node.Name] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				stops[node.Name] = stop
+				running.Go(func() { l.vouchTo(ctx, node.Name, session, raise) })
+			}
+		}
+		for name, stop := range stops {
+			if _, member := m.Node(name); !member {
+				stop()
+				delete(stops, name)
+			}
+		}
+	}
+}
+
+// NoteBacklog tells the nodes, in time, how long records have waited to be sent.
+func (l *Link) NoteBacklog(waited time.Duration) { l.backlog.Store(int64(waited)) }
+
+type heardBacklog struct {
+	median time.Duration
+	at     time.Time
+}
+
+// UsualBacklog is the median of what the cluster's recorders have noted, or zero if no node has lately been saturated.
+func (l *Link) UsualBacklog() time.Duration {
+	if heard := l.usualBacklog.Load(); heard != nil && time.Since(heard.at) < protocol.MaxLag {
+		return heard.median
+	}
+	return 0
+}
+
+func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
+	var late sync.WaitGroup
+	defer late.Wait()
+	_, inProcess := l.to.(singleNode)
+	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
+		var reply protocol.VouchReply
+		request.Backlog = time.Duration(l.backlog.Load())
+		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
+		if l.noteRefusing(node, reply.Refuses); err != nil {
+			_ = wait.For(ctx, 4*RetryDelay)
+			continue
+		}
+		l.recorders.Store(int32(reply.Recorders))
+		if reply.Backlog > 0 {
+			l.usualBacklog.Store(&heardBacklog{reply.Backlog, time.Now()})
+		}
+		patience, life := vouchPatience*l.Interval(), protocol.MaxLag
+		if inProcess { // its logs fail together, and it knows only whole vouches
+			patience, life = math.MaxInt64, math.MaxInt64
+		}
+		ctx, cancel := context.WithTimeout(ctx, life)
+		await := raise(ctx)
+		behind, err := await(patience)
+		if err != nil {
+			cancel()
+			continue
+		}
+		request.Echo, request.Behind = reply.Token, behind
+		if partial := request; len(behind) > 0 {
+			late.Go(func() { defer cancel(); l.completeVouch(ctx, node, partial, await) })
+		} else {
+			cancel()
+		}
+	}
+}
+
+func (l *Link) noteRefusing(node string, refusing bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.health(node).refusing = refusing
+}
+
+// completeVouch echoes a token again as more partitions catch up with it.
+// Otherwise a log that is always a second behind would never be vouched for.
+func (l *Link) completeVouch(ctx context.Context, node string, request protocol.VouchRequest, await Wait) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for patience := vouchPatience * l.Interval(); len(request.Behind) > 0; patience += patience / 2 {
+		behind, err := await(patience)
+		if err != nil {
+			return
+		}
+		if len(behind) < len(request.Behind) {
+			request.Behind = behind
+			body := protocol.Encode(request)
+			calls.Go(func() { _, _ = l.to.Call(ctx, node, protocol.Vouch.Method, body) }) // a later token makes up for a failure
+		}
+	}
+}
