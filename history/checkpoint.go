@@ -23,7 +23,7 @@ type Checkpoint struct {
 type Sight struct {
 	// Blind says that a gap lies after the last Restore or Check, so that State lacks what the replica did there.
 	Blind bool
-	// Gapped says that one lies after the last Restore, so that Cut may lack events. No Check mends that.
+	// Gapped says that one lies after the last record that gave a cut, so that Cut may lack events.
 	Gapped bool
 }
 
@@ -80,24 +80,22 @@ func (p *Progress) Advance(r *Record) (repeat bool, err error) {
 	if r.Pos != p.Pos+1 {
 		p.PassGap()
 	}
-	p.Blind, p.Gapped = p.Blind && r.Kind == Event, p.Gapped && r.Kind != Restore
-	p.Pos, p.State = r.Pos, p.State.After(r)
+	p.Pos, p.State, p.Blind = r.Pos, p.State.After(r), p.Blind && r.Kind == Event
 	origins := p.Cut.origins
-	switch r.Kind {
-	case Restore:
+	switch {
+	case r.Kind == Restore, r.Kind == Check && p.Gapped && len(r.Extra.Cut) > 0:
 		cut, err := ReadCut(origins, r.Extra.Cut)
 		if err != nil {
 			return false, err
 		}
-		p.Cut = cut
-	case Event:
+		p.Cut, p.Gapped = cut, false
+	case r.Kind == Event:
 		if !p.Cut.Add(origins.Dot(r.ID)) {
 			return true, nil
 		}
 		for _, parent := range r.Parents {
 			p.Cut.Mention(origins.Dot(parent))
 		}
-	case Check:
 	}
 	return false, nil
 }

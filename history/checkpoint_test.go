@@ -2,7 +2,9 @@ package history
 
 import "testing"
 
-func TestACheckMendsTheHashAfterAGapButOnlyARestoreMendsTheCut(t *testing.T) {
+func TestACheckMendsTheHashAfterAGapAndWithACutTheCutToo(t *testing.T) {
+	stated := NewCut(new(Origins))
+	stated.AddThrough(stated.Origins().Dot(ID{Origin: "a", Seq: 9}))
 	progress := &Progress{Cut: NewCut(new(Origins))}
 	for _, step := range []struct {
 		record Record
@@ -13,6 +15,8 @@ func TestACheckMendsTheHashAfterAGapButOnlyARestoreMendsTheCut(t *testing.T) {
 		{Record{Pos: 6, Kind: Check, Extra: &Extra{}}, Sight{Gapped: true}},
 		{Record{Pos: 7, Kind: Event, ID: ID{Origin: "a", Seq: 3}}, Sight{Gapped: true}},
 		{Record{Pos: 8, Kind: Restore, Extra: &Extra{}}, Sight{}},
+		{Record{Pos: 10, Kind: Check, Extra: &Extra{Cut: stated.Bytes()}}, Sight{}},
+		{Record{Pos: 11, Kind: Check, Extra: &Extra{Cut: []byte{0}}}, Sight{}}, // with no gap, the events say where it stands
 	} {
 		if _, err := progress.Advance(&step.record); err != nil {
 			t.Fatal(err)
@@ -23,5 +27,8 @@ func TestACheckMendsTheHashAfterAGapButOnlyARestoreMendsTheCut(t *testing.T) {
 		if err := stored.UnmarshalBinary(encoded); err != nil || stored.Sight != step.want {
 			t.Errorf("after position %d: %+v, %v; want %+v", step.record.Pos, stored.Sight, err, step.want)
 		}
+	}
+	if got := progress.Cut.Size(); got != 9 {
+		t.Errorf("the cut holds %d events, want the 9 that the check after the gap gave", got)
 	}
 }

@@ -18,7 +18,7 @@ import (
 //	parents          count, then origin seq
 //	payload
 //	changes          count, then key, before, 0 if unchanged or 1+length and after
-//	extra            if hasExtra: flags build ownHash snapshot cut state(16)
+//	extra            if hasExtra: flags build ownHash snapshot cut state(16), and if extraFrom: replica pos
 //	time             if hasTime: 8 bytes, little-endian. A recorder's stamp is no content, and travels beside it
 //
 // All before the time is the body, which is mostly the same on every replica.
@@ -29,6 +29,7 @@ const (
 
 	extraWhole  = 1
 	extraListed = 2
+	extraFrom   = 4
 
 	timeBytes = 8
 )
@@ -88,8 +89,15 @@ func (x *Extra) append(b []byte) []byte {
 	if x.Listed {
 		flags |= extraListed
 	}
+	if x.From.Pos != 0 {
+		flags |= extraFrom
+	}
 	b = field.Text(field.Text(append(b, flags), x.Build), x.OwnHash)
-	return appendState(field.Text(field.Text(b, x.Snapshot), x.Cut), x.State)
+	b = appendState(field.Text(field.Text(b, x.Snapshot), x.Cut), x.State)
+	if x.From.Pos != 0 {
+		b = binary.AppendUvarint(field.Text(b, x.From.Replica), uint64(x.From.Pos))
+	}
+	return b
 }
 
 // ReadContent fills r from what AppendContent wrote, and leaves Pos and a
@@ -121,6 +129,11 @@ func (r *Record) ReadContent(content []byte) error {
 		r.Extra = &Extra{
 			Whole: flags&extraWhole != 0, Listed: flags&extraListed != 0,
 			Build: in.View(), OwnHash: in.View(), Snapshot: in.text(), Cut: in.text(), State: in.state(),
+		}
+		if flags&extraFrom != 0 {
+			if r.Extra.From = (Place{Replica: in.View(), Pos: Pos(in.Uint())}); r.Extra.From.Pos == 0 {
+				return ErrMalformed
+			}
 		}
 	}
 	if r.Kind > Check || (r.Kind != Event && r.Extra == nil) || (r.Kind == Event && r.ID.Seq == 0) {

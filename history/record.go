@@ -58,7 +58,7 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Change is one key that an event may read or write. Values are canonical
+// Change is one key that an event read or wrote. Values are canonical
 // JSON, and empty where the key is absent.
 type Change struct {
 	Key           string
@@ -101,8 +101,8 @@ type Record struct {
 type Extra struct {
 	Build    string    // the reducer build that applied the event; empty means "kv"
 	OwnHash  string    // the product's own state hash after this record
-	Whole    bool      // the reducer can't be split by key, and Changes holds only WholeKey
-	Snapshot []byte    // with Whole, at intervals: the whole state before the event, as canonical JSON
+	Whole    bool      // the reducer can't be split by key, and Changes holds only WholeKey: in a Restore or Check, only if its hash was given
+	Snapshot []byte    // with Whole, at intervals: the whole state before an Event or after a Restore, as canonical JSON
 	Cut      []byte    // Restore, and a Check that gives one: the events that the state holds, from Cut.AppendBinary
 	State    StateHash // Restore, Check: the state hash of the real state
 	Listed   bool      // Restore, Check: Changes lists the whole state

@@ -36,6 +36,7 @@ func TestTheChainCoversAllContent(t *testing.T) {
 		"after":    func(r *Record) { r.Changes[0].After = nil },
 		"time":     func(r *Record) { r.Time++ },
 		"build":    func(r *Record) { r.Extra = &Extra{Build: "v2"} },
+		"source":   func(r *Record) { r.Extra = &Extra{From: Place{Replica: "b", Pos: 8}} },
 	} {
 		record := sample()
 		if change(&record); new(Chainer).NextRecord(start, &record) == chain {

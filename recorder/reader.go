@@ -76,7 +76,7 @@ func (r *reader) canonical(pos history.Pos, e *entry) (content []byte, err error
 	if record.ReadContent(e.content) != nil {
 		return nil, invalid("it is malformed")
 	}
-	if record.Kind == history.Restore {
+	if record.Kind != history.Event {
 		if _, err := history.ReadCut(new(history.Origins), record.Extra.Cut); err != nil {
 			return nil, invalid("its cut is malformed")
 		}

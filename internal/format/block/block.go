@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version       = 1
+	version       = 2 // version 1 is the same, but that no record has a From
 	checksumBytes = 4
 
 	// MaxRecords and MaxContentBytes bound one block, over all its spans, and
@@ -90,8 +90,8 @@ func Open(encoded []byte) (*Block, error) {
 	if end < 1 || crc32.Checksum(encoded[:end], castagnoli) != binary.LittleEndian.Uint32(encoded[end:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
 	}
-	if encoded[0] != version {
-		return nil, fmt.Errorf("block has format version %d, and this program reads version %d", encoded[0], version)
+	if encoded[0] < 1 || encoded[0] > version {
+		return nil, fmt.Errorf("block has format version %d, and this program reads versions 1 to %d", encoded[0], version)
 	}
 	in := field.NewReader(encoded[1:end])
 	b := &Block{}

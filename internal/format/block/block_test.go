@@ -141,6 +141,9 @@ func arbitrarySpans(random *rand.Rand) []history.Span {
 					Build: string(text()), OwnHash: string(text()), Snapshot: text(), Cut: text(),
 					Whole: random.IntN(2) == 0, Listed: random.IntN(2) == 0, State: history.StateHash{Hi: random.Uint64(), Lo: 1},
 				}
+				if random.IntN(2) == 0 {
+					r.Extra.From = history.Place{Replica: string(text()), Pos: history.Pos(1 + random.Uint64N(history.MaxPos))}
+				}
 			}
 			spans[i].Records = append(spans[i].Records, r)
 		}

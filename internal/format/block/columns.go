@@ -72,6 +72,7 @@ const (
 	extraWhole
 	extraListed
 	kindShift = iota
+	extraFrom = 1 << (kindShift + 2) // above the kind, where version 1 has a zero
 )
 
 const manyItems = 15

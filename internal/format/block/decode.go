@@ -263,13 +263,16 @@ func (d *decoder) readID() history.ID {
 
 func (d *decoder) readUnusual() {
 	flags := d.columns[lengthsColumn].Uint()
-	d.kind, d.extra = history.Kind(flags>>kindShift), nil
+	d.kind, d.extra = history.Kind(flags&^extraFrom>>kindShift), nil
 	if flags&hasExtra != 0 {
 		d.extra = &history.Extra{
 			Whole: flags&extraWhole != 0, Listed: flags&extraListed != 0,
 			Build: d.readString(textColumn), OwnHash: d.readString(textColumn),
 			Snapshot: d.readText(textColumn), Cut: d.readText(textColumn),
 			State: history.StateHash{Hi: d.columns[oldNumbersColumn].Uint(), Lo: d.columns[oldNumbersColumn].Uint()},
+		}
+		if flags&extraFrom != 0 {
+			d.extra.From = history.Place{Replica: d.readString(textColumn), Pos: history.Pos(d.columns[oldNumbersColumn].Uint())}
 		}
 	}
 	if !hasSoundKind(d.kind, d.extra) {

@@ -87,7 +87,7 @@ func ContentBytes(r *history.Record) int {
 		size += perItem + len(c.Key) + len(c.Before) + len(c.After)
 	}
 	if x := r.Extra; x != nil {
-		size += len(x.Build) + len(x.OwnHash) + len(x.Snapshot) + len(x.Cut)
+		size += len(x.Build) + len(x.OwnHash) + len(x.Snapshot) + len(x.Cut) + len(x.From.Replica)
 	}
 	return size
 }

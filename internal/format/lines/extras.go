@@ -37,29 +37,53 @@ func (f *fields) wholeChange(r *history.Record, extra *history.Extra) error {
 	return nil
 }
 
-func parseRestore(object []byte, r *history.Record, extra *history.Extra) error {
+func parseRestore(object []byte, r *history.Record, extra *history.Extra) (err error) {
+	if extra.Cut, err = parseCut("restore", object); err != nil {
+		return err
+	}
+	if from := canon.Member(object, "from"); !canon.IsNull(from) {
+		if extra.From.Replica, err = parseName("restore.from.replica", canon.Member(from, "replica")); err != nil {
+			return err
+		}
+		if extra.From.Pos, err = parsePos("restore.from.pos", canon.Member(from, "pos")); err != nil {
+			return err
+		}
+	}
+	return parseState("restore", object, r, extra)
+}
+
+func parseCheck(object []byte, r *history.Record, extra *history.Extra) (err error) {
+	if given(canon.Member(object, "cut"))+given(canon.Member(object, "except")) > 0 {
+		if extra.Cut, err = parseCut("check", object); err != nil {
+			return err
+		}
+	}
+	return parseState("check", object, r, extra)
+}
+
+// parseCut reads the "cut" and the "except" of a restore or a check.
+func parseCut(field string, object []byte) ([]byte, error) {
 	tops := canon.Member(object, "cut")
 	if !canon.IsObject(tops) {
-		return wrong("restore.cut", tops, `an object that gives each origin's last event, such as {"a":10}`)
+		return nil, wrong(field+".cut", tops, `an object that gives each origin's last event, such as {"a":10}`)
 	}
 	var origins history.Origins
 	cut := history.NewCut(&origins)
 	for origin, value := range canon.Members(tops) {
 		seq, ok := canon.Int(value)
 		if !ok || seq < 0 || seq > history.MaxPos || len(origin) == 0 || len(origin) > history.MaxNameBytes {
-			return wrong("restore.cut", tops, "origins with whole numbers from 0 to 2^62")
+			return nil, wrong(field+".cut", tops, "origins with whole numbers from 0 to 2^62")
 		}
 		cut.AddThrough(origins.Dot(history.ID{Origin: borrow(origin), Seq: uint64(seq)}))
 	}
 	if except := canon.Member(object, "except"); !canon.IsNull(except) {
 		holes, ok := parseHoles(&origins, except)
 		if !ok {
-			return wrong("restore.except", except, `up to 1000 ranges of one origin's events, such as [["a:3","a:5"]]`)
+			return nil, wrong(field+".except", except, `up to 1000 ranges of one origin's events, such as [["a:3","a:5"]]`)
 		}
 		cut = cut.Without(holes)
 	}
-	extra.Cut = cut.Bytes()
-	return parseState("restore", object, r, extra)
+	return cut.Bytes(), nil
 }
 
 // maxHoles bounds the work of parseHoles, which is quadratic.
@@ -90,12 +114,14 @@ func parseHoles(origins *history.Origins, value []byte) (holes *history.Cut, ok 
 	return holes, true
 }
 
-// parseState reads the "state" or the "hash" of a restore or a check.
+// parseState reads the "state", the "hash" or the "whole" of a restore or a check.
 func parseState(field string, object []byte, r *history.Record, extra *history.Extra) error {
-	state, hash := canon.Member(object, "state"), canon.Member(object, "hash")
+	state, hash, whole := canon.Member(object, "state"), canon.Member(object, "hash"), canon.Member(object, "whole")
 	switch {
+	case given(whole) == 1:
+		return parseWholeState(field, whole, r, extra)
 	case given(state)+given(hash) != 1:
-		return wrong(field, object, `an object with either "state" or "hash"`)
+		return wrong(field, object, `an object with either "state" or "hash", or with "whole"`)
 	case given(hash) == 1:
 		if extra.State.UnmarshalText(canon.Text(hash)) != nil {
 			return wrong(field+".hash", hash, "a state hash of 32 hexadecimal digits")
@@ -110,6 +136,19 @@ func parseState(field string, object []byte, r *history.Record, extra *history.E
 			r.Changes = append(r.Changes, history.Change{Key: borrow(key), After: value})
 			extra.State = extra.State.Add(history.KeyHash(borrow(key), value))
 		}
+	}
+	return nil
+}
+
+func parseWholeState(field string, whole []byte, r *history.Record, extra *history.Extra) error {
+	hash := present(canon.Member(whole, "hash"))
+	if !canon.IsObject(whole) || hash != nil && !canon.IsText(hash) {
+		return wrong(field+".whole", whole, `an object with the product's "hash", as a string, and its "state"`)
+	}
+	extra.Whole, extra.Snapshot = true, canon.Member(whole, "state")
+	if hash != nil {
+		r.Changes = append(r.Changes, history.Change{Key: history.WholeKey, After: hash})
+		extra.Listed, extra.State = true, history.KeyHash(history.WholeKey, hash)
 	}
 	return nil
 }

@@ -18,10 +18,17 @@ func Append(b []byte, room, replica string, r *history.Record, state *history.St
 	case history.Event:
 		b = appendEvent(b, r)
 	case history.Restore:
-		b = appendCut(append(b, `,"restore":{`...), r.Extra.Cut)
-		b = append(appendState(append(b, ','), r), '}')
+		b = appendState(append(appendCut(append(b, `,"restore":{`...), r.Extra.Cut), ','), r)
+		if from := r.Extra.From; from.Pos != 0 {
+			b = canon.AppendText(append(b, `,"from":{"replica":`...), from.Replica)
+			b = append(strconv.AppendUint(append(b, `,"pos":`...), uint64(from.Pos), 10), '}')
+		}
+		b = append(b, '}')
 	case history.Check:
-		b = append(appendState(append(b, `,"check":{`...), r), '}')
+		if b = append(b, `,"check":{`...); len(r.Extra.Cut) > 0 {
+			b = append(appendCut(b, r.Extra.Cut), ',')
+		}
+		b = append(appendState(b, r), '}')
 	}
 	if !r.Stamped {
 		b = appendTime(append(b, `,"time":`...), r.Time)
@@ -85,6 +92,15 @@ func appendAfter(b []byte, changes []history.Change) []byte {
 }
 
 func appendState(b []byte, r *history.Record) []byte {
+	if r.Whole() {
+		if b = append(b, `"whole":{`...); len(r.Changes) > 0 {
+			b = appendMember(b, "hash", r.Changes[0].After)
+		}
+		if len(r.Extra.Snapshot) > 0 {
+			b = appendMember(b, "state", r.Extra.Snapshot)
+		}
+		return closeList(b, '}')
+	}
 	if r.Extra.Listed {
 		return appendAfter(append(b, `"state":`...), r.Changes)
 	}

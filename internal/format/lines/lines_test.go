@@ -26,6 +26,11 @@ var canonical = []string{
 	start + `"restore":{"cut":{"a":10,"b":2},"state":{"k":1}}}`,
 	start + `"restore":{"cut":{"a":10},"except":[["a:1","a:1"],["a:4","a:6"]],"hash":"000102030405060708090a0b0c0d0e0f"}}`,
 	start + `"check":{"state":{}},"own_hash":"h"}`,
+	start + `"restore":{"cut":{"a":4},"state":{},"from":{"replica":"c","pos":8}}}`,
+	start + `"restore":{"cut":{"a":4},"whole":{"hash":"9f86","state":"AQLV"}}}`,
+	start + `"restore":{"cut":{},"whole":{}}}`,
+	start + `"check":{"cut":{},"whole":{"hash":"9f86"}}}`,
+	start + `"check":{"cut":{"a":10},"except":[["a:4","a:6"]],"state":{"k":1}}}`,
 	`{"room":"r","replica":"a","members":["a","b"]}`,
 }
 
@@ -98,6 +103,10 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{`"id"`, `"whole":{},"id"`, "takes the place of"},
 		{`"id":"a:4"`, `"check":{}`, `either "state" or "hash"`},
 		{`"id":"a:4"`, `"restore":{"state":{}}`, `"restore.cut" is missing`},
+		{`"id":"a:4"`, `"restore":{"cut":{},"state":{},"from":"b:8"}`, `"restore.from.replica" is missing`},
+		{`"id":"a:4"`, `"restore":{"cut":{},"state":{},"from":{"replica":"b","pos":0}}`, `"restore.from.pos" has 0`},
+		{`"id":"a:4"`, `"restore":{"cut":{},"whole":{"hash":1}}`, `"restore.whole" has`},
+		{`"id":"a:4"`, `"check":{"cut":[],"state":{}}`, `"check.cut" has []`},
 		{`"id":"a:4"`, `"members":[]`, `"members" has []`},
 		{`"add"`, `"` + strings.Repeat("x", MaxBytes) + `"`, "limit of 32 MiB"},
 	} {

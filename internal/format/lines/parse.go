@@ -106,19 +106,16 @@ func (p *Parser) Parse(text []byte) (_ *Line, err error) {
 	return line, err
 }
 
-func (f *fields) record(r *history.Record) error {
-	pos, ok := canon.Int(f.pos)
-	if !ok || pos < 1 || pos > history.MaxPos {
-		return wrong("pos", f.pos, "a whole number from 1 to 2^62")
+func (f *fields) record(r *history.Record) (err error) {
+	if r.Pos, err = parsePos("pos", f.pos); err != nil {
+		return err
 	}
-	r.Pos = history.Pos(pos)
 	var extra history.Extra
-	var err error
 	switch {
 	case !canon.IsNull(f.restore):
 		r.Kind, err = history.Restore, parseRestore(f.restore, r, &extra)
 	case !canon.IsNull(f.check):
-		r.Kind, err = history.Check, parseState("check", f.check, r, &extra)
+		r.Kind, err = history.Check, parseCheck(f.check, r, &extra)
 	default:
 		err = f.event(r, &extra)
 	}

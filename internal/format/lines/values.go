@@ -34,6 +34,14 @@ func parseName(field string, value []byte) (string, error) {
 	return name, nil
 }
 
+func parsePos(field string, value []byte) (history.Pos, error) {
+	pos, ok := canon.Int(value)
+	if !ok || pos < 1 || pos > history.MaxPos {
+		return 0, wrong(field, value, "a whole number from 1 to 2^62")
+	}
+	return history.Pos(pos), nil
+}
+
 func optionalText(field string, value []byte) (string, error) {
 	if !canon.IsNull(value) && !canon.IsText(value) {
 		return "", wrong(field, value, "a string")

@@ -53,8 +53,8 @@ func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
 func (d *Decoder) open(pack []byte) ([]Run, error) {
 	end := max(len(pack)-checksumBytes, 0)
 	in := field.NewReader(pack[:end])
-	if v := in.Byte(); v != version {
-		return nil, fmt.Errorf("%w: version %d, where this program reads %d", ErrMalformed, v, version)
+	if v := in.Byte(); v < 1 || v > version {
+		return nil, fmt.Errorf("%w: version %d, where this program reads 1 to %d", ErrMalformed, v, version)
 	}
 	if crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
 		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)

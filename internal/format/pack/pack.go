@@ -34,7 +34,7 @@ import (
 )
 
 const (
-	version = 1
+	version = 2 // version 1 is the same, but that no record has a From
 
 	// zstd makes a quarter fewer bytes than S2, in two to five times the time. That
 	// pays only for large records, which could outrun a node's disk, and only in a
