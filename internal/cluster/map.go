@@ -76,16 +76,18 @@ func (m *Map) Node(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// HomeCount is the number of homes that each room has: Copies, or all active nodes if they are fewer.
-func (m *Map) HomeCount() int {
-	active := 0
+// Active counts the nodes that are not draining.
+func (m *Map) Active() (count int) {
 	for _, n := range m.Nodes {
 		if n.State == Active {
-			active++
+			count++
 		}
 	}
-	return min(m.Copies, active)
+	return count
 }
+
+// HomeCount is the number of homes that each room has: Copies, or all active nodes if they are fewer.
+func (m *Map) HomeCount() int { return min(m.Copies, m.Active()) }
 
 // SaveCount is the number of different nodes that must hold a record before it
 // is saved: two, except in a cluster of one node.

@@ -24,9 +24,9 @@ func (r *round) compare(ctx context.Context) error {
 			return err
 		}
 		if reply.Map != r.m.Version {
-			return errMapChanged
+			return errNewTerm
 		}
-		r.cursor, r.peerBehind = reply.Next, r.peerBehind || reply.Behind
+		r.cursor, r.peerUnready = reply.Next, r.peerUnready || !reply.Ready
 		r.compared += len(reply.Rooms)
 		for _, summary := range reply.Rooms {
 			g := groupOf(cluster.PartitionOf(summary.Room))

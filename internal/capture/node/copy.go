@@ -30,7 +30,7 @@ func (r *round) copy(ctx context.Context) error {
 			r.copied[g] = nil
 		}
 		r.standing.update(r.peer.Name(), func(p *progress) {
-			if p.copied[g], p.missing[g] = true, 0; !r.peerBehind {
+			if p.copied[g], p.missing[g] = r.term, 0; !r.peerUnready {
 				p.settled[g] = r.m.Version
 			}
 		})

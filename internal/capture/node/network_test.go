@@ -27,6 +27,16 @@ func (r *rig) heal() {
 	r.mended = make(chan struct{})
 }
 
+// mend undoes one cut.
+func (r *rig) mend(party, other string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.blocked, [2]string{party, other})
+	delete(r.blocked, [2]string{other, party})
+	close(r.mended)
+	r.mended = make(chan struct{})
+}
+
 // pass waits until the link is open, and reports false if the connection closes first.
 func (r *rig) pass(a, b string, closed <-chan struct{}) bool {
 	for {

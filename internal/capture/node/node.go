@@ -5,6 +5,7 @@
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
 //	wear.go             whether the disk is the one that the node last had
+//	incarnation.go      whose acknowledgements have died with their disks
 //	standing.go         for which partitions the node may vote
 //	respread.go         how a restarted one may without copying
 //	repair.go           following each peer, round after round
@@ -111,12 +112,12 @@ func Open(options Options) (*Node, error) {
 func (n *Node) openStore(options Options) (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
-		Retention: n.view.Map().Retention, MergeClaims: mergeClaims, ClaimBase: claimBase,
+		Retention: n.view.Map().Retention, Horizon: n.horizon, MergeClaims: mergeClaims, ClaimBase: claimBase,
 	})
 	if err != nil {
 		return err
 	}
-	if n.wear, err = openWear(options.FS, options.Dir, n.store, n.log); err != nil {
+	if n.wear, err = openWear(options.FS, options.Dir, n.view, n.store, n.log); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	if n.store.Stats().BlockBytes <= smallStore {

@@ -32,8 +32,8 @@ const (
 )
 
 var (
-	errMapChanged = errors.New("the map has changed")
-	errLostPlace  = errors.New("the disk may lack what the node had when it noted its place")
+	errNewTerm   = errors.New("the map or the node's incarnation has changed")
+	errLostPlace = errors.New("the disk may lack what the node had when it noted its place")
 )
 
 // place is how far the node has followed one peer. It outlasts a restart.
@@ -59,17 +59,18 @@ type follower struct {
 type round struct {
 	*follower
 	m      *cluster.Map
+	term   term
 	cursor protocol.Cursor
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
 	began  time.Time
 
-	peerBehind bool
-	parts      [groups][]protocol.Part
-	expired    [groups][]string // rooms whose floors the node lacks
-	copied     [groups][]string // rooms
-	compared   int              // rooms
-	holes      int64            // that the store had counted when the round began
+	peerUnready bool
+	parts       [groups][]protocol.Part
+	expired     [groups][]string // rooms whose floors the node lacks
+	copied      [groups][]string // rooms
+	compared    int              // rooms
+	holes       int64            // that the store had counted when the round began
 }
 
 func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
@@ -103,7 +104,7 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		// A round costs the same whoever asks, so even a hurried one waits the least pause.
 		for rested := time.Duration(0); rested < pause && wait.For(ctx, min(pause-rested, minRoundPause)) == nil; {
 			rested += minRoundPause
-			wanted := n.view.Map().Version != f.Map || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load()
+			wanted := n.standing.term(n.view.Map()) != r.term || time.Duration(n.wantedSince.Load()) >= began || f.unheard.Load()
 			// Each hole takes memory until it is filled, so a node that is missing packs rests less.
 			if wanted || (rested >= pause/8 && n.store.Holes()-r.holes > int64(r.compared/8)) {
 				break
@@ -128,11 +129,11 @@ func (f *follower) nextRound() *round {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
-	return &round{follower: f, m: m, cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
+	return &round{follower: f, m: m, term: f.standing.term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
 }
 
 func (f *follower) failed(err error, first bool) {
-	if first && !errors.Is(err, errMapChanged) {
+	if first && !errors.Is(err, errNewTerm) {
 		f.log.Info("can't repair from a peer for now", "peer", f.peer.Name(), "error", err)
 		f.wantRounds(0) // what it shared with only one other node now has one copy
 	}
@@ -170,26 +171,25 @@ func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protoc
 }
 
 func (f *follower) showWear(ctx context.Context) error {
-	shown, err := ask(ctx, f.peer, protocol.Witness, f.wear.shown())
-	if err != nil {
-		return err
+	asked := f.store.Now()
+	err := f.wear.exchange(ctx, f.peer)
+	if err == nil {
+		f.standing.heardFrom(f.peer.Name(), asked)
 	}
-	return f.wear.learn(shown)
+	return err
 }
 
 func (r *round) run(ctx context.Context) error {
-	err := r.showWear(ctx)
-	if err != nil {
+	if err := r.showWear(ctx); err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.witnessed = true })
 	if r.listed.IsZero() && r.wear.behind.Load() {
 		return errLostPlace
 	}
 	if err := r.compare(ctx); err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = true })
+	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = r.term })
 	if !r.urgent && slices.ContainsFunc(r.parts[:], func(parts []protocol.Part) bool { return len(parts) > 0 }) {
 		_ = wait.For(ctx, inFlight+min(2*r.pressure.felt(), longestRest))
 		for g := range groups {

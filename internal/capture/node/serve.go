@@ -18,7 +18,8 @@ const (
 
 func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
 	m := n.view.Map()
-	reply.Map, reply.Behind = m.Version, n.wear.behind.Load()
+	reply.Map = m.Version
+	reply.Ready, _ = n.standing.overall()
 	var rooms []string
 	if rooms, reply.Next, err = n.Changed(since); err != nil {
 		return reply, err

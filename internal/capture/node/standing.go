@@ -16,6 +16,8 @@ const (
 	groups = 64
 	// peerPatience is how long a restarted node waits for the last of its peers.
 	peerPatience = time.Second
+	// firstMap is the version before which nothing was saved.
+	firstMap = 1
 )
 
 func groupOf(p cluster.Partition) int { return int(p) % groups }
@@ -29,10 +31,13 @@ type standing struct {
 	node    *Node
 	started time.Time
 
-	ready       [cluster.Partitions]atomic.Bool
-	settled     [groups]atomic.Uint64 // the version of the map under which each is
-	knowsClaims atomic.Bool           // of all peers
-	respread    atomic.Bool           // see awaitRespread
+	ready   [cluster.Partitions]atomic.Bool
+	settled [groups]atomic.Uint64 // the version of the map under which each is
+	reborn  atomic.Bool           // it has taken a new incarnation, and shows it from now on
+	// told is the term in which every peer has been shown the node's wear and has given it its claims, and since when.
+	told      atomic.Pointer[spell]
+	respread  atomic.Pointer[spell] // see awaitRespread
+	witnesses atomic.Int32          // the peers that it has heard from
 	// joined is the map under which the node joined, if it did so in this life and with no
 	// past. Such a newcomer has lost nothing, so it may vote while it fills, which can take hours.
 	joined     atomic.Uint64
@@ -41,23 +46,37 @@ type standing struct {
 
 	mu    sync.Mutex
 	peers map[string]*progress
+	heard map[string]time.Time // by the store's clock, when each peer that has answered was last asked
+}
+
+// term is what a catch-up counts under: one map, and one incarnation. It begins again under another.
+type term struct {
+	version uint64
+	reborn  bool
+}
+
+func (s *standing) term(m *cluster.Map) term { return term{m.Version, s.reborn.Load()} }
+
+// spell is a term from some moment on.
+type spell struct {
+	term
+	since time.Time
 }
 
 // progress is how far the node has followed one peer since it started.
 type progress struct {
-	failed    bool // a round has
-	excused   bool // the last one failed for lack of space
-	witnessed bool
-	claims    bool
-	missing   [groups]uint64 // the records that a round has yet to copy
-	copied    [groups]bool
-	settled   [groups]uint64 // the map under which each was copied, from a peer that wasn't behind
-	synced    time.Time      // the node holds all that the peer had then; zero before the first round
+	failed  bool // a round has
+	excused bool // the last one failed for lack of space
+	claims  term
+	missing [groups]uint64 // the records that a round has yet to copy
+	copied  [groups]term
+	settled [groups]uint64 // the map under which each was copied, from a peer that was ready
+	synced  time.Time      // the node holds all that the peer had then; zero before the first round
 }
 
 func newStanding(n *Node) *standing {
 	return &standing{
-		node: n, started: time.Now(), peers: map[string]*progress{},
+		node: n, started: time.Now(), peers: map[string]*progress{}, heard: map[string]time.Time{},
 		allReady: make(chan struct{}), progressed: make(chan struct{}, 1),
 	}
 }
@@ -71,6 +90,44 @@ func (s *standing) in(p cluster.Partition) protocol.Standing {
 func (s *standing) overall() (ready, mended bool) {
 	return s.isNewcomer() || s.isReady(), max(s.leastSettled(), s.joined.Load()) >= s.node.view.Map().Lost
 }
+
+// mayAcknowledge reports whether the node knows the map, the incarnations and the fences well enough. One with
+// no past takes two peers, lest the only other that has its map lose it and catch up without this node.
+func (s *standing) mayAcknowledge() bool {
+	w := s.node.wear
+	if w.behind.Load() {
+		told := s.told.Load()
+		return told != nil && told.reborn
+	}
+	witnesses := s.witnesses.Load()
+	return witnesses > 1 || (witnesses > 0 && w.atStart.Generation > 0) || s.isReady()
+}
+
+func (s *standing) heardFrom(name string, asked time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard[name].IsZero() {
+		s.witnesses.Add(1)
+		s.reconsider()
+	}
+	s.heard[name] = asked
+}
+
+// heardSince returns the time since which so many of a map's nodes, this one too, have answered, or the zero Time.
+func (s *standing) heardSince(m *cluster.Map, nodes int) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	times := make([]time.Time, len(m.Nodes))
+	for i, n := range m.Nodes {
+		if times[i] = s.heard[n.Name]; n.Name == s.node.name {
+			times[i] = s.node.store.Now()
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)-nodes]
+}
+
+func (s *standing) heardAll(m *cluster.Map) bool { return !s.heardSince(m, len(m.Nodes)).IsZero() }
 
 func (s *standing) isNewcomer() bool { return s.joined.Load() > 0 }
 
@@ -134,12 +191,7 @@ func (s *standing) run(ctx context.Context) {
 		var recheck <-chan time.Time
 		if !s.isReady() {
 			recheck = time.After(peerPatience / 5)
-			if !s.isNewcomer() && s.allPeers(m, func(p *progress) bool { return p.witnessed }) && n.wear.unused() && n.wear.renew() == nil {
-				s.joined.Store(m.Version)
-			}
-			s.knowsClaims.Store(s.allPeers(m, func(p *progress) bool { return p.claims }))
-			behind := n.wear.behind.Load()
-			if s.markReady(m, behind, s.respread.Load()) {
+			if s.catchUp(m) {
 				s.finishCatchingUp()
 			}
 		}
@@ -169,54 +221,76 @@ func (s *standing) finishCatchingUp() {
 	close(s.allReady)
 }
 
-// markReady reports whether every partition is. Whatever the node acknowledged is
-// also on some other candidate, so one that is behind needs to hear them all.
-func (s *standing) markReady(m *cluster.Map, behind, respread bool) (all bool) {
+// catchUp reports whether every partition is ready.
+func (s *standing) catchUp(m *cluster.Map) bool {
+	w, heardAll := s.node.wear, s.heardAll(m)
+	if heardAll && !s.isNewcomer() && w.unused() && w.renew() == nil {
+		s.joined.Store(m.Version)
+	}
+	behind := w.behind.Load()
+	if behind && !s.reborn.Load() {
+		for p := range s.ready {
+			s.ready[p].Store(false)
+		}
+		if !heardAll {
+			return false
+		}
+		w.reincarnate()
+		s.reborn.Store(true)
+	}
+	now, told := s.term(m), s.told.Load()
+	if (told == nil || told.term != now) && s.allPeers(m, func(p *progress) bool { return p.claims == now }) {
+		s.told.Store(&spell{now, time.Now()})
+	}
+	respread := s.respread.Load()
+	isRespread := respread != nil && respread.term == now
+	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
+	spared := isRespread && !behind && heardAll && m.HomeCount() > m.SaveCount()
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.node.wear.behind.Load() != behind {
-		return false
-	}
-	self, patient := s.node.name, time.Since(s.started) < peerPatience
-	// The peers that each group has yet to copy from, and those of them that it may not do without.
-	var uncopied, awaited [groups][]string
-	for _, node := range m.Nodes {
-		peer := s.peer(node.Name)
-		for g, copied := range peer.copied {
-			if node.Name == self || copied || (peer.excused && !behind) {
-				continue
-			}
-			if uncopied[g] = append(uncopied[g], node.Name); behind || (patient && !peer.failed) {
-				awaited[g] = append(awaited[g], node.Name)
-			}
-		}
-	}
-	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
-	spared := respread && !behind && m.HomeCount() > m.SaveCount() && !slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool {
-		return n.Name != self && !s.peer(n.Name).witnessed
-	})
+	uncopied, awaited := s.uncopied(m, now, behind)
 	isReady := func(p cluster.Partition) bool {
-		g, spare := groupOf(p), m.SaveCount()-1
+		g := groupOf(p)
+		if behind { // whatever it acknowledged is also on one other node, which may be any by now
+			return len(uncopied[g]) == 0 && (isRespread || m.IsHome(p, s.node.name))
+		}
+		spare := m.SaveCount() - 1
 		for _, node := range protocol.Candidates(m, p) {
 			if slices.Contains(uncopied[g], node.Name) {
-				if spare--; spare < 0 || slices.Contains(awaited[g], node.Name) {
+				if spare--; spare < 0 || slices.Contains(awaited, node.Name) {
 					return false
 				}
 			}
 		}
-		return !behind || respread || m.IsHome(p, self)
+		return true
 	}
-	all = true
+	all := true
 	for p := range cluster.Partition(cluster.Partitions) {
-		if !s.ready[p].Load() {
-			if spared || isReady(p) {
-				s.ready[p].Store(true)
-			} else {
-				all = false
+		ready := spared || s.ready[p].Load() || isReady(p)
+		s.ready[p].Store(ready)
+		all = all && ready
+	}
+	return all && w.behind.Load() == behind
+}
+
+// uncopied lists the peers that each group has yet to copy from, and those that are still worth waiting for. It needs s.mu.
+func (s *standing) uncopied(m *cluster.Map, now term, behind bool) (uncopied [groups][]string, awaited []string) {
+	for _, node := range m.Nodes {
+		peer := s.peer(node.Name)
+		if node.Name == s.node.name || (peer.excused && !behind) {
+			continue
+		}
+		if !peer.failed && time.Since(s.started) < peerPatience {
+			awaited = append(awaited, node.Name)
+		}
+		for g, copied := range peer.copied {
+			if copied != now {
+				uncopied[g] = append(uncopied[g], node.Name)
 			}
 		}
 	}
-	return all
+	return uncopied, awaited
 }
 
 // markSettled finds the groups that have been copied from all nodes but one,
@@ -232,7 +306,7 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 				unheard++
 			}
 		}
-		settled, spare := max(s.settled[g].Load(), before), m.SaveCount()-1
+		settled, spare := max(s.settled[g].Load(), before, firstMap), m.SaveCount()-1
 		if settled < m.Lost {
 			spare = 0
 		}

@@ -84,7 +84,7 @@ func (r *round) eachGroup(atOnce int, turns *[groups]turn, work func(g int) erro
 	for range atOnce {
 		workers.Go(func() (err error) {
 			for g, ok := next(false); ok; g, ok = next(err != nil) {
-				if err = errMapChanged; r.view.Map().Version == r.m.Version {
+				if err = errNewTerm; r.standing.term(r.view.Map()) == r.term {
 					err = work(g)
 				}
 			}

@@ -63,6 +63,17 @@ func (n *Node) survey(ctx context.Context) {
 	}
 }
 
+// horizon is store.Options.Horizon. Retention may be raised while the node is cut off,
+// so it counts back from when the node last knew that its map was that of a majority.
+func (n *Node) horizon() time.Time {
+	for {
+		m := n.view.Map()
+		if confirmed := n.standing.heardSince(m, len(m.Nodes)/2+1); n.view.Map() == m {
+			return confirmed.Add(-m.Retention)
+		}
+	}
+}
+
 func (n *Node) warnUnlessStopping(ctx context.Context, message string, err error) {
 	if err != nil && ctx.Err() == nil {
 		n.log.Warn(message, "error", err)

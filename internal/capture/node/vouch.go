@@ -177,7 +177,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 		}
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
-	reply := protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.lacksFences()}
+	reply := protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.wear.behind.Load() && !n.standing.mayAcknowledge()}
 	if n.store.Saturated() {
 		reply.Backlog = v.backlog
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -9,14 +8,13 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // Keys of what the node keeps in its store about itself and its peers.
@@ -26,9 +24,6 @@ const (
 	witnessKey    = "witness/"
 	placeKey      = "place/"
 )
-
-// witnessInterval is how often what a peer has shown is written down.
-const witnessInterval = 30 * time.Second
 
 // wear tells whether the node is behind: whether its disk lacks something that
 // it has acknowledged. Such a node must hear from all its peers before it votes,
@@ -40,22 +35,20 @@ const witnessInterval = 30 * time.Second
 //
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
 type wear struct {
+	name   string
 	store  *store.Store
 	log    *slog.Logger
 	behind atomic.Bool
+	known  atomic.Pointer[protocol.Incarnations]
 
 	mu         sync.Mutex
 	file       disk.File
 	atStart    protocol.Wear
 	generation uint64
 	most       protocol.Wear // that any witness has seen
+	reborn     protocol.Wear // see reincarnate
 	caughtUp   bool
 	peers      map[string]*witnessed
-}
-
-type witnessed struct {
-	protocol.Wear
-	saved time.Time
 }
 
 func encodeWear(w protocol.Wear) []byte {
@@ -71,13 +64,20 @@ func decodeWear(b []byte) protocol.Wear {
 	return protocol.Wear{Generation: binary.BigEndian.Uint64(b[1:]), Commits: binary.BigEndian.Uint64(b[9:])}
 }
 
-func openWear(fs disk.FS, dir string, s *store.Store, log *slog.Logger) (*wear, error) {
-	w := &wear{store: s, log: log, peers: map[string]*witnessed{}}
+func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *slog.Logger) (*wear, error) {
+	w := &wear{name: view.Config().Name, store: s, log: log, peers: map[string]*witnessed{}}
+	w.known.Store(&protocol.Incarnations{})
+	for _, peer := range view.Map().Nodes {
+		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if w.generation, err = loadMeta[uint64](s, generationKey); err != nil {
 		return nil, err
 	}
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
+	w.know(w.name, w.atStart)
 	if w.file, err = fs.OpenReadWrite(filepath.Clean(dir)+".wear", ""); err != nil {
 		return nil, err
 	}
@@ -102,13 +102,19 @@ func openWear(fs disk.FS, dir string, s *store.Store, log *slog.Logger) (*wear, 
 func (w *wear) learn(shown protocol.Wear) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.most.Less(shown) {
-		w.most = shown
-	}
+	defer w.saw(shown) // last, so that nothing is acknowledged in that incarnation by a disk that is behind it
 	if w.caughtUp || !w.atStart.Less(shown) {
 		return nil
 	}
 	return w.fallBehind()
+}
+
+// saw needs w.mu.
+func (w *wear) saw(shown protocol.Wear) {
+	if w.most.Less(shown) {
+		w.most = shown
+	}
+	w.know(w.name, shown)
 }
 
 func (w *wear) fallBehind() error {
@@ -128,13 +134,13 @@ func (w *wear) unused() bool {
 	return w.atStart == protocol.Wear{} && !w.behind.Load()
 }
 
-// shown is what to tell a peer. Until the node has caught up that is nothing
+// shown is what to tell a peer. Until the node has caught up or is reborn that is nothing
 // new, so that the peer's answer can be compared with the disk as it was found.
 func (w *wear) shown() protocol.Wear {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.caughtUp {
-		return protocol.Wear{}
+		return w.reborn
 	}
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
@@ -168,38 +174,6 @@ func (w *wear) renew() error {
 }
 
 func (w *wear) close() error { return w.file.Close() }
-
-func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.Wear, error) {
-	most, due, err := n.wear.witness(from.Name, shown)
-	if due {
-		// A node whose disk is full still serves its peers, and remembers while it runs.
-		if err := saveMeta(n.store, witnessKey+from.Name, most); err != nil {
-			n.log.Debug("can't note a peer's wear", "peer", from.Name, "error", err)
-		}
-	}
-	return most, err
-}
-
-// witness returns the most wear that a peer has shown, and whether to write that down.
-func (w *wear) witness(name string, shown protocol.Wear) (most protocol.Wear, due bool, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	peer := w.peers[name]
-	if peer == nil {
-		if most, err = loadMeta[protocol.Wear](w.store, witnessKey+name); err != nil {
-			return most, false, err
-		}
-		peer = &witnessed{Wear: most}
-		w.peers[name] = peer
-	}
-	if peer.Less(shown) {
-		if due = peer.Generation < shown.Generation || time.Since(peer.saved) > witnessInterval; due {
-			peer.saved = time.Now()
-		}
-		peer.Wear = shown
-	}
-	return peer.Wear, due, nil
-}
 
 func loadMeta[T any](s *store.Store, key string) (value T, err error) {
 	encoded, err := s.Meta(key)

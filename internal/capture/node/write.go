@@ -13,21 +13,17 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-var errNoFences = errors.New("the node has lost its disk, and doesn't yet know which writers are fenced")
-
-func (n *Node) lacksFences() bool { return n.wear.behind.Load() && !n.standing.knowsClaims.Load() }
-
 func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte, error) {
-	if n.lacksFences() {
-		return nil, errNoFences
-	}
-	defer n.pressure.note(time.Now())
-	refusals, err := n.store.AppendAfter(ctx, wire.Previous(ctx), pack)
+	var refusals []store.Refusal
+	incarnations, err := n.acknowledge(func() (err error) {
+		defer n.pressure.note(time.Now())
+		refusals, err = n.store.AppendAfter(ctx, wire.Previous(ctx), pack)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	n.wear.note()
-	reply := protocol.AppendReply{Map: n.view.Map().Version}
+	reply := protocol.AppendReply{Map: n.view.Map().Version, Incarnations: incarnations}
 	for _, r := range refusals {
 		reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Fenced: errors.Is(r.Err, store.ErrFenced), Detail: r.Err.Error()})
 	}
@@ -90,15 +86,16 @@ func (n *Node) putClaims(_ context.Context, _ *wire.Session, claims []protocol.L
 			kept = append(kept, c)
 		}
 	}
-	if err := n.saveClaims(kept); err != nil {
+	incarnations, err := n.acknowledge(func() error { return n.saveClaims(kept) })
+	if err != nil {
 		return nil, err
 	}
 	holdings := make([]protocol.Holding, len(claims))
 	for i, c := range claims {
-		var err error
 		if holdings[i], err = n.holding(c.Log.Room, &c.Log.Replica); err != nil {
 			return nil, err
 		}
+		holdings[i].Incarnations = incarnations
 	}
 	return holdings, nil
 }

@@ -47,6 +47,9 @@ func (s *Store) expireOld() error {
 		return err
 	}
 	p := pass{store: s, past: s.Now().Add(-time.Duration(s.retention.Load())).Unix(), began: time.Now(), woke: time.Now()}
+	if s.options.Horizon != nil {
+		p.past = min(p.past, s.options.Horizon().Unix())
+	}
 	p.due = p.past - s.shelf.period.Load()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > p.due || f.size > f.durable || f.unfiled > 0 })
 	if len(old) == 0 {

@@ -36,8 +36,10 @@ type Options struct {
 	FS        disk.FS          // default disk.OS()
 	Now       func() time.Time // the wall clock, which may be wrong: see clock
 	Retention time.Duration    // by time of arrival; default seven days
-	Memory    int64            // for records not yet in blocks, and for caches; default 1 GB
-	Logger    *slog.Logger
+	// Horizon holds expiry back: only what arrived before it, by Now, may go.
+	Horizon func() time.Time
+	Memory  int64 // for records not yet in blocks, and for caches; default 1 GB
+	Logger  *slog.Logger
 	// MergeClaims joins two values of one run's claim. It must be commutative and
 	// idempotent, and change neither argument. Old is nil for the first.
 	MergeClaims func(old, update []byte) []byte

@@ -48,6 +48,16 @@ type tally struct {
 	failure   error // the last one
 }
 
+// add takes in an answer in place of its node's last, and keeps none that has died with its node's disk.
+func (t *tally) add(answer succession.Answer) {
+	if slices.ContainsFunc(t.answers, func(a succession.Answer) bool { return a.Incarnations.Outdate(answer.Node, answer.Incarnations) }) {
+		return
+	}
+	t.answers = append(slices.DeleteFunc(t.answers, func(a succession.Answer) bool {
+		return a.Node == answer.Node || answer.Incarnations.Outdate(a.Node, a.Incarnations)
+	}), answer)
+}
+
 // grade updates the level, and reports whether the candidates can't settle the
 // matter alone, since facts saved under an earlier map may lie on any node.
 func (t *tally) grade(m *cluster.Map) (askOthers bool) {
@@ -79,6 +89,8 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 		t.level = majority
 	case len(t.answers) >= m.SaveCount():
 		t.level = stored
+	default:
+		t.level = tooFew
 	}
 	return !settled && readyHomes >= m.Majority() && t.level < whole
 }
@@ -185,9 +197,7 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 					t.failure = r.err
 					continue
 				}
-				t.answers = slices.DeleteFunc(t.answers, func(a succession.Answer) bool { return a.Node == r.node })
-				t.answers = append(t.answers, succession.Answer{Node: r.node, Holding: r.value.holdings[k]})
-				if t.grade(m) {
+				if t.add(succession.Answer{Node: r.node, Holding: r.value.holdings[k]}); t.grade(m) {
 					include(i, len(m.Nodes))
 				}
 			}

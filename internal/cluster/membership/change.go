@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -50,7 +51,7 @@ func Change(ctx context.Context, client *wire.Client, edit Edit) (*cluster.Map, 
 			if err := view.Adopt(chosen.Signed()); err != nil {
 				return nil, err
 			}
-			if err := announce(ctx, client); err != nil || ours {
+			if err := announce(ctx, client, base); err != nil || ours {
 				return chosen, err
 			}
 		case view.Map() != base: // an answer brought a newer map
@@ -160,16 +161,25 @@ func askAll(ctx context.Context, client *wire.Client, nodes []cluster.Node, meth
 	return answers
 }
 
-// announce brings the client's map to the nodes. One that has it passes it on to all the others.
-func announce(ctx context.Context, client *wire.Client) error {
-	if err := Sync(ctx, client); err != nil {
-		return fmt.Errorf("the change is decided, but takes effect only with the next one: %w", err)
+// announce brings the client's map to most of the nodes that stay. They pass it on,
+// and no node expires records without having heard from one of them.
+func announce(ctx context.Context, client *wire.Client, base *cluster.Map) error {
+	m := client.View().Map()
+	staying := slices.DeleteFunc(slices.Clone(base.Nodes), func(n cluster.Node) bool {
+		now, _ := m.Node(n.Name)
+		return now.Credential != n.Credential
+	})
+	if err := exchange(ctx, client, len(staying)/2+1); err != nil {
+		return fmt.Errorf("the change is decided, but may take effect only with the next one: %w", err)
 	}
 	return nil
 }
 
 // Sync exchanges maps with the nodes. It fails only if none answers.
-func Sync(ctx context.Context, client *wire.Client) error {
+func Sync(ctx context.Context, client *wire.Client) error { return exchange(ctx, client, 1) }
+
+// exchange exchanges maps with the nodes, and fails unless enough of them answer.
+func exchange(ctx context.Context, client *wire.Client, enough int) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	m := client.View().Map()
@@ -178,15 +188,15 @@ func Sync(ctx context.Context, client *wire.Client) error {
 	for range m.Nodes {
 		if a := <-answers; a.err != nil {
 			failures = append(failures, a.err)
-		} else {
+		} else if enough--; enough == 0 {
 			defer time.AfterFunc(stragglerWait, cancel).Stop()
 		}
 	}
-	if len(failures) == len(m.Nodes) {
+	if enough > 0 {
 		return errors.Join(failures...)
 	}
 	return nil
 }
 
-// stragglerWait is how long Sync waits for the others, once one node has answered.
+// stragglerWait is how long exchange waits for the others, once enough nodes have answered.
 const stragglerWait = 300 * time.Millisecond

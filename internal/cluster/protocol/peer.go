@@ -21,8 +21,8 @@ var (
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.
 	Floors = method[[]string, [][]RunFloors](49, "floors", cluster.RoleNode, maxBatchBytes)
-	// Witness has a peer note the caller's wear, and returns the most that it has seen.
-	Witness = method[Wear, Wear](44, "witness", cluster.RoleNode, 256)
+	// Witness has a peer note the caller's wear.
+	Witness = method[Wear, WitnessReply](44, "witness", cluster.RoleNode, 256)
 	Status  = method[None, NodeStatus](45, "status", readers, 256)
 	// Hurry is Status, and also ends the node's rest from each peer that it lags by more than is given.
 	Hurry  = method[time.Duration, NodeStatus](47, "hurry", readers, 256)
@@ -60,10 +60,10 @@ type Cursor struct {
 
 // InventoryReply lists the changed rooms for which the asking node is a candidate.
 type InventoryReply struct {
-	Map    uint64 // the version of the node's map, before it looked
-	Behind bool   // its disk may lack what it has acknowledged
-	Rooms  []Summary
-	Next   Cursor // if it has a From, ask again at once
+	Map   uint64 // the version of the node's map, before it looked
+	Ready bool   // in every partition; see Standing
+	Rooms []Summary
+	Next  Cursor // if it has a From, ask again at once
 }
 
 // Summary says in short what a node holds of a room. Under load two nodes never
@@ -82,8 +82,30 @@ type Summary struct {
 // Wear tells states of one node's disk apart: a later one has more. A node that
 // starts with less than it once showed has an old or an empty disk.
 type Wear struct {
-	Generation uint64 // grows each time that the node has caught up
+	Generation uint64 // grows each time that the node has caught up; its high bits are the incarnation
 	Commits    uint64
+}
+
+const incarnationShift = 32
+
+// Born returns the least wear of an incarnation.
+func Born(incarnation uint64) Wear { return Wear{Generation: incarnation << incarnationShift} }
+
+// Incarnation grows each time that the node has lost something that it may have acknowledged.
+func (w Wear) Incarnation() uint64 { return w.Generation >> incarnationShift }
+
+// Incarnations has the latest that a node knows of, by name. Those that are still in their first are left out.
+type Incarnations map[string]uint64
+
+// Outdate reports whether an acknowledgement by a node, which carried other incarnations, has since died with its disk.
+func (known Incarnations) Outdate(node string, carried Incarnations) bool {
+	return known[node] > carried[node]
+}
+
+// WitnessReply says what a peer has seen.
+type WitnessReply struct {
+	Most         Wear // of the caller
+	Incarnations Incarnations
 }
 
 // Less reports whether w is the earlier.

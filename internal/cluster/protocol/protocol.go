@@ -4,7 +4,7 @@
 //
 // # Where facts lie
 //
-// A room's Candidates are its homes and the next two nodes in its order.
+// A room's Candidates are its homes and the next two active nodes in its order.
 // A fact is saved once two candidates have fsynced it (one, on a cluster of
 // one node). A reader hears from all candidates but
 // one, so it meets every saved fact, and never waits for one faulty node.
@@ -30,7 +30,8 @@
 //     acknowledged it. So a hole on a node is always of saved records, which
 //     repair fills in. Repeats are harmless, and need not be cut alike.
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
-//     nothing. The new map has arrived with it: send again.
+//     nothing. The new map has arrived with it: send again. Nor does one
+//     count once another answer has named a later incarnation of its node.
 //  7. A span refused as Fenced ends the run. Open the log again, as Meek and
 //     with Resumes: that succeeds if the other writer is dead and wrote nothing.
 //     If the Base then lies in a run after one's own, give up without declaring it.
@@ -48,13 +49,16 @@
 //
 // # A node's rules
 //
-//  1. Acknowledge only what is fsynced, and read the map's version afterwards.
+//  1. Acknowledge only what is fsynced, and read the map's version and the
+//     Incarnations afterwards. After a start, first hear from a peer.
 //  2. Once a run is claimed, refuse spans of earlier runs from recorders.
 //  3. Open first looks whether the epoch Succeeds the newest. Then it fences all
 //     candidates but one, so that the old writer can save nothing more, and sees
 //     to it that the Tail is on two nodes. Its claim names the runs that are Spent.
 //  4. After a start, call a partition Ready only once its peers' copies have
-//     been fetched; after a change of map, call it Settled only then.
+//     been fetched; after a change of map, call it Settled only then. After the
+//     loss of data, tell every node of a new incarnation and then copy from it,
+//     all under one map.
 //  5. Drop a copy only on receipts from all its homes under the same map.
 //
 // # Encoding
@@ -79,9 +83,10 @@ import (
 const Version = 1
 
 // Candidates returns the nodes on which a partition's facts may be saved.
+// A draining node is none of them, since it may be removed as soon as it is seen empty.
 func Candidates(m *cluster.Map, p cluster.Partition) []cluster.Node {
 	order := m.Order(p)
-	return order[:min(len(order), m.HomeCount()+2)]
+	return order[:min(m.Active(), m.HomeCount()+2)]
 }
 
 // Method is a call with the types of its request and its reply.

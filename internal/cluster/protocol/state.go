@@ -130,4 +130,6 @@ type Holding struct {
 	_        struct{} `cbor:",toarray"`
 	Standing Standing
 	Logs     []Log // in order of replica
+	// Incarnations is set where the holding acknowledges a write.
+	Incarnations Incarnations
 }

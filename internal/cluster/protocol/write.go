@@ -157,8 +157,9 @@ type CompareReply struct {
 
 // AppendReply acknowledges all of a pack's spans but those listed.
 type AppendReply struct {
-	Map     uint64 // the version of the node's map
-	Refused []Refusal
+	Map          uint64 // the version of the node's map
+	Refused      []Refusal
+	Incarnations Incarnations `cbor:",omitempty"`
 }
 
 // Refusal says that a node has not taken a span.

@@ -46,13 +46,15 @@ type Shipment struct {
 	routes *routes // that chose the candidates
 	places []place // routes.width for each run
 	packs  []packed
+	// incarnations has the latest of each node that an answer has named. Only their copies count.
+	incarnations protocol.Incarnations
 	// overdue says that it has waited for minHedge.
 	overdue bool
 }
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
-	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs)}
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), incarnations: protocol.Incarnations{}}
 	s.route(l.to.Map())
 	for _, runs := range s.plan() {
 		if len(runs) > 0 {
@@ -97,6 +99,7 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 			if a.routes != s.routes {
 				continue
 			}
+			s.forgetLostCopies(a.reply.Incarnations)
 			if outcomes := s.count(a); len(outcomes) > 0 {
 				s.link.noteSaved(time.Since(began))
 				report(outcomes)
@@ -146,6 +149,21 @@ func (s *Shipment) send(node int, runs []int32, answers chan<- answer, over <-ch
 	})
 }
 
+// forgetLostCopies has runs sent again to the nodes that have lost their disks since they took them.
+func (s *Shipment) forgetLostCopies(named protocol.Incarnations) {
+	for name, incarnation := range named {
+		if !named.Outdate(name, s.incarnations) {
+			continue
+		}
+		s.incarnations[name] = incarnation
+		for i, p := range s.places {
+			if p.state == synced && s.routes.m.Nodes[p.node].Name == name {
+				s.places[i].state = unsent
+			}
+		}
+	}
+}
+
 // count takes in an answer, and returns the runs that it decides.
 func (s *Shipment) count(a answer) (outcomes []Outcome) {
 	refusals := map[int]protocol.Refusal{}
@@ -153,6 +171,7 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 		refusals[refusal.Span] = refusal
 	}
 	enough := s.routes.enough
+	counts := a.err == nil && a.reply.Map <= s.routes.m.Version && !s.incarnations.Outdate(s.routes.m.Nodes[a.node].Name, a.reply.Incarnations)
 	for i, run := range a.runs {
 		candidates, here := s.candidates(run), s.placeOn(run, a.node)
 		refusal, isRefused := refusals[i]
@@ -160,7 +179,7 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 		switch {
 		case s.done[run]:
 			continue
-		case a.err != nil || a.reply.Map > s.routes.m.Version:
+		case !counts:
 			here.state = unsent
 			continue
 		case !isRefused:
