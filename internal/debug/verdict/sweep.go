@@ -98,6 +98,14 @@ func (s *Sweeper) window() history.Pos { return history.Pos(cmp.Or(s.Window, exa
 
 // Sweep advances one room's marks.
 func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
+	swept, err := s.sweep(ctx, room)
+	if swept.Split != nil {
+		swept.Splits = []*Culprit{swept.Split}
+	}
+	return swept, err
+}
+
+func (s *Sweeper) sweep(ctx context.Context, room string) (Swept, error) {
 	how, known := skimming, s.calm.take(room)
 	if known != nil {
 		swept, err := s.skim(ctx, known, false)

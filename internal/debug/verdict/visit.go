@@ -255,7 +255,8 @@ func (v *visit) list() error {
 	} else if err != nil {
 		return err
 	}
-	culprit.Evidence, culprit.Proof = Evidence{Pair: culprit.Evidence.Pair}, nil // the book is read by every query
+	culprit.Evidence.Values, culprit.Evidence.WithPayload, culprit.Proof = nil, nil, nil // the book is read by every query
+	maps.DeleteFunc(culprit.Evidence.Payloads, func(_ string, payload json.RawMessage) bool { return len(payload) > 1024 })
 	v.book.Split, err = json.Marshal(culprit)
 	return err
 }
