@@ -21,6 +21,7 @@ type reducerFlags struct {
 	builds  []string // BUILD=COMMAND
 	version string
 	timeout time.Duration
+	shared  bool // as in process.Options
 }
 
 func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
@@ -42,7 +43,7 @@ func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
 	var processes []*process.Reducer
 	run := func(command string) reducer.Reducer {
-		p := process.New(ctx, process.Options{Command: command, Version: r.version, Timeout: r.timeout, Unflushed: func() {
+		p := process.New(ctx, process.Options{Command: command, Version: r.version, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
 			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", command)
 		}})
 		processes = append(processes, p)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -55,7 +56,7 @@ func (app *App) Run(ctx context.Context, args []string) int {
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}
-	fmt.Fprintf(app.Stderr, "%s: %s\n", cmd.CommandPath(), render.Lines(err.Error()))
+	fmt.Fprintf(app.Stderr, "%s: %s\n", cmd.CommandPath(), render.Lines(private.Reveal(err)))
 	if errors.As(err, new(usageError)) {
 		fmt.Fprintf(app.Stderr, "Usage: %s\nSee '%s --help'.\n", cmd.UseLine(), cmd.CommandPath())
 	}

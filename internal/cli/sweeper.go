@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/cli/host"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/sweep"
@@ -49,10 +50,12 @@ stops. They keep nothing that they can't work out again.`,
 			options.Log.Warn("with no --reducer-version, splits are listed, but neither queries nor the next sweeper can use this one's work")
 		}
 		options.OnReady = func() { fmt.Fprintln(app.Stdout, "ready") }
-		return reducers.with(cmd.Context(), func(r reducer.Reducer) error {
+		reducers.shared = true
+		err = reducers.with(cmd.Context(), func(r reducer.Reducer) error {
 			options.Reducer = r
 			return host.RunSweeper(cmd.Context(), options)
 		})
+		return private.Drop(err) // standard error is its log
 	}
 	return cmd
 }

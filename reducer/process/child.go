@@ -3,6 +3,7 @@ package process
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/reducer"
 )
 
 const (
@@ -61,6 +64,21 @@ func start(ctx context.Context, options Options) (*child, error) {
 	return c, nil
 }
 
+// apply has one event replayed. After any error but a rejection the command is gone.
+func (c *child) apply(event reducer.Event, keys []history.Change, patience time.Duration) error {
+	answer, err := c.ask(request(event, keys), patience)
+	if err == nil {
+		err = readAnswer(answer, keys)
+	}
+	if err != nil && !errors.Is(err, reducer.ErrRejected) {
+		return c.abort(err)
+	}
+	if c.spent {
+		return cmp.Or(c.finish(), err)
+	}
+	return err
+}
+
 // ask sends a request and returns the answer. After patience it closes the
 // command's input, which makes any command flush.
 func (c *child) ask(request []byte, patience time.Duration) ([]byte, error) {
@@ -81,7 +99,7 @@ func (c *child) ask(request []byte, patience time.Duration) ([]byte, error) {
 		return nil, err
 	}
 	if more, _ := c.answers.Peek(c.answers.Buffered()); len(bytes.TrimSpace(more)) > 0 {
-		return nil, fmt.Errorf("it wrote more than one line: %.200q, then %.200q", answer, more)
+		return nil, private.Hide("it wrote more than one line", fmt.Errorf("%.200q, then %.200q", answer, more))
 	}
 	return answer, nil
 }
@@ -130,14 +148,14 @@ func (c *child) finish() error {
 	extra, err := c.readLine(time.Now().Add(c.timeout))
 	switch {
 	case err == nil:
-		return c.abort(fmt.Errorf("it wrote more lines than it was asked for: %.200q", extra))
+		return c.abort(private.Hide("it wrote more lines than it was asked for", fmt.Errorf("%.200q", extra)))
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return c.abort(fmt.Errorf("it was still running %v after its input ended", c.timeout))
 	case !errors.Is(err, io.EOF):
 		return c.abort(err)
 	}
 	if err := c.wait(c.timeout); err != nil {
-		return fmt.Errorf("it ended with %w%s", err, &c.stderr)
+		return c.withStderr(fmt.Errorf("it ended with %w", err))
 	}
 	return nil
 }
@@ -146,13 +164,25 @@ func (c *child) finish() error {
 func (c *child) abort(seen error) error {
 	if errors.Is(seen, io.EOF) || errors.Is(seen, syscall.EPIPE) {
 		_ = c.wait(exitGrace)
-		return fmt.Errorf("it ended without an answer (%v)%s", c.cmd.ProcessState, &c.stderr)
+		return c.withStderr(fmt.Errorf("it ended without an answer (%v)", c.cmd.ProcessState))
 	}
 	_ = c.wait(0)
 	if errors.Is(seen, os.ErrDeadlineExceeded) {
-		return fmt.Errorf("it gave no answer within %v%s", c.timeout, &c.stderr)
+		seen = fmt.Errorf("it gave no answer within %v", c.timeout)
 	}
-	return fmt.Errorf("%w%s", seen, &c.stderr)
+	return c.withStderr(seen)
+}
+
+// withStderr adds the end of the command's standard error to what is private in a failure.
+func (c *child) withStderr(err error) error {
+	var said []error
+	if hidden, ok := errors.AsType[*private.Error](err); ok {
+		said = append(said, hidden.Cause)
+	}
+	if text := bytes.TrimSpace(c.stderr.kept); len(text) > 0 {
+		said = append(said, fmt.Errorf("its standard error ends:\n%s", text))
+	}
+	return &private.Error{Summary: err.Error(), Cause: errors.Join(said...)}
 }
 
 // wait reaps the command, killing it if it is still there after grace.
@@ -171,11 +201,4 @@ func (t *tail) Write(p []byte) (int, error) {
 	t.kept = append(t.kept, p...)
 	t.kept = t.kept[max(0, len(t.kept)-stderrKept):]
 	return len(p), nil
-}
-
-func (t *tail) String() string {
-	if len(t.kept) == 0 {
-		return ""
-	}
-	return "; its standard error ends:\n" + string(bytes.TrimSpace(t.kept))
 }

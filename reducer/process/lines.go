@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
@@ -43,13 +44,13 @@ func readAnswer(line []byte, keys []history.Change) error {
 	}
 	canonical, err := canon.Append(nil, line)
 	if err != nil {
-		return fmt.Errorf("it answered %.200q, which is not JSON: %w", line, err)
+		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}
 	if json.Unmarshal(canonical, &answer) != nil || (answer.After == nil) == (answer.Rejected == nil) {
-		return fmt.Errorf(`it answered %.200q: want {"after":{...}}`, line)
+		return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
 	}
 	if answer.Rejected != nil {
-		return fmt.Errorf("%w: %.200q", reducer.ErrRejected, *answer.Rejected)
+		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, *answer.Rejected))
 	}
 	for i := range keys {
 		if value, named := answer.After[keys[i].Key]; named {
@@ -61,7 +62,7 @@ func readAnswer(line []byte, keys []history.Change) error {
 		}
 	}
 	if len(answer.After) > 0 {
-		return fmt.Errorf(`it wrote to the key %.200q, which is not in "before"`, slices.Min(slices.Collect(maps.Keys(answer.After))))
+		return private.Hide(`it wrote to a key that is not in "before"`, fmt.Errorf("%.200q", slices.Min(slices.Collect(maps.Keys(answer.After)))))
 	}
 	return nil
 }

@@ -12,6 +12,9 @@
 //
 // An answer must follow from its request alone: requests come in any order,
 // and are shared among several copies of the command.
+//
+// The text of an error is safe to log. What the command wrote, which may quote
+// a payload, is only in the error that errors.Unwrap gives.
 package process
 
 import (
@@ -20,10 +23,12 @@ import (
 	"fmt"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/reducer"
 )
 
@@ -32,6 +37,10 @@ const DefaultTimeout = 20 * time.Second
 
 const (
 	maxCopies = 8
+	// In a shared Reducer a request gives up its slot after slowAfter. So many
+	// may go on like that, and one more cuts off the oldest, after 4 s at the least.
+	slowAfter = time.Second
+	maxSlow   = 3 * maxCopies
 	// A command may hold its answers back until its input ends, which looks
 	// just like thinking. These say how long it gets before its input is closed.
 	patienceOnTrial = 300 * time.Millisecond
@@ -48,6 +57,9 @@ type Options struct {
 	// Unflushed, if set, is called at most once: when the command seems to
 	// answer only at the end of its input, and so needs a process for each event.
 	Unflushed func()
+	// Shared says that the callers have unrelated jobs, as in a sweeper. Requests
+	// that hang then don't hold the others up, and may be cut off before Timeout.
+	Shared bool
 }
 
 // Reducer is a reducer.Reducer that asks a command. Each copy of the command
@@ -62,6 +74,7 @@ type Reducer struct {
 
 	mu      sync.Mutex
 	idle    []*child // oldest first
+	slow    []*child // those whose request has given up its slot, oldest first
 	trusted bool     // the last answer came with the input still open
 	tries   uint     // requests since then
 }
@@ -86,8 +99,6 @@ func (r *Reducer) Name() string { return r.name }
 // Apply implements reducer.Reducer. A copy that fails is killed, and the next
 // request gets a new one.
 func (r *Reducer) Apply(event reducer.Event, keys []history.Change) error {
-	r.slots <- struct{}{}
-	defer func() { <-r.slots }()
 	err := r.apply(event, keys)
 	switch {
 	case err == nil:
@@ -95,30 +106,64 @@ func (r *Reducer) Apply(event reducer.Event, keys []history.Change) error {
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
 	default:
-		return fmt.Errorf("the reducer command %q, given event %q: %w", r.options.Command, event.ID, err)
+		return within(fmt.Sprintf("the reducer command %q, given event %q", r.options.Command, event.ID), err)
 	}
 }
 
+// within says where a failure happened, and keeps private what was.
+func within(where string, err error) error {
+	if hidden, ok := errors.AsType[*private.Error](err); ok {
+		return &private.Error{Summary: where + ": " + hidden.Summary, Cause: hidden.Cause}
+	}
+	return &private.Error{Summary: where + ": " + err.Error()}
+}
+
 func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
+	r.slots <- struct{}{}
+	leaveSlot := sync.OnceFunc(func() { <-r.slots })
+	defer leaveSlot()
 	c, patience, err := r.take()
 	if err != nil {
 		return err
 	}
-	answer, err := c.ask(request(event, keys), patience)
-	if err != nil {
-		return c.abort(err)
+	wasCutOff := r.watch(c, leaveSlot)
+	err = c.apply(event, keys, patience)
+	if wasCutOff() {
+		return c.abort(fmt.Errorf("it was cut off as the slowest of %d slow requests", maxSlow+1))
 	}
-	err = readAnswer(answer, keys)
-	if err != nil && !errors.Is(err, reducer.ErrRejected) {
-		return c.abort(err)
+	if err == nil || errors.Is(err, reducer.ErrRejected) {
+		r.release(c)
 	}
-	if c.spent {
-		if err := c.finish(); err != nil {
-			return err
-		}
-	}
-	r.release(c)
 	return err
+}
+
+// watch moves a request out of the others' way if it turns out slow. The caller must call wasCutOff once it has ended.
+func (r *Reducer) watch(c *child, leaveSlot func()) (wasCutOff func() bool) {
+	if !r.options.Shared {
+		return func() bool { return false }
+	}
+	moved := make(chan struct{})
+	timer := time.AfterFunc(slowAfter, func() {
+		defer close(moved)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.slow = append(r.slow, c); len(r.slow) > maxSlow {
+			r.slow[0].kill()
+			r.slow = r.slow[1:]
+		}
+		leaveSlot()
+	})
+	return func() bool {
+		if timer.Stop() {
+			return false
+		}
+		<-moved
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		before := len(r.slow)
+		r.slow = slices.DeleteFunc(r.slow, func(other *child) bool { return other == c })
+		return len(r.slow) == before
+	}
 }
 
 // take returns a copy of the command, and how long to wait on it with its input open.
@@ -182,7 +227,7 @@ func (r *Reducer) Close() error {
 	finished.Wait()
 	for _, err := range failures {
 		if err != nil && r.ctx.Err() == nil {
-			return fmt.Errorf("the reducer command %q: %w", r.options.Command, err)
+			return within(fmt.Sprintf("the reducer command %q", r.options.Command), err)
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/reducer"
 )
 
@@ -111,13 +112,13 @@ func TestRejection(t *testing.T) {
 
 func TestFailuresAreErrorsAndNotRejections(t *testing.T) {
 	for name, c := range map[string]struct{ command, want string }{
-		"crash":         {"read -r l; echo boom >&2; exit 7", "exit status 7); its standard error ends:\nboom"},
+		"crash":         {"read -r l; echo boom >&2; exit 7", "exit status 7): its standard error ends:\nboom"},
 		"not found":     {"./no-such-reducer", "exit status 127"},
 		"no answer":     {"cat >/dev/null", "ended without an answer"},
 		"garbage":       {answering("hello"), "not JSON"},
 		"no after":      {answering(`{"error":"oops"}`), `want {"after":{...}}`},
 		"null after":    {answering(`{"after":null}`), `want {"after":{...}}`},
-		"foreign key":   {answering(`{"after":{"other":1}}`), `the key "other"`},
+		"foreign key":   {answering(`{"after":{"other":1}}`), `not in "before": "other"`},
 		"two answers":   {answering(`{"after":{}}` + "\n" + `{"after":{}}`), "more"},
 		"a late answer": {answering(`{"after":{}}`) + `; echo '{"after":{}}'`, "more"},
 		"fails at exit": {answering(`{"after":{}}`) + "; exit 3", "exit status 3"},
@@ -127,10 +128,57 @@ func TestFailuresAreErrorsAndNotRejections(t *testing.T) {
 			r := New(t.Context(), Options{Command: c.command})
 			_, err := apply(r, "0")
 			err = errors.Join(err, r.Close())
-			if err == nil || errors.Is(err, reducer.ErrRejected) || !strings.Contains(err.Error(), c.want) {
+			if err == nil || errors.Is(err, reducer.ErrRejected) || !strings.Contains(private.Reveal(err), c.want) {
 				t.Errorf("got %v, want an error with %q", err, c.want)
 			}
 		})
+	}
+}
+
+func TestNoErrorQuotesWhatTheCommandWrote(t *testing.T) {
+	for _, command := range []string{
+		`read -r l; echo "$l" >&2; exit 1`,
+		`read -r l; echo "$l" >&2; sleep 600`,
+		`read -r l; echo "$l"`,
+		`read -r l; echo "no JSON $l"`,
+		`read -r l; printf '{"after":{}}\n%s\n' "$l"`,
+		`read -r l; echo '{"after":{}}'; cat; echo "$l"`,
+		`read -r l; echo '{"after":{}}'; cat; echo "$l" >&2; exit 1`,
+		`sed 's/.*"payload":\(.*\),"before".*/{"after":{\1:1}}/'`,
+		`sed 's/.*"payload":\(.*\),"before".*/{"rejected":\1}/'`,
+	} {
+		r := New(t.Context(), Options{Command: command, Timeout: 2 * time.Second})
+		_, err := apply(r, `"4111-1111"`)
+		if err = errors.Join(err, r.Close()); err == nil || strings.Contains(err.Error(), "4111") || !strings.Contains(private.Reveal(err), "4111") {
+			t.Errorf("%s: got %v", command, err)
+		}
+	}
+}
+
+func TestHangsDoNotHoldUpOtherCallersOfASharedReducer(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	r := New(ctx, Options{Shared: true, Timeout: time.Hour, Command: `while read -r l; do case $l in *hang*) sleep 600;; esac; echo '{"after":{}}'; done`})
+	failures := make(chan error)
+	for range maxSlow + 2 {
+		go func() {
+			_, err := apply(r, `"hang"`)
+			failures <- err
+		}()
+	}
+	for range 2 {
+		if err := <-failures; !strings.Contains(err.Error(), "cut off") {
+			t.Errorf("got %v", err)
+		}
+	}
+	if _, err := apply(r, "0"); err != nil {
+		t.Error(err)
+	}
+	cancel()
+	for range maxSlow {
+		if err := <-failures; !errors.Is(err, context.Canceled) {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 

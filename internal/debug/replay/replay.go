@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
@@ -228,13 +229,13 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change) (understood bool, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			understood, err = false, fmt.Errorf("the reducer panicked on event %q: %v", e.ID, cause)
+			understood, err = false, private.Hide(fmt.Sprintf("the reducer panicked on event %q", e.ID), fmt.Errorf("%v", cause))
 		}
 	}()
 	r.calls.Add(1)
 	err = r.reducer.Apply(reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.Build()}, keys)
 	if err != nil && !errors.Is(err, reducer.ErrRejected) {
-		return false, fmt.Errorf("replaying event %q: %w", e.ID, err)
+		return false, private.Hide(fmt.Sprintf("the reducer failed on event %q", e.ID), err)
 	}
 	return err == nil, nil
 }
@@ -245,7 +246,7 @@ func canonical(e *timeline.Entry, value []byte) ([]byte, error) {
 	}
 	value, err := canon.Value(value)
 	if err != nil {
-		return nil, fmt.Errorf("the reducer's answer for event %q: %w", e.ID, err)
+		return nil, private.Hide(fmt.Sprintf("the reducer's answer for event %q is not JSON", e.ID), err)
 	}
 	if string(value) == "null" {
 		return nil, nil
