@@ -13,8 +13,8 @@ import (
 // barrier waits for everything that was accepted before it was raised.
 type barrier struct {
 	ctx    context.Context
-	flush  bool // the host waits, so rounds don't, and recovered logs count too
-	waits  []awaited
+	flush  bool      // the host waits, so rounds don't, and recovered logs count too
+	waits  []awaited // nil until it is raised
 	passed chan struct{}
 }
 
@@ -28,7 +28,16 @@ type awaited struct {
 // the logs that have work left, not with idle ones.
 func (p *pump) newBarrier(ctx context.Context, flush bool) *barrier {
 	b := &barrier{ctx: ctx, flush: flush, passed: make(chan struct{})}
-	p.post(func() { p.raise(b) })
+	raise := func() { p.raise(b) }
+	if catchUp := p.recorder.options.CatchUp; catchUp != nil && !flush {
+		p.running.Go(func() {
+			if catchUp(ctx) == nil {
+				p.post(raise)
+			}
+		})
+	} else {
+		p.post(raise)
+	}
 	return b
 }
 
@@ -54,6 +63,12 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 
 // behind lists the partitions of the logs that the barrier still waits for.
 func (b *barrier) behind() (partitions []cluster.Partition) {
+	if b.waits == nil { // what the host has yet to append may be for any log
+		for partition := range cluster.Partition(cluster.Partitions) {
+			partitions = append(partitions, partition)
+		}
+		return partitions
+	}
 	var listed [cluster.Partitions]bool
 	b.waits = slices.DeleteFunc(b.waits, func(w awaited) bool {
 		if listed[w.partition] { // which spares a cache miss for most of 300,000 logs

@@ -18,9 +18,10 @@ import (
 type ending uint8
 
 const (
-	going  ending = iota
-	closed        // its end is declared
-	left          // it is left unclosed
+	going   ending = iota
+	closed         // its end is declared
+	left           // it is left unclosed
+	stopped        // it is left unclosed, by a recorder that goes on vouching for its other logs
 )
 
 // Log is one replica's history of one room. It is safe for concurrent use, but
@@ -98,6 +99,14 @@ func (l *Log) AppendRecord(r *history.Record) error { return l.append(r, 0, true
 // AppendTagged is AppendRecord with a number of the caller's, such as a line
 // number, that comes back in an Error about the record.
 func (l *Log) AppendTagged(r *history.Record, tag uint64) error { return l.append(r, tag, true) }
+
+// Skip records a gap at a position, as in Event, whose record can't be given.
+func (l *Log) Skip(pos history.Pos) error {
+	if err := l.accept(nil, pos, ErrInvalid); !errors.Is(err, ErrInvalid) {
+		return err
+	}
+	return nil
+}
 
 // keptBufferBytes keeps a rare huge record from leaving its size in use for good.
 const keptBufferBytes = 4 << 20
@@ -204,6 +213,13 @@ func (l *Log) announce(members []string) error {
 func (l *Log) Close() error {
 	defer l.recorder.forget(l)
 	return l.end(closed)
+}
+
+// Stop is Close for a replica that may have applied more than was appended. The
+// log stays unclosed, and no longer counts as up to date.
+func (l *Log) Stop() error {
+	defer l.recorder.forget(l)
+	return l.end(stopped)
 }
 
 func (l *Log) end(how ending) error {

@@ -62,6 +62,12 @@ type Options struct {
 	OnSaved func(log *Log, pos history.Pos)
 	OnError func(err error)
 
+	// CatchUp is for a host that queues events before it appends them. The
+	// recorder tells the nodes that its logs are up to date as of some moment only
+	// after a later call has returned nil. That must wait until all that was queued
+	// before it is appended, or the context ends. Calls may overlap.
+	CatchUp func(ctx context.Context) error
+
 	// Dial connects to a node, and Now stamps records that have no time.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	Now  func() time.Time

@@ -68,7 +68,10 @@ func (r *round) step(w *writer) bool {
 	switch {
 	case closing || w.lastPosition(&n) > w.end:
 		return r.declare(w, protocol.Declaration{End: max(w.end, w.lastPosition(&n)), Closed: closing})
-	case n.ending == left:
+	case n.ending == stopped && !w.disowned && w.next == nil:
+		w.disowned, w.phase, w.epoch = true, unopened, w.epoch+1
+		return r.step(w)
+	case n.ending != going:
 		r.finish(w)
 	default:
 		r.unsettled.remove(w)

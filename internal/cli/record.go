@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,115 +21,124 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
-// interruptGrace is how long an interrupted `record` goes on saving.
-const interruptGrace = 5 * time.Second
+// How long an interrupted `record` goes on reading a live pipe, and saving.
+const readingGrace, savingGrace = 3 * time.Second, 5 * time.Second
 
 func newRecord(app *App) *cobra.Command {
 	options := recorder.Options{WaitWhenFull: true}
 	var spoolMiB uint32
+	var complete bool
 	cmd := &cobra.Command{
 		Use:   "record SOURCE",
 		Short: "Save the history lines on standard input",
 		Long: `Record reads one JSON line for each event that a replica applied, and prints
 {"room":R,"replica":A,"saved":POS} as positions up to POS are acknowledged.
 
-At the end of the input it closes its logs and exits 0, once all is saved. At a
-bad line it saves what came before, leaves its logs unclosed, and exits 2. A later
-record may continue the logs, and first sends what a killed one left in the spool.`,
+A regular file is complete: its end closes its logs, and a bad line stops record.
+Any other input is live, since a pipe also ends when its writer dies: only a line
+{"end":true} closes its logs, and a bad line costs its own log a gap.
+
+Record exits 0 once all is saved, or 2 if a line was bad. A later record may
+continue the logs, and first sends what a killed one left in the spool.`,
 		Example: `  splitpoint record --cluster cluster.json < history.jsonl
   echo '{"room":"r1","replica":"a","pos":1,"id":"a:1","parents":[],"payload":{"op":"add","key":"n","n":1},"before":{"n":null},"after":{"n":{"count":1}}}' |
-    splitpoint record --local ./capture`,
+    splitpoint record --local ./capture --complete`,
 		Args: cobra.NoArgs,
 	}
 	from := addSourceFlags(cmd)
 	flags := cmd.Flags()
+	flags.BoolVar(&complete, "complete", false, "take the input as complete, though it is not a regular file")
 	flags.StringVar(&options.Spool, "spool", "", "the `FOLDER` for lines that are not saved yet (default ~/.local/state/splitpoint/spool)")
 	flags.Uint32Var(&spoolMiB, "spool-mib", recorder.DefaultSpoolBytes>>20, "stop reading while the spool holds this many `MiB`")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "the least `TIME` between batches (default 75ms, and more with over 400 recorders)")
 	flags.Uint64Var(&options.CheckpointInterval, "checkpoint-interval", history.DefaultInterval, "the least `NUMBER` of positions between checkpoints")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.SpoolBytes = int64(spoolMiB) << 20
-		return recordTo(cmd.Context(), from, options, app.record)
+		return recordTo(cmd.Context(), from, options, func(ctx context.Context, options recorder.Options) error {
+			return app.record(ctx, options, complete)
+		})
 	}
 	return cmd
 }
 
-func (app *App) record(ctx context.Context, options recorder.Options) error {
-	acks := startAcks(app.Stdout)
-	failed := make(chan error, 1)
-	options.OnSaved = acks.add
+func (app *App) record(ctx context.Context, options recorder.Options, complete bool) error {
+	var (
+		in       = newInput(app.Stdin)
+		feed     = &feeder{in: in, live: !complete && !in.is(0), logs: map[logName]*fedLog{}}
+		acks     = startAcks(app.Stdout)
+		failed   = make(chan error, 1)
+		rejected atomic.Uint64
+		err      error
+	)
+	feed.warn = func(err error) {
+		rejected.Add(1)
+		fmt.Fprintln(app.Stderr, "error:", render.Line(withLine(err).Error()))
+	}
+	options.OnSaved, options.CatchUp = acks.add, feed.catchUp
 	options.OnError = func(err error) {
-		if failure := new(recorder.Error); errors.As(err, &failure) && failure.Recovered {
+		if failure, ok := errors.AsType[*recorder.Error](err); ok && failure.Recovered {
 			fmt.Fprintln(app.Stderr, "warning:", render.Line(err.Error()))
-			return
-		}
-		select {
-		case failed <- err:
-		default:
+		} else if feed.live {
+			feed.warn(err)
+		} else if len(failed) == 0 { // calls come one at a time
+			failed <- err
 		}
 	}
-	rec, err := recorder.Open(options)
-	if err != nil {
+	if feed.rec, err = recorder.Open(options); err != nil {
 		return errors.Join(err, acks.close())
 	}
-	stopWarning := app.warnWhileStuck(rec, acks)
+	stopWarning := app.warnWhileStuck(feed.rec, acks)
 
+	// A service's stop signals the pipe's writer too, whose last lines are still to come.
+	reading, stopReading := ctx, func() {}
+	if feed.live && in.is(fs.ModeNamedPipe, fs.ModeSocket) {
+		reading, stopReading = outlast(ctx, readingGrace)
+	}
+	defer stopReading()
+	saving, stopSaving := outlast(ctx, savingGrace)
+	defer stopSaving()
 	// The reader may be stuck in a read for good, so nothing waits for it.
 	read := make(chan error, 1)
-	go func() { read <- feed(rec, app.Stdin) }()
+	go func() { read <- feed.run() }()
 	select {
 	case err = <-read:
 	case err = <-failed:
-	case <-ctx.Done():
-		err = ctx.Err()
+	case <-reading.Done():
 	}
+	err = cmp.Or(err, reading.Err())
 
-	saving, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(interruptGrace, cancel) })()
-	end := rec.Stop
-	if err == nil {
+	if err == nil && !feed.live {
 		// Closing says that the logs are complete, so first see that no line is refused.
-		if err = rec.Flush(saving); err == nil {
-			end = rec.Close
+		if err = feed.rec.Flush(saving); err == nil {
+			err = feed.closeAll()
 		}
 	}
-	endErr := end(saving)
+	stopErr := feed.rec.Stop(saving)
 	stopWarning()
-	if errors.As(endErr, new(*recorder.Error)) || err == nil {
-		err = endErr // found late, but about an earlier line
+	if _, refused := errors.AsType[*recorder.Error](stopErr); refused && feed.live && saving.Err() == nil {
+		stopErr = nil // it has been printed
+	} else if refused || err == nil {
+		err = stopErr // found late, but about an earlier line
 	}
-	if errors.As(err, new(*lines.Error)) && endErr == nil && acks.count.Load() > 0 {
+	if errors.As(err, new(*lines.Error)) && stopErr == nil && acks.count.Load() > 0 {
 		err = fmt.Errorf("%w; the lines before it are saved, and their logs stay unclosed until a later record continues them", err)
+	}
+	if err == nil && feed.live {
+		for _, note := range feed.whyOpen() {
+			fmt.Fprintln(app.Stderr, "note:", note)
+		}
+		if n := rejected.Load(); n > 0 {
+			err = fmt.Errorf("%s; all else is saved", render.Count(n, "error"))
+		}
 	}
 	return errors.Join(withLine(err), acks.close())
 }
 
-// feed appends lines to their logs until the input ends.
-func feed(rec *recorder.Recorder, in io.Reader) error {
-	reader, logs := lines.NewReader(in), map[[2]string]*recorder.Log{}
-	for {
-		line, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		log := logs[[2]string{line.Room, line.Replica}]
-		if log == nil || line.Members != nil {
-			if log, err = rec.Log(line.Room, line.Replica, line.Members...); err == nil {
-				logs[[2]string{log.Room(), log.Replica()}] = log
-			}
-		}
-		if err == nil && line.Members == nil {
-			err = log.AppendTagged(&line.Record, reader.Number())
-		}
-		if errors.As(err, new(*recorder.Error)) {
-			return err
-		} else if err != nil {
-			return &lines.Error{Line: reader.Number(), Cause: err}
-		}
-	}
+// outlast returns a context that ends some time after another.
+func outlast(ctx context.Context, by time.Duration) (context.Context, func()) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(by, cancel) })
+	return later, func() { stop(); cancel() }
 }
 
 func withLine(err error) error {

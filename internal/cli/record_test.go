@@ -7,11 +7,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -38,7 +40,11 @@ type capture struct {
 func (c capture) run(input string, wantCode int, mention string, args ...string) string {
 	c.Helper()
 	var stdout, stderr strings.Builder
-	app := App{Stdin: strings.NewReader(input), Stdout: &stdout, Stderr: &stderr, Reducer: kv.Reducer{}}
+	file := filepath.Join(c.TempDir(), "input")
+	Check(os.WriteFile(file, []byte(input), 0o600))
+	stdin := Must(os.Open(file))
+	defer stdin.Close()
+	app := App{Stdin: stdin, Stdout: &stdout, Stderr: &stderr, Reducer: kv.Reducer{}}
 	code := app.Run(c.Context(), append(args, "--local", c.dir))
 	if all := stdout.String() + stderr.String(); code != wantCode || !strings.Contains(all, mention) {
 		c.Fatalf("%v: exit %d, want %d and %q in:\n%.1000s", args, code, wantCode, mention, all)
@@ -94,7 +100,7 @@ func TestRecordTakesTheManualsLinesAndWhatCatPrints(t *testing.T) {
 		t.Fatal(err)
 	}
 	first, second := capture{t, t.TempDir()}, capture{t, t.TempDir()}
-	first.run(strings.Join(regexp.MustCompile(`(?m)^\{"room".*\n`).FindAllString(string(manual), -1), ""), 0, `{"room":"r1","replica":"b","saved":3}`, "record")
+	first.run(strings.Join(regexp.MustCompile(`(?m)^\{"(room|end)".*\n`).FindAllString(string(manual), -1), ""), 0, `{"room":"r1","replica":"b","saved":3}`, "record")
 	for _, room := range []string{"r1", "doc"} {
 		printed := first.run("", 0, `"pos":1`, "cat", room, "b")
 		first.run(printed, 0, `"saved"`, "record")

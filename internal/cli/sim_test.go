@@ -37,7 +37,7 @@ func TestSimPlantsWhatBisectFinds(t *testing.T) {
 			}
 			code, lines, stderr := runWithKV(t, "", args...)
 			if code == 0 && !direct {
-				code, _, stderr = runWithKV(t, lines, "record", "--local", folder)
+				code, _, stderr = runWithKV(t, lines, "record", "--complete", "--local", folder)
 			}
 			if code != 0 {
 				t.Fatalf("exit %d: %s", code, stderr)

@@ -44,7 +44,7 @@ func (p *probe) write(ctx context.Context, r *room) error {
 func (p *probe) pipe(ctx context.Context, spool string, lines []line, killWhen func(saved map[string]uint64) bool) error {
 	ctx, kill := context.WithTimeout(ctx, patience)
 	defer kill()
-	cmd := exec.CommandContext(ctx, p.program, "record", "--cluster", p.cluster, "--spool", spool)
+	cmd := exec.CommandContext(ctx, p.program, "record", "--complete", "--cluster", p.cluster, "--spool", spool)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	stdin, err := cmd.StdinPipe()

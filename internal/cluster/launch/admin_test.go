@@ -36,7 +36,7 @@ func TestMembershipChangesUnderLoad(t *testing.T) {
 		}
 	}
 
-	recorder := command(t, "record", "--cluster", stale)
+	recorder := command(t, "record", "--complete", "--cluster", stale)
 	var complaints bytes.Buffer
 	recorder.Stderr = &complaints
 	input := Must(recorder.StdinPipe())

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,11 @@ func run(t *testing.T, wantExit int, input string, args ...string) string {
 	t.Helper()
 	cmd := command(t, args...)
 	var stdout, stderr bytes.Buffer
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &stdout, &stderr
+	file := filepath.Join(t.TempDir(), "input") // which record takes as complete
+	Check(os.WriteFile(file, []byte(input), 0o600))
+	stdin := Must(os.Open(file))
+	defer stdin.Close()
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, &stdout, &stderr
 	if err := cmd.Run(); cmd.ProcessState.ExitCode() != wantExit {
 		t.Fatalf("%q: %v, want exit status %d\n%s", args, err, wantExit, &stderr)
 	}

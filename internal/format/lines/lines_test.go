@@ -2,6 +2,7 @@ package lines
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -72,7 +73,7 @@ func TestOrdinaryFileHabits(t *testing.T) {
 func TestSpellingNeverMatters(t *testing.T) {
 	for text, want := range map[string]string{
 		`{"after": {"x":null,"likes":{"count":6.0}}, "before":{"likes":{"count":5e0},"\u0078":null}, "payload":{"op":"add","key":"likes","n":1},` +
-			`"parents":["b:2","a:3","b:2"],"id":"a:4","pos":7.0,"replica":"b","room":"r\/1","reducer":"kv","time":null,"hash":"ignored"}`: event,
+			`"parents":["b:2","a:3","b:2"],"id":"a:4","pos":7.0,"replica":"b","room":"r\/1","reducer":"kv","time":null,"end":true,"hash":"ignored"}`: event,
 		start + `"check":{"state":{"gone":null}},"time":"2016-12-31 23:59:60+01:00"}`: start + `"check":{"state":{}},"time":"2016-12-31T22:59:59Z"}`,
 		start + `"restore":{"cut":{"a":0},"state":{}},"time":"9999-01-01t00:00:00z"}`: start + `"restore":{"cut":{},"state":{}},"time":"2262-04-11T23:47:16.854775807Z"}`,
 	} {
@@ -107,6 +108,9 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{`"id":"a:4"`, `"restore":{"cut":{},"state":{},"from":{"replica":"b","pos":0}}`, `"restore.from.pos" has 0`},
 		{`"id":"a:4"`, `"restore":{"cut":{},"whole":{"hash":1}}`, `"restore.whole" has`},
 		{`"id":"a:4"`, `"check":{"cut":[],"state":{}}`, `"check.cut" has []`},
+		{`"id":"a:4"`, `"end":true`, `"end" has true`},
+		{event, `{"room":"r","end":true}`, `"replica" is missing`},
+		{event, `{"room":null,"replica":null,"end":true}`, `"room" has null`},
 		{`"id":"a:4"`, `"members":[]`, `"members" has []`},
 		{`"add"`, `"` + strings.Repeat("x", MaxBytes) + `"`, "limit of 32 MiB"},
 	} {
@@ -117,6 +121,62 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	}
 }
 
+func TestABadLineNamesItsLogOnlyIfThatIsSure(t *testing.T) {
+	const names = `"pos":7,"replica":"b","room":"r/1"}`
+	long := `{"payload":["` + strings.Repeat(`\"},`, MaxBytes/2) + `"],`
+	for text, want := range map[string]string{
+		`{"payload":{"x":NaN,"room":"x","replica":"y"}, ` + names: "r/1 b 7",
+		"{\"payload\":\"\xff\"," + names:                          "r/1 b 7",
+		long + names:                                              "r/1 b 7",
+		start + `"id":"a`:                                         "r/1 b 7",
+		`{"room":"r/1","replica":"b","pos":7`:                     "r/1 b 0", // it may have been 70
+		`{"room":"r/1","replica":"b`:                              "  0",
+		`{"room":"x",` + names:                                    "  0",
+		start + `"payload":{"n":` + event:                         "  0",
+		start + `"x":` + long + event:                             "  0",
+		event + event:                                             "  0",
+		"panic: oh":                                               "  0",
+	} {
+		reader := NewReader(strings.NewReader(text + "\n" + event))
+		_, err := reader.Next()
+		if bad, ok := errors.AsType[*Error](err); !ok || fmt.Sprint(bad.Room, " ", bad.Replica, " ", bad.Pos) != want {
+			t.Errorf("%.80s: got %#v, want %q", text, err, want)
+		}
+		if line, err := reader.Next(); err != nil || format(line, nil) != event+"\n" || reader.Number() != 2 {
+			t.Errorf("%.80s: the next line is lost: %v", text, err)
+		}
+	}
+}
+
+// FuzzReader checks that no bad line costs the next, and that salvage reads a good line as the parser does.
+func FuzzReader(f *testing.F) {
+	for _, line := range canonical {
+		f.Add(line)
+		f.Add(line[:len(line)/2])
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		last := ""
+		for reader := NewReader(strings.NewReader(" " + text + "\n" + event)); ; {
+			line, err := reader.Next()
+			if errors.Is(err, io.EOF) {
+				break
+			} else if last = ""; err == nil && !line.End {
+				last = format(line, nil)
+			}
+		}
+		if last != event+"\n" {
+			t.Fatalf("the last line is %q", last)
+		}
+		if line, err := new(Parser).Parse([]byte(text)); err == nil && line.Record.Pos != 0 && len(text) < maxMemberBytes {
+			var s salvage
+			s.scan([]byte(text))
+			if room, replica, pos := s.place(); !s.balanced() || room != line.Room || replica != line.Replica || pos != line.Record.Pos {
+				t.Fatalf("salvaged %q, %q, %d", room, replica, pos)
+			}
+		}
+	})
+}
+
 // FuzzParse checks that what `cat` prints for any line records the same content.
 func FuzzParse(f *testing.F) {
 	for _, line := range canonical {
@@ -124,7 +184,7 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		line, err := new(Parser).Parse(text)
-		if err != nil || line.Members != nil {
+		if err != nil || line.Members != nil || line.End {
 			return
 		}
 		content, printed := line.Record.AppendContent(nil), format(line, new(history.StateHash))

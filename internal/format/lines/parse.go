@@ -16,6 +16,7 @@ import (
 type Line struct {
 	Room, Replica string
 	Members       []string // if not nil, the line has these in place of a record
+	End           bool     // in place of a record, the line ends its log, or with no names all of them
 	Record        history.Record
 }
 
@@ -29,6 +30,7 @@ type Parser struct {
 type fields struct {
 	room, replica, pos, id, parents, payload, before, after []byte
 	time, reducer, ownHash, members, restore, check, whole  []byte
+	end                                                     []byte
 }
 
 // named returns where a member belongs, or nil for one that is the writer's own business.
@@ -64,6 +66,8 @@ func (f *fields) named(name []byte) *[]byte {
 		return &f.check
 	case "whole":
 		return &f.whole
+	case "end":
+		return &f.end
 	}
 	return nil
 }
@@ -89,13 +93,20 @@ func (p *Parser) Parse(text []byte) (_ *Line, err error) {
 	}
 	line := &p.line
 	*line = Line{Record: history.Record{Parents: line.Record.Parents[:0], Changes: line.Record.Changes[:0]}}
+	// On a line of another form, "end" is a field of the writer's own.
+	forms := given(f.id) + given(f.members) + given(f.restore) + given(f.check)
+	line.End = forms+given(f.pos) == 0 && string(f.end) == "true"
+	if line.End && f.room == nil && f.replica == nil {
+		return line, nil
+	}
 	if line.Room, err = parseName("room", f.room); err != nil {
 		return nil, err
 	}
 	if line.Replica, err = parseName("replica", f.replica); err != nil {
 		return nil, err
 	}
-	switch forms := given(f.id) + given(f.members) + given(f.restore) + given(f.check); {
+	switch {
+	case line.End:
 	case forms > 1:
 		return nil, errors.New(`a line takes only one of "id", "members", "restore" and "check"`)
 	case !canon.IsNull(f.members):
@@ -107,6 +118,9 @@ func (p *Parser) Parse(text []byte) (_ *Line, err error) {
 }
 
 func (f *fields) record(r *history.Record) (err error) {
+	if given(f.end) > given(f.id)+given(f.restore)+given(f.check) {
+		return wrong("end", f.end, `true, on a line with no "pos"`)
+	}
 	if r.Pos, err = parsePos("pos", f.pos); err != nil {
 		return err
 	}

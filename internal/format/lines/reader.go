@@ -3,21 +3,29 @@ package lines
 import (
 	"bufio"
 	"bytes"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"example.com/splitpoint/history"
 )
 
 // MaxBytes is the longest line that is read.
 const MaxBytes = 32 << 20
 
+var errTooLong = fmt.Errorf("longer than the limit of %d MiB", MaxBytes>>20)
+
 // Error is a line that can't be recorded.
 type Error struct {
 	Line  uint64 // from 1, counting blank lines
 	Cause error
+	// What the line was meant for. The names are empty if it is too broken to
+	// tell, and Pos is zero then, or if the input ended inside the line.
+	Room, Replica string
+	Pos           history.Pos
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
@@ -25,9 +33,12 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // Reader reads history lines as they arrive. It takes LF and CRLF, blank lines,
 // a missing last newline, and UTF-8 or, with its byte-order mark, UTF-16.
+// It reads from its input only when it holds no whole line.
 type Reader struct {
 	scanner  *bufio.Scanner
-	searched int // of the unfinished line, so that a long one is searched only once
+	searched int      // of the unfinished line, so that a long one is searched only once
+	overlong *salvage // what is kept of the unfinished line, if that is past the limit
+	cut      bool     // the input ended inside the line
 	parser   Parser
 	number   uint64
 }
@@ -59,39 +70,59 @@ func (d *decoder) Read(b []byte) (int, error) {
 	return d.decoded.Read(b)
 }
 
-func (r *Reader) split(data []byte, atEOF bool) (int, []byte, error) {
-	if !atEOF && bytes.IndexByte(data[r.searched:], '\n') < 0 {
-		r.searched = len(data)
-		return 0, nil, nil
+func (r *Reader) split(data []byte, atEOF bool) (advance int, token []byte, err error) {
+	r.cut = bytes.IndexByte(data[r.searched:], '\n') < 0
+	switch r.searched = 0; {
+	case atEOF || !r.cut:
+		return bufio.ScanLines(data, atEOF)
+	case len(data) > MaxBytes+len("\r"):
+		r.overlong = cmp.Or(r.overlong, new(salvage))
+		r.overlong.scan(data[:MaxBytes]) // the rest stays, so that the line still ends in a token
+		return MaxBytes, nil, nil
 	}
-	r.searched = 0
-	return bufio.ScanLines(data, atEOF)
+	r.searched = len(data)
+	return 0, nil, nil
 }
 
-// Number is the number of the line that Next last returned.
+// Number is the number of the line that Next last returned, or is now reading.
 func (r *Reader) Number() uint64 { return r.number }
 
-// Next returns the next line, which is valid until the next call. At the end of
-// the input it returns io.EOF, and any other error is an *Error.
+// Begun reports whether Next, while it waits for input, has some of its line.
+func (r *Reader) Begun() bool { return r.searched > 0 || r.overlong != nil }
+
+// Next returns the next line, which is valid until the next call. After an
+// *Error it goes on with the line after. At the end of the input it returns io.EOF.
 func (r *Reader) Next() (*Line, error) {
 	for r.number++; r.scanner.Scan(); r.number++ {
 		// Files that were joined with cat have a mark on later lines too.
 		text := bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))
+		if r.overlong != nil {
+			return nil, r.reject(text, errTooLong)
+		}
 		if len(bytes.TrimSpace(text)) == 0 {
 			continue
 		}
 		line, err := r.parser.Parse(text)
 		if err != nil {
-			return nil, &Error{r.number, err}
+			return nil, r.reject(text, err)
 		}
 		return line, nil
 	}
-	err := r.scanner.Err()
-	if err == nil {
-		return nil, io.EOF
+	return nil, cmp.Or(r.scanner.Err(), io.EOF)
+}
+
+func (r *Reader) reject(text []byte, cause error) *Error {
+	s, failure := cmp.Or(r.overlong, new(salvage)), &Error{Line: r.number, Cause: cause}
+	// A line that was cut short may have run into the next, which is then lost with it.
+	if s.scan(text); s.balanced() || r.overlong == nil && !namesTwoLogs(text) {
+		failure.Room, failure.Replica, failure.Pos = s.place()
 	}
-	if errors.Is(err, bufio.ErrTooLong) {
-		err = fmt.Errorf("longer than the limit of %d MiB", MaxBytes>>20)
+	if r.overlong = nil; r.cut {
+		failure.Pos = 0 // its writer may yet give it whole
 	}
-	return nil, &Error{r.number, err}
+	return failure
+}
+
+func namesTwoLogs(text []byte) bool {
+	return bytes.Count(text, []byte(`"room"`)) > 1 && bytes.Count(text, []byte(`"replica"`)) > 1
 }

@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/recorder"
+)
+
+// feeder gives history lines to a recorder, and decides which logs may close.
+//
+// A bad line of live input that tells its position is a gap there. Any other
+// puts a log in doubt: its own, or every log if it names none. A log in doubt
+// may have lost its last record, so it is neither closed nor vouched for until
+// it goes on at a later position, which leaves a gap if it did.
+type feeder struct {
+	in   *input
+	live bool
+	warn func(error) // is told of live input's bad lines
+
+	mu      sync.Mutex
+	rec     *recorder.Recorder
+	logs    map[logName]*fedLog // those that have not been closed
+	broken  uint64              // the last line that named no log
+	doubted bool                // since logs in doubt were last stopped
+}
+
+type logName struct{ room, replica string }
+
+type fedLog struct {
+	log    *recorder.Log // nil unless the recorder has it open
+	last   history.Pos   // the highest that the input gave
+	sound  uint64        // the line that gave it, or 0 if a bad one of this log has come since
+	failed bool          // the recorder has ended it, and it waits for a restore
+}
+
+// run appends lines to their logs until the input ends.
+func (f *feeder) run() error {
+	for {
+		line, err := f.in.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		f.mu.Lock()
+		if err == nil {
+			err = f.take(line)
+		}
+		if bad, isBad := errors.AsType[*lines.Error](err); isBad && f.live {
+			f.warn(bad)
+			err = f.skip(bad)
+		}
+		if f.mu.Unlock(); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feeder) take(line *lines.Line) error {
+	name := logName{line.Room, line.Replica}
+	switch {
+	case line.End && line.Room == "":
+		return f.closeAll()
+	case line.End:
+		return f.close(name, f.find(name))
+	}
+	l := f.find(name)
+	if line.Members != nil {
+		f.doubted = f.doubted || f.inDoubt(l)
+		return f.use(name, l, line.Members, nil)
+	}
+	l.failed = l.failed && line.Record.Kind != history.Restore
+	f.reach(l, line.Record.Pos)
+	err := f.use(name, l, nil, func(log *recorder.Log) error { return log.AppendTagged(&line.Record, f.in.Number()) })
+	if errors.Is(err, recorder.ErrInvalid) {
+		return &lines.Error{Line: f.in.Number(), Cause: err, Room: line.Room, Replica: line.Replica, Pos: line.Record.Pos}
+	}
+	return err
+}
+
+func (f *feeder) skip(bad *lines.Error) error {
+	if bad.Room == "" {
+		f.broken, f.doubted = bad.Line, true
+		return nil
+	}
+	name := logName{bad.Room, bad.Replica}
+	l := f.find(name)
+	if bad.Pos == 0 {
+		l.sound = 0
+		return f.stop(name, l)
+	}
+	f.reach(l, bad.Pos)
+	return f.use(name, l, nil, func(log *recorder.Log) error { return log.Skip(bad.Pos) })
+}
+
+func (f *feeder) find(name logName) *fedLog {
+	l := f.logs[name]
+	if l == nil {
+		l = &fedLog{sound: 1} // so only a broken line puts it in doubt
+		f.logs[logName{strings.Clone(name.room), strings.Clone(name.replica)}] = l
+	}
+	return l
+}
+
+func (f *feeder) reach(l *fedLog, pos history.Pos) {
+	if pos > l.last {
+		l.last, l.sound = pos, f.in.Number()
+	}
+}
+
+func (f *feeder) inDoubt(l *fedLog) bool { return l.sound <= f.broken }
+
+// use opens a log if need be, and acts on it unless act is nil.
+func (f *feeder) use(name logName, l *fedLog, members []string, act func(*recorder.Log) error) (err error) {
+	if l.failed {
+		return nil
+	}
+	if l.log == nil || members != nil {
+		l.log, err = f.rec.Log(name.room, name.replica, members...)
+	}
+	if err == nil && act != nil {
+		err = act(l.log)
+	}
+	if _, ended := errors.AsType[*recorder.Error](err); ended && f.live { // the recorder has reported why
+		l.log, l.failed = nil, true
+		return nil
+	}
+	return err
+}
+
+func (f *feeder) stop(name logName, l *fedLog) error {
+	err := f.use(name, l, nil, (*recorder.Log).Stop)
+	l.log = nil
+	return err
+}
+
+func (f *feeder) close(name logName, l *fedLog) error {
+	if f.inDoubt(l) {
+		return nil
+	}
+	err := f.use(name, l, nil, (*recorder.Log).Close)
+	delete(f.logs, name)
+	return err
+}
+
+// closeAll closes the logs whose records the input gave.
+func (f *feeder) closeAll() (err error) {
+	for name, l := range f.logs {
+		if l.last > 0 {
+			err = errors.Join(err, f.close(name, l))
+		}
+	}
+	return err
+}
+
+// catchUp is the recorder's Options.CatchUp. The logs that a broken line has put
+// in doubt are stopped only here, since the busy ones have gone on by then.
+func (f *feeder) catchUp(ctx context.Context) error {
+	if err := f.in.drained(ctx); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.doubted {
+		return nil
+	}
+	for name, l := range f.logs {
+		if l.log != nil && f.inDoubt(l) {
+			if err := f.stop(name, l); err != nil {
+				return err
+			}
+		}
+	}
+	f.doubted = false
+	return nil
+}
+
+// whyOpen says why live input that has ended leaves logs open, if it does.
+func (f *feeder) whyOpen() (notes []string) {
+	var unended, doubted int
+	for _, l := range f.logs {
+		if f.inDoubt(l) {
+			doubted++
+		} else if l.last > 0 {
+			unended++
+		}
+	}
+	if unended > 0 {
+		notes = append(notes, fmt.Sprintf(`logs left open: %d. A pipe also ends when its writer dies, so to close them end it with {"end":true}, or give --complete`, unended))
+	}
+	if doubted > 0 {
+		notes = append(notes, fmt.Sprintf("logs left open since a bad line may have been their last: %d", doubted))
+	}
+	return notes
+}

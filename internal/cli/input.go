@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/lines"
+)
+
+// A writer that a full pipe has held up needs a moment to fill it again, so the
+// pipe counts as drained only once it has been found empty several times.
+const (
+	emptyLooks    = 4
+	lookingPeriod = 2 * time.Millisecond
+)
+
+// input is record's standard input, which can tell when all that was written to it has been taken.
+type input struct {
+	*lines.Reader
+	source io.Reader
+	file   *os.File // nil if the source is none
+
+	mu      sync.Mutex
+	waiting bool   // for the file, having dealt with every whole line, and taken nothing more
+	done    uint64 // the lines that were dealt with when it last waited
+	begun   uint64 // those, and the one that had begun then
+}
+
+func newInput(source io.Reader) *input {
+	in := &input{source: source}
+	in.file, _ = source.(*os.File)
+	in.Reader = lines.NewReader(in)
+	return in
+}
+
+// is reports whether the input is a file of one of the types, of which a regular file's is zero.
+func (in *input) is(types ...fs.FileMode) bool {
+	info, err := in.file.Stat() // which fails on nil
+	return err == nil && slices.Contains(types, info.Mode().Type())
+}
+
+// Read is called by the lines.Reader, and so only when its caller has dealt with all earlier lines.
+func (in *input) Read(b []byte) (int, error) {
+	in.mu.Lock()
+	in.waiting, in.done, in.begun = true, in.Number()-1, in.Number()-1
+	if in.Begun() {
+		in.begun++
+	}
+	in.mu.Unlock()
+	in.readable(-1)
+	in.mu.Lock()
+	in.waiting = false
+	in.mu.Unlock()
+	return in.source.Read(b)
+}
+
+// readable reports false only if a read would wait. An input that has ended is readable.
+func (in *input) readable(timeoutMillis int) bool {
+	for in.file != nil {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, timeoutMillis)
+		if !errors.Is(err, unix.EINTR) {
+			return err != nil || ready > 0
+		}
+	}
+	return true
+}
+
+// drained waits until every line that had begun before the call is dealt with.
+// That is never known of an input which has ended, since its writer may have died.
+func (in *input) drained(ctx context.Context) error {
+	for looks, begun := 0, uint64(0); ; {
+		in.mu.Lock()
+		if looks < emptyLooks && in.waiting && !in.readable(0) {
+			looks, begun = looks+1, in.begun
+		}
+		drained := looks == emptyLooks && in.done >= begun
+		in.mu.Unlock()
+		if drained {
+			return nil
+		}
+		if err := wait.For(ctx, lookingPeriod); err != nil {
+			return err
+		}
+	}
+}
