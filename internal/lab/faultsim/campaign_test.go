@@ -28,6 +28,7 @@ import (
 var (
 	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
+	aimed     = flag.Bool("aimed", false, "count the seeds from the first schedule that has an aimed fault")
 	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
 	onlyShort = flag.Bool("expiring", false, "pass over the schedules in which nothing expires")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
@@ -102,10 +103,17 @@ func TestSchedules(t *testing.T) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	total, failed := newTally(), 0
 	named := func(k kind) bool { return strings.Contains(k.name, *onlyWith) }
-	if !slices.ContainsFunc(kinds, named) {
+	first, known := *firstSeed, kinds
+	if *aimed && first < firstAimed {
+		first += firstAimed - 1
+	}
+	if first >= firstAimed {
+		known = slices.Concat(kinds, aimedKinds)
+	}
+	if !slices.ContainsFunc(known, named) {
 		t.Fatalf("no kind of fault is named %q", *onlyWith)
 	}
-	for seed, begun := *firstSeed, uint64(0); begun < *schedules; seed++ {
+	for seed, begun := first, uint64(0); begun < *schedules; seed++ {
 		if s := newSchedule(seed); !slices.ContainsFunc(s.faults, func(f fault) bool { return named(*f.kind) }) || (*onlyShort && !s.expiring()) {
 			continue
 		}
@@ -118,7 +126,7 @@ func TestSchedules(t *testing.T) {
 				return nil
 			}
 			failed++
-			t.Errorf("seed %d: %v\nrepeat: go test ./internal/lab/faultsim -run TestOne -v -cpu 1 -count 20 -failfast -seed %[1]d", seed, o.Violations)
+			t.Errorf("seed %d (%s): %v\nrepeat: go test ./internal/lab/faultsim -run TestOne -v -cpu 1 -count 20 -failfast -seed %[1]d", seed, newSchedule(seed).faults[0].name, o.Violations)
 			if *keepIn == "" {
 				return nil
 			}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -31,6 +32,8 @@ type drive struct {
 	// After a failed fsync Linux takes the pages for clean: they read back, and
 	// later syncs succeed, but they never reach the disk.
 	unwritten []extent
+	// Bad sectors fail every read, until they are written again or their file is deleted.
+	unreadable []extent
 
 	fuse int    // so many changes from now,
 	blow func() // this is called in the midst of one
@@ -49,6 +52,10 @@ type ailments struct {
 type extent struct {
 	name     string
 	from, to int
+}
+
+func (e extent) overlaps(other extent) bool {
+	return e.name == other.name && e.from < other.to && other.from < e.to
 }
 
 func (d *drive) change(f func()) {
@@ -99,6 +106,40 @@ func (d *drive) rot(random *rand.Rand, folder string) (name string) {
 		}
 	})
 	return name
+}
+
+// spoil makes a sector unreadable, in any file of the data folder.
+func (d *drive) spoil(random *rand.Rand) extent {
+	const sector = 512
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	files := filesUnder(d.fs, dataDir)
+	if len(files) == 0 {
+		return extent{}
+	}
+	bad := oneOf(random, files...)
+	bad.from = random.IntN(bad.to) / sector * sector
+	bad.to = min(bad.to, bad.from+sector)
+	d.unreadable = append(d.unreadable, bad)
+	return bad
+}
+
+// filesUnder lists the files that hold anything, in order.
+func filesUnder(fs *vfs.MemFS, name string) (files []extent) {
+	if info, err := fs.Stat(name); err != nil || (!info.IsDir() && info.Size() == 0) {
+		return nil
+	} else if !info.IsDir() {
+		return []extent{{name, 0, int(info.Size())}}
+	}
+	for _, child := range slices.Sorted(slices.Values(Must(fs.List(name)))) {
+		files = append(files, filesUnder(fs, path.Join(name, child))...)
+	}
+	return files
+}
+
+// remap forgets bad sectors, of one file or of all in a folder. It needs d.mu.
+func (d *drive) remap(name string) {
+	d.unreadable = slices.DeleteFunc(d.unreadable, func(e extent) bool { return strings.HasPrefix(e.name+"/", name+"/") })
 }
 
 // mount is a drive as one process sees it. Once that is dead, nothing gets through.
@@ -158,6 +199,7 @@ func (m *mount) wrap(name string, f vfs.File, err error) (vfs.File, error) {
 func (m *mount) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
 	err = m.atomically(true, func() error {
 		m.drive.unwritten = slices.DeleteFunc(m.drive.unwritten, func(e extent) bool { return e.name == name })
+		m.drive.remap(name)
 		f, err = m.MemFS.Create(name, category)
 		return err
 	})
@@ -177,15 +219,23 @@ func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 func (m *mount) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
 
 func (m *mount) Remove(name string) error {
-	return m.atomically(false, func() error { return m.MemFS.Remove(name) })
+	return m.atomically(false, func() error { m.drive.remap(name); return m.MemFS.Remove(name) })
 }
 
 func (m *mount) RemoveAll(name string) error {
-	return m.atomically(false, func() error { return m.MemFS.RemoveAll(name) })
+	return m.atomically(false, func() error { m.drive.remap(name); return m.MemFS.RemoveAll(name) })
 }
 
 func (m *mount) Rename(from, to string) error {
-	return m.atomically(false, func() error { return m.MemFS.Rename(from, to) })
+	return m.atomically(false, func() error {
+		m.drive.remap(to)
+		for i, e := range m.drive.unreadable {
+			if strings.HasPrefix(e.name+"/", from+"/") {
+				m.drive.unreadable[i].name = to + e.name[len(from):]
+			}
+		}
+		return m.MemFS.Rename(from, to)
+	})
 }
 
 func (m *mount) MkdirAll(name string, mode os.FileMode) error {
@@ -210,6 +260,7 @@ type file struct {
 	mount           *mount
 	name            string
 	written, synced int
+	read            int
 	rewritten       extent
 }
 
@@ -226,6 +277,7 @@ func (f *file) write(b []byte, do func([]byte) (int, error)) (n int, err error) 
 
 func (f *file) Write(b []byte) (int, error) {
 	return f.write(b, func(b []byte) (int, error) {
+		f.overwrite(extent{f.name, f.written, f.written + len(b)})
 		f.written += len(b)
 		return f.File.Write(b)
 	})
@@ -234,14 +286,47 @@ func (f *file) Write(b []byte) (int, error) {
 func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 	return f.write(b, func(b []byte) (int, error) {
 		f.rewritten = extent{f.name, int(offset), int(offset) + len(b)}
+		f.overwrite(f.rewritten)
 		return f.File.WriteAt(b, offset)
 	})
+}
+
+// overwrite mends the bad sectors that a write covers. It needs drive.mu.
+func (f *file) overwrite(written extent) {
+	f.mount.drive.unreadable = slices.DeleteFunc(f.mount.drive.unreadable, written.overlaps)
+}
+
+// readable returns how many of so many bytes come before a bad sector.
+func (f *file) readable(offset, bytes int) int {
+	d := f.mount.drive
+	d.change(func() {
+		for _, bad := range d.unreadable {
+			if bad.overlaps(extent{f.name, offset, offset + bytes}) {
+				bytes = max(bad.from-offset, 0)
+			}
+		}
+	})
+	return bytes
+}
+
+func (f *file) Read(b []byte) (int, error) {
+	good := f.readable(f.read, len(b))
+	if good == 0 && len(b) > 0 {
+		return 0, syscall.EIO
+	}
+	n, err := f.File.Read(b[:good])
+	f.read += n
+	return n, err
 }
 
 func (f *file) ReadAt(b []byte, offset int64) (int, error) {
 	d, bad := f.mount.drive, false
 	if d.change(func() { bad = d.badAccess > 0 && d.random.IntN(5) == 0 }); bad {
 		return 0, syscall.EIO
+	}
+	if good := f.readable(int(offset), len(b)); good < len(b) {
+		n, _ := f.File.ReadAt(b[:good], offset) // the bad sector's error comes first
+		return n, syscall.EIO
 	}
 	return f.File.ReadAt(b, offset)
 }

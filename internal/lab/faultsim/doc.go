@@ -10,6 +10,7 @@
 //	node_test.go, server_test.go      the machines that run nodes and recorders
 //	ledger_test.go                    what was sent and acknowledged
 //	saved_test.go, verdict_test.go    the checkers
+//	live_test.go, live_check_test.go  the rooms that faults are aimed at, and their checkers
 //	world_test.go, recovery_test.go   one schedule, from start to end
 //	story_test.go                     what it prints and counts
 //	sabotage_test.go                  broken systems, which the checkers must catch

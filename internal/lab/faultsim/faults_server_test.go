@@ -53,7 +53,7 @@ func (s *spell) movable() (*writer, *server) {
 	if w.server == nil || w.server.recorder == nil || w.contested {
 		return nil, nil
 	}
-	return w, s.servers[1-slices.Index(s.servers, w.server)]
+	return w, s.servers[(1+slices.Index(s.servers, w.server))%len(s.servers)]
 }
 
 // moveLog closes a log, and continues it elsewhere once that is saved or patience runs out.

@@ -17,6 +17,7 @@ type kind struct {
 	strike  func(*spell)
 	oneNode bool   // it makes at most one node faulty
 	lossy   bool   // it takes data from that node
+	expires bool   // it needs a short retention
 	once    string // a schedule has at most one fault with this word
 }
 
@@ -26,7 +27,7 @@ var kinds = []kind{
 	{name: "power loss", oneNode: true, strike: func(s *spell) { s.losePower(s.host) }},
 	{name: "power loss everywhere", strike: func(s *spell) { s.losePower(s.everyHost()...) }},
 	{name: "crash loop", oneNode: true, strike: (*spell).crashLoop},
-	{name: "pause", oneNode: true, strike: (*spell).pause},
+	{name: "pause", oneNode: true, strike: func(s *spell) { s.until(s.host.freeze()) }},
 
 	{name: "cut", oneNode: true, strike: func(s *spell) { s.cutOff(s.host.name, true, true) }},
 	{name: "one-way cut", oneNode: true, strike: func(s *spell) { out := s.chance(); s.cutOff(s.host.name, out, !out) }},
@@ -37,7 +38,7 @@ var kinds = []kind{
 	{name: "slow network", oneNode: true, strike: (*spell).slowNetwork},
 
 	{name: "slow disk", oneNode: true, strike: (*spell).slowDisk},
-	{name: "nearly full disk", oneNode: true, strike: func(s *spell) { s.until(s.ail(&s.host.drive.crowded)) }},
+	{name: "nearly full disk", oneNode: true, strike: func(s *spell) { s.until(s.host.ail(&s.host.drive.crowded)) }},
 	{name: "full disk", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.full) }},
 	{name: "failing disk", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.badAccess) }},
 	{name: "failing fsync", oneNode: true, strike: func(s *spell) { s.breakDisk(&s.host.drive.badSyncs) }},
@@ -64,6 +65,7 @@ type spell struct {
 	*world
 	fault
 	host   *host
+	room   *liveRoom // an aimed fault's
 	random *rand.Rand
 }
 
@@ -116,11 +118,6 @@ func (s *spell) crashLoop() {
 	}
 }
 
-// pause holds up the node's network and disk. Unlike a real one, it lets its timers run.
-func (s *spell) pause() {
-	s.until(s.network.cut(isolating(s.host.name)...), s.ail(&s.host.drive.hanging))
-}
-
 // cutOff cuts a machine off from everyone, or from some.
 func (s *spell) cutOff(machine string, outward, inward bool) {
 	others := []string{anyone}
@@ -154,14 +151,8 @@ func (s *spell) split(betweenServers bool) (mend func()) {
 			rest = append(rest, machine)
 		}
 	}
-	var routes []route
-	for _, a := range side {
-		for _, b := range rest {
-			routes = append(routes, route{a, b}, route{b, a})
-		}
-	}
 	s.note("%v are apart from %v", side, rest)
-	return s.network.cut(routes...)
+	return s.network.cut(across(side, rest)...)
 }
 
 func (s *spell) slowNetwork() {
@@ -170,15 +161,10 @@ func (s *spell) slowNetwork() {
 	s.until(func() { s.network.slow(s.host.name, -by) })
 }
 
-func (s *spell) ail(ailment *int) (cure func()) {
-	s.host.drive.change(func() { *ailment++ })
-	return func() { s.host.drive.change(func() { *ailment-- }) }
-}
-
 func (s *spell) slowDisk() {
 	d, by := s.host.drive, oneOf(s.random, 100*time.Millisecond, 2*time.Second, 0)
 	if by == 0 {
-		s.until(s.ail(&d.hanging))
+		s.until(s.host.ail(&d.hanging))
 		return
 	}
 	d.change(func() { d.slowness += by })
@@ -187,7 +173,7 @@ func (s *spell) slowDisk() {
 
 // breakDisk ends with a restart, without which a store that has failed takes no writes.
 func (s *spell) breakDisk(ailment *int) {
-	s.until(s.ail(ailment), func() { s.host.halt(s.chance())() })
+	s.until(s.host.ail(ailment), func() { s.host.halt(s.chance())() })
 }
 
 func (s *spell) rot() {
@@ -217,6 +203,7 @@ func (s *spell) swapDisk(fs *vfs.MemFS, onlyData bool) (resume func()) {
 		Check(disk.SyncDir(fs, "."))
 	}
 	s.host.drive.swap(fs)
+	s.host.drive.change(func() { s.host.drive.unreadable = nil })
 	s.note("%s has another disk (only its data: %v)", s.host.name, onlyData)
 	return resume
 }

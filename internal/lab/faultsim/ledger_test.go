@@ -83,6 +83,11 @@ func generateRoom(name string, random *rand.Rand, payloads sim.Sizes, mostBugs i
 	return r
 }
 
+// began returns when the room's first record was offered, which is settled once one is saved.
+func (r *room) began() time.Time {
+	return slices.MinFunc(r.logs, func(a, b *ledger) int { return a.at(1).first.Compare(b.at(1).first) }).at(1).first
+}
+
 func (l *ledger) String() string { return l.room.name + "/" + l.replica }
 
 func (l *ledger) at(pos history.Pos) *entry { return &l.entries[pos-1] }

@@ -31,7 +31,17 @@ type route struct{ from, to string }
 
 const anyone = "*"
 
-func isolating(machine string) []route { return []route{{machine, anyone}, {anyone, machine}} }
+func isolating(machine string) []route { return across([]string{machine}, []string{anyone}) }
+
+// across returns the routes between two sides, both ways.
+func across(side, rest []string) (routes []route) {
+	for _, a := range side {
+		for _, b := range rest {
+			routes = append(routes, route{a, b}, route{b, a})
+		}
+	}
+	return routes
+}
 
 // process is one life of a program on a machine.
 type process struct {
@@ -78,6 +88,18 @@ func (n *network) slow(machine string, by time.Duration) {
 // reset closes a machine's ends of its connections.
 func (n *network) reset(machine string) {
 	n.closeAll(func(p *process) bool { return p.machine == machine })
+}
+
+// sever ends the connections on some routes, with all that they have yet to deliver.
+func (n *network) sever(routes ...route) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for c := range n.conns {
+		from, to := c.peer.owner.machine, c.owner.machine
+		if slices.ContainsFunc(routes, func(r route) bool { return r == route{from, to} || r == route{from, anyone} || r == route{anyone, to} }) {
+			c.close()
+		}
+	}
 }
 
 // kill ends all that a process does on the network.

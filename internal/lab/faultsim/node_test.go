@@ -159,6 +159,18 @@ func (h *host) powerOff(percentKept int) (powerOn func()) {
 	return func() { mend(); resume() }
 }
 
+// freeze holds up the node's network and disk. Unlike a real pause, it lets its timers run.
+func (h *host) freeze() (thaw func()) {
+	h.note("%s is paused", h.name)
+	mend, cure := h.network.cut(isolating(h.name)...), h.ail(&h.drive.hanging)
+	return func() { mend(); cure() }
+}
+
+func (h *host) ail(ailment *int) (cure func()) {
+	h.drive.change(func() { *ailment++ })
+	return func() { h.drive.change(func() { *ailment-- }) }
+}
+
 // retire ends a node that has left the map.
 func (h *host) retire() {
 	h.halt(false)

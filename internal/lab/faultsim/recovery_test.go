@@ -63,7 +63,7 @@ func (w *world) recover() bool {
 	ctx, cancel := context.WithTimeout(w.ctx, mostRecovery)
 	defer cancel()
 	for _, s := range w.servers {
-		if err := s.recorder.Flush(ctx); ctx.Err() != nil { // other errors have been judged as they came
+		if err := s.flush(ctx); ctx.Err() != nil { // other errors have been judged as they came
 			w.violate(liveness, "%s can't flush: %v", s.name, err)
 			return false
 		}
@@ -114,8 +114,11 @@ func (w *world) checkEveryRoom(when string) {
 		report := w.ask(ctx, src, r, verdict.Query{})
 		// Nodes expire a gap at different moments, so it may show again. checkRefusal has seen that it is true.
 		if shownAgain := w.expiring() && report != nil && report.Reason == source.Gap; whole && !shownAgain {
-			w.demandVerdict(r, report, asked, when)
+			w.demandVerdict(r.name, r.began(), report, asked, when)
 		}
+	}
+	for _, room := range w.liveRooms {
+		room.checkInTheEnd(ctx, src, when)
 	}
 }
 

@@ -24,13 +24,18 @@ import (
 func (w *world) lose(rot bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.lostAt, w.rotten = time.Now(), w.rotten || rot
+	w.lostAt, w.rotten, w.everRotten = time.Now(), w.rotten || rot, w.everRotten || rot
 }
 
-// mayHaveExpired reports whether a record is old enough for the fastest clock to let it go.
-func (w *world) mayHaveExpired(e *entry, at time.Time) bool {
-	return before(e.first, at.Add(2*w.mostSkew()-w.retention))
+// tooOld reports whether, at some moment, the fastest clock may have let go of what was offered at another. It needs world.mu.
+func (w *world) tooOld(offered, at time.Time) bool {
+	if before(w.raised, at) {
+		at = w.raised
+	}
+	return before(offered, at.Add(2*w.mostSkew()-w.retention))
 }
+
+func (w *world) mayHaveExpired(e *entry, at time.Time) bool { return w.tooOld(e.first, at) }
 
 // auditIfDue is called at the very moment of an acknowledgement, with world.mu.
 func (w *world) auditIfDue() {
@@ -51,14 +56,14 @@ type copyOf struct {
 // and returns a function that looks for each acknowledged record on so many of
 // them. The victim is forgiven what it was given before its loss. It needs world.mu.
 func (w *world) audit(copies int) func() {
-	now, lostAt, rotten, hosts := time.Now(), w.lostAt, w.rotten, w.members()
+	now, victim, lostAt, rotten, hosts := time.Now(), nodeName(w.victim), w.lostAt, w.rotten, w.members()
 	var disks []*vfs.MemFS
 	for _, h := range hosts {
 		disks = append(disks, h.drive.afterPowerCut(0))
 	}
 	w.tally.Audits++
 	return func() {
-		victim, holders := nodeName(w.victim), map[copyOf][]string{}
+		holders := map[copyOf][]string{}
 		for i, h := range hosts {
 			err := w.eachOnDisk(disks[i], func(c copyOf) {
 				if !slices.Contains(holders[c], h.name) {

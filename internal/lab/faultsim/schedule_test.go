@@ -15,6 +15,8 @@ import (
 const (
 	workTime       = 16 * time.Second // records come due, and faults begin, within it
 	shortRetention = 20 * time.Second
+	// firstAimed is the first seed whose schedule is built around an aimed fault.
+	firstAimed = 100_000_001
 )
 
 // schedule is all that a seed decides in advance.
@@ -31,6 +33,9 @@ type schedule struct {
 	payloads   sim.Sizes // large ones make backlogs that a recorder streams
 	sweeping   bool
 	faults     []fault
+
+	serverNames    []string
+	generatedRooms int
 }
 
 // fault is one spell of trouble. Spells may overlap.
@@ -41,7 +46,10 @@ type fault struct {
 }
 
 func newSchedule(seed uint64) *schedule {
-	s := &schedule{seed: seed, retention: cluster.DefaultRetention}
+	if seed >= firstAimed {
+		return newAimedSchedule(seed)
+	}
+	s := &schedule{seed: seed, retention: cluster.DefaultRetention, serverNames: []string{"s0", "s1"}, generatedRooms: 2}
 	random := s.randomFor("schedule")
 	s.oneFaulty, s.nodes, s.sweeping = random.IntN(3) == 0, oneOf(random, 3, 3, 5), random.IntN(2) == 0
 	s.victim = random.IntN(s.nodes)
@@ -59,20 +67,53 @@ func newSchedule(seed uint64) *schedule {
 		}
 	}
 	for range 3 + random.IntN(8) {
-		f := fault{kind: oneOf(random, palette...), at: between(random, 0, workTime), node: random.IntN(s.nodes)}
-		f.lasts = between(random, 0, oneOf(random, 300*time.Millisecond, 3*time.Second, 14*time.Second))
-		if f.lossy || s.oneFaulty {
-			f.node = s.victim
-		}
-		if f.once == "" || !slices.ContainsFunc(s.faults, func(other fault) bool { return other.once == f.once }) {
-			s.faults = append(s.faults, f)
-		}
+		s.add(random, oneOf(random, palette...))
 	}
 	s.memory = oneOf[int64](random, 8<<20, 16<<10)
 	if s.spoolBytes == 0 && random.IntN(10) == 0 {
 		s.payloads = sim.Sizes{Min: 2 << 10, Max: 16 << 10}
 	}
 	return s
+}
+
+// newAimedSchedule has one aimed fault, at times a second, and a few ordinary ones around them.
+func newAimedSchedule(seed uint64) *schedule {
+	s := &schedule{seed: seed, retention: cluster.DefaultRetention, serverNames: []string{"s0", "s1", "s2"}, generatedRooms: 1}
+	random := s.randomFor("schedule")
+	s.nodes, s.sweeping, s.memory = 3+random.IntN(4), random.IntN(2) == 0, oneOf[int64](random, 8<<20, 16<<10)
+	s.victim = random.IntN(s.nodes)
+	aimed := &aimedKinds[seed%uint64(len(aimedKinds))]
+	if s.add(random, aimed); aimed.expires || random.IntN(10) == 0 {
+		s.retention = shortRetention
+	}
+	if second := &aimedKinds[random.IntN(len(aimedKinds))]; !second.lossy && random.IntN(2) == 0 {
+		s.add(random, second)
+	}
+	for i := range s.faults {
+		s.faults[i].at = time.Second + s.faults[i].at/2
+	}
+	for range oneOf(random, 0, 0, 1, 2, 4) {
+		// An aimed fault picks its own victims.
+		if k := &kinds[random.IntN(len(kinds))]; !k.lossy || !aimed.lossy {
+			s.add(random, k)
+		}
+	}
+	return s
+}
+
+func (s *schedule) add(random *rand.Rand, k *kind) {
+	f := fault{kind: k, at: between(random, 0, workTime), node: random.IntN(s.nodes)}
+	f.lasts = between(random, 0, oneOf(random, 300*time.Millisecond, 3*time.Second, 14*time.Second))
+	if f.lossy || s.oneFaulty {
+		f.node = s.victim
+	}
+	if f.once == "" || !slices.ContainsFunc(s.faults, func(other fault) bool { return other.once == f.once }) {
+		s.faults = append(s.faults, f)
+	}
+}
+
+func (k *kind) aimed() bool {
+	return slices.ContainsFunc(aimedKinds, func(other kind) bool { return other.name == k.name })
 }
 
 func (s *schedule) String() string {

@@ -24,7 +24,7 @@ type server struct {
 
 	recorder *recorder.Recorder // nil while it is down
 	running  *process
-	runs     map[*recorder.Log]*run
+	onSaved  map[*recorder.Log]func(history.Pos)
 	torn     bool // its spool has been through a power cut
 }
 
@@ -36,6 +36,7 @@ type writer struct {
 	closes bool // when it has no more; otherwise it idles
 
 	log    *recorder.Log
+	run    *run
 	next   history.Pos
 	saved  history.Pos
 	floor  history.Pos // it sends nothing again up to here, since that may be a gap by now
@@ -51,7 +52,7 @@ type run struct {
 // start needs world.mu.
 func (s *server) start() {
 	p := &process{machine: s.name}
-	s.running, s.runs = p, map[*recorder.Log]*run{}
+	s.running, s.onSaved = p, map[*recorder.Log]func(history.Pos){}
 	alive := func(f func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -62,7 +63,7 @@ func (s *server) start() {
 	s.recorder = Must(recorder.Open(recorder.Options{
 		Destination: s.sabotage.destination(uplink.Cluster(s.recorderFile, s.network.dialer(p))),
 		Spool:       s.spool, SpoolBytes: s.spoolBytes, CheckpointInterval: 16, Now: s.clock.now,
-		OnSaved: func(log *recorder.Log, pos history.Pos) { alive(func() { s.acknowledged(s.runs[log], pos) }) },
+		OnSaved: func(log *recorder.Log, pos history.Pos) { alive(func() { s.onSaved[log](pos) }) },
 		OnError: func(err error) { alive(func() { s.failed(err) }) },
 	}))
 }
@@ -109,6 +110,9 @@ func (s *server) kill() bool {
 	for _, w := range s.own() {
 		w.log = nil
 	}
+	for _, r := range s.liveOn(s) {
+		r.log = nil
+	}
 	s.mu.Unlock()
 	if dying != nil {
 		ended, cancel := context.WithCancel(context.Background())
@@ -138,7 +142,32 @@ func (s *server) restart(random *rand.Rand, spoolIntact bool) {
 			w.floor = w.next - 1
 		}
 	}
+	for _, run := range s.runsOn(s) {
+		if !spoolIntact {
+			run.lost, run.endless = time.Now(), !run.closed && run.process == s.running
+		}
+	}
 	s.start()
+	for _, r := range s.liveOn(s) {
+		r.restarted()
+	}
+}
+
+// flush waits until all that the recorder has accepted is saved.
+func (s *server) flush(ctx context.Context) error {
+	s.mu.Lock()
+	running, succeeded := s.recorder, s.flushed()
+	s.mu.Unlock()
+	if running == nil {
+		return recorder.ErrClosed
+	}
+	err := running.Flush(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.recorder == running {
+		succeeded()
+	}
+	return err
 }
 
 func (w *writer) rewind(overlap history.Pos) {
@@ -196,7 +225,8 @@ func (w *writer) feed(now time.Duration) {
 				w.stumble(err)
 				return
 			}
-			s.runs[w.log], w.closed = &run{writer: w}, false
+			r := &run{writer: w}
+			w.run, w.closed, s.onSaved[w.log] = r, false, func(pos history.Pos) { s.acknowledged(r, pos) }
 		}
 		e := w.at(w.next)
 		if e.last = time.Now(); e.first.IsZero() {
@@ -205,7 +235,7 @@ func (w *writer) feed(now time.Duration) {
 		switch err := w.log.AppendRecord(w.version(w.next, w.twin)); {
 		case err == nil:
 			e.accepted, e.owed = true, true
-			s.runs[w.log].waiting = append(s.runs[w.log].waiting, w.next)
+			w.run.waiting = append(w.run.waiting, w.next)
 		case errors.Is(err, recorder.ErrSpoolFull):
 			s.detail("%s has no room for %v at %d", s.name, w.ledger, w.next)
 			w.floor = max(w.floor, w.next)

@@ -76,6 +76,7 @@ type tally struct {
 	Forks           int // positions at which two writers were acknowledged
 	Audits          int
 	EndedAtClose    int           // verdicts that ended at a log's close, while its next writer had saved nothing
+	UnheardOf       int           // drifts that were named at a restore, before the cluster had heard of the run that led to it
 	SlowestVerdict  time.Duration // of those that were demanded
 }
 
@@ -93,5 +94,6 @@ func (t *tally) add(other tally) {
 	t.Forks += other.Forks
 	t.Audits += other.Audits
 	t.EndedAtClose += other.EndedAtClose
+	t.UnheardOf += other.UnheardOf
 	t.SlowestVerdict = max(t.SlowestVerdict, other.SlowestVerdict)
 }

@@ -71,8 +71,11 @@ func (q *question) departed(l *ledger) bool {
 }
 
 func (q *question) String() string {
-	r := q.report
-	text := fmt.Sprintf("%s, asked at %v until %s:%d: %s over %v", q.room.name, q.asked.Sub(q.began), q.until.Replica, q.until.Pos, r.Outcome, r.Logs)
+	return fmt.Sprintf("%s, asked at %v until %s:%d: %s", q.room.name, q.asked.Sub(q.began), q.until.Replica, q.until.Pos, describe(q.report))
+}
+
+func describe(r *verdict.Report) string {
+	text := fmt.Sprintf("%s over %v", r.Outcome, r.Logs)
 	if r.Culprit != nil {
 		text += fmt.Sprintf(", %s %v on %s", r.Culprit.Kind, r.Culprit.ID, r.Culprit.Replica)
 	}
@@ -145,6 +148,14 @@ func (q *question) checkCulprit() {
 
 // checkFinding holds the sweeper to promise 3 too.
 func (w *world) checkFinding(_ context.Context, f sweep.Finding) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.liveRooms {
+		planted := r.bug != nil && fmt.Sprint(f.ID) == fmt.Sprint(history.ID{Origin: origin, Seq: r.bug.event})
+		if r.name == f.Room && !planted && !r.everUnheardOf {
+			w.violate(promise3, "the sweeper announces a false culprit: %+v", f)
+		}
+	}
 	for _, r := range w.rooms {
 		if r.name == f.Room && !slices.ContainsFunc(r.truth.Splits, func(s *sim.Split) bool { return fmt.Sprint(s.ID) == fmt.Sprint(f.ID) }) {
 			w.violate(promise3, "the sweeper announces a false culprit: %+v", f)
@@ -215,18 +226,17 @@ func (q *question) checkFresh(l *ledger, covered history.Pos) {
 }
 
 // demandVerdict is the checker of liveness, for a history that is known to be whole.
-func (w *world) demandVerdict(r *room, report *verdict.Report, asked time.Time, when string) {
+func (w *world) demandVerdict(room string, began time.Time, report *verdict.Report, asked time.Time, when string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	took := time.Since(asked)
 	w.tally.SlowestVerdict = max(w.tally.SlowestVerdict, took)
-	old := func(l *ledger) bool { return w.mayHaveExpired(l.at(1), time.Now()) }
 	switch {
 	case report == nil:
-		w.violate(liveness, "%s, %s gets an error", when, r.name)
-	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || !slices.ContainsFunc(r.logs, old)):
-		w.violate(liveness, "%s, %s is whole but refused: %s: %s", when, r.name, report.Reason, report.Detail)
+		w.violate(liveness, "%s, %s gets an error", when, room)
+	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || !w.tooOld(began, time.Now())):
+		w.violate(liveness, "%s, %s is whole but refused: %s: %s", when, room, report.Reason, report.Detail)
 	case took > atOnce:
-		w.violate(liveness, "%s, the verdict on %s takes %v", when, r.name, took)
+		w.violate(liveness, "%s, the verdict on %s takes %v", when, room, took)
 	}
 }

@@ -35,18 +35,21 @@ type world struct {
 	sabotage   sabotage
 	ctx        context.Context
 	background sync.WaitGroup
+	clients    sync.WaitGroup
 
 	adminFile, recorderFile *cluster.Config
 	network                 *network
 	servers                 []*server
 	rooms                   []*room
+	liveRooms               []*liveRoom
 
-	mu      sync.Mutex // never held across a wait, which would stop the fake clock
-	hosts   []*host
-	writers []*writer
-	audits  []time.Duration // when the next ones are due
-	lostAt  time.Time       // when the victim last lost data
-	rotten  bool
+	mu                 sync.Mutex // never held across a wait, which would stop the fake clock
+	hosts              []*host
+	writers            []*writer
+	audits             []time.Duration // when the next ones are due
+	lostAt             time.Time       // when the victim last lost data
+	raised             time.Time       // when the retention became longer than any schedule
+	rotten, everRotten bool
 	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
 	burst     chan struct{} // closed by the next burst of records
@@ -63,11 +66,15 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		w.background.Go(w.sweep)
 	}
 
-	var faults, clients sync.WaitGroup
+	var faults sync.WaitGroup
 	troubled, calm := context.WithCancel(ctx)
 	for i, f := range s.faults {
 		w.tally.Faults[f.name]++
 		spell := &spell{world: w, fault: f, host: w.hosts[f.node], random: s.randomFor(fmt.Sprint("fault ", i))}
+		if f.aimed() {
+			spell.locked(func() { spell.room = w.addLiveRoom(fmt.Sprintf("live%d-%d", i, spell.random.IntN(1000))) })
+			w.clients.Go(func() { spell.room.keepAsking(troubled) })
+		}
 		faults.Go(func() {
 			time.Sleep(f.at)
 			w.maybeAwaitBurst(troubled, spell.random)
@@ -77,13 +84,13 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 		})
 	}
 	faults.Go(func() { time.Sleep(workTime) })
-	clients.Go(func() { w.feed(troubled) })
+	w.clients.Go(func() { w.feed(troubled) })
 	for _, r := range w.rooms {
-		clients.Go(func() { w.keepAsking(troubled, r) })
+		w.clients.Go(func() { w.keepAsking(troubled, r) })
 	}
 	faults.Wait()
 	calm()
-	clients.Wait()
+	w.clients.Wait()
 
 	if w.recover() {
 		w.checkEveryRoom("after recovery")
@@ -125,7 +132,7 @@ func (w *world) startServers(spools string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	random := w.randomFor("work")
-	for _, name := range []string{"s0", "s1"} {
+	for _, name := range w.serverNames {
 		s := &server{world: w, name: name, spool: filepath.Join(spools, name)}
 		s.start()
 		w.servers = append(w.servers, s)
@@ -134,7 +141,7 @@ func (w *world) startServers(spools string) {
 	if w.expiring() {
 		mostBugs = 1 // and it lasts, so that expiry never makes "agree" right
 	}
-	for i := range 2 {
+	for i := range w.generatedRooms {
 		r := generateRoom(fmt.Sprintf("room%d-%d", i, random.IntN(1000)), random, w.payloads, mostBugs)
 		w.rooms = append(w.rooms, r)
 		for _, l := range r.logs {
@@ -204,6 +211,9 @@ func (w *world) feed(ctx context.Context) {
 		for _, writer := range w.writers {
 			writer.feed(now)
 		}
+		for _, room := range w.liveRooms {
+			room.advance(room.random.IntN(3))
+		}
 		close(w.burst)
 		w.burst = make(chan struct{})
 		w.mu.Unlock()
@@ -243,7 +253,7 @@ func (w *world) keepAsking(ctx context.Context, r *room) {
 			query, answerable := w.draw(random, r)
 			asked := time.Now()
 			if report := w.ask(ctx, src, r, query); answerable && w.hasSpare() {
-				w.demandVerdict(r, report, asked, "with one faulty node")
+				w.demandVerdict(r.name, r.began(), report, asked, "with one faulty node")
 			}
 		}
 		cancel()
