@@ -33,8 +33,8 @@ type Log struct {
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	queue spool.Queue // removed once the pump has finished with the log
-	lost  uint64      // as wordLost
+	queue *spool.Queue // removed once the pump has finished with the log
+	lost  uint64       // as wordLost
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -51,7 +51,7 @@ type intake struct {
 }
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
-	l := &Log{recorder: r, id: id, queue: *queue}
+	l := &Log{recorder: r, id: id, queue: queue}
 	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
 	return l
 }

@@ -55,7 +55,7 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 			}
 			w.unread = next - after
 		}
-		more = len(r.read) >= readBytes
+		w.unread, more = next, len(r.read) >= readBytes
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package recorder captures the events that a server's replicas apply, and
 // saves them on a splitpoint cluster.
 //
-// [Log.Append] copies an event into a memory-mapped spool and returns. It never
-// waits for the network and doesn't allocate. In the background the recorder
+// [Log.Append] copies an event into the spool's shared memory and returns. It never
+// waits for the network or the disk, and doesn't allocate. In the background the recorder
 // chains the records and sends them, and they are saved once two nodes have
 // fsynced them: see [Log.Saved], [Options].OnSaved and [Recorder.Flush].
 //
@@ -232,11 +232,13 @@ type Stats struct {
 	SpoolBytes int64  // taken by records that are not saved yet
 	Lost       uint64 // records that became gaps
 	Trouble    error  // why a call to a node last failed, if nothing was saved since
+	// SpoolTrouble says why unsaved records are less safe than usual, such as a full disk.
+	SpoolTrouble error
 }
 
 // Stats is cheap enough to poll.
 func (r *Recorder) Stats() Stats {
-	return Stats{SpoolBytes: r.spool.Bytes(), Lost: r.lost.Load(), Trouble: r.pump.link.Trouble()}
+	return Stats{SpoolBytes: r.spool.Bytes(), Lost: r.lost.Load(), Trouble: r.pump.link.Trouble(), SpoolTrouble: r.spool.Trouble()}
 }
 
 // Flush waits until everything appended before the call is saved, or recorded

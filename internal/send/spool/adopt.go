@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type Leftover struct {
 	*Queue
 	Label  []byte
 	Newest []byte // its last entry, if it has any
+	// Whole says that it surely has all that its owner appended. Otherwise the
+	// machine or the container went down, and may have taken the newest entries.
+	Whole bool
 }
 
 // Adopt opens the spools in dir that are for the destination and have no owner,
@@ -65,8 +69,13 @@ func Adopt(dir, destination string) (orphans []Orphan, err error) {
 		if errors.Is(openErr, errInUse) {
 			s, openErr = open(path, destination, unix.LOCK_UN)
 		}
-		if note(path, openErr); openErr == nil {
-			orphans = append(orphans, Orphan{s, s.recover(), s.borrowed})
+		if note(path, openErr); openErr != nil {
+			continue
+		}
+		if queues, readErr := s.recover(); readErr != nil {
+			note(path, errors.Join(readErr, s.segment.detach(), s.file.Close()))
+		} else {
+			orphans = append(orphans, Orphan{s, queues, s.borrowed})
 		}
 	}
 	return orphans, errors.Join(listErr, err)
@@ -79,8 +88,10 @@ func renameIfOrphaned(path, destination string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.unmap(), os.Rename(path, strings.TrimSuffix(path, suffix)+orphanSuffix))
+	return errors.Join(s.file.Close(), os.Rename(path, orphanName(path)))
 }
+
+func orphanName(path string) string { return strings.TrimSuffix(path, suffix) + orphanSuffix }
 
 // dyingTime is how long to wait for an orphan that another process has adopted.
 // If that one was killed, it may let go of its Turn before its files.
@@ -124,15 +135,16 @@ func open(path, destination string, lock int) (_ *Spool, err error) {
 	if !isOurs(info) {
 		return nil, errors.New("it belongs to another user")
 	}
-	got, want := make([]byte, pageBytes), header(destination)
-	if _, err := io.ReadFull(file, got); err != nil || !bytes.HasPrefix(got, want[:len(magic)+4]) {
-		return nil, fmt.Errorf("not a spool of version %d", version)
+	got := make([]byte, pageBytes)
+	_, err = io.ReadFull(file, got)
+	found := binary.LittleEndian.Uint32(got[len(magic):])
+	if err != nil || !bytes.HasPrefix(got, []byte(magic)) || found < 1 || found > version {
+		return nil, cmp.Or(err, fmt.Errorf("not a spool of version 1 to %d", version))
 	}
-	if !bytes.Equal(got, want) {
+	if !bytes.Equal(got[:tokenOffset], header(found, destination)[:tokenOffset]) {
 		return nil, errElsewhere
 	}
-	s := &Spool{path: path, file: file, pages: int(info.Size() / pageBytes), borrowed: lock == unix.LOCK_UN}
-	return s, s.mapFile(info.Size())
+	return &Spool{path: path, file: file, borrowed: lock == unix.LOCK_UN}, nil
 }
 
 func isOurs(info fs.FileInfo) bool {
@@ -140,19 +152,49 @@ func isOurs(info fs.FileInfo) bool {
 	return ok && int(stat.Uid) == os.Geteuid()
 }
 
+// place is what a page's header says.
+type place struct{ stream, index uint64 }
+
+// locate finds the best copy of each page: the one in memory, or else one that
+// was moved, which was full, or else a mirrored one, which may be stale.
+func (s *Spool) locate() (map[place]page, error) {
+	places := map[place]page{}
+	placeOf := func(b []byte) place { return place{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])} }
+	chunk := make([]byte, chunkPages*pageBytes)
+	for first, more := page(0), true; more; first += chunkPages {
+		n, err := s.file.ReadAt(chunk, (onDisk | first).fileOffset())
+		if more = err == nil; !more && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if first == 0 {
+			s.segment = findSegment(token(chunk[tokenOffset:pageBytes]))
+		}
+		moved := first/chunkPages%2 == 1
+		for i := range page(n / pageBytes) {
+			if at := placeOf(chunk[i*pageBytes:]); first+i > 0 && (moved || s.segment == nil && places[at] == 0) {
+				places[at] = onDisk | first + i
+			}
+		}
+	}
+	for p := page(1); s.segment != nil && p < s.segment.used(); p++ {
+		places[placeOf(s.segment.page(p))] = p
+	}
+	return places, nil
+}
+
 // recover finds the queues from their pages' headers.
-func (s *Spool) recover() (queues []Leftover) {
-	type place struct{ stream, index uint64 }
-	places := map[place]uint32{}
+func (s *Spool) recover() (queues []Leftover, err error) {
+	places, err := s.locate()
+	if err != nil {
+		return nil, err
+	}
 	var ids []uint64
-	for number := uint32(1); int(number) < s.pages; number++ {
-		page := s.page(number)
-		at := place{binary.LittleEndian.Uint64(page), binary.LittleEndian.Uint64(page[8:])}
-		if places[at] = number; at.stream != 0 && at.stream%2 == 0 && at.index == 0 {
+	for at := range places {
+		if at.stream != 0 && at.stream%2 == 0 && at.index == 0 {
 			ids = append(ids, at.stream/2)
 		}
 	}
-	gather := func(st *stream, start uint64) []byte {
+	gather := func(st *stream, start uint64) ([]byte, error) {
 		st.first, st.end = start/pagePayload, start
 		for index := st.first; places[place{st.id, index}] != 0; index++ {
 			st.pages = append(st.pages, places[place{st.id, index}])
@@ -160,19 +202,30 @@ func (s *Spool) recover() (queues []Leftover) {
 		return st.scan()
 	}
 	slices.Sort(ids)
-	for _, id := range slices.Compact(ids) {
+	for _, id := range ids {
 		q := Leftover{Queue: s.queue(id)}
-		if q.Label = gather(&q.head, wordBytes); q.Label == nil {
+		if q.Label, err = gather(&q.head, wordBytes); err != nil {
+			return nil, err
+		} else if q.Label == nil {
 			continue // its owner died while making it
 		}
-		q.words = q.head.at(0)[:wordBytes]
-		if q.start = binary.LittleEndian.Uint64(q.words); q.start < 1<<62 {
-			q.Newest = gather(&q.body, q.Start())
-			queues = append(queues, q)
+		if q.topPage, q.top = q.head.pages[0], make([]byte, startAt+wordBytes); q.topPage&onDisk == 0 {
+			q.top = s.segment.page(q.topPage)
+		} else if _, err := s.file.ReadAt(q.top, q.topPage.fileOffset()); err != nil {
+			return nil, err
 		}
+		if q.start = q.load(startAt); q.start >= 1<<62 {
+			continue
+		}
+		if q.Newest, err = gather(&q.body, q.start); err != nil {
+			return nil, err
+		}
+		closed := q.load(closedAt)
+		q.Whole = s.segment != nil || closed > 0 && q.End() >= closed-1
+		s.list(q.Queue)
+		queues = append(queues, q)
 	}
-	s.queues = len(queues)
-	return queues
+	return queues, nil
 }
 
 // Turn is a lock on a spool folder, with which processes take turns to adopt.

@@ -1,17 +1,25 @@
-// Package spool keeps many queues of entries in one memory-mapped file. An
-// append is a copy into memory, and yet outlives a killed process.
+// Package spool keeps many queues of entries so that they outlive a killed
+// process, and yet an append never touches a disk, which may be full or frozen.
 //
-// The file is a pool of small pages, and a queue is a byte stream over the
+// An append is a copy into a segment of shared memory, which the kernel keeps
+// when the process dies. In the background, what has changed is mirrored to a
+// file, for when the segment is lost too, and a large backlog is moved there.
+// The file is never mapped, so the disk can hold up only a system call.
+//
+// The spool is a pool of small pages, and a queue is a byte stream over the
 // pages that it holds. So queues drain in any order, an idle one costs one page,
 // and the pages in use stay few and hot. Integers are little-endian.
 //
-//	page 0    "splitpoint spool" version(4) length(4) destination
+//	page 0    "splitpoint spool" version(4) length(4) destination, and last the segment's token(16)
 //	page      stream(8) index(8) then 496 bytes of that stream; stream 0 is free
 //	frame     length(4) checksum(4) bytes; the checksum covers stream and offset too
+//	file      chunks of 512 pages: the even ones mirror memory, the odd ones hold what was moved
 //
 // Queue n has two streams. Stream 2n is its head: eight words that change in
 // place, and then frames with its label, of which the last counts. Stream 2n+1
-// has a frame for each entry, from the offset in the head's first word on.
+// has a frame for each entry, from the offset in the head's first word on. The
+// last word is 1 plus the offset after them, once the owner has closed the spool.
+// Version 1 had no token, and its pages lay anywhere in the file.
 //
 // Nothing is synced. After a power cut a queue ends at its first bad frame.
 package spool
@@ -27,13 +35,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	magic   = "splitpoint spool"
-	version = 1
+	version = 2
 
 	// A file's name says how far it has come.
 	unbornPrefix = "new-spool-"
@@ -43,36 +52,75 @@ const (
 	pageBytes   = 512
 	pageHeader  = 16
 	pagePayload = pageBytes - pageHeader
-	growPages   = 512
+	chunkPages  = 512
 
-	// slackBytes is address space beyond the limit, for queues' heads and for
-	// one entry that is larger than the whole limit.
-	slackBytes = 1 << 30
+	// memoryPages is the size of a segment, of which only what is used takes memory.
+	memoryPages = 1 << 30 / pageBytes
+	// usualResident is how much of a backlog stays in memory.
+	usualResident = 32 << 20 / pageBytes
+	// mostResident bounds the entries in memory, when the disk doesn't take them.
+	mostResident = 256 << 20 / pageBytes
 )
 
-// ErrFull says that the spool is at its limit, or that its disk is full.
+// ErrFull says that the spool is at its limit, or that its memory is full and its disk takes no more.
 var ErrFull = errors.New("the spool is full")
 
-// Spool is one file, locked by the process that has it open.
+// page is a page's number in memory or, with onDisk, in the file.
+type page uint32
+
+const onDisk page = 1 << 31
+
+func (p page) fileOffset() int64 {
+	if p&onDisk != 0 {
+		return int64(p&^onDisk) * pageBytes
+	}
+	return int64(p+p/chunkPages*chunkPages) * pageBytes
+}
+
+// storage is what the spool needs of its file once that is open. Tests make it fail.
+type storage interface {
+	ReadAt(b []byte, offset int64) (int, error)
+	WriteAt(b []byte, offset int64) (int, error)
+	Close() error
+}
+
+// Spool is one file, locked by the process that has it open, and its segment.
 type Spool struct {
-	path   string
-	file   *os.File
-	memory []byte
-	limit  int // pages of entries
+	path    string
+	file    storage
+	segment *segment // nil if an orphan's is lost
+	spiller *spiller // nil in an orphan
+	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
+	limit, usual, most int
 	// borrowed says that another process has the lock, and deletes the file.
 	borrowed bool
+	trouble  atomic.Pointer[error]
 
-	mu     sync.Mutex
-	free   []uint32 // a stack, so that the same few pages are used again
-	pages  int      // in the file
-	held   int      // by entries
-	queues int      // not yet removed
-	lastID uint64
+	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
+	free       []page     // a stack, so that the same few pages are used again
+	freeOnDisk []page
+	diskChunks int
+	held       int // pages of entries
+	resident   int // those of them that are in memory
+	queues     []*Queue
+	lastID     uint64
 }
 
 // Create makes a new spool in dir. Only Adopt with the same destination sees it.
 func Create(dir, destination string, limitBytes int64) (*Spool, error) {
+	s, err := create(dir, destination, limitBytes)
+	if err == nil {
+		go s.spiller.run()
+	}
+	return s, err
+}
+
+func create(dir, destination string, limitBytes int64) (*Spool, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	path, err := filepath.Abs(filepath.Join(dir, nextName(dir)))
+	if err != nil {
 		return nil, err
 	}
 	// It gets its real name only once it is locked, or it would pass for an orphan.
@@ -80,14 +128,18 @@ func Create(dir, destination string, limitBytes int64) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{path: filepath.Join(dir, nextName(dir)), file: file, limit: int(limitBytes / pageBytes), pages: 1}
-	if _, err = file.Write(header(destination)); err == nil {
-		err = errors.Join(tryLock(file), os.Rename(file.Name(), s.path), s.mapFile(limitBytes+slackBytes))
+	s := &Spool{path: path, file: file, limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
+	if s.segment, err = newSegment(path); err == nil {
+		copy(s.segment.page(0), append(header(version, destination)[:tokenOffset], s.segment.token[:]...))
+		if _, err = file.Write(s.segment.page(0)); err == nil {
+			err = errors.Join(tryLock(file), os.Rename(file.Name(), path))
+		}
 	}
 	if err != nil {
 		os.Remove(file.Name())
 		return nil, errors.Join(err, s.Close())
 	}
+	s.spiller = newSpiller(s)
 	return s, nil
 }
 
@@ -118,43 +170,33 @@ func nextName(dir string) string {
 	return fmt.Sprintf("%016x-%s%s", last+1, rand.Text()[:8], suffix)
 }
 
-func header(destination string) []byte {
-	page := binary.LittleEndian.AppendUint32([]byte(magic), version)
-	page = append(binary.LittleEndian.AppendUint32(page, uint32(len(destination))), destination...)
-	return append(page, make([]byte, pageBytes)...)[:pageBytes]
+const tokenOffset = pageBytes - len(token{})
+
+// header returns page 0, without a token.
+func header(version uint32, destination string) []byte {
+	b := binary.LittleEndian.AppendUint32([]byte(magic), version)
+	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(destination))), destination...)
+	return append(b, make([]byte, pageBytes)...)[:pageBytes]
 }
 
 func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
-// mapFile opens the file anew. A mapping of the locked descriptor would keep
-// the lock until a killed process's memory is torn down, which can be after its
-// successor has started.
-func (s *Spool) mapFile(size int64) error {
-	file, err := os.OpenFile(s.path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	s.memory, err = unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return os.NewSyscallError("mmap", err)
-}
-
-// Close releases the file, and deletes it if no queue is left. No queue may be
-// used afterwards.
+// Close releases the spool, and deletes it if no queue is left. It waits for the
+// disk. No queue may be used afterwards.
 func (s *Spool) Close() error {
 	var err error
-	if s.queues == 0 && !s.borrowed {
+	needless := len(s.queues) == 0 && !s.borrowed
+	if needless {
 		err = os.Remove(s.path)
 	}
-	return errors.Join(err, s.unmap())
-}
-
-func (s *Spool) unmap() error {
-	var err error
-	if s.memory != nil {
-		err = unix.Munmap(s.memory)
+	if s.spiller != nil {
+		// If the disk fails, the segment stays, and nothing is lost.
+		needless = s.spiller.stop() == nil || needless
 	}
-	return errors.Join(err, s.file.Close())
+	if needless {
+		s.segment.remove()
+	}
+	return errors.Join(err, s.segment.detach(), s.file.Close())
 }
 
 // Bytes is how much of the spool entries take.
@@ -164,8 +206,13 @@ func (s *Spool) Bytes() int64 {
 	return int64(s.held) * pageBytes
 }
 
-func (s *Spool) page(number uint32) []byte {
-	return s.memory[int(number)*pageBytes:][:pageBytes]
+// Trouble says why entries are less safe than they should be, if they are: the
+// disk's last failure, unless a write has succeeded since, or the lack of shared memory.
+func (s *Spool) Trouble() error {
+	if err := s.trouble.Load(); err != nil {
+		return *err
+	}
+	return s.segment.unshared
 }
 
 // extend gives a stream n more pages. They are labelled outside the lock, so
@@ -174,65 +221,90 @@ func (s *Spool) extend(st *stream, n int) error {
 	had := len(st.pages)
 	err := s.allot(st, n)
 	for i := had; i < len(st.pages); i++ {
-		binary.LittleEndian.PutUint64(s.page(st.pages[i])[8:], st.first+uint64(i))
-		binary.LittleEndian.PutUint64(s.page(st.pages[i]), st.id)
+		// In one store: half a label would claim another stream's page.
+		var label [pageHeader]byte
+		binary.LittleEndian.PutUint64(label[:], st.id)
+		binary.LittleEndian.PutUint64(label[8:], st.first+uint64(i))
+		*(*[pageHeader]byte)(s.segment.page(st.pages[i])) = label
 	}
 	return err
 }
 
 // allot takes free pages. A stream of entries must leave an eighth of its own
-// size free, so that a runaway queue can't starve the others.
+// size free, in the spool and in memory, so that a runaway queue can't starve the others.
 func (s *Spool) allot(st *stream, n int) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if st.entries() && s.held > 0 && s.held+n+len(st.pages)/8 > s.limit {
+	if st.entries() && s.held > 0 && (s.held+n+len(st.pages)/8 > s.limit || s.resident+n+(len(st.pages)-st.moved)/8 > s.most) {
 		return ErrFull
 	}
 	for len(s.free) < n {
-		if err := s.grow(); err != nil {
-			return err
+		first := s.segment.used()
+		if first == memoryPages {
+			return ErrFull
 		}
+		s.segment.use(first + chunkPages)
+		s.free = pushChunk(s.free, first)
 	}
-	for range n {
-		st.pages, s.free = append(st.pages, s.free[len(s.free)-1]), s.free[:len(s.free)-1]
-	}
+	st.pages, s.free = take(st.pages, s.free, n)
 	if st.entries() {
-		s.held += n
+		s.held, s.resident = s.held+n, s.resident+n
 	}
 	return nil
 }
 
-var zeros [growPages * pageBytes]byte
-
-// grow writes real zeros: a store into a hole of a full disk would be a SIGBUS.
-func (s *Spool) grow() error {
-	if (s.pages+growPages)*pageBytes > len(s.memory) {
-		return ErrFull
-	}
-	if _, err := s.file.WriteAt(zeros[:], int64(s.pages)*pageBytes); err != nil {
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	for i := range growPages {
-		s.free = append(s.free, uint32(s.pages+growPages-1-i))
-	}
-	s.pages += growPages
-	return nil
-}
-
-// shrink takes back a stream's first n pages.
-func (s *Spool) shrink(st *stream, n int) {
+// allotOnDisk takes free pages of the file.
+func (s *Spool) allotOnDisk(pages []page, n int) []page {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := n - 1; i >= 0; i-- { // in reverse, so that they are handed out in order
-		s.free = append(s.free, st.pages[i])
+	for ; len(s.freeOnDisk) < n; s.diskChunks++ {
+		s.freeOnDisk = pushChunk(s.freeOnDisk, onDisk|page(2*s.diskChunks+1)*chunkPages)
 	}
-	if st.entries() {
-		s.held -= n
+	pages, s.freeOnDisk = take(pages, s.freeOnDisk, n)
+	return pages
+}
+
+func pushChunk(free []page, first page) []page {
+	for i := range page(chunkPages) {
+		if p := first + chunkPages - 1 - i; p != 0 {
+			free = append(free, p)
+		}
 	}
-	st.first += uint64(n)
-	if n == len(st.pages) {
-		st.pages = st.few[:0]
-	} else {
-		st.pages = st.pages[n:]
+	return free
+}
+
+func take(pages, free []page, n int) (more, left []page) {
+	for range n {
+		pages, free = append(pages, free[len(free)-1]), free[:len(free)-1]
 	}
+	return pages, free
+}
+
+// giveBack frees pages, and notes how many fewer entries hold, in all and in memory.
+func (s *Spool) giveBack(pages []page, held, resident int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := len(pages) - 1; i >= 0; i-- { // in reverse, so that they are handed out in order
+		if pages[i]&onDisk == 0 {
+			s.free = append(s.free, pages[i])
+		} else {
+			s.freeOnDisk = append(s.freeOnDisk, pages[i])
+		}
+	}
+	s.held, s.resident = s.held-held, s.resident-resident
+}
+
+// runs calls f with each run of pages that lie in a row, and their part of b.
+func runs(pages []page, b []byte, f func(b []byte, offset int64) (int, error)) error {
+	for len(pages) > 0 {
+		n := 1
+		for n < len(pages) && pages[n] == pages[0]+page(n) {
+			n++
+		}
+		if _, err := f(b[:n*pageBytes], pages[0].fileOffset()); err != nil {
+			return err
+		}
+		pages, b = pages[n:], b[n*pageBytes:]
+	}
+	return nil
 }

@@ -2,8 +2,10 @@ package spool
 
 import (
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -28,12 +30,17 @@ func contents(q *Queue) (entries [][]byte, ends []uint64) {
 	return entries, ends
 }
 
+// kill leaves what a kill would, of a spool whose spiller isn't running.
+func kill(s *Spool) { Check(errors.Join(s.segment.detach(), s.file.Close())) }
+
 // TestQueuesOutliveTheirProcess compares adopted queues with plain slices,
 // after enough appends, releases and removals that every page has been reused.
+// The owner closes the spool, is killed, or goes down with its container.
 func TestQueuesOutliveTheirProcess(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
-		s := Must(Create(dir, "here", 1<<20))
+		s := Must(create(dir, "here", 1<<20))
+		s.usual = random.IntN(20)
 		var queues []*Queue
 		entries, labels := map[*Queue][][]byte{}, map[*Queue]string{}
 		for step := range 3000 {
@@ -42,6 +49,9 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 				q := Must(s.NewQueue([]byte(label)))
 				q.SetWord(Words-1, uint64(len(label)))
 				queues, labels[q] = append(queues, q), label
+			}
+			if random.IntN(30) == 0 {
+				Must(s.spiller.pass())
 			}
 			i := random.IntN(len(queues))
 			switch q, choice := queues[i], random.IntN(100); {
@@ -58,7 +68,19 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 				entries[q] = append(entries[q], Must(entry, q.Append(entry)))
 			}
 		}
-		if len(Must(Adopt(dir, "here"))) > 0 || s.Close() != nil || len(Must(Adopt(dir, "elsewhere"))) > 0 {
+		inUse, segmentLost := len(Must(Adopt(dir, "here"))) == 0, seed%3 == 2
+		switch seed % 3 {
+		case 0:
+			go s.spiller.run()
+			Check(s.Close())
+		case 2:
+			Must(s.spiller.pass())
+			s.segment.remove()
+			fallthrough
+		default:
+			kill(s)
+		}
+		if !inUse || len(Must(Adopt(dir, "elsewhere"))) > 0 {
 			t.Fatal("adopted a spool that is in use, or is for another destination")
 		}
 		orphan := Must(Adopt(dir, "here"))[0]
@@ -67,7 +89,7 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 		}
 		for i, q := range orphan.Queues {
 			got, _ := contents(q.Queue)
-			if want := queues[i]; string(q.Label) != labels[want] || q.Word(Words-1) != uint64(len(labels[want])) || !slices.EqualFunc(got, entries[want], bytes.Equal) {
+			if want := queues[i]; string(q.Label) != labels[want] || q.Word(Words-1) != uint64(len(labels[want])) || q.Whole == segmentLost || !slices.EqualFunc(got, entries[want], bytes.Equal) {
 				t.Errorf("seed %d: queue %d differs", seed, i)
 			}
 			q.Remove()
@@ -105,9 +127,12 @@ func TestAKilledProcessLetsGoAtOnce(t *testing.T) {
 	child.Env = append(os.Environ(), folderVariable+"="+dir)
 	killed := child.Run()
 	orphans := Must(Adopt(dir, "here"))
-	if len(orphans) != 1 || string(orphans[0].Queues[0].Newest) != "last words" || orphans[0].Close() != nil {
-		t.Errorf("after %v, adopted %v", killed, orphans)
+	if len(orphans) != 1 || string(orphans[0].Queues[0].Newest) != "last words" {
+		t.Fatalf("after %v, adopted %v", killed, orphans)
 	}
+	orphans[0].Queues[0].Remove()
+	Check(orphans[0].Close())
+	Equal(t, "the segment is gone", findSegment(orphans[0].segment.token) == nil, true)
 }
 
 func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
@@ -135,7 +160,7 @@ func FuzzAdopt(f *testing.F) {
 	for n := range 30 {
 		Must(0, q.Append(entry(n)))
 	}
-	whole := bytes.Clone(s.memory[:12*pageBytes])
+	whole := bytes.Clone(s.segment.memory[:12*pageBytes])
 	Must(0, s.Close())
 	f.Add(uint16(1500), []byte{1})
 	f.Add(uint16(pageBytes+pageHeader), []byte{255, 255, 255, 255, 255, 255, 255, 255})
@@ -196,4 +221,16 @@ func TestAFolderThatOthersCanChangeIsRefused(t *testing.T) {
 	Equal(t, "a link is refused", MakePrivate(link) != nil, true)
 	Check(os.Chmod(dir, 0o777))
 	Equal(t, "an open folder is refused", MakePrivate(dir) != nil, true)
+}
+
+// TestASpoolOfVersion2 pins the format: the file must never be written again.
+func TestASpoolOfVersion2(t *testing.T) {
+	dir, pinned := t.TempDir(), Must(gzip.NewReader(bytes.NewReader(Must(os.ReadFile("testdata/v2.spool.gz")))))
+	Check(os.WriteFile(dir+"/a"+suffix, Must(io.ReadAll(pinned)), 0o600))
+	orphan := Must(Adopt(dir, "here"))[0]
+	q := orphan.Queues[0]
+	if got := numbers(t, q.Queue); len(got) != 30 || got[29] != 29 || string(q.Label) != "label" || q.Word(0) != 7 || !q.Whole {
+		t.Errorf("got the entries %v, the label %q and the word %d", got, q.Label, q.Word(0))
+	}
+	Check(orphan.Close())
 }

@@ -1,0 +1,105 @@
+package spool
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A segment begins with its label, and then has the pages:
+//
+//	"splitpoint spool" token(16) pages in use(4), then the file's path and a zero
+const (
+	usedAt       = len(magic) + len(token{})
+	pathAt       = usedAt + 4
+	labelBytes   = 16 << 10
+	segmentBytes = labelBytes + memoryPages*pageBytes
+)
+
+// abandonedAfter leaves time for a restart in another mount namespace, whose files we can't see.
+const abandonedAfter = 10 * time.Minute
+
+// token names a segment. The system's name for it is a part of that.
+type token [16]byte
+
+// segment is memory that belongs to the kernel, and to no file system: it outlives
+// the process, though not the machine, nor a container that is made anew.
+type segment struct {
+	token    token
+	whole    []byte
+	memory   []byte // the pages
+	unshared error  // why it is only the process's own memory, if it is
+}
+
+// newSegment makes do with the process's own memory where the system shares none.
+// A kill then loses what the file hasn't got yet.
+func newSegment(path string) (*segment, error) {
+	removeAbandoned(abandonedAfter)
+	g, err := new(segment), fs.ErrExist
+	for errors.Is(err, fs.ErrExist) {
+		rand.Read(g.token[:])
+		if g.whole, err = createShared(g.token); errors.Is(err, unix.ENOSPC) {
+			removeAbandoned(0)
+			g.whole, err = createShared(g.token)
+		}
+	}
+	if err != nil {
+		g.token, g.unshared = token{}, fmt.Errorf("the spool has no shared memory, so a kill loses its newest records: %w", err)
+		if g.whole, err = unix.Mmap(-1, 0, segmentBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+			return nil, os.NewSyscallError("mmap", err)
+		}
+	}
+	copy(g.whole[pathAt:labelBytes-1], path)
+	copy(g.whole, magic+string(g.token[:]))
+	g.memory = g.whole[labelBytes:]
+	return g, nil
+}
+
+// findSegment returns nil if the segment is lost.
+func findSegment(t token) *segment {
+	if t == (token{}) {
+		return nil
+	}
+	whole, err := attachShared(t)
+	if err != nil {
+		return nil
+	}
+	if len(whole) != segmentBytes || !bytes.HasPrefix(whole, []byte(magic+string(t[:]))) {
+		_ = detachShared(whole) // another's, by the same name
+		return nil
+	}
+	return &segment{token: t, whole: whole, memory: whole[labelBytes:]}
+}
+
+func (g *segment) page(p page) []byte { return g.memory[int(p)*pageBytes:][:pageBytes] }
+
+// used is the number of pages that were ever free or held. Reading another would take memory.
+func (g *segment) used() page {
+	return min(page(binary.LittleEndian.Uint32(g.whole[usedAt:])), memoryPages)
+}
+
+func (g *segment) use(pages page) { binary.LittleEndian.PutUint32(g.whole[usedAt:], uint32(pages)) }
+
+// remove lets the segment end once no process has it.
+func (g *segment) remove() {
+	if g != nil && g.unshared == nil {
+		removeShared(g.token)
+	}
+}
+
+func (g *segment) detach() error {
+	switch {
+	case g == nil:
+		return nil
+	case g.unshared != nil:
+		return unix.Munmap(g.whole)
+	}
+	return detachShared(g.whole)
+}

@@ -1,0 +1,87 @@
+package recorder_test
+
+import (
+	"context"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+var mounts = flag.Bool("mounts", false, "also test on file systems of the test's own, which takes root and mkfs.btrfs")
+
+// recordThrough records while its spool's disk is harmed, and collects garbage, which
+// waits for any thread that is stuck in a page fault. It must save every record.
+func recordThrough(t *testing.T, dir string, harm func()) {
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single("sink", new(sink)), Spool: dir}))
+	log := Must(rec.Log("before", "a"))
+	Check(log.Append(event(1)))
+	Check(rec.Flush(t.Context()))
+	harm()
+	for _, log := range []*recorder.Log{log, Must(rec.Log("after", "a"))} {
+		for n := 2; n <= 20_000; n++ {
+			if Check(log.Append(event(n))); n%2000 == 0 {
+				runtime.GC()
+			}
+		}
+		Check(rec.Flush(t.Context()))
+		Equal(t, "saved", int(log.Saved()), 20_000)
+	}
+	t.Cleanup(func() { Check(rec.Close(context.Background())) })
+}
+
+// A file that has lost its blocks is what any user can make of a failing disk.
+func TestTheHostOutlivesItsSpoolFile(t *testing.T) {
+	dir := t.TempDir()
+	recordThrough(t, dir, func() { Check(os.Truncate(Must(filepath.Glob(dir + "/*.spool"))[0], 0)) })
+}
+
+func command(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", name, err, output)
+	}
+}
+
+// mountBtrfs makes a copy-on-write file system in a file.
+func mountBtrfs(t *testing.T) string {
+	if !*mounts {
+		t.Skip("it needs -mounts")
+	}
+	image, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
+	command(t, "truncate", "--size", "128M", image)
+	command(t, "mkfs.btrfs", image)
+	command(t, "mount", "-o", "loop", image, dir)
+	t.Cleanup(func() { command(t, "umount", dir) })
+	return dir
+}
+
+func TestTheHostOutlivesAFullDisk(t *testing.T) {
+	dir := mountBtrfs(t)
+	recordThrough(t, dir, func() {
+		// After a snapshot, even writing over a block takes a new one.
+		command(t, "btrfs", "subvolume", "snapshot", dir, dir+"/snapshot")
+		command(t, "sh", "-c", `for size in 1M 4K 4K; do dd if=/dev/zero of="$0/filler" bs=$size oflag=append conv=notrunc; sync -f "$0"; done`, dir)
+	})
+}
+
+func TestTheHostDoesNotWaitForAFrozenDisk(t *testing.T) {
+	dir := mountBtrfs(t)
+	// Another process thaws it, since this one may be stuck whole.
+	thaw := exec.Command("sh", "-c", `sleep 5; fsfreeze --unfreeze "$0"`, dir)
+	var frozen time.Time
+	recordThrough(t, dir, func() {
+		command(t, "fsfreeze", "--freeze", dir)
+		frozen = time.Now()
+		Check(thaw.Start())
+	})
+	Equal(t, "it was done before the thaw", time.Since(frozen) < 5*time.Second, true)
+	Check(thaw.Wait())
+}
