@@ -45,7 +45,7 @@ Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
 		Example: `  splitpoint bisect doc-42
   splitpoint bisect doc-42 a b --since 2026-03-01T02:00:00Z --json
 
-  # From an alert: was one replica only behind?
+  # From an alert: the event behind two hashes that differ
   splitpoint bisect doc-42 --hash a=5e1f... --hash b=90c2... --around 2026-03-01T02:55:00Z
 
   # For the ticket, and then to check the fix
@@ -58,8 +58,8 @@ Exit codes: 0 agree, 1 split, 2 a wrong call or an error, 3 refused.`,
 	flags.BoolVar(&b.json, "json", false, "print the report as one line of JSON")
 	flags.BoolVar(&b.query.Exhaustive, "exhaustive", false, "cross-check: ignore the sweeper's work and replay every event")
 	flags.BoolVar(&b.query.Quick, "quick", false, "stop at a lasting split that bisection finds, which may not be the earliest")
-	flags.StringArrayVar(&b.hashes, "hash", nil, "explain a reported `[REPLICA=]HASH`, ours or the product's own; give two")
-	flags.TimeVar(&b.around, "around", time.Time{}, []string{time.RFC3339}, "the rough `TIME` of the hashes, which makes finding them quicker")
+	flags.StringArrayVar(&b.hashes, "hash", nil, "ask about the state with a reported `[REPLICA=]HASH`, ours or the product's own; give two")
+	flags.TimeVar(&b.around, "around", time.Time{}, []string{time.RFC3339}, "the rough `TIME` of the hashes; without it, one that recurs means its newest place")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to `FILE`, as one self-contained page")
 	flags.StringVar(&b.casePath, "case", "", "also write a small `FILE` from which --local proves the culprit again")
 	flags.BoolVar(&b.checkFix, "check-fix", false, "with a case: exit 0 if this reducer would not have split the room, and otherwise 1")
@@ -140,17 +140,25 @@ func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string
 	case b.checkFix && err == nil:
 		return nil, usagef("--check-fix takes a case, which --case writes")
 	}
-	bar := b.app.startProgress("examining")
-	defer bar.Stop()
-	b.query.Room, b.query.Replicas, b.query.Probes, b.query.Progress = args[0], args[1:], b.htmlPath != "", bar.Update
-	b.query.Lead = func(c *verdict.Culprit) {
-		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
-	}
+	b.query.Room, b.query.Replicas, b.query.Probes = args[0], args[1:], b.htmlPath != ""
 	heapFloor := make(chan []byte, 1)
 	go func() { heapFloor <- prepareHeap() }() // while it connects
 	defer runtime.KeepAlive(heapFloor)
-	report, err := verdict.Bisect(ctx, src, b.query)
+	if len(b.hashes) > 0 {
+		return b.judgeAlert(ctx, src)
+	}
+	report, err := b.bisect(ctx, src)
 	return &render.Verdict{Report: report}, err
+}
+
+func (b *bisectCall) bisect(ctx context.Context, src source.Source) (*verdict.Report, error) {
+	bar := b.app.startProgress("examining")
+	defer bar.Stop()
+	b.query.Progress = bar.Update
+	b.query.Lead = func(c *verdict.Culprit) {
+		bar.Print(b.app.Stderr, "so far: "+render.Headline(c)+"; ruling out an earlier split")
+	}
+	return verdict.Bisect(ctx, src, b.query)
 }
 
 // prepareHeap returns memory to keep. A query starts on an empty heap, which the collector

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -26,63 +26,91 @@ func (b *bisectCall) step(why, verb string, names []string, flags ...string) ren
 	return render.Step{Why: why, Command: render.Command(slices.Concat([]string{b.app.program(), verb}, args)...)}
 }
 
-func (b *bisectCall) bisectStep(why string, replicas []string, r inspect.Range) render.Step {
+// asked is the range that the flags gave.
+func (b *bisectCall) asked() *verdict.Range {
+	return &verdict.Range{Since: (*boundFlag)(&b.query.Since).String(), Until: (*boundFlag)(&b.query.Until).String()}
+}
+
+// bisectStep asks the same question about another range.
+func (b *bisectCall) bisectStep(why string, replicas []string, r *verdict.Range) render.Step {
 	var flags []string
-	if !r.Since.IsZero() {
-		flags = append(flags, "--since", (*boundFlag)(&r.Since).String())
+	add := func(flag, value string) {
+		if value != "" {
+			flags = append(flags, flag, value)
+		}
 	}
-	if !r.Until.IsZero() {
-		flags = append(flags, "--until", (*boundFlag)(&r.Until).String())
+	if len(b.query.States) > 0 {
+		add("--hash", b.hashes[0])
+		add("--hash", b.hashes[1])
+		add("--around", (&boundFlag{Time: b.around}).String())
 	}
+	add("--since", r.Since)
+	add("--until", r.Until)
 	return b.step(why, "bisect", slices.Concat([]string{b.query.Room}, replicas), flags...)
 }
 
-// stepsAfter suggests what follows from the report alone.
-func (b *bisectCall) stepsAfter(report *render.Verdict) (steps []render.Step) {
-	if c := report.Culprit; c != nil && c.ID != nil {
-		steps = append(steps, b.step("the event on every replica", "show", []string{report.Room, c.ID.String()}))
+// stepsAfter suggests what to run next, and gives a lead the command that proves it.
+func (b *bisectCall) stepsAfter(v *render.Verdict) (steps []render.Step) {
+	if v.Outcome == verdict.Refused {
+		return b.stepsAfterRefusal(v)
 	}
-	if c := cmp.Or(report.Lasting, report.Culprit); c != nil && !c.Healed && report.Case == nil {
-		var flags []string
-		if !b.query.Until.IsZero() {
-			flags = []string{"--at", (*boundFlag)(&b.query.Until).String()}
+	if v.Alert != nil && v.Alert.Meaning == inspect.Behind {
+		steps = append(steps, b.showStep("whether it has arrived since", v.Behind[0].First))
+	}
+	if c := v.Leading(); c != nil && c.ID != nil {
+		steps = append(steps, b.showStep("the event on every replica", *c.ID))
+	}
+	if c := cmp.Or(v.Lasting, v.Culprit); c != nil && !c.Healed && v.Case == nil {
+		pair, at := c.Evidence.Pair, b.asked().Until
+		if v.Alert != nil {
+			x, y := v.Alert.Hashes[0], v.Alert.Hashes[1]
+			if x.Replica == c.Replica { // the faulty one may have been mended since
+				x, y = y, x
+			}
+			pair, at = [2]string{x.Replica, y.Replica}, (&boundFlag{Replica: y.Replica, Pos: y.Pos}).String()
 		}
-		steps = append(steps, b.step("the keys that still differ", "diff", []string{report.Room, c.Evidence.Pair[0], c.Evidence.Pair[1]}, flags...))
-	}
-	if report.Reason == source.Earlier {
-		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, inspect.Range{Until: b.query.Since}))
-	}
-	if len(report.Missing) > 0 {
-		steps = append(steps, b.step("what is saved of each replica", "replicas", []string{report.Room}))
+		var flags []string
+		if at != "" {
+			flags = []string{"--at", at}
+		}
+		if pair[0] != pair[1] {
+			steps = append(steps, b.step("the keys that still differ", "diff", []string{v.Room, pair[0], pair[1]}, flags...))
+		}
 	}
 	return steps
 }
 
-// stepsAround suggests the queries that the missing ranges don't stand in the way of.
-func (b *bisectCall) stepsAround(logs []*timeline.Log, report *verdict.Report) (steps []render.Step) {
-	asked, whole := inspect.Range{Since: b.query.Since, Until: b.query.Until}, slices.Clone(report.Replicas)
-	var missing []source.Missing
-	for _, m := range report.Missing {
-		lacks := render.Unpack(m)
-		if m.Reason == source.Unflushed {
-			lacks.To = 0 // nothing is saved after it
-		}
-		missing = append(missing, lacks)
-		whole = slices.DeleteFunc(whole, func(replica string) bool { return replica == m.Replica })
+func (b *bisectCall) showStep(why string, id history.ID) render.Step {
+	return b.step(why, "show", []string{b.query.Room, id.String()})
+}
+
+func (b *bisectCall) stepsAfterRefusal(v *render.Verdict) (steps []render.Step) {
+	switch {
+	case v.Case != nil:
+	case v.Lead != nil && v.Reason == source.Reducer && v.Lead.ID != nil:
+		steps = append(steps, b.showStep("the lead's event on every replica", *v.Lead.ID))
+	case v.Lead != nil && v.Whole != nil:
+		steps = append(steps, b.bisectStep("the whole range that proves the lead", b.query.Replicas, v.Whole))
+	case v.Whole != nil:
+		steps = append(steps, b.bisectStep("the newest whole range", b.query.Replicas, v.Whole))
 	}
-	if len(logs) == len(report.Replicas) { // or else one was never captured
-		for _, r := range inspect.WholeRanges(logs, asked, missing) {
-			side := "between missing ones"
-			if r.Since == asked.Since {
-				side = "before what is missing"
-			} else if r.Until == asked.Until {
-				side = "after what is missing"
-			}
-			steps = append(steps, b.bisectStep("the whole range "+side, b.query.Replicas, r))
-		}
+	if v.Lead != nil && len(steps) > 0 {
+		v.Lead.Command = steps[0].Command
 	}
-	if len(whole) >= 2 {
-		steps = append(steps, b.bisectStep(fmt.Sprintf("only the %d replicas that are whole", len(whole)), whole, asked))
+	if v.Reason == source.Earlier {
+		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, &verdict.Range{Until: b.asked().Since}))
+	}
+	lacking := map[string]bool{}
+	for _, m := range v.Missing {
+		lacking[m.Replica] = true
+	}
+	const mostNamed = 16 // a longer command is of no use to a reader
+	whole := slices.DeleteFunc(slices.Clone(v.Replicas), func(replica string) bool { return lacking[replica] })
+	if len(whole) >= 2 && len(whole) < len(v.Replicas) && len(whole) <= mostNamed && len(b.query.States) == 0 {
+		steps = append(steps, b.bisectStep(fmt.Sprintf("only the %d replicas that are whole", len(whole)), whole, b.asked()))
+	}
+	if len(v.Missing) > 0 || v.Reason == source.Disjoint {
+		steps = append(steps, b.step("what is saved of each replica", "replicas", []string{v.Room}))
 	}
 	return steps
 }

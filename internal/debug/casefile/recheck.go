@@ -1,13 +1,10 @@
 package casefile
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -23,10 +20,13 @@ type Recheck struct {
 	// this reducer, and Fix says why. It is nil where no reducer could tell.
 	Fixed *bool  `json:"fixed"`
 	Fix   string `json:"fix"`
+	// Original is the split that the case was written for.
+	Original *verdict.Culprit `json:"-"`
 }
 
 var proofs = map[verdict.Kind]string{
 	verdict.Misapplied: "Replayed from the same inputs, twice, the event doesn't give what the replica recorded.",
+	verdict.Disputed:   "From the same inputs the replicas recorded different outcomes, and the reducer takes no side.",
 	verdict.Order:      "The replicas applied the two events in different orders, and replayed both ways, twice, they don't commute.",
 	verdict.Content:    "The two payloads differ, and replayed from the same state, twice, they have different effects.",
 	verdict.Duplicate:  "The replica's log holds the event twice, and the repeat changed its state.",
@@ -42,13 +42,13 @@ func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*verdict.Report,
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
 	}
-	recheck := &Recheck{Rechecked: []string{"Every byte of the file."}, Taken: c.taken()}
+	recheck := &Recheck{Rechecked: []string{"Every byte of the file."}, Taken: c.taken(), Original: original.Culprit}
 	if err := c.tryFix(ctx, r, report, recheck); err != nil {
 		return nil, nil, err
 	}
 	switch {
 	case report.Outcome == verdict.Split:
-		recheck.Rechecked = append(recheck.Rechecked, proofs[original.Culprit.Kind])
+		recheck.Rechecked = append(recheck.Rechecked, proofs[report.Culprit.Kind])
 		report.Logs, report.Probes, report.Notes, report.Quick = original.Logs, original.Probes, original.Notes, original.Quick
 	case report.Outcome == verdict.Agree && (recheck.Fixed == nil || !*recheck.Fixed):
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
@@ -86,6 +86,9 @@ func (c *Case) taken() []string {
 	return append(taken, "That the replicas came to differ by it, and whether it healed.")
 }
 
+// disputeReplays is how often each side of a dispute is replayed: a reducer that tosses a coin passes once in two billion.
+const disputeReplays = 16
+
 // tryFix asks whether replicas that ran r would have split. A mended reducer
 // may rightly depart from the records, so it needn't reproduce them; but one
 // that rejects or ignores the events commutes without mending anything.
@@ -103,27 +106,39 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Re
 	defer func() { proved.Replayed += t.replayer.Calls() }()
 	say := func(fixed bool, why string) { recheck.Fixed, recheck.Fix = &fixed, why }
 
-	switch pair := culprit.Evidence.Pair; culprit.Kind {
+	pair := culprit.Evidence.Pair
+	switch culprit.Kind {
 	case verdict.Misapplied:
-		if got := t.replay(culprit.Replica, culprit.Positions); got.understood && got.hash == c.Expected {
+		faulty := t.at(culprit.Replica, culprit.Positions[culprit.Replica])
+		faulty = widen(append(faulty, t.records(pair, culprit.ID, culprit.Positions)...))[:len(faulty)]
+		if got := t.replay(faulty...); len(got) == 1 && got[0].understood && got[0].hash == c.Expected {
 			say(true, "from what the faulty replica held, this reducer gives the expected values")
 		} else {
 			say(false, "from what the faulty replica held, this reducer doesn't give the expected values")
 		}
+	case verdict.Disputed:
+		records := widen(t.records(pair, culprit.ID, culprit.Positions))
+		outcomes := t.replay(slices.Repeat(records, disputeReplays)...)
+		mayIdle := slices.ContainsFunc(records, func(r record) bool { return !r.Changed() })
+		switch {
+		case t.rejected || len(outcomes) == 0 || !outcomes[0].understood || !mayIdle && !slices.ContainsFunc(outcomes, outcome.changes):
+			say(false, "this reducer rejects the event, or lets it change nothing")
+		case slices.ContainsFunc(outcomes, func(o outcome) bool { return !o.understood || o.change != outcomes[0].change }):
+			say(false, "from the same inputs, this reducer still gives different outcomes")
+		default:
+			say(true, "from the same inputs, this reducer gives both replicas one outcome, every time")
+		}
 	case verdict.Duplicate:
-		first, repeat := t.replay(culprit.Replica, map[string]history.Pos{culprit.Replica: culprit.Original}), t.replay(culprit.Replica, culprit.Positions)
-		if first.changes && repeat.understood && !repeat.changes {
+		got := t.replay(append(t.at(culprit.Replica, culprit.Original), t.at(culprit.Replica, culprit.Positions[culprit.Replica])...)...)
+		if len(got) == 2 && got[0].changes() && got[1].understood && !got[1].changes() {
 			say(true, "under this reducer the event has its effect, and the repeat has none")
 		} else {
 			say(false, "this reducer doesn't tell the repeat from the event")
 		}
 	default:
-		outcomes := []outcome{
-			t.replay(pair[0], culprit.Positions), t.replay(pair[1], culprit.Positions),
-			t.replay(pair[0], culprit.WithPositions), t.replay(pair[1], culprit.WithPositions),
-		}
+		outcomes := t.replay(append(t.records(pair, culprit.ID, culprit.Positions), t.records(pair, culprit.With, culprit.WithPositions)...)...)
 		switch {
-		case t.rejected || !slices.ContainsFunc(outcomes, func(o outcome) bool { return o.changes }):
+		case t.rejected || !slices.ContainsFunc(outcomes, outcome.changes):
 			say(false, "this reducer rejects the events, or lets them change nothing")
 		case proved.Outcome == verdict.Agree:
 			say(true, "under this reducer the replicas reach the same values")
@@ -132,43 +147,4 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Re
 		}
 	}
 	return t.err
-}
-
-// trial replays single records, and keeps the first error.
-type trial struct {
-	room     *timeline.Room
-	replayer *replay.Replayer
-	rejected bool
-	err      error
-}
-
-type outcome struct {
-	understood, changes bool
-	hash                history.StateHash // of the event's keys after it
-}
-
-func (t *trial) replay(replica string, at map[string]history.Pos) (o outcome) {
-	if t.err != nil || at[replica] == 0 {
-		return o
-	}
-	e, err := recordOf(t.room, replica, at)
-	if errors.As(err, new(*source.MissingError)) || err == nil && e.Kind != history.Event {
-		return o // the replica had the event from a snapshot, or from before retention
-	}
-	var after []replay.Value
-	if t.err = err; err == nil {
-		_, after, t.err = t.replayer.Check(e)
-	}
-	if t.err != nil {
-		return o
-	}
-	for i, change := range e.Changes {
-		if t.rejected = t.rejected || after[i].Status == replay.Rejected; after[i].Status != replay.Sure {
-			return outcome{}
-		}
-		o.changes = o.changes || !bytes.Equal(after[i].Seen, change.Before)
-		o.hash = o.hash.Add(history.KeyHash(change.Key, after[i].Seen))
-	}
-	o.understood = true
-	return o
 }

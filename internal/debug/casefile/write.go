@@ -74,7 +74,7 @@ func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {
 	c := &Case{Version: version, Report: *report}
 	c.Report.Culprit, c.Report.Lasting = slim(report.Culprit), slim(report.Lasting)
 	if culprit := report.Culprit; culprit.Kind == verdict.Misapplied {
-		e, err := recordOf(room, culprit.Replica, culprit.Positions)
+		e, err := recordOf(room, culprit.Replica, culprit.Positions[culprit.Replica])
 		if err != nil {
 			return nil, err
 		}
@@ -93,22 +93,22 @@ func slim(c *verdict.Culprit) *verdict.Culprit {
 		return nil
 	}
 	kept := *c
-	kept.Evidence = verdict.Evidence{Pair: c.Evidence.Pair}
+	kept.Evidence, kept.Outcomes = verdict.Evidence{Pair: c.Evidence.Pair}, nil
 	return &kept
 }
 
-func recordOf(room *timeline.Room, replica string, at map[string]history.Pos) (*timeline.Entry, error) {
+func recordOf(room *timeline.Room, replica string, pos history.Pos) (*timeline.Entry, error) {
 	log, err := room.Log(replica)
 	if err != nil {
 		return nil, err
 	}
-	return log.At(at[replica])
+	return log.At(pos)
 }
 
 // ranges picks the records to keep. The smallest cases hold only the two replicas of each proof.
 func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.Range, err error) {
-	logs := slices.DeleteFunc(slices.Clone(room.Logs), func(log *timeline.Log) bool { return !slices.Contains(c.Report.Replicas, log.Replica) })
 	for _, culprit := range c.culprits() {
+		logs := inspect.Involved(room, &c.Report, culprit)
 		landmarks, err := inspect.Landmarks(logs, culprit)
 		if err != nil {
 			return nil, err

@@ -1,21 +1,25 @@
 package inspect
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // AlertQuery is what a page at night says: two hashes that differ, and perhaps when.
 type AlertQuery struct {
+	Room     string
+	Replicas []string  // where to look; everywhere, if empty
 	Hashes   [2]string // each HASH or REPLICA=HASH; our state hash or the product's own
-	Around   time.Time // the search starts here, or else at the logs' ends
-	Replayer *replay.Replayer
+	Around   time.Time // a hash that recurs means its place nearest to this, or else its newest
 	Progress func(done, total int64)
 }
 
@@ -24,14 +28,14 @@ type Meaning string
 
 // The meanings of an alert.
 const (
-	Behind       Meaning = "behind"       // the replicas held different events, and match once they hold the same
-	Diverged     Meaning = "diverged"     // they differ even with the same events
-	Same         Meaning = "same"         // the two hashes stand for one state
+	Diverged     Meaning = "diverged"     // a split that hasn't healed
+	Behind       Meaning = "behind"       // no such split, but one state lacks events of the other
+	Same         Meaning = "same"         // neither
 	NotFound     Meaning = "not found"    // a hash is nowhere in the saved history
-	Incomparable Meaning = "incomparable" // the history in between is not whole, or doesn't replay
+	Incomparable Meaning = "incomparable" // both were found, and the verdict on them is a refusal
 )
 
-// Alert explains two reported hashes.
+// Alert is two reported hashes, and what they stand for.
 type Alert struct {
 	Meaning Meaning     `json:"meaning"`
 	Hashes  [2]Sighting `json:"hashes"`
@@ -46,92 +50,126 @@ type Sighting struct {
 	Ahead   uint64      `json:"ahead"` // events that it had applied and the other had not
 }
 
-// Explain finds two hashes on two of the logs, and says why they differ.
-func Explain(logs []*timeline.Log, q AlertQuery) (*Alert, error) {
-	s := &search{hashes: [2]*wanted{want(logs, q.Hashes[0]), want(logs, q.Hashes[1])}}
-	if err := s.run(logs, q); err != nil {
+// FindHashes finds the two states of an alert. If a hash is not found but may lie in
+// what is missing, the error is a *source.MissingError, and the alert says which it is.
+func FindHashes(ctx context.Context, src source.Source, q AlertQuery) (*Alert, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop() // ends the reading ahead
+	room, err := Open(ctx, src, q.Room)
+	if err != nil {
 		return nil, err
 	}
-	alert := &Alert{Meaning: NotFound}
-	var found bool
-	if alert.Hashes, found = s.pair(); !found {
-		return alert, nil
+	for _, replica := range q.Replicas {
+		if _, err := room.Log(replica); err != nil && !slices.Contains(room.Members, replica) {
+			return nil, err
+		}
 	}
-	err := alert.compare(logs[0].Room, q.Replayer)
-	if errors.As(err, new(*source.MissingError)) || errors.As(err, new(unreachableError)) {
-		alert.Meaning, err = Incomparable, nil
+	// A page is often newer than the flush. A recorder that has only just connected
+	// looks silent, but a dead one is worth the wait only if a hash is nowhere else.
+	var s *search
+	for _, tail := range []source.Tail{source.Live, source.Silent} {
+		if awaited := newSearch(room, q).replicasWith(tail); len(awaited) > 0 {
+			head, err := src.FreshHead(ctx, q.Room, append(awaited, newSearch(room, q).replicasWith(source.Live)...))
+			if err != nil {
+				return nil, err
+			}
+			room = timeline.At(ctx, src, q.Room, head)
+			room.CacheBytes = cacheBytes
+		} else if s != nil {
+			break
+		}
+		s = newSearch(room, q)
+		if err := s.run(q); err != nil {
+			return nil, err
+		}
+		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 {
+			return &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}}, nil
+		}
 	}
-	return alert, err
+	x, y := s.pair()
+	return &Alert{Meaning: NotFound, Hashes: [2]Sighting{x.Sighting, y.Sighting}}, s.whyNotFound()
 }
 
-// compare brings both replicas back to the events that they shared, and on to
-// those that either had. Matching at the first alone wouldn't do, since the
-// event that one was ahead by may be the one that it got wrong.
-func (a *Alert) compare(room *timeline.Room, r *replay.Replayer) error {
-	var logs [2]*timeline.Log
-	var at [2]*history.Progress
-	for i, sighting := range a.Hashes {
-		var err error
-		if logs[i], err = room.Log(sighting.Replica); err != nil {
-			return err
-		}
-		if at[i], err = logs[i].ProgressAt(sighting.Pos); err != nil {
-			return err
+func (s *search) replicasWith(tail source.Tail) (replicas []string) {
+	for _, log := range s.logs {
+		if log.Tail == tail && (s.hashes[0].mayBeOn(log.Replica) || s.hashes[1].mayBeOn(log.Replica)) {
+			replicas = append(replicas, log.Replica)
 		}
 	}
-	x, y := at[0].Cut.Filled(), at[1].Cut.Filled() // to have skipped an event is not to be behind
-	shared, either := x.Intersect(y), x.Union(y)
-	a.Hashes[0].Ahead, a.Hashes[1].Ahead = x.Size()-shared.Size(), y.Size()-shared.Size()
+	return replicas
+}
+
+// whyNotFound lists the ranges in which the unfound hashes may lie. If one can lie in none, the call was wrong.
+func (s *search) whyNotFound() error {
+	var unfound []*wanted
+	for _, w := range s.hashes {
+		if w.nearest[0].Pos != 0 {
+			continue
+		}
+		// Base 64 has its equals signs at the end.
+		if replica, _, named := strings.Cut(strings.TrimRight(w.text, "="), "="); named && w.replica == "" {
+			return fmt.Errorf("--hash %q: %w %q among those compared", w.text, timeline.ErrNoReplica, replica)
+		}
+		if len(s.lacks(w)) == 0 {
+			return fmt.Errorf("the hash %q is nowhere in a history that is whole: check the room, the replica and the hash", w.text)
+		}
+		unfound = append(unfound, w)
+	}
+	return Lacking(s.lacks(unfound...))
+}
+
+func (s *search) lacks(hashes ...*wanted) (missing []source.Missing) {
+	matters := func(replica string) bool {
+		return slices.ContainsFunc(hashes, func(w *wanted) bool { return w.mayBeOn(replica) })
+	}
+	for _, replica := range s.replicas {
+		if !matters(replica) {
+			continue
+		}
+		log, err := s.room.Log(replica)
+		if errors.Is(err, timeline.ErrNoReplica) {
+			missing = append(missing, source.Missing{Range: source.Range{Replica: replica, From: 1}, Reason: source.Gap})
+			continue
+		}
+		missing = append(missing, log.Lacks(1, log.End)...)
+		tail := source.Missing{Range: source.Range{Replica: replica, From: log.End + 1}, Reason: source.Unflushed}
+		switch log.Tail {
+		case source.Closed, source.Live: // capture has passed the moment of the question
+			continue
+		case source.Unreachable:
+			tail.Reason = source.Unavailable
+		case source.Sealed, source.Excerpt:
+			tail.Reason = source.Gap
+		case source.Silent:
+		}
+		missing = append(missing, tail)
+	}
+	return missing
+}
+
+// States is the alert as a question for the verdict.
+func (a *Alert) States() []history.Place {
+	return []history.Place{{Replica: a.Hashes[0].Replica, Pos: a.Hashes[0].Pos}, {Replica: a.Hashes[1].Replica, Pos: a.Hashes[1].Pos}}
+}
+
+// Settle says what the verdict on its two states means for the alert.
+func (a *Alert) Settle(report *verdict.Report) {
 	switch {
-	case at[0].Blind || at[1].Blind:
+	case report.Outcome == verdict.Refused:
 		a.Meaning = Incomparable
-		return nil
-	case strings.EqualFold(a.Hashes[0].Hash, a.Hashes[1].Hash) && at[0].State == at[1].State:
-		a.Meaning = Same
-		return nil
-	case shared.Size() == either.Size():
+	case report.Lasting != nil || report.Culprit != nil && !report.Culprit.Healed:
 		a.Meaning = Diverged
-		return nil
-	}
-	back, err := bringAll(logs[:], []history.Pos{at[0].Pos, at[1].Pos}, shared, r)
-	if err != nil {
-		return err
-	}
-	// One that never caught up is taken as far as it got.
-	ends := make([]history.Pos, len(logs))
-	for i, log := range logs {
-		ends[i] = lifeAround(log, at[i].Pos).End
-		last, err := log.ProgressAt(ends[i])
-		if err != nil {
-			return err
-		}
-		either = either.Intersect(last.Cut.Filled())
-	}
-	on, err := bringAll(logs[:], ends, either, r)
-	if errors.As(err, new(unreachableError)) {
-		on, err = back, nil
-	}
-	if err != nil {
-		return err
-	}
-	switch {
-	case !back[0].Sure || !back[1].Sure || !on[0].Sure || !on[1].Sure:
-		a.Meaning = Incomparable
-	case back[0].Hash == back[1].Hash && on[0].Hash == on[1].Hash:
+	case len(report.Behind) > 0:
 		a.Meaning = Behind
 	default:
-		a.Meaning = Diverged
+		a.Meaning = Same
 	}
-	return nil
-}
-
-// lifeAround returns the life that holds a saved position.
-func lifeAround(log *timeline.Log, pos history.Pos) *timeline.Life {
-	lives := log.Lives(log.End)
-	for _, life := range lives {
-		if pos <= life.End {
-			return life
+	for _, behind := range report.Behind {
+		// Of two states of one replica, it is as a rule the earlier that lacks events.
+		ahead := &a.Hashes[0]
+		if other := &a.Hashes[1]; ahead.Replica == behind.Replica && (other.Replica != behind.Replica || other.Pos > ahead.Pos) {
+			ahead = other
 		}
+		ahead.Ahead = behind.Events
 	}
-	return lives[len(lives)-1]
 }

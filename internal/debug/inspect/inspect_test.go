@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -169,57 +168,6 @@ func TestDiffShowsOnlyTheDamage(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestNoKindOfSplitPassesForLag(t *testing.T) {
-	for _, kind := range sim.Kinds {
-		fault := lasting(kind)
-		f := simulate(t, sim.Config{Replicas: 2, Faults: []sim.Fault{fault}})
-		hashes := [2]string{"a=" + f.hashes(0)[2600].String(), "b=" + f.hashes(1)[2500].String()}
-		if alert := Must(Explain(f.logs(), AlertQuery{Hashes: hashes, Replayer: replayer()})); alert.Meaning != Diverged {
-			t.Errorf("%s: got %+v", kind, alert)
-		}
-	}
-}
-
-func TestExplain(t *testing.T) {
-	f := simulate(t, sim.Config{Faults: []sim.Fault{{Kind: sim.Misapplied, Event: 2000, Replicas: []int{1}, Key: "k4", Add: true}}})
-	a, b := f.hashes(0), f.hashes(1)
-	wrong := slices.IndexFunc(f.records[1], func(r history.Record) bool { return r.ID == *f.truth.Splits[0].ID }) + 1
-	for name, c := range map[string]struct {
-		hashes [2]string
-		around time.Time
-		want   Meaning
-	}{
-		"far behind":           {hashes: [2]string{"a=" + a[900].String(), "b=" + b[500].String()}, want: Behind},
-		"each behind":          {hashes: [2]string{a[700].String(), b[700].String()}, want: Behind},
-		"with a wrong clock":   {[2]string{a[700].String(), b[720].String()}, time.Unix(5, 0), Behind},
-		"at the end":           {hashes: [2]string{a[3000].String(), b[3000].String()}, want: Diverged},
-		"after the split":      {hashes: [2]string{b[2500].String(), a[2600].String()}, want: Diverged},
-		"ahead by the culprit": {hashes: [2]string{"a=" + a[1500].String(), "b=" + b[wrong].String()}, want: Diverged},
-		"another replica's":    {hashes: [2]string{"a=" + b[2500].String(), "b=" + b[10].String()}, want: NotFound},
-		"nobody's":             {hashes: [2]string{"x=y=", a[10].String()}, want: NotFound},
-	} {
-		alert := Must(Explain(f.logs(), AlertQuery{Hashes: c.hashes, Around: c.around, Replayer: replayer()}))
-		if alert.Meaning != c.want {
-			t.Errorf("%s: got %+v, want %s", name, alert, c.want)
-		}
-	}
-}
-
-func TestExplainFindsTheProductsOwnHashes(t *testing.T) {
-	f := simulate(t, sim.Config{})
-	f.src = &memory.Source{}
-	for i, replica := range []string{"a", "b"} {
-		f.records[i][100+900*i].Extra = &history.Extra{OwnHash: "bWluZQ==" + replica}
-		if err := f.src.Append("room", replica, f.records[i]...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	alert := Must(Explain(f.logs(), AlertQuery{Hashes: [2]string{"b=bWluZQ==b", "bWluZQ==a"}, Replayer: replayer()}))
-	if b, a := alert.Hashes[0], alert.Hashes[1]; alert.Meaning != Behind || a.Pos != 101 || b.Pos != 1001 || a.Ahead != 0 || b.Ahead != 900 {
-		t.Errorf("got %+v", alert)
 	}
 }
 

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -103,7 +104,7 @@ func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene
 	return scene, nil
 }
 
-// Landmarks lists, for each replica that got as far as a culprit, the positions that matter to it.
+// Landmarks lists, for each replica of a culprit's scene, the positions that matter to it.
 func Landmarks(logs []*timeline.Log, c *verdict.Culprit) (map[string][]history.Pos, error) {
 	casts, err := castAll(logs, c)
 	landmarks := map[string][]history.Pos{}
@@ -113,11 +114,42 @@ func Landmarks(logs []*timeline.Log, c *verdict.Culprit) (map[string][]history.P
 	return landmarks, err
 }
 
+// mostWitnesses is how many replicas are shown beside those between which a split was proved.
+const mostWitnesses = 2
+
+// Parties lists, in order, the replicas that have a part in a split, and a few that applied its event too.
+func Parties(c *verdict.Culprit) []string {
+	parties := slices.DeleteFunc([]string{c.Evidence.Pair[0], c.Evidence.Pair[1], c.Replica}, func(name string) bool { return name == "" })
+	witnesses := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Positions)), func(name string) bool { return slices.Contains(parties, name) })
+	parties = append(parties, witnesses[:min(len(witnesses), mostWitnesses)]...)
+	slices.Sort(parties)
+	return slices.Compact(parties)
+}
+
+// Involved returns the logs of a split's parties. In a small room the other compared replicas are shown too.
+func Involved(room *timeline.Room, report *verdict.Report, c *verdict.Culprit) []*timeline.Log {
+	names := Parties(c)
+	if len(report.Replicas) <= 2+mostWitnesses {
+		names = append(names, report.Replicas...)
+	}
+	return slices.DeleteFunc(slices.Clone(room.Logs), func(log *timeline.Log) bool { return !slices.Contains(names, log.Replica) })
+}
+
+// Drifter is the replica whose positions a drift's Between gives, whether or not it is to blame.
+func Drifter(c *verdict.Culprit) string {
+	for _, replica := range append([]string{c.Replica, c.Evidence.Pair[1], c.Evidence.Pair[0]}, Parties(c)...) {
+		if replica != "" && c.Between != nil && (replica == c.Replica || c.Positions[replica] == c.Between[1]) {
+			return replica
+		}
+	}
+	return ""
+}
+
 func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error) {
 	// A drift has no event, so the other replicas are shown at the one that found it.
 	id := c.ID
 	for _, log := range logs {
-		if c.Between != nil && log.Replica == c.Replica {
+		if log.Replica == Drifter(c) && c.Between[1] > 0 {
 			e, err := log.At(c.Between[1])
 			if err != nil {
 				return nil, err
@@ -137,6 +169,20 @@ func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error)
 		}
 	}
 	return casts, nil
+}
+
+// Applications finds where each life of a replica applied an event. One that was rolled back may have several.
+func Applications(log *timeline.Log, id history.ID, hint history.Pos) (positions []history.Pos, err error) {
+	for _, life := range log.Lives(log.End) {
+		pos, found, err := life.Locate(id, hint, false)
+		if err != nil {
+			return nil, err
+		}
+		if found && pos > life.Base {
+			positions = append(positions, pos)
+		}
+	}
+	return positions, nil
 }
 
 func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error) {
@@ -163,7 +209,7 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 	switch {
 	case skipper:
 		k.roles[k.focus] = Absent
-	case c.Kind == verdict.Drift && !atFault:
+	case c.Kind == verdict.Drift && !atFault && log.Replica != Drifter(c):
 		k.roles[k.focus] = Bystander
 	case atFault:
 		k.roles[k.focus] = Wrong
@@ -179,12 +225,32 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 	} else if c.Kind == verdict.Duplicate {
 		k.sound = lifeAround(log, k.focus).End
 	}
-	if atFault && c.Between != nil {
+	if log.Replica == Drifter(c) {
 		if k.sound = c.Between[0]; k.sound > 0 {
 			k.roles[k.sound] = Other
 		}
 	}
+	if c.Evidence.Pair == [2]string{log.Replica, log.Replica} {
+		return k, k.addOtherLives(c)
+	}
 	return k, nil
+}
+
+// addOtherLives is for a split between two lineages of one replica, of which the report places only one.
+func (k cast) addOtherLives(c *verdict.Culprit) error {
+	for role, id := range map[Role]*history.ID{Culprit: c.ID, Other: c.With} {
+		if id == nil {
+			continue
+		}
+		positions, err := Applications(k.log, *id, k.focus)
+		if err != nil {
+			return err
+		}
+		for _, pos := range positions {
+			k.roles[pos] = cmp.Or(k.roles[pos], role)
+		}
+	}
+	return nil
 }
 
 // lane reads the records near each role, and those on either side of edge.
@@ -226,4 +292,15 @@ func (k cast) lane(c *verdict.Culprit, edge history.Pos) (Lane, error) {
 		lane.Stops = append(lane.Stops, stop)
 	}
 	return lane, nil
+}
+
+// lifeAround returns the life that holds a saved position.
+func lifeAround(log *timeline.Log, pos history.Pos) *timeline.Life {
+	lives := log.Lives(log.End)
+	for _, life := range lives {
+		if pos <= life.End {
+			return life
+		}
+	}
+	return lives[len(lives)-1]
 }

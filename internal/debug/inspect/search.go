@@ -3,129 +3,228 @@ package inspect
 import (
 	"bytes"
 	"cmp"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/format/source"
 )
+
+// search looks for two hashes. They have no index, so it reads each log outward
+// from a moment, for as long as that could give a nearer place. Clocks choose among
+// the places of a hash that recurs, but a wrong one can't hide a hash.
+type search struct {
+	room     *timeline.Room
+	replicas []string // in order, with members that were never captured
+	logs     []*timeline.Log
+	hashes   [2]*wanted
+	moment   int64
+}
 
 // wanted is a hash in each of the forms that a record may hold it.
 type wanted struct {
 	replica, text string
 	ours          *history.StateHash
 	asValue       []byte
-	sightings     []Sighting // the nearest on each replica, in the order found
+	nearest       [2]sighting // the nearest so far, and the nearest on any other replica
+}
+
+type sighting struct {
+	Sighting
+	distance uint64 // from the search's moment
+}
+
+func (x sighting) compare(y sighting) int {
+	return cmp.Or(cmp.Compare(x.distance, y.distance), strings.Compare(x.Replica, y.Replica), cmp.Compare(y.Pos, x.Pos), strings.Compare(x.Hash, y.Hash))
+}
+
+func newSearch(room *timeline.Room, q AlertQuery) *search {
+	s := &search{room: room, replicas: q.Replicas, moment: math.MaxInt64}
+	if !q.Around.IsZero() {
+		s.moment = int64(q.Around.Sub(time.Unix(0, 0))) // which saturates
+	}
+	if len(s.replicas) == 0 {
+		s.replicas = slices.Clone(room.Members)
+		for _, log := range room.Logs {
+			s.replicas = append(s.replicas, log.Replica)
+		}
+	}
+	s.replicas = slices.Compact(slices.Sorted(slices.Values(s.replicas)))
+	for _, replica := range s.replicas {
+		if log, err := room.Log(replica); err == nil {
+			s.logs = append(s.logs, log)
+		}
+	}
+	s.hashes = [2]*wanted{want(s.replicas, q.Hashes[0]), want(s.replicas, q.Hashes[1])}
+	return s
 }
 
 // want splits off a replica's name only if there is such a replica, since both may hold "=".
-func want(logs []*timeline.Log, text string) *wanted {
+func want(replicas []string, text string) *wanted {
 	w := &wanted{text: text}
-	for _, log := range logs {
-		if hash, named := strings.CutPrefix(text, log.Replica+"="); named && hash != "" {
-			w.replica, w.text = log.Replica, hash
+	for _, replica := range replicas {
+		if hash, named := strings.CutPrefix(text, replica+"="); named && hash != "" {
+			w.replica, w.text = replica, hash
 		}
 	}
 	if ours := new(history.StateHash); ours.UnmarshalText([]byte(w.text)) == nil {
 		w.ours = ours
 	}
 	w.asValue = canon.AppendText(nil, w.text)
+	nowhere := sighting{Sighting{Hash: w.text, Replica: w.replica}, math.MaxUint64}
+	w.nearest = [2]sighting{nowhere, nowhere}
 	return w
 }
 
-func (w *wanted) matches(e *timeline.Entry, state history.StateHash) bool {
-	if w.ours != nil && *w.ours == state {
+func (w *wanted) mayBeOn(replica string) bool { return w.replica == "" || w.replica == replica }
+
+// matches passes over a blind state hash, which is not the replica's.
+func (w *wanted) matches(e *timeline.Entry, at *position) bool {
+	if w.ours != nil && *w.ours == at.state && !at.blind {
 		return true
 	}
 	return e.Extra != nil && (e.Extra.OwnHash == w.text || e.Whole() && len(e.Changes) == 1 && bytes.Equal(e.Changes[0].After, w.asValue))
 }
 
-func (w *wanted) seeks(log *timeline.Log) bool {
-	for _, s := range w.sightings {
-		if s.Replica == log.Replica {
-			return false
-		}
+func (w *wanted) note(s sighting) {
+	switch first := w.nearest[0]; {
+	case s.compare(first) < 0 && s.Replica == first.Replica:
+		w.nearest[0] = s
+	case s.compare(first) < 0:
+		w.nearest = [2]sighting{s, first}
+	case s.Replica != first.Replica && s.compare(w.nearest[1]) < 0:
+		w.nearest[1] = s
 	}
-	return w.replica == "" || w.replica == log.Replica
 }
 
-type search struct{ hashes [2]*wanted }
-
-// pair picks sightings on two different replicas.
-func (s *search) pair() (pair [2]Sighting, found bool) {
-	for _, x := range s.hashes[0].sightings {
-		for _, y := range s.hashes[1].sightings {
-			if x.Replica != y.Replica {
-				return [2]Sighting{x, y}, true
-			}
-		}
+// pair picks each hash's nearest place. A page is about two replicas, so if
+// both lie on one, and another had either hash too, it picks that.
+func (s *search) pair() (x, y sighting) {
+	xs, ys := s.hashes[0].nearest, s.hashes[1].nearest
+	switch {
+	case xs[0].Replica != ys[0].Replica || xs[0].Pos == 0 || ys[0].Pos == 0 || xs[1].Pos == 0 && ys[1].Pos == 0:
+		return xs[0], ys[0]
+	case xs[1].compare(ys[1]) < 0:
+		return xs[1], ys[0]
+	default:
+		return xs[0], ys[1]
 	}
-	for i, w := range s.hashes {
-		if pair[i] = (Sighting{Hash: w.text, Replica: w.replica}); len(w.sightings) > 0 {
-			pair[i] = w.sightings[0]
-		}
-	}
-	return pair, false
 }
 
-// run reads outward from the likeliest place, so a rough time only saves work,
-// and a wrong clock can't hide a hash.
-func (s *search) run(logs []*timeline.Log, q AlertQuery) error {
-	centres := make([]history.Pos, len(logs))
+// front is what is still unread of one log, on one side of the moment.
+type front struct {
+	log      *timeline.Log
+	parts    []source.Range
+	backward bool
+	stride   history.Pos
+	distance uint64 // of the last record read
+	found    [2]bool
+}
+
+func (s *search) run(q AlertQuery) error {
+	var fronts []*front
 	var done, total int64
-	for i, log := range logs {
-		if centres[i] = log.End + 1; !q.Around.IsZero() {
+	for _, log := range s.logs {
+		centre, distance := log.End+1, uint64(0)
+		if q.Around.IsZero() && !log.Time.IsZero() {
+			distance = s.distance(log.Time.UnixNano())
+		} else if !q.Around.IsZero() && (s.hashes[0].mayBeOn(log.Replica) || s.hashes[1].mayBeOn(log.Replica)) {
 			var err error
-			if centres[i], err = log.SeekTime(q.Around); err != nil {
+			if centre, err = log.SeekTime(q.Around); err != nil {
 				return err
 			}
 		}
+		fronts = append(fronts, &front{log: log, parts: Saved(log, 1, max(centre, 1)-1), backward: true, distance: distance},
+			&front{log: log, parts: Saved(log, max(centre, 1), log.End)})
 		total += int64(log.End - log.Expired)
 	}
-	for near, far := history.Pos(0), history.Pos(history.DefaultInterval); done < total; near, far = far, far+min(3*far, 1<<22) {
-		for i, log := range logs {
-			centre := max(centres[i], log.Expired+1)
-			room := centre - log.Expired - 1
-			for _, part := range [][2]history.Pos{{centre - min(far, room), centre - 1 - min(near, room)}, {centre + near, min(centre+far-1, log.End)}} {
-				if part[0] > part[1] {
-					continue
-				}
-				if err := s.scan(log, part[0], part[1], centre); err != nil {
-					return err
-				}
-				done += int64(part[1] + 1 - part[0])
+	for len(fronts) > 0 {
+		slices.SortStableFunc(fronts, func(x, y *front) int { return cmp.Compare(x.distance, y.distance) })
+		var open []*front
+		for _, f := range fronts {
+			if len(f.parts) == 0 || !s.seeks(f, 0) && !s.seeks(f, 1) {
+				continue
 			}
-			if _, found := s.pair(); found {
-				return nil
+			read, err := s.advance(f)
+			if err != nil {
+				return err
 			}
-			if q.Progress != nil {
+			if open, done = append(open, f), done+read; q.Progress != nil {
 				q.Progress(done, total)
 			}
 		}
+		fronts = open
 	}
 	return nil
 }
 
-// scan looks through one side of the centre. A state can last or recur, so it keeps the sighting nearest to it.
-func (s *search) scan(log *timeline.Log, from, to, centre history.Pos) error {
-	seeks := [2]bool{s.hashes[0].seeks(log), s.hashes[1].seeks(log)}
-	if !cmp.Or(seeks[:]...) {
-		return nil
+func (s *search) distance(t int64) uint64 {
+	return min(uint64(max(t, s.moment))-uint64(min(t, s.moment)), math.MaxUint64-1)
+}
+
+// seeks reports whether reading on could change the pair's i-th place.
+func (s *search) seeks(f *front, i int) bool {
+	w := s.hashes[i]
+	if f.found[i] || !w.mayBeOn(f.log.Replica) {
+		return false
 	}
+	// The other hash may yet turn up on the nearest replica, and then the second nearest counts.
+	x, y := s.pair()
+	farthest := max(x.distance, y.distance)
+	if w.replica != "" || f.log.Replica == w.nearest[0].Replica {
+		farthest = w.nearest[0].distance
+	} else if x.Replica == y.Replica {
+		farthest = math.MaxUint64
+	}
+	return f.distance <= farthest
+}
+
+// advance reads a front's next records, more each time, and returns how many.
+func (s *search) advance(f *front) (read int64, err error) {
+	from, to := f.take()
 	var nearest [2]*timeline.Entry
-	err := Walk(log, from, to, func(e *timeline.Entry, state history.StateHash) error {
+	err = walk(f.log, from, to, func(e *timeline.Entry, at *position) error {
+		if read++; read == 1 || !f.backward {
+			f.distance = s.distance(e.Time)
+		}
 		for i, w := range s.hashes {
-			if seeks[i] && (nearest[i] == nil || to < centre) && w.matches(e, state) {
+			if (nearest[i] == nil || f.backward) && w.matches(e, at) {
 				nearest[i] = e
 			}
 		}
 		return nil
 	})
 	for i, w := range s.hashes {
-		if e := nearest[i]; e != nil {
-			w.sightings = append(w.sightings, Sighting{Hash: w.text, Replica: log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()})
+		if e := nearest[i]; e != nil && !f.found[i] && w.mayBeOn(f.log.Replica) {
+			f.found[i] = true
+			w.note(sighting{Sighting{Hash: w.text, Replica: f.log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time)})
 		}
 	}
-	return err
+	return read, err
+}
+
+// take removes the next stride of saved positions from the front, however wide the gaps among them.
+func (f *front) take() (from, to history.Pos) {
+	f.stride = min(max(4*f.stride, history.DefaultInterval), 1<<22)
+	from = history.MaxPos
+	for left := f.stride; left > 0 && len(f.parts) > 0; {
+		part, rest := &f.parts[0], f.parts[1:]
+		if f.backward {
+			part, rest = &f.parts[len(f.parts)-1], f.parts[:len(f.parts)-1]
+		}
+		n := min(left, part.To+1-part.From)
+		if f.backward {
+			from, to, part.To = part.To+1-n, max(to, part.To), part.To-n
+		} else {
+			from, to, part.From = min(from, part.From), part.From+n-1, part.From+n
+		}
+		if left -= n; part.From > part.To {
+			f.parts = rest
+		}
+	}
+	return from, to
 }

@@ -1,6 +1,6 @@
 // Package inspect answers the questions around a verdict: what a log holds,
-// what replaying it gives, what a state was, what became of an event, and what
-// two reported hashes mean. Its memory grows with a room's state, never with
+// what replaying it gives, what a state was, what became of an event, and where
+// two reported hashes lie. Its memory grows with a room's state, never with
 // its history.
 package inspect
 
@@ -14,11 +14,14 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// Open opens a room for one goroutine, which has no use for the large cache that a verdict wants.
+// cacheBytes suits one goroutine, which has no use for the large cache that a verdict wants.
+const cacheBytes = 96 << 20
+
+// Open opens a room for inspection.
 func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
 	room, err := timeline.Open(ctx, src, name)
 	if err == nil {
-		room.CacheBytes = 96 << 20
+		room.CacheBytes = cacheBytes
 	}
 	return room, err
 }
@@ -29,8 +32,23 @@ type Visit func(e *timeline.Entry, state history.StateHash) error
 // Walk visits what is saved of a range, in order, with the recorded state
 // hashes. It steps over the ranges that the log is known to lack.
 func Walk(log *timeline.Log, from, to history.Pos, visit Visit) error {
+	return walk(log, from, to, func(e *timeline.Entry, at *position) error { return visit(e, at.state) })
+}
+
+// position is the recorded state hash after a record. A blind one lacks what the replica did in a gap.
+type position struct {
+	state history.StateHash
+	blind bool
+}
+
+func walk(log *timeline.Log, from, to history.Pos, visit func(*timeline.Entry, *position) error) error {
+	var at position
+	var last history.Pos
 	for _, part := range Saved(log, from, to) {
-		state, err := stateBefore(log, part.From)
+		gap, err := log.GapBefore(part.From)
+		if at.blind = true; err == nil && (last == 0 || last+gap+1 != part.From) {
+			at, err = positionBefore(log, part.From)
+		}
 		if err != nil {
 			return err
 		}
@@ -38,8 +56,8 @@ func Walk(log *timeline.Log, from, to history.Pos, visit Visit) error {
 			if err != nil {
 				return err
 			}
-			state = state.After(e.Record)
-			if err := visit(e, state); err != nil {
+			at, last = position{at.state.After(e.Record), at.blind && e.Kind == history.Event}, e.Pos
+			if err := visit(e, &at); err != nil {
 				return err
 			}
 		}
@@ -62,35 +80,39 @@ func Saved(log *timeline.Log, from, to history.Pos) (parts []source.Range) {
 	return parts
 }
 
-// stateBefore returns the recorded state hash just before pos. After records
-// that were captured and then lost, only a later checkpoint knows it.
-func stateBefore(log *timeline.Log, pos history.Pos) (history.StateHash, error) {
+// positionBefore says where the log stood just before pos. After records that
+// were captured and then lost, only a later checkpoint knows that.
+func positionBefore(log *timeline.Log, pos history.Pos) (position, error) {
 	progress, err := log.ProgressAt(pos - 1)
 	if err != nil {
-		return history.StateHash{}, err
+		return position{}, err
 	}
-	if !progress.Blind {
-		return progress.State, nil
+	known := position{progress.State, progress.Blind}
+	if !known.blind {
+		return known, nil
 	}
-	end := Saved(log, pos, log.End)[0].To
+	end := log.End
+	if lacking := log.Lacks(pos, end); len(lacking) > 0 {
+		end = lacking[0].From - 1
+	}
 	var next history.Checkpoint
 	for reach, at := history.Pos(history.DefaultInterval), pos-1; next.Pos < pos && at < end; reach *= 2 {
 		at = min(pos+reach, end)
 		if next, err = log.Checkpoint(at); err != nil {
-			return history.StateHash{}, err
+			return position{}, err
 		}
 	}
 	if next.Pos < pos {
-		return progress.State, nil
+		return known, nil
 	}
 	var change history.StateHash
 	for e, err := range log.Scan(pos, next.Pos) {
 		if err != nil || e.Kind != history.Event {
-			return progress.State, err
+			return known, err
 		}
 		change = change.After(e.Record)
 	}
-	return next.State.Sub(change), nil
+	return position{next.State.Sub(change), next.Blind}, nil
 }
 
 // Lacking is an error that names missing ranges, or nil if there are none.

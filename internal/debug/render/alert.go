@@ -2,45 +2,56 @@ package render
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
-// explainAlert says what two reported hashes mean, the conclusion first.
-func explainAlert(alert *inspect.Alert) []string {
-	x, y := alert.Hashes[0], alert.Hashes[1]
-	if x.Ahead > y.Ahead {
-		x, y = y, x
+// tellAlert leads with what the two reported hashes differ by, where that is no split.
+func (v *Verdict) tellAlert(s *story) {
+	switch v.Alert.Meaning {
+	case inspect.Behind:
+		s.Headline = lacksEvents(v.Behind[0])
+		s.Lead = []string{"That is all that the hashes differ by. It may only be late, but a lost message looks just the same."}
+	case inspect.Same:
+		s.Headline, s.Lead = "the two hashes stand for the same state", nil
+	case inspect.NotFound:
+		s.Lead = slices.Insert(s.Lead, 0, "A reported hash was not found, and may lie in what is missing.")
+	case inspect.Diverged, inspect.Incomparable:
 	}
-	var lines []string
-	switch {
-	case alert.Meaning == inspect.Behind && x.Ahead == 0:
-		lines = append(lines, fmt.Sprintf("They differ only because %s was %s behind %s. With the same events, the two match.",
-			Name(x.Replica), Count(y.Ahead, "event"), Name(y.Replica)))
-	case alert.Meaning == inspect.Behind:
-		lines = append(lines, fmt.Sprintf("They differ only because each was behind the other: %s lacked %s, and %s lacked %d. With the same events, the two match.",
-			Name(x.Replica), Count(y.Ahead, "event"), Name(y.Replica), x.Ahead))
-	case alert.Meaning == inspect.Diverged && y.Ahead == 0:
-		lines = append(lines, "The difference is real: neither replica was behind.")
-	case alert.Meaning == inspect.Diverged:
-		lines = append(lines, "The difference is real: the replicas held different events, but they differ with the same ones too.")
-	case alert.Meaning == inspect.Same:
-		lines = append(lines, "They stand for the same state.")
-	case alert.Meaning == inspect.Incomparable:
-		lines = append(lines, "They can't be compared, since the history between them is not whole or doesn't replay.")
-	default:
-		lines = append(lines, "They were not found on two different replicas.")
-	}
-	for _, s := range alert.Hashes {
+	var places []string
+	for _, seen := range v.Alert.Hashes {
 		switch {
-		case s.Pos != 0:
-			lines = append(lines, fmt.Sprintf("%s is %s at position %d, %s.", Name(s.Hash), Name(s.Replica), s.Pos, s.Time.Format(time.RFC3339)))
-		case s.Replica != "":
-			lines = append(lines, fmt.Sprintf("%s is nowhere in the saved history of %s.", Name(s.Hash), Name(s.Replica)))
+		case seen.Pos != 0:
+			places = append(places, fmt.Sprintf("%s is %s at position %d, %s.", Name(seen.Hash), Name(seen.Replica), seen.Pos, moment(seen.Time)))
+		case seen.Replica != "":
+			places = append(places, fmt.Sprintf("%s is nowhere in the saved history of %s.", Name(seen.Hash), Name(seen.Replica)))
 		default:
-			lines = append(lines, Name(s.Hash)+" is nowhere in the saved history.")
+			places = append(places, Name(seen.Hash)+" is nowhere in the saved history.")
 		}
 	}
-	return lines
+	s.add("The reported hashes", places...)
 }
+
+func lacksEvents(b verdict.Behind) string {
+	text := fmt.Sprintf("replica %s lacks event %s", Name(b.Replica), eventName(&b.First))
+	if b.Events > 1 {
+		text += fmt.Sprintf(" and %s", Count(b.Events-1, "other"))
+	}
+	return text
+}
+
+func behind(all []verdict.Behind) (lines []string) {
+	for _, b := range all {
+		line := capital(lacksEvents(b)) + "."
+		if !b.Since.IsZero() {
+			line += fmt.Sprintf(" Another applied %s at %s.", eventName(&b.First), moment(b.Since))
+		}
+		lines = append(lines, line)
+	}
+	return fold(lines, "more replica")
+}
+
+func moment(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.999Z") }

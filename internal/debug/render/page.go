@@ -1,10 +1,12 @@
 package render
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,26 +28,33 @@ var (
 
 type page struct {
 	story
-	Style    template.CSS
-	Replicas string
-	Lanes    *drawing
-	Extents  []extent
-	Probes   []probe
+	Style       template.CSS
+	Replicas    string
+	Folded      int // logs that are left out of Extents
+	Extents     []extent
+	Probes      []probe // between the replicas of the split
+	OtherProbes []probe
 }
 
 // HTML writes the verdict as one page that runs no script and fetches nothing.
 func (v *Verdict) HTML(w io.Writer) error {
-	capital := func(sentence string) string { return strings.ToUpper(sentence[:1]) + sentence[1:] }
 	t, err := template.New("page").Funcs(template.FuncMap{"capital": capital}).Parse(pageTemplate)
 	if err != nil {
 		return err
 	}
-	p := page{story: v.story(pageWidth), Style: template.CSS(pageStyle), Replicas: Names(v.Replicas), Probes: probes(v.Probes)}
+	p := page{story: v.story(pageWidth), Style: template.CSS(pageStyle), Replicas: Names(v.Replicas)}
 	if v.Scene != nil {
-		p.Lanes = draw(v.Scene)
+		p.Splits[0].Lanes = draw(v.Scene)
 	}
 	if v.Outcome != verdict.Split {
-		p.Extents = extents(v.Report)
+		p.Extents, p.Folded = extents(v.Report)
+	}
+	for i, row := range probes(v.Probes) {
+		if c, pair := v.Leading(), v.Probes[i].Replicas; c != nil && (pair == c.Evidence.Pair || pair == [2]string{c.Evidence.Pair[1], c.Evidence.Pair[0]}) {
+			p.Probes = append(p.Probes, row)
+		} else {
+			p.OtherProbes = append(p.OtherProbes, row)
+		}
 	}
 	return t.Execute(w, p)
 }
@@ -62,15 +71,24 @@ type hole struct {
 	Title       string
 }
 
-func extents(report *verdict.Report) []extent {
+// extents draws the logs that lack something, and a few others.
+func extents(report *verdict.Report) (bars []extent, folded int) {
 	// The bars share one scale, and leave room for a range whose end is unknown.
-	const scale = 90
-	logs := slices.Clone(report.Logs)
+	const scale, mostHoles = 90, 200
+	byReplica, lacks := map[string]verdict.Log{}, map[string][]verdict.Missing{}
 	for _, replica := range report.Replicas {
-		if !slices.ContainsFunc(logs, func(log verdict.Log) bool { return log.Replica == replica }) {
-			logs = append(logs, verdict.Log{Replica: replica, From: 1})
-		}
+		byReplica[replica] = verdict.Log{Replica: replica, From: 1}
 	}
+	for _, m := range report.Missing {
+		byReplica[m.Replica], lacks[m.Replica] = verdict.Log{Replica: m.Replica, From: 1}, append(lacks[m.Replica], m)
+	}
+	for _, log := range report.Logs {
+		byReplica[log.Replica] = log
+	}
+	logs := slices.SortedFunc(maps.Values(byReplica), func(x, y verdict.Log) int {
+		return cmp.Or(min(len(lacks[y.Replica]), 1)-min(len(lacks[x.Replica]), 1), strings.Compare(x.Replica, y.Replica))
+	})
+	logs = logs[:min(len(logs), mostItems)]
 	first, last := history.Pos(history.MaxPos), history.Pos(1)
 	for _, log := range logs {
 		first, last = min(first, log.From), max(last, log.To)
@@ -82,30 +100,25 @@ func extents(report *verdict.Report) []extent {
 	}
 	percent := func(pos history.Pos) float64 { return scale * float64(pos-first) / float64(max(last+1-first, 1)) }
 
-	bars := make([]extent, len(logs))
-	for i, log := range logs {
+	for _, log := range logs {
 		bar := extent{Replica: Name(log.Replica), Label: "nothing in the range"}
 		if log.To >= log.From {
 			bar.Held, bar.Label = percent(log.To+1), fmt.Sprintf("positions %d-%d", log.From, log.To)
 		}
-		var lacked []string
-		for _, m := range report.Missing {
-			if m.Replica != log.Replica {
-				continue
-			}
+		lacked := lacks[log.Replica]
+		for _, m := range lacked[:min(len(lacked), mostHoles)] {
 			right := 100.0
 			if m.To != nil {
 				right = percent(*m.To + 1)
 			}
 			bar.Holes = append(bar.Holes, hole{percent(m.From), right - percent(m.From), Lacks(m)})
-			lacked = append(lacked, span(m))
 		}
 		if len(lacked) > 0 {
-			bar.Label += "; lacks " + list(lacked)
+			bar.Label += "; lacks " + someOf(lacked, span)
 		}
-		bars[i] = bar
+		bars = append(bars, bar)
 	}
-	return bars
+	return bars, len(byReplica) - len(bars)
 }
 
 type probe struct {

@@ -109,14 +109,14 @@ const faults = `[
 
 func TestPagesInABrowser(t *testing.T) {
 	browser := startBrowser(t)
-	abc, b := []string{"a", "b", "c"}, []int{1}
+	abc, b, told := []string{"a", "b", "c"}, []int{1}, stories()
 	for name, c := range map[string]struct {
 		verdict  *render.Verdict
 		headline string
 		counts   map[string]int // of the elements that a selector matches
 	}{
 		"misapplied": {judge(t, "doc-42", abc, sim.Fault{Kind: sim.Misapplied, Replicas: b, Key: "k4", Add: true}), "Replica b misapplied event",
-			map[string]int{".stop.wrong": 1, ".stop.culprit": 2, "path.cut": 1, ".values mark": 2, ".rail": 3, ".probes": 1}},
+			map[string]int{".stop.wrong": 1, ".stop.culprit": 2, "path.cut": 1, ".values mark": 2, ".rail": 3, "section > .probes": 1}},
 		"order": {judge(t, "doc-42", abc, sim.Fault{Kind: sim.Order, Key: "title"}), "don't commute",
 			map[string]int{".stop.culprit": 3, ".stop.other": 3, "path.cut": 1}},
 		"content": {judge(t, "doc-42", abc, sim.Fault{Kind: sim.Content, Replicas: b, Key: "title"}), "has different content",
@@ -129,7 +129,12 @@ func TestPagesInABrowser(t *testing.T) {
 			map[string]int{".stop.wrong": 1, ".stop.other": 1, "path.cut": 1}},
 		"refused": {judge(t, "doc-42", abc, sim.Fault{}, source.Range{Replica: "b", From: 4100, To: 6355}, source.Range{Replica: "c", From: 15000, To: 15001}),
 			"2 ranges are missing", map[string]int{".missing": 2, ".held": 3, "svg": 0}},
-		"agree": {judge(t, "doc-42", abc, sim.Fault{}), "No split", map[string]int{".missing": 0, ".held": 3}},
+		"agree":    {judge(t, "doc-42", abc, sim.Fault{}), "No split", map[string]int{".missing": 0, ".held": 3}},
+		"disputed": {told["disputed"], "dispute the outcome", map[string]int{".values.even": 1}},
+		"minority": {told["minority"], "misapplied", map[string]int{".lead": 2}},
+		"lead":     {told["lead in a crowd"], "100 ranges", map[string]int{".held": 8, ".missing": 8, ".culprit h2": 1}},
+		"page":     {told["page of a lasting"], "u:4", map[string]int{".culprit": 2}},
+		"fix":      {told["fix"], "expected values", map[string]int{"body.agree": 1}},
 		"markup": {judge(t, markup, []string{"a" + markup, "b" + markup, "c"}, sim.Fault{Kind: sim.Misapplied, Replicas: b, Key: markup}),
 			"<script>alert(1)</script>", map[string]int{".stop.wrong": 1}},
 	} {

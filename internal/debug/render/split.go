@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -14,7 +15,10 @@ const mostValues = 10
 
 // split is one culprit in words.
 type split struct {
+	Title             string // what it is to the report; empty where it heads it
 	Headline, Meaning string
+	Doubts            []string // why not to take it at its word
+	Lanes             *drawing
 	Facts             []fact
 	Expected, Actual  side
 	Even              bool // neither side is the right one
@@ -47,9 +51,12 @@ func describe(c *verdict.Culprit, width int) split {
 	if c.Replica != "" {
 		add("replica", Name(c.Replica), true)
 	}
+	if !c.Time.IsZero() {
+		add("when", moment(c.Time), false)
+	}
 	add("keys", Names(c.Keys), true)
 	if c.Kind != verdict.Drift {
-		add("applied on", positions(c.Positions), false)
+		add("applied on", positions(c.Positions, c), false)
 	}
 	evidence := c.Evidence
 	first, second := evidence.Payloads[evidence.Pair[0]], evidence.Payloads[evidence.Pair[1]]
@@ -64,12 +71,14 @@ func describe(c *verdict.Culprit, width int) split {
 	}
 	if c.With != nil {
 		add("with event", eventName(c.With), true)
-		add("applied on", positions(c.WithPositions), false)
+		add("applied on", positions(c.WithPositions, c), false)
 		if evidence.WithPayload != nil {
 			add("payload", Value(evidence.WithPayload, width), true)
 		}
 	}
-	add("builds", builds(evidence.Builds), false)
+	if s.Facts = append(s.Facts, outcomes(c, width)...); len(c.Outcomes) == 0 {
+		add("builds", builds(evidence.Builds), false)
+	}
 	switch {
 	case c.Unfollowed:
 	case c.Healed:
@@ -79,6 +88,13 @@ func describe(c *verdict.Culprit, width int) split {
 	}
 	if evidence.Reproduced > 0 {
 		add("reducer", "reproduces the replicas on "+Count(evidence.Reproduced, "event")+" nearby", false)
+	}
+
+	if !c.Witnessed {
+		s.Doubts = append(s.Doubts, "Only the reducer shows this split: the records alone don't. It is only as sure as the reducer is.")
+	}
+	if warning := minority(c); warning != "" {
+		s.Doubts = append(s.Doubts, warning)
 	}
 
 	shown := evidence.Values[:min(len(evidence.Values), mostValues)]
@@ -96,7 +112,11 @@ func Headline(c *verdict.Culprit) string { return explain(c).Headline }
 // explain says what a kind of split means, and what its two columns of values are.
 func explain(c *verdict.Culprit) split {
 	event, replica := eventName(c.ID), Name(c.Replica)
-	first, second := c.Evidence.Pair[0], c.Evidence.Pair[1]
+	first, second := Name(c.Evidence.Pair[0]), Name(c.Evidence.Pair[1])
+	both := "replicas " + first + " and " + second
+	if first == second {
+		both, second = "two lineages of replica "+first, second+"'s other lineage"
+	}
 	say := fmt.Sprintf
 	switch c.Kind {
 	case verdict.Misapplied:
@@ -106,21 +126,29 @@ func explain(c *verdict.Culprit) split {
 			Expected: side{"expected", "what the reducer gives"},
 			Actual:   side{"actual", say("what %s recorded", replica)},
 		}
+	case verdict.Disputed:
+		return split{
+			Headline: say("%s dispute the outcome of event %s", both, event),
+			Meaning:  "From the same inputs they recorded different outcomes. The reducer takes no side: it reproduces each, as two builds do, or neither, or isn't deterministic here.",
+			Expected: side{"on " + first, "what it recorded"},
+			Actual:   side{"on " + second, "what it recorded"},
+			Even:     true,
+		}
 	case verdict.Order:
+		orders := order(c)
 		return split{
 			Headline: say("events %s and %s don't commute", event, eventName(c.With)),
-			Meaning: say("Replicas %s and %s applied them in different orders. Each followed the reducer, so the fault is in the merge.",
-				Name(first), Name(second)),
-			Expected: side{"on " + Name(first), order(c, first)},
-			Actual:   side{"on " + Name(second), order(c, second)},
+			Meaning:  say("%s applied them in different orders. Each followed the reducer, so the fault is in the merge.", capital(both)),
+			Expected: side{"on " + first, orders[0]},
+			Actual:   side{"on " + second, orders[1]},
 			Even:     true,
 		}
 	case verdict.Content:
 		return split{
-			Headline: say("event %s has different content on %s and %s", event, Name(first), Name(second)),
+			Headline: say("event %s has different content on %s and %s", event, first, second),
 			Meaning:  "One id stands for two payloads, and they don't have the same effect.",
-			Expected: side{"on " + Name(first), "what its payload gives"},
-			Actual:   side{"on " + Name(second), "what its payload gives"},
+			Expected: side{"on " + first, "what its payload gives"},
+			Actual:   side{"on " + second, "what its payload gives"},
 			Even:     true,
 		}
 	case verdict.Duplicate:
@@ -134,25 +162,37 @@ func explain(c *verdict.Culprit) split {
 		return split{
 			Headline: say("replica %s skipped event %s", replica, event),
 			Meaning:  "It applied the event's descendants but never the event, which changes the state. Its capture has no gap there.",
-			Expected: side{"expected", say("with the event, as on %s", Name(first))},
+			Expected: side{"expected", say("with the event, as on %s", first)},
 			Actual:   side{"actual", "without it"},
 		}
-	default:
-		return split{
-			Headline: say("replica %s's state drifted %s", replica, between(c.Between)),
-			Meaning:  "No event is to blame: " + driftCause(c.Cause),
-			Expected: side{"expected", "what the last event left"},
-			Actual:   side{"actual", "what was found next"},
-		}
 	}
+	s := split{
+		Headline: say("replica %s's state drifted %s", replica, between(c.Between)),
+		Meaning:  "No event is to blame: " + driftCause(c),
+		Expected: side{"expected", "what the last event left"},
+		Actual:   side{"actual", "what was found next"},
+	}
+	if c.Replica == "" {
+		s.Headline = say("%s drifted apart", both)
+		if drifter := inspect.Drifter(c); drifter != "" {
+			s.Headline += say(", %s of %s", between(c.Between), Name(drifter))
+		}
+		s.Meaning += " The records don't show which of them is wrong."
+		s.Expected, s.Actual, s.Even = side{"on " + first, "what it held"}, side{"on " + second, "what it held"}, true
+	}
+	return s
 }
 
-func order(c *verdict.Culprit, replica string) string {
-	first, second := c.ID, c.With
-	if c.WithPositions[replica] < c.Positions[replica] {
-		first, second = second, first
+// order gives the two events' order on each of the pair.
+func order(c *verdict.Culprit) [2]string {
+	id, with, replica := eventName(c.ID), eventName(c.With), c.Evidence.Pair[0]
+	switch {
+	case replica == c.Evidence.Pair[1]: // the positions are of one lineage, and don't say which
+		return [2]string{"one order", "the other"}
+	case c.WithPositions[replica] < c.Positions[replica]:
+		id, with = with, id
 	}
-	return eventName(first) + ", then " + eventName(second)
+	return [2]string{id + ", then " + with, with + ", then " + id}
 }
 
 func between(ends *[2]history.Pos) string {
@@ -166,15 +206,35 @@ func between(ends *[2]history.Pos) string {
 	}
 }
 
-func driftCause(cause string) string {
-	switch cause {
-	case "restore":
+func driftCause(c *verdict.Culprit) string {
+	switch {
+	case c.Cause == "restore" && c.Replica != "":
 		return "it was restored from a snapshot that isn't the state of the events that it claims to hold."
-	case "check":
+	case c.Cause == "restore":
+		return "with the same events, a restored state isn't the other's."
+	case c.Cause == "check":
 		return "a whole-state check found a change that no event made."
+	case len(c.Keys) == 0:
+		return "with the same events and the same recorded keys, the product's own hashes differ. Some state isn't recorded, or the hash depends on more than the state."
+	case c.Replica == "":
+		return "they held different values that no recorded event gave them."
 	default:
 		return "something outside the reducer changed the state."
 	}
+}
+
+// positions lists where an event was applied, and only counts the replicas that have no part in the split.
+func positions(at map[string]history.Pos, c *verdict.Culprit) string {
+	var places []string
+	for _, replica := range inspect.Parties(c) {
+		if pos, applied := at[replica]; applied {
+			places = append(places, fmt.Sprintf("%s at %d", Name(replica), pos))
+		}
+	}
+	if more := len(at) - len(places); more > 0 {
+		places = append(places, Count(more, "other replica"))
+	}
+	return list(places)
 }
 
 func builds(byReplica map[string]string) string {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
-
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // TextWidth is how much of a value a terminal shows.
@@ -32,17 +30,16 @@ func (v *Verdict) Text(w io.Writer) error {
 	s := v.story(TextWidth)
 	var text bytes.Buffer
 	out := Table(&text)
-	outcome := string(s.Outcome)
-	if s.Outcome == verdict.Refused {
-		outcome = "refused, no verdict"
-	}
-	fmt.Fprintf(out, "room %s: %s: %s\n", s.Room, outcome, s.Headline)
+	fmt.Fprintf(out, "room %s: %s: %s\n", s.Room, s.Badge, s.Headline)
 	for _, line := range s.Lead {
 		fmt.Fprintf(out, "  %s\n", line)
 	}
-	for i, split := range s.Splits {
-		if i > 0 {
-			fmt.Fprintf(out, "\nLasting split, behind today's difference: %s\n  %s\n", split.Headline, split.Meaning)
+	for _, split := range s.Splits {
+		if split.Title != "" {
+			fmt.Fprintf(out, "\n%s: %s\n", split.Title, split.Headline)
+			for _, line := range append([]string{split.Meaning}, split.Doubts...) {
+				fmt.Fprintf(out, "  %s\n", line)
+			}
 		}
 		split.text(out)
 	}

@@ -1,8 +1,8 @@
 package render
 
 import (
-	"fmt"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
@@ -92,17 +92,34 @@ func Count[N ~int | ~int64 | ~uint64](n N, noun string) string {
 	return humanize.Comma(int64(n)) + " " + noun
 }
 
+// mostItems is where a list is cut short. The JSON has them all.
+const mostItems = 8
+
 // Names lists names as "a, b and c", and cuts a long list short.
-func Names(names []string) string {
-	const most = 8
-	shown := make([]string, min(len(names), most))
-	for i := range shown {
-		shown[i] = Name(names[i])
+func Names(names []string) string { return someOf(names, Name) }
+
+func someOf[T any](items []T, show func(T) string) string {
+	var shown []string
+	for _, item := range items[:min(len(items), mostItems)] {
+		shown = append(shown, show(item))
 	}
-	if len(names) > most {
-		shown = append(shown, fmt.Sprintf("%d more", len(names)-most))
+	if more := len(items) - len(shown); more > 0 {
+		shown = append(shown, humanize.Comma(int64(more))+" more")
 	}
 	return list(shown)
+}
+
+// fold cuts a list of lines short.
+func fold(lines []string, noun string) []string {
+	if len(lines) <= mostItems {
+		return lines
+	}
+	return append(lines[:mostItems:mostItems], "... and "+Count(len(lines)-mostItems, noun)+", which --json lists")
+}
+
+func capital(sentence string) string {
+	first, size := utf8.DecodeRuneInString(sentence)
+	return string(unicode.ToUpper(first)) + sentence[size:]
 }
 
 func list(items []string) string {

@@ -3,9 +3,7 @@ package render
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,14 +25,23 @@ type Verdict struct {
 	TriesFix bool           `json:"-"` // the reader wants to know what Case says of the reducer
 }
 
+// Leading is the split that the text and the page lead with, if there is any: for two hashes, the one that lasts.
+func (v *Verdict) Leading() *verdict.Culprit {
+	if v.Alert != nil && v.Lasting != nil {
+		return v.Lasting
+	}
+	return v.Culprit
+}
+
 // story is a verdict in words, for the text and the page alike. Captured text
 // in it has been through Name or Line.
 type story struct {
-	Outcome  verdict.Outcome
+	Outcome  verdict.Outcome // which sets the page's colour
+	Badge    string          // the answer in a word or two
 	Room     string
 	Headline string
 	Lead     []string // what the headline means
-	Splits   []split  // the culprit, and then the lasting one
+	Splits   []split  // the leading one first
 	Sections []section
 	Next     []Step
 }
@@ -45,31 +52,44 @@ type section struct {
 }
 
 func (v *Verdict) story(width int) story {
-	s := story{Outcome: v.Outcome, Room: Name(v.Room), Next: v.Next}
-	switch v.Outcome {
-	case verdict.Agree:
-		s.Headline = fmt.Sprintf("no split among replicas %s", Names(v.Replicas))
-	case verdict.Split:
-		s.Splits = []split{describe(v.Culprit, width)}
-		s.Headline, s.Lead = s.Splits[0].Headline, []string{s.Splits[0].Meaning}
-		if v.Lasting != nil {
-			s.Splits = append(s.Splits, describe(v.Lasting, width))
+	s := story{Outcome: v.Outcome, Badge: string(v.Outcome), Room: Name(v.Room), Next: v.Next}
+	tell := func(title string, c *verdict.Culprit) {
+		told := describe(c, width)
+		if told.Title = title; title == "" {
+			s.Headline, s.Lead = told.Headline, append([]string{told.Meaning}, told.Doubts...)
 		}
-	case verdict.Refused:
-		s.Headline, s.Lead = refusal(v.Report)
+		s.Splits = append(s.Splits, told)
+	}
+	const healed = "An earlier split, which healed"
+	switch {
+	case v.Outcome == verdict.Agree:
+		s.Headline = fmt.Sprintf("no split among replicas %s", Names(v.Replicas))
+	case v.Outcome == verdict.Refused:
+		s.Badge = "refused, no verdict"
+		if s.Headline, s.Lead = refusal(v.Report); v.Lead != nil {
+			tell("A lead, which is a real split but is not known to be the earliest", v.Lead)
+		}
+	case v.Alert != nil && v.Lasting != nil:
+		tell("", v.Lasting)
+		tell(healed, v.Culprit)
+	case v.Alert != nil && v.Culprit.Healed:
+		tell(healed, v.Culprit)
+	default:
+		if tell("", v.Culprit); v.Lasting != nil {
+			tell("Lasting split, behind today's difference", v.Lasting)
+		}
 	}
 	if v.Quick {
 		s.Lead = append(s.Lead, "This comes from bisection alone: an earlier split has not been ruled out.")
 	}
 	if v.Alert != nil {
-		lines := explainAlert(v.Alert)
-		s.Lead = append(s.Lead, "The reported hashes: "+strings.ToLower(lines[0][:1])+lines[0][1:])
-		s.add("The reported hashes", lines[1:]...)
+		v.tellAlert(&s)
 	}
 	if v.Case != nil {
 		v.tellCase(&s)
 	}
-	s.add("Notes", v.Notes...)
+	s.add("Behind: late, or a message was lost", behind(v.Behind)...)
+	s.add("Notes", fold(v.Notes, "more note")...)
 	s.add("Work", work(v.Report)...)
 	return s
 }
@@ -78,17 +98,23 @@ func (v *Verdict) tellCase(s *story) {
 	if v.Outcome == verdict.Agree {
 		s.Headline = "with this reducer, the case's events are no split"
 	}
-	switch {
-	case !v.TriesFix:
-	case v.Case.Fixed == nil:
-		s.Lead = append(s.Lead, "A fix can't be tested: "+v.Case.Fix+".")
-	case *v.Case.Fixed:
-		s.Lead = append(s.Lead, "The fix works: "+v.Case.Fix+".")
-	default:
-		s.Lead = append(s.Lead, "This is no fix: "+v.Case.Fix+".")
-	}
 	s.add("Rechecked from this case", v.Case.Rechecked...)
 	s.add("Taken from the original query", v.Case.Taken...)
+	if !v.TriesFix {
+		return
+	}
+	// What the records show under this reducer is then beside the point.
+	if s.Headline, s.Lead = v.Case.Fix, []string{"In the case, " + Headline(v.Case.Original) + "."}; len(s.Splits) > 0 {
+		s.Splits[0].Title = "The records, under this reducer"
+	}
+	switch {
+	case v.Case.Fixed == nil:
+		s.Outcome, s.Badge = verdict.Refused, "a fix can't be tested"
+	case *v.Case.Fixed:
+		s.Outcome, s.Badge = verdict.Agree, "the fix works"
+	default:
+		s.Outcome, s.Badge = verdict.Split, "this is no fix"
+	}
 }
 
 func (s *story) add(title string, lines ...string) {
@@ -110,6 +136,7 @@ var reasons = map[source.Reason]string{
 	source.Expired:     "What is needed lies before the start of retention.",
 	source.Earlier:     "The replicas already differed at --since, and no later culprit was found.",
 	source.Reducer:     "This reducer is not the replicas': it fails to reproduce them even where they agree.",
+	source.Disjoint:    "There is nothing to compare. Check that they are replicas of one room, and give an event the same id.",
 }
 
 func refusal(report *verdict.Report) (headline string, lead []string) {
@@ -120,7 +147,9 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 	case len(lead) == 1:
 		headline, lead = Lacks(report.Missing[0]), nil
 	case len(lead) > 1:
-		headline = Count(len(lead), "range") + " are missing"
+		headline, lead = Count(len(lead), "range")+" are missing", fold(lead, "more range")
+	case report.Reason == source.Disjoint:
+		headline = "some replicas share no event"
 	case report.Reason == source.Reducer:
 		headline = "the reducer " + Name(report.Reducer) + " doesn't reproduce these replicas"
 	case report.Reason == source.Earlier || report.Reason == source.Expired:
@@ -136,16 +165,10 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 }
 
 func repeatsRange(report *verdict.Report) bool {
-	return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool { return Unpack(m).String() == report.Detail })
-}
-
-// Unpack turns a report's missing range back into the source's.
-func Unpack(m verdict.Missing) source.Missing {
-	unpacked := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From}, Reason: m.Reason}
-	if m.To != nil {
-		unpacked.To = *m.To
-	}
-	return unpacked
+	return slices.ContainsFunc(report.Missing, func(m verdict.Missing) bool {
+		lacks := source.Missing{Range: source.Range{Replica: m.Replica, From: m.From, To: *cmp.Or(m.To, new(history.Pos))}, Reason: m.Reason}
+		return lacks.String() == report.Detail
+	})
 }
 
 // Lacks names a missing range.
@@ -166,14 +189,10 @@ func work(report *verdict.Report) []string {
 	if report.Outcome == verdict.Refused && report.Replayed == 0 {
 		return nil
 	}
-	var lines, extents []string
-	for _, log := range report.Logs {
-		if log.To >= log.From {
-			extents = append(extents, fmt.Sprintf("%s %d-%d", Name(log.Replica), log.From, log.To))
-		}
-	}
-	if len(extents) > 0 {
-		lines = append(lines, "The logs hold positions "+list(extents)+".")
+	var lines []string
+	if logs := slices.DeleteFunc(slices.Clone(report.Logs), func(log verdict.Log) bool { return log.To < log.From }); len(logs) > 0 {
+		extent := func(log verdict.Log) string { return fmt.Sprintf("%s %d-%d", Name(log.Replica), log.From, log.To) }
+		lines = append(lines, "The logs hold positions "+someOf(logs, extent)+".")
 	}
 	var did []string
 	if len(report.Probes) > 0 {
@@ -189,12 +208,4 @@ func work(report *verdict.Report) []string {
 			Count(swept.Examined, "event"), humanize.Comma(swept.Replayed)))
 	}
 	return lines
-}
-
-func positions(at map[string]history.Pos) string {
-	var places []string
-	for _, replica := range slices.Sorted(maps.Keys(at)) {
-		places = append(places, fmt.Sprintf("%s at %d", Name(replica), at[replica]))
-	}
-	return list(places)
 }

@@ -7,6 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -87,10 +90,8 @@ func (r *Room) Context() context.Context { return r.ctx }
 
 // Log finds a replica's log.
 func (r *Room) Log(replica string) (*Log, error) {
-	for _, log := range r.Logs {
-		if log.Replica == replica {
-			return log, nil
-		}
+	if i, found := slices.BinarySearchFunc(r.Logs, replica, func(l *Log, name string) int { return strings.Compare(l.Replica, name) }); found {
+		return r.Logs[i], nil
 	}
 	return nil, fmt.Errorf("room %q: %w %q", r.Name, ErrNoReplica, replica)
 }
@@ -103,19 +104,27 @@ func (r *Room) ReadTogether(logs []*Log) {
 	r.together = logs
 }
 
-// Lacks lists what is missing between two positions, expired ones included.
+// Lacks lists what is missing between two positions, expired ones included. The caller must not change the list.
 func (l *Log) Lacks(from, to history.Pos) []source.Missing {
-	var lacking []source.Missing
-	expired := source.Missing{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Expired}
+	first := sort.Search(len(l.Missing), func(i int) bool { return l.Missing[i].To == 0 || l.Missing[i].To >= from })
+	end := sort.Search(len(l.Missing), func(i int) bool { return l.Missing[i].From > to })
+	lacking := l.Missing[first:max(first, end):max(first, end)]
 	if from <= min(to, l.Expired) {
-		lacking = append(lacking, expired)
-	}
-	for _, m := range l.Missing {
-		if m.From <= to && (m.To == 0 || m.To >= from) {
-			lacking = append(lacking, m)
-		}
+		return slices.Concat([]source.Missing{{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Expired}}, lacking)
 	}
 	return lacking
+}
+
+// GapBefore counts the positions just before a saved one that its recorder never captured.
+func (l *Log) GapBefore(pos history.Pos) (history.Pos, error) {
+	if len(l.Lacks(pos-1, pos-1)) == 0 {
+		return 0, nil
+	}
+	c, err := l.chunkAt(pos, pos)
+	if err != nil || c.spans[0].First() != pos {
+		return 0, err
+	}
+	return history.Pos(c.spans[0].Gap), nil
 }
 
 // ChainAt returns the chain hash after the record at pos.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -141,6 +142,12 @@ func (m Missing) String() string {
 		return fmt.Sprintf("replica %q lacks positions from %d on (%s)", m.Replica, m.From, m.Reason)
 	}
 	return fmt.Sprintf("replica %q lacks positions %d-%d (%s)", m.Replica, m.From, m.To, m.Reason)
+}
+
+// Gravest picks, of one or more ranges, the one whose reason a refusal gives: the least likely to pass.
+func Gravest(missing []Missing) Missing {
+	gravity := []Reason{Chain, Gap, Expired, Unavailable, Unflushed}
+	return slices.MinFunc(missing, func(x, y Missing) int { return slices.Index(gravity, x.Reason) - slices.Index(gravity, y.Reason) })
 }
 
 // MissingError names what a read lacked.

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// judgeAlert gives the verdict on the two states that --hash names.
+func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (*render.Verdict, error) {
+	bar, bytesBefore := b.app.startProgress("finding the hashes"), src.BytesRead()
+	alert, unfound := inspect.FindHashes(ctx, src, inspect.AlertQuery{
+		Room: b.query.Room, Replicas: b.query.Replicas, Hashes: [2]string(b.hashes), Around: b.around, Progress: bar.Update,
+	})
+	switch bar.Stop(); {
+	case unfound == nil:
+		b.query.States = alert.States()
+	case !isRefusal(unfound):
+		return nil, unfound
+	}
+	report, err := b.bisect(ctx, src)
+	if err != nil && unfound == nil || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	if unfound == nil {
+		alert.Settle(report)
+	} else {
+		report = b.refuseAlert(report, unfound)
+	}
+	report.BytesRead = src.BytesRead() - bytesBefore
+	return &render.Verdict{Report: report, Alert: alert}, nil
+}
+
+// refuseAlert is the report for hashes that may lie in what is missing. All that the
+// room's own report, if it has one, can give them is a lead.
+func (b *bisectCall) refuseAlert(room *verdict.Report, unfound error) *verdict.Report {
+	r := *cmp.Or(room, &verdict.Report{Room: b.query.Room, Replicas: append([]string{}, b.query.Replicas...), Reducer: b.query.Reducer.Name()})
+	if r.Outcome == verdict.Split {
+		r.Lead, r.Whole = cmp.Or(r.Lasting, r.Culprit), b.asked()
+	}
+	if r.Reason == source.Reducer { // whose lead no range proves
+		r.Lead, r.Whole = nil, nil
+	}
+	r.Outcome, r.Culprit, r.Lasting, r.Behind, r.Quick = verdict.Refused, nil, nil, nil, false
+	var lacking *source.MissingError
+	if !errors.As(unfound, &lacking) || len(lacking.Missing) == 0 {
+		r.Reason, r.Detail = source.Unavailable, unfound.Error()
+		return &r
+	}
+	r.Reason, r.Detail, r.Missing = source.Gravest(lacking.Missing).Reason, "", nil
+	for _, m := range lacking.Missing {
+		if r.Missing = append(r.Missing, verdict.Missing{Replica: m.Replica, From: m.From, Reason: m.Reason}); m.To != 0 {
+			r.Missing[len(r.Missing)-1].To = &m.To
+		}
+	}
+	return &r
+}

@@ -1,0 +1,119 @@
+package render_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/casefile"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+var night = time.Date(2026, 3, 1, 2, 54, 35, 0, time.UTC)
+
+func count(n int) json.RawMessage { return fmt.Appendf(nil, `{"count":%d}`, n) }
+
+// likes is a split at an event that adds a like, changed as given.
+func likes(seq uint64, change func(*verdict.Culprit)) *verdict.Culprit {
+	c := &verdict.Culprit{
+		ID: &history.ID{Origin: "u", Seq: seq}, Kind: verdict.Misapplied, Replica: "b", Keys: []string{"likes"}, Witnessed: true, Time: night,
+		Positions: map[string]history.Pos{"a": 7, "b": 8},
+		Evidence:  verdict.Evidence{Pair: [2]string{"a", "b"}, Values: []verdict.Value{{Key: "likes", Before: count(5), Expected: count(6), Actual: count(7)}}},
+	}
+	if change != nil {
+		change(c)
+	}
+	return c
+}
+
+func result(likes int, build string, replicas ...string) verdict.Result {
+	return verdict.Result{Replicas: replicas, Builds: []string{build}, After: map[string]json.RawMessage{"likes": count(likes)}}
+}
+
+// stories is a verdict of each form that has words of its own.
+func stories() map[string]*render.Verdict {
+	split := func(change func(*verdict.Culprit)) *render.Verdict {
+		return &render.Verdict{Report: &verdict.Report{Outcome: verdict.Split, Culprit: likes(4, change)}}
+	}
+	paged := func(r verdict.Report) *render.Verdict {
+		alert := &inspect.Alert{Hashes: [2]inspect.Sighting{{Hash: "aaaa", Replica: "a", Pos: 9, Time: night}, {Hash: "bbbb", Replica: "b", Pos: 8, Time: night}}}
+		alert.Settle(&r)
+		return &render.Verdict{Report: &r, Alert: alert}
+	}
+	fix := func(fixed *bool, why string) *render.Verdict {
+		v := split(nil)
+		v.Case, v.TriesFix = &casefile.Recheck{Fixed: fixed, Fix: why, Original: v.Culprit}, true
+		return v
+	}
+	disputed := func(c *verdict.Culprit) {
+		c.Kind, c.Replica, c.Outcomes = verdict.Disputed, "", []verdict.Result{result(6, "v1.8", "a"), result(7, "v1.9", "b")}
+	}
+	drift := func(c *verdict.Culprit) { c.Kind, c.ID, c.Between = verdict.Drift, nil, &[2]history.Pos{3, 8} }
+	healed, lags := likes(1, func(c *verdict.Culprit) { c.Healed = true }), []verdict.Behind{{Replica: "b", First: history.ID{Origin: "u", Seq: 3}, Events: 2, Since: night}}
+	yes, no, five := true, false, history.Pos(5)
+	crowd := &verdict.Report{Outcome: verdict.Refused, Reason: source.Gap, Replayed: 1, Lead: likes(7, nil)}
+	for i := range 1500 {
+		replica := fmt.Sprintf("pod-%04d", i)
+		crowd.Replicas, crowd.Logs = append(crowd.Replicas, replica), append(crowd.Logs, verdict.Log{Replica: replica, From: 1, To: 9})
+		if crowd.Lead.Positions[replica] = 7; i >= 1400 {
+			crowd.Missing = append(crowd.Missing, verdict.Missing{Replica: replica, From: 4, To: &five})
+		}
+	}
+	all := map[string]*render.Verdict{
+		"disputed":            split(disputed),
+		"disputed in one log": split(func(c *verdict.Culprit) { disputed(c); c.Evidence.Pair[0] = "b" }),
+		"majority": split(func(c *verdict.Culprit) {
+			c.Outcomes = []verdict.Result{result(6, "kv", "a", "c"), result(7, "kv", "b")}
+		}),
+		"minority": split(func(c *verdict.Culprit) {
+			c.Outcomes = []verdict.Result{result(6, "v1.9", "a"), result(7, "v1.8", "b", "c")}
+		}),
+		"unwitnessed":       split(func(c *verdict.Culprit) { c.Witnessed = false }),
+		"drift of nobody":   split(func(c *verdict.Culprit) { drift(c); c.Replica = "" }),
+		"drift of own hash": split(func(c *verdict.Culprit) { drift(c); c.Keys, c.Evidence.Values = nil, nil }),
+		"behind":            {Report: &verdict.Report{Outcome: verdict.Agree, Behind: lags}},
+		"disjoint":          {Report: &verdict.Report{Outcome: verdict.Refused, Reason: source.Disjoint}},
+		"lead in a crowd":   {Report: crowd},
+		"page of a lasting": paged(verdict.Report{Outcome: verdict.Split, Culprit: healed, Lasting: likes(4, nil)}),
+		"page of a healed":  paged(verdict.Report{Outcome: verdict.Split, Culprit: healed, Behind: lags}),
+		"page of one state": paged(verdict.Report{Outcome: verdict.Agree}),
+		"fix":               fix(&yes, "it gives the expected values"),
+		"no fix":            fix(&no, "it gives others"),
+		"no test of a fix":  fix(nil, "no reducer can mend it"),
+	}
+	for _, v := range all {
+		if v.Room, v.Reducer = "doc-42", "kv"; v.Replicas == nil {
+			v.Replicas = []string{"a", "b"}
+		}
+	}
+	return all
+}
+
+var update = flag.Bool("update", false, "rewrite testdata/stories.txt")
+
+func TestTheTextOfEachStory(t *testing.T) {
+	var text strings.Builder
+	all := stories()
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		fmt.Fprintf(&text, "-- %s --\n", name)
+		Check(all[name].Text(&text))
+	}
+	const path = "testdata/stories.txt"
+	if *update {
+		Check(os.WriteFile(path, []byte(text.String()), 0o600))
+	}
+	if text.String() != string(Must(os.ReadFile(path))) {
+		t.Errorf("the text is not that of %s; -update rewrites it\n%s", path, &text)
+	}
+}
