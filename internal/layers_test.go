@@ -1,0 +1,45 @@
+package internal_test
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+// layers are the folders here, from the lowest up.
+var layers = []string{"base", "format", "cluster", "send", "capture", "debug", "lab", "cli"}
+
+// Only tests may import from a higher folder. Files for other platforms count too.
+func TestFoldersImportOnlyDownwards(t *testing.T) {
+	folderOf := func(path string) string { return strings.Split(filepath.ToSlash(path), "/")[0] }
+	imports := 0
+	Check(filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		own := slices.Index(layers, folderOf(path))
+		if own < 0 {
+			t.Errorf("%s lies in none of the folders %v", path, layers)
+		}
+		for _, spec := range Must(parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)).Imports {
+			imported, isOurs := strings.CutPrefix(Must(strconv.Unquote(spec.Path.Value)), "example.com/splitpoint/internal/")
+			if !isOurs {
+				continue
+			}
+			if imports++; slices.Index(layers, folderOf(imported)) > own {
+				t.Errorf("%s imports %s, from a higher folder", path, imported)
+			}
+		}
+		return nil
+	}))
+	if imports == 0 {
+		t.Error("no file imports another of these packages: has the module's path changed?")
+	}
+}
