@@ -77,7 +77,7 @@ func (s *spell) ranked() (hosts []*host) {
 	return hosts
 }
 
-// shuffled returns two or three of the room's homes, and then the other nodes, each in any order.
+// shuffled returns two of the room's homes, and then the other nodes, in which the third home mostly comes first.
 func (s *spell) shuffled() []*host {
 	hosts := s.ranked()
 	for _, part := range [][]*host{hosts[:3], hosts[2:]}[:1+s.random.IntN(2)] {
@@ -139,10 +139,12 @@ func (s *spell) killTarget(spoolIntact bool) (restart func()) {
 	}
 }
 
-// ask gives the cluster a moment, and then puts the question.
+// ask puts the question, and at times again and again until the timeouts of the cluster's calls have passed.
 func (s *spell) ask() {
-	s.linger(patience)
-	s.room.look(s.room.ask)
+	for began, lasts := time.Now(), oneOf(s.random, 0, 15*time.Second); time.Since(began) <= lasts; {
+		s.linger(patience)
+		s.room.look(s.room.ask)
+	}
 }
 
 // wipe empties a node's disk. No other node may lack data then.

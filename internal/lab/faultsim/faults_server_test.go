@@ -66,18 +66,21 @@ func (s *spell) moveLog() {
 	}
 	s.note("%v leaves %s for %s", w.ledger, w.server.name, to.name)
 	w.close()
-	from := w.server.recorder
-	w.server = nil
+	from := w.server
+	w.server, w.tailsOn = nil, append(w.tailsOn, from)
 	s.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(s.ctx, s.lasts*time.Duration(s.random.IntN(2)))
 	defer cancel()
-	err := from.Flush(ctx)
+	err := from.flush(ctx)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	w.server, w.contested = to, err != nil
-	s.note("%v is on %s (contested: %v)", w.ledger, to.name, w.contested)
+	if w.server = to; err == nil {
+		w.tailsOn = slices.DeleteFunc(w.tailsOn, func(other *server) bool { return other == from })
+	}
+	w.contested = w.contested || (err != nil && s.seed < firstAimed)
+	s.note("%v is on %s (its tail is saved: %v)", w.ledger, to.name, err == nil)
 }
 
 // addTwin starts a second copy of a replica, whose history parts from the first one's.

@@ -31,9 +31,10 @@ type server struct {
 // writer is a replica that feeds its log to a server's recorder.
 type writer struct {
 	*ledger
-	server *server // nil while it moves, and once it has given up
-	twin   bool
-	closes bool // when it has no more; otherwise it idles
+	server  *server // nil while it moves, and once it has given up
+	twin    bool
+	tailsOn []*server // those that it left before they had saved all
+	closes  bool      // when it has no more; otherwise it idles
 
 	log    *recorder.Log
 	run    *run
@@ -142,8 +143,11 @@ func (s *server) restart(random *rand.Rand, spoolIntact bool) {
 			w.floor = w.next - 1
 		}
 	}
-	for _, run := range s.runsOn(s) {
-		if !spoolIntact {
+	if !spoolIntact {
+		for _, w := range s.writers {
+			w.contested = w.contested || slices.Contains(w.tailsOn, s)
+		}
+		for _, run := range s.runsOn(s) {
 			run.lost, run.endless = time.Now(), !run.closed && run.process == s.running
 		}
 	}
