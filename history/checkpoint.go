@@ -81,21 +81,15 @@ func (p *Progress) Advance(r *Record) (repeat bool, err error) {
 		p.PassGap()
 	}
 	p.Pos, p.State, p.Blind = r.Pos, p.State.After(r), p.Blind && r.Kind == Event
-	origins := p.Cut.origins
 	switch {
 	case r.Kind == Restore, r.Kind == Check && p.Gapped && len(r.Extra.Cut) > 0:
-		cut, err := ReadCut(origins, r.Extra.Cut)
+		cut, err := ReadCut(p.Cut.origins, r.Extra.Cut)
 		if err != nil {
 			return false, err
 		}
 		p.Cut, p.Gapped = cut, false
 	case r.Kind == Event:
-		if !p.Cut.Add(origins.Dot(r.ID)) {
-			return true, nil
-		}
-		for _, parent := range r.Parents {
-			p.Cut.Mention(origins.Dot(parent))
-		}
+		return !p.Cut.AddEvent(r), nil
 	}
 	return false, nil
 }

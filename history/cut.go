@@ -84,6 +84,17 @@ func (c *Cut) Apply(d Dot, parents []Dot) bool {
 	return true
 }
 
+// AddEvent is Apply for an event's record.
+func (c *Cut) AddEvent(r *Record) bool {
+	if !c.Add(c.origins.Dot(r.ID)) {
+		return false
+	}
+	for _, parent := range r.Parents {
+		c.Mention(c.origins.Dot(parent))
+	}
+	return true
+}
+
 // AddThrough puts an event in the cut, with all its origin's earlier ones.
 func (c *Cut) AddThrough(d Dot) {
 	other := NewCut(c.origins)

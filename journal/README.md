@@ -25,6 +25,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
+| [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |
 | [Choosing nodes](choosing-nodes.md) | Why did help for slow nodes make them slower, and what kept an outage's backlog waiting? |
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |

@@ -16,8 +16,8 @@ type Event struct {
 	ID      history.ID
 	Parents []history.ID // the direct causal parents, in any order
 	Payload []byte       // JSON
-	// Changes holds every key that the event may read or write, in any order,
-	// with its JSON values. A value that is empty or null is absent.
+	// Changes holds every key that the event read or wrote, in any order, with
+	// its JSON values. A value that is empty or null is absent. See reducer.Track.
 	Changes []history.Change
 	Time    time.Time // when it was applied; zero leaves that to the recorder
 	Build   string    // the reducer build that applied it; empty means "kv"
@@ -33,17 +33,27 @@ type Whole struct {
 	State []byte
 }
 
-// State describes a replica's whole state, for Restore and Check.
+// State describes a replica's whole state, for Restore, Check and Snapshot.
 type State struct {
 	Pos history.Pos // as in Event
-	// Cut holds, for each origin, the last event in the state. Check ignores it.
+	// Cut holds, for each origin, the last event in the state. Check ignores it,
+	// and Snapshot works it out if it is nil.
 	Cut map[string]uint64
+	// Provenance is what Snapshot returned. In Restore it takes the place of Cut.
+	Provenance Provenance
 	// Values lists every key with its JSON value, which lets a report name the
 	// keys that differ. For a large state leave it nil, and give Hash.
 	Values  map[string][]byte
 	Hash    history.StateHash // from HashState
 	Time    time.Time
 	OwnHash string
+	Whole   *WholeState // in place of Values and Hash, in a log whose events have Whole
+}
+
+// WholeState is a state that can't be split by key. Both fields are optional.
+type WholeState struct {
+	Hash  string // the product's own
+	State []byte // JSON
 }
 
 // HashState returns the state hash of keys with JSON values. The hashes of
@@ -60,29 +70,29 @@ func HashState(values iter.Seq2[string, []byte]) (hash history.StateHash, err er
 }
 
 func (w *Whole) changes() []history.Change {
-	quote := func(hash string) []byte {
-		if hash == "" {
-			return nil
-		}
-		return canon.AppendText(nil, hash)
+	return []history.Change{{Key: history.WholeKey, Before: quoteHash(w.Before), After: quoteHash(w.After)}}
+}
+
+func quoteHash(hash string) []byte {
+	if hash == "" {
+		return nil
 	}
-	return []history.Change{{Key: history.WholeKey, Before: quote(w.Before), After: quote(w.After)}}
+	return canon.AppendText(nil, hash)
 }
 
 // record leaves the hash of a listed state to the canonicaliser.
 func (s *State) record(kind history.Kind) *history.Record {
 	r := &history.Record{Kind: kind, Pos: s.Pos, Extra: &history.Extra{OwnHash: s.OwnHash, State: s.Hash, Listed: s.Values != nil}}
 	setTime(r, s.Time)
+	if s.Whole != nil {
+		r.Extra = &history.Extra{OwnHash: s.OwnHash, Whole: true, Snapshot: s.Whole.State, Listed: s.Whole.Hash != ""}
+		if r.Extra.Listed {
+			r.Changes = []history.Change{{Key: history.WholeKey, After: quoteHash(s.Whole.Hash)}}
+		}
+		return r
+	}
 	for key, value := range s.Values {
 		r.Changes = append(r.Changes, history.Change{Key: key, After: value})
-	}
-	if kind == history.Restore {
-		var origins history.Origins
-		cut := history.NewCut(&origins)
-		for origin, seq := range s.Cut {
-			cut.AddThrough(origins.Dot(history.ID{Origin: origin, Seq: seq}))
-		}
-		r.Extra.Cut = cut.Bytes()
 	}
 	return r
 }

@@ -29,6 +29,7 @@ const (
 type Log struct {
 	// What Append touches comes first: among many logs, its cost is cache misses.
 	recorder *Recorder
+	applied  *applied
 	mu       sync.Mutex // guards the fields down to lost
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
@@ -52,6 +53,9 @@ type intake struct {
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
 	l := &Log{recorder: r, id: id, queue: queue}
+	if r.options.TrackCuts {
+		l.applied = new(applied)
+	}
 	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
 	return l
 }
@@ -79,29 +83,46 @@ func (l *Log) Append(e *Event) error {
 	if extra.Whole || extra.Build != "" || extra.OwnHash != "" {
 		r.Extra = &extra
 	}
-	return l.append(&r, 0, false)
+	return l.appendNoted(&r)
 }
 
 // Restore records that the replica's state was replaced. Call it whenever a
 // replica starts from anything but an empty state on an empty log: after a
 // restart, a rollback, a late join or a resync from a peer.
-func (l *Log) Restore(s *State) error { return l.append(s.record(history.Restore), 0, false) }
+func (l *Log) Restore(s *State) (err error) {
+	r := s.record(history.Restore)
+	if s.Provenance == "" {
+		r.Extra.Cut = encodeCut(s.Cut)
+	} else if r.Extra.Cut, r.Extra.From, err = s.Provenance.read(l.Room()); err != nil {
+		return errors.Join(err, l.Skip(s.Pos))
+	}
+	return l.appendNoted(r)
+}
 
 // Check records what the replica's whole state really is, which exposes a change
 // to a key that no event touches.
-func (l *Log) Check(s *State) error { return l.append(s.record(history.Check), 0, false) }
+func (l *Log) Check(s *State) error { return l.appendNoted(s.record(history.Check)) }
+
+func (l *Log) appendNoted(r *history.Record) error {
+	l.applied.note(r)
+	return l.append(r, 0, false)
+}
 
 // AppendRecord appends a record that is already in the canonical form which
 // history.Record describes, such as one that was read from a log. If it is
 // Stamped, the recorder gives it a new stamp.
-func (l *Log) AppendRecord(r *history.Record) error { return l.append(r, 0, true) }
+func (l *Log) AppendRecord(r *history.Record) error { return l.AppendTagged(r, 0) }
 
 // AppendTagged is AppendRecord with a number of the caller's, such as a line
 // number, that comes back in an Error about the record.
-func (l *Log) AppendTagged(r *history.Record, tag uint64) error { return l.append(r, tag, true) }
+func (l *Log) AppendTagged(r *history.Record, tag uint64) error {
+	l.applied.forget()
+	return l.append(r, tag, true)
+}
 
 // Skip records a gap at a position, as in Event, whose record can't be given.
 func (l *Log) Skip(pos history.Pos) error {
+	l.applied.forget()
 	if err := l.accept(nil, pos, ErrInvalid); !errors.Is(err, ErrInvalid) {
 		return err
 	}

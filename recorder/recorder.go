@@ -47,6 +47,10 @@ type Options struct {
 	// WaitWhenFull has Append wait for room in the spool instead of recording a
 	// gap. It suits bulk loads, and not servers.
 	WaitWhenFull bool
+	// TrackCuts has Append keep each log's cut, so that Snapshot needs no State.Cut.
+	// Turn it on unless the replicas keep version vectors. It is off since it adds
+	// 0.15 to 0.7 µs to an Append: see journal/snapshots.md.
+	TrackCuts bool
 	// FlushInterval is the least time between batches. A longer one makes them
 	// larger and cheaper, and acknowledgements later. The default is 75 ms, plus
 	// 0.4 ms for each of the cluster's recorders beyond 400, up to a second.

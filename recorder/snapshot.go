@@ -1,0 +1,142 @@
+package recorder
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"strings"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/field"
+)
+
+// ErrNoCut says that Snapshot can't tell which events the state holds.
+var ErrNoCut = errors.New("a snapshot needs State.Cut, or else Options.TrackCuts and a log that was given every event since its start or a Restore")
+
+// Provenance says which events a snapshot holds, and where it was taken. It is
+// ASCII text, to be stored as it is, and every later version reads it.
+//
+//	"sp1." and then, in URL-safe base64: room replica pos cut CRC-32(4)
+//
+// Its position is zero if that wasn't known yet.
+type Provenance string
+
+const provenancePrefix = "sp1."
+
+// Snapshot is Check for the moment at which the replica's state is saved or sent
+// to a peer. Keep its result with the snapshot, and give it to Restore, on any
+// server, as State.Provenance. It doesn't wait, and must not overlap an Append.
+// Unless the error is ErrNoCut, the result is good even if the check was lost.
+func (l *Log) Snapshot(s *State) (Provenance, error) {
+	r := s.record(history.Check)
+	if _, offset := l.position(); s.Cut != nil {
+		r.Extra.Cut = encodeCut(s.Cut)
+	} else {
+		r.Extra.Cut = l.applied.encode(s.Pos, offset > 0)
+	}
+	err := l.appendNoted(r)
+	if r.Extra.Cut == nil {
+		return "", errors.Join(ErrNoCut, err)
+	}
+	pos := s.Pos
+	if pos == 0 && err == nil {
+		pos, _ = l.position()
+	}
+	b := field.Text(field.Uints(field.Text(field.Text(nil, l.Room()), l.Replica()), uint64(pos)), r.Extra.Cut)
+	b = binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	return Provenance(provenancePrefix + base64.RawURLEncoding.EncodeToString(b)), err
+}
+
+// position returns that of the last counted record, and how many came before the
+// run. Both are zero until the nodes have told where the run goes.
+func (l *Log) position() (last history.Pos, offset uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil || l.queue.Word(wordOffset) == 0 {
+		return 0, 0
+	}
+	offset = l.queue.Word(wordOffset) - 1
+	return history.Pos(l.last + offset), offset
+}
+
+// read returns the cut and the source. A snapshot of another room, such as a template, has no source in this one.
+func (p Provenance) read(room string) (cut []byte, from history.Place, err error) {
+	text, known := strings.CutPrefix(string(p), provenancePrefix)
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	end := len(b) - crc32.Size
+	if !known || err != nil || end < 0 || crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
+		return nil, from, invalid("its provenance is damaged, or of a later version")
+	}
+	in := field.NewReader(b[:end])
+	if source, place := in.Text(), (history.Place{Replica: in.Text(), Pos: history.Pos(in.Uint())}); source == room && place.Pos != 0 {
+		from = place
+	}
+	return in.Bytes(), from, nil // the pump checks every cut
+}
+
+// applied is the cut of all that the host has appended, which is ahead of the pump's.
+// It is nil without Options.TrackCuts.
+type applied struct {
+	mu       sync.Mutex
+	cut      *history.Cut // nil until the first record
+	last     history.Pos  // the highest that was given
+	restored bool
+	unknown  bool // the replica has applied events that the cut lacks
+}
+
+// note takes in a record, also one that can't be kept.
+func (a *applied) note(r *history.Record) {
+	if a == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unknown, a.last = a.unknown || r.Pos > a.last+1, max(a.last, r.Pos)
+	switch {
+	case r.Kind == history.Restore:
+		cut, err := history.ReadCut(new(history.Origins), r.Extra.Cut)
+		a.cut, a.restored, a.unknown = cut, true, err != nil
+	case r.Kind == history.Event && checkShape(r, 0) != nil:
+		a.unknown = true
+	case r.Kind == history.Event && !a.unknown:
+		if a.cut == nil {
+			a.cut = history.NewCut(new(history.Origins))
+		}
+		a.cut.AddEvent(r)
+	}
+}
+
+// forget notes that the replica has applied something else.
+func (a *applied) forget() {
+	if a != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.unknown = true
+	}
+}
+
+// encode returns the cut for a check at pos, or nil if it isn't known.
+func (a *applied) encode(pos history.Pos, continues bool) []byte {
+	if a == nil {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case a.unknown || pos > a.last+1 || continues && !a.restored:
+		return nil
+	case a.cut == nil:
+		return encodeCut(nil)
+	}
+	return a.cut.Bytes()
+}
+
+func encodeCut(tops map[string]uint64) []byte {
+	cut := history.NewCut(new(history.Origins))
+	for origin, seq := range tops {
+		cut.AddThrough(cut.Origins().Dot(history.ID{Origin: origin, Seq: seq}))
+	}
+	return cut.Bytes()
+}
