@@ -40,6 +40,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [A node's storage](node-storage.md) | Our own blocks, or Pebble for everything? |
 | [What a node spends on a record](ingest-cost.md) | How does one node take 1.25M records a second from 240,000 logs? |
 | [How much three small nodes can take](node-capacity.md) | Why did a node that had fallen behind stay behind, and can the homes share their work? |
+| [Failing disks and moving floors](failing-disks.md) | How does a node start on a full or unreadable disk, and a reader tell expiry from loss? |
 | [A value at rest](value-at-rest.md) | Left to the compressor, or stored once? |
 | [The local folder](local-folder.md) | How does a single copy show that it was shortened? |
 | [The exported file](exported-file.md) | How is a huge file written at disk speed, and refused for one bad byte? |

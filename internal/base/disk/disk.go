@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -69,7 +70,8 @@ func MakeDir(fs FS, dir string) error {
 	parent := fs.PathDir(dir)
 	if _, err := fs.Stat(dir); err == nil {
 		// Its maker may have stopped short of this. If the parent can't be opened, that wasn't us.
-		if err = SyncDir(fs, parent); errors.Is(err, os.ErrPermission) {
+		// A full disk must stay readable.
+		if err = SyncDir(fs, parent); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOSPC) {
 			return nil
 		}
 		return err
@@ -106,12 +108,25 @@ func Rewrite(fs FS, name string, from, to int64) error {
 	if err != nil {
 		return err
 	}
-	content := make([]byte, to-from)
-	if _, err = file.ReadAt(content, from); err == nil {
-		_, err = file.WriteAt(content, from)
-	}
+	err = writeAgain(file, from, to)
 	if err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+// writeAgain leaves out the sectors that can't be read.
+func writeAgain(file File, from, to int64) error {
+	content := make([]byte, to-from)
+	_, err := file.ReadAt(content, from)
+	if err == nil {
+		_, err = file.WriteAt(content, from)
+		return err
+	} else if !Unreadable(err) {
+		return err
+	} else if to-from <= sectorBytes {
+		return nil
+	}
+	middle := (from + to) / 2
+	return errors.Join(writeAgain(file, from, middle), writeAgain(file, middle, to))
 }

@@ -82,7 +82,7 @@ func roomsOf(parts []protocol.Part) (rooms []string) {
 	return slices.Compact(rooms)
 }
 
-// copyFloors takes over the peer's expiry of records that never came here.
+// copyFloors takes over the peer's expiry of records that aren't here.
 func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 	return askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
 		mine, err := r.holding(room, nil)
@@ -93,7 +93,7 @@ func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 		for _, f := range theirs {
 			run := findRun(mine, f.Replica, f.Epoch)
 			newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
-			if len(newer) > 0 && adopts(newer[len(newer)-1].Pos, run.Expired, succession.Readable(run)) && !findLog(mine, f.Replica).IsSpent(f.Epoch) {
+			if len(newer) > 0 && adopts(newer[len(newer)-1].Pos, run.Expired, run.Claim.Base.Pos, succession.Readable(run)) && !findLog(mine, f.Replica).IsSpent(f.Epoch) {
 				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
 			}
 		}

@@ -10,13 +10,13 @@ import (
 type lack struct {
 	claims []protocol.LogClaim
 	parts  []protocol.Part
-	floors bool // records have expired there that never came here
+	floors bool // records have expired there that aren't here
 }
 
-// adopts reports whether a peer's expiry of a run is to be taken over. Its clock
-// may be wrong, so its word never expires records that are here.
-func adopts(theirs, mine history.Pos, held succession.Set) bool {
-	return theirs > mine && (len(held) == 0 || held[0].From > theirs)
+// adopts reports whether a peer's expiry of a run is to be taken over. A node that
+// holds all of the run up to there leaves that to its own clock.
+func adopts(theirs, mine, base history.Pos, held succession.Set) bool {
+	return theirs > mine && !held.Covers(max(mine, base)+1, theirs)
 }
 
 // lacking says what repair would copy from there to here.
@@ -35,7 +35,7 @@ func lacking(room string, here, there protocol.Holding) (l lack) {
 				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
 			}
 			held := succession.Readable(mine)
-			l.floors = l.floors || adopts(theirs.Expired, mine.Expired, held)
+			l.floors = l.floors || adopts(theirs.Expired, mine.Expired, mine.Claim.Base.Pos, held)
 			l.parts = append(l.parts, succession.Readable(theirs).Without(held).Without(succession.Between(0, mine.Expired)).Parts(id, epoch)...)
 		}
 	}

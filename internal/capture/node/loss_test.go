@@ -156,13 +156,12 @@ func TestAnAcknowledgementDiesWithItsDisk(t *testing.T) {
 func TestRetentionIsRaisedWhileANodeIsCutOff(t *testing.T) {
 	for _, wiped := range [][]string{{"n1", "n2"}, {"n2", "n1"}} {
 		withCluster(t, 3, func(r *rig) {
-			const short = 20 * time.Second
-			r.edit(func(m *cluster.Map) error { m.Retention = short; return nil })
+			r.retain(shortRetention)
 			r.record("r", 1, 40, "x")
 			r.awaitWhole()
 			r.cut("n0", "*")
-			r.edit(func(m *cluster.Map) error { m.Retention = 8 * short; return nil })
-			time.Sleep(3 * short)
+			r.retain(8 * shortRetention)
+			time.Sleep(3 * shortRetention)
 			r.heal()
 			for i, name := range wiped {
 				r.cut(name, wiped[1-i]) // so that it hears first from the one that was cut off
@@ -173,7 +172,7 @@ func TestRetentionIsRaisedWhileANodeIsCutOff(t *testing.T) {
 			}
 			r.expect("r", "x1-40 closed")
 			Equal(r.T, "records on the node that was cut off", r.holds("n0", "r"), 40)
-			time.Sleep(12 * short)
+			time.Sleep(12 * shortRetention)
 			r.expect("r", "expired1-40 closed")
 		})
 	}

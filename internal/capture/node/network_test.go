@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -93,6 +94,9 @@ func (l *link) Read(b []byte) (int, error) {
 }
 
 func (l *link) Write(b []byte) (int, error) {
+	if l.from == "reader" {
+		time.Sleep(time.Duration(l.rig.delay.Load()))
+	}
 	if !l.rig.pass(l.from, l.to, l.closed) {
 		return 0, net.ErrClosed
 	}

@@ -32,6 +32,7 @@ type rig struct {
 	*testing.T
 	admin  *cluster.Config
 	reader *client.Client
+	delay  atomic.Int64 // of all that readers send
 
 	mu      sync.Mutex
 	hosts   map[string]*host
@@ -43,6 +44,7 @@ type rig struct {
 type host struct {
 	config  *cluster.Config
 	fs      *vfs.MemFS
+	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
 	full    atomic.Bool
 	stalled atomic.Bool
 	node    *node.Node // nil while down
@@ -122,7 +124,11 @@ func (r *rig) start(names ...string) {
 	for _, name := range names {
 		h := r.hosts[name]
 		view := cluster.NewView(h.config)
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fillable{stalling{h.fs, &h.stalled}, &h.full}, Dial: r.dialer(name), Memory: 8 << 20}))
+		var fs vfs.FS = fillable{stalling{h.fs, &h.stalled}, &h.full}
+		if h.wrap != nil {
+			fs = h.wrap(fs)
+		}
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Dial: r.dialer(name), Memory: 8 << 20}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())

@@ -81,8 +81,10 @@ func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol
 			}
 			in = peek
 			run, expired := &log.Runs[i], history.Pos(in.Uint())
-			if expired > run.Expired && adopts(expired, run.Expired, readable(run)) {
-				return nil, false
+			if expired > run.Expired {
+				if _, base := claimBase(run.Claim); adopts(expired, run.Expired, base, readable(run)) {
+					return nil, false
+				}
 			}
 			for range in.Count() {
 				lacked := lackedOf(run, history.Pos(in.Uint()), min(history.Pos(in.Uint()), history.MaxPos))

@@ -82,11 +82,11 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 		return nil, err
 	}
 	content := encodeWear(protocol.Wear{})
-	size, err := w.file.ReadAt(content, 0)
+	size, err := (&disk.Salvage{File: w.file}).ReadAt(content, 0)
 	if err == nil || errors.Is(err, io.EOF) {
 		err = w.learn(decodeWear(content[:size]))
 	}
-	if err == nil {
+	if err == nil && s.Err() == nil {
 		err = disk.SyncDir(fs, fs.PathDir(filepath.Clean(dir)))
 	}
 	if err == nil && s.Stats().DamagedBlocks > 0 { // recovery met writes that it couldn't read
@@ -124,7 +124,10 @@ func (w *wear) fallBehind() error {
 	w.log.Warn("the disk is old, empty or damaged: catching up from all peers before answering")
 	// With no generation the node is found behind again, should it restart meanwhile.
 	w.generation = 0
-	return errors.Join(saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0))
+	if err := errors.Join(saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0)); w.store.Err() == nil {
+		return err
+	}
+	return nil // the disk stays as it is, and so is found behind again too
 }
 
 // unused reports whether no witness so far knows of an earlier life of the node.

@@ -65,7 +65,7 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 	// aren't ahead of a reader in the scheduler's queue.
 	defer s.admitting.take()()
 	defer func(began time.Time) { s.admitted.Add(int64(time.Since(began))) }(time.Now())
-	if err := s.awaitMemory(); err != nil {
+	if err := s.awaitMemory(); err != nil && (!replayed || s.fatal() != nil) {
 		return nil, nil, err
 	}
 	in := intakes.Get().(*intake)

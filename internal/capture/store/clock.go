@@ -58,7 +58,7 @@ func (s *Store) resumeFromBlocks() error {
 		}
 		if errors.Is(err, found) {
 			break
-		} else if err != nil {
+		} else if err != nil && !isLost(err) {
 			return err
 		}
 	}

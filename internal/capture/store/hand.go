@@ -1,9 +1,6 @@
 package store
 
 import (
-	"errors"
-	"os"
-
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/format/frame"
 )
@@ -32,7 +29,7 @@ func (h *hand) space(size int) []byte {
 	return (*h.memory)[start : start+size : start+size]
 }
 
-// get reads a block. A missing or short file is frame.ErrDamaged too. The hand may be nil.
+// get reads a block. A missing, short or unreadable file is frame.ErrDamaged too. The hand may be nil.
 func (sh *shelf) get(h *hand, at location) (Block, error) {
 	if h == nil {
 		h = new(hand)
@@ -41,7 +38,7 @@ func (sh *shelf) get(h *hand, at location) (Block, error) {
 	if err := sh.reach(h, at.file); err != nil {
 		return Block{}, err
 	}
-	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), h.file, at.offset)
+	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), &disk.Salvage{File: h.file}, at.offset)
 	return blockIn(found), err
 }
 
@@ -51,7 +48,7 @@ func (sh *shelf) reach(h *hand, id fileID) error {
 	}
 	h.close()
 	file, err := sh.fs.Open(sh.path(id))
-	if errors.Is(err, os.ErrNotExist) {
+	if isLost(err) {
 		return frame.ErrDamaged
 	} else if err != nil {
 		return err

@@ -72,7 +72,7 @@ func (s *Store) openIndex() error {
 	}
 	s.index.closing = make(chan struct{})
 	db, err := pebble.Open(s.path(indexDir), options)
-	if s.index.db = db; s.Err() != nil {
+	if s.index.db = db; s.fatal() != nil {
 		return s.Err()
 	} else if err != nil {
 		return classify(err)

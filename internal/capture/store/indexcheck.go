@@ -77,7 +77,7 @@ func (s *Store) checkManifest(ctx context.Context) error {
 
 // readManifest counts the sound records at its start.
 func (s *Store) readManifest(path string) (sound int, err error) {
-	file, err := s.options.FS.Open(path)
+	file, err := indexFS{s.options.FS, s}.Open(path)
 	if err != nil {
 		return 0, err
 	}

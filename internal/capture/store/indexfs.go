@@ -80,8 +80,11 @@ func (x indexFS) Create(name string, category vfs.DiskWriteCategory) (disk.File,
 // Open looks at a table's version, which has no checksum. Pebble panics if rot has made it a later one.
 func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error) {
 	file, err := x.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
-		return file, err
+	if err != nil {
+		return nil, x.checkRead(err)
+	}
+	if file = (indexFile{file, x}); !strings.HasSuffix(name, ".sst") {
+		return file, nil
 	}
 	var end [12]byte // the version, and a magic number
 	info, err := file.Stat()
@@ -96,6 +99,15 @@ func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error)
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// checkRead takes what the disk can't read for rot.
+func (x indexFS) checkRead(err error) error {
+	if !disk.Unreadable(err) {
+		return err
+	}
+	x.store.condemnIndex(err)
+	return fmt.Errorf("%w: %w", ErrIndex, err)
 }
 
 func (x indexFS) OpenDir(name string) (disk.File, error) {
@@ -120,6 +132,16 @@ func (x indexFS) Rename(from, to string) error {
 type indexFile struct {
 	disk.File
 	fs indexFS
+}
+
+func (f indexFile) Read(b []byte) (int, error) {
+	n, err := f.File.Read(b)
+	return n, f.fs.checkRead(err)
+}
+
+func (f indexFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	return n, f.fs.checkRead(err)
 }
 
 func (f indexFile) Write(b []byte) (n int, err error) {

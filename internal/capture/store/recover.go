@@ -41,7 +41,7 @@ func open(options Options) (_ *Store, err error) {
 		s.shards[i].rooms = map[string]*room{}
 	}
 	defer func() {
-		if err = errors.Join(err, s.Err()); err != nil {
+		if err = errors.Join(err, s.fatal()); err != nil {
 			if errors.Is(err, ErrIndex) {
 				s.condemnIndex(err)
 			}
@@ -72,6 +72,15 @@ func open(options Options) (_ *Store, err error) {
 	}
 	s.workers.Go(s.regroup)
 	return s, s.replay()
+}
+
+// fatal returns the failure that keeps the store from opening. On a full disk it opens
+// all the same, and serves what it has: what it recovers then stays in memory.
+func (s *Store) fatal() error {
+	if err := s.Err(); !errors.Is(err, ErrFull) {
+		return err
+	}
+	return nil
 }
 
 // condemnIndex fails the store, and has its next start build the index again from the blocks.
@@ -166,6 +175,9 @@ func (s *Store) replay() error {
 		}
 		return fmt.Errorf("an entry is of unknown kind %d", kind)
 	})
+	if s.wal != nil {
+		_, err = s.fail(err), nil
+	}
 	defer s.backlog.running.Store(true)
 	defer s.tips.forgetPassed()
 	if err = errors.Join(err, packs.Wait()); err != nil || lost == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -38,7 +37,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 			}
 			return pace(at.size)
 		})
-		if err != nil && !errors.Is(err, syscall.EIO) {
+		if err != nil {
 			return result, err
 		}
 		if bad != f.bad {
@@ -82,7 +81,7 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 		err = pace(len(row) * entryBytes)
 		for _, e := range row {
 			if _, suspect := suspects[e.at.file]; suspect && err == nil {
-				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) || errors.Is(err, syscall.EIO) {
+				if _, err = s.shelf.get(nil, e.at); errors.Is(err, frame.ErrDamaged) {
 					lost[e.at], err = true, s.lose(id, e)
 				}
 			}

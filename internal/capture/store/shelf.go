@@ -155,7 +155,7 @@ func (sh *shelf) syncFound(found blockFile) (int64, error) {
 	const mostUnsynced = 64 << 20 // more than the batches and imports between two syncs
 	id := found.id
 	info, err := sh.fs.Stat(sh.path(id))
-	if errors.Is(err, os.ErrNotExist) {
+	if isLost(err) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
@@ -215,18 +215,21 @@ func (sh *shelf) list() []blockFile {
 	return files
 }
 
+// isLost reports whether a file's being out of reach counts as damage.
+func isLost(err error) bool { return errors.Is(err, os.ErrNotExist) || disk.Unreadable(err) }
+
 func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
 
 // scan visits the sound blocks in a part of a file.
 func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) error {
 	file, err := sh.fs.Open(sh.path(id))
-	if errors.Is(err, os.ErrNotExist) {
+	if isLost(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	for found, err := range frame.Scan(file, from, end) {
+	for found, err := range frame.Scan(&disk.Salvage{File: file}, from, end) {
 		if err == nil {
 			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, blockIn(found))
 		}

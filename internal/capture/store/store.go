@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -233,6 +234,16 @@ func (s *Store) Err() error { return context.Cause(s.failed) }
 // Failed is closed when Err is no longer nil.
 func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
 
+// Mendable reports whether the store has failed, and opening it again is likely to end that.
+func (s *Store) Mendable() bool {
+	if !errors.Is(s.Err(), ErrFull) {
+		return errors.Is(s.Err(), ErrIndex)
+	}
+	// Enough to make blocks of the log and to expire old ones, though not yet to take packs.
+	usage, err := s.options.FS.GetDiskUsage(s.options.Dir)
+	return err == nil && usage.AvailBytes > s.reserve(usage.TotalBytes)/4
+}
+
 // Saturated reports whether packs have lately kept it so busy that it is what they wait for, not the disk or the network.
 func (s *Store) Saturated() bool { return s.saturated.Load() }
 
@@ -243,6 +254,9 @@ func (s *Store) Full() bool { return s.full.Load() }
 func (s *Store) fail(err error) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if s.Err() == nil {
 		s.options.Logger.Error("the store has failed", "error", err)
@@ -256,12 +270,14 @@ func (s *Store) fail(err error) error {
 func (s *Store) checkSpace() {
 	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
 		s.crowded.Store(usage.AvailBytes < usage.TotalBytes/4)
-		full := usage.AvailBytes < min(uint64(s.options.Memory), usage.TotalBytes/10)
+		full := usage.AvailBytes < s.reserve(usage.TotalBytes)
 		if s.full.Swap(full) != full {
 			s.options.Logger.Warn("disk space", "full", full, "free", usage.AvailBytes)
 		}
 	}
 }
+
+func (s *Store) reserve(diskBytes uint64) uint64 { return min(uint64(s.options.Memory), diskBytes/10) }
 
 func (s *Store) path(name string) string { return s.options.FS.PathJoin(s.options.Dir, name) }
 

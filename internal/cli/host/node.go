@@ -16,7 +16,6 @@ import (
 	"example.com/splitpoint/internal/base/bulk"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/node"
-	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/membership"
@@ -33,14 +32,16 @@ type NodeOptions struct {
 // nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
 const nodeMemory = 1500 << 20
 
-var errRemoved = errors.New("this node has been removed or replaced")
+var (
+	errRemoved = errors.New("this node has been removed or replaced")
+	errReopen  = errors.New("the store has to be opened again")
+)
 
 // RunNode runs the node in Dir, until ctx ends or the node is removed from the cluster.
 func RunNode(ctx context.Context, options NodeOptions) error {
 	options.OnReady = sync.OnceFunc(options.OnReady)
 	for {
-		// A store that finds its index damaged builds another as it is opened.
-		if err := runNode(ctx, options); !errors.Is(err, store.ErrIndex) || ctx.Err() != nil {
+		if err := runNode(ctx, options); !errors.Is(err, errReopen) || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(time.Second) // should it happen again and again
@@ -75,9 +76,10 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	var reopen bool
 	defer func() {
-		if err = errors.Join(err, n.Close()); errors.Is(n.Store().Err(), store.ErrIndex) {
-			err = errors.Join(err, store.ErrIndex)
+		if err = errors.Join(err, n.Close()); reopen {
+			err = errors.Join(err, errReopen)
 		}
 		options.Log.Info("stopped")
 	}()
@@ -107,7 +109,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	}
 	watching.Go(func() {
 		defer stop()
-		running.watch(ctx, options.Options)
+		reopen = running.watch(ctx, options.Options)
 	})
 	return running.server.Serve(ctx, listener)
 }
@@ -119,26 +121,29 @@ type runningNode struct {
 	server *wire.Server
 }
 
-// watch tells of readiness and of new maps, and returns once the node should stop.
-func (r *runningNode) watch(ctx context.Context, options Options) {
+// watch tells of readiness and of new maps, and returns once the node should stop or be opened again.
+func (r *runningNode) watch(ctx context.Context, options Options) (reopen bool) {
+	var recheck <-chan time.Time
 	for ready, failed := r.node.Ready(), r.node.Store().Failed(); ; {
 		_, replaced := r.view.Watch()
 		if _, err := findSelf(r.view); err != nil {
 			options.Log.Warn("stopping", "reason", err)
-			return
+			return false
+		}
+		if r.node.Store().Mendable() {
+			return true
 		}
 		select {
 		case <-ready:
 			ready = nil
 			options.OnReady()
 		case <-failed:
-			if failed = nil; errors.Is(r.node.Store().Err(), store.ErrIndex) {
-				return
-			}
+			failed, recheck = nil, time.Tick(time.Second)
+		case <-recheck:
 		case <-replaced:
 			options.Log.Info("has a new map", "map", r.view.Map().Version)
 		case <-ctx.Done():
-			return
+			return false
 		}
 	}
 }

@@ -47,23 +47,36 @@ func (c *Client) withView(ctx context.Context, room string, try func(*view) erro
 			return err
 		}
 	}
-	var err error
-	for _, want := range []level{whole, everyone} {
-		var v *view
-		if v, err = c.look(ctx, room, want); err != nil {
-			return err
+	v, err := c.look(ctx, room, whole)
+	for retried := false; err == nil; retried = true {
+		failure := try(v)
+		if failure == nil || ctx.Err() != nil || lacksOnly(failure, source.Expired) {
+			return failure // what is past retention is no reason to wait for a silent node
 		}
-		if err = try(v); err == nil || ctx.Err() != nil || v.level == everyone || onlyExpired(err) {
-			break
+		if (retried || v.level == everyone) && !lacksOnly(failure, source.Unavailable) {
+			return failure
+		}
+		// Only a view that is taken after a failure can tell that the records had not just expired.
+		tried := v
+		if v, err = c.look(ctx, room, everyone); err == nil && retried && v.expired() == tried.expired() {
+			return failure
 		}
 	}
 	return err
 }
 
-// onlyExpired reports whether all that a read lacks is past retention, which is no reason to wait for a silent node.
-func onlyExpired(err error) bool {
+// expired sums the places at which the logs begin.
+func (v *view) expired() (sum history.Pos) {
+	for _, log := range v.logs {
+		sum += log.Expired
+	}
+	return sum
+}
+
+// lacksOnly reports whether all that a read lacks has one reason.
+func lacksOnly(err error, reason source.Reason) bool {
 	lacking, ok := errors.AsType[*source.MissingError](err)
-	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
+	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != reason })
 }
 
 func (c *Client) read(ctx context.Context, v *view, ranges []source.Range) ([]history.Span, error) {

@@ -31,8 +31,11 @@ func (c *Client) Checkpoint(ctx context.Context, room, replica string, pos histo
 
 func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos history.Pos) (history.Checkpoint, error) {
 	log := succession.Find(v.logs, replica)
-	if log == nil || pos < log.Expired {
+	if log == nil || pos == 0 {
 		return history.Checkpoint{}, nil
+	} else if pos < log.Expired {
+		gone := source.Range{Replica: replica, From: 1, To: log.Expired}
+		return history.Checkpoint{}, &source.MissingError{Missing: []source.Missing{{Range: gone, Reason: source.Expired}}}
 	}
 	s := newSearch(v.room, log, max(log.Expired, 1), pos)
 	slices.Reverse(s.parts)

@@ -36,7 +36,8 @@ type Source interface {
 	Read(ctx context.Context, room string, ranges []Range) ([]history.Span, error)
 
 	// Checkpoint returns a log's last checkpoint at or before pos, or the zero
-	// Checkpoint. There is always one at a Log.Expired that isn't zero.
+	// Checkpoint. There is always one at a Log.Expired that isn't zero. Where
+	// retention can move, asking before that fails like a read of expired records.
 	Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error)
 
 	// SeekTime returns the position of a log's first retained record whose

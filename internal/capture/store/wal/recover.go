@@ -13,7 +13,8 @@ import (
 type Replay func(commit uint64, kind byte, entry []byte) error
 
 // Open replays the commits from the given number on, and returns the log,
-// ready for more. Lost counts the acknowledged commits that it couldn't read.
+// ready for more. Lost counts the acknowledged commits that it couldn't read, or may have.
+// If only writing has failed it returns the log too, which then refuses all entries.
 func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint64, err error) {
 	l = &Log{fs: fs, dir: dir, fileBytes: defaultFileBytes, out: bufio.NewWriterSize(nil, writeBytes), wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	if err := l.listFiles(); err != nil {
@@ -29,10 +30,17 @@ func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint
 			l.commits.Store(commit)
 		}
 	}
+	var last frame.Frame // of the newest file
+	var unread bool      // is some of that file
 	for i := range l.files {
 		reach(l.files[i].first - 1)
-		err := l.readFile(&l.files[i], i == len(l.files)-1, func(f frame.Frame) error {
-			if f.Tag <= l.Commits() {
+		last = frame.Frame{}
+		unread, err = l.readFile(&l.files[i], func(f frame.Frame) error {
+			if f.Tag >= l.files[i].first {
+				last = f
+			}
+			// A commit that was given up for lost stays so, since its number has been used again.
+			if f.Tag <= l.Commits() || (i+1 < len(l.files) && f.Tag >= l.files[i+1].first) {
 				return nil
 			}
 			reach(f.Tag - 1)
@@ -43,52 +51,44 @@ func Open(fs disk.FS, dir string, from uint64, replay Replay) (l *Log, lost uint
 			return nil, 0, fmt.Errorf("replaying %s: %w", l.path(l.files[i].first), err)
 		}
 	}
-	if err := l.startFile(false); err != nil {
-		return nil, 0, err
+	if unread { // which may have been no torn tail, and its number mustn't name another file
+		reach(l.Commits() + 1)
 	}
+	if last.Tag > 0 { // it may be readable and yet not durable
+		err = disk.Rewrite(fs, l.path(l.files[len(l.files)-1].first), last.Offset, last.End())
+	}
+	if err == nil {
+		err = l.startFile(false)
+	}
+	l.err = err
 	go l.writeGroups()
-	return l, lost, nil
+	return l, lost, err
 }
 
-func (l *Log) readFile(f *file, newest bool, visit func(frame.Frame) error) error {
+// readFile reports whether the disk couldn't read some of it.
+func (l *Log) readFile(f *file, visit func(frame.Frame) error) (unread bool, err error) {
 	opened, err := l.fs.Open(l.path(f.first))
-	if err != nil {
-		return err
+	if disk.Unreadable(err) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer opened.Close()
 	info, err := opened.Stat()
 	if err != nil {
-		return err
+		return false, err
 	}
 	f.size = info.Size()
-	if newest {
-		if err := l.secureEnd(f, opened); err != nil {
-			return err
-		}
-	}
-	for found, err := range frame.Scan(opened, 0, f.size) {
+	content := disk.Salvage{File: opened}
+	for found, err := range frame.Scan(&content, 0, f.size) {
 		if err == nil {
 			err = visit(found)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
-}
-
-// secureEnd writes the last commit again, since it may be readable and yet not durable.
-func (l *Log) secureEnd(f *file, opened disk.File) error {
-	var from, to int64
-	for found, err := range frame.Scan(opened, 0, f.size) {
-		if err != nil {
-			return err
-		}
-		if found.Tag >= f.first {
-			from, to = found.Offset, found.End()
-		}
-	}
-	return disk.Rewrite(l.fs, l.path(f.first), from, to)
+	return content.Lost, nil
 }
 
 func replayCommit(f frame.Frame, replay Replay) error {

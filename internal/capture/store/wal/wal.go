@@ -187,5 +187,8 @@ func (l *Log) Close() error {
 	close(l.wake)
 	l.mu.Unlock()
 	<-l.closed
+	if l.current == nil {
+		return nil
+	}
 	return l.current.Close()
 }
