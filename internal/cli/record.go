@@ -21,13 +21,14 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
-// How long an interrupted `record` goes on reading a live pipe, and saving.
-const readingGrace, savingGrace = 3 * time.Second, 5 * time.Second
+// savingGrace is how long an interrupted `record` goes on saving, once it has stopped reading.
+const savingGrace = 5 * time.Second
 
 func newRecord(app *App) *cobra.Command {
 	options := recorder.Options{WaitWhenFull: true}
 	var spoolMiB uint32
 	var complete bool
+	var readingGrace time.Duration
 	cmd := &cobra.Command{
 		Use:   "record SOURCE",
 		Short: "Save the history lines on standard input",
@@ -48,6 +49,7 @@ continue the logs, and first sends what a killed one left in the spool.`,
 	from := addSourceFlags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&complete, "complete", false, "take the input as complete, though it is not a regular file")
+	flags.DurationVar(&readingGrace, "stop-grace", 3*time.Second, "after SIGINT or SIGTERM, read a live pipe for up to this `TIME`, while its writer winds down")
 	flags.StringVar(&options.Spool, "spool", "", "the `FOLDER` for lines that are not saved yet (default ~/.local/state/splitpoint/spool)")
 	flags.Uint32Var(&spoolMiB, "spool-mib", recorder.DefaultSpoolBytes>>20, "stop reading while the spool holds this many `MiB`")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "the least `TIME` between batches (default 75ms, and more with over 400 recorders)")
@@ -55,13 +57,13 @@ continue the logs, and first sends what a killed one left in the spool.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.SpoolBytes = int64(spoolMiB) << 20
 		return recordTo(cmd.Context(), from, options, func(ctx context.Context, options recorder.Options) error {
-			return app.record(ctx, options, complete)
+			return app.record(ctx, options, complete, readingGrace)
 		})
 	}
 	return cmd
 }
 
-func (app *App) record(ctx context.Context, options recorder.Options, complete bool) error {
+func (app *App) record(ctx context.Context, options recorder.Options, complete bool, readingGrace time.Duration) error {
 	var (
 		in       = newInput(app.Stdin)
 		feed     = &feeder{in: in, live: !complete && !in.is(0), logs: map[logName]*fedLog{}}
@@ -95,8 +97,6 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 		reading, stopReading = outlast(ctx, readingGrace)
 	}
 	defer stopReading()
-	saving, stopSaving := outlast(ctx, savingGrace)
-	defer stopSaving()
 	// The reader may be stuck in a read for good, so nothing waits for it.
 	read := make(chan error, 1)
 	go func() { read <- feed.run() }()
@@ -106,6 +106,8 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 	case <-reading.Done():
 	}
 	err = cmp.Or(err, reading.Err())
+	saving, stopSaving := outlast(ctx, savingGrace)
+	defer stopSaving()
 
 	if err == nil && !feed.live {
 		// Closing says that the logs are complete, so first see that no line is refused.
