@@ -121,3 +121,53 @@ hasn't heard of the successor, and repair would spread its claim. The look's cos
 Two real writers can't fence each other for ever, since the fenced one yields to any that is alive or has written.
 If the other writes between the look and the claim, the returned base lies in its run, and the fenced one gives
 up without declaring it. Readers count no vouch for a run that has declared no base.
+
+## A disk that is full or frozen
+
+The spool above was a mapped file. We had thought that writing real zeros ruled out a SIGBUS, but on a copy-on-write file
+system every store into a clean page needs a new block. And on a frozen one the store waits in a page fault. Go takes that
+thread for running, so the next collection waits for it with the world stopped. `recorder/disk_test.go` shows both on a btrfs in a file.
+
+`experiments/spool-disk/run.sh` has five ways: 170-byte entries in bursts of 100, a collection every 100 ms, and a freeze of 2 s.
+The first four only copy into a ring, so they lack the last one's checksum, pages and locks.
+
+| Way | An append | Full disk | Frozen: the worst burst | Frozen: a bystander's worst pause | A kill | A new container |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mapped file | 26 ns | SIGBUS | 1.9 s | 1.9 s | Keeps all | Keeps all |
+| ... with `SetPanicOnFault` | 38 ns | All records lost, 1.8 ms each at worst | 1.9 s | 1.9 s | Keeps all | Keeps all |
+| ... and stored by another goroutine, waited for up to 20 ms | 1,100 ns | The same | 1.9 s | 1.9 s | Keeps all | Keeps all |
+| `pwrite` by another goroutine, waited for up to 20 ms | 9,800 ns | All records lost | 21 ms, and records lost | 7 ms | Keeps all | Keeps all |
+| **Shared memory, mirrored by `pwrite`** | 153 ns | Nothing lost | 0.3 ms | 3 ms | Keeps all | Loses the last 10 ms |
+
+The last two columns were tried only for the first and last ways, and follow from the page cache for the others.
+Catching faults can't be kept off the caller: whichever goroutine touches the mapping stops all of them. Only a system call gives up its processor.
+
+No way has everything. To outlive its container an entry must be in the page cache before `Append` returns, so `Append` must wait for the file system.
+We gave that up, since the loss ends in a refusal and a stall is someone's outage. `Leftover.Whole` tells the recorder when it may have happened.
+
+### Which shared memory
+
+| | For | Against |
+| --- | --- | --- |
+| A file in `/dev/shm` | Easy to see and to mount | 64 MB in a container, shared with the host, and a SIGBUS for either when it is full |
+| A `memfd` that a helper process holds | No names to clean up | A library that forks, and a stop of the process group kills both |
+| **System V** | No mount and no size but the memory's. A pod's containers share it. | 4,096 segments, so abandoned ones must be removed |
+
+Only the last was built. macOS allows System V 4 MB by default, so there it is `shm_open`. That code is compiled and vetted, but has never run. If it fails, the spool uses its own memory and says so.
+
+Memory can't hold the whole limit of 1 GiB, since it is charged to the host and can't be reclaimed. So the spiller moves a backlog beyond 32 MiB to the file. Pages
+name their own stream and index, so recovery needs no table: it takes each page from memory, or else a moved copy, or else a mirrored one. A file of version 1 is the same with no segment.
+
+### What it costs
+
+`go test ./recorder -run xx -bench Append/event -cpu 4`, two runs each, at a load average of 11. The benchmark keeps 48 MiB waiting, so pages are moved and read back all the time.
+
+| | One log, ns | 750 logs, ns | 750 logs, CPU ns a record |
+| --- | --- | --- | --- |
+| Mapped file | 354-364 | 554-589 | 2,710-2,970 |
+| Shared memory, mirrored every 10 ms | 457-460 | 646-688 | 3,330-3,750 |
+| ... pausing nine times as long as a pass took, up to 50 ms (kept) | 457-471 | 673-683 | 3,200-3,410 |
+| ... and with 64 MiB in memory, so that nothing is moved | 385-410 | 613-659 | 2,950-2,990 |
+
+None allocates. So an append is about 100 ns dearer with a backlog, and 45 ns without. We kept 32 MiB, since the larger figure suits only the benchmark and doubles what an outage costs the host.
+The mirror's price is its grain: one entry dirties a 4 KiB block, and 750 logs' blocks are scattered.
