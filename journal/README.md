@@ -16,13 +16,13 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
 | [Reducers as commands](reducer-commands.md) | What if the command doesn't flush, or answers twice? |
-| [Yjs](yjs.md) | How is a document with no content hash hashed after every event? |
+| [Yjs](yjs.md) | How is a document with no content hash hashed after every event, and what of changes that no event holds? |
 
 | Capture | The question |
 | --- | --- |
 | [Why this is a cluster](why-a-cluster.md) | Why not files beside each replica? |
 | [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
-| [The spool](spool.md) | How does an append take no system call, and yet outlive a kill? |
+| [The spool](spool.md) | How does an append take no system call, outlive a kill, and never wait for a full or frozen disk? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |
 | [One call at a snapshot](snapshots.md) | Who knows a snapshot's cut and position, if nothing may wait? |

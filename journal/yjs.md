@@ -35,3 +35,34 @@ One event for each Yjs transaction doesn't work. Observers, and Yjs's own cleanu
 ## Snapshots
 
 A snapshot is taken once the lines since the last one outweigh it. On `friendsforever` that gave 481 snapshots in 52,156 lines, or 46% of the bytes, so a replay starts about 50 events back on average.
+
+## Three ways to agree on documents that differ
+
+**Updates with no envelope.** Each replica logged a peer's update as an event of its own, so no two ever held the same events, and nothing was compared. We looked for ids that
+all replicas would derive alike, and on paper found none:
+
+| Id | Why not |
+| --- | --- |
+| Yjs's client and clock | Deletions have none, and a 100 KB sync would be 100,000 events with a hash each. |
+| A digest of the update | A sync merges many updates and drops what was deleted, so replicas get different ones. |
+| A digest of the state vector and the deletions | It names states and not events, so it could tell that replicas differ but not where. |
+
+So such an update is an event only if `isClient` says that its writer isn't recorded, and otherwise leaves a gap. At first only an update that changed something did.
+But Yjs ignores a peer's edit whose id is taken, which is the commonest real split, so now any such transaction counts.
+
+A client that moves to a server that is behind sends updates which Yjs holds as pending. They would take effect inside the next event from a peer, and that healthy
+event would be `misapplied`. They are set aside for each event and snapshot, and tried again afterwards as the client's.
+
+**Subdocuments.** Carrying their updates in the parent's envelope would load on every replica what the application meant to load lazily. They are rooms of their own, and one that isn't leaves a gap in its parent.
+
+**Lossy values.** The hash covered a value's encoding, which is the same for a `Date` and the `{}` that others get. Throwing would break an edit that Yjs allows, and a gap would hide a real split. So a term now also
+covers what the encoding loses, which is nothing for other values: their hashes, and old recordings, are unchanged. The writer's hash then differs from the reducer's, and the verdict names the very event.
+
+## Stopping, and large documents
+
+`record` reads on for 3 s after a signal, and a server that stores its documents for longer lost its `end` lines. Starting `record` in a process group of its own would cure `kill -TERM -PGID` but not
+systemd, which signals the whole control group. So the package gives it `--stop-grace`.
+
+A snapshot is an aid to replay and not history, so one that is too large for a line, or for the backlog, is left out. A line that is dropped is followed by a short `check`, because a log that merely stops reads as one that is behind.
+
+A stored snapshot's `place` is a field of its own. Yjs ignores bytes after an update, so it could have ridden along with no change to anyone's table, but nothing promises that.

@@ -17,6 +17,9 @@ export interface Document {
 
   /** Reports each local update, before anything else changes the document. */
   onLocalUpdate(listener: (update: Uint8Array) => void): void;
+
+  /** Reports a change that the replicas' events don't account for, with its cause. It follows any update that holds it. */
+  onUnrecorded(listener: (cause: string) => void): void;
 }
 
 /** What the reducer needs of a CRDT library. */

@@ -5,8 +5,10 @@ import type { Readable, Writable } from "node:stream";
 
 /** Takes history lines. */
 export interface Sink {
-  /** Returns false if the line was dropped, which leaves a gap in its log. */
-  write(line: string): boolean;
+  /** Returns false if the line was dropped, which leaves a gap in its log. A vital one is short, and waits whatever the backlog. */
+  write(line: string, vital?: boolean): boolean;
+  /** Reports whether so many bytes can be spared, at no cost to other logs. */
+  canSpare?(bytes: number): boolean;
 }
 
 /** Says that a log is saved up to a position. */
@@ -26,6 +28,9 @@ export interface RecorderOptions {
   onError?: (error: Error) => void;
 }
 
+/** A service's stop signals the program too, which must go on reading while the server winds down. */
+const outlastStop = ["--stop-grace", "10m"];
+
 /** Runs `splitpoint record`. One serves any number of replicas, and never blocks them. */
 export class Recorder implements Sink {
   readonly #child: ChildProcessByStdio<Writable, Readable, null>;
@@ -36,7 +41,7 @@ export class Recorder implements Sink {
   /** `source` is `["--cluster", FILE]` or `["--local", FOLDER]`, with any other flags of `record`. */
   constructor(source: string[], options: RecorderOptions = {}) {
     this.#maxWaitingBytes = options.maxWaitingBytes ?? 256 << 20;
-    this.#child = spawn(options.program ?? "splitpoint", ["record", ...source], { stdio: ["pipe", "pipe", "inherit"] });
+    this.#child = spawn(options.program ?? "splitpoint", ["record", ...outlastStop, ...source], { stdio: ["pipe", "pipe", "inherit"] });
     this.#child.stdin.on("error", () => undefined); // the exit status says more than a broken pipe does
     createInterface({ input: this.#child.stdout }).on("line", (line) => options.onSaved?.(JSON.parse(line) as Saved));
     this.#ended = once(this.#child, "close").then(([status, signal]) => {
@@ -45,22 +50,25 @@ export class Recorder implements Sink {
     this.#ended.catch(options.onError ?? process.emitWarning.bind(process));
   }
 
-  write(line: string): boolean {
+  write(line: string, vital = false): boolean {
     const input = this.#child.stdin;
-    if (!input.writable || input.writableLength > this.#maxWaitingBytes) {
-      this.#dropped++;
+    if (!input.writable || (!vital && input.writableLength > this.#maxWaitingBytes)) {
+      if (!vital) this.#dropped++;
       return false;
     }
     input.write(line + "\n");
     return true;
   }
 
+  canSpare(bytes: number): boolean {
+    return this.#child.stdin.writableLength + bytes <= this.#maxWaitingBytes / 2;
+  }
+
   /** Closes the logs. It resolves only if every line was saved. */
   async close(): Promise<void> {
-    // A clean close would pass off a log whose last lines were dropped as complete.
-    // A killed recorder leaves its logs silent, which the debugger refuses.
-    if (this.#dropped > 0) this.#child.kill("SIGKILL");
-    else this.#child.stdin.end();
+    // Any open log may have lost its last lines, and must not pass for complete.
+    if (this.#dropped === 0) this.write(JSON.stringify({ end: true }), true);
+    this.#child.stdin.end();
     await this.#ended.finally(() => {
       if (this.#dropped > 0) throw new Error(`${this.#dropped} history lines were dropped`);
     });

@@ -19,7 +19,31 @@ export interface ReplicaOptions {
   recorder: Sink;
   /** Takes each event written here. Deliver it to every other replica's `receive`, in any order, at least once. */
   send: (event: Event) => void;
+  /** What an empty document is to start from. */
+  start?: Snapshot;
+  /** Is told of each cause for which the log has a gap. The default emits a process warning. */
+  onError?: (error: Error) => void;
 }
+
+/** A document as it is stored. Keep the two parts together. */
+export interface Snapshot {
+  /** The library's own encoding. */
+  state: Uint8Array;
+  /** Where in the room's history it was taken. A document that was stored before recording began has none. */
+  place?: string | null;
+}
+
+interface Place {
+  from: { replica: string; pos: number };
+  cut: Record<string, number>;
+  heads: string[];
+}
+
+/** `splitpoint record` takes lines of 32 MiB. The rest is for the names and hashes. */
+const maxContentBytes = 31 << 20;
+
+/** While a cause of gaps lasts, it leaves one this often, so that the log can't outlive them. */
+const positionsBetweenGaps = 1000;
 
 /** A snapshot is taken once the lines since the last one outweigh it, and no sooner than this. */
 const minBytesBetweenSnapshots = 16 << 10;
@@ -34,7 +58,10 @@ export class Replica {
   readonly #heads = new Set<string>();
   readonly #waitingFor = new Map<string, Event[]>();
   readonly #arrived: Event[] = [];
+  /** The position of the last gap, for each cause. */
+  readonly #gaps = new Map<string, number>();
   #applying = false;
+  #dropping = false;
   #pos = 0;
   #hash = "";
   /** The document after the last event, while a snapshot is due. A local edit gives no notice to take it later. */
@@ -44,13 +71,47 @@ export class Replica {
   constructor(document: Document, options: ReplicaOptions) {
     this.#document = document;
     this.#options = options;
-    this.#takeSnapshot();
     document.onLocalUpdate((update) => {
       const seq = (this.#appliedThrough.get(options.name) ?? 0) + 1;
       const event = { origin: options.name, seq, parents: [...this.#heads], update: toText(update) };
       this.#record(event);
       options.send(event);
     });
+    if (options.start) this.#load(options.start);
+    else this.#takeSnapshot();
+    document.onUnrecorded((cause) => {
+      this.#leaveGap(cause);
+    });
+  }
+
+  #load({ state, place }: Snapshot): void {
+    const { from, cut = {}, heads = [] } = JSON.parse(place ?? "{}") as Partial<Place>;
+    if (from?.replica === this.#options.name || Object.hasOwn(cut, this.#options.name)) {
+      throw new Error(`the name ${this.#options.name} is not new to room ${this.#options.room}`);
+    }
+    for (const [origin, seq] of Object.entries(cut)) this.#appliedThrough.set(origin, seq);
+    for (const head of heads) this.#heads.add(head);
+    this.#document.apply(state, () => {
+      this.#takeSnapshot();
+      if (from) this.#write({ restore: { cut, from, whole: { hash: this.#hash } } }, true);
+    });
+  }
+
+  /** Returns the document for storing, and logs what it held. Call it outside the document's transactions and observers. */
+  save(): Required<Snapshot> {
+    const state = this.#document.save();
+    const cut = Object.fromEntries(this.#appliedThrough);
+    this.#hash = this.#document.hash();
+    // A cut would vouch for the log after its gaps, whose causes may last.
+    this.#write({ check: { cut: this.#gaps.size > 0 ? undefined : cut, whole: { hash: this.#hash } } }, true);
+    const place: Place = { from: { replica: this.#options.name, pos: this.#pos }, cut, heads: [...this.#heads] };
+    return { state, place: JSON.stringify(place) };
+  }
+
+  /** Checks the whole document a last time, and closes the log. Call it when the document is unloaded. */
+  close(): void {
+    this.save();
+    this.#options.recorder.write(JSON.stringify({ room: this.#options.room, replica: this.#options.name, end: true }), true);
   }
 
   /**
@@ -93,27 +154,50 @@ export class Replica {
     for (const parent of event.parents) this.#heads.delete(parent);
     this.#heads.add(idOf(event));
 
-    const whole = { before: this.#hash, after: this.#document.hash(), state: this.#snapshot };
-    const line = JSON.stringify({
-      room: this.#options.room,
-      replica: this.#options.name,
-      pos: ++this.#pos,
-      id: idOf(event),
-      parents: event.parents,
-      payload: event.update,
-      reducer: this.#document.build,
-      whole,
-    });
-    const written = this.#options.recorder.write(line);
-    this.#bytesUntilSnapshot -= line.length - (this.#snapshot?.length ?? 0);
+    const snapshot = this.#snapshot;
+    const size = event.update.length + (snapshot?.length ?? 0);
+    const spared = size <= maxContentBytes && (this.#options.recorder.canSpare?.(size) ?? true);
+    const whole = { before: this.#hash, after: this.#document.hash(), state: spared ? snapshot : undefined };
     this.#hash = whole.after;
     this.#snapshot = undefined;
-    if (written && this.#bytesUntilSnapshot <= 0) this.#takeSnapshot();
+    if (event.update.length > maxContentBytes) {
+      this.#leaveGap(`event ${idOf(event)} is too large for a history line`);
+      return;
+    }
+    const length = this.#write({ id: idOf(event), parents: event.parents, payload: event.update, reducer: this.#document.build, whole });
+    // A log that merely stopped would pass for one that is behind.
+    if (length === 0 && !this.#dropping) this.#showGap();
+    this.#dropping = length === 0;
+    this.#bytesUntilSnapshot -= length - (whole.state?.length ?? 0);
+    if (length > 0 && this.#bytesUntilSnapshot <= 0) this.#takeSnapshot();
+  }
+
+  /** Writes a line at the next position, and returns its length, or 0 if it was dropped. */
+  #write(fields: object, vital = false): number {
+    const line = JSON.stringify({ room: this.#options.room, replica: this.#options.name, pos: ++this.#pos, ...fields });
+    return this.#options.recorder.write(line, vital) ? line.length : 0;
+  }
+
+  /** Makes the debugger refuse a verdict, and says why. */
+  #leaveGap(cause: string): void {
+    const { room, name, onError = process.emitWarning.bind(process) } = this.#options;
+    const last = this.#gaps.get(cause);
+    if (last !== undefined && this.#pos < last + positionsBetweenGaps) return;
+    const pos = ++this.#pos;
+    this.#gaps.set(cause, pos);
+    this.#showGap();
+    if (last === undefined) onError(new Error(`room ${room} gets no verdict, and ${name} has a gap at ${pos}: ${cause}`));
+  }
+
+  #showGap(): void {
+    this.#write({ check: { whole: { hash: this.#hash } } }, true);
   }
 
   #takeSnapshot(): void {
-    this.#snapshot = toText(this.#document.save());
+    const saved = this.#document.save();
+    const length = (saved.length * 4) / 3;
+    this.#snapshot = length <= maxContentBytes ? toText(saved) : undefined;
     this.#hash = this.#document.hash();
-    this.#bytesUntilSnapshot = Math.max(this.#snapshot.length, minBytesBetweenSnapshots);
+    this.#bytesUntilSnapshot = Math.max(length, minBytesBetweenSnapshots);
   }
 }

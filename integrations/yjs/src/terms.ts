@@ -7,7 +7,9 @@ export const add = (sum: number, term: number): number => (sum + term >= modulus
 
 export const subtract = (sum: number, term: number): number => (sum < term ? sum - term + modulus : sum - term);
 
-export const termOfText = (text: string): number => parseInt(hash("sha256", text).slice(0, 13), 16);
+/** UTF-8 would make all lone surrogates one character, so those are escaped. */
+export const termOfText = (text: string): number =>
+  parseInt(hash("sha256", text.isWellFormed() ? text : JSON.stringify(text)).slice(0, 13), 16);
 
 /**
  * Hashes whole numbers below 2^53. Each character of a document needs a term

@@ -1,5 +1,6 @@
 import * as Y from "yjs";
 import { toText } from "./document.js";
+import { lostInBinary, lostInJSON } from "./lossy.js";
 import { add, subtract, termOf, termOfText } from "./terms.js";
 
 /**
@@ -100,5 +101,14 @@ function contentAt({ content }: Y.Item, offset: number): number {
   const encoder = new Y.UpdateEncoderV1();
   if (content instanceof Y.ContentAny || content instanceof Y.ContentJSON) encoder.writeAny(content.arr[offset]);
   else content.write(encoder, 0); // the other kinds hold one element
-  return termOfText(toText(encoder.toUint8Array()));
+  return termOfText(toText(encoder.toUint8Array()) + lostOf(content, offset));
+}
+
+/** What this replica holds of an element, and an update can't carry to others. */
+function lostOf(content: Y.Item["content"], offset: number): string {
+  if (content instanceof Y.ContentAny) return lostInBinary(content.arr[offset]);
+  if (content instanceof Y.ContentEmbed) return lostInJSON(content.embed);
+  if (content instanceof Y.ContentFormat) return lostInBinary(content.key) + lostInJSON(content.value);
+  if (content instanceof Y.ContentDoc) return lostInBinary([content.doc.guid, content.opts]);
+  return "";
 }

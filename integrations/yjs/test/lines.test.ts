@@ -1,6 +1,8 @@
 // The lines that replicas write, checked without the splitpoint program.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect, isDeepStrictEqual } from "node:util";
+import type * as Y from "yjs";
 import { Recorder, Reducer, yjs, type Sink } from "../src/index.js";
 import { add, termOf } from "../src/terms.js";
 import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
@@ -115,6 +117,36 @@ test("an object changed in place shows between two events, at the next snapshot"
   const jumps = lines.all.filter((line, i) => i > 0 && line.whole.before !== lines.all[i - 1]?.whole.after);
   assert.equal(jumps.length, 1);
   assert.ok(jumps[0]?.whole.state);
+});
+
+test("hashes differ exactly where a value arrives in another form", () => {
+  const inMap = (doc: Y.Doc, value: unknown) => doc.getMap("map").set("k", { nested: [value] });
+  const embedded = (doc: Y.Doc, value: unknown) => {
+    doc.getText("text").insertEmbed(0, { nested: [value] });
+  };
+  const asFormat = (doc: Y.Doc, value: unknown) => {
+    doc.getText("text").insert(0, "x", { mark: { nested: [value] } });
+  };
+  const asKey = (doc: Y.Doc, value: unknown) => doc.getMap("map").set(String(value), 1);
+  const plain = [null, true, 1.5, 2 ** 53, "é😀", [], {}, { a: [{ b: "c" }] }];
+  const odd = [new Date(0), new Map([[1, 2]]), new Set([1]), /x/, new URL("about:blank"), new Float32Array(1), () => 1, Symbol("s")];
+  const others = ["\ud83d", { "\ud83d": 1 }, JSON.parse('{"__proto__":1}') as unknown, NaN, Infinity, undefined, new Uint8Array(1)];
+  for (const [put, values] of [
+    [inMap, [...plain, ...odd, ...others, 1n, 2n ** 64n, -0]],
+    [embedded, [...plain, ...odd, ...others]],
+    [asFormat, [...plain, ...odd, ...others]],
+    [asKey, ["é😀", "\ud83d"]],
+  ] as const) {
+    for (const value of values) {
+      const lines = new Lines();
+      const members = join(lines, "room", [1, 2]);
+      const [a, b] = members as [Member, Member];
+      put(a.doc, value);
+      settle(members);
+      const [here, there] = [a, b].map(({ doc }): unknown => [doc.getMap("map").toJSON(), doc.getText("text").toDelta()]);
+      assert.equal(lines.lastHash("a") === lines.lastHash("b"), isDeepStrictEqual(here, there), `${put.name} ${inspect(value)}`);
+    }
+  }
 });
 
 test("the reducer rejects what isn't an update", () => {

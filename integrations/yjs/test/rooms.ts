@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync } from "node:fs";
 import { gunzipSync } from "node:zlib";
 import * as Y from "yjs";
-import { recordYjs, type Event, type Replica, type Sink } from "../src/index.js";
+import { recordYjs, type Event, type Replica, type Sink, type YjsOptions } from "../src/index.js";
 
 export interface Member {
   doc: Y.Doc;
@@ -14,9 +14,9 @@ export interface Member {
 }
 
 /** Members a, b, c... with the given Yjs client ids. The second keeps its garbage. */
-export function join(recorder: Sink, room: string, clientIDs: number[]): Member[] {
+export function join(recorder: Sink, room: string, clientIDs: number[], options: Partial<YjsOptions> = {}, docs: Y.Doc[] = []): Member[] {
   const members = clientIDs.map((clientID, i): Member => {
-    const doc = new Y.Doc({ gc: i !== 1 });
+    const doc = docs[i] ?? new Y.Doc({ gc: i !== 1 });
     doc.clientID = clientID;
     doc.getText("text");
     const written: Event[] = [];
@@ -24,7 +24,7 @@ export function join(recorder: Sink, room: string, clientIDs: number[]): Member[
       written.push(event);
       for (const other of members) if (other.doc !== doc) other.inbox.push(event);
     };
-    return { doc, written, inbox: [], replica: recordYjs(doc, { room, name: String.fromCharCode(97 + i), recorder, send }) };
+    return { doc, written, inbox: [], replica: recordYjs(doc, { room, name: String.fromCharCode(97 + i), recorder, send, ...options }) };
   });
   return members;
 }

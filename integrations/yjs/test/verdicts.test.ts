@@ -1,42 +1,13 @@
 // Replicas through `splitpoint record` to `splitpoint bisect`.
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join as joinPath } from "node:path";
-import { after, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { Recorder } from "../src/index.js";
-import { editConcurrently, join, shareClientID, skipTrace, typeFriendsForever } from "./rooms.js";
-
-interface Report {
-  outcome: string;
-  culprit?: { id: string | null; kind: string; with?: string };
-}
-
-const folder = mkdtempSync(joinPath(tmpdir(), "splitpoint-yjs-"));
-const program = joinPath(folder, "splitpoint");
-execFileSync("go", ["build", "-o", program, "./cmd/splitpoint"], { cwd: new URL("../../../..", import.meta.url) });
-after(() => {
-  rmSync(folder, { recursive: true });
-});
-
-/** Records a room, and returns the verdict on it. */
-async function verdictOn(room: string, edit: (recorder: Recorder) => void, ...flags: string[]): Promise<Report> {
-  const source = ["--local", joinPath(folder, room)];
-  const recorder = new Recorder(source, { program });
-  try {
-    edit(recorder);
-  } finally {
-    await recorder.close();
-  }
-  const bisect = spawnSync(program, ["bisect", room, ...source, "--json", "--reducer-cmd", "node yjs-reducer.js", ...flags], {
-    cwd: fileURLToPath(new URL("../src", import.meta.url)),
-    encoding: "utf8",
-  });
-  assert.notEqual(bisect.status, 2, bisect.stderr);
-  return JSON.parse(bisect.stdout) as Report;
-}
+import { test } from "node:test";
+import * as decoding from "lib0/decoding";
+import * as encoding from "lib0/encoding";
+import { readSyncMessage, writeSyncStep1 } from "y-protocols/sync";
+import * as Y from "yjs";
+import { Recorder, recordYjs, type Sink, type Snapshot } from "../src/index.js";
+import { bisect, brief, local, program, verdictOn } from "./program.js";
+import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
 
 test("concurrent maps and rich text agree", async () => {
   for (const [seed, flags] of [[], ["--exhaustive"]].entries()) {
@@ -62,4 +33,151 @@ test("two writers that share a client id give their two events", async () => {
   const report = await verdictOn("shared", (recorder) => (clash = shareClientID(recorder, "shared")));
   assert.equal(report.culprit?.kind, "order", JSON.stringify(report));
   assert.deepEqual([report.culprit.id, report.culprit.with].sort(), clash);
+});
+
+/** Brings a document up to date with another, as a provider does. */
+function sync(from: Y.Doc, to: Y.Doc, origin: string): void {
+  const [question, answer] = [encoding.createEncoder(), encoding.createEncoder()];
+  writeSyncStep1(question, to);
+  readSyncMessage(decoding.createDecoder(encoding.toUint8Array(question)), answer, from, origin);
+  readSyncMessage(decoding.createDecoder(encoding.toUint8Array(answer)), encoding.createEncoder(), to, origin);
+}
+
+/** Has two replicas that share an event go on somehow. Returns the verdict, and the errors that they reported. */
+async function verdictOnPair(room: string, edit: (a: Member, b: Member, recorder: Recorder) => void): Promise<[string, string]> {
+  const errors: Error[] = [];
+  const report = await verdictOn(room, (recorder) => {
+    const members = join(recorder, room, [1, 2], { onError: (error) => errors.push(error), isClient: (origin) => origin === "client" });
+    const [a, b] = members as [Member, Member];
+    a.doc.getText("text").insert(0, "shared");
+    settle(members);
+    edit(a, b, recorder);
+  });
+  return [brief(report), errors.join()];
+}
+
+test("replicas that sync through y-protocols get no verdict, and say why", async () => {
+  const [verdict, errors] = await verdictOnPair("bare", (a, b) => {
+    b.doc.clientID = a.doc.clientID;
+    a.doc.getMap("map").set("title", "from a");
+    b.doc.getMap("map").set("title", "from b");
+    sync(a.doc, b.doc, "peer");
+    sync(b.doc, a.doc, "peer");
+    assert.notDeepEqual(a.doc.getMap("map").toJSON(), b.doc.getMap("map").toJSON());
+  });
+  assert.equal(verdict, "refused gap");
+  assert.match(errors, /no envelope/);
+});
+
+test("a client's updates are events of its server, also when it moves to one that is behind", async () => {
+  const result = await verdictOnPair("moving", (a, b) => {
+    const client = new Y.Doc();
+    sync(a.doc, client, "server");
+    client.getText("text").insert(0, "first ");
+    sync(client, a.doc, "client");
+    client.on("update", (update) => {
+      Y.applyUpdate(b.doc, update, "client"); // too early, so that Yjs holds it
+    });
+    client.getText("text").insert(6, "second ");
+    client.getText("text").delete(0, 2);
+    b.replica.save();
+    settle([a, b]);
+    for (const { doc } of [a, b]) assert.equal(doc.getText("text").toJSON(), "rst second shared");
+  });
+  assert.deepEqual(result, ["agree", ""]);
+});
+
+test("a subdocument is recorded as a room of its own, or its parent gets no verdict", async () => {
+  const subdocOf = ({ doc }: Member) => doc.getMap<Y.Doc>("map").get("page") as Y.Doc;
+  const share = (a: Member, b: Member) => {
+    a.doc.getMap("map").set("page", new Y.Doc());
+    settle([a, b]);
+  };
+  const [verdict, errors] = await verdictOnPair("parent", (a, b) => {
+    share(a, b);
+    subdocOf(b).getText("text").insert(0, "only on b");
+  });
+  assert.equal(verdict, "refused gap");
+  assert.match(errors, /subdocument/);
+
+  const result = await verdictOnPair("book", (a, b, recorder) => {
+    share(a, b);
+    const pages = join(recorder, "page", [7, 7], {}, [subdocOf(a), subdocOf(b)]);
+    for (const [i, { doc }] of pages.entries()) doc.getMap("map").set("title", i);
+    settle(pages);
+  });
+  assert.deepEqual(result, ["agree", ""]);
+  assert.equal(brief(bisect("page", local("book"))), "split order");
+});
+
+test("a value that others get in another form names its writer's event", async () => {
+  const report = await verdictOn("date", (recorder) => {
+    const members = join(recorder, "date", [1, 2]);
+    const [a] = members as [Member];
+    a.doc.getMap("map").set("title", "plain");
+    a.doc.getMap("map").set("task", { due: new Date(0) });
+    for (let i = 0; i < 150; i++) a.doc.getText("text").insert(0, "x");
+    settle(members);
+  });
+  assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied a", "a:2"]);
+});
+
+test("an object changed in place after the last event shows when the document is destroyed", async () => {
+  const [verdict] = await verdictOnPair("in-place", (a, b) => {
+    const shape = { points: [1] };
+    a.doc.getMap("map").set("shape", shape);
+    settle([a, b]);
+    shape.points.push(2);
+    a.doc.destroy();
+  });
+  assert.equal(verdict, "split drift a");
+});
+
+test("a huge document costs no other room, and a huge update only its own", async () => {
+  const errors: Error[] = [];
+  const recorder = new Recorder(local("huge"), { program });
+  const small = join(recorder, "small", [1, 2]);
+  const large = join(recorder, "large", [1, 2]);
+  const pasted = join(recorder, "pasted", [1, 2], { onError: (error) => errors.push(error) });
+  for (let i = 0; i < 3; i++) large[0]?.doc.getMap("map").set(`image ${i}`, new Uint8Array(13 << 20));
+  pasted[0]?.doc.getMap("map").set("film", new Uint8Array(25 << 20));
+  for (const members of [large, pasted, small]) {
+    members[0]?.doc.getText("text").insert(0, "caption");
+    settle(members);
+  }
+  await recorder.close();
+  assert.deepEqual(
+    ["small", "large", "pasted"].map((room) => brief(bisect(room, local("huge")))),
+    ["agree", "agree", "refused gap"],
+  );
+  assert.match(errors.join(), /a:1 is too large/);
+});
+
+test("lines that are dropped are a gap at once, and no log passes for complete", async () => {
+  const recorder = new Recorder(local("dropped"), { program, maxWaitingBytes: 0 });
+  const members = join(recorder, "dropped", [1, 2]);
+  members[0]?.doc.getMap("map").set("more than the pipe holds", new Uint8Array(8 << 20));
+  members[0]?.doc.getText("text").insert(0, "dropped");
+  settle(members);
+  await assert.rejects(recorder.close(), /were dropped/);
+  assert.equal(brief(bisect("dropped", local("dropped"))), "refused gap");
+});
+
+test("a replica goes on from a stored snapshot, and one that isn't what it claims is a drift", async () => {
+  const restart = (room: string, harm: (stale: Uint8Array, stored: Snapshot) => Snapshot) => (recorder: Sink) => {
+    const members = join(recorder, room, [1, 2]);
+    const [a, b] = members as [Member, Member];
+    const stale = a.replica.save().state;
+    editConcurrently(members, 1, 50);
+    const start = harm(stale, a.replica.save());
+    b.doc.getText("text").insert(0, "while a is down");
+    a.doc.destroy();
+    assert.throws(() => recordYjs(new Y.Doc(), { room, name: "a", recorder, start, send: () => undefined }), /not new/);
+
+    const doc = new Y.Doc();
+    const replica = recordYjs(doc, { room, name: "a2", recorder, start, send: (event) => b.inbox.push(event) });
+    editConcurrently([{ doc, replica, inbox: a.inbox, written: [] }, b], 2, 50);
+  };
+  assert.equal(brief(await verdictOn("restart", restart("restart", (_, stored) => stored))), "agree");
+  assert.equal(brief(await verdictOn("stale", restart("stale", (state, { place }) => ({ state, place })))), "split drift a2");
 });

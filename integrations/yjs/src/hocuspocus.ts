@@ -1,0 +1,70 @@
+import { randomUUID } from "node:crypto";
+import { Connection, type Extension, type onLoadDocumentPayload, type onStoreDocumentPayload } from "@hocuspocus/server";
+import type * as Y from "yjs";
+import type { Recorder } from "./recorder.js";
+import type { Event, Replica, ReplicaOptions, Snapshot } from "./replica.js";
+import { recordYjs } from "./yjs.js";
+
+/** A room's way to the other servers that have it loaded. */
+export interface Channel {
+  send: (event: Event) => void;
+  close: () => void;
+}
+
+export interface SplitpointOptions extends Pick<ReplicaOptions, "onError"> {
+  /** It is closed with the server. */
+  recorder: Recorder;
+  /** Begins the names of this server's replicas. Each load of a document is a new one. */
+  server: string;
+  /** These take the place of the Database extension's. */
+  fetch: (room: string) => Promise<Snapshot | undefined | null>;
+  store: (room: string, snapshot: Required<Snapshot>) => Promise<void>;
+  /**
+   * Takes the place of the Redis extension. `receive` must get all that other servers send,
+   * and have sent since the snapshot was stored. Older events and repeats do no harm.
+   */
+  connect?: (room: string, receive: (event: Event) => void) => Channel;
+}
+
+/** A Hocuspocus extension that loads, records and stores each document. */
+export class Splitpoint implements Extension {
+  readonly #options: SplitpointOptions;
+  readonly #replicas = new WeakMap<Y.Doc, Replica>();
+
+  constructor(options: SplitpointOptions) {
+    this.#options = options;
+  }
+
+  async onLoadDocument({ document, documentName: room }: onLoadDocumentPayload): Promise<void> {
+    const { recorder, server, fetch, connect, onError } = this.#options;
+    const unsent: Event[] = []; // loading can write an event, and so can the first to arrive
+    let send = (event: Event): void => void unsent.push(event);
+    const replica = recordYjs(document, {
+      room,
+      name: `${server}-${randomUUID().slice(-12)}`,
+      recorder,
+      onError,
+      start: (await fetch(room)) ?? undefined,
+      isClient: (origin) => origin instanceof Connection,
+      send: (event) => {
+        send(event);
+      },
+    });
+    this.#replicas.set(document, replica);
+    const channel = connect?.(room, (event) => {
+      replica.receive(event);
+    });
+    send = (event) => channel?.send(event);
+    unsent.splice(0).forEach(send);
+    document.once("destroy", () => channel?.close());
+  }
+
+  async onStoreDocument({ document, documentName }: onStoreDocumentPayload): Promise<void> {
+    const replica = this.#replicas.get(document);
+    if (replica) await this.#options.store(documentName, replica.save());
+  }
+
+  async onDestroy(): Promise<void> {
+    await this.#options.recorder.close();
+  }
+}
