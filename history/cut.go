@@ -2,9 +2,9 @@ package history
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"slices"
-	"sort"
 	"strings"
 
 	"example.com/splitpoint/internal/format/field"
@@ -17,12 +17,10 @@ import (
 type Cut struct {
 	origins *Origins
 	top     []uint64
-	holes   map[uint32][]hole // sorted, and neither touching nor empty
-	holed   uint64            // has bit origin%64 of each origin with holes, to save most looks in the map
+	holes   map[uint32]holeList
+	holed   uint64 // has bit origin%64 of each origin with holes, to save most looks in the map
+	weight  int
 }
-
-// hole is an inclusive range of one origin's numbers.
-type hole struct{ from, to uint64 }
 
 // NewCut returns an empty cut.
 func NewCut(origins *Origins) *Cut { return &Cut{origins: origins} }
@@ -32,9 +30,9 @@ func (c *Cut) Origins() *Origins { return c.origins }
 
 // Clone returns an independent copy.
 func (c *Cut) Clone() *Cut {
-	clone := &Cut{origins: c.origins, top: slices.Clone(c.top)}
+	clone := &Cut{origins: c.origins, top: slices.Clone(c.top), weight: c.weight}
 	for origin, holes := range c.holes {
-		clone.setHoles(origin, slices.Clone(holes))
+		clone.setHoles(origin, holes.clone(), 0)
 	}
 	return clone
 }
@@ -48,13 +46,13 @@ func (c *Cut) Has(d Dot) bool {
 }
 
 func (c *Cut) inHole(d Dot) bool {
-	_, in := findHole(c.holes[d.Origin], d.Seq)
+	_, _, in := c.holes[d.Origin].find(d.Seq)
 	return in
 }
 
 // Add puts an event in the cut, and reports whether it was new.
 func (c *Cut) Add(d Dot) bool {
-	if int(d.Origin) < len(c.top) && d.Seq == c.top[d.Origin]+1 {
+	if int(d.Origin) < len(c.top) && d.Seq == c.top[d.Origin]+1 && d.Seq > 1 {
 		c.top[d.Origin]++
 		return true
 	}
@@ -64,11 +62,9 @@ func (c *Cut) Add(d Dot) bool {
 		return true
 	}
 	holes := c.holes[d.Origin]
-	i, inHole := findHole(holes, d.Seq)
+	added, inHole := holes.fill(d.Seq)
 	if inHole {
-		halves := []hole{{holes[i].from, d.Seq - 1}, {d.Seq + 1, holes[i].to}}
-		halves = slices.DeleteFunc(halves, func(h hole) bool { return h.from > h.to })
-		c.setHoles(d.Origin, slices.Replace(holes, i, i+1, halves...))
+		c.setHoles(d.Origin, holes, added)
 	}
 	return inHole
 }
@@ -97,11 +93,14 @@ func (c *Cut) AddEvent(r *Record) bool {
 
 // AddThrough puts an event in the cut, with all its origin's earlier ones.
 func (c *Cut) AddThrough(d Dot) {
-	other := NewCut(c.origins)
-	if len(c.holes[d.Origin]) > 0 {
-		other.setTop(d)
-		*c = *c.Union(other)
-	} else if !c.Reaches(d) {
+	var kept holeList
+	old := c.holes[d.Origin]
+	for h := range old.all() {
+		if h.to > d.Seq {
+			kept.append(hole{max(h.from, d.Seq+1), h.to})
+		}
+	}
+	if c.setHoles(d.Origin, kept, kept.len()-old.len()); !c.Reaches(d) {
 		c.setTop(d)
 	}
 }
@@ -109,7 +108,7 @@ func (c *Cut) AddThrough(d Dot) {
 // Mention notes that an event exists. If it is not in the cut, it is a hole.
 func (c *Cut) Mention(d Dot) {
 	if top := c.topOf(d.Origin); d.Seq > top {
-		c.setHoles(d.Origin, appendHole(c.holes[d.Origin], hole{top + 1, d.Seq}))
+		c.appendHole(d.Origin, hole{top + 1, d.Seq})
 		c.setTop(d)
 	}
 }
@@ -133,7 +132,7 @@ func (c *Cut) HasHoles() bool { return len(c.holes) > 0 }
 func (c *Cut) Holes() iter.Seq2[Dot, uint64] {
 	return func(yield func(Dot, uint64) bool) {
 		for origin, holes := range c.holes {
-			for _, h := range holes {
+			for h := range holes.all() {
 				if !yield(Dot{Origin: origin, Seq: h.from}, h.to) {
 					return
 				}
@@ -154,7 +153,13 @@ func (c *Cut) Tops() iter.Seq[Dot] {
 }
 
 // Filled returns the cut with its holes filled in.
-func (c *Cut) Filled() *Cut { return &Cut{origins: c.origins, top: slices.Clone(c.top)} }
+func (c *Cut) Filled() *Cut {
+	filled := &Cut{origins: c.origins, top: slices.Clone(c.top), weight: c.weight}
+	for _, holes := range c.holes {
+		filled.weight -= holes.len()
+	}
+	return filled
+}
 
 // Union returns the events in either cut.
 func (c *Cut) Union(other *Cut) *Cut {
@@ -183,12 +188,12 @@ func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a,
 	for i := range out.top {
 		origin := uint32(i)
 		mine, theirs := c.topOf(origin), other.topOf(origin)
-		out.top[i] = pickTop(mine, theirs)
+		out.setTop(Dot{Origin: origin, Seq: pickTop(mine, theirs)})
 		if c.holes[origin] == nil && other.holes[origin] == nil && keep(true, true) {
 			continue // a union or an intersection of two unbroken runs is one too
 		}
 		edges = append(edges[:0], mine, theirs)
-		for _, h := range slices.Concat(c.holes[origin], other.holes[origin]) {
+		for h := range slices.Concat(c.holes[origin], other.holes[origin]).all() {
 			edges = append(edges, h.from-1, h.to)
 		}
 		slices.Sort(edges)
@@ -196,7 +201,7 @@ func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a,
 		for _, edge := range edges {
 			to, first := min(edge, out.top[i]), Dot{Origin: origin, Seq: from}
 			if to >= from && !keep(c.Has(first), other.Has(first)) {
-				out.setHoles(origin, appendHole(out.holes[origin], hole{from, to}))
+				out.appendHole(origin, hole{from, to})
 			}
 			from = to + 1
 		}
@@ -204,16 +209,25 @@ func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a,
 	return out
 }
 
-// Weight is the number of entries that the cut takes to store.
-func (c *Cut) Weight() int {
-	weight := 0
-	for range c.Tops() {
-		weight++
+// Weight is the number of entries that the cut takes to store: its origins and its holes.
+func (c *Cut) Weight() int { return c.weight }
+
+// Limits on a log's cut, which its recorder holds in the host's memory, and every checkpoint repeats.
+const (
+	MaxCutWeight   = 1 << 21
+	MaxOriginBytes = 32 << 20 // all the names together
+)
+
+// CheckLimits fails for a cut that may grow no further.
+func (c *Cut) CheckLimits() error {
+	switch {
+	case c.weight > MaxCutWeight:
+		return fmt.Errorf("the log has over %d origins and holes in their numbers: each origin must number its events 1, 2, 3", MaxCutWeight)
+	case c.origins.nameBytes() > MaxOriginBytes:
+		return fmt.Errorf("the names of the log's origins take over %d MiB", MaxOriginBytes>>20)
+	default:
+		return nil
 	}
-	for _, holes := range c.holes {
-		weight += len(holes)
-	}
-	return weight
 }
 
 // AppendBinary appends the cut's one encoding: a count, the origins' names in
@@ -221,7 +235,7 @@ func (c *Cut) Weight() int {
 func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
 	type entry struct {
 		ID
-		holes []hole
+		holes holeList
 	}
 	entries := make([]entry, 0, len(c.top))
 	for top := range c.Tops() {
@@ -233,9 +247,9 @@ func (c *Cut) AppendBinary(b []byte) ([]byte, error) {
 		b = field.Text(b, e.Origin)
 	}
 	for _, e := range entries {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Seq), uint64(len(e.holes)))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, e.Seq), uint64(e.holes.len()))
 		next := uint64(1)
-		for _, h := range e.holes {
+		for h := range e.holes.all() {
 			b = binary.AppendUvarint(binary.AppendUvarint(b, h.from-next), h.to-h.from)
 			next = h.to + 2
 		}
@@ -274,7 +288,7 @@ func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
 			if skip > MaxPos || extent > MaxPos || next+skip+extent > top.Seq {
 				return nil, ErrMalformed
 			}
-			c.setHoles(top.Origin, append(c.holes[top.Origin], hole{next + skip, next + skip + extent}))
+			c.appendHole(top.Origin, hole{next + skip, next + skip + extent})
 			next += skip + extent + 2
 		}
 	}
@@ -292,31 +306,27 @@ func (c *Cut) setTop(d Dot) {
 	if lack := int(d.Origin) + 1 - len(c.top); lack > 0 {
 		c.top = append(c.top, make([]uint64, lack)...)
 	}
+	if c.top[d.Origin] == 0 && d.Seq > 0 {
+		c.weight++
+	}
 	c.top[d.Origin] = d.Seq
 }
 
-func (c *Cut) setHoles(origin uint32, holes []hole) {
-	if len(holes) == 0 {
+func (c *Cut) appendHole(origin uint32, h hole) {
+	holes := c.holes[origin]
+	added := holes.append(h)
+	c.setHoles(origin, holes, added)
+}
+
+func (c *Cut) setHoles(origin uint32, holes holeList, added int) {
+	if c.weight += added; len(holes) == 0 {
 		if delete(c.holes, origin); len(c.holes) == 0 {
 			c.holed = 0
 		}
 		return
 	}
 	if c.holes == nil {
-		c.holes = map[uint32][]hole{}
+		c.holes = map[uint32]holeList{}
 	}
 	c.holes[origin], c.holed = holes, c.holed|1<<(origin%64)
-}
-
-func findHole(holes []hole, seq uint64) (int, bool) {
-	i := sort.Search(len(holes), func(i int) bool { return holes[i].to >= seq })
-	return i, i < len(holes) && holes[i].from <= seq
-}
-
-func appendHole(holes []hole, h hole) []hole {
-	if last := len(holes) - 1; last >= 0 && holes[last].to+1 == h.from {
-		holes[last].to = h.to
-		return holes
-	}
-	return append(holes, h)
 }

@@ -2,7 +2,9 @@ package history
 
 import (
 	"bytes"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -43,6 +45,7 @@ func TestCutsBehaveLikeSets(t *testing.T) {
 		}{
 			"itself":       {a, func(d Dot) bool { return inA[d] }},
 			"decoded":      {decoded, func(d Dot) bool { return inA[d] }},
+			"filled":       {a.Filled(), a.Reaches},
 			"union":        {a.Union(b), func(d Dot) bool { return inA[d] || inB[d] }},
 			"intersection": {a.Intersect(b), func(d Dot) bool { return inA[d] && inB[d] }},
 			"difference":   {a.Without(b), func(d Dot) bool { return inA[d] && !inB[d] }},
@@ -56,6 +59,9 @@ func TestCutsBehaveLikeSets(t *testing.T) {
 					size++
 				}
 			}
+			if weight := len(slices.Collect(c.cut.Tops())) + len(maps.Collect(c.cut.Holes())); c.cut.Weight() != weight || c.cut.Clone().Weight() != weight {
+				t.Fatalf("seed %d: the %s has weight %d, not %d", seed, name, c.cut.Weight(), weight)
+			}
 			if c.cut.Size() != size {
 				t.Fatalf("seed %d: the %s has size %d, not %d", seed, name, c.cut.Size(), size)
 			}
@@ -63,6 +69,44 @@ func TestCutsBehaveLikeSets(t *testing.T) {
 		if a.CountOutside(b) != a.Without(b).Size() || !a.Union(b).Contains(a) {
 			t.Fatalf("seed %d: counting and containment disagree with the sets", seed)
 		}
+	}
+}
+
+func TestACutWithManyPagesOfHoles(t *testing.T) {
+	const events = 20 * holesPerPage
+	origins := &Origins{}
+	cut, set := NewCut(origins), make([]bool, events+2)
+	for n, i := range rand.New(rand.NewPCG(1, 1)).Perm(events) {
+		if set[i+1] = true; !cut.Add(origins.Dot(ID{Origin: "a", Seq: uint64(i + 1)})) {
+			t.Fatalf("%d passes for a repeat", i+1)
+		}
+		if n%500 != 0 {
+			continue
+		}
+		decoded, err := ReadCut(origins, cut.Clone().Bytes())
+		if err != nil || decoded.Weight() != cut.Weight() || cut.Size() != uint64(n+1) {
+			t.Fatalf("after %d events: size %d, %v", n+1, cut.Size(), err)
+		}
+		for seq := uint64(1); seq <= events+1; seq++ {
+			if cut.Has(Dot{Seq: seq}) != set[seq] || decoded.Has(Dot{Seq: seq}) != set[seq] {
+				t.Fatalf("after %d events, the cut is wrong about %d", n+1, seq)
+			}
+		}
+	}
+	if cut.HasHoles() || cut.Weight() != 1 {
+		t.Errorf("the full cut has weight %d", cut.Weight())
+	}
+}
+
+func TestACutHasALimit(t *testing.T) {
+	origins := &Origins{}
+	cut, dot := NewCut(origins), origins.Dot(ID{Origin: "a"})
+	for cut.CheckLimits() == nil && dot.Seq < 4*MaxCutWeight {
+		dot.Seq += 2
+		cut.Add(dot)
+	}
+	if dot.Seq != 2*MaxCutWeight {
+		t.Errorf("the limit came at number %d", dot.Seq)
 	}
 }
 

@@ -46,6 +46,12 @@ func (o *Origins) ID(dot Dot) ID {
 	return ID{Origin: o.name(dot.Origin), Seq: dot.Seq}
 }
 
+func (o *Origins) nameBytes() int {
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return len(o.names)
+}
+
 func (o *Origins) name(number uint32) string {
 	name := o.names[:o.ends[number]]
 	if number > 0 {

@@ -63,6 +63,11 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 // is valid as long as the entry is. It notes a flawed one, and returns nil.
 func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 	content, err := r.canonical(pos, e)
+	if err == nil && r.record.Kind == history.Event && pos > w.progress.Pos {
+		if full := w.progress.Cut.CheckLimits(); full != nil {
+			err = invalid("%v", full)
+		}
+	}
 	if err != nil {
 		r.flaws = append(r.flaws, w.errorAt(pos, e.tag, err))
 		return nil

@@ -237,6 +237,22 @@ func TestBadRecordsBecomeGaps(t *testing.T) {
 	})
 }
 
+func TestALogWithTooManyOriginsRefusesEvents(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		log, fit := w.open(rec, "r"), history.MaxOriginBytes/history.MaxNameBytes+1
+		for n := 1; n <= fit+2; n++ {
+			e := counted(n)
+			e.ID = history.ID{Origin: fmt.Sprintf("%0*d", history.MaxNameBytes, n), Seq: 1}
+			w.must(log.Append(e))
+		}
+		if err := rec.Close(w.soon()); !errors.Is(err, recorder.ErrInvalid) {
+			w.Errorf("got %v", err)
+		}
+		w.expect("r", fmt.Sprintf("1-%d end %d closed", fit, fit+2))
+	})
+}
+
 func TestAKilledRecorderLosesNothing(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec := w.start(recorder.Options{})
