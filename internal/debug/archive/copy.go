@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -48,8 +50,16 @@ type logCopy struct {
 // take removes positions from those wanted, and returns what that removed.
 func (l *logCopy) take(positions succession.Set) succession.Set {
 	taken := positions.Intersect(l.wanted)
-	if len(taken) > 0 {
-		l.wanted = l.wanted.Without(taken)
+	if len(taken) == 0 {
+		return nil
+	}
+	// A log may have any number of gaps. The copy moves forward, so what precedes the change is short.
+	end := sort.Search(len(l.wanted), func(i int) bool { return l.wanted[i].From > taken[len(taken)-1].To })
+	if left := l.wanted[:end].Without(taken); len(left) <= end {
+		l.wanted = l.wanted[end-len(left):]
+		copy(l.wanted, left)
+	} else {
+		l.wanted = append(left, l.wanted[end:]...)
 	}
 	return taken
 }
@@ -71,7 +81,7 @@ func (c *copier) copyAll(ctx context.Context) error {
 	for _, l := range c.logs {
 		group, groupCtx := errgroup.WithContext(ctx)
 		group.SetLimit(fetchers)
-		for _, r := range l.wanted {
+		for _, r := range slices.Clone(l.wanted) {
 			for from := r.From; from <= r.To && groupCtx.Err() == nil; from += share {
 				group.Go(func() error {
 					return c.copyShare(groupCtx, l, succession.Between(from, min(from+share-1, r.To)), fetch)
@@ -257,10 +267,8 @@ func (c *copier) giveUp(missing []source.Missing) bool {
 
 // log returns a replica's log, or one that wants nothing.
 func (c *copier) log(replica string) *logCopy {
-	for _, l := range c.logs {
-		if l.Replica == replica {
-			return l
-		}
+	if i, found := slices.BinarySearchFunc(c.logs, replica, func(l *logCopy, name string) int { return strings.Compare(l.Replica, name) }); found {
+		return c.logs[i]
 	}
 	return &logCopy{logEntry: new(logEntry)}
 }

@@ -74,11 +74,11 @@ func (l *logEntry) missing(from, to history.Pos, reason source.Reason) source.Mi
 
 // held returns the positions that the log should have records for.
 func (l *logEntry) held() succession.Set {
-	held := succession.Between(l.Expired+1, l.End)
+	var lost succession.Set
 	for _, h := range l.Missing {
-		held = held.Without(lostPositions(h.From, h.To))
+		lost = append(lost, lostPositions(h.From, h.To)...)
 	}
-	return held
+	return succession.Between(l.Expired+1, l.End).Without(succession.SetOf(lost))
 }
 
 // lostPositions is a missing range as a set. It has no end if to is zero.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -151,7 +152,9 @@ func (f *File) require(room string, ranges ...source.Range) error {
 		if err != nil {
 			return err
 		}
-		holes := slices.Concat([]hole{{1, l.Expired, source.Expired}}, l.Missing, []hole{{l.End + 1, r.To, source.Unflushed}})
+		first := sort.Search(len(l.Missing), func(i int) bool { return l.Missing[i].To == 0 || l.Missing[i].To >= r.From })
+		end := sort.Search(len(l.Missing), func(i int) bool { return l.Missing[i].From > r.To })
+		holes := slices.Concat([]hole{{1, l.Expired, source.Expired}}, l.Missing[first:max(first, end)], []hole{{l.End + 1, r.To, source.Unflushed}})
 		for i, h := range holes {
 			if h.To == 0 && i > 0 {
 				h.To = r.To

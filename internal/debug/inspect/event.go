@@ -1,9 +1,11 @@
 package inspect
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sort"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -68,21 +70,20 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		if lacking := log.Lacks(log.Expired+1, log.End); len(lacking) > 0 {
 			fate, missing = Unknown, append(missing, lacking...)
 		}
-		for _, life := range log.Lives(log.End) {
-			pos, found, err := life.Locate(id, hint, false)
+		positions, has, err := locate(log, id, hint, false)
+		if err != nil {
+			return nil, err
+		}
+		if known = known || has; has {
+			fate = Inherited
+		}
+		for _, pos := range positions {
+			application, err := applicationAt(log, pos, r)
 			if err != nil {
 				return nil, err
 			}
-			if known = known || found; found && pos > life.Base {
-				application, err := applicationAt(log, pos, r)
-				if err != nil {
-					return nil, err
-				}
-				event.Outcomes = append(event.Outcomes, Outcome{log.Replica, Applied, application})
-				fate, hint = Applied, pos
-			} else if found && fate != Applied {
-				fate = Inherited
-			}
+			event.Outcomes = append(event.Outcomes, Outcome{log.Replica, Applied, application})
+			fate, hint = Applied, pos
 		}
 		if fate != Applied {
 			event.Outcomes = append(event.Outcomes, Outcome{Replica: log.Replica, Fate: fate})
@@ -92,6 +93,35 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		return nil, errors.Join(fmt.Errorf("no replica's saved history has the event %q", id), Lacking(missing))
 	}
 	return event, nil
+}
+
+// Applications finds where a replica applied an event. One that was rolled back may have done so several times.
+func Applications(log *timeline.Log, id history.ID, hint history.Pos) ([]history.Pos, error) {
+	positions, _, err := locate(log, id, hint, false)
+	return positions, err
+}
+
+// locate is Life.Locate over a whole log. It also says whether the log has the event in any way, as from a snapshot.
+func locate(log *timeline.Log, id history.ID, hint history.Pos, mentioned bool) (positions []history.Pos, has bool, err error) {
+	for lives := log.Lives(log.End); len(lives) > 0 && err == nil; {
+		// Across gaps a cut only grows, so of the lives up to the next restore only the first to have the event matters.
+		end := 1
+		for end < len(lives) && lives[end].Start == timeline.AfterGap {
+			end++
+		}
+		var first history.Pos
+		sort.Search(end, func(i int) bool {
+			pos, found, failed := lives[i].Locate(id, hint, mentioned)
+			if err, has = cmp.Or(err, failed), has || found; found && pos > lives[i].Base {
+				first = pos
+			}
+			return found
+		})
+		if lives = lives[end:]; first != 0 {
+			positions = append(positions, first)
+		}
+	}
+	return positions, has, err
 }
 
 func applicationAt(log *timeline.Log, pos history.Pos, r *replay.Replayer) (*Application, error) {

@@ -171,36 +171,16 @@ func castAll(logs []*timeline.Log, c *verdict.Culprit) (casts []cast, err error)
 	return casts, nil
 }
 
-// Applications finds where each life of a replica applied an event. One that was rolled back may have several.
-func Applications(log *timeline.Log, id history.ID, hint history.Pos) (positions []history.Pos, err error) {
-	for _, life := range log.Lives(log.End) {
-		pos, found, err := life.Locate(id, hint, false)
-		if err != nil {
-			return nil, err
-		}
-		if found && pos > life.Base {
-			positions = append(positions, pos)
-		}
-	}
-	return positions, nil
-}
-
 func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error) {
 	k := cast{log: log, roles: map[history.Pos]Role{}, focus: c.Positions[log.Replica]}
 	atFault := log.Replica == c.Replica
 	skipper := atFault && c.Kind == verdict.Skipped
 	if (k.focus == 0 || skipper) && id != nil {
-		k.focus = 0
-		for _, life := range log.Lives(log.End) {
-			pos, found, err := life.Locate(*id, c.Positions[c.Evidence.Pair[0]], skipper)
-			if err != nil {
-				return k, err
-			}
-			if found && pos > life.Base {
-				k.focus = pos
-				break
-			}
+		positions, _, err := locate(log, *id, c.Positions[c.Evidence.Pair[0]], skipper)
+		if err != nil {
+			return k, err
 		}
+		k.focus = cmp.Or(positions...)
 	}
 	if k.focus == 0 {
 		return k, nil

@@ -205,8 +205,11 @@ func (c *chunk) replaced(span *history.Span) bool {
 func (c *chunk) len() int { return int(c.to + 1 - c.from) }
 
 func (c *chunk) drop() {
-	i := c.log.search(c.from)
-	c.log.chunks = slices.Delete(c.log.chunks, i, i+1)
+	if i := c.log.search(c.from); i > 0 {
+		c.log.chunks = slices.Delete(c.log.chunks, i, i+1)
+	} else { // as in a scan, which then moves nothing
+		c.log.chunks[0], c.log.chunks = nil, c.log.chunks[1:]
+	}
 }
 
 func (c *chunk) numberEntries() {

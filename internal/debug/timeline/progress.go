@@ -1,6 +1,10 @@
 package timeline
 
-import "example.com/splitpoint/history"
+import (
+	"cmp"
+
+	"example.com/splitpoint/history"
+)
 
 // ProgressAt returns the log's cut and state hash after pos. Missing ranges
 // are stepped over, and leave it Blind.
@@ -40,11 +44,10 @@ func (l *Log) Advance(from *history.Progress, pos history.Pos) (*history.Progres
 
 func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
 	for progress.Pos < pos {
-		last, resume := pos, pos
-		if lacking := l.Lacks(progress.Pos+1, pos); len(lacking) > 0 {
-			if last = lacking[0].From - 1; lacking[0].To != 0 {
-				resume = min(lacking[0].To, pos)
-			}
+		last := min(pos, progress.Pos+4*longRead) // checkpoints lie far apart where cuts are large
+		resume := last
+		if lacking := l.Lacks(progress.Pos+1, last); len(lacking) > 0 {
+			last, resume = lacking[0].From-1, min(cmp.Or(lacking[0].To, pos), pos)
 		}
 		entries, err := l.Range(progress.Pos+1, last)
 		if err != nil {
