@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint"
+	"example.com/splitpoint/internal/lab/bench"
 	"example.com/splitpoint/reducer/kv"
 )
 
@@ -22,19 +24,25 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// runBench runs a benchmark on a temporary cluster, and expects it to pass, print some phrases and leave nothing behind.
-func runBench(t *testing.T, args []string, phrases ...string) {
+func program(t *testing.T, args ...string) string {
 	t.Helper()
-	dir := t.TempDir()
-	small := []string{"--rooms", "20", "--senders", "4", "--rate", "2000", "--warm-up", "0s", "--duration", "300ms", "--dir", dir, "--spools", dir}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], slices.Concat([]string{"bench"}, args, small)...)
+	cmd := exec.CommandContext(t.Context(), os.Args[0], args...)
 	cmd.Env = append(os.Environ(), asProgram+"=1")
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+	return string(output)
+}
+
+// runBench runs a benchmark on a temporary cluster, and expects it to pass, print some phrases and leave nothing behind.
+func runBench(t *testing.T, args []string, phrases ...string) {
+	t.Helper()
+	dir := t.TempDir()
+	small := []string{"--rooms", "20", "--senders", "4", "--rate", "2000", "--warm-up", "0s", "--duration", "300ms", "--dir", dir, "--spools", dir}
+	output := program(t, slices.Concat([]string{"bench"}, args, small)...)
 	for _, phrase := range phrases {
-		if !strings.Contains(string(output), phrase) {
+		if !strings.Contains(output, phrase) {
 			t.Errorf("%q is missing from\n%s", phrase, output)
 		}
 	}
@@ -45,6 +53,20 @@ func runBench(t *testing.T, args []string, phrases ...string) {
 
 func TestSuite(t *testing.T) {
 	runBench(t, []string{"--events", "20000", "--queries", "10"}, "10 cold queries, 0 wrong", "all as sent")
+}
+
+// newCore is set where the verdict lists who is behind, and takes a page's states.
+var newCore = flag.Bool("new-core", false, "run the tests that need the verdict to follow lineages")
+
+func TestLimits(t *testing.T) {
+	rooms := bench.HardRooms()
+	if !*newCore {
+		rooms = slices.DeleteFunc(rooms, func(name string) bool { return name == "lost" })
+	}
+	output := program(t, append([]string{"bench", "limits", "--scale", "0.005", "--max-time", "10m"}, rooms...)...)
+	if got := strings.Count(output, "bisect "); got != 2*len(rooms) {
+		t.Errorf("%d verdicts in\n%s", got, output)
+	}
 }
 
 func TestFailures(t *testing.T) {
