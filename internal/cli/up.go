@@ -7,10 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/cli/host"
 	"example.com/splitpoint/internal/cluster/launch"
 	"example.com/splitpoint/internal/debug/render"
-	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/reducer"
 )
 
 func newUp(app *App) *cobra.Command {
@@ -36,23 +35,18 @@ that dies: 'splitpoint node --dir DIR/node-2' does. Logs are in DIR/*/log.`,
 	addCountFlag(cmd, &options.Sweepers, "sweepers", "start `N` sweepers (default 2)")
 	cmd.Flags().BoolVar(&noSweeper, "no-sweeper", false, "start no sweeper")
 	cmd.MarkFlagsMutuallyExclusive("sweepers", "no-sweeper")
-	addWebhookFlag(cmd, &options.Webhook)
-	settings, reducers := addSettingsFlags(cmd), addReducerFlags(cmd, app)
+	settings, sweeper := addSettingsFlags(cmd), addSweeperFlags(cmd, app)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if noSweeper {
 			options.Sweepers = 0
 		}
-		if options.Webhook != "" {
-			if _, err := sweep.Webhook(options.Webhook); err != nil {
-				return usageError{err}
-			}
-		}
-		// This starts no process. It reports wrong flags here, instead of in the sweepers' logs.
-		if err := reducers.with(cmd.Context(), func(reducer.Reducer) error { return nil }); err != nil {
+		// This reports wrong flags here, instead of in the sweepers' logs.
+		if err := sweeper.with(cmd.Context(), new(host.SweeperOptions), func() error { return nil }); err != nil {
 			return err
 		}
-		options.Copies, options.Retention, options.SweeperArgs = settings.copies, settings.retention, reducers.args()
+		options.Copies, options.Retention = settings.copies, settings.retention
+		options.SweeperArgs, options.Webhook = sweeper.args(), sweeper.webhook.url
 		options.Log = slog.New(slog.NewTextHandler(app.Stderr, nil))
 		survivePipes()
 

@@ -3,8 +3,11 @@ package host
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -29,8 +32,11 @@ const (
 type SweeperOptions struct {
 	Options
 	ClusterFile string
-	Reducer     reducer.Reducer
-	Webhook     func(context.Context, sweep.Finding) error
+	// Reducers are by a prefix of rooms' names, and the longest counts. There must be one for "".
+	Reducers map[string]reducer.Reducer
+	// These are as in sweep.Options.
+	Post       func(context.Context, []sweep.Finding) error
+	PostGroups bool
 }
 
 // RunSweeper runs a sweeper until ctx ends. It is ready at once, whether or not a node is.
@@ -62,13 +68,9 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	if os.Getenv("GOGC") == "" {
 		pacing.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
 	}
-	examiner := verdict.NewSweeper(nodes, nodes, options.Reducer)
-	if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
-		examiner.PartitionBytes = memory / 2
-	}
+	visit, name := examineWith(nodes, options.Reducers)
 	sweeper := sweep.New(sweep.Options{
-		Cluster: nodes, Reducer: options.Reducer.Name(), Webhook: options.Webhook, Log: options.Log,
-		Visit: examiner.Sweep, TakeOver: examiner.TakeOver,
+		Cluster: nodes, Visit: visit, Reducer: name, Post: options.Post, PostGroups: options.PostGroups, Log: options.Log,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {
@@ -79,4 +81,30 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	sweeper.Run(ctx)
 	options.Log.Info("stopped")
 	return nil
+}
+
+// examineWith returns a visit that examines each room with its own reducer, and a name for all of those.
+func examineWith(nodes *client.Client, reducers map[string]reducer.Reducer) (visit func(context.Context, string) (verdict.Swept, error), name string) {
+	prefixes := slices.Sorted(maps.Keys(reducers)) // so of those that match a room, the longest is the last
+	examiners := map[string]*verdict.Sweeper{}
+	for _, prefix := range prefixes {
+		examiners[prefix] = verdict.NewSweeper(nodes, nodes, reducers[prefix])
+		if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+			examiners[prefix].PartitionBytes = memory / 2 / uint64(len(reducers))
+		}
+		if prefix == "" {
+			name = reducers[prefix].Name()
+		} else {
+			name += fmt.Sprintf(", %q for rooms %q", reducers[prefix].Name(), prefix)
+		}
+	}
+	return func(ctx context.Context, room string) (verdict.Swept, error) {
+		longest := ""
+		for _, prefix := range prefixes {
+			if strings.HasPrefix(room, prefix) {
+				longest = prefix
+			}
+		}
+		return examiners[longest].Sweep(ctx, room)
+	}, name
 }

@@ -16,7 +16,6 @@ import (
 	"example.com/splitpoint"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/launch"
-	"example.com/splitpoint/reducer/kv"
 )
 
 // These tests run real processes: with this set, the test binary is the splitpoint program.
@@ -24,7 +23,7 @@ const envProgram = "SPLITPOINT_TEST_PROGRAM"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(envProgram) != "" {
-		splitpoint.Main(kv.Reducer{})
+		splitpoint.Main(touchyReducer{})
 	}
 	os.Setenv(envProgram, "1")
 	os.Unsetenv(launch.WebhookVariable)

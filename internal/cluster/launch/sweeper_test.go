@@ -26,6 +26,15 @@ func splitRoom(room string) string {
 
 func get(t *testing.T, p *launch.Process, path string) string {
 	t.Helper()
+	status, body := fetch(t, p, path)
+	if status != http.StatusOK {
+		t.Fatalf("%s%s: %d: %s", p.Name, path, status, body)
+	}
+	return body
+}
+
+func fetch(t *testing.T, p *launch.Process, path string) (status int, body string) {
+	t.Helper()
 	addr := strings.TrimSpace(string(Must(os.ReadFile(filepath.Join(p.Dir, "metrics")))))
 	wantText(t, addr, "127.0.0.1:")
 	response, err := http.Get("http://" + addr + path)
@@ -33,11 +42,7 @@ func get(t *testing.T, p *launch.Process, path string) string {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	body := string(Must(io.ReadAll(response.Body)))
-	if response.StatusCode != http.StatusOK {
-		t.Fatalf("%s%s: %s: %s", p.Name, path, response.Status, body)
-	}
-	return body
+	return response.StatusCode, string(Must(io.ReadAll(response.Body)))
 }
 
 func TestSweepersListAnnounceAndMeasure(t *testing.T) {

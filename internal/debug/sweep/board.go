@@ -1,30 +1,26 @@
 package sweep
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // Board is where sweepers meet, on a node.
 type Board struct {
 	life uint64
 
-	mu        sync.Mutex
-	sweepers  map[string]heard[Status]
-	findings  map[string]heard[Finding]
-	handovers handovers
-	tidied    time.Time
+	mu       sync.Mutex
+	sweepers map[string]heard[Status]
+	notices  [cluster.Partitions]map[string]heard[notice] // by room
+	tidied   time.Time
 }
 
 type heard[T any] struct {
@@ -34,10 +30,7 @@ type heard[T any] struct {
 
 // NewBoard returns an empty Board.
 func NewBoard() *Board {
-	return &Board{
-		life: rand.Uint64(), sweepers: map[string]heard[Status]{}, findings: map[string]heard[Finding]{},
-		handovers: handovers{byRoom: map[string]heard[[]byte]{}},
-	}
+	return &Board{life: rand.Uint64(), sweepers: map[string]heard[Status]{}}
 }
 
 // Feed is a node's news of its rooms.
@@ -55,7 +48,6 @@ func (b *Board) Register(server *wire.Server, feed Feed) {
 		return c, err
 	})
 	checkInMethod.Handle(server, b.checkIn)
-	handoverMethod.Handle(server, b.handOver)
 	surveyMethod.Handle(server, b.survey)
 }
 
@@ -67,20 +59,19 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 	if c.Leaving {
 		delete(b.sweepers, c.Status.Name)
 	}
-	for _, f := range c.Findings {
-		b.findings[f.Room] = heard[Finding]{f, now}
-		if f.Kind == "" {
-			delete(b.findings, f.Room)
+	for _, n := range c.Notices {
+		part := cluster.PartitionOf(n.Room)
+		if b.notices[part] == nil {
+			b.notices[part] = map[string]heard[notice]{}
 		}
+		b.notices[part][n.Room] = heard[notice]{n, now}
 	}
-	for _, h := range c.Handovers {
-		b.handovers.put(h.Room, h.Value, now)
-	}
-	// Findings age only here, so they stay listed while no sweeper runs.
+	// Notices age only here, so they stay listed while no sweeper runs.
 	if now.Sub(b.tidied) > time.Minute && !c.Status.Starting {
 		b.tidied = now
-		b.handovers.dropIdle()
-		maps.DeleteFunc(b.findings, func(_ string, f heard[Finding]) bool { return now.Sub(f.at) > findingTTL })
+		for _, notices := range &b.notices {
+			maps.DeleteFunc(notices, func(_ string, n heard[notice]) bool { return now.Sub(n.at) > reportTTL })
+		}
 	}
 	return roster{b.life, slices.Collect(maps.Keys(b.live()))}, nil
 }
@@ -98,86 +89,26 @@ func (b *Board) Sweepers() int {
 	return len(b.live())
 }
 
-func (b *Board) survey(context.Context, *wire.Session, protocol.None) (Summary, error) {
+func (b *Board) survey(_ context.Context, _ *wire.Session, request surveyRequest) (p page, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var s Summary
-	for _, f := range b.findings {
-		s.Splits = append(s.Splits, f.value)
-	}
 	for _, sweeper := range b.live() {
-		s.Sweepers = append(s.Sweepers, sweeper.value)
+		p.Sweepers = append(p.Sweepers, sweeper.value)
 	}
-	return s, nil
-}
-
-const (
-	surveyTimeout = 10 * time.Second
-	// stragglerWait is how long Survey waits for nodes that it can do without.
-	stragglerWait = 100 * time.Millisecond
-)
-
-// Survey gathers the nodes' Boards. It visits no room, so its cost follows the
-// number of splits. It fails with source.ErrUnavailable unless it hears from a home of every room.
-func Survey(ctx context.Context, client *wire.Client) (Summary, error) {
-	for {
-		m := client.View().Map()
-		summary, err := survey(ctx, client)
-		if client.View().Map() == m {
-			return summary, err
+	if request.Room != "" {
+		if n, found := b.notices[cluster.PartitionOf(request.Room)][request.Room]; found {
+			p.Notices = []notice{n.value}
+		}
+		return p, nil
+	}
+	for part, size := request.From, 0; part < cluster.Partitions; part++ {
+		if size >= pageBytes {
+			p.Next = part
+			break
+		}
+		for _, n := range b.notices[part] {
+			p.Notices, size = append(p.Notices, n.value), size+n.value.size()
 		}
 	}
-}
-
-func survey(ctx context.Context, client *wire.Client) (Summary, error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	m := client.View().Map()
-	type answer struct {
-		Summary
-		err error
-	}
-	answers := make(chan answer, len(m.Nodes))
-	for _, node := range m.Nodes {
-		go func() {
-			summary, err := surveyMethod.Call(ctx, client.Peer(node.Name), protocol.None{})
-			answers <- answer{summary, err}
-		}()
-	}
-	var (
-		findings = map[string]Finding{}
-		sweepers = map[string]Status{}
-		failures []error
-		needed   = len(m.Nodes) - m.HomeCount() + 1
-	)
-	for range m.Nodes {
-		a := <-answers
-		if a.err != nil {
-			failures = append(failures, a.err)
-			continue
-		}
-		for _, f := range a.Splits {
-			if !f.Found.Before(findings[f.Room].Found) {
-				findings[f.Room] = f
-			}
-		}
-		for _, s := range a.Sweepers {
-			if s.Visits >= sweepers[s.Name].Visits {
-				sweepers[s.Name] = s
-			}
-		}
-		// A node that knows no sweeper may have just started, with an empty Board.
-		if needed--; needed <= 0 && len(sweepers) > 0 {
-			defer time.AfterFunc(stragglerWait, cancel).Stop()
-		}
-	}
-	if err := errors.Join(failures...); errors.Is(err, wire.ErrDenied) {
-		return Summary{}, failures[0]
-	} else if needed > 0 {
-		return Summary{}, fmt.Errorf("%w:\n%w", source.ErrUnavailable, err)
-	}
-	s := Summary{slices.AppendSeq([]Finding{}, maps.Values(findings)), slices.AppendSeq([]Status{}, maps.Values(sweepers))}
-	slices.SortFunc(s.Splits, func(a, b Finding) int { return cmp.Or(b.Found.Compare(a.Found), cmp.Compare(a.Room, b.Room)) })
-	slices.SortFunc(s.Sweepers, func(a, b Status) int { return cmp.Compare(a.Name, b.Name) })
-	return s, nil
+	return p, nil
 }

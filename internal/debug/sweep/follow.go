@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,10 +22,8 @@ const (
 
 // follower is a sweeper's dealings with one node. Sweeper.mu guards it.
 type follower struct {
-	peer      *wire.Peer
-	handovers []handover // for the next check-in
-	roster    heard[[]string]
-	listed    uint64 // the takeover since which the node has listed all its rooms
+	roster heard[[]string]
+	listed uint64 // the takeover since which the node has listed all its rooms
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
 }
@@ -33,7 +32,7 @@ func (f *follower) answers() bool { return time.Since(f.roster.at) < rosterTTL }
 
 // follow deals with one node, until ctx ends.
 func (s *Sweeper) follow(ctx context.Context, peer *wire.Peer) {
-	f := &follower{peer: peer}
+	f := &follower{}
 	s.mu.Lock()
 	s.followers[peer.Name()] = f
 	s.mu.Unlock()
@@ -63,14 +62,10 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 		if m != sentUnder {
 			sent, sentUnder = 0, m
 		}
-		// The status comes first, so that it claims no more than the findings show.
-		request := checkIn{Status: s.Status()}
-		var serial uint64
-		request.Findings, serial = s.findingsSince(sent, m, peer.Name())
-		s.mu.Lock()
-		request.Handovers, f.handovers = f.handovers, nil
-		s.mu.Unlock()
-		reply, err := call(ctx, peer, checkInMethod, request)
+		// The status comes first, so that it claims no more than the notices show.
+		status := s.Status()
+		news, serial := s.noticesSince(sent, m, peer.Name())
+		reply, err := checkInWith(ctx, peer, status, news)
 		if err != nil && !failing && ctx.Err() == nil {
 			s.options.Log.Warn("can't check in", "node", peer.Name(), "error", err)
 		}
@@ -91,33 +86,52 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 	_, _ = checkInMethod.Call(ctx, peer, checkIn{Status: s.Status(), Leaving: true})
 }
 
+// checkInWith sends any number of notices, a page at a time. It returns the life of the Board that took the first.
+func checkInWith(ctx context.Context, peer *wire.Peer, status Status, news []notice) (first roster, _ error) {
+	for more := true; more; more = len(news) > 0 {
+		count := 0
+		for size := 0; count < len(news) && size < pageBytes; count++ {
+			size += news[count].size()
+		}
+		request := checkIn{Status: status, Notices: news[:count]}
+		news = news[count:]
+		request.Status.Starting = status.Starting || len(news) > 0
+		reply, err := call(ctx, peer, checkInMethod, request)
+		if err != nil {
+			return roster{}, err
+		}
+		first = roster{cmp.Or(first.Life, reply.Life), reply.Sweepers}
+	}
+	return first, nil
+}
+
 // shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
-func (s *Sweeper) shareOut(ctx context.Context) {
+func (s *Sweeper) shareOut() {
 	roster := s.tallyRoster()
 	if roster == nil || slices.Equal(roster, s.roster) {
 		return
 	}
 	self := s.Status().Name
 	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", roster)
-	var ours, gained share
+	var ours share
+	gains := false
 	for p := range cluster.Partition(cluster.Partitions) {
 		own := p.Weight(self)
 		ours[p] = !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
-		gained[p] = ours[p] && !s.owned[p]
-	}
-	gains := gained != share{}
-	if gains {
-		s.takeOver(ctx, gained)
+		gains = gains || ours[p] && !s.owned[p]
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.roster, s.owned = roster, ours; gains {
-		s.takeovers++
+		if s.takeovers++; len(roster) > 1 {
+			s.contested = time.Now()
+		}
 	}
 	for _, r := range s.rooms {
 		s.reassign(r)
 	}
+	maps.DeleteFunc(s.files, func(room string, _ *file) bool { return !ours[cluster.PartitionOf(room)] })
 }
 
 // tallyRoster lists the sweepers at work, or none if no node answers. One counts only if
@@ -157,12 +171,15 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 	)
 	for {
 		s.mu.Lock()
-		if takeover != s.takeovers {
-			takeover, cursor = s.takeovers, protocol.Cursor{}
-		}
-		pause := min(s.pace/2, time.Second)
+		latest, pause := s.takeovers, min(s.pace/2, time.Second)
 		s.mu.Unlock()
 
+		if takeover != latest {
+			takeover, cursor = latest, protocol.Cursor{}
+			if board, err := readBoard(ctx, peer, ""); err == nil { // or else what is stale there has to age
+				s.inherit(board.Notices)
+			}
+		}
 		if takeover > 0 {
 			if reply, err := call(ctx, peer, changesMethod, cursor); err == nil {
 				if cursor.From == "" {

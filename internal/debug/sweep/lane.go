@@ -17,6 +17,8 @@ const (
 	quietWorkers = 512
 	// backlogWorkers are few, since each of their visits uses every core.
 	backlogWorkers = 4
+	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
+	brokenWorkers = 4
 )
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
@@ -45,6 +47,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 			}
 		}
 		if r.inLane = s.owned[r.partition]; r.inLane {
+			r.began = now
 			return r, r.unswept
 		}
 	}

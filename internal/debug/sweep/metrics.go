@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"errors"
+	"fmt"
 
 	"example.com/splitpoint/internal/cluster/monitor"
 )
@@ -12,26 +13,37 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Flag("sweeper_starting", "It has taken rooms over, and not yet looked at each.", status.Starting)
 	m.Gauge("sweeper_lag_seconds", "Age of the oldest change that it has not swept.", status.Lag.Seconds())
 	m.Gauge("sweeper_waiting_rooms", "Rooms with changes that it has not swept.", float64(status.Waiting))
-	m.Gauge("sweeper_failing_rooms", "Rooms whose last visit failed.", float64(status.Failing))
+	m.Flag("sweeper_stalled", "Rooms whose turn has come have had no worker for 30 seconds.", status.Stalled)
+	m.Gauge("sweeper_failing_rooms", "Rooms whose last visit failed or hangs.", float64(status.Failing))
+	m.Gauge("sweeper_broken_rooms", "Failing rooms that no outage of nodes explains.", float64(status.Broken))
+	m.Gauge("sweeper_wrong_reducer_rooms", "Rooms in which its reducer doesn't reproduce what the replicas agree on.", float64(status.WrongReducer))
+	m.Gauge("sweeper_behind_rooms", "Rooms in which a replica has lacked an event for minutes.", float64(status.Behind))
+	m.Gauge("sweeper_newest_split_timestamp_seconds", "When the newest split in its share was first found, by any sweeper; 0 with none.", float64(max(0, status.NewestSplit.Unix())))
+	m.Gauge("sweeper_webhook_queue", "Splits that await the webhook.", float64(status.Unposted))
+	m.Gauge("sweeper_webhook_queue_age_seconds", "Age of the oldest of those.", status.UnpostedFor.Seconds())
 	m.Gauge("sweeper_split_rooms", "Rooms of its share that have split.", float64(status.Splits))
 	m.Counter("sweeper_new_splits_total", "Splits that it was the first to find.", float64(status.NewSplits))
 	m.Counter("sweeper_visits_total", "Visits to rooms.", float64(status.Visits))
 	m.Counter("sweeper_failures_total", "Visits that failed.", float64(status.Failures))
-	m.Counter("sweeper_events_total", "Events examined, once for each pair of replicas.", float64(status.Events))
-	m.Counter("sweeper_skims_total", "Visits that took the short way, since nothing was amiss.", float64(status.Skims))
-	m.Counter("sweeper_skimmed_events_total", "The events of those visits.", float64(status.SkimmedEvents))
+	m.Counter("sweeper_events_total", "Events examined.", float64(status.Events))
 	m.Counter("sweeper_replayed_total", "Calls of the reducer.", float64(status.Replayed))
 	m.Counter("sweeper_webhook_failures_total", "Failed calls of the webhook.", float64(status.WebhookFailures))
 }
 
 // Healthy implements monitor.Subject.
 func (s *Sweeper) Healthy() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.stuck > maxStuck {
-		return errors.New("too many visits are stuck: the reducer may hang")
+	var troubles []error
+	status := s.Status()
+	if status.Stalled {
+		troubles = append(troubles, errors.New("rooms get no turn: the sweeper is overloaded, or its reducer hangs"))
 	}
-	return nil
+	if status.Broken > 0 {
+		troubles = append(troubles, fmt.Errorf("rooms that can't be swept: %d; 'splitpoint splits' says why", status.Broken))
+	}
+	if status.WrongReducer > 0 {
+		troubles = append(troubles, fmt.Errorf("rooms whose reducer is not this one: %d; 'splitpoint splits' lists them", status.WrongReducer))
+	}
+	return errors.Join(troubles...)
 }
 
 // Ready implements monitor.Subject.

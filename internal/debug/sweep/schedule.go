@@ -1,6 +1,7 @@
 package sweep
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -45,11 +46,12 @@ type room struct {
 	visited  time.Time // when the last good visit began; zero if none since it became ours
 	hastened time.Time // when its turn was last brought forward
 	rate     float64   // events a second
-	held     int64     // as in verdict.Swept, of the last good visit
+	laggards []Laggard // as of the last good visit, however briefly they have lagged
 
 	timer    *time.Timer // until it joins a lane
 	due      time.Time   // of timer, and so when it joined its lane
 	inLane   bool        // waiting there, or being visited
+	began    time.Time   // of the visit under way, if any
 	failures int         // in a row
 	slices   int         // visits in a row that left a backlog
 }
@@ -144,7 +146,6 @@ func (s *Sweeper) reassign(r *room) {
 	case !s.owned[r.partition]:
 		r.unschedule()
 		r.unswept, r.visited, r.failures = time.Time{}, time.Time{}, 0
-		delete(s.reports, r.name)
 	case r.visited.IsZero() && r.unswept.IsZero():
 		r.unswept = time.Now()
 		// If its turn came while its last owner's silence went unnoticed, that is at once.
@@ -205,12 +206,16 @@ func (s *Sweeper) takeStock() {
 	now := time.Now()
 	status := &s.status
 	status.Starting, status.Lag, status.Waiting, status.Failing = !s.allListed(), 0, 0, 0
+	status.Stalled = len(s.quiet.queue) > 0 && now.Sub(s.quiet.queue[0].due) > hungAfter
 	active := 0
 	for name, r := range s.rooms {
 		if now.Sub(r.changed) < maxPace {
 			active++
 		}
 		switch {
+		case s.owned[r.partition] && !r.began.IsZero() && now.Sub(r.began) > hungAfter:
+			status.Failing++
+			s.fail(name, fmt.Sprintf("its visit has lasted over %v: the reducer may hang", hungAfter))
 		case r.failures > 0:
 			status.Failing++
 		case !r.unswept.IsZero():
@@ -222,13 +227,5 @@ func (s *Sweeper) takeStock() {
 		}
 	}
 	s.pace = max(minPace, paceNear(float64(active)/quietVisitsPerSecond))
-
-	status.Splits = 0
-	for room, r := range s.reports {
-		if r.Kind != "" {
-			status.Splits++
-		} else if now.Sub(r.refreshed) > findingTTL {
-			delete(s.reports, room)
-		}
-	}
+	s.countFiles(now)
 }

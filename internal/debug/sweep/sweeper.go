@@ -26,27 +26,29 @@ type Cluster interface {
 	Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error)
 }
 
-// Options configure a Sweeper. Webhook and Log are optional.
+// Options configure a Sweeper. Post and Log are optional.
 type Options struct {
 	Cluster Cluster
 	// Visit does a bounded slice of the work on one room.
-	Visit func(ctx context.Context, room string) (verdict.Swept, error)
-	// TakeOver is given the handovers of rooms that are about to be visited for the first time.
-	TakeOver func(room string, handover []byte)
-	Reducer  string // its name, for Status
-	// Webhook is told of each new split at least once. It is retried until it succeeds.
-	Webhook func(context.Context, Finding) error
-	Log     *slog.Logger
+	Visit   func(ctx context.Context, room string) (verdict.Swept, error)
+	Reducer string // its name, for Status
+	// Post is told of each incident, and retried until it succeeds. It is told
+	// again only if a sweeper dies between that and noting it on the nodes.
+	Post func(context.Context, []Finding) error
+	// PostGroups has Post given findings that share a Group, and not one at a time.
+	PostGroups bool
+	Log        *slog.Logger
 }
 
 // Sweeper visits its share of the rooms as they change.
 type Sweeper struct {
-	options  Options
-	warnings rate.Sometimes // one bad reducer can fail 60,000 rooms
+	options Options
+	// One bad reducer can fail 60,000 rooms, and one bad deploy as many posts.
+	warnings, postWarnings rate.Sometimes
 
 	// Each lane has its own workers, so that no kind of room starves another.
-	busy, quiet, backlog lane
-	unannounced          chan struct{} // signalled when a split awaits the webhook
+	busy, quiet, backlog, broken lane
+	slow                         chan struct{} // holds a token for each visit that has lost its place in a lane, and doesn't yet count as hung
 
 	mu        sync.Mutex
 	status    Status
@@ -54,13 +56,13 @@ type Sweeper struct {
 	followers map[string]*follower // by node
 	roster    []string
 	owned     share
-	takeovers uint64        // how often it has gained partitions
-	pace      time.Duration // between visits to a quiet room
-	nextFirst time.Time     // when the next listed room may have its first visit
-	nextCheck time.Time     // and the next that is only checked
-	stuck     int           // visits that lost their place in a lane
-	reports   map[string]*report
-	serial    uint64 // of the last change to reports
+	takeovers uint64           // how often it has gained partitions
+	pace      time.Duration    // between visits to a quiet room
+	nextFirst time.Time        // when the next listed room may have its first visit
+	nextCheck time.Time        // and the next that is only checked
+	contested time.Time        // when it last gained partitions that another sweeper may still have been at work on
+	files     map[string]*file // by room
+	serial    uint64           // of the last notice
 }
 
 // New returns a Sweeper that is yet to Run.
@@ -69,17 +71,19 @@ func New(options Options) *Sweeper {
 		options.Log = slog.New(slog.DiscardHandler)
 	}
 	return &Sweeper{
-		options:     options,
-		warnings:    rate.Sometimes{First: 10, Interval: 10 * time.Second},
-		busy:        newLane(busyWorkers),
-		quiet:       newLane(quietWorkers),
-		backlog:     newLane(backlogWorkers),
-		unannounced: make(chan struct{}, 1),
-		status:      Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},
-		rooms:       map[string]*room{},
-		followers:   map[string]*follower{},
-		reports:     map[string]*report{},
-		pace:        minPace,
+		options:      options,
+		warnings:     rate.Sometimes{First: 10, Interval: 10 * time.Second},
+		postWarnings: rate.Sometimes{First: 1, Interval: 10 * time.Second},
+		busy:         newLane(busyWorkers),
+		quiet:        newLane(quietWorkers),
+		backlog:      newLane(backlogWorkers),
+		broken:       newLane(brokenWorkers),
+		slow:         make(chan struct{}, maxSlow),
+		status:       Status{Name: strings.ToLower(rand.Text()[:10]), Reducer: options.Reducer, Starting: true},
+		rooms:        map[string]*room{},
+		followers:    map[string]*follower{},
+		files:        map[string]*file{},
+		pace:         minPace,
 	}
 }
 
@@ -98,18 +102,20 @@ func (s *Sweeper) Status() Status {
 // Run sweeps until ctx ends. It doesn't wait for a reducer that hangs.
 func (s *Sweeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, l := range []*lane{&s.busy, &s.quiet, &s.backlog} {
-		running.Add(l.workers)
+	for _, l := range []*lane{&s.busy, &s.quiet, &s.backlog, &s.broken} {
 		for range l.workers {
-			go s.work(ctx, l, running.Done)
+			running.Go(func() { s.work(ctx, l) })
 		}
 	}
-	if s.options.Webhook != nil {
-		running.Go(func() { s.announce(ctx) })
-	}
-	running.Go(func() { s.options.Cluster.EachNode(ctx, s.follow) })
+	// It keeps its rooms until its last posts are noted, or their next owner would repeat them.
+	following, leave := context.WithCancel(context.WithoutCancel(ctx))
+	running.Go(func() {
+		defer leave()
+		s.announce(ctx)
+	})
+	running.Go(func() { s.options.Cluster.EachNode(following, s.follow) })
 	for wait.For(ctx, checkInEvery) == nil {
-		s.shareOut(ctx)
+		s.shareOut()
 		s.mu.Lock()
 		s.takeStock()
 		s.mu.Unlock()

@@ -4,26 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
+	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
 const (
-	// A visit that outlasts stuckAfter gives up its place in the lane, and goes
-	// on by itself: a reducer in this process can't be interrupted.
-	stuckAfter = 10 * time.Second
-	maxStuck   = 256
+	// A visit that outlasts slowAfter gives up its place in the lane, and goes on by
+	// itself: a reducer in this process can't be interrupted. Only maxSlow may do so
+	// at once, since on a machine that is overloaded all visits are slow.
+	slowAfter = 5 * time.Second
+	maxSlow   = 512
+	// One that outlasts hungAfter counts as failing, and against no limit.
+	hungAfter = 30 * time.Second
 	// shortBacklog is in visits.
 	shortBacklog = 8
 	// visitTimeout is generous, since a visit that is always cut off would never get anywhere.
 	visitTimeout = 10 * time.Minute
 )
 
-// work holds one of a lane's places, and either calls done or hands the place on.
-func (s *Sweeper) work(ctx context.Context, l *lane, done func()) {
+// work holds one of a lane's places.
+func (s *Sweeper) work(ctx context.Context, l *lane) {
 	for ctx.Err() == nil {
 		r, since := s.next(l)
 		if r == nil {
@@ -33,38 +38,25 @@ func (s *Sweeper) work(ctx context.Context, l *lane, done func()) {
 			}
 			continue
 		}
-		var settled atomic.Bool // whichever of the visit and its watchdog comes second leaves the place to the other
-		returned := make(chan struct{})
-		watchdog := time.AfterFunc(stuckAfter, func() {
-			if !s.countStuck(1) {
-				select {
-				case <-returned:
-				case <-ctx.Done():
-				}
-			}
-			if !settled.Swap(true) {
-				go s.work(ctx, l, done)
-				<-returned
-			}
-			s.countStuck(-1)
-		})
-		s.visit(ctx, r, since)
-		watchdog.Stop()
-		replaced := settled.Swap(true)
-		close(returned)
-		if replaced {
-			return
+		underWay, returned := context.WithTimeout(context.Background(), hungAfter)
+		go func() {
+			defer returned()
+			s.visit(ctx, r, since)
+		}()
+		if wait.For(underWay, slowAfter) != nil {
+			continue
+		}
+		slow := s.slow
+		if l == &s.broken {
+			slow = nil
+		}
+		select {
+		case slow <- struct{}{}:
+			context.AfterFunc(underWay, func() { <-slow })
+		case <-underWay.Done():
+		case <-ctx.Done():
 		}
 	}
-	done()
-}
-
-// countStuck reports whether there is room for the stuck visits.
-func (s *Sweeper) countStuck(change int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stuck += change
-	return s.stuck <= maxStuck
 }
 
 func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
@@ -83,40 +75,37 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	defer s.mu.Unlock()
 	s.status.Visits++
 	s.status.Events += uint64(swept.Examined)
-	if swept.Skimmed {
-		s.status.Skims++
-		s.status.SkimmedEvents += uint64(swept.Examined)
-	}
 	s.status.Replayed += uint64(swept.Replayed)
-	r.inLane = false
+	r.inLane, r.began = false, time.Time{}
 	now := time.Now()
 	switch {
 	case !s.owned[r.partition]:
-		delete(s.reports, r.name)
+		delete(s.files, r.name)
 		return
 	case err != nil:
 		s.status.Failures++
 		r.failures++
-		pace := min(minPace<<min(r.failures, 10), maxRetry)
+		pace := backoff(r.failures)
 		if errors.Is(err, source.ErrUnavailable) || errors.As(err, new(*source.MissingError)) && r.failures < int(maxRetry/outageRetry) {
 			pace = min(pace, outageRetry)
 		}
-		s.schedule(r, &s.quiet, now.Add(pace).Truncate(beat))
+		lane := &s.quiet
+		if !isOutage(err) {
+			lane = &s.broken
+			s.fail(r.name, err.Error())
+		}
+		s.schedule(r, lane, now.Add(pace).Truncate(beat))
 		return
 	}
 
-	if swept.Handover != nil {
-		s.leave(r, swept.Handover)
-	}
+	revisit := s.fileCondition(r, swept, now)
 	since := r.visited
 	if since.IsZero() {
 		since = unswept
 	}
-	fresh := max(swept.Examined-r.held, 0)
-	r.held = swept.Held
 	// A rate falls slowly, so that one lull doesn't demote a busy room.
 	elapsed := max(began.Sub(since), beat).Seconds()
-	r.rate = max(float64(fresh)/elapsed, r.rate*max(0.5, 1-elapsed/4))
+	r.rate = max(float64(swept.Examined)/elapsed, r.rate*max(0.5, 1-elapsed/4))
 	hastened := r.visited.Before(r.hastened)
 	r.visited, r.failures = began, 0
 	if swept.Behind {
@@ -136,31 +125,35 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case !r.heardOf.Before(began):
 		r.unswept = began
 		s.scheduleChanged(r, now)
-	case swept.Again, fresh > 0 && r.rate*busyPace.Seconds() >= eventsPerVisit: // sooner than the feed would say so
+	case swept.Again, swept.Examined > 0 && r.rate*busyPace.Seconds() >= eventsPerVisit: // sooner than the feed would say so
 		s.scheduleChanged(r, now)
-	case swept.Split != nil:
-		s.schedule(r, &s.quiet, now.Add(refreshEvery))
+	case revisit > 0:
+		s.schedule(r, &s.quiet, now.Add(revisit))
 	}
 	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) { // the rate so far is mostly that of its quiet time
 		s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
 	}
 }
 
+func backoff(failures int) time.Duration { return min(minPace<<min(failures, 10), maxRetry) }
+
+// sweep examines a room, and files what it found.
 func (s *Sweeper) sweep(ctx context.Context, room string) (swept verdict.Swept, err error) {
-	defer recoverAs(&err, "sweeping")
+	defer func() {
+		if p := recover(); p != nil {
+			err = private.Hide("the visit panicked", fmt.Errorf("%v", p))
+		}
+	}()
 	swept, err = s.options.Visit(ctx, room)
 	if errors.Is(err, source.ErrNoRoom) {
 		swept, err = verdict.Swept{}, nil
 	}
-	// With a backlog left, a split may just not have been found again yet.
-	if swept.Split != nil || err == nil && !swept.Behind {
-		err = errors.Join(err, s.record(ctx, findingOf(room, swept.Split)))
-	}
-	return swept, err
+	// With work left, a split may just not have been found again yet.
+	return swept, errors.Join(err, s.fileSplits(ctx, room, swept.Splits, err == nil && !swept.Behind))
 }
 
-func recoverAs(err *error, what string) {
-	if p := recover(); p != nil {
-		*err = fmt.Errorf("%s panicked: %v", what, p)
-	}
+// isOutage tells a failure of the nodes from one of the room or its reducer.
+func isOutage(err error) bool {
+	return errors.Is(err, source.ErrUnavailable) || errors.Is(err, wire.ErrUnreachable) ||
+		errors.Is(err, context.DeadlineExceeded) || errors.As(err, new(*source.MissingError))
 }

@@ -32,21 +32,22 @@ type world struct {
 	serial uint64
 	rooms  map[string]*counters
 	marks  map[string]source.Mark
-	hooked []string      // rooms, as the webhook took them
-	hook   error         // what it answers
-	down   bool          // visits fail
-	delay  time.Duration // that a visit waits for nodes
-	cores  chan struct{} // if set, a visit takes one for its time
+	posts  [][]Finding           // as the webhook took them
+	hook   func([]Finding) error // what it does first
+	groups bool                  // it takes groups
+	down   bool                  // visits fail
+	delay  time.Duration         // that a visit waits for nodes
+	cores  chan struct{}         // if set, a visit takes one for its time
 }
 
 type counters struct {
-	ragged                uint64 // events that every visit examines again
 	serial, events, swept uint64
-	splitAt               uint64
+	splitsAt              []uint64
+	found                 verdict.Swept // the rest of what a visit finds
+	failure               error
 	milestone             time.Time
 	visits                map[*Sweeper]int
-	handed                map[*Sweeper]string // the handover that each was given
-	trouble               func()              // runs in each visit
+	trouble               func() // runs in each visit
 }
 
 const slice = 12000 // events in a visit
@@ -65,6 +66,7 @@ func withWorld(t *testing.T, test func(*world)) {
 		for i := range w.stop {
 			w.startNode(i)
 		}
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for visits that outlive their sweeper
 		test(w)
 	})
 }
@@ -107,7 +109,7 @@ func (w *world) change(name string, edit func(*counters)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.rooms[name] == nil {
-		w.rooms[name] = &counters{visits: map[*Sweeper]int{}, handed: map[*Sweeper]string{}}
+		w.rooms[name] = &counters{visits: map[*Sweeper]int{}}
 	}
 	w.serial++
 	w.rooms[name].serial = w.serial
@@ -124,14 +126,14 @@ func (w *world) write(name string, events uint64) {
 }
 
 func (w *world) split(name string) {
-	w.change(name, func(r *counters) { r.events++; r.splitAt = r.events })
+	w.change(name, func(r *counters) { r.events++; r.splitsAt = append(r.splitsAt, r.events) })
 }
 
 func (w *world) room(name string) counters {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r := *w.rooms[name]
-	r.visits, r.handed = maps.Clone(r.visits), maps.Clone(r.handed)
+	r.visits = maps.Clone(r.visits)
 	return r
 }
 
@@ -162,6 +164,11 @@ func (w *world) connect() *wire.Client {
 
 // startSweeper returns a way to end it without a word, as a crash or a pause does.
 func (w *world) startSweeper() (s *Sweeper, crash func()) {
+	s, crash, _ = w.startStoppable()
+	return s, crash
+}
+
+func (w *world) startStoppable() (s *Sweeper, crash, stop func()) {
 	nodes := client.New(w.connect())
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
@@ -172,35 +179,37 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 			if down {
 				return verdict.Swept{}, source.ErrUnavailable
 			}
-			return w.visit(s, name), nil
+			return w.visit(s, name)
 		},
-		TakeOver: func(name string, handover []byte) {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.rooms[name].handed[s] = string(handover)
-		},
-		Webhook: func(_ context.Context, f Finding) error {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			if w.hook == nil {
-				w.hooked = append(w.hooked, f.Room)
+		PostGroups: w.groups,
+		Post: func(_ context.Context, post []Finding) error {
+			if w.hook != nil {
+				if err := w.hook(post); err != nil {
+					return err
+				}
 			}
-			return w.hook
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.posts = append(w.posts, post)
+			return nil
 		},
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx) })
-	crash = func() {
-		nodes.Close()
+	stop = func() {
 		cancel()
 		running.Wait()
 	}
+	crash = func() {
+		nodes.Close()
+		stop()
+	}
 	w.t.Cleanup(crash)
-	return s, crash
+	return s, crash, stop
 }
 
-func (w *world) visit(by *Sweeper, name string) verdict.Swept {
+func (w *world) visit(by *Sweeper, name string) (verdict.Swept, error) {
 	if trouble := w.room(name).trouble; trouble != nil {
 		trouble()
 	}
@@ -209,11 +218,14 @@ func (w *world) visit(by *Sweeper, name string) verdict.Swept {
 	events := min(r.events-r.swept, slice)
 	r.swept += events
 	r.visits[by]++
-	swept := verdict.Swept{Examined: int64(events + r.ragged), Held: int64(r.ragged), Behind: r.swept < r.events, Handover: []byte(name)}
-	if r.splitAt != 0 && r.swept >= r.splitAt {
-		swept.Split = &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: r.splitAt}, Replica: "b"}
+	swept := r.found
+	swept.Examined, swept.Behind, swept.Splits = int64(events), r.swept < r.events, slices.Clone(swept.Splits)
+	for _, seq := range r.splitsAt {
+		if r.swept >= seq {
+			swept.Splits = append(swept.Splits, &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})
+		}
 	}
-	cores, delay := w.cores, w.delay
+	cores, delay, failure := w.cores, w.delay, r.failure
 	w.mu.Unlock()
 	time.Sleep(delay)
 	if cores != nil {
@@ -221,14 +233,28 @@ func (w *world) visit(by *Sweeper, name string) verdict.Swept {
 		defer func() { <-cores }()
 	}
 	time.Sleep(time.Millisecond + time.Duration(events)*time.Second/slice/10)
-	return swept
+	return swept, failure
+}
+
+// wantPosted takes each split as its room and its event.
+func (w *world) wantPosted(want ...string) {
+	w.t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var got []string
+	for _, f := range slices.Concat(w.posts...) {
+		got = append(got, f.Room+" "+f.ID)
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		w.t.Fatalf("posted %d splits, want %d: %q", len(got), len(want), got[:min(len(got), 10)])
+	}
 }
 
 func (w *world) survey() Summary {
 	w.t.Helper()
 	nodes := w.connect()
 	defer nodes.Close()
-	summary, err := Survey(w.t.Context(), nodes)
+	summary, err := Survey(w.t.Context(), nodes, "")
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -147,7 +147,8 @@ func (q *question) checkCulprit() {
 }
 
 // checkFinding holds the sweeper to promise 3 too.
-func (w *world) checkFinding(_ context.Context, f sweep.Finding) error {
+func (w *world) checkFinding(_ context.Context, posted []sweep.Finding) error {
+	f := posted[0]
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, r := range w.liveRooms {

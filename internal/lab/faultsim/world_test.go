@@ -195,7 +195,7 @@ func (w *world) sweep() {
 	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
 	examiner.Window = window
 	sweep.New(sweep.Options{
-		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Webhook: w.checkFinding,
+		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Post: w.checkFinding,
 		Visit: examiner.Sweep,
 	}).Run(w.ctx)
 }

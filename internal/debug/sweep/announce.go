@@ -1,0 +1,172 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/base/wait"
+)
+
+const (
+	postsAtOnce = 64
+	// A group's first post waits gatherFor, and the next ones are groupEvery apart, so that one bug makes few.
+	gatherFor  = 2 * time.Second
+	groupEvery = 10 * time.Second
+	maxPosted  = 5000 // findings in one post
+	// lastPostsFor is how long posts under way may delay a stop.
+	lastPostsFor = 5 * time.Second
+)
+
+// posting is a finding that awaits the webhook. Sweeper.mu guards it.
+type posting struct {
+	Finding
+	file  *file
+	due   time.Time
+	tries int
+}
+
+// queue brings a file's postings in line with its splits and its ledger. It needs the file's turn, and s.mu.
+func (s *Sweeper) queue(f *file) {
+	old := f.unposted
+	f.unposted = nil
+	for _, split := range f.Splits {
+		e := f.ledger.entries[split.Incident]
+		if s.options.Post == nil || e == nil || e.Announced {
+			continue
+		}
+		if i := slices.IndexFunc(old, func(p *posting) bool { return p.Incident == split.Incident }); i >= 0 {
+			f.unposted = append(f.unposted, old[i])
+			continue
+		}
+		// The last owner gets time to notice that it has lost the room, and to end a post that it may have begun.
+		due := s.contested.Add(rosterTTL)
+		if e.inherited {
+			due = due.Add(callTimeout)
+		}
+		f.unposted = append(f.unposted, &posting{Finding: split, file: f, due: later(due, time.Now())})
+	}
+}
+
+// announce posts what is queued, until ctx ends.
+func (s *Sweeper) announce(ctx context.Context) {
+	finishing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastPostsFor, cancel) })()
+	width, posted := 1, map[string]time.Time{} // a receiver that is down gets one try at a time
+	for wait.For(ctx, checkInEvery) == nil {
+		maps.DeleteFunc(posted, func(_ string, at time.Time) bool { return time.Since(at) >= groupEvery })
+		for posts := s.duePosts(posted); len(posts) > 0 && ctx.Err() == nil; {
+			wave := posts[:min(width, len(posts))]
+			posts = posts[len(wave):]
+			var taken atomic.Bool
+			var posting sync.WaitGroup
+			for _, post := range wave {
+				posted[post[0].Group] = time.Now()
+				posting.Go(func() { taken.CompareAndSwap(false, s.post(finishing, post)) })
+			}
+			posting.Wait()
+			if width = postsAtOnce; !taken.Load() {
+				width = 1
+				break
+			}
+		}
+	}
+}
+
+// duePosts puts those tried least first, so that a post which the receiver rejects holds up no other.
+func (s *Sweeper) duePosts(postedLately map[string]time.Time) (posts [][]*posting) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var due []*posting
+	now := time.Now()
+	for _, f := range s.files {
+		for _, p := range f.unposted {
+			if !p.due.After(now) {
+				due = append(due, p)
+			}
+		}
+	}
+	slices.SortFunc(due, func(a, b *posting) int { return cmp.Or(a.tries-b.tries, a.due.Compare(b.due)) })
+	if !s.options.PostGroups {
+		return slices.Collect(slices.Chunk(due, 1))
+	}
+	for group, members := range partition(due, func(p *posting) string { return p.Group }) {
+		if postedLately[group].IsZero() && slices.ContainsFunc(members, func(p *posting) bool { return now.Sub(p.due) >= gatherFor }) {
+			posts = slices.AppendSeq(posts, slices.Chunk(members, maxPosted))
+		}
+	}
+	slices.SortStableFunc(posts, func(a, b []*posting) int { return a[0].tries - b[0].tries })
+	return posts
+}
+
+// post makes one call of the webhook, and reports whether all went well.
+func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
+	s.mu.Lock()
+	for _, p := range post {
+		p.tries++
+		p.due = time.Now().Add(backoff(p.tries))
+	}
+	s.mu.Unlock()
+
+	// Another sweeper may have posted them since the ledgers were read. One that can't be read has to wait.
+	post = s.withLedgers(post, func(l *ledger, _ []*posting) error { return l.load(ctx, s.options.Cluster) })
+	if len(post) == 0 {
+		return true
+	}
+	findings := make([]Finding, len(post))
+	for i, p := range post {
+		findings[i] = p.Finding
+	}
+	calling, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := s.options.Post(calling, findings); err != nil {
+		s.postWarnings.Do(func() { s.options.Log.Warn("the webhook failed", "room", post[0].Room, "error", err) })
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.status.WebhookFailures++
+		return false
+	}
+	s.withLedgers(post, func(l *ledger, posted []*posting) error {
+		for _, p := range posted {
+			for incident, e := range l.entries {
+				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
+					e.Announced, l.unsaved = true, true
+				}
+			}
+		}
+		return l.save(ctx, s.options.Cluster) // if it fails, the room's next visit saves it
+	})
+	return true
+}
+
+// withLedgers uses the ledger of each room in a post. It returns the postings for which that worked, and that are still ours to post.
+func (s *Sweeper) withLedgers(post []*posting, use func(*ledger, []*posting) error) (left []*posting) {
+	var using errgroup.Group
+	using.SetLimit(postsAtOnce)
+	for room, postings := range partition(post, func(p *posting) string { return p.Room }) {
+		using.Go(func() error {
+			f := postings[0].file
+			f.lock()
+			defer f.unlock()
+			err := use(&f.ledger, postings)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.queue(f)
+			for _, p := range postings {
+				if err == nil && s.files[room] == f && slices.Contains(f.unposted, p) {
+					left = append(left, p)
+				}
+			}
+			return nil
+		})
+	}
+	_ = using.Wait() // they return no error
+	return left
+}

@@ -1,0 +1,200 @@
+package sweep
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+const (
+	// behindAfter is how long a replica must lack an event to be listed. In a live room one always lacks the newest.
+	behindAfter = 2 * time.Minute
+	maxLaggards = 64 // in a room's report
+	// maxFailureBytes cuts the reason in a report short.
+	maxFailureBytes = 500
+)
+
+// file is what a sweeper keeps on a room in which something is amiss, or lately was.
+type file struct {
+	// turn is held to use the ledger. It isn't a mutex, since its holder waits for nodes.
+	turn   chan struct{}
+	ledger ledger
+
+	// Sweeper.mu guards the rest.
+	Report
+	unposted []*posting
+	notice   notice
+	serial   uint64 // of notice
+}
+
+func (f *file) lock()   { f.turn <- struct{}{} }
+func (f *file) unlock() { <-f.turn }
+
+// open returns a room's file, which may be new. It needs s.mu.
+func (s *Sweeper) open(room string) *file {
+	if s.files[room] == nil {
+		s.files[room] = &file{turn: make(chan struct{}, 1), ledger: ledger{room: room, entries: map[Incident]*entry{}}, notice: notice{Room: room}}
+	}
+	return s.files[room]
+}
+
+// publish has a file's report go out with the next check-ins, if it is news or due. It needs s.mu.
+func (s *Sweeper) publish(f *file) {
+	var report []byte
+	if !f.empty() {
+		report = protocol.Encode(f.Report)
+	}
+	if !bytes.Equal(report, f.notice.Report) || report != nil && f.age() > refreshEvery/2 {
+		s.serial++
+		// It must pass for newer than the last owner's, whatever that one's clock said.
+		f.serial, f.notice = s.serial, notice{Room: f.notice.Room, Issued: max(time.Now().UnixNano(), f.notice.Issued+1), Report: report}
+	}
+}
+
+func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
+
+// fileSplits takes in the splits that a visit found. Unless they are complete, those listed so far stay.
+func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdict.Culprit, complete bool) error {
+	s.mu.Lock()
+	f := s.files[room]
+	if len(culprits) > 0 {
+		f = s.open(room)
+	}
+	s.mu.Unlock()
+	if f == nil || len(culprits) == 0 && !complete {
+		return nil
+	}
+	var found []Finding
+	for _, c := range culprits {
+		found = append(found, findingOf(room, c))
+	}
+	f.lock()
+	defer f.unlock()
+	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found)
+	for _, split := range fresh {
+		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.status.NewSplits += uint64(len(fresh)); err != nil {
+		return err
+	}
+	for _, old := range f.Splits {
+		if !complete && !slices.ContainsFunc(found, func(split Finding) bool { return split.Incident == old.Incident }) {
+			found = append(found, old)
+		}
+	}
+	f.Splits = found
+	s.queue(f)
+	s.publish(f)
+	return nil
+}
+
+// fileCondition takes in the rest of what a good visit found. It returns when
+// the room needs another even if nothing changes, or zero. It needs s.mu.
+func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (revisit time.Duration) {
+	var lagging, listed []Laggard
+	revisit = refreshEvery
+	for _, b := range swept.Lagging[:min(len(swept.Lagging), maxLaggards)] {
+		// Records may have no time, or that of a clock which is ahead.
+		l := Laggard{r.name, b.Replica, b.First.String(), b.Events, now.Truncate(time.Second)}
+		if i := slices.IndexFunc(r.laggards, func(old Laggard) bool { return old.Replica == l.Replica && old.First == l.First }); i >= 0 {
+			l.Since = r.laggards[i].Since
+		}
+		if b.Since.Unix() > 0 && b.Since.Before(l.Since) {
+			l.Since = b.Since
+		}
+		if lagging = append(lagging, l); now.Sub(l.Since) >= behindAfter {
+			listed = append(listed, l)
+		} else {
+			revisit = min(revisit, behindAfter-now.Sub(l.Since))
+		}
+	}
+	r.laggards = lagging
+	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer {
+		f := s.open(r.name)
+		if swept.WrongReducer && !f.WrongReducer {
+			s.warnings.Do(func() { s.options.Log.Warn("the reducer is not the one that a room's replicas ran", "room", r.name) })
+		}
+		f.Behind, f.WrongReducer, f.Failure = listed, swept.WrongReducer, ""
+		if s.publish(f); !f.empty() {
+			return revisit
+		}
+	}
+	if len(lagging) == 0 {
+		return 0
+	}
+	return revisit
+}
+
+// fail reports that a room can't be swept. It needs s.mu.
+func (s *Sweeper) fail(room, why string) {
+	f := s.open(room)
+	f.Failure = why[:min(len(why), maxFailureBytes)]
+	s.publish(f)
+}
+
+// inherit takes on the reports that earlier owners left on a Board, so that they are withdrawn if no longer true.
+func (s *Sweeper) inherit(notices []notice) {
+	var rooms []string
+	for _, n := range notices {
+		var report Report
+		if protocol.Decode(n.Report, &report) != nil {
+			continue
+		}
+		s.mu.Lock()
+		if s.owned[cluster.PartitionOf(n.Room)] && s.files[n.Room] == nil {
+			f := s.open(n.Room)
+			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
+		}
+		s.mu.Unlock()
+	}
+	s.note(rooms, true)
+}
+
+// noticesSince returns the news for one node, and the serial that it brings the node up to.
+func (s *Sweeper) noticesSince(serial uint64, m *cluster.Map, node string) (news []notice, _ uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if serial == s.serial {
+		return nil, serial
+	}
+	for room, f := range s.files {
+		if (f.serial > serial || serial == 0) && f.notice.Issued != 0 && m.IsHome(cluster.PartitionOf(room), node) {
+			news = append(news, f.notice)
+		}
+	}
+	return news, s.serial
+}
+
+// countFiles updates the gauges that come from files, and drops those that have long been empty. It needs s.mu.
+func (s *Sweeper) countFiles(now time.Time) {
+	status := &s.status
+	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0
+	count := func(rooms *int, holds bool) {
+		if holds {
+			*rooms++
+		}
+	}
+	for room, f := range s.files {
+		count(&status.Splits, len(f.Splits) > 0)
+		count(&status.Behind, len(f.Behind) > 0)
+		count(&status.WrongReducer, f.WrongReducer)
+		count(&status.Broken, f.Failure != "")
+		for i := range f.Splits {
+			status.NewestSplit = later(status.NewestSplit, f.Splits[i].Found)
+		}
+		for _, p := range f.unposted {
+			status.Unposted, status.UnpostedFor = status.Unposted+1, max(status.UnpostedFor, now.Sub(p.Found))
+		}
+		if f.empty() && f.age() > reportTTL && s.rooms[room] == nil {
+			delete(s.files, room)
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package sweep
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func drift(replica string, at history.Pos) *verdict.Culprit {
+	return &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{0, at}}
+}
+
+func TestEachIncidentIsListedAndPostedOnce(t *testing.T) {
+	withWorld(t, func(w *world) {
+		_, crash := w.startSweeper()
+		event := &history.ID{Origin: "x", Seq: 1}
+		finds := func(culprits ...*verdict.Culprit) {
+			w.change("r", func(r *counters) { r.found.Splits = culprits })
+			time.Sleep(promise)
+		}
+		finds(&verdict.Culprit{Kind: verdict.Disputed, ID: event})
+		found := w.survey().Splits[0].Found
+		convicted := &verdict.Culprit{Kind: verdict.Misapplied, ID: event, Replica: "b"}
+		finds(convicted, drift("b", 7))
+		crash()
+		w.startSweeper()
+		finds(drift("b", 7))
+		finds(convicted, drift("b", 7), drift("b", 90))
+		w.wantSplits("r", "r", "r")
+		w.wantPosted("r x:1", "r ", "r ")
+		if oldest := w.survey().Splits[2]; oldest.Kind != verdict.Misapplied || !oldest.Found.Equal(found) {
+			t.Errorf("the first incident is now %+v", oldest)
+		}
+	})
+}
+
+func TestALedgerOfTheFirstFormat(t *testing.T) {
+	withWorld(t, func(w *world) {
+		for room, value := range map[string]string{
+			"event": "01a764726f6f6d656576656e74646b696e646a6d69736170706c69656462696463613a31677265706c6963616162646b65797381616b65666f756e641903e869416e6e6f756e636564f5",
+			"drift": "01a664726f6f6d656472696674646b696e64656472696674677265706c6963616162646b65797381616b65666f756e641903e869416e6e6f756e636564f5",
+		} {
+			w.marks[room+"/"+ledgerKey] = source.Mark{Key: ledgerKey, Version: 2, Value: Must(hex.DecodeString(value))}
+		}
+		w.split("event")
+		w.split("event")
+		w.change("drift", func(r *counters) { r.found.Splits = []*verdict.Culprit{drift("b", 7)} })
+		w.startSweeper()
+		time.Sleep(promise)
+		w.wantPosted("event a:2")
+		Equal(t, "found", w.survey().Splits[2].Found.Unix(), int64(1000))
+	})
+}
+
+func TestHandoversRepeatNoPost(t *testing.T) {
+	for _, groups := range []bool{false, true} {
+		withWorld(t, func(w *world) {
+			w.groups, w.hook = groups, func([]Finding) error { time.Sleep(time.Second); return nil }
+			var want []string
+			_, _, stop := w.startStoppable()
+			for round := range 4 {
+				for _, name := range roomNames(500) {
+					w.split(name)
+					want = append(want, fmt.Sprint(name, " a:", round+1))
+				}
+				time.Sleep(time.Duration(round) * 1100 * time.Millisecond)
+				_, _, next := w.startStoppable()
+				time.Sleep(time.Duration(3-round) * 1700 * time.Millisecond)
+				stop()
+				stop = next
+			}
+			time.Sleep(2 * time.Minute)
+			w.wantPosted(want...)
+		})
+	}
+}
+
+func TestABadDeployIsPostedInSeconds(t *testing.T) {
+	for groups, most := range map[bool]int{false: 6000, true: 4} {
+		withWorld(t, func(w *world) {
+			w.groups, w.hook = groups, func([]Finding) error { time.Sleep(100 * time.Millisecond); return nil }
+			s, _ := w.startSweeper()
+			var want []string
+			for _, name := range roomNames(6000) {
+				w.split(name)
+				want = append(want, name+" a:1")
+			}
+			time.Sleep(20 * time.Second)
+			if w.wantPosted(want...); len(w.posts) > most || s.Status().Unposted != 0 {
+				t.Errorf("%d posts, and %+v", len(w.posts), s.Status())
+			}
+		})
+	}
+}
+
+func TestRejectedPostsHoldUpNoOther(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.hook = func(post []Finding) error {
+			if post[0].Room != "good" {
+				return errors.New("400")
+			}
+			return nil
+		}
+		s, _ := w.startSweeper()
+		for _, name := range roomNames(100) {
+			w.split(name)
+		}
+		time.Sleep(10 * time.Minute)
+		w.split("good")
+		time.Sleep(3 * time.Second)
+		w.wantPosted("good a:1")
+		if status := s.Status(); status.Unposted != 100 || status.UnpostedFor < 9*time.Minute || status.WebhookFailures > 1300 {
+			t.Errorf("got %+v", status)
+		}
+	})
+}
+
+func TestAnyNumberOfFindingsReachesARestartedNode(t *testing.T) {
+	withWorld(t, func(w *world) {
+		const count = 140_000 // a request's lists end at 131,072
+		s, _ := w.startSweeper()
+		time.Sleep(2 * time.Second)
+		s.mu.Lock()
+		for _, name := range roomNames(count) {
+			f := s.open(name)
+			f.Splits = []Finding{{Room: name}}
+			s.publish(f)
+		}
+		s.mu.Unlock()
+		for i, stop := range w.stop {
+			stop()
+			w.startNode(i)
+		}
+		time.Sleep(3 * time.Second)
+		summary := w.survey()
+		Equal(t, "splits", len(summary.Splits), count)
+		Equal(t, "sweepers", len(summary.Sweepers), 1)
+	})
+}
+
+func TestHungRoomsStopNoOtherAndShowInItsHealth(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		hang := make(chan struct{})
+		for _, name := range roomNames(1500) {
+			w.change(name, func(r *counters) { r.trouble = func() { <-hang } })
+		}
+		time.Sleep(3 * hungAfter)
+		w.split("other")
+		time.Sleep(3 * time.Second)
+		w.wantPosted("other a:1")
+		if failing := w.survey().Failing; len(failing) != 1500 || s.Healthy() == nil {
+			t.Errorf("%d rooms are listed as failing, and its health is %v", len(failing), s.Healthy())
+		}
+		close(hang)
+		time.Sleep(3 * time.Second)
+		if failing := w.survey().Failing; len(failing) != 0 || s.Healthy() != nil {
+			t.Errorf("%d rooms are still listed as failing, and its health is %v", len(failing), s.Healthy())
+		}
+	})
+}
+
+func TestTroubleIsListedUntilASweeperMendsIt(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, crash := w.startSweeper()
+		w.change("wrong", func(r *counters) { r.found.WrongReducer = true })
+		w.split("wrong")
+		time.Sleep(promise)
+		if s.Healthy() == nil {
+			t.Error("it is healthy with a wrong reducer")
+		}
+		w.change("panics", func(r *counters) { r.trouble = func() { panic("4111-1111") } })
+		w.change("cut off", func(r *counters) { r.failure = source.ErrUnavailable })
+		time.Sleep(promise)
+		summary := w.survey()
+		if len(summary.WrongReducer) != 1 || len(summary.Failing) != 1 || strings.Contains(summary.Failing[0].Error, "4111") || s.Status().Failing != 2 {
+			t.Errorf("got %+v", summary)
+		}
+		w.wantSplits("wrong")
+
+		crash()
+		for _, name := range []string{"wrong", "panics"} {
+			w.change(name, func(r *counters) { r.found, r.trouble, r.splitsAt = verdict.Swept{}, nil, nil })
+		}
+		s, _ = w.startSweeper()
+		time.Sleep(promise)
+		if summary = w.survey(); len(summary.WrongReducer)+len(summary.Failing)+len(summary.Splits) > 0 || s.Healthy() != nil {
+			t.Errorf("got %+v and %v", summary, s.Healthy())
+		}
+	})
+}
+
+func TestOnlyAReplicaThatStaysBehindIsListed(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		lags := func(room string, seq uint64, since time.Time) {
+			w.change(room, func(r *counters) {
+				r.found.Lagging = []verdict.Behind{{Replica: "b", First: history.ID{Origin: "a", Seq: seq}, Events: 1, Since: since}}
+			})
+		}
+		lags("idle", 1, time.Now())
+		lags("no clock", 1, time.Time{})
+		for seq := range uint64(15) {
+			lags("live", seq+1, time.Now())
+			if time.Sleep(10 * time.Second); seq == 10 {
+				Equal(t, "listed early", len(w.survey().Behind), 0)
+			}
+		}
+		if behind := w.survey().Behind; len(behind) != 2 || behind[0].Room != "idle" || behind[1].Room != "no clock" {
+			t.Errorf("got %+v", behind)
+		}
+		w.change("idle", func(r *counters) { r.found.Lagging = nil })
+		time.Sleep(promise)
+		Equal(t, "still listed", len(w.survey().Behind), 1)
+	})
+}

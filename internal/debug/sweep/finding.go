@@ -1,0 +1,168 @@
+package sweep
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// Report is what is amiss in one room.
+type Report struct {
+	Splits       []Finding // in order of rank
+	Behind       []Laggard
+	WrongReducer bool
+	Failure      string // why it can't be swept
+}
+
+func (r Report) empty() bool {
+	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == ""
+}
+
+// Laggard is a replica that has lacked an event for minutes.
+type Laggard struct {
+	Room    string    `json:"room"`
+	Replica string    `json:"replica"`
+	First   string    `json:"first"`
+	Events  uint64    `json:"events"`
+	Since   time.Time `json:"since"`
+}
+
+// Finding is the first split of an incident. It is a lead: only bisect gives a verdict.
+type Finding struct {
+	Room string `json:"room"`
+	Incident
+	With   string    `json:"with,omitempty"` // order: the other event
+	Keys   []string  `json:"keys"`           // the first few
+	Healed bool      `json:"healed"`
+	Time   time.Time `json:"time,omitzero"` // of the record that shows it
+	Found  time.Time `json:"found"`
+	Cause
+}
+
+// Incident tells a room's findings apart.
+type Incident struct {
+	Kind    verdict.Kind `json:"kind"`
+	ID      string       `json:"id,omitempty"` // empty for drift
+	Replica string       `json:"replica,omitempty"`
+	Pos     history.Pos  `json:"pos,omitempty"` // drift: where it showed
+}
+
+// Cause is what the findings of one bug tend to share, besides their kind.
+type Cause struct {
+	Group   string   `json:"group"`             // a digest of the kind and the rest
+	Build   string   `json:"build,omitempty"`   // of the replica at fault
+	Builds  []string `json:"builds,omitempty"`  // of all that applied the event
+	Payload string   `json:"payload,omitempty"` // its shape
+}
+
+const maxFindingKeys = 4
+
+func findingOf(room string, c *verdict.Culprit) Finding {
+	f := Finding{
+		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
+		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c),
+	}
+	if c.ID != nil {
+		f.ID = c.ID.String()
+	} else if c.Between != nil {
+		f.Pos = c.Between[1]
+	}
+	if c.With != nil {
+		f.With = c.With.String()
+	}
+	return f
+}
+
+func causeOf(c *verdict.Culprit) Cause {
+	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds))}
+	for _, outcome := range c.Outcomes {
+		cause.Builds = append(cause.Builds, outcome.Builds...)
+	}
+	slices.Sort(cause.Builds)
+	cause.Builds = slices.Compact(cause.Builds)
+	// Of two events or payloads, the one that comes first says nothing about the bug.
+	var shapes []string
+	for _, payload := range append(slices.Collect(maps.Values(c.Evidence.Payloads)), c.Evidence.WithPayload) {
+		if len(payload) > 0 {
+			shapes = append(shapes, shapeOf(payload))
+		}
+	}
+	slices.Sort(shapes)
+	for i, shape := range slices.Compact(shapes) {
+		if i > 0 {
+			cause.Payload += " and "
+		}
+		cause.Payload += shape
+	}
+	cause.Group = fmt.Sprintf("%012x", xxh3.Hash(fmt.Appendf(nil, "%q %q %q %q", c.Kind, cause.Build, cause.Builds, cause.Payload))>>16)
+	return cause
+}
+
+// restates reports whether f may be an incident that was known as old. Later
+// records can change whom a split blames, and its kind, but not its event.
+func (f Finding) restates(old Incident) bool {
+	if old.ID != "" {
+		return old.ID == f.ID || old.ID == f.With
+	}
+	// The first version of the ledger kept no position.
+	return f.ID == "" && (old.Pos == f.Pos || old.Pos == 0 && old.Replica == f.Replica)
+}
+
+// Group is the findings of one kind and cause.
+type Group struct {
+	Kind verdict.Kind `json:"kind"`
+	Cause
+	Tally
+	Servers []Server `json:"servers"` // those with the most splits first
+}
+
+// Server is the part of a Group that blames one replica's name, or none.
+type Server struct {
+	Replica string `json:"replica,omitempty"`
+	Tally
+}
+
+// Tally counts findings.
+type Tally struct {
+	Splits int       `json:"splits"`
+	Rooms  int       `json:"rooms"`
+	First  time.Time `json:"first"` // found
+	Room   string    `json:"room"`  // of the first: the one to start from
+}
+
+// groupsOf returns the largest group first.
+func groupsOf(findings []Finding) []Group {
+	groups := []Group{}
+	for _, members := range partition(findings, func(f Finding) string { return f.Group }) {
+		g := Group{Kind: members[0].Kind, Cause: members[0].Cause, Tally: tallyOf(members)}
+		for replica, blaming := range partition(members, func(f Finding) string { return f.Replica }) {
+			g.Servers = append(g.Servers, Server{replica, tallyOf(blaming)})
+		}
+		slices.SortFunc(g.Servers, func(a, b Server) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Replica, b.Replica)) })
+		groups = append(groups, g)
+	}
+	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(b.Splits-a.Splits, cmp.Compare(a.Group, b.Group)) })
+	return groups
+}
+
+func tallyOf(findings []Finding) Tally {
+	first := slices.MinFunc(findings, func(a, b Finding) int {
+		return cmp.Or(a.Found.Compare(b.Found), a.Time.Compare(b.Time), cmp.Compare(a.Room, b.Room))
+	})
+	return Tally{len(findings), len(partition(findings, func(f Finding) string { return f.Room })), first.Found, first.Room}
+}
+
+func partition[T any](items []T, key func(T) string) map[string][]T {
+	parts := map[string][]T{}
+	for _, item := range items {
+		parts[key(item)] = append(parts[key(item)], item)
+	}
+	return parts
+}

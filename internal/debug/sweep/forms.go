@@ -1,0 +1,143 @@
+package sweep
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"text/template"
+	"time"
+
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// Form is what a webhook's receiver wants.
+type Form struct {
+	Groups bool // as Options.PostGroups
+	body   func([]Finding) (any, error)
+}
+
+// Forms are those that are built in, by name. They hold names, and nothing of a payload or a value.
+var Forms = map[string]Form{
+	"split":        {body: splitBody},
+	"alertmanager": {body: alertmanagerBody, Groups: true},
+}
+
+func splitBody(findings []Finding) (any, error) {
+	f := findings[0]
+	return struct {
+		Format int    `json:"format"`
+		Room   string `json:"room"`
+		Incident
+		Keys  []string  `json:"keys"`
+		Found time.Time `json:"found"`
+	}{1, f.Room, f.Incident, f.Keys, f.Found.UTC()}, nil
+}
+
+// alertFor is how long an alert fires. It is sent only once, and Alertmanager's
+// default of five minutes could end it before its group's next notification.
+const alertFor = time.Hour
+
+// alertmanagerBody has an alert for each split, since Alertmanager groups and
+// counts them across posts and sweepers, and takes a repeat for the same alert.
+func alertmanagerBody(findings []Finding) (any, error) {
+	type alert struct {
+		Labels      map[string]string `json:"labels"`
+		Annotations map[string]string `json:"annotations"`
+		StartsAt    time.Time         `json:"startsAt"`
+		EndsAt      time.Time         `json:"endsAt"`
+	}
+	alerts := make([]alert, len(findings))
+	for i, f := range findings {
+		alerts[i] = alert{
+			Labels: map[string]string{
+				"alertname": "SplitpointSplit", "severity": "page", "group": f.Group, "kind": string(f.Kind),
+				"build": f.Build, "replica": f.Replica, "room": f.Room, "event": cmp.Or(f.ID, fmt.Sprint("position ", f.Pos)),
+			},
+			Annotations: map[string]string{
+				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + ".",
+				"command": bisectCommand(f.Room),
+			},
+			StartsAt: f.Found.UTC(), EndsAt: time.Now().Add(alertFor).UTC(),
+		}
+	}
+	return alerts, nil
+}
+
+func headline(kind verdict.Kind, c Cause) string {
+	switch {
+	case c.Build != "":
+		return fmt.Sprintf("%s, on build %s", kind, render.Name(c.Build))
+	case len(c.Builds) > 0:
+		return fmt.Sprintf("%s, on %s", kind, render.Names(c.Builds))
+	}
+	return string(kind)
+}
+
+func bisectCommand(room string) string {
+	if strings.HasPrefix(room, "-") {
+		return render.Command("splitpoint", "bisect", "--", room)
+	}
+	return render.Command("splitpoint", "bisect", room)
+}
+
+// templateData is what a template is given.
+type templateData struct {
+	Summary, Command     string
+	Group, Kind, Build   string
+	Builds               []string
+	Payload, Room, First string
+	Splits, Rooms        int
+	Servers              []Server
+	Findings             []Finding
+}
+
+// Template returns the form of a JSON document whose strings are Go templates.
+// They are expanded one by one and then encoded, so no name can break out of its string.
+func Template(document []byte) (Form, error) {
+	if !json.Valid(document) {
+		return Form{}, errors.New("it is not JSON")
+	}
+	form := Form{Groups: true, body: func(findings []Finding) (any, error) {
+		var value any
+		decoder := json.NewDecoder(bytes.NewReader(document))
+		decoder.UseNumber()
+		if err := decoder.Decode(&value); err != nil {
+			return nil, err
+		}
+		g := groupsOf(findings)[0]
+		return expand(value, &templateData{
+			Summary: fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)),
+			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
+			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: findings,
+		})
+	}}
+	_, err := form.body([]Finding{{Cause: Cause{Builds: []string{""}}}}) // a mistake should show now, and not in an incident
+	return form, err
+}
+
+func expand(value any, data *templateData) (_ any, err error) {
+	switch value := value.(type) {
+	case string:
+		var text strings.Builder
+		t, err := template.New("template").Parse(value)
+		if err == nil {
+			err = t.Execute(&text, data)
+		}
+		return text.String(), err
+	case []any:
+		for i := 0; i < len(value) && err == nil; i++ {
+			value[i], err = expand(value[i], data)
+		}
+	case map[string]any:
+		for name := range value {
+			if value[name], err = expand(value[name], data); err != nil {
+				break
+			}
+		}
+	}
+	return value, err
+}

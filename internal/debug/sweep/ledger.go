@@ -1,0 +1,123 @@
+package sweep
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+const (
+	// ledgerKey is the mark that holds a storedLedger, in package protocol's encoding.
+	ledgerKey    = "announced"
+	ledgerFormat = 2
+	// maxEntries is far more than a room lists. Past it, the oldest that are no longer listed are forgotten.
+	maxEntries = 4096
+)
+
+type storedLedger struct {
+	Format  int     // absent in the first
+	Entries []entry // since format 2
+}
+
+// entry is also the whole of a ledger in the first format.
+type entry struct {
+	Incident
+	Found     time.Time `json:"found"`
+	Announced bool      // the webhook has taken it
+
+	inherited bool // another sweeper found it
+}
+
+// ledger is when each of a room's incidents was found, and whether it was
+// posted. It keeps a restart or a takeover from taking old splits for new.
+type ledger struct {
+	room    string
+	entries map[Incident]*entry
+	version uint64 // of its mark
+	unsaved bool
+}
+
+// enter sets Found in each finding, and returns those that no sweeper had found.
+func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fresh []Finding, err error) {
+	if l.unsaved || slices.ContainsFunc(found, func(f Finding) bool { return l.entries[f.Incident] == nil }) {
+		if err := l.load(ctx, nodes); err != nil {
+			return nil, err
+		}
+		unlisted := maps.Clone(l.entries)
+		for _, f := range found {
+			delete(unlisted, f.Incident)
+		}
+		for _, f := range found {
+			if l.entries[f.Incident] == nil && l.add(f, unlisted) {
+				fresh = append(fresh, f)
+			}
+		}
+		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })
+		for _, e := range oldest[:min(len(oldest), max(0, len(l.entries)-maxEntries))] {
+			delete(l.entries, e.Incident)
+		}
+		err = l.save(ctx, nodes)
+	}
+	for i := range found {
+		found[i].Found = l.entries[found[i].Incident].Found
+	}
+	return fresh, err
+}
+
+// add enters a finding, which is new unless it takes the place of one that is no longer listed.
+func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
+	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
+	l.entries[f.Incident], l.unsaved = added, true
+	for old, e := range unlisted {
+		if f.restates(old) {
+			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
+			delete(unlisted, old)
+			delete(l.entries, old)
+			return false
+		}
+	}
+	return true
+}
+
+// load adds what the mark knows, since two sweepers may own a room for a moment.
+func (l *ledger) load(ctx context.Context, nodes Cluster) error {
+	mark, err := nodes.Mark(ctx, l.room, ledgerKey, 0)
+	if err != nil {
+		return err
+	}
+	l.version = max(l.version, mark.Version)
+	var stored storedLedger
+	if protocol.Decode(mark.Value, &stored) == nil && stored.Format == 0 {
+		stored.Entries = make([]entry, 1)
+		if protocol.Decode(mark.Value, &stored.Entries[0]) != nil {
+			stored.Entries = nil
+		}
+	}
+	for _, e := range stored.Entries {
+		if known := l.entries[e.Incident]; known != nil {
+			known.Announced = known.Announced || e.Announced
+		} else {
+			e.inherited = true
+			l.entries[e.Incident] = &e
+		}
+	}
+	return nil
+}
+
+func (l *ledger) save(ctx context.Context, nodes Cluster) error {
+	if !l.unsaved {
+		return nil
+	}
+	stored := storedLedger{Format: ledgerFormat}
+	for _, e := range l.entries {
+		stored.Entries = append(stored.Entries, *e)
+	}
+	l.version++
+	err := nodes.PutMarks(ctx, l.room, []source.Mark{{Key: ledgerKey, Version: l.version, Value: protocol.Encode(stored)}})
+	l.unsaved = err != nil
+	return err
+}

@@ -1,0 +1,140 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Survey waits for nodes that it can do without as long again as for the others, and stragglerWait more.
+const stragglerWait = 100 * time.Millisecond
+
+// Summary is what the sweepers have found, and how far they have got.
+type Summary struct {
+	Groups       []Group   `json:"groups"`        // largest first
+	Splits       []Finding `json:"splits"`        // newest first; in a survey of one room, in order of rank
+	Behind       []Laggard `json:"behind"`        // longest first
+	WrongReducer []string  `json:"wrong_reducer"` // rooms
+	Failing      []Failure `json:"failing"`
+	Sweepers     []Status  `json:"sweepers"` // those at work, by name
+}
+
+// Failure is why a room can't be swept, where that is no outage of nodes.
+type Failure struct {
+	Room  string `json:"room"`
+	Error string `json:"error"`
+}
+
+// Survey gathers the nodes' Boards, for one room or, if that is empty, for all. It visits none, so its
+// cost follows the number of splits. It fails with source.ErrUnavailable unless it hears from a home of every room.
+func Survey(ctx context.Context, client *wire.Client, room string) (Summary, error) {
+	for {
+		m := client.View().Map()
+		notices, sweepers, err := readBoards(ctx, client, room)
+		if client.View().Map() != m {
+			continue
+		} else if err != nil {
+			return Summary{}, err
+		}
+		return summarize(notices, sweepers, room == "")
+	}
+}
+
+func summarize(notices map[string]notice, sweepers map[string]Status, newestFirst bool) (Summary, error) {
+	s := Summary{Splits: []Finding{}, Behind: []Laggard{}, WrongReducer: []string{}, Failing: []Failure{}, Sweepers: []Status{}}
+	for _, room := range slices.Sorted(maps.Keys(notices)) {
+		var report Report
+		if len(notices[room].Report) == 0 {
+			continue
+		}
+		if err := protocol.Decode(notices[room].Report, &report); err != nil {
+			return Summary{}, fmt.Errorf("the report on room %q: %w", room, err)
+		}
+		s.Splits, s.Behind = append(s.Splits, report.Splits...), append(s.Behind, report.Behind...)
+		if report.WrongReducer {
+			s.WrongReducer = append(s.WrongReducer, room)
+		}
+		if report.Failure != "" {
+			s.Failing = append(s.Failing, Failure{room, report.Failure})
+		}
+	}
+	if s.Groups = groupsOf(s.Splits); newestFirst {
+		slices.SortStableFunc(s.Splits, func(a, b Finding) int { return b.Found.Compare(a.Found) })
+	}
+	slices.SortStableFunc(s.Behind, func(a, b Laggard) int { return a.Since.Compare(b.Since) })
+	s.Sweepers = slices.AppendSeq(s.Sweepers, maps.Values(sweepers))
+	slices.SortFunc(s.Sweepers, func(a, b Status) int { return cmp.Compare(a.Name, b.Name) })
+	return s, nil
+}
+
+// readBoards returns the newest notice of each room, and the newest status of each sweeper.
+func readBoards(ctx context.Context, client *wire.Client, room string) (map[string]notice, map[string]Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m := client.View().Map()
+	type answer struct {
+		page
+		err error
+	}
+	answers := make(chan answer, len(m.Nodes))
+	for _, node := range m.Nodes {
+		go func() {
+			board, err := readBoard(ctx, client.Peer(node.Name), room)
+			answers <- answer{board, err}
+		}()
+	}
+	var (
+		notices  = map[string]notice{}
+		sweepers = map[string]Status{}
+		failures []error
+		needed   = len(m.Nodes) - m.HomeCount() + 1
+		began    = time.Now()
+	)
+	for range m.Nodes {
+		a := <-answers
+		if a.err != nil {
+			failures = append(failures, a.err)
+			continue
+		}
+		for _, n := range a.Notices {
+			if n.Issued > notices[n.Room].Issued {
+				notices[n.Room] = n
+			}
+		}
+		for _, s := range a.Sweepers {
+			if s.Visits >= sweepers[s.Name].Visits {
+				sweepers[s.Name] = s
+			}
+		}
+		// A node that knows no sweeper may have just started, with an empty Board.
+		if needed--; needed <= 0 && len(sweepers) > 0 {
+			impatience := time.AfterFunc(stragglerWait+time.Since(began), cancel)
+			defer impatience.Stop()
+		}
+	}
+	if err := errors.Join(failures...); errors.Is(err, wire.ErrDenied) {
+		return nil, nil, failures[0]
+	} else if needed > 0 {
+		return nil, nil, fmt.Errorf("%w:\n%w", source.ErrUnavailable, err)
+	}
+	return notices, sweepers, nil
+}
+
+// readBoard joins a Board's pages. The sweepers are as of the first, so that they claim no more than the notices show.
+func readBoard(ctx context.Context, peer *wire.Peer, room string) (page, error) {
+	all, err := call(ctx, peer, surveyMethod, surveyRequest{Room: room})
+	for err == nil && all.Next != 0 {
+		var next page
+		next, err = call(ctx, peer, surveyMethod, surveyRequest{From: all.Next})
+		all.Notices, all.Next = append(all.Notices, next.Notices...), next.Next
+	}
+	return all, err
+}

@@ -1,0 +1,68 @@
+package sweep
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+func TestWebhook(t *testing.T) {
+	posted := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/ok" {
+			http.Redirect(w, r, "/ok", http.StatusFound)
+			return
+		}
+		posted <- string(Must(io.ReadAll(r.Body)))
+	}))
+	post := func(path string) error {
+		return Must(Webhook(server.URL+path, nil, Forms["split"]))(t.Context(), []Finding{{
+			Room: `"r"`, Incident: Incident{Kind: "misapplied", ID: "a:4", Replica: "b"}, Keys: []string{"k"}, Found: time.Unix(0, 0), Cause: Cause{Payload: "{op:add}"},
+		}})
+	}
+	if err := post("/ok"); err != nil {
+		t.Fatal(err)
+	}
+	Equal(t, "body", <-posted, `{"format":1,"room":"\"r\"","kind":"misapplied","id":"a:4","replica":"b","keys":["k"],"found":"1970-01-01T00:00:00Z"}`)
+	if post("/moved") == nil {
+		t.Error("a redirect passed for delivery")
+	}
+	server.Close()
+	if err := post("/secret"); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := Webhook("example", nil, Forms["split"]); err == nil {
+		t.Error("took a word for a URL")
+	}
+}
+
+func TestATemplateKeepsNamesInTheirStrings(t *testing.T) {
+	form := Must(Template([]byte(`{"id":12345678901234567890,"blocks":[{"text":"{{.Splits}} from {{.Room}}"}]}`)))
+	body := Must(json.Marshal(Must(form.body([]Finding{{Room: `","x":"{{.Kind}}`}}))))
+	Equal(t, "body", string(body), `{"blocks":[{"text":"1 from \",\"x\":\"{{.Kind}}"}],"id":12345678901234567890}`)
+	for _, bad := range []string{`{"a":{{.Splits}}}`, `["{{.Nope}}"]`, `{"a":"{{"}`, ``} {
+		if _, err := Template([]byte(bad)); err == nil {
+			t.Errorf("took %s", bad)
+		}
+	}
+}
+
+func TestShapes(t *testing.T) {
+	for payload, want := range map[string]string{
+		`{"op":"add","key":"likes","n":1}`:                     "{key,n,op:add}",
+		`{"op":"set","type":"x","value":{"type":"rect"}}`:      "{op:set,type,value}",
+		`{"action":{"type":"cards/move","to":3},"user":"kim"}`: "{action:{to,type:cards/move},user}",
+		`[{"op":"replace","path":"/a/1"},{"op":"add"}]`:        "[{op:replace,path}]",
+		`{"card-17":1,"type":"user-4111"}`:                     "{type,...}",
+		`"AQLV"`:                                               "string",
+		`[1,2]`:                                                "array",
+	} {
+		Equal(t, payload, shapeOf([]byte(payload)), want)
+	}
+}
