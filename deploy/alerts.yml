@@ -3,10 +3,9 @@ groups:
   - name: splitpoint-rooms
     rules:
       - alert: SplitpointNewSplit
-        # The second half catches a split found before a sweeper's first scrape.
-        expr: |
-          increase(splitpoint_sweeper_new_splits_total[10m]) > 0
-          or (splitpoint_sweeper_new_splits_total > 0 unless splitpoint_sweeper_new_splits_total offset 10m)
+        # It goes by when a split was found, so no failed scrape or restart makes an old one look new.
+        # Leave it out if the sweepers post to Alertmanager themselves.
+        expr: time() - max(max_over_time(splitpoint_sweeper_newest_split_timestamp_seconds[10m])) < 600
         labels: {severity: page}
         annotations:
           summary: Replicas have split. Run `splitpoint splits`, then `splitpoint bisect ROOM`.
@@ -23,11 +22,35 @@ groups:
         annotations:
           summary: "The sweeper {{ $labels.instance }} can't keep up. Start another."
       - alert: SplitpointSweepFailing
-        expr: splitpoint_sweeper_failing_rooms > 0 or increase(splitpoint_sweeper_webhook_failures_total[5m]) > 0
+        expr: splitpoint_sweeper_failing_rooms > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "The sweeper {{ $labels.instance }} can't sweep some rooms or reach its webhook. See its log."
+          summary: "The sweeper {{ $labels.instance }} can't sweep some rooms. See `splitpoint splits` and its log."
+      - alert: SplitpointSweeperStalled
+        expr: splitpoint_sweeper_stalled == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The sweeper {{ $labels.instance }} gives its rooms no turn, so splits go unnoticed."
+      - alert: SplitpointWrongReducer
+        expr: splitpoint_sweeper_wrong_reducer_rooms > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The sweeper {{ $labels.instance }} has another reducer than some rooms' replicas. See `splitpoint splits`."
+      - alert: SplitpointWebhookStuck
+        expr: splitpoint_sweeper_webhook_queue_age_seconds > 60
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The sweeper {{ $labels.instance }} has splits that its webhook doesn't take. See its log."
+      - alert: SplitpointReplicaBehind
+        expr: sum(splitpoint_sweeper_behind_rooms) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Replicas have lacked events for minutes, as after a lost message. See `splitpoint splits`.
 
   - name: splitpoint-capture
     rules:
@@ -43,6 +66,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The node {{ $labels.instance }} takes no records. A second failure would stop capture."
+      - alert: SplitpointDiskFilling
+        expr: splitpoint_node_disk_free_bytes / splitpoint_node_disk_size_bytes < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The node {{ $labels.instance }} has under 15% of its disk left. Add nodes, or shorten the retention."
       - alert: SplitpointMissingCopies
         expr: splitpoint_node_ready == 0 or splitpoint_node_repair_lag_seconds > 300
         for: 15m

@@ -2,7 +2,10 @@ package host
 
 import (
 	"errors"
+	"path/filepath"
 
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/monitor"
 )
 
@@ -45,6 +48,10 @@ func (r *runningNode) Measure(m monitor.Sample) {
 	m.Gauge("node_memory_bytes", "Records in memory, not yet in blocks.", float64(stored.HeldBytes))
 	for part, size := range map[string]int64{"wal": stored.WALBytes, "blocks": stored.BlockBytes, "index": stored.IndexBytes} {
 		m.Gauge("node_stored_bytes", "Bytes on disk.", float64(size), "part", part)
+	}
+	if free, size, err := disk.Space(filepath.Join(r.dir, clusterdir.DataDir)); err == nil {
+		m.Gauge("node_disk_free_bytes", "Bytes that it can still write to its data's file system.", float64(free))
+		m.Gauge("node_disk_size_bytes", "Size of that file system.", float64(size))
 	}
 
 	served := r.server.Stats()

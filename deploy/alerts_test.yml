@@ -1,0 +1,41 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a split pages for ten minutes, and not again after a failed scrape or a restart
+    interval: 1m
+    input_series:
+      - series: splitpoint_sweeper_newest_split_timestamp_seconds{instance="a"}
+        values: 0x19 1200x2 stale 1200x25 stale 1200x20 stale _x20 0 1200x20
+      - series: splitpoint_sweeper_new_splits_total{instance="a"}
+        values: 0x19 1x2 stale 1x25 stale 1x20 stale _x20 0x21
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SplitpointNewSplit"}[95m]) # the clock starts at 0, which also means no split
+        eval_time: 110m
+        exp_samples: &ten_minutes
+          - labels: '{alertname="SplitpointNewSplit", alertstate="firing", severity="page"}'
+            value: 10
+
+  - name: a split that was found before the first scrape pages too
+    interval: 1m
+    input_series:
+      - series: splitpoint_sweeper_newest_split_timestamp_seconds{instance="a"}
+        values: _x20 1200x30
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SplitpointNewSplit"}[1h])
+        eval_time: 50m
+        exp_samples: *ten_minutes
+
+  - name: a wrong reducer, a stuck webhook and a filling disk
+    interval: 1m
+    input_series:
+      - {series: splitpoint_sweeper_wrong_reducer_rooms, values: 3x20}
+      - {series: splitpoint_sweeper_webhook_queue_age_seconds, values: 0+60x20}
+      - {series: splitpoint_node_disk_free_bytes, values: 10x20}
+      - {series: splitpoint_node_disk_size_bytes, values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SplitpointWrongReducer"}', value: 1}
+          - {labels: '{alertname="SplitpointWebhookStuck"}', value: 1}
+          - {labels: '{alertname="SplitpointDiskFilling"}', value: 1}

@@ -1,0 +1,128 @@
+package launch_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/launch"
+)
+
+// installed skips a test without a program of Debian's prometheus or prometheus-alertmanager, which .ci/run installs.
+func installed(t *testing.T, program string) string {
+	path, err := exec.LookPath(program)
+	if err != nil {
+		t.Skip(err)
+	}
+	return path
+}
+
+// documented writes the last block in a language in docs/alerts.md to a file, with more after it.
+func documented(t *testing.T, language, more string) (path string) {
+	blocks := regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(Must(os.ReadFile("../../../docs/alerts.md")), -1)
+	path = filepath.Join(t.TempDir(), "example."+language)
+	if err := os.WriteFile(path, append(blocks[len(blocks)-1][1], more...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// badDeploy splits rooms on three servers that run the build v2.
+func badDeploy(rooms int) string {
+	var lines strings.Builder
+	for i := range rooms {
+		lines.WriteString(strings.NewReplacer(
+			`"replica":"a"`, `"reducer":"v1","replica":"old"`, `"replica":"b"`, fmt.Sprintf(`"reducer":"v2","replica":"new-%d"`, i%3),
+		).Replace(splitRoom(fmt.Sprint("deploy-", i))))
+	}
+	return lines.String()
+}
+
+// receive serves a webhook, and returns each call's Authorization and body.
+func receive(t *testing.T) (url string, next func() (authorization, body string)) {
+	calls := make(chan [2]string, 1000)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		calls <- [2]string{r.Header.Get("Authorization"), string(body)}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, func() (string, string) {
+		select {
+		case call := <-calls:
+			return call[0], call[1]
+		case <-time.After(patience):
+			t.Fatal("the webhook got nothing")
+			return "", ""
+		}
+	}
+}
+
+func TestABadDeployIsOneGroupInSplitsAndInAlertmanager(t *testing.T) {
+	t.Parallel()
+	const rooms = 300
+	onCall, notified := receive(t)
+	addr := Must(launch.FreeAddrs(1))[0]
+	config := documented(t, "yaml", "  group_wait: 1s\n  group_interval: 1s\nreceivers: [{name: on-call, webhook_configs: [{url: '"+onCall+"'}]}]\n")
+	alertmanager := exec.CommandContext(t.Context(), installed(t, "prometheus-alertmanager"),
+		"--config.file", config, "--storage.path", t.TempDir(), "--web.listen-address", addr, "--cluster.listen-address=")
+	if err := alertmanager.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = alertmanager.Wait() })
+
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: "http://" + addr + "/api/v2/alerts", SweeperArgs: []string{"--webhook-format", "alertmanager"}})
+	run(t, 0, badDeploy(rooms)+splitRoom("unrelated"), "record", "--complete", "--cluster", c.File)
+	alertsByGroup := map[string]int{}
+	for total := 0; total < rooms+1; {
+		var notification struct {
+			GroupLabels map[string]string
+			Alerts      []struct{}
+		}
+		_, body := notified()
+		if err := json.Unmarshal([]byte(body), &notification); err != nil {
+			t.Fatal(err)
+		}
+		group := notification.GroupLabels["group"]
+		total, alertsByGroup[group] = total+len(notification.Alerts)-alertsByGroup[group], len(notification.Alerts)
+	}
+
+	eventually(t, "all are listed", func() bool { return len(survey(t, c).Splits) == rooms+1 })
+	Equal(t, "groups in Alertmanager", len(alertsByGroup), 2)
+	Equal(t, "alerts of the deploy", alertsByGroup[survey(t, c).Groups[0].Group], rooms)
+	listing := run(t, 0, "", "splits", "--cluster", c.File)
+	if !regexp.MustCompile(`\n300 +300 +misapplied +v2 against v1 +\{key,n,op:add\} +new-0 \(100\), new-1 \(100\), new-2 \(100\) +\S+ +deploy-\d+\n1 `).MatchString(listing) {
+		t.Errorf("splits printed\n%s", listing)
+	}
+	Equal(t, "rows with --all", strings.Count(run(t, 0, "", "splits", "--all", "--cluster", c.File), "a:5"), rooms+1)
+}
+
+func TestUpPassesATemplateAndHeadersOn(t *testing.T) {
+	t.Setenv("TOKEN", "sesame")
+	url, next := receive(t)
+	dir := t.TempDir()
+	wantText(t, run(t, 2, "", "up", "--dir", dir, "--webhook", url, "--webhook-header", "A: ${NO_SUCH_VARIABLE}"), "NO_SUCH_VARIABLE")
+	up := serve(t, "up", "--dir", dir, "--nodes", "1", "--sweepers", "1",
+		"--webhook", url, "--webhook-template", documented(t, "json", ""), "--webhook-header", "Authorization: Bearer ${TOKEN}")
+	defer terminate(t, up)
+	run(t, 0, badDeploy(1), "record", "--complete", "--cluster", filepath.Join(dir, "cluster.json"))
+	authorization, body := next()
+	Equal(t, "authorization", authorization, "Bearer sesame")
+	Equal(t, "body", body, `{"text":"1 new split in 1 room: misapplied, on build v2. Start with: splitpoint bisect deploy-0"}`)
+}
+
+func TestTheAlertRules(t *testing.T) {
+	t.Parallel()
+	if out, err := exec.Command(installed(t, "promtool"), "test", "rules", "../../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
