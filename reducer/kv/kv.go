@@ -12,9 +12,7 @@
 package kv
 
 import (
-	"cmp"
 	"fmt"
-	"math/big"
 	"slices"
 	"sort"
 	"strconv"
@@ -106,7 +104,7 @@ func (op *operation) apply(b []byte, id history.ID, v *value) ([]byte, error) {
 		if v.count != nil {
 			count, counted = canon.Int(v.count)
 		}
-		n, ok := canon.Int(op.n)
+		n, ok := canon.Wrapped(op.n)
 		if !ok || !counted {
 			return b, reject("n or count is not an integer")
 		}
@@ -119,7 +117,7 @@ func (op *operation) apply(b []byte, id history.ID, v *value) ([]byte, error) {
 	default:
 		return b, reject("unknown op")
 	}
-	if op.value == nil || !isNumber(op.ts) {
+	if op.value == nil || !canon.IsNumber(op.ts) {
 		return b, reject("the value or a numeric ts is missing")
 	}
 	if string(op.name) != `"put"` {
@@ -139,10 +137,10 @@ func (v *value) yieldsTo(ts []byte, id history.ID) (bool, error) {
 	if v.ts == nil {
 		return true, nil
 	}
-	if !isNumber(v.ts) {
+	if !canon.IsNumber(v.ts) {
 		return false, reject("the register's ts is not a number")
 	}
-	if order := compareNumbers(ts, v.ts); order != 0 {
+	if order := canon.CompareNumbers(ts, v.ts); order != 0 {
 		return order > 0, nil
 	}
 	writer, err := history.ParseID(string(canon.Text(v.id)))
@@ -150,27 +148,6 @@ func (v *value) yieldsTo(ts []byte, id history.ID) (bool, error) {
 		return false, reject("the register's id is not an event id")
 	}
 	return id.Compare(writer) > 0, nil
-}
-
-// compareNumbers is exact, even between a large integer and a double.
-func compareNumbers(a, b []byte) int {
-	x, xWhole := canon.Int(a)
-	y, yWhole := canon.Int(b)
-	if xWhole && yWhole {
-		return cmp.Compare(x, y)
-	}
-	exact := func(text []byte, n int64, whole bool) *big.Float {
-		if whole {
-			return new(big.Float).SetInt64(n)
-		}
-		double, _ := strconv.ParseFloat(string(text), 64) // canonical, so in range
-		return big.NewFloat(double)
-	}
-	return exact(a, x, xWhole).Cmp(exact(b, y, yWhole))
-}
-
-func isNumber(text []byte) bool {
-	return len(text) > 0 && (text[0] == '-' || '0' <= text[0] && text[0] <= '9')
 }
 
 func reject(why string) error { return fmt.Errorf("%w: %s", reducer.ErrRejected, why) }

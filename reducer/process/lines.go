@@ -1,10 +1,7 @@
 package process
 
 import (
-	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
@@ -38,31 +35,32 @@ func appendValue(line, value []byte) []byte {
 
 // readAnswer sets After in each key that the answer names, as canonical JSON.
 func readAnswer(line []byte, keys []history.Change) error {
-	var answer struct {
-		After    map[string]json.RawMessage `json:"after"`
-		Rejected *string                    `json:"rejected"`
-	}
-	canonical, err := canon.Append(nil, line)
+	answer, err := canon.Append(nil, line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}
-	if json.Unmarshal(canonical, &answer) != nil || (answer.After == nil) == (answer.Rejected == nil) {
-		return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
+	switch after, rejected := canon.Member(answer, "after"), canon.Member(answer, "rejected"); {
+	case canon.IsText(rejected) && canon.IsNull(after):
+		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
+	case canon.IsObject(after) && canon.IsNull(rejected):
+		return readAfter(after, keys)
 	}
-	if answer.Rejected != nil {
-		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, *answer.Rejected))
-	}
+	return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
+}
+
+func readAfter(after []byte, keys []history.Change) error {
+	asked := make(map[string]*history.Change, len(keys))
 	for i := range keys {
-		if value, named := answer.After[keys[i].Key]; named {
-			if string(value) == "null" {
-				value = nil
-			}
-			keys[i].After = value
-			delete(answer.After, keys[i].Key)
-		}
+		asked[keys[i].Key] = &keys[i]
 	}
-	if len(answer.After) > 0 {
-		return private.Hide(`it wrote to a key that is not in "before"`, fmt.Errorf("%.200q", slices.Min(slices.Collect(maps.Keys(answer.After)))))
+	for name, value := range canon.Members(after) {
+		key := asked[string(name)]
+		if key == nil {
+			return private.Hide(`it wrote to a key that is not in "before"`, fmt.Errorf("%.200q", name))
+		}
+		if key.After = value; canon.IsNull(value) {
+			key.After = nil
+		}
 	}
 	return nil
 }

@@ -2,9 +2,13 @@
 // equal bytes and equal hashes.
 //
 // Canonical JSON has no white space. An object's members are sorted by their
-// names' UTF-8 bytes. Strings escape only what they must (RFC 8785). A whole
-// number that fits in 64 signed bits is written in plain digits, so 1.0 and 1e0
-// are 1; any other number is a double, written as ECMAScript writes it.
+// names' UTF-8 bytes. Strings escape only what they must (RFC 8785), and lone
+// surrogates.
+//
+// Numbers are exact decimals, so 1.0 and 1e0 are 1. But one that could be a
+// printed double, since it has a fraction or an exponent, at most 17 digits and a
+// double's range, is first rounded to that double's shortest decimal. A shortest
+// decimal is written as ECMAScript writes it, and other whole numbers in plain digits.
 package canon
 
 import (
@@ -146,6 +150,15 @@ func (p *parser) take(c byte) bool {
 		p.skipSpace()
 	}
 	return p.skip(c, c)
+}
+
+// skip passes the very next byte if it is a or b.
+func (p *parser) skip(a, b byte) bool {
+	found := p.at < len(p.src) && (p.src[p.at] == a || p.src[p.at] == b)
+	if found {
+		p.at++
+	}
+	return found
 }
 
 func (p *parser) value(depth int) bool {

@@ -7,19 +7,27 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 var spellings = map[string]string{
-	` { "b" : [ 1 , {"z":1,"y":2} ] , "a" : null } `: `{"a":null,"b":[1,{"y":2,"z":1}]}`,
-	`[1.0,1e3,-0,-0.0,0.10,1E-7,1e21,1e18]`:          `[1,1000,0,0,0.1,1e-7,1e+21,1000000000000000000]`,
-	`[9223372036854775807,-9223372036854775808]`:     `[9223372036854775807,-9223372036854775808]`,
-	`[9007199254740993,9007199254740993.0]`:          `[9007199254740993,9007199254740992]`,
-	`9223372036854775808`:                            `9223372036854776000`,
-	`"\u0041\/\u00e9\ud83d\ude00\u000a\u001F<"`:      `"A/é😀\n\u001f<"`,
-	`{"a b":1,"a":2,"a\n":3,"a\"":4,"":5,"é":6}`:     `{"":5,"a":2,"a\n":3,"a b":1,"a\"":4,"é":6}`,
-	`[[],{},true,false]`:                             `[[],{},true,false]`,
+	` { "b" : [ 1 , {"z":1,"y":2} ] , "a" : null } `:                                    `{"a":null,"b":[1,{"y":2,"z":1}]}`,
+	`[1.0,1e3,-0,-0.0,0.10,1E-7,1e21,1e18]`:                                             `[1,1000,0,0,0.1,1e-7,1e+21,1000000000000000000]`,
+	`[9223372036854775807,-9223372036854775808]`:                                        `[9223372036854775807,-9223372036854775808]`,
+	`[9007199254740993,9007199254740993.0]`:                                             `[9007199254740993,9007199254740992]`,
+	`[9223372036854775808,-18446744073709551557]`:                                       `[9223372036854775808,-18446744073709551557]`,
+	`[0.10000000000000001,0.100000000000000010000,0.10000000000000000001]`:              `[0.1,0.1,0.10000000000000000001]`,
+	`[1.7987616001234568e+18,1798761600123456800,1798761600123456768]`:                  `[1798761600123456800,1798761600123456800,1798761600123456768]`,
+	`[100000000000000000000000,1e23,100000000000000010000000,100000000000000020000000]`: `[1e+23,1e+23,1.0000000000000001e+23,100000000000000020000000]`,
+	`[1.23456789012345678901e25,123456789012345678e100,-0.000000123456789012345678]`:    `[12345678901234567890100000,1.23456789012345678e+117,-1.23456789012345678e-7]`,
+	`[10e998,1e-999,3e-324,0e99999999999999999999]`:                                     `[1e+999,1e-999,5e-324,0]`,
+	`"\uD83C!\udf89\ud83c\ud83c\udf89\\ud800\u00e9"`:                                    `"\ud83c!\udf89\ud83c🎉\\ud800é"`,
+	`{"\ufffd":1,"\udc00":2,"\ud800":3,"z":4}`:                                          `{"z":4,"\ud800":3,"\udc00":2,"�":1}`,
+	`"\u0041\/\u00e9\ud83d\ude00\u000a\u001F<"`:                                         `"A/é😀\n\u001f<"`,
+	`{"a b":1,"a":2,"a\n":3,"a\"":4,"":5,"é":6}`:                                        `{"":5,"a":2,"a\n":3,"a b":1,"a\"":4,"é":6}`,
+	`[[],{},true,false]`: `[[],{},true,false]`,
 }
 
 func TestSpellings(t *testing.T) {
@@ -32,18 +40,20 @@ func TestSpellings(t *testing.T) {
 
 func TestErrorsNameTheCause(t *testing.T) {
 	for src, want := range map[string]string{
-		``:                   "ends early",
-		`{"a":1,"\u0061":2}`: `"a" occurs twice`,
-		"\"\xff\"":           "invalid UTF-8",
-		`"\ud800"`:           "bad escape",
-		`"abc\`:              "ends inside the string",
-		`[1,]`:               "want a value",
-		`{a:1}`:              "double quotes",
-		`01`:                 "text after",
-		"1\x00":              "text after",
-		`1.`:                 "want a digit",
-		`1e999`:              "too large",
-		`NaN`:                "want a value",
+		``:                        "ends early",
+		`{"a":1,"\u0061":2}`:      `"a" occurs twice`,
+		"\"\xff\"":                "invalid UTF-8",
+		`"\ud800\x"`:              "bad escape",
+		"\"\xed\xa0\x80\"":        "invalid UTF-8",
+		`{"\ud800":1,"\uD800":2}`: "occurs twice",
+		`"abc\`:                   "ends inside the string",
+		`[1,]`:                    "want a value",
+		`{a:1}`:                   "double quotes",
+		`01`:                      "text after",
+		"1\x00":                   "text after",
+		`1.`:                      "want a digit",
+		`1e9999999999999999999`:   "exponent past",
+		`NaN`:                     "want a value",
 
 		strings.Repeat("[", MaxDepth+1): "nested",
 	} {
@@ -77,17 +87,19 @@ func FuzzAppend(f *testing.F) {
 			t.Skip("may pass the depth limit")
 		}
 		rebuild(src) // must not panic, whatever src is
-		var want, got any
-		valid := jsontext.Value(src).IsValid() && json.Unmarshal(src, &want) == nil
+		valid := utf8.Valid(src) && jsontext.Value(src).IsValid(jsontext.AllowInvalidUTF8(true))
 		out, err := Value(src)
-		if valid != (err == nil) {
+		// The standard decoders take all lone surrogates for one character, and any exponent.
+		if hasHalf := bytes.Contains(bytes.ToLower(src), []byte(`\ud`)); valid && err != nil && !strings.Contains(err.Error(), "exponent") ||
+			!valid && err == nil && (!hasHalf || !json.Valid(src)) {
 			t.Fatalf("valid is %v, but the error is %v", valid, err)
 		}
-		if !valid {
+		if err != nil {
 			return
 		}
-		if err := json.Unmarshal(out, &got); err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("%s changed its meaning: %v", out, err)
+		var want, got any
+		if valid && json.Unmarshal(src, &want) == nil && (json.Unmarshal(out, &got) != nil || !reflect.DeepEqual(got, want)) {
+			t.Fatalf("%s changed its meaning", out)
 		}
 		if again, _ := Value(out); !bytes.Equal(again, out) || !bytes.Equal(rebuild(out), out) {
 			t.Fatalf("%s became %s, and reads back as %s", out, again, rebuild(out))

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"strconv"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // The functions here read JSON that is canonical already. What they return
@@ -23,6 +21,9 @@ func IsArray(value []byte) bool { return len(value) > 1 && value[0] == '[' }
 // IsText reports whether a value is a string.
 func IsText(value []byte) bool { return len(value) > 1 && value[0] == '"' }
 
+// IsNumber reports whether a value is a number.
+func IsNumber(value []byte) bool { return len(value) > 0 && (value[0] == '-' || isDigit(value[0])) }
+
 // Text returns a string's unescaped bytes, or nil for any other value. It
 // allocates only if the string has escapes.
 func Text(value []byte) []byte {
@@ -32,7 +33,7 @@ func Text(value []byte) []byte {
 	if bytes.IndexByte(value, '\\') < 0 {
 		return value[1 : len(value)-1]
 	}
-	text, _ := jsontext.AppendUnquote(nil, value)
+	text, _ := appendUnquoted(nil, value)
 	return text
 }
 

@@ -3,6 +3,7 @@ package lines
 import (
 	"errors"
 	"slices"
+	"unicode/utf8"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
@@ -71,7 +72,7 @@ func parseCut(field string, object []byte) ([]byte, error) {
 	cut := history.NewCut(&origins)
 	for origin, value := range canon.Members(tops) {
 		seq, ok := canon.Int(value)
-		if !ok || seq < 0 || seq > history.MaxPos || len(origin) == 0 || len(origin) > history.MaxNameBytes {
+		if !ok || seq < 0 || seq > history.MaxPos || len(origin) == 0 || len(origin) > history.MaxNameBytes || !utf8.Valid(origin) {
 			return nil, wrong(field+".cut", tops, "origins with whole numbers from 0 to 2^62")
 		}
 		cut.AddThrough(origins.Dot(history.ID{Origin: borrow(origin), Seq: uint64(seq)}))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 	"unsafe"
 
 	"example.com/splitpoint/history"
@@ -28,8 +29,8 @@ func present(value []byte) []byte {
 
 func parseName(field string, value []byte) (string, error) {
 	name := borrow(canon.Text(value))
-	if name == "" || len(name) > history.MaxNameBytes {
-		return "", wrong(field, value, fmt.Sprintf("a string of 1 to %d bytes", history.MaxNameBytes))
+	if name == "" || len(name) > history.MaxNameBytes || !utf8.ValidString(name) {
+		return "", wrong(field, value, fmt.Sprintf("a string of 1 to %d bytes of UTF-8", history.MaxNameBytes))
 	}
 	return name, nil
 }
@@ -51,7 +52,7 @@ func optionalText(field string, value []byte) (string, error) {
 
 func parseID(field string, value []byte) (history.ID, error) {
 	id, err := history.ParseID(borrow(canon.Text(value)))
-	if err != nil {
+	if err != nil || !utf8.ValidString(id.Origin) {
 		return id, wrong(field, value, `an event id: "origin:seq", with seq from 1 to 2^62`)
 	}
 	return id, nil

@@ -2,12 +2,8 @@ package canon
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
-	"strconv"
 	"unicode/utf8"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // plain marks the ASCII bytes that stand for themselves in a string.
@@ -18,13 +14,12 @@ var plain = func() (table [256]bool) {
 	return table
 }()
 
-// AppendText appends text as a canonical JSON string. Bytes that are not UTF-8
-// become U+FFFD.
+// AppendText appends text as a canonical JSON string. Bytes that are neither
+// UTF-8 nor a lone surrogate as Text gives it become U+FFFD.
 func AppendText[T string | []byte](dst []byte, text T) []byte {
 	for i := range len(text) {
 		if !plain[text[i]] {
-			dst, _ = jsontext.AppendQuote(dst, text)
-			return dst
+			return appendQuoted(dst, text)
 		}
 	}
 	return append(append(append(dst, '"'), text...), '"')
@@ -44,7 +39,7 @@ func (p *parser) text() (plainBytes []byte, ok bool) {
 	// The unescaped text waits after the output while it is escaped again.
 	p.flush()
 	start := len(p.out)
-	out, err := jsontext.AppendUnquote(p.out, rest[:end])
+	out, err := appendUnquoted(p.out, rest[:end])
 	if err != nil {
 		return nil, p.fail("invalid UTF-8, a bad escape or a raw control character in the string that starts")
 	}
@@ -81,64 +76,4 @@ func textEnd(b []byte, at int) int {
 		}
 	}
 	return at + 1
-}
-
-func isDigit(c byte) bool { return c-'0' < 10 }
-
-func (p *parser) skip(a, b byte) bool {
-	found := p.at < len(p.src) && (p.src[p.at] == a || p.src[p.at] == b)
-	if found {
-		p.at++
-	}
-	return found
-}
-
-func (p *parser) digits() bool {
-	start := p.at
-	for p.at < len(p.src) && isDigit(p.src[p.at]) {
-		p.at++
-	}
-	return p.at > start || p.want("a digit")
-}
-
-func (p *parser) number() bool {
-	start := p.at
-	p.skip('-', '-')
-	zero := p.skip('0', '0')
-	if !zero && !p.digits() {
-		return false
-	}
-	whole := p.at
-	if p.skip('.', '.') && !p.digits() {
-		return false
-	}
-	if p.skip('e', 'E') {
-		if p.skip('+', '-'); !p.digits() {
-			return false
-		}
-	}
-	literal := p.src[start:p.at]
-	if p.at == whole && (!zero || len(literal) == 1) && fitsInt64(literal) {
-		return true
-	}
-	p.drop(start)
-	double, err := strconv.ParseFloat(string(literal), 64)
-	switch {
-	case err != nil:
-		p.at = start
-		return p.fail("a number too large for a double")
-	case double == math.Trunc(double) && double >= -(1<<63) && double < 1<<63:
-		p.out = strconv.AppendInt(p.out, int64(double), 10)
-	default:
-		p.out = jsontext.AppendFloat(p.out, double, 64)
-	}
-	return true
-}
-
-func fitsInt64(digits []byte) bool {
-	if len(digits) <= 18 {
-		return true
-	}
-	_, fits := Int(digits)
-	return fits
 }
