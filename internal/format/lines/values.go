@@ -59,7 +59,7 @@ func parseID(field string, value []byte) (history.ID, error) {
 }
 
 // parseTime reads RFC 3339, which also allows lower case, a space for the T,
-// and a leap second.
+// and a leap second. It also takes strftime's offset, which has no colon.
 func parseTime(value []byte) (nanos int64, err error) {
 	text := borrow(canon.Text(value))
 	t, err := time.Parse(time.RFC3339, text)
@@ -69,7 +69,9 @@ func parseTime(value []byte) (nanos int64, err error) {
 		if len(text) > seconds && strings.HasPrefix(text[seconds:], "60") {
 			text = text[:seconds] + "59" + text[seconds+2:]
 		}
-		t, err = time.Parse(time.RFC3339, text)
+		if t, err = time.Parse(time.RFC3339, text); err != nil {
+			t, err = time.Parse("2006-01-02T15:04:05Z0700", text)
+		}
 	}
 	if err != nil {
 		return 0, wrong("time", value, "an RFC 3339 time such as 2026-01-02T15:04:05Z")
