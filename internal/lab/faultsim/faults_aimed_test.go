@@ -178,6 +178,12 @@ func (s *spell) cleanMoves() {
 	case 2:
 		trouble = append(trouble, s.apart([]string{s.server().name}, names(s.shuffled()[1:]...)))
 	}
+	if clocks := s.randomFor("clocks of " + s.room.name); clocks.IntN(4) == 0 {
+		for _, server := range s.servers {
+			server.clock.skew.Store(int64(between(clocks, -time.Minute, time.Minute)))
+		}
+		s.note("the servers' clocks are up to a minute wrong")
+	}
 	moves := 1 + s.random.IntN(3)
 	buggy := s.random.IntN(moves + 1)
 	for i := range moves + 1 {
@@ -189,6 +195,7 @@ func (s *spell) cleanMoves() {
 				s.target().move(s.servers[(slices.Index(s.servers, s.target().server)+1+s.random.IntN(2))%len(s.servers)])
 			}
 		})
+		time.Sleep(time.Millisecond) // no real move takes no time
 		s.linger(oneOf(s.random, 0, 100*time.Millisecond, time.Second))
 	}
 	s.clients.Go(func() { s.room.look(s.room.ask) })
@@ -261,6 +268,10 @@ func (s *spell) wipeDuringChange() {
 	s.until(thaw)
 	if <-changed; s.chance() {
 		s.move(undo)
+	}
+	for range s.random.IntN(4) { // while the rooms are on their way
+		s.linger(time.Second)
+		s.disturb(hosts...)
 	}
 }
 
