@@ -175,7 +175,7 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 		"emptied":   {func([]byte) []byte { return nil }, Stretch{1, 3 * windowPositions}},
 	} {
 		for _, mend := range []string{"import", "resend", "put back"} {
-			t.Run(name+"/"+mend, func(t *testing.T) {
+			test := func(t *testing.T) {
 				fs := vfs.NewMem()
 				s := openOn(t, fs)
 				for from := history.Pos(1); from < l.End(); from += windowPositions {
@@ -204,7 +204,9 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 				wantWhole(t, s, l, 1)
 				Check(s.Close())
 				wantWhole(t, openOn(t, fs), l, 1)
-			})
+			}
+			// On the real clock, the turn of a minute would put the blocks in two files.
+			t.Run(name+"/"+mend, func(t *testing.T) { bubble(t, test) })
 		}
 	}
 }
