@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strconv"
 
@@ -142,9 +141,7 @@ func (r *replica) misbehave(s *step) {
 	}
 	payload := r.record.Payload
 	if f.Kind != Duplicate {
-		corrupt := new(writer)
-		corrupt.write(r.config, r.zipf, &s.event, cmp.Or(f.Amount, 1))
-		payload = corrupt.payload
+		payload = r.corrupt(s)
 	}
 	if r.reduce(payload, r.record.Changes); f.Kind == Content {
 		r.record.Payload = payload
