@@ -1,0 +1,290 @@
+package truth_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+var (
+	verdictFlag = flag.Bool("verdict", false, "run the tests that ask the debugger")
+	showFlag    = flag.Int("show", 1, "failures to print of each class, in each family or scenario")
+	keepFlag    = flag.String("keep", "", "a folder for the history lines of the failures that are printed")
+	stuckFlag   = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
+)
+
+const roomName = "r"
+
+var bisect = verdict.Bisect
+
+func needsVerdict(t *testing.T) {
+	if !*verdictFlag {
+		t.Skip("needs -verdict")
+	}
+}
+
+// captured returns a replica's records, without those in the view's gaps.
+func captured(room *sim.Reality, replica string, view truth.View) []history.Record {
+	return slices.DeleteFunc(room.Log(replica), func(r history.Record) bool {
+		return slices.ContainsFunc(view.Gaps, func(gap source.Range) bool { return gap.Replica == replica && gap.From <= r.Pos && r.Pos <= gap.To })
+	})
+}
+
+// expire applies the view's retention, and rounds it down to where the source could cut.
+func expire(src *memory.Source, view truth.View) {
+	for replica, pos := range view.Expired {
+		if view.Expired[replica] = src.Expire(roomName, replica, pos); view.Expired[replica] == 0 {
+			delete(view.Expired, replica)
+		}
+	}
+}
+
+func query(room *sim.Reality, view truth.View) verdict.Query {
+	return verdict.Query{Room: roomName, Replicas: view.Replicas, Since: view.Since, Until: view.Until, Reducer: room.Reducer}
+}
+
+// answer is the part of a report that no circumstance may change.
+func answer(r *verdict.Report) string {
+	text := fmt.Sprint(r.Outcome)
+	if r.Reason != "" {
+		text += " " + string(r.Reason)
+	}
+	for _, m := range r.Missing {
+		text += fmt.Sprintf(" missing %s:%d-%d", m.Replica, m.From, *cmp.Or(m.To, new(history.Pos)))
+	}
+	for i, c := range []*verdict.Culprit{r.Culprit, r.Lasting, r.Lead} {
+		if c != nil {
+			text += fmt.Sprintf("; %s %s at %v", [...]string{"culprit", "lasting", "lead"}[i], naming(c), c.Positions)
+		}
+		if c != nil && c.Between != nil {
+			text += fmt.Sprint(" between ", *c.Between)
+		}
+	}
+	for _, b := range r.Behind {
+		text += fmt.Sprintf("; %s behind by %d from %s", b.Replica, b.Events, b.First)
+	}
+	return text
+}
+
+// naming is a culprit without its positions.
+func naming(c *verdict.Culprit) string {
+	if c == nil {
+		return "none"
+	}
+	text := string(c.Kind)
+	for _, id := range []*history.ID{c.ID, c.With} {
+		if id != nil {
+			text += " " + id.String()
+		}
+	}
+	return fmt.Sprintf("%s on %q keys %v healed=%v", text, c.Replica, c.Keys, c.Healed)
+}
+
+// failure is a room that got a wrong answer.
+type failure struct {
+	truth.Mistake
+	room *sim.Reality
+	view truth.View
+}
+
+func fail(room *sim.Reality, view truth.View, class, format string, args ...any) *failure {
+	return &failure{truth.Mistake{Class: class, Detail: fmt.Sprintf(format, args...)}, room, view}
+}
+
+// ask puts a query to the debugger, and its report to the judge.
+func ask(ctx context.Context, src source.Source, q verdict.Query, room *sim.Reality, judge *truth.Judge, view truth.View) (*verdict.Report, *failure) {
+	report, err := bisect(ctx, src, q)
+	if err != nil {
+		return nil, fail(room, view, "an error", "%v", err)
+	}
+	if m := judge.Check(report, view); m != nil {
+		return nil, fail(room, view, m.Class, "%s\nreport: %s", m.Detail, answer(report))
+	}
+	return report, nil
+}
+
+// String shows a small room moment by moment, and only the faults and restores of a larger one.
+func (f *failure) String() string {
+	const small = 40
+	var b strings.Builder
+	fmt.Fprintln(&b, f.Error())
+	if f.room == nil {
+		return b.String()
+	}
+	fmt.Fprintf(&b, "view: %s\nstyle: %+v, members %v\n", describeView(f.view), f.room.Style, f.room.Members)
+	for _, replica := range f.room.Replicas {
+		moments := f.room.Moments[replica]
+		for i, m := range moments {
+			if len(moments) <= small {
+				fmt.Fprintf(&b, "  %-72s %s\n", describeMoment(m), describeState(m))
+			} else if m.Fault != "" || m.Record != nil && m.Record.Kind == history.Restore || i == len(moments)-1 {
+				fmt.Fprintf(&b, "  %s\n", describeMoment(m))
+			}
+		}
+	}
+	return b.String()
+}
+
+func describeView(v truth.View) string {
+	bound := func(b verdict.Bound) string {
+		if !b.Time.IsZero() {
+			return b.Time.UTC().Format(time.RFC3339Nano)
+		}
+		return strings.TrimSuffix(fmt.Sprint(b.Replica, ":", b.Pos), ":0")
+	}
+	return fmt.Sprintf("replicas %v, since %q, until %q, expired %v, gaps %v", v.Replicas, bound(v.Since), bound(v.Until), v.Expired, v.Gaps)
+}
+
+var unquoted = strings.NewReplacer(`"`, "")
+
+func describeMoment(m *sim.Moment) string {
+	text := fmt.Sprint(m.Replica, ":", m.After+1, " ")
+	switch r := m.Record; {
+	case r == nil:
+		text = m.Replica + "   (no record)"
+	case r.Kind == history.Check:
+		text += "check"
+	case r.Kind == history.Restore && m.Prev == nil:
+		text += "restore of the empty state"
+	case r.Kind == history.Restore && m.Prev.Record == nil:
+		text += fmt.Sprintf("restore of %s:%d after its drift", m.Prev.Replica, m.Prev.After)
+	case r.Kind == history.Restore:
+		text += fmt.Sprintf("restore of %s:%d", m.Prev.Replica, m.Prev.Record.Pos)
+	default:
+		text += fmt.Sprintf("%s %v %s", r.ID, r.Parents, unquoted.Replace(string(r.Payload)))
+	}
+	if m.Fault != "" {
+		text += fmt.Sprintf(" <%s %v>", strings.ToUpper(string(m.Fault)), m.Wrong)
+	}
+	return text
+}
+
+func realState(m *sim.Moment) sim.State {
+	if m == nil {
+		return sim.State{}
+	}
+	state := realState(m.Prev)
+	state.Write(m.Writes)
+	return state
+}
+
+func describeState(m *sim.Moment) string {
+	state := map[string]json.RawMessage{}
+	for key, value := range realState(m) {
+		state[key] = value
+	}
+	text, _ := json.Marshal(state)
+	return unquoted.Replace(string(text))
+}
+
+func (f *failure) keep(name string) error {
+	if *keepFlag == "" || f.room == nil {
+		return nil
+	}
+	var text []byte
+	for _, replica := range f.room.Replicas {
+		for _, r := range captured(f.room, replica, f.view) {
+			text = lines.Append(text, roomName, replica, &r, nil)
+		}
+	}
+	return os.WriteFile(filepath.Join(*keepFlag, strings.ReplaceAll(name, "/", "-")+".jsonl"), text, 0o600)
+}
+
+// tally counts a run's rooms, and its failures by class.
+type tally struct {
+	mu      sync.Mutex
+	rooms   int
+	classes map[string]int
+	shown   map[[2]string]int
+}
+
+// newTally prints its counts when the test ends.
+func newTally(t *testing.T) *tally {
+	y := &tally{classes: map[string]int{}, shown: map[[2]string]int{}}
+	t.Cleanup(func() {
+		text, failed := "", 0
+		for _, class := range slices.Sorted(maps.Keys(y.classes)) {
+			text, failed = text+fmt.Sprintf("\n%9d %s", y.classes[class], class), failed+y.classes[class]
+		}
+		t.Logf("%d of %d rooms failed%s", failed, y.rooms, text)
+	})
+	return y
+}
+
+// noRoom is what a check returns for a number that stands for none.
+var noRoom = new(failure)
+
+// each checks the rooms with count numbers on all cores. Flags is the format of those that pick one by its number.
+func (y *tally) each(t *testing.T, count uint64, number func(i uint64) uint64, flags string, check func(number uint64) *failure) {
+	var next, rooms, failed atomic.Uint64
+	var workers sync.WaitGroup
+	for range min(count, uint64(runtime.GOMAXPROCS(0))) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				n := number(i)
+				repeat := func() string {
+					return fmt.Sprintf("go test ./internal/lab/truth -verdict -run '^%s$' "+flags, strings.ReplaceAll(t.Name(), "/", "$/^"), n)
+				}
+				stuck := time.AfterFunc(*stuckFlag, func() { panic("no answer from: " + repeat()) })
+				f := recovering(func() *failure { return check(n) })
+				if stuck.Stop(); f != noRoom {
+					rooms.Add(1)
+				}
+				if f == nil || f == noRoom {
+					continue
+				}
+				if failed.Add(1); y.add(t.Name(), f.Class) {
+					t.Errorf("%srepeat: %s", f.String(), repeat())
+					if err := f.keep(fmt.Sprint(t.Name(), "-", n)); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+	if y.rooms += int(rooms.Load()); failed.Load() > 0 {
+		t.Fail()
+	}
+	t.Logf("%d of %d rooms failed", failed.Load(), rooms.Load())
+}
+
+// add counts a failure, and reports whether to print it.
+func (y *tally) add(test, class string) bool {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.classes[class]++
+	y.shown[[2]string{test, class}]++
+	return y.shown[[2]string{test, class}] <= *showFlag
+}
+
+// recovering turns a panic into a failure, so that it names its room.
+func recovering(check func() *failure) (f *failure) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			f = fail(nil, truth.View{}, "a panic", "%v\n%s", cause, debug.Stack())
+		}
+	}()
+	return check()
+}

@@ -1,0 +1,425 @@
+package truth_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+var (
+	roomsFlag = flag.Uint64("rooms", 4, "rooms for each scenario")
+	firstFlag = flag.Uint64("first", 1, "the first room's seed")
+)
+
+// trial is one generated room.
+type trial struct {
+	*plan
+	want  expectation
+	story sim.Story
+	room  *sim.Reality
+	judge *truth.Judge
+	whole truth.View // all that was captured
+}
+
+func (s scenario) testName() string {
+	return strings.Trim(regexp.MustCompile(`\W+`).ReplaceAllString(s.name, "_"), "_")
+}
+
+// newTrial tells a scenario's story, and leaves it to enact.
+func newTrial(s scenario, seed uint64) *trial {
+	t := &trial{plan: newPlan(s, seed), want: s.want}
+	t.story = expect.Must(sim.Tell(t.Config))
+	if t.style.Listed = t.Listed; t.edit != nil {
+		t.edit(t.story)
+	}
+	if t.style.Product == (sim.Board{}) {
+		t.story = t.story.OnBoard(pick[uint64](t.plan, 2, 8, 40), pick[uint64](t.plan, 1, 2, 8))
+	}
+	return t
+}
+
+// anyStyle picks how restores are recorded, and whether replicas then take new names.
+func (t *trial) anyStyle() *trial {
+	t.style.From, t.style.Unaware, t.style.Members = t.IntN(3) > 0, t.IntN(4) == 0, t.IntN(3) == 0
+	if t.style.Checked = t.style.From && t.IntN(3) > 0; t.IntN(3) == 0 {
+		t.story = t.story.Moved(func() bool { return t.IntN(3) > 0 })
+	}
+	return t
+}
+
+// enact reports whether the room has two replicas to compare.
+func (t *trial) enact() bool {
+	t.room = sim.Enact(t.story, t.style)
+	t.judge = truth.NewJudge(t.room)
+	for _, replica := range t.room.Replicas {
+		if size := len(t.room.Log(replica)); t.gaps && size > 7 && t.IntN(2) == 0 {
+			from := history.Pos(1 + t.IntN(size-6))
+			t.whole.Gaps = append(t.whole.Gaps, source.Range{Replica: replica, From: from, To: from + history.Pos(t.IntN(5))})
+		}
+	}
+	return len(t.room.Replicas) > 1
+}
+
+// circumstance is a way to ask that must not change the answer.
+type circumstance string
+
+const (
+	unswept    circumstance = "unswept"
+	exhaustive circumstance = "exhaustive" // the definition, run on whole logs
+	reordered  circumstance = "with the replicas in another order"
+	swept      circumstance = "swept"
+	following  circumstance = "swept as the logs grew"
+	halfSwept  circumstance = "half swept"
+	forgetful  circumstance = "swept, with marks lost"
+	exported   circumstance = "from an export"
+)
+
+// capture puts the logs in a source, and sweeps them on the way.
+func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) (*memory.Source, error) {
+	src := &memory.Source{Interval: t.anyInterval(), SpanSize: pick(t.plan, 3, 64, 1000)}
+	if view.Expired != nil { // retention begins at a checkpoint
+		src.Interval = min(t.interval, 16)
+	}
+	rounds, sweeps := 1, 0
+	switch how {
+	case swept:
+		sweeps = 1
+	case exported:
+		sweeps = t.IntN(2)
+	case following, forgetful, halfSwept:
+		rounds = 2 + t.IntN(4)
+		if sweeps = rounds; how == halfSwept {
+			sweeps--
+		}
+	default:
+	}
+	sweeper, sent := verdict.NewSweeper(src, src, t.room.Reducer), map[string]int{}
+	for round := 1; round <= rounds; round++ {
+		for _, replica := range t.room.Replicas {
+			log := captured(t.room, replica, view)
+			end, tail := len(log), source.Closed
+			if round < rounds { // the replicas' captures are never level
+				end, tail = max(sent[replica], len(log)*(round-1)/rounds+t.IntN(len(log)/rounds+1)), source.Live
+			}
+			if end == 0 {
+				continue
+			}
+			if err := src.Append(roomName, replica, log[sent[replica]:end]...); err != nil {
+				return nil, err
+			}
+			sent[replica] = end
+			src.SetTail(roomName, replica, tail)
+		}
+		src.SetMembers(roomName, slices.DeleteFunc(slices.Clone(t.room.Members), func(replica string) bool { return sent[replica] == 0 })...)
+		if round <= sweeps && len(sent) > 0 {
+			if err := sweep(ctx, sweeper); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if how == forgetful {
+		src.DropMarks(roomName, func(source.Mark) bool { return t.IntN(3) == 0 })
+	}
+	expire(src, view)
+	return src, nil
+}
+
+func sweep(ctx context.Context, sweeper *verdict.Sweeper) error {
+	for {
+		if progress, err := sweeper.Sweep(ctx, roomName); err != nil {
+			return fmt.Errorf("sweep: %w", err)
+		} else if !progress.Behind {
+			return nil
+		}
+	}
+}
+
+// export returns a file that is already unlinked.
+func export(ctx context.Context, src source.Source) (*archive.File, error) {
+	dir, err := os.MkdirTemp("", "truth")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	plan, path := archive.Plan{Room: roomName}, filepath.Join(dir, "room")
+	if plan.Marks, err = archive.CollectMarks(ctx, src, roomName); err != nil {
+		return nil, err
+	}
+	if plan.Head, err = src.Head(ctx, roomName); err != nil {
+		return nil, err
+	}
+	if _, err := archive.Write(ctx, path, src, plan); err != nil {
+		return nil, err
+	}
+	return archive.Open(ctx, path, nil)
+}
+
+// ask returns a report that the judge has accepted.
+func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (report *verdict.Report, failed *failure) {
+	defer func() {
+		if failed != nil {
+			failed.Detail += "\nasked: " + string(how)
+		}
+	}()
+	view.Expired = maps.Clone(view.Expired)
+	q := query(t.room, view)
+	if q.Exhaustive = how == exhaustive; how == reordered {
+		q.Replicas = t.shuffled(view.Replicas)
+	}
+	var src source.Source
+	src, err := t.capture(ctx, view, how)
+	if err == nil && how == exported {
+		var file *archive.File
+		if file, err = export(ctx, src); err == nil {
+			defer file.Close()
+			src = file
+		}
+	}
+	if err != nil {
+		return nil, fail(t.room, view, "an error", "%v", err)
+	}
+	report, failed = ask(ctx, src, q, t.room, t.judge, view)
+	if failed == nil && t.want == agreement && report.Outcome != verdict.Agree && report.Reason != "disjoint" && len(view.Expired)+len(view.Gaps) == 0 {
+		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
+	}
+	return report, failed
+}
+
+// askEach demands one answer in all of some circumstances, and returns it.
+func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstance) (first *verdict.Report, _ *failure) {
+	for _, how := range ways {
+		report, failed := t.ask(ctx, view, how)
+		if failed != nil {
+			return nil, failed
+		}
+		if first = cmp.Or(first, report); answer(report) != answer(first) {
+			return nil, fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", ways[0], answer(first), how, answer(report))
+		}
+	}
+	return first, nil
+}
+
+// examine asks about all of a room, and then about parts of it.
+func (t *trial) examine(ctx context.Context) *failure {
+	if !t.enact() {
+		return noRoom
+	}
+	report, failed := t.askEach(ctx, t.whole, exhaustive, unswept, reordered, swept, pick(t.plan, following, forgetful), halfSwept, exported)
+	if failed != nil || t.gaps {
+		return failed
+	}
+	if failed := t.examinePadded(ctx, report); failed != nil {
+		return failed
+	}
+	if _, failed := t.askEach(ctx, t.narrowed(), exhaustive, unswept, pick(t.plan, swept, following, halfSwept)); failed != nil {
+		return failed
+	}
+	// A sweeper's splits outlive their records, so it may know more of a room whose start is lost.
+	view := pick(t.plan, t.retained, t.retained, t.pastAGap)()
+	if _, failed := t.askEach(ctx, view, exhaustive, unswept); failed != nil {
+		return failed
+	}
+	_, failed = t.ask(ctx, view, pick(t.plan, swept, following, halfSwept, forgetful))
+	return failed
+}
+
+// examinePadded spreads the room out with events that do nothing. That moves only positions,
+// the events that a replica is behind by, and those that the reducer is tried on.
+func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) *failure {
+	if t.style.Whole > 0 || t.Events > 1000 { // with one key, no event is without a use of it
+		return nil
+	}
+	padded := *t
+	style := t.style
+	if style.Pad = 1; t.Events < 100 && len(t.Lives) < 3 && t.IntN(16) == 0 {
+		style.Pad = 40
+	}
+	padded.room = sim.Enact(t.story, style)
+	padded.judge = truth.NewJudge(padded.room)
+	got, failed := padded.ask(ctx, t.whole, pick(t.plan, unswept, following))
+	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" {
+		return failed
+	}
+	if got.Outcome != want.Outcome || naming(got.Culprit) != naming(want.Culprit) || naming(got.Lasting) != naming(want.Lasting) {
+		return fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
+	}
+	return nil
+}
+
+// shuffled returns some replicas, or else all, in any order.
+func (t *trial) shuffled(replicas []string) []string {
+	if replicas = slices.Clone(replicas); len(replicas) == 0 {
+		replicas = slices.Clone(t.room.Replicas)
+	}
+	t.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	return replicas
+}
+
+// narrowed picks some of the replicas, and bounds by position or by time.
+func (t *trial) narrowed() (view truth.View) {
+	view.Replicas = t.shuffled(nil)
+	view.Replicas = view.Replicas[:2+t.IntN(len(view.Replicas)-1)]
+	replica, byTime := pick(t.plan, view.Replicas...), t.IntN(4) == 0
+	log, places := t.room.Log(replica), make([]int, 2)
+	faults := slices.DeleteFunc(slices.Clone(t.room.Moments[replica]), func(m *sim.Moment) bool { return m.Fault == "" })
+	for i := range places {
+		if places[i] = t.IntN(len(log)); len(faults) > 0 && t.IntN(2) == 0 { // at a fault, or next to it
+			places[i] = min(len(log)-1, max(0, int(pick(t.plan, faults...).After)+t.IntN(3)-1))
+		}
+	}
+	slices.Sort(places)
+	for i, bound := range []*verdict.Bound{&view.Since, &view.Until} {
+		switch r := log[places[i]]; {
+		case t.IntN(2) == 0:
+		case byTime:
+			bound.Time = time.Unix(0, r.Time)
+		default:
+			bound.Replica, bound.Pos = replica, r.Pos
+		}
+	}
+	return view
+}
+
+// retained drops about the same share of each log.
+func (t *trial) retained() truth.View {
+	view, share := truth.View{Expired: map[string]history.Pos{}}, t.Float64()*0.7
+	for _, replica := range t.room.Replicas {
+		view.Expired[replica] = history.Pos((share + t.Float64()*0.1) * float64(len(t.room.Log(replica))))
+	}
+	return view
+}
+
+// pastAGap cuts a gap early in one log, which has expired or lies before --since.
+func (t *trial) pastAGap() truth.View {
+	replica := slices.MaxFunc(t.shuffled(nil)[:2], func(x, y string) int { return len(t.room.Log(x)) - len(t.room.Log(y)) })
+	size := len(t.room.Log(replica))
+	if size < 16 {
+		return t.retained()
+	}
+	from := 1 + t.IntN(size/4)
+	to := from + t.IntN(size/8)
+	view := truth.View{Gaps: []source.Range{{Replica: replica, From: history.Pos(from), To: history.Pos(to)}}}
+	if t.IntN(2) == 0 {
+		view.Since = verdict.Bound{Replica: replica, Pos: history.Pos(to + 1 + t.IntN(size/2))}
+		return view
+	}
+	view.Expired = map[string]history.Pos{}
+	for _, replica := range t.room.Replicas {
+		view.Expired[replica] = history.Pos(len(t.room.Log(replica)) * 2 / 3)
+	}
+	return view
+}
+
+// eachSeed runs a check on the seeds that the flags ask for.
+func (y *tally) eachSeed(t *testing.T, name string, check func(seed uint64) *failure) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		y.each(t, *roomsFlag, func(i uint64) uint64 { return *firstFlag + i }, "-rooms 1 -first %d", check)
+	})
+}
+
+func TestCampaign(t *testing.T) {
+	needsVerdict(t)
+	all := newTally(t)
+	for _, s := range scenarios {
+		all.eachSeed(t, s.testName(), func(seed uint64) *failure { return newTrial(s, seed).anyStyle().examine(t.Context()) })
+	}
+}
+
+// These rooms turned up only in long runs. Each is recorded in every way that a restore can be.
+func TestPinnedRooms(t *testing.T) {
+	needsVerdict(t)
+	for name, seeds := range map[string][]uint64{
+		"a_merge_bug_among_lives":                   {16391, 9001794},
+		"a_fault_among_lives_in_a_small_room":       {9000500},
+		"a_bug_that_comes_back_after_restores":      {9001496, 96312, 96356, 105600, 123801, 6000738},
+		"inside_a_partition":                        {9002077},
+		"merge_bug_on_a_key_that_takes_every_write": {9002029},
+		"content_names_another_key":                 {9001380},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				for _, style := range []sim.Style{{}, {From: true}, {From: true, Checked: true}} {
+					room := newTrial(scenarioNamed(name), seed)
+					room.style.From, room.style.Checked = style.From, style.Checked
+					if failed := room.examine(t.Context()); failed != nil {
+						t.Fatal(failed.String())
+					}
+				}
+			})
+		}
+	}
+}
+
+func scenarioNamed(name string) scenario {
+	return scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.testName() == name })]
+}
+
+// Records arrive and expire by their times, and each query finds the replicas in mid-flight.
+func TestAHealthyBusyRoomAgreesThroughoutExpiry(t *testing.T) {
+	needsVerdict(t)
+	const rounds, kept = 16, 5
+	all := newTally(t)
+	for name, shape := range map[string]func(*plan){
+		"steady":     func(*plan) {},
+		"on_a_board": func(p *plan) { p.style.Product, p.Rate = sim.Board{}, 200 },
+		"deploying": func(p *plan) {
+			for range 6 {
+				p.Lives = append(p.Lives, sim.Life{Kind: sim.Restart, Event: p.event(), Replica: p.IntN(p.Replicas)})
+			}
+		},
+	} {
+		s := scenario{name, agreement, func(p *plan) { p.Rate, p.Lag, p.Events = 661, nil, 1000; shape(p) }}
+		all.eachSeed(t, name, func(seed uint64) *failure {
+			room := newTrial(s, seed).anyStyle()
+			room.enact()
+			src, sweeps := &memory.Source{Interval: max(16, room.interval%1024)}, room.IntN(2) == 0
+			sweeper, sent := verdict.NewSweeper(src, src, room.room.Reducer), map[string]int{}
+			for round := 1; round <= rounds+1; round++ {
+				view := truth.View{Expired: map[string]history.Pos{}}
+				for _, replica := range room.room.Replicas {
+					log := room.room.Log(replica)
+					upTo := func(round int) int {
+						moment := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(room.during(room.Events) * time.Duration(round) / rounds)
+						at, _ := slices.BinarySearchFunc(log, moment.UnixNano(), func(r history.Record, at int64) int { return cmp.Compare(r.Time, at) })
+						return at
+					}
+					if end := upTo(round); end > sent[replica] {
+						expect.Check(src.Append(roomName, replica, log[sent[replica]:end]...))
+						src.SetTail(roomName, replica, map[bool]source.Tail{true: source.Closed, false: source.Live}[end == len(log)])
+						sent[replica] = end
+					}
+					if sent[replica] > 0 {
+						view.Expired[replica] = history.Pos(upTo(round - kept))
+					}
+				}
+				if expire(src, view); sweeps {
+					expect.Check(sweep(t.Context(), sweeper))
+				}
+				if report := expect.Must(bisect(t.Context(), src, query(room.room, view))); report.Outcome != verdict.Agree {
+					return fail(room.room, view, "a healthy room doesn't agree", "round %d, swept %v: %s (%s)", round, sweeps, answer(report), report.Detail)
+				}
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,124 @@
+package truth_test
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// These edits make the stories that the generator doesn't.
+
+// swapNeighbours swaps events that share no key, whether or not one is the other's parent.
+func (p *plan) swapNeighbours(story sim.Story) {
+	for range p.Events / 2 {
+		acts := pick(p, story...).Acts
+		i := p.IntN(len(acts) - 1)
+		ours, _ := sim.KV{}.Keys(acts[i].Payload, nil)
+		theirs, _ := sim.KV{}.Keys(acts[i+1].Payload, nil)
+		if !slices.ContainsFunc(ours, func(key string) bool { return slices.Contains(theirs, key) }) {
+			acts[i], acts[i+1] = acts[i+1], acts[i]
+		}
+	}
+}
+
+// annotate gives some events, on one replica, a member that kv ignores.
+func (p *plan) annotate(story sim.Story) {
+	for range 5 {
+		if a := &story[0].Acts[p.IntN(len(story[0].Acts))]; a.Kind == sim.Apply && a.Slip == 0 {
+			a.Slip, a.Payload, a.Other = sim.Corrupt, append([]byte(`{"a":1,`), a.Payload[1:]...), a.Payload
+		}
+	}
+}
+
+func (p *plan) forgetParents(story sim.Story) {
+	for range 10 {
+		story[0].Acts[p.IntN(len(story[0].Acts))].Parents = nil
+	}
+}
+
+// rewrite changes which events one replica is given.
+func (p *plan) rewrite(change func([]sim.Act) []sim.Act) {
+	p.Repeats, p.CheckEvery = 0, 0
+	p.edit = func(story sim.Story) {
+		part := &story[p.IntN(len(story))]
+		part.Acts = change(part.Acts)
+	}
+}
+
+// jumble shuffles some of a replica's events with no regard for causality.
+func (p *plan) jumble(acts []sim.Act) []sim.Act {
+	some := acts[p.IntN(len(acts)/2):][:1+p.IntN(len(acts)/2)]
+	p.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	return acts
+}
+
+func (p *plan) misdirect(acts []sim.Act) []sim.Act {
+	if a := &acts[p.IntN(len(acts))]; canon.Member(a.Payload, "key") != nil {
+		key := canon.AppendText(nil, pick(p, "k0", "k4", "elsewhere"))
+		a.Slip, a.Payload, a.Other = sim.Corrupt, bytes.Replace(a.Payload, canon.Member(a.Payload, "key"), key, 1), a.Payload
+	}
+	return acts
+}
+
+func (p *plan) skipRun(acts []sim.Act) []sim.Act {
+	from := p.IntN(len(acts) - 25)
+	return slices.Delete(acts, from, from+2+p.IntN(20))
+}
+
+// deliverAgain gives a replica some of its events again, in their order, as a reconnection does.
+func (p *plan) deliverAgain(acts []sim.Act, slip sim.Slip) []sim.Act {
+	at := 1 + p.IntN(len(acts))
+	from := p.IntN(at)
+	var run []sim.Act
+	for _, a := range acts[from:min(at, from+2+p.IntN(40))] {
+		if a.Slip, a.Time = slip, 0; a.Kind == sim.Apply {
+			run = append(run, a)
+		}
+	}
+	return slices.Insert(acts, at, run...)
+}
+
+func (p *plan) repeatRun(acts []sim.Act) []sim.Act { return p.deliverAgain(acts, 0) }
+
+func (p *plan) redeliver(story sim.Story) {
+	part := &story[p.IntN(len(story))]
+	part.Acts = p.deliverAgain(part.Acts, sim.Dropped)
+}
+
+// stopCascades has each event that would be ignored do all but its cascade.
+func (p *plan) stopCascades(story sim.Story) {
+	slip := pick(p, sim.Shallow, sim.Unlisted)
+	for _, part := range story {
+		for i, a := range part.Acts {
+			if a.Slip == sim.Ignored {
+				part.Acts[i].Slip = slip
+			}
+		}
+	}
+}
+
+func (p *plan) changeUnrecorded(story sim.Story) {
+	if part := &story[p.IntN(len(story))]; len(part.Acts) > 0 {
+		part.Acts = slices.Insert(part.Acts, 1+p.IntN(len(part.Acts)), sim.Act{Kind: sim.Mutate})
+	}
+}
+
+// spoil changes one key of one snapshot, between its source and its restore.
+func (p *plan) spoil(story sim.Story) {
+	var loads []*sim.Act
+	for _, part := range story {
+		for i, a := range part.Acts {
+			if a.Kind == sim.Load {
+				loads = append(loads, &part.Acts[i])
+			}
+		}
+	}
+	if len(loads) > 0 {
+		a := pick(p, loads...)
+		a.ID, a.Payload = history.ID{Origin: "z", Seq: 1}, []byte(pick(p,
+			`{"key":"k0","op":"put","ts":0,"value":"spoiled"}`, `{"key":"k4","n":1000,"op":"add"}`, `{"key":"untouched","n":1,"op":"add"}`))
+	}
+}

@@ -1,0 +1,91 @@
+package truth
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
+	if !h.seesAll() || h.lostLineage() {
+		return nil
+	}
+	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content
+	switch {
+	case !c.Healed && !sided && h.allEndEqual():
+		return mistake("not healed, though all end equal", "%s", c.Kind)
+	case !c.Healed && sided && h.healed(s.fault):
+		return mistake("not healed, though equal again", "%s", h.describe(s))
+	case c.Healed && s.fault != nil && h.lasts(s.fault):
+		return mistake("healed, though never equal again", "%s", h.describe(s))
+	}
+	return nil
+}
+
+// lostLineage reports whether a drift has made a snapshot's source unknowable.
+func (h *hearing) lostLineage() bool { return len(h.faults((*fault).unsourced)) > 0 }
+
+func (h *hearing) allEndEqual() bool {
+	return !h.anyPair(func(p *pair) bool { return p.sides[0].mayBeInUse && p.sides[1].mayBeInUse && !p.endsEqual() })
+}
+
+// healed reports whether each lineage in use that has a fault, or its like, was later equal to all those in use that don't.
+// If all in use have it, the states say nothing either way.
+func (h *hearing) healed(f *fault) bool {
+	var wrong, right []*lineage
+	for _, l := range h.compared {
+		if l.mayBeInUse && (l.has(f) || l.hasLike(f)) {
+			wrong = append(wrong, l)
+		} else if l.mayBeInUse {
+			right = append(right, l)
+		}
+	}
+	return all(wrong, func(l *lineage) bool {
+		return len(right) > 0 && all(right, func(other *lineage) bool {
+			p := h.pair(l, other)
+			return p.endsEqual() || l.find(f) != nil && !other.hidesDrift && p.mends(l.find(f))
+		})
+	})
+}
+
+// mends reports whether a fault's keys on side 0, and all that the difference may have spread to, were equal at later matches.
+func (p *pair) mends(f *fault) bool {
+	open := slices.Clone(f.keys)
+	for _, s := range p.stretches {
+		if !slices.ContainsFunc(s.cells, func(c *cell) bool { return c.step[0] >= f.step && slices.Contains(open, c.key) }) {
+			continue
+		}
+		for _, c := range s.cells {
+			if open = slices.DeleteFunc(open, func(key string) bool { return key == c.key }); !c.clean() {
+				open = append(open, c.key)
+			}
+		}
+	}
+	return len(open) == 0 && len(f.keys) > 0
+}
+
+// lasts reports whether a lineage in use has a fault, ends unequal to one in use that doesn't, and since then has equalled none that doesn't.
+func (h *hearing) lasts(f *fault) bool {
+	return !h.lostLineage() && slices.ContainsFunc(h.faults(func(g *fault) bool { return g.lineage.find(f) == g }), func(f *fault) bool {
+		return f.lineage.inUse && slices.ContainsFunc(f.keys, func(key string) bool {
+			witnessed := false
+			for _, other := range h.compared {
+				if other.find(f) != nil {
+					continue
+				}
+				p := h.pair(f.lineage, other)
+				later := slices.DeleteFunc(slices.Clone(p.cells[key]), func(c *cell) bool { return c.step[0] < f.step })
+				if p.unmatched[key] || !all(later, (*cell).differs) {
+					return false
+				}
+				apart := p.level() && !bytes.Equal(f.lineage.logged[key], other.logged[key]) && !bytes.Equal(f.lineage.state[key], other.state[key])
+				if p.level() && !apart {
+					return false
+				}
+				witnessed = witnessed || other.inUse && !other.hasLike(f) && (apart || len(later) > 0)
+			}
+			return witnessed
+		})
+	})
+}

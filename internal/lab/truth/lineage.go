@@ -1,0 +1,284 @@
+package truth
+
+import (
+	"bytes"
+	"maps"
+	"math/big"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// events is a set of a room's events, by their numbers.
+type events struct{ bits big.Int }
+
+func (s *events) has(e int) bool { return e != none && s.bits.Bit(e) == 1 }
+func (s *events) add(e int)      { s.bits.SetBit(&s.bits, e, 1) }
+
+func (s *events) join(other *events) *events {
+	s.bits.Or(&s.bits, &other.bits)
+	return s
+}
+
+func (s *events) clone() *events { return new(events).join(s) }
+
+func (s *events) without(other *events) *events {
+	rest := new(events)
+	rest.bits.AndNot(&s.bits, &other.bits)
+	return rest
+}
+
+func (s *events) empty() bool               { return s.bits.Sign() == 0 }
+func (s *events) covers(other *events) bool { return other.without(s).empty() }
+func (s *events) meets(other *events) bool  { return !s.without(other).covers(s) }
+func (s *events) equal(other *events) bool  { return s.bits.Cmp(&other.bits) == 0 }
+
+func (s *events) list() (list []int) {
+	for e := range s.bits.BitLen() {
+		if s.has(e) {
+			list = append(list, e)
+		}
+	}
+	return list
+}
+
+// event is what all the logs together say of one id.
+type event struct {
+	id        history.ID
+	moments   []*sim.Moment // each of its records
+	ancestors *events
+}
+
+// ancestors leaves out those that no log holds.
+func (j *Judge) ancestors(e int) *events {
+	x := j.events[e]
+	if x.ancestors == nil {
+		x.ancestors = new(events)
+		for _, m := range x.moments {
+			for _, id := range append(slices.Clip(m.Record.Parents), history.ID{Origin: x.id.Origin, Seq: x.id.Seq - 1}) {
+				if parent, known := j.numbers[id]; known && !x.ancestors.has(parent) {
+					x.ancestors.join(j.ancestors(parent)).add(parent)
+				}
+			}
+		}
+	}
+	return x.ancestors
+}
+
+// lineage is the moments that really led to a log's end, or to a state that a restore abandoned.
+type lineage struct {
+	replica string
+	steps   []step
+	at      map[int]int // each event's step: its first application, or where it was skipped
+	held    *events
+	counted *events // held or skipped
+	faults  []*fault
+	state   sim.State // the real one, at the end
+	logged  sim.State // the same, without the drifts that no record has shown
+
+	hidesDrift bool
+
+	// A restore with no "from" may or may not be said to continue from another replica's last record.
+	inUse, mayBeInUse bool
+}
+
+// step is a moment of a lineage, or with none an event that was skipped.
+type step struct {
+	*sim.Moment
+	event int // none unless this is the event's place
+}
+
+const none = -1
+
+// fault is a planted fault, as one lineage's records show it. Only a skip or other content may have had no effect there, and so no keys.
+type fault struct {
+	kind    verdict.Kind
+	lineage *lineage
+	step    int
+	event   int // none for a drift
+	keys    []string
+	planted *sim.Moment // for a skip, its first descendant
+	held    *events     // by then
+
+	// The rest is for drifts.
+	shown    *sim.Moment
+	carriers []*sim.Moment // restores that took it over before any record had shown it
+	atStart  bool          // no earlier record says what the key was, so its own log can't show it
+}
+
+// unsourced reports whether a drift came in a snapshot with no "from". No log then holds that state, so none says which lineage it continues.
+func (f *fault) unsourced() bool {
+	return slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
+}
+
+// newLineage follows the real state from the empty one to a tip.
+func (j *Judge) newLineage(tip *sim.Moment) *lineage {
+	l := &lineage{replica: tip.Replica, at: map[int]int{}, held: new(events), counted: new(events), state: sim.State{}, logged: sim.State{}}
+	var moments []*sim.Moment
+	for m := tip; m != nil; m = m.Prev {
+		if moments = append(moments, m); isEvent(m) {
+			l.held.add(j.numbers[m.Record.ID])
+		}
+	}
+	var unshown []*fault
+	known, allKnown := map[string]bool{}, false
+	for _, m := range slices.Backward(moments) {
+		e, first := none, none
+		if isEvent(m) {
+			if e = j.numbers[m.Record.ID]; !l.counted.has(e) {
+				j.noteSkips(l, e, m)
+				first, l.at[e] = e, len(l.steps)
+				l.counted.add(e)
+			}
+		}
+		l.steps = append(l.steps, step{m, first})
+		if m.Fault == sim.Drift {
+			unshown = append(unshown, &fault{kind: verdict.Drift, lineage: l, event: none, keys: m.Wrong, planted: m})
+		} else if m.Fault != "" {
+			l.faults = append(l.faults, &fault{kind: verdict.Kind(m.Fault), lineage: l, step: len(l.steps) - 1, event: e, keys: m.Wrong, planted: m, held: l.counted.clone()})
+		}
+		if !isEvent(m) {
+			l.state.Write(m.Writes)
+		}
+		if m.Record == nil {
+			continue
+		}
+		all := m.Record.Kind != history.Event && !m.Record.Whole()
+		unshown = slices.DeleteFunc(unshown, func(f *fault) bool {
+			key := f.keys[0]
+			if m.Record.Kind == history.Restore {
+				f.carriers = append(f.carriers, m)
+			}
+			if key == sim.Unrecorded || !all && m.Record.Change(key) == nil {
+				return false
+			}
+			if f.atStart = !allKnown && !known[key] && m.Record.Kind != history.Restore; f.atStart || !bytes.Equal(l.state[key], l.logged[key]) {
+				f.shown, f.step, f.held, l.faults = m, len(l.steps)-1, l.counted.clone(), append(l.faults, f)
+			}
+			return true
+		})
+		if l.state.Write(m.Writes); all {
+			l.logged, allKnown = maps.Clone(l.state), true
+			delete(l.logged, sim.Unrecorded)
+		}
+		l.logged.Write(m.Record.Changes)
+		for _, c := range m.Record.Changes {
+			known[c.Key] = true
+		}
+	}
+	l.hidesDrift = len(unshown) > 0
+	return l
+}
+
+// noteSkips places the ancestors that a lineage never applies just before their first descendant.
+func (j *Judge) noteSkips(l *lineage, e int, descendant *sim.Moment) {
+	skipped := j.ancestors(e).without(l.counted).without(l.held).list()
+	slices.SortStableFunc(skipped, func(x, y int) int { return len(j.ancestors(x).list()) - len(j.ancestors(y).list()) })
+	for _, e := range skipped {
+		l.at[e], l.steps = len(l.steps), append(l.steps, step{nil, e})
+		l.counted.add(e)
+		f := &fault{kind: verdict.Skipped, lineage: l, step: l.at[e], event: e, planted: descendant, held: l.counted.clone()}
+		r := j.events[e].moments[0].Record
+		if f.keys = sim.Differences(l.state, sim.Effect(j.room.Product, r.ID, r.Payload, l.state), nil); len(f.keys) > 0 && j.room.Whole > 0 {
+			f.keys = []string{history.WholeKey}
+		}
+		l.faults = append(l.faults, f)
+	}
+}
+
+func isEvent(m *sim.Moment) bool {
+	return m != nil && m.Record != nil && m.Record.Kind == history.Event
+}
+
+func isRestore(m *sim.Moment) bool { return m.Record != nil && m.Record.Kind == history.Restore }
+
+// lastRecord passes over drifts.
+func lastRecord(m *sim.Moment) *sim.Moment {
+	for m != nil && m.Record == nil {
+		m = m.Prev
+	}
+	return m
+}
+
+// record returns the lineage's first record of an event, or nil.
+func (l *lineage) record(e int) *history.Record {
+	if !l.held.has(e) {
+		return nil
+	}
+	return l.steps[l.at[e]].Record
+}
+
+// has reports whether the lineage holds this very fault, though its own records may not show it.
+func (l *lineage) has(f *fault) bool {
+	if f.kind == verdict.Skipped {
+		return l.hasLike(f)
+	}
+	return slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment == f.planted })
+}
+
+// find returns the fault as this lineage has it, if the same record shows it.
+func (l *lineage) find(f *fault) *fault {
+	for _, g := range l.faults {
+		if g.kind == f.kind && g.event == f.event && g.planted == f.planted && g.shown == f.shown {
+			return g
+		}
+	}
+	return nil
+}
+
+// hasLike reports whether the lineage's records show a fault of that kind, on the same event or, for a drift, key.
+func (l *lineage) hasLike(f *fault) bool {
+	return slices.ContainsFunc(l.faults, func(g *fault) bool {
+		return g.kind == f.kind && g.event == f.event && (f.event != none || g.keys[0] == f.keys[0])
+	})
+}
+
+// findLineages makes one for each log's end, and for each state that a restore didn't go on from.
+func (j *Judge) findLineages() {
+	var restores []*sim.Moment
+	ends := map[*lineage]*sim.Moment{}
+	for _, replica := range j.room.Replicas {
+		var last *sim.Moment
+		for _, m := range j.room.Moments[replica] {
+			if isRestore(m) {
+				if restores = append(restores, m); last != nil && lastRecord(m.Prev) != last {
+					j.lineages = append(j.lineages, j.newLineage(last))
+				}
+			}
+			if m.Record != nil {
+				last = m
+			}
+		}
+		l := j.newLineage(last)
+		j.lineages, ends[l] = append(j.lineages, l), last
+	}
+	for l, last := range ends {
+		if j.room.Members != nil {
+			l.inUse = slices.Contains(j.room.Members, l.replica)
+			l.mayBeInUse = l.inUse
+			continue
+		}
+		l.inUse, l.mayBeInUse = true, true
+		for _, m := range restores {
+			if from := m.Record.Extra.From; from == (history.Place{Replica: l.replica, Pos: last.Record.Pos}) {
+				l.inUse, l.mayBeInUse = false, false
+			} else if from.Pos == 0 && m.Replica != l.replica && j.cut(m).equal(l.counted) {
+				l.inUse = false
+			}
+		}
+	}
+}
+
+// cut returns the events that a moment's state holds, and their ancestors.
+func (j *Judge) cut(m *sim.Moment) *events {
+	cut := new(events)
+	for ; m != nil; m = m.Prev {
+		if isEvent(m) {
+			e := j.numbers[m.Record.ID]
+			cut.join(j.ancestors(e)).add(e)
+		}
+	}
+	return cut
+}

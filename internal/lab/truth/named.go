@@ -1,0 +1,280 @@
+package truth
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// recognize returns the real splits that a culprit may stand for, or why there is none.
+func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
+	if c.Kind == verdict.Drift {
+		return h.recognizeDrift(c)
+	}
+	e, known := h.number(c.ID)
+	if !known {
+		return nil, mistake("malformed", "no event is %v", c.ID)
+	}
+	for replica, pos := range c.Positions {
+		if !slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return m.Replica == replica && m.Record.Pos == pos }) {
+			return nil, mistake("a wrong position", "%s:%d is not %s", replica, pos, c.ID)
+		}
+	}
+	if h.Until.Replica != "" && !h.cutAt(h.Until).has(e) {
+		return nil, mistake("a culprit past the range", "%s", c.ID)
+	}
+	if c.Kind == verdict.Order {
+		return h.recognizeOrder(c, e)
+	}
+	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) })
+	if len(faults) == 0 {
+		return nil, mistake("a false "+string(c.Kind), "%s had no such fault", c.ID)
+	}
+	switch sided := c.Kind != verdict.Disputed && c.Kind != verdict.Content; {
+	case c.Kind == verdict.Disputed && c.Replica != "":
+		return nil, mistake("malformed", "a disputed event has no replica")
+	case sided || c.Replica != "":
+		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return f.planted.Replica != c.Replica }); len(faults) == 0 {
+			return nil, mistake("an innocent replica for "+string(c.Kind), "%q", c.Replica)
+		}
+	}
+	if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !h.divides(f) }); len(faults) == 0 {
+		return nil, mistake("no split, though "+string(c.Kind), "%s parts no two lineages", c.ID)
+	}
+	var meant []split
+	for _, f := range faults {
+		exact := c.Kind == verdict.Misapplied || c.Kind == verdict.Duplicate
+		if !exact || len(c.Keys) > 0 && all(c.Keys, func(key string) bool { return slices.Contains(f.keys, key) }) {
+			meant = append(meant, split{fault: f, past: h.ancestors(e)})
+		}
+	}
+	if len(meant) == 0 {
+		return nil, mistake("wrong keys for "+string(c.Kind), "%v went wrong", faults[0].keys)
+	}
+	return meant, nil
+}
+
+func (h *hearing) number(id *history.ID) (int, bool) {
+	if id == nil {
+		return none, false
+	}
+	e, known := h.numbers[*id]
+	return e, known
+}
+
+// faults returns those of the compared lineages that pass a test.
+func (h *hearing) faults(test func(*fault) bool) (found []*fault) {
+	for _, l := range h.compared {
+		for _, f := range l.faults {
+			if test(f) {
+				found = append(found, f)
+			}
+		}
+	}
+	return found
+}
+
+// isKind reports whether a report may give a fault as one of a kind.
+func (h *hearing) isKind(f *fault, kind verdict.Kind) bool {
+	if f.kind != verdict.Misapplied || kind != verdict.Disputed {
+		return f.kind == kind && (kind != verdict.Misapplied || !h.room.TwoBuilds)
+	}
+	lacksState := h.room.Whole > 0 && !h.seesStart()
+	unlisted := !all(f.keys, func(key string) bool { return f.planted.Record.Change(key) != nil })
+	return h.room.TwoBuilds || lacksState || unlisted || h.beliesReducer(f)
+}
+
+// divides reports whether a fault sets its lineage apart from another: that has no like fault, or they aren't wrong alike.
+func (h *hearing) divides(f *fault) bool {
+	return slices.ContainsFunc(h.compared, func(other *lineage) bool {
+		if other.find(f) != nil || f.kind == verdict.Skipped && other.hasLike(f) {
+			return false
+		}
+		p := h.pair(f.lineage, other)
+		s := p.of[f.event]
+		switch theirs := other.record(f.event); {
+		case f.kind == verdict.Skipped:
+			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
+		case f.kind == verdict.Content:
+			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
+		case !other.hasLike(f):
+			return true
+		case f.kind == verdict.Misapplied:
+			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
+				twin := theirs.Change(c.Key)
+				return twin != nil && bytes.Equal(c.Before, twin.Before) && !bytes.Equal(c.After, twin.After)
+			})
+		default: // a drift or a repeat, which may lie in any of the key's stretches
+			return slices.ContainsFunc(f.keys, func(key string) bool { return !p.alikeThroughout(key) })
+		}
+	})
+}
+
+// alikeThroughout reports whether both sides went through the same values of a key, between the same matches.
+func (p *pair) alikeThroughout(key string) bool {
+	for side, l := range p.sides {
+		for i, s := range l.steps {
+			if s.Moment == nil || s.event != none || !slices.Contains(s.Wrong, key) {
+				continue
+			}
+			// It must come straight after a match, and not inside a stretch.
+			at := i - 1
+			for at > none && (l.steps[at].event == none || !slices.Contains(p.keys(l.steps[at].event), key)) {
+				at--
+			}
+			if p.cells[key] != nil && !slices.ContainsFunc(p.cells[key], func(c *cell) bool { return c.step[side] == at }) {
+				return false
+			}
+		}
+	}
+	return all(p.cells[key], (*cell).alike) && p.level() && bytes.Equal(p.sides[0].state[key], p.sides[1].state[key])
+}
+
+// states yields the empty state, and each that a lineage really held. They must not be changed or kept.
+func (h *hearing) states() iter.Seq[sim.State] {
+	return func(yield func(sim.State) bool) {
+		for _, l := range h.lineages {
+			state := sim.State{}
+			for _, s := range l.steps {
+				if s.Moment != nil && len(s.Writes) > 0 {
+					if !yield(state) {
+						return
+					}
+					state.Write(s.Writes)
+				}
+			}
+			if !yield(state) {
+				return
+			}
+		}
+	}
+}
+
+// after returns a state with some records' events applied to it.
+func (h *hearing) after(state sim.State, records ...*history.Record) sim.State {
+	state = maps.Clone(state)
+	for _, r := range records {
+		state.Write(sim.Effect(h.room.Product, r.ID, r.Payload, state))
+	}
+	return state
+}
+
+func (h *hearing) differInEffect(x, y *history.Record) bool {
+	for state := range h.states() {
+		if !h.after(state, x).Equal(h.after(state, y)) {
+			return true
+		}
+	}
+	return false
+}
+
+// commute tries two events on each real state, and in a small room also on those one event further.
+func (h *hearing) commute(x, y *history.Record) bool {
+	const small = 8
+	on := func(state sim.State) bool { return h.after(state, x, y).Equal(h.after(state, y, x)) }
+	for state := range h.states() {
+		if !on(state) || len(h.events) <= small && !all(h.events, func(e *event) bool { return on(h.after(state, e.moments[0].Record)) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) {
+	with, known := h.number(c.With)
+	if !known || c.Replica != "" {
+		return nil, mistake("malformed", "an order split has another event, and no replica")
+	}
+	m := mistake("a false order", "no two lineages applied %s and %s in different orders", c.ID, c.With)
+	for _, a := range h.compared {
+		for _, b := range h.compared {
+			x, y := a.record(e), b.record(with)
+			if x == nil || y == nil || !a.held.has(with) || !b.held.has(e) || a.at[e] > a.at[with] || b.at[e] < b.at[with] {
+				continue
+			}
+			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) {
+				m = mistake("an order that no match shows", "%s and %s", c.ID, c.With)
+			} else if h.commute(x, y) && h.commute(b.record(e), a.record(with)) {
+				m = mistake("an order of events that commute", "%s and %s", c.ID, c.With)
+			} else {
+				shared := h.ancestors(e).without(h.ancestors(e).without(h.ancestors(with)))
+				return []split{{past: shared}}, nil
+			}
+		}
+	}
+	return nil, m
+}
+
+func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake) {
+	if c.ID != nil {
+		return nil, mistake("malformed", "no event is to blame for a drift")
+	}
+	if h.room.OwnHash && len(c.Keys) == 0 && h.ownHashShowsDrift(c.Replica) {
+		return []split{{}}, nil
+	}
+	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })
+	for _, sieve := range []struct {
+		class string
+		keeps func(*fault) bool
+	}{
+		{"a false drift", func(*fault) bool { return true }},
+		{"wrong keys for drift", func(f *fault) bool { return len(c.Keys) == 0 || slices.Contains(c.Keys, f.keys[0]) || f.unsourced() }},
+		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
+		{"a drift in another place", func(f *fault) bool {
+			return h.leavesOpen(f, c.Replica) || f.unsourced() || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
+				return c.Between[0] <= m.After && m.After < c.Between[1]
+			})
+		}},
+		{"no split, though drift", h.divides},
+	} {
+		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
+			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)
+		}
+	}
+	for _, f := range faults {
+		for _, g := range h.showings(f) {
+			s := split{fault: f}
+			if e := g.lineage.steps[g.step].event; e != none && !g.atStart {
+				s.past = h.ancestors(e)
+			} else if !isEvent(g.shown) && !g.atStart {
+				s.past = g.held
+			}
+			meant = append(meant, s)
+		}
+	}
+	return meant, nil
+}
+
+// suspects returns the moments on a replica that a drift may be put down to. No log
+// can tell whether one came before or with a snapshot whose source logged no check.
+func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
+	return slices.DeleteFunc(append(slices.Clone(f.carriers), f.planted), func(m *sim.Moment) bool { return m.Replica != replica })
+}
+
+// leavesOpen reports whether a drift that its own log doesn't show may be given with this replica:
+// none, or the one that all the others agree against.
+func (h *hearing) leavesOpen(f *fault, replica string) bool {
+	if replica == "" {
+		return f.atStart || f.unsourced() || !h.seesStart()
+	}
+	others := map[string]bool{}
+	for _, l := range h.compared {
+		if l.replica != replica {
+			others[l.replica] = others[l.replica] || l.hasLike(f)
+		}
+	}
+	return (f.atStart || !h.seesStart()) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+}
+
+// ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.
+func (h *hearing) ownHashShowsDrift(replica string) bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		at := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
+		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool { return isEvent(s.Moment) && (replica == "" || s.Replica == replica) })
+	})
+}

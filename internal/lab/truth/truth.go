@@ -1,0 +1,305 @@
+// Package truth judges a verdict by what the replicas really held.
+//
+// It knows what no debugger sees: each replica's real state at every moment,
+// where each snapshot really came from, and which faults were really planted.
+// It searches for nothing and constructs no cut. It only asks whether a report
+// contradicts those facts:
+//
+//   - Whatever is named must be real, and on the replica where it was planted (named.go).
+//   - A fault that the other side got right, or a match at which the states
+//     differ, must give a split, and be no ancestor of the culprit (visible.go).
+//   - "Healed" and "lasting" must fit the states at later matches (healed.go).
+//   - Only what is missing may be refused, and all of that must be (this file).
+//
+// What a replica would have held at a cut that it never reached is no fact.
+// That is left to the definition, which a query runs when it is exhaustive.
+package truth
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// Judge knows one room. It is not safe for concurrent use.
+type Judge struct {
+	room     *sim.Reality
+	events   []*event
+	numbers  map[history.ID]int
+	lineages []*lineage
+	pairs    map[[2]*lineage]*pair
+}
+
+// View is the part of a room that a query saw. The zero value is all of it.
+type View struct {
+	Replicas     []string
+	Since, Until verdict.Bound
+	Expired      map[string]history.Pos // the last position that is gone
+	Gaps         []source.Range         // in order of replica and position, and none at a log's end
+}
+
+// Mistake is a way in which a report is wrong.
+type Mistake struct {
+	Class  string // the same for all mistakes of a kind
+	Detail string
+}
+
+func (m *Mistake) Error() string { return m.Class + ": " + m.Detail }
+
+func mistake(class, format string, args ...any) *Mistake {
+	return &Mistake{class, fmt.Sprintf(format, args...)}
+}
+
+// NewJudge studies a room.
+func NewJudge(room *sim.Reality) *Judge {
+	j := &Judge{room: room, numbers: map[history.ID]int{}, pairs: map[[2]*lineage]*pair{}}
+	for _, replica := range room.Replicas {
+		for _, m := range room.Moments[replica] {
+			if !isEvent(m) {
+				continue
+			}
+			if _, known := j.numbers[m.Record.ID]; !known {
+				j.numbers[m.Record.ID], j.events = len(j.events), append(j.events, &event{id: m.Record.ID})
+			}
+			e := j.events[j.numbers[m.Record.ID]]
+			e.moments = append(e.moments, m)
+		}
+	}
+	j.findLineages()
+	return j
+}
+
+// hearing is the judging of one report.
+type hearing struct {
+	*Judge
+	View
+	report   *verdict.Report
+	compared []*lineage
+}
+
+// Check returns a report's first mistake, or nil.
+func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
+	h := &hearing{Judge: j, View: view, report: report}
+	for _, l := range j.lineages {
+		if len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica) {
+			h.compared = append(h.compared, l)
+		}
+	}
+	if m := h.checkForm(); m != nil {
+		return m
+	}
+	if report.Outcome == verdict.Refused {
+		return cmp.Or(h.checkRefusal(), h.checkLead())
+	}
+	return cmp.Or(h.checkNothingIsMissing(), h.checkSplits(), h.checkEnds(), h.checkBehind())
+}
+
+// seesStart and seesEnd report whether the view holds that end of every log, with nothing lost on the way.
+func (h *hearing) seesStart() bool { return h.Since.IsZero() && len(h.Expired)+len(h.Gaps) == 0 }
+func (h *hearing) seesEnd() bool   { return h.Until.IsZero() && len(h.Gaps) == 0 }
+func (h *hearing) seesAll() bool   { return h.seesStart() && h.seesEnd() }
+
+// anyPair tries each two compared lineages of different replicas.
+func (h *hearing) anyPair(test func(*pair) bool) bool {
+	for i, a := range h.compared {
+		for _, b := range h.compared[:i] {
+			if a.replica != b.replica && test(h.pair(a, b)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (h *hearing) checkForm() *Mistake {
+	switch r := h.report; {
+	case (r.Outcome == verdict.Split) != (r.Culprit != nil):
+		return mistake("malformed", "only a split has a culprit, and each does")
+	case r.Lasting != nil && (r.Culprit == nil || !r.Culprit.Healed || r.Lasting.Healed):
+		return mistake("malformed", "lasting is a split that hasn't healed, after a culprit that has")
+	case r.Outcome == verdict.Refused && len(r.Behind) > 0, r.Outcome != verdict.Refused && r.Lead != nil:
+		return mistake("malformed", "only a refusal has a lead, and it has no behind")
+	}
+	return nil
+}
+
+// gapsInRange returns the gaps, unless a bound or retention may leave some out.
+func (h *hearing) gapsInRange() []source.Range {
+	if !h.Since.IsZero() || !h.Until.IsZero() || len(h.Expired) > 0 {
+		return nil
+	}
+	return h.Gaps
+}
+
+func (h *hearing) checkNothingIsMissing() *Mistake {
+	if gaps := h.gapsInRange(); len(gaps) > 0 {
+		return mistake("a verdict over a gap", "%v is missing", gaps[0])
+	}
+	if h.report.Outcome != verdict.Agree || !h.Until.IsZero() {
+		return nil
+	}
+	for _, gap := range h.Gaps {
+		if !slices.ContainsFunc(h.room.Log(gap.Replica)[gap.To:], func(r history.Record) bool {
+			return r.Kind == history.Restore || r.Kind == history.Check && len(r.Extra.Cut) > 0
+		}) {
+			return mistake("agree past a gap", "nothing says where the replica stands after %v", gap)
+		}
+	}
+	if l := h.alone(); l != nil && l.inUse && h.seesStart() {
+		return mistake("agree though disjoint", "%s shares no event with another replica", l.replica)
+	}
+	return nil
+}
+
+// alone returns a lineage that has events, and shares none with another replica's. One in use comes first.
+func (h *hearing) alone() (found *lineage) {
+	for _, l := range h.compared {
+		if !l.held.empty() && all(h.compared, func(m *lineage) bool { return m.replica == l.replica || !m.held.meets(l.held) }) && (found == nil || l.inUse) {
+			found = l
+		}
+	}
+	return found
+}
+
+func (h *hearing) checkRefusal() *Mistake {
+	r := h.report
+	if gaps := h.gapsInRange(); len(gaps) > 0 {
+		if r.Reason != source.Gap || !slices.EqualFunc(r.Missing, gaps, func(m verdict.Missing, gap source.Range) bool {
+			return m.Replica == gap.Replica && m.From == gap.From && m.To != nil && *m.To == gap.To
+		}) {
+			return mistake("a refusal with other ranges", "the gaps are %v", gaps)
+		}
+		return nil
+	}
+	var due bool
+	switch r.Reason {
+	case source.Gap:
+		due = len(h.Gaps) > 0
+	case source.Expired, "earlier":
+		due = len(h.Gaps) > 0 || !h.seesStart() && !h.provablySound()
+	case "disjoint":
+		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
+	case "reducer":
+		due = !h.room.TwoBuilds && slices.ContainsFunc(h.compared, func(l *lineage) bool { return slices.ContainsFunc(l.faults, h.beliesReducer) })
+	default:
+	}
+	if !due {
+		return mistake("a needless refusal as "+string(r.Reason), "%s", r.Detail)
+	}
+	return nil
+}
+
+// beliesReducer reports whether a misapplied event is recorded alike on two replicas, as if the reducer were wrong.
+func (h *hearing) beliesReducer(f *fault) bool {
+	return f.kind == verdict.Misapplied && slices.ContainsFunc(h.events[f.event].moments, func(m *sim.Moment) bool {
+		return m.Replica != f.planted.Replica && m.Fault == sim.Misapplied
+	})
+}
+
+// provablySound reports whether nothing ever went wrong, and the end shows as much, whatever was lost of the start.
+func (h *hearing) provablySound() bool {
+	return (len(h.Expired) == 0 || h.Until.IsZero()) && all(h.compared, func(l *lineage) bool {
+		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
+	}) && !h.anyPair(func(p *pair) bool {
+		return slices.ContainsFunc(p.stretches, (*stretch).differs) || p.sides[0].mayBeInUse && p.sides[1].mayBeInUse && !p.endsEqual()
+	})
+}
+
+func (h *hearing) checkLead() *Mistake {
+	if h.report.Lead == nil {
+		return nil
+	}
+	_, m := h.recognize(h.report.Lead)
+	return m
+}
+
+func (h *hearing) checkSplits() *Mistake {
+	r, visible := h.report, h.visible()
+	if r.Outcome == verdict.Agree && len(visible) > 0 {
+		return mistake("agree despite "+visible[0].class(), "%s", h.describe(visible[0]))
+	}
+	if r.Culprit == nil {
+		return nil
+	}
+	lasting := slices.DeleteFunc(slices.Clone(visible), func(s split) bool { return !h.seesAll() || s.fault == nil || !h.lasts(s.fault) })
+	if m := h.checkNamed(r.Culprit, visible); m != nil {
+		return m
+	}
+	if r.Lasting != nil {
+		return h.checkNamed(r.Lasting, lasting)
+	}
+	if r.Culprit.Healed && len(lasting) > 0 {
+		return mistake("no lasting split is named", "%s", h.describe(lasting[0]))
+	}
+	return nil
+}
+
+// checkNamed accepts a culprit if any real split that it may stand for fits it.
+func (h *hearing) checkNamed(c *verdict.Culprit, rivals []split) *Mistake {
+	meant, m := h.recognize(c)
+	for _, s := range meant {
+		if m = cmp.Or(h.checkEarliest(s, rivals), h.checkHealed(c, s)); m == nil {
+			break
+		}
+	}
+	return m
+}
+
+func (h *hearing) checkEnds() *Mistake {
+	r := h.report
+	if !h.Until.IsZero() || r.Lasting != nil || r.Culprit != nil && !r.Culprit.Healed {
+		return nil
+	}
+	var m *Mistake
+	h.anyPair(func(p *pair) bool {
+		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() || h.seesAll() && p.endsUnequal()) {
+			m = mistake(map[bool]string{true: "agree", false: "all healed"}[r.Culprit == nil]+", though they end unequal", "%s and %s", a.replica, b.replica)
+		}
+		return m != nil
+	})
+	return m
+}
+
+// checkBehind demands the events that a replica in use lacks and another in use holds. It also
+// allows those that were skipped, and those that only a lineage which is no longer in use holds.
+func (h *hearing) checkBehind() *Mistake {
+	if !h.seesEnd() {
+		return nil
+	}
+	listed := 0
+	for _, l := range h.compared {
+		least, most := new(events), new(events)
+		for _, other := range h.compared {
+			if most.join(other.counted.without(l.held)); other.inUse {
+				least.join(other.held.without(l.counted))
+			}
+		}
+		at := slices.IndexFunc(h.report.Behind, func(b verdict.Behind) bool { return b.Replica == l.replica })
+		if at < 0 && l.inUse && !least.empty() {
+			return mistake("behind leaves one out", "%s lacks %s", l.replica, h.events[least.list()[0]].id)
+		}
+		if at < 0 || !l.mayBeInUse {
+			continue
+		}
+		listed++
+		b := h.report.Behind[at]
+		first, known := h.numbers[b.First]
+		switch count := int(b.Events); {
+		case count < max(1, len(least.list())) || count > len(most.list()):
+			return mistake("behind miscounts", "%s lacks %d events, not %d", l.replica, len(least.list()), count)
+		case !known || !most.has(first) || h.ancestors(first).meets(least):
+			return mistake("behind has another first", "%s is not the first that %s lacks", b.First, l.replica)
+		case h.seesStart() && !slices.ContainsFunc(h.events[first].moments, func(m *sim.Moment) bool { return m.Record.Time == b.Since.UnixNano() }):
+			return mistake("behind has another time", "nobody applied %s at %v", b.First, b.Since)
+		}
+	}
+	if listed != len(h.report.Behind) {
+		return mistake("behind lists one that isn't in use", "%+v", h.report.Behind)
+	}
+	return nil
+}

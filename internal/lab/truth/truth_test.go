@@ -1,0 +1,154 @@
+package truth_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+func id(origin string, seq uint64) *history.ID { return &history.ID{Origin: origin, Seq: seq} }
+
+// write is an event that adds to a key, or sets or puts it. It is applied at the second of its number.
+func write(event *history.ID, op, key string) sim.Act {
+	payload := fmt.Sprintf(`{"key":%q,"op":%q,"ts":%d,"value":%q}`, key, op, event.Seq, event)
+	if op == "add" {
+		payload = fmt.Sprintf(`{"key":%q,"n":1,"op":"add"}`, key)
+	}
+	return sim.Act{ID: *event, Payload: []byte(payload), Time: int64(event.Seq) * 1e9}
+}
+
+func ignored(a sim.Act) sim.Act {
+	a.Slip = sim.Ignored
+	return a
+}
+
+func twoReplicas(style sim.Style, a, b []sim.Act) *sim.Reality {
+	return sim.Enact(sim.Story{{Replica: "a", Acts: a}, {Replica: "b", Acts: b}}, style)
+}
+
+func TestWrongReportsAreCaught(t *testing.T) {
+	type (
+		acts    = []sim.Act
+		culprit = verdict.Culprit
+		report  = verdict.Report
+	)
+	var (
+		u1, u2, u3 = write(id("u", 1), "set", "title"), write(id("u", 2), "set", "title"), write(id("u", 3), "add", "likes")
+		p, q       = write(id("p", 1), "put", "k"), write(id("q", 1), "put", "k")
+		x, y       = write(id("x", 1), "add", "k"), write(id("y", 1), "add", "k")
+		save, load = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		drift      = sim.Act{Kind: sim.Mutate, Payload: x.Payload}
+
+		healthy  = twoReplicas(sim.Style{}, acts{x, y}, acts{y, x})
+		twice    = twoReplicas(sim.Style{}, acts{u1, u2, u3}, acts{ignored(u1), u2, ignored(u3)})
+		alike    = twoReplicas(sim.Style{}, acts{ignored(x), y}, acts{ignored(x), y})
+		crossed  = twoReplicas(sim.Style{}, acts{p, q}, acts{q, p})
+		resynced = twoReplicas(sim.Style{From: true}, acts{ignored(x), load, y}, acts{x, save, y})
+		skipping = twoReplicas(sim.Style{}, acts{u1, u2, save, load, u3}, acts{u1, u3})
+		copied   = sim.Story{{Replica: "a", Acts: acts{x, drift, save, y}}, {Replica: "b", Acts: acts{load, y}}, {Replica: "c", Acts: acts{x, y}}}
+		lagging  = twoReplicas(sim.Style{}, acts{u1, u2, u3}, acts{u1})
+		apart    = twoReplicas(sim.Style{}, acts{x}, acts{y})
+
+		agree = report{Outcome: verdict.Agree}
+		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: true}
+		last  = culprit{Kind: verdict.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}}
+		onA   = culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}}
+		onB   = culprit{Kind: verdict.Drift, Replica: "b", Keys: []string{"k"}, Between: &[2]history.Pos{0, 1}}
+		gap   = truth.View{Gaps: []source.Range{{Replica: "a", From: 1, To: 1}}}
+		to    = history.Pos(1)
+	)
+	but := func(c culprit, change func(*culprit)) culprit {
+		change(&c)
+		return c
+	}
+	split := func(c ...culprit) report {
+		r := report{Outcome: verdict.Split, Culprit: &c[0]}
+		if len(c) > 1 {
+			r.Lasting = &c[1]
+		}
+		return r
+	}
+	behind := func(first history.ID, events uint64) report {
+		return report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: first, Events: events, Since: time.Unix(int64(first.Seq), 0)}}}
+	}
+	flip := func(c *culprit) { c.Healed = !c.Healed }
+	for i, c := range []struct {
+		room   *sim.Reality
+		report report
+		view   truth.View
+		class  string // none if the report is right
+	}{
+		{room: healthy, report: agree},
+		{room: healthy, report: split(onA), class: "a false misapplied"},
+		{room: healthy, report: split(culprit{Kind: verdict.Order, ID: &x.ID, With: &y.ID}), class: "an order that no match shows"},
+		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap}, class: "a needless refusal as gap"},
+		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Expired}, view: truth.View{Expired: map[string]history.Pos{"a": 1}}, class: "a needless refusal as expired"},
+		{room: healthy, report: agree, view: gap, class: "a verdict over a gap"},
+		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap}, view: gap, class: "a refusal with other ranges"},
+		{room: healthy, report: report{Outcome: verdict.Refused, Reason: source.Gap, Missing: []verdict.Missing{{Replica: "a", From: 1, To: &to}}}, view: gap},
+		{room: twice, report: split(first, last)},
+		{room: twice, report: agree, class: "agree despite a misapplied fault"},
+		{room: twice, report: agree, view: truth.View{Expired: map[string]history.Pos{"a": 3, "b": 3}}, class: "agree, though they end unequal"},
+		{room: twice, report: split(last), class: "not the earliest, after a misapplied fault"},
+		{room: twice, report: split(first), class: "no lasting split is named"},
+		{room: twice, report: split(but(first, flip)), class: "not healed, though equal again"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Replica = "a" }), last), class: "an innocent replica for misapplied"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Kind = verdict.Duplicate }), last), class: "a false duplicate"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Keys = last.Keys }), last), class: "wrong keys for misapplied"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Positions = map[string]history.Pos{"a": 2} }), last), class: "a wrong position"},
+		{room: alike, report: agree},
+		{room: alike, report: split(onA), class: "no split, though misapplied"},
+		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID})},
+		{room: crossed, report: agree, class: "agree despite an unequal match"},
+		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: true}), class: "all healed, though they end unequal"},
+		{room: resynced, report: split(but(onA, flip))},
+		{room: resynced, report: split(onA), class: "not healed, though equal again"},
+		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b"})},
+		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b", Healed: true}), class: "healed, though never equal again"},
+		{room: skipping, report: agree, class: "agree despite a skipped fault"},
+		{room: sim.Enact(copied, sim.Style{From: true}), report: split(onB)}, // no log can tell
+		{room: sim.Enact(copied, sim.Style{From: true, Checked: true}), report: split(onB), class: "an innocent replica for drift"},
+		{room: lagging, report: behind(u2.ID, 2)},
+		{room: lagging, report: agree, class: "behind leaves one out"},
+		{room: lagging, report: behind(u2.ID, 1), class: "behind miscounts"},
+		{room: lagging, report: behind(u3.ID, 2), class: "behind has another first"},
+		{room: apart, report: report{Outcome: verdict.Refused, Reason: "disjoint"}},
+		{room: apart, report: agree, class: "agree though disjoint"},
+	} {
+		var got truth.Mistake
+		if m := truth.NewJudge(c.room).Check(&c.report, c.view); m != nil {
+			got = *m
+		}
+		if got.Class != c.class {
+			t.Errorf("case %d: %s\nwant %q, got %s", i, answer(&c.report), c.class, (&failure{got, c.room, c.view}).String())
+		}
+	}
+}
+
+// The judge knows nothing of a scenario's name, so each checks the other.
+func TestScenariosDoWhatTheirNamesSay(t *testing.T) {
+	all := newTally(t)
+	for _, s := range scenarios {
+		if s.want == anything {
+			continue
+		}
+		all.eachSeed(t, s.testName(), func(seed uint64) *failure {
+			room := newTrial(s, seed).anyStyle()
+			if !room.enact() {
+				return noRoom
+			}
+			m := room.judge.Check(&verdict.Report{Outcome: verdict.Agree}, truth.View{})
+			if splits := m != nil && !strings.HasPrefix(m.Class, "behind") && !strings.HasSuffix(m.Class, "disjoint"); splits != (s.want == aSplit) {
+				return fail(room.room, truth.View{}, "the scenario belies its name", "on agree the judge says: %v", m)
+			}
+			return nil
+		})
+	}
+}

@@ -1,0 +1,178 @@
+package truth
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// split is a real one: a planted fault, or else some events after which two lineages differ.
+type split struct {
+	fault *fault
+	past  *events // of one that is named: the events that rank before it, or nil if nothing says
+	span  *events // of one that is visible: the events that it ranks no later than, or nil if nothing says
+}
+
+func (s split) class() string {
+	if s.fault == nil {
+		return "an unequal match"
+	}
+	return "a " + string(s.fault.kind) + " fault"
+}
+
+func (h *hearing) describe(s split) string {
+	switch f := s.fault; {
+	case f == nil && s.span == nil:
+		return "two lineages differ at a match"
+	case f == nil:
+		return fmt.Sprint("two lineages differ at the match after ", h.events[s.span.list()[0]].id)
+	case f.event == none:
+		return fmt.Sprintf("%v drifted on %s after position %d", f.keys, f.planted.Replica, f.planted.After)
+	default:
+		return fmt.Sprintf("%s %s on %s", f.kind, h.events[f.event].id, f.planted.Replica)
+	}
+}
+
+// visible lists the splits that the view's records show beyond doubt.
+func (h *hearing) visible() (found []split) {
+	for _, l := range h.compared {
+		for _, f := range l.faults {
+			if slices.ContainsFunc(h.compared, func(other *lineage) bool { return other.replica != l.replica && h.shows(f, other) }) {
+				found = append(found, split{fault: f, span: h.span(f)})
+			}
+		}
+	}
+	h.anyPair(func(p *pair) bool {
+		for _, s := range p.stretches {
+			if h.seesAll() && s.differs() {
+				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
+					found[len(found)-1].span = &s.events
+				}
+			}
+		}
+		return false
+	})
+	return found
+}
+
+// plain reports whether neither side drifted or repeated an event while it went through a stretch. Those rank elsewhere.
+func (p *pair) plain(s *stretch) bool {
+	for side, l := range p.sides {
+		for _, c := range s.cells {
+			if slices.ContainsFunc(l.steps[c.prev.step[side]+1:c.step[side]], func(x step) bool { return x.Moment != nil && x.event == none && slices.Contains(x.Wrong, c.key) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// shows reports whether another lineage has come far enough to be compared with a fault, and doesn't share it.
+func (h *hearing) shows(f *fault, other *lineage) bool {
+	if other.hasLike(f) || other.has(f) || !h.seesAll() && (f.kind != verdict.Misapplied || h.room.Whole > 0) {
+		return false
+	}
+	if f.kind == verdict.Drift {
+		drifted := slices.ContainsFunc(other.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
+		if e := f.lineage.steps[f.step].event; e != none {
+			return !drifted && !f.atStart && other.counted.has(e)
+		}
+		return !drifted && !f.atStart && other.counted.covers(f.held)
+	}
+	theirs := other.record(f.event)
+	if theirs == nil {
+		return false
+	}
+	twin := other.steps[other.at[f.event]].Moment
+	switch ours := f.planted.Record; f.kind {
+	case verdict.Duplicate:
+		return other.counted.covers(f.held)
+	case verdict.Skipped:
+		return len(f.keys) > 0 && theirs.Changed() && twin.Fault == ""
+	case verdict.Content:
+		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
+	default:
+		sameInputs := slices.EqualFunc(ours.Changes, theirs.Changes, func(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) })
+		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil })
+		return listed && (sameInputs || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
+	}
+}
+
+// inView reports whether an event's record is retained and in range, on a log with no gap.
+func (h *hearing) inView(m *sim.Moment) bool {
+	r := m.Record
+	if len(h.Gaps) > 0 || r.Pos <= h.Expired[m.Replica] {
+		return false
+	}
+	for p := m.Prev; p != nil && len(h.Expired) > 0; p = p.Prev {
+		if isRestore(p) { // whether it is the first application may have expired elsewhere
+			return false
+		}
+	}
+	afterSince := h.Since.IsZero() || h.Since.Replica == "" && r.Time > h.Since.Time.UnixNano() || h.Since.Replica != "" && !h.cutAt(h.Since).has(h.numbers[r.ID])
+	beforeUntil := h.Until.IsZero() || h.Until.Replica == "" && r.Time < h.Until.Time.UnixNano() || h.Until.Replica != "" && h.cutAt(h.Until).has(h.numbers[r.ID])
+	return afterSince && beforeUntil
+}
+
+func (h *hearing) cutAt(b verdict.Bound) *events {
+	moments := h.room.Moments[b.Replica]
+	return h.cut(moments[slices.IndexFunc(moments, func(m *sim.Moment) bool { return m.Record != nil && m.Record.Pos == b.Pos })])
+}
+
+func only(e int) *events {
+	s := new(events)
+	s.add(e)
+	return s
+}
+
+// span says what a fault ranks by. A drift that a snapshot spread before anything showed it has no one rank.
+func (h *hearing) span(f *fault) *events {
+	switch e := f.lineage.steps[f.step].event; {
+	case f.kind != verdict.Drift:
+		return only(f.event)
+	case len(h.showings(f)) > 1 || e == none && (isEvent(f.shown) || f.held.empty()):
+		return nil
+	case e != none:
+		return only(e)
+	default:
+		return f.held
+	}
+}
+
+// showings returns a drift as each record that was the first of a lineage to show it.
+func (h *hearing) showings(f *fault) (found []*fault) {
+	for _, l := range h.lineages {
+		for _, g := range l.faults {
+			if g.kind == verdict.Drift && g.planted == f.planted && all(found, func(other *fault) bool { return other.shown != g.shown }) {
+				found = append(found, g)
+			}
+		}
+	}
+	return found
+}
+
+func (h *hearing) checkEarliest(named split, rivals []split) *Mistake {
+	if named.past == nil || !h.seesAll() {
+		return nil
+	}
+	drifted := named.fault != nil && named.fault.kind == verdict.Drift
+	for _, s := range rivals {
+		past := named.past
+		if f := s.fault; f != nil && f.kind == verdict.Drift {
+			switch {
+			case drifted && (named.fault.planted == f.planted || !isEvent(f.shown)):
+				continue // the same one, or one that may tie with it
+			case !drifted && isEvent(f.shown) && named.fault != nil:
+				past = past.clone().join(only(named.fault.event))
+			}
+		}
+		if s.span != nil && past.covers(s.span) {
+			return mistake("not the earliest, after "+s.class(), "%s", h.describe(s))
+		}
+	}
+	return nil
+}
