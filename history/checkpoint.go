@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
 
@@ -120,8 +121,7 @@ func (p *Progress) Checkpoint(chain ChainHash) Checkpoint {
 // Span is a run of one log's records at consecutive positions.
 type Span struct {
 	Replica string
-	// Epoch is the writer's claim on the log. A higher one supersedes what a
-	// lower one left unacknowledged.
+	// Epoch names the run that wrote it: one opening of the log by one recorder.
 	Epoch uint64
 	// Gap counts the positions just before the first record that the recorder
 	// declared as never captured. The chain runs on across them.
@@ -129,6 +129,27 @@ type Span struct {
 	Prev, Chain ChainHash // before the first record, and after the last
 	Records     []Record  // never empty
 	Checkpoints []Checkpoint
+	Move        Move // how the above differ from what the recorder wrote
+}
+
+// Move is how records have been joined to others than those that their recorder
+// saw before them, as when an earlier run's tail came late. Their chain stays the
+// recorder's, so it can still be checked, and is masked to go on from the new one.
+type Move struct {
+	By   Pos       // added to each position, modulo 2^64
+	Mask ChainHash // XORed with each chain hash
+}
+
+// Masked applies the mask to a chain hash, or takes it off.
+func (m Move) Masked(chain ChainHash) ChainHash {
+	subtle.XORBytes(chain[:], chain[:], m.Mask[:])
+	return chain
+}
+
+// Next returns the chain hash after one of the span's records, given the one before it.
+func (s *Span) Next(c *Chainer, prev ChainHash, r *Record) ChainHash {
+	c.scratch = r.AppendContent(c.scratch[:0])
+	return s.Move.Masked(c.Next(s.Move.Masked(prev), r.Pos-s.Move.By, c.scratch))
 }
 
 // First is the position of the span's first record.
@@ -145,7 +166,7 @@ func (s *Span) ChainAt(pos Pos) ChainHash {
 	var chainer Chainer
 	chain := s.Prev
 	for i := range s.Records[:pos+1-s.First()] {
-		chain = chainer.NextRecord(chain, &s.Records[i])
+		chain = s.Next(&chainer, chain, &s.Records[i])
 	}
 	return chain
 }

@@ -18,7 +18,7 @@ import (
 //	parents          count, then origin seq
 //	payload
 //	changes          count, then key, before, 0 if unchanged or 1+length and after
-//	extra            if hasExtra: flags build ownHash snapshot cut state(16), and if extraFrom: replica pos
+//	extra            if hasExtra: flags build ownHash snapshot cut state(16), and if extraFrom: replica pos, or if extraTaken: replica run number
 //	time             if hasTime: 8 bytes, little-endian. A recorder's stamp is no content, and travels beside it
 //
 // All before the time is the body, which is mostly the same on every replica.
@@ -30,6 +30,7 @@ const (
 	extraWhole  = 1
 	extraListed = 2
 	extraFrom   = 4
+	extraTaken  = 8
 
 	timeBytes = 8
 )
@@ -89,12 +90,16 @@ func (x *Extra) append(b []byte) []byte {
 	if x.Listed {
 		flags |= extraListed
 	}
-	if x.From.Pos != 0 {
+	if x.Taken.Run != 0 {
+		flags |= extraTaken
+	} else if x.From.Pos != 0 {
 		flags |= extraFrom
 	}
 	b = field.Text(field.Text(append(b, flags), x.Build), x.OwnHash)
 	b = appendState(field.Text(field.Text(b, x.Snapshot), x.Cut), x.State)
-	if x.From.Pos != 0 {
+	if x.Taken.Run != 0 {
+		b = field.Uints(field.Text(b, x.Taken.Replica), x.Taken.Run, x.Taken.Number)
+	} else if x.From.Pos != 0 {
 		b = binary.AppendUvarint(field.Text(b, x.From.Replica), uint64(x.From.Pos))
 	}
 	return b
@@ -130,7 +135,11 @@ func (r *Record) ReadContent(content []byte) error {
 			Whole: flags&extraWhole != 0, Listed: flags&extraListed != 0,
 			Build: in.View(), OwnHash: in.View(), Snapshot: in.text(), Cut: in.text(), State: in.state(),
 		}
-		if flags&extraFrom != 0 {
+		if flags&extraTaken != 0 {
+			if r.Extra.Taken = (Counted{Replica: in.View(), Run: in.Uint(), Number: in.Uint()}); r.Extra.Taken.Run == 0 || flags&extraFrom != 0 {
+				return ErrMalformed
+			}
+		} else if flags&extraFrom != 0 {
 			if r.Extra.From = (Place{Replica: in.View(), Pos: Pos(in.Uint())}); r.Extra.From.Pos == 0 {
 				return ErrMalformed
 			}

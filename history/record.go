@@ -107,6 +107,15 @@ type Extra struct {
 	State    StateHash // Restore, Check: the state hash of the real state
 	Listed   bool      // Restore, Check: Changes lists the whole state
 	From     Place     // Restore: where the snapshot was taken; zero if the replica didn't say
+	Taken    Counted   // Restore: the same, where the recorder had no position. A source then fills in From, which is no content
+}
+
+// Counted names a record of a run with automatic positions. Its position can't,
+// since that moves on if an earlier run's last records come late.
+type Counted struct {
+	Replica string
+	Run     uint64 // the run's tag; zero if there is no record
+	Number  uint64 // among the run's records, from 1
 }
 
 // Place is a position in one of a room's logs.

@@ -37,10 +37,12 @@ type chunk [16 << 10]byte
 
 // receipt is what becomes true of a log once some of its entries are dealt with.
 type receipt struct {
-	writer *writer
-	pos    history.Pos // is saved
-	offset uint64      // the spool may release what lies before it
-	bytes  int         // the memory that its run takes
+	writer    *writer
+	pos       history.Pos // is saved
+	offset    uint64      // the spool may release what lies before it
+	bytes     int         // the memory that its run takes
+	repeat    bool        // the position was only compared
+	succeeded bool        // as in uplink.Outcome
 }
 
 var (
@@ -93,7 +95,12 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 		w.checkpointed = now
 	}
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
+	// A node that expires the run can't work out where it began, if that record lies elsewhere.
+	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
 	r.scan(w, func(pos history.Pos, e entry) bool {
+		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
+			return true
+		}
 		begun := len(b.contents) > first
 		if pos <= progress.Pos || (begun && (pos != progress.Pos+1 || size >= maxBytes)) {
 			w.repeats = pos <= progress.Pos

@@ -52,14 +52,12 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 	})
 }
 
-func (p *pump) resumeLater(writers []*writer) { p.resumeAfter(2*uplink.RetryDelay, writers) }
-
-func (p *pump) resumeAfter(pause time.Duration, writers []*writer) {
+func (p *pump) resumeLater(writers []*writer) {
 	if len(writers) == 0 {
 		return
 	}
 	p.running.Go(func() {
-		_ = wait.For(p.ctx, pause)
+		_ = wait.For(p.ctx, 2*uplink.RetryDelay)
 		p.post(func() {
 			for _, w := range writers {
 				p.resume(w)
@@ -68,48 +66,27 @@ func (p *pump) resumeAfter(pause time.Duration, writers []*writer) {
 	})
 }
 
-// silence is the session of every run that must not count as alive. Nobody vouches
-// for it, so a meek run that finds it there needn't wait to learn that.
-var silence = protocol.Session{15: 1}
+// maxWaits is how often a run asks again while the one before it is open. In a
+// move that one is about to close, and records that needn't be moved are cheaper to read.
+const maxWaits = 3
 
-// unvouched reports whether the run must not count as alive.
-func (w *writer) unvouched() bool { return w.recovered || w.disowned }
-
-// follow spares a run the guessing, when the run before it was granted the log.
-func (w *writer) follow(before *writer) {
-	if before.closed {
-		w.closedAt = before.end
-	}
-	if w.recovered {
-		w.epoch = max(w.epoch, before.epoch+1)
-	} else {
-		w.epoch = protocol.NextEpoch(before.epoch)
-	}
-}
-
-// awaited reports whether a live run waits for this one, and so will take the
-// log from any other writer whatever this one does.
-func (w *writer) awaited() bool {
-	return w.next != nil && (!w.next.recovered || w.next.awaited())
-}
+// based reports whether the run has had its base, perhaps under a recorder that has died.
+func (w *writer) based() bool { return w.log.recall(wordOffset) > 0 }
 
 func (r *round) open(w *writer, n *news) bool {
-	if w.epoch == 0 {
-		w.epoch = protocol.NextEpoch(0)
+	opening := protocol.Opening{
+		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Members: n.members,
+		Numbered: n.telling().numbered, Overtaken: w.overtaken, Based: w.based(),
 	}
-	w.telling = n.roster
-	session := bit(w.unvouched())
-	opening := protocol.Opening{Log: w.log.id, Epoch: w.epoch, Members: n.members, Meek: w.meek && !w.awaited()}
-	if w.resuming {
-		opening.Meek, opening.Resumes = true, w.granted
-	}
-	return r.openings[session].add(r.pump, w, opening, func() { r.sendOpenings(session) })
+	w.told.roster = n.roster
+	unvouched := bit(w.recovered)
+	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
 }
 
 func (r *round) sendOpenings(unvouched uint64) {
 	p, session := r.pump, r.session
 	if unvouched == 1 {
-		session = silence
+		session = protocol.Session{}
 	}
 	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []protocol.Opened {
 		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
@@ -118,82 +95,101 @@ func (r *round) sendOpenings(unvouched uint64) {
 
 func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opened) (retry bool) {
 	switch later := answer.Outcome.Later; {
-	case later != 0 && asked.Meek && !w.awaited() && w.takenUp():
-		p.fail(w, w.errorAt(0, 0, ErrFenced))
-		return false
-	case later != 0 && w.phase == unopened && w.outbids(later):
-		w.epoch = protocol.NextEpoch(later)
-	case later != 0 && asked.Meek && !w.resuming && w.awaited(): // since it asked
-	case later != 0 && !w.resuming:
-		p.refused(w, w.errorAt(0, 0, ErrFenced))
-		return false
-	case later != 0 || (w.resuming && answer.Outcome.Done() && answer.Base.Epoch > w.granted):
-		p.fail(w, w.errorAt(0, 0, ErrFenced))
-		return false
+	case later != 0 && !asked.Overtaken && w.overtakenBy(later):
+		w.overtaken = true
+	case later != 0:
+		w.epoch, w.overtaken = protocol.NextEpoch(later), false
 	case answer.Outcome.Retry != "":
 		return true
-	case w.phase == unopened && w.begin(answer) != nil:
+	case answer.Unended && !w.recovered && w.waits < maxWaits:
+		w.waits++
 		return true
-	default:
-		w.roster = w.telling
+	case !w.begin(asked, answer):
+		return true
 	}
 	p.resume(w)
 	return false
 }
 
-// outbids reports whether the run may try again at a higher epoch. A dead
-// recorder's run must not fence its successor, nor a fenced one its rival: they ask
-// meekly, which a live run refuses at any epoch.
-func (w *writer) outbids(later uint64) bool {
-	if w.meek || w.resuming {
-		return later > w.epoch
-	}
-	return !w.unvouched()
+// overtakenBy reports whether another run began while this one's opening was on its
+// way. One from the future only shows a wrong clock. A host that goes on counting
+// records is the log's latest writer in any case.
+func (w *writer) overtakenBy(epoch uint64) bool {
+	const slack = 100 * time.Microsecond // NextEpoch runs ahead of the clock
+	w.log.mu.Lock()
+	defer w.log.mu.Unlock()
+	began, counting := protocol.EpochTime(epoch), w.log.ending == going && (w.log.counted || w.log.last == 0)
+	return !counting && began.Sub(protocol.EpochTime(w.epoch)) > slack && began.Before(time.Now())
 }
 
-// begin starts the run from the log's tail.
-func (w *writer) begin(opened *protocol.Opened) error {
-	if err := w.resume(opened.Tail); err != nil {
-		return err
+// begin starts the run from its tail, and reports false if the answer won't do.
+func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
+	w.epoch, w.base, w.after, w.found, w.unended = opened.Epoch, opened.Base, opened.After, opened.End, opened.Unended
+	w.told.numbered, w.told.based = asked.Numbered, opened.After == 0 && opened.Base.Pos == 0
+	if asked.Based {
+		w.after = history.Pos(w.log.recall(wordOffset) - 1)
+		passed := w.log.recall(wordPassed)
+		if opened.Partial && (w.after != opened.After || (passed > 0 && opened.Tail.Pos < w.position(passed))) {
+			return false // its last records are on nodes that are out of reach
+		}
+	} else if w.based() { // another recorder is sending it too, and has been quicker
+		return false
 	}
-	// Two recorders may be granted one dead run at once, and the loser must see that it is taken up.
-	w.log.remember(wordEpoch, max(w.epoch, w.log.recall(wordEpoch)))
-	// A claim that added nothing may have come between the close and us.
-	if w.wasClosed = opened.Closed || (w.closedAt > 0 && w.closedAt == opened.End); w.wasClosed {
-		w.closedAt = opened.End
+	if w.resume(opened.Tail) != nil {
+		return false
 	}
-	w.granted, w.meek, w.resuming = w.epoch, false, false
-	w.base, w.chain, w.end = opened.Base, opened.Tail.Chain, opened.End
-	if w.phase = unbased; opened.Tail.Pos == 0 {
-		w.phase, w.chain = writing, history.ChainStart(w.log.id.Room, w.log.id.Replica)
+	if w.chain = opened.Tail.Chain; opened.Tail.Pos == 0 {
+		w.chain = history.ChainStart(w.log.id.Room, w.log.id.Replica)
 	}
-	return nil
+	if opened.Tail.Pos > opened.Base.Pos {
+		w.resumed, w.end, w.wrote = opened.Tail.Pos, opened.Tail.Pos, true
+	}
+	w.log.remember(wordEpoch, w.epoch)
+	if w.phase = writing; w.told.based {
+		w.log.remember(wordOffset, uint64(w.after)+1)
+	}
+	return true
 }
 
-func (r *round) declare(w *writer, d protocol.Declaration) bool {
-	d.Log, d.Epoch = w.log.id, w.epoch
-	return r.declarations.add(r.pump, w, d, r.sendDeclarations)
+// declaration is a claim, and what the nodes will have heard by it.
+type declaration struct {
+	protocol.LogClaim
+	told told
+}
+
+// declare tells the nodes all the news, and anything else that a claim says.
+func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
+	t := n.telling()
+	t.numbered = t.numbered || w.told.numbered
+	c.Epoch, c.Tag, c.Base, c.After, c.Numbered, c.Rivalled = w.epoch, w.tag, w.base, w.after, t.numbered, t.rivalled
+	if t.roster > w.told.roster {
+		c.Members = n.members
+	}
+	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
 }
 
 func (r *round) sendDeclarations() {
 	p := r.pump
-	sendCalls(p, &r.declarations, func(logs []protocol.Declaration) []protocol.Outcome {
-		return p.link.Declare(p.ctx, protocol.DeclareRequest{Logs: logs})
+	sendCalls(p, &r.declarations, func(declarations []declaration) []protocol.Outcome {
+		var request protocol.DeclareRequest
+		for i := range declarations {
+			request.Logs = append(request.Logs, declarations[i].LogClaim)
+		}
+		return p.link.Declare(p.ctx, request)
 	}, p.declared)
 }
 
-func (p *pump) declared(w *writer, asked *protocol.Declaration, answer *protocol.Outcome) (retry bool) {
-	switch {
-	case answer.Later != 0:
-		p.refused(w, w.errorAt(0, 0, ErrFenced))
-	case answer.Retry != "":
+func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome) (retry bool) {
+	if !answer.Done() {
 		return true
-	case asked.Closed:
-		w.closed, w.end = true, asked.End
+	}
+	if asked.told.rivalled && !w.told.rivalled {
+		p.report(w.errorAt(0, 0, ErrFenced))
+	}
+	w.log.remember(wordOffset, uint64(w.after)+1)
+	if w.told, w.end = asked.told, max(w.end, asked.Claim.End); asked.Claim.Closed || asked.Claim.Abandoned {
 		p.finish(w)
-	default:
-		w.phase = writing
-		w.cover(asked.End, 0)
+	} else {
 		p.resume(w)
 	}
 	return false

@@ -18,11 +18,18 @@ import (
 // An entry's position is its number plus the run's offset. Its stamp is in Unix
 // milliseconds, and its content is as history.Record.AppendContent writes it.
 const (
-	wordLost    = iota // the highest number whose record was not kept, until that is declared
-	wordCounted        // 1 if numbers count the run's records
-	wordOffset         // 1 plus the offset of counted numbers, or 0 until that is known
-	wordEpoch          // the epoch that was granted, or 0
-	wordClosed         // 1 plus the last number if the host closed the log: a power cut may keep this and lose entries
+	wordPassed = iota // the highest number whose entry is not in the queue: saved, or not kept
+	wordFlags         // as below
+	wordOffset        // 1 plus the offset of counted numbers, or 0 until the run has its base
+	wordEpoch         // the epoch that was granted, or until then the first to ask for; in version 1, 0 until then
+	wordClosed        // 1 plus the last number if the host closed the log: a power cut may keep this and lose entries
+	wordTag           // as in protocol.Claim; 0 in a spool of version 1
+)
+
+const (
+	flagCounted   = 1 << iota // numbers count the run's records
+	flagComplete              // the host appends all that it applies, so a spool that is whole shows where the run ends
+	flagConcludes             // as in protocol.Claim
 )
 
 const entryCanonical = 1 // a flag: the content needs no canonicalising

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/send/spool"
-	"example.com/splitpoint/internal/send/uplink"
 )
 
 var (
@@ -17,11 +16,12 @@ var (
 	ErrSpoolFull = spool.ErrFull
 	// ErrInvalid says that a record can't be kept as it is. Its position is a gap.
 	ErrInvalid = errors.New("invalid record")
+	// ErrFenced says that a log with automatic positions was given a record after
+	// another recorder had written to it. All is saved, but the log is forked there.
+	ErrFenced = errors.New("another recorder writes the log too, so it is forked")
 
 	// The errors below end a log. Recorder.Log opens it anew.
 
-	// ErrFenced says that another recorder has opened the log since.
-	ErrFenced = uplink.ErrFenced
 	// ErrConflict says that a position was given again with other content.
 	ErrConflict = errors.New("it is already saved with other content, which stays")
 	// ErrInGap says that a position was given after a later one had made it a gap.

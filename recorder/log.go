@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -30,12 +31,13 @@ type Log struct {
 	// What Append touches comes first: among many logs, its cost is cache misses.
 	recorder *Recorder
 	applied  *applied
-	mu       sync.Mutex // guards the fields down to lost
+	mu       sync.Mutex // guards the fields down to succeeded
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	queue *spool.Queue // removed once the pump has finished with the log
-	lost  uint64       // as wordLost
+	queue     *spool.Queue // removed once the pump has finished with the log
+	passed    uint64       // as wordPassed
+	succeeded bool         // a later run is known to have records
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -44,11 +46,18 @@ type Log struct {
 
 // intake is what the host has given a log.
 type intake struct {
-	last    uint64 // the highest number accepted, whether its record was kept or lost
-	counted bool   // numbers count this run's records; otherwise they are positions
-	ending  ending
-	roster  uint32 // counts the lists of members that were given
-	members []string
+	last                uint64 // the highest number accepted, whether its record was kept or lost
+	counted             bool   // numbers count this run's records; otherwise they are positions
+	ending              ending
+	concludes, rivalled bool   // as in protocol.Claim
+	roster              uint32 // counts the lists of members that were given
+	members             []string
+}
+
+// nameRun gives the run in a queue its tag, and the epoch that it will ask for.
+func nameRun(queue *spool.Queue) {
+	queue.SetWord(wordTag, rand.Uint64()|1)
+	queue.SetWord(wordEpoch, protocol.EpochAt(time.Now()))
 }
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
@@ -57,6 +66,7 @@ func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
 		l.applied = new(applied)
 	}
 	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
+	l.writer.tag, l.writer.epoch = queue.Word(wordTag), queue.Word(wordEpoch)
 	return l
 }
 
@@ -67,7 +77,8 @@ func (l *Log) Room() string { return l.id.Room }
 func (l *Log) Replica() string { return l.id.Replica }
 
 // Saved returns the highest position given to this Log that is acknowledged.
-// Every position before it is saved too, or is a recorded gap.
+// Every position before it is saved too, or is a recorded gap. Automatic
+// positions move on if an earlier run's last records arrive afterwards.
 func (l *Log) Saved() history.Pos { return history.Pos(l.saved.Load()) }
 
 // Append copies an event into the spool, and keeps no reference to it. After
@@ -93,7 +104,7 @@ func (l *Log) Restore(s *State) (err error) {
 	r := s.record(history.Restore)
 	if s.Provenance == "" {
 		r.Extra.Cut = encodeCut(s.Cut)
-	} else if r.Extra.Cut, r.Extra.From, err = s.Provenance.read(l.Room()); err != nil {
+	} else if err = s.Provenance.read(l.Room(), r.Extra); err != nil {
 		return errors.Join(err, l.Skip(s.Pos))
 	}
 	return l.appendNoted(r)
@@ -172,12 +183,12 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 		return invalid("position %d is past the limit of 2^62", pos)
 	case l.last == 0:
 		l.counted = counted
-		l.queue.SetWord(wordCounted, bit(counted))
+		l.setFlag(flagCounted, counted)
 	case l.counted != counted:
 		return errMixed
 	}
 	if counted {
-		number = l.last + 1
+		number, l.rivalled = l.last+1, l.succeeded
 	}
 	err := flaw
 	if err == nil {
@@ -188,17 +199,24 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 	}
 	if err != nil {
 		l.recorder.lost.Add(1)
-		l.noteLost(max(l.lost, number))
+		l.pass(number)
 	}
 	l.last = max(l.last, number)
 	l.touch()
 	return err
 }
 
-// noteLost needs l.mu.
-func (l *Log) noteLost(number uint64) {
-	l.lost = number
-	l.queue.SetWord(wordLost, number)
+// pass needs l.mu.
+func (l *Log) pass(number uint64) {
+	if number > l.passed {
+		l.passed = number
+		l.queue.SetWord(wordPassed, number)
+	}
+}
+
+// setFlag needs l.mu.
+func (l *Log) setFlag(flag uint64, set bool) {
+	l.queue.SetWord(wordFlags, l.queue.Word(wordFlags)&^flag|bit(set)*flag)
 }
 
 // touch tells the pump that the log has news. It needs l.mu.
@@ -243,6 +261,18 @@ func (l *Log) Stop() error {
 	return l.end(stopped)
 }
 
+// End is Close for a host that knows the replica's whole log to be over, also
+// where an earlier recorder has left it open.
+func (l *Log) End() error {
+	l.mu.Lock()
+	if l.err == nil {
+		l.concludes = true
+		l.setFlag(flagConcludes, true)
+	}
+	l.mu.Unlock()
+	return l.Close()
+}
+
 func (l *Log) end(how ending) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -250,6 +280,9 @@ func (l *Log) end(how ending) error {
 		return l.err
 	}
 	l.err, l.ending = ErrClosed, how
+	if how != going {
+		l.setFlag(flagComplete, false)
+	}
 	l.queue.SetWord(wordClosed, bit(how == closed)*(1+l.last))
 	l.touch()
 	return nil

@@ -1,6 +1,7 @@
 package recorder_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,10 +9,13 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // model is the plainest cluster that a recorder can talk to. It keeps one copy
@@ -25,7 +29,6 @@ type model struct {
 	serial uint64
 	// vouched is when the newest token that each session has echoed was issued.
 	vouched    map[protocol.Session]time.Time
-	polling    map[protocol.Session]int
 	issued     map[uint64]time.Time
 	violations []string
 	recorders  int // that it claims to serve
@@ -41,17 +44,16 @@ const (
 )
 
 type modelLog struct {
-	epoch       uint64
-	used        uint64 // the last epoch that added to the log
-	session     protocol.Session
+	replica     string
+	runs        map[uint64]*modelRun
 	members     []string
-	records     map[history.Pos]*modelRecord
-	progress    *history.Progress
-	chain       history.ChainHash
+	records     map[history.Pos]*modelRecord // by their own positions; the latest run's count
 	checkpoints int
-	end         history.Pos
-	closed      bool
-	based       bool
+}
+
+type modelRun struct {
+	protocol.Run
+	spans []history.Span
 }
 
 type modelRecord struct {
@@ -63,7 +65,7 @@ type modelRecord struct {
 func newModel(nodes int) *model {
 	c := &model{
 		faults: map[string]fault{}, logs: map[protocol.LogID]*modelLog{},
-		vouched: map[protocol.Session]time.Time{}, issued: map[uint64]time.Time{}, polling: map[protocol.Session]int{},
+		vouched: map[protocol.Session]time.Time{}, issued: map[uint64]time.Time{},
 	}
 	c.setNodes(1, nodes)
 	return c
@@ -99,7 +101,7 @@ func (c *model) Map() *cluster.Map {
 func (c *model) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	delay := time.Millisecond
 	if method == protocol.Vouch.Method {
-		defer c.poll(node, body)()
+		c.vouch(node, body)
 		delay = 200 * time.Millisecond
 	}
 	for {
@@ -140,24 +142,13 @@ func answer[Request, Reply any](body []byte, handle func(Request) Reply) ([]byte
 	return protocol.Encode(handle(request)), err
 }
 
-// poll takes in a vouch, and counts its session as present until the call is over.
-func (c *model) poll(node string, body []byte) (over func()) {
+func (c *model) vouch(node string, body []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var request protocol.VouchRequest
 	if protocol.Decode(body, &request) == nil && len(request.Behind) == 0 && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
 		c.vouched[request.Session] = c.issued[request.Echo.Serial]
 	}
-	c.polling[request.Session]++
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.polling[request.Session]--
-	}
-}
-
-func (c *model) live(l *modelLog) bool {
-	return !l.closed && time.Since(c.vouched[l.session]) < 10*time.Second
 }
 
 func (c *model) require(ok bool, format string, args ...any) {
@@ -166,31 +157,65 @@ func (c *model) require(ok bool, format string, args ...any) {
 	}
 }
 
+// resolve returns the log as a reader would find it, or nil.
+func (l *modelLog) resolve(room string) *succession.Log {
+	held := protocol.Log{Replica: l.replica}
+	for _, run := range l.runs {
+		held.Runs = append(held.Runs, run.Run)
+	}
+	log := succession.Find(succession.Resolve([]succession.Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}}), l.replica)
+	if log != nil {
+		Check(log.Settle(context.Background(), l, room))
+	}
+	return log
+}
+
+func (l *modelLog) Spans(_ context.Context, needs []succession.Need) (spans []history.Span, _ error) {
+	for _, n := range needs {
+		spans = append(spans, l.runs[n.Run.Epoch].spans...)
+	}
+	return spans, nil
+}
+
+func (l *modelLog) Checkpoint(_ context.Context, needs []succession.Need, _ bool) (last history.Checkpoint, _ error) {
+	for _, n := range needs {
+		for _, span := range l.runs[n.Run.Epoch].spans {
+			for _, c := range span.Checkpoints {
+				if n.Left.Has(c.Pos) {
+					last = c
+				}
+			}
+		}
+	}
+	return last, nil
+}
+
+func (l *modelLog) claim(claim protocol.Claim) {
+	if l.runs[claim.Epoch] == nil {
+		l.runs[claim.Epoch] = new(modelRun)
+	}
+	run := l.runs[claim.Epoch]
+	run.Claim = run.Claim.Merge(claim)
+	l.members = protocol.Claim{Members: l.members}.Merge(claim).Members
+}
+
 func (c *model) open(request protocol.OpenRequest) (reply protocol.OpenReply) {
-	for _, opening := range request.Logs {
-		l := c.logs[opening.Log]
-		if l == nil {
-			progress, _ := history.Resume(new(history.Origins), history.Checkpoint{})
-			l = &modelLog{records: map[history.Pos]*modelRecord{}, progress: progress}
-			l.chain, c.logs[opening.Log] = history.ChainStart(opening.Log.Room, opening.Log.Replica), l
+	for _, o := range request.Logs {
+		if c.logs[o.Log] == nil {
+			c.logs[o.Log] = &modelLog{replica: o.Log.Replica, runs: map[uint64]*modelRun{}, records: map[history.Pos]*modelRecord{}}
 		}
-		if opening.Resumes != 0 && l.used > opening.Resumes {
-			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: opening.Epoch}})
-			continue
+		l := c.logs[o.Log]
+		opened := protocol.Opened{Outcome: protocol.Outcome{Later: l.resolve(o.Log.Room).Admit(&o)}}
+		if opened.Outcome.Done() {
+			l.claim(o.Claim(request.Session))
+			var err error
+			opened, _, err = l.resolve(o.Log.Room).Begin(context.Background(), l, &o, false, 1)
+			c.require(err == nil, "%v can't be opened: %v", o.Log, err)
+			if last := l.records[opened.Tail.Pos]; last != nil {
+				last.holders["open"] = true // which copies a tail that it finds on one node
+			}
 		}
-		if opening.Epoch < l.epoch || (opening.Meek && !l.closed && l.session != request.Session && c.polling[l.session] > 0) {
-			reply.Logs = append(reply.Logs, protocol.Opened{Outcome: protocol.Outcome{Later: l.epoch}})
-			continue
-		}
-		if last := l.records[l.progress.Pos]; last != nil {
-			last.holders["open"] = true // which copies a tail that it finds on one node
-		}
-		base := protocol.Base{Pos: l.progress.Pos, Chain: l.chain}
-		reply.Logs = append(reply.Logs, protocol.Opened{Tail: l.progress.Checkpoint(l.chain), Base: base, End: l.end, Closed: l.closed})
-		if opening.Epoch > l.epoch {
-			l.epoch, l.session, l.closed, l.based = opening.Epoch, request.Session, false, base.Pos == 0
-		}
-		l.members = append(l.members, opening.Members...)
+		reply.Logs = append(reply.Logs, opened)
 	}
 	return reply
 }
@@ -198,59 +223,56 @@ func (c *model) open(request protocol.OpenRequest) (reply protocol.OpenReply) {
 func (c *model) declare(request protocol.DeclareRequest) (reply protocol.DeclareReply) {
 	for _, d := range request.Logs {
 		l := c.logs[d.Log]
-		if d.Epoch < l.epoch {
-			reply.Logs = append(reply.Logs, protocol.Outcome{Later: l.epoch})
-			continue
-		}
-		reply.Logs = append(reply.Logs, protocol.Outcome{})
-		if d.End > 0 || d.Closed {
-			l.used = d.Epoch
-		}
-		l.based, l.end, l.closed = l.based || d.Base.Pos > 0, max(l.end, d.End), l.closed || d.Closed
-		c.require(!d.Closed || d.End == l.end, "%v closed at %d, but ends at %d", d.Log, d.End, l.end)
+		l.claim(d.Claim)
+		run := l.runs[d.Claim.Epoch]
+		c.require(!d.Claim.Closed || len(run.spans) == 0 || d.Claim.End >= run.tip().Pos, "%v closed at %d, but goes on", d.Log, d.Claim.End)
 	}
-	return reply
+	return protocol.DeclareReply{Logs: make([]protocol.Outcome, len(request.Logs))}
 }
 
-func (c *model) compare(request protocol.CompareRequest) (reply protocol.CompareReply) {
-	for i, digest := range request.Digests {
-		r := c.logs[request.Log].records[request.From+history.Pos(i)]
-		if reply.InGap = r == nil; r == nil || protocol.DigestOf(r.content) != digest {
-			break
-		}
-		reply.Same++
+func (c *model) compare(request protocol.CompareRequest) protocol.CompareReply {
+	l := c.logs[request.Log]
+	return Must(l.resolve(request.Log.Room).Compare(context.Background(), l, request, true))
+}
+
+func (r *modelRun) tip() protocol.Base {
+	if last := len(r.spans) - 1; last >= 0 {
+		return protocol.Base{Pos: r.spans[last].Last(), Chain: r.spans[last].Chain}
 	}
-	return reply
+	return r.Claim.Base
 }
 
 func (c *model) append(node string, body []byte) protocol.AppendReply {
-	reply := protocol.AppendReply{Map: c.m.Version}
 	runs, err := new(pack.Decoder).Decode(body)
 	c.require(err == nil, "a bad pack: %v", err)
-	for i, run := range runs {
-		l := c.logs[protocol.LogID{Room: run.Room, Replica: run.Replica}]
-		if run.Epoch < l.epoch {
-			reply.Refused = append(reply.Refused, protocol.Refusal{Span: i, Fenced: true})
-			continue
-		}
-		span, _ := run.Span()
-		if run.First > l.progress.Pos {
-			last := l.records[l.progress.Pos]
-			c.require(l.based && !l.closed, "%s: records outside an open run", run.Room)
-			c.require(run.Prev == l.chain && run.First == l.progress.Pos+history.Pos(run.Gap)+1, "%s: %d doesn't follow the tail", run.Room, run.First)
-			c.require(last == nil || len(last.holders) >= 2 || last.holders[node], "%s: %d came before its predecessor was saved", run.Room, run.First)
-			for j, r := range span.Records {
-				l.records[r.Pos] = &modelRecord{r, run.Contents[j], map[string]bool{}}
-				_, _ = l.progress.Advance(&r)
+	for _, sent := range runs {
+		l := c.logs[protocol.LogID{Room: sent.Room, Replica: sent.Replica}]
+		run, first := l.runs[sent.Epoch], sent.First
+		if tip := run.tip(); sent.Last() > tip.Pos {
+			if sent.First <= tip.Pos {
+				sent = sent.Slice(tip.Pos+1, sent.Last())
 			}
-			l.used = run.Epoch
-			l.chain, l.end, l.checkpoints = run.Chain, max(l.end, run.Last()), l.checkpoints+len(run.Checkpoints)
+			span, last := Must(sent.Span()), l.records[tip.Pos]
+			c.require(!run.Claim.Closed, "%s: records after a close", sent.Room)
+			c.require(sent.Prev == cmp.Or(tip.Chain, history.ChainStart(sent.Room, sent.Replica)) && sent.First == tip.Pos+history.Pos(sent.Gap)+1, "%s: %d doesn't follow the tail", sent.Room, sent.First)
+			c.require(last == nil || len(last.holders) >= 2 || last.holders[node], "%s: %d came before its predecessor was saved", sent.Room, sent.First)
+			for j, r := range span.Records {
+				if l.records[r.Pos] == nil {
+					l.records[r.Pos] = &modelRecord{r, sent.Contents[j], map[string]bool{}}
+				}
+			}
+			run.spans, run.Restores, l.checkpoints = append(run.spans, span), append(run.Restores, sent.Restores...), l.checkpoints+len(sent.Checkpoints)
+			if n := len(run.Extents); n > 0 && sent.Gap == 0 {
+				run.Extents[n-1].To, run.Extents[n-1].Chain = sent.Last(), sent.Chain
+			} else {
+				run.Extents = append(run.Extents, protocol.Extent{From: sent.First, To: sent.Last(), Gap: sent.Gap, Prev: sent.Prev, Chain: sent.Chain})
+			}
 		}
-		for _, r := range span.Records {
-			l.records[r.Pos].holders[node] = true
+		for pos := first; pos <= sent.Last(); pos++ {
+			l.records[pos].holders[node] = true
 		}
 	}
-	return reply
+	return protocol.AppendReply{Map: c.m.Version}
 }
 
 // summary describes a log, such as "1-5 8-9 end 12 closed".
@@ -261,24 +283,23 @@ func (c *model) summary(room string) (text string) {
 	if l == nil {
 		return "absent"
 	}
-	for pos := history.Pos(1); pos <= l.progress.Pos; pos++ {
-		if l.records[pos] != nil && l.records[pos-1] == nil {
-			text += fmt.Sprint(pos, "-")
-		}
-		if l.records[pos] != nil && l.records[pos+1] == nil {
-			text += fmt.Sprint(pos, " ")
-		}
+	live := map[protocol.Session]bool{}
+	for session, vouched := range c.vouched {
+		live[session] = time.Since(vouched) < protocol.MaxLag
 	}
-	if l.end > l.progress.Pos {
-		text += fmt.Sprint("end ", l.end, " ")
+	resolved := l.resolve(room)
+	log := resolved.Describe(true, live)
+	held := succession.Between(1, log.End)
+	for _, m := range log.Missing {
+		held = held.Without(succession.Between(m.From, m.To))
 	}
-	switch {
-	case l.closed:
-		return text + "closed"
-	case c.live(l):
-		return text + "live"
+	for _, r := range held {
+		text += fmt.Sprint(r.From, "-", r.To, " ")
 	}
-	return text + "silent"
+	if log.End > resolved.Tip.Pos {
+		text += fmt.Sprint("end ", log.End, " ")
+	}
+	return text + map[source.Tail]string{source.Closed: "closed", source.Live: "live", source.Silent: "silent"}[log.Tail]
 }
 
 func (c *model) log(room string) *modelLog {

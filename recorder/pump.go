@@ -177,8 +177,8 @@ func (p *pump) finish(w *writer) {
 	l.queue.Remove()
 	l.dirty = true
 	l.mu.Unlock()
-	if w.next != nil && w.phase != unopened {
-		w.next.follow(w)
+	if next := w.next; next != nil && !next.based() && next.epoch <= w.epoch {
+		next.epoch = protocol.NextEpoch(w.epoch)
 	}
 	w.phase, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)
@@ -193,46 +193,19 @@ func (p *pump) finish(w *writer) {
 	p.recorder.wakeWaiters()
 }
 
-// refused takes a refusal of a run's records or declarations. A fence may be the
-// claim of a recorder that died before it wrote anything, so the run asks for its log back.
-func (p *pump) refused(w *writer, err *Error) {
-	if !errors.Is(err, ErrFenced) || w.disowned || w.granted == 0 || w.takenUp() {
-		p.fail(w, err)
-		return
-	}
-	w.phase, w.epoch, w.resuming = unopened, protocol.NextEpoch(w.epoch), true
-	w.unread, w.repeats, p.hurry = 0, false, true
-	p.resume(w)
-}
-
-// fail ends a run that can't go on. Unless another has taken the log over, the
-// run is still vouched for, and the records that it drops would not be missed.
-// So it opens the log once more, under a session that never vouches.
+// fail ends a run that can't go on, and drops the rest of its records.
 func (p *pump) fail(w *writer, err *Error) {
-	if errors.Is(err, ErrFenced) && !w.disowned && w.takenUp() {
-		p.giveWay(w)
-		return
-	}
 	l := w.log
 	p.recorder.forget(l)
 	l.mu.Lock()
 	l.err, l.intake = err, intake{ending: left}
-	l.noteLost(0)
+	l.setFlag(flagComplete, false)
 	l.queue.SetWord(wordClosed, 0)
 	end := l.queue.End()
 	l.mu.Unlock()
-	w.cover(0, end)
-	if !w.disowned {
-		p.report(err)
-	}
-	if errors.Is(err, ErrFenced) {
-		p.finish(w)
-		return
-	}
-	if w.disowned = true; w.wrote || !w.wasClosed {
-		w.phase, w.epoch = unopened, w.epoch+1
-	}
-	p.hurry = true
+	w.release(end, 0)
+	p.report(err)
+	w.failed, p.hurry = true, true
 	p.resume(w)
 }
 

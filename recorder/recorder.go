@@ -162,7 +162,7 @@ func stateHome() string {
 }
 
 // Log returns a replica's log of a room, and opens it if it isn't open. That
-// takes the log over from any other recorder. Members, if given, are all the
+// begins a run, which follows any other recorder's. Members, if given, are all the
 // room's replicas, so that the debugger misses one that was never captured.
 func (r *Recorder) Log(room, replica string, members ...string) (*Log, error) {
 	if err := checkNames(append([]string{room, replica}, members...)); err != nil {
@@ -190,6 +190,8 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
+	nameRun(queue)
+	queue.SetWord(wordFlags, bit(r.options.CatchUp == nil)*flagComplete)
 	r.logs[id] = newLog(r, id, queue)
 	r.logs[id].dirty = true
 	r.tell(r.logs[id])
@@ -268,7 +270,9 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 		r.logs = nil
 		r.mu.Unlock()
 		if ctx.Err() != nil {
-			r.pump.stop()
+			if r.pump.stop(); how == left {
+				how = going // as a crash leaves them
+			}
 		}
 		for _, l := range logs {
 			_ = l.end(how) // a log that has failed is reported by Flush

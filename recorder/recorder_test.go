@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -269,7 +270,7 @@ func TestAKilledRecorderLosesNothing(t *testing.T) {
 		rec = w.start(recorder.Options{})
 		w.must(rec.Flush(w.soon()))
 		time.Sleep(time.Second)
-		w.expect("open", "1-5000 silent")
+		w.expect("open", "1-5000 closed")
 		w.expect("never opened", "1-10 closed")
 	})
 }
@@ -326,7 +327,7 @@ func TestARecorderFrozenInRecoveryHoldsUpNobody(t *testing.T) {
 			w.must(rec.Close(w.soon()))
 			w.expect("opened", "1-9 closed")
 			w.expect("counted", "1-2 closed")
-			w.expect("theirs", "1-5 silent")
+			w.expect("theirs", "1-5 closed")
 			if left, _ := os.ReadDir(w.spool); len(left) > 0 {
 				w.Errorf("the spool folder still holds %v", left)
 			}
@@ -375,7 +376,7 @@ func TestAFlawedRecordDoesNotEndARecoveredLog(t *testing.T) {
 		crash(rec)
 		w.set(healthy, w.Map().Nodes...)
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
-		w.expect("r", "1-1 3-5 silent")
+		w.expect("r", "1-1 3-5 closed")
 	})
 }
 
@@ -403,23 +404,49 @@ func TestADeadRunNeverFencesItsSuccessor(t *testing.T) {
 	})
 }
 
-func TestASupersededWriterIsTold(t *testing.T) {
+func TestAWholeSpoolShowsWhereItsRunEnds(t *testing.T) {
+	queues := func(context.Context) error { return nil }
+	for name, c := range map[string]struct {
+		options recorder.Options
+		end     func(*recorder.Recorder)
+		want    string
+	}{
+		"killed":                     {recorder.Options{}, crash, "1-5 closed"},
+		"stopped for missing events": {recorder.Options{}, func(rec *recorder.Recorder) { Check(Must(rec.Log("r", "a")).Stop()); crash(rec) }, "1-5 silent"},
+		"killed behind a queue":      {recorder.Options{CatchUp: queues}, crash, "1-5 silent"},
+	} {
+		for _, give := range []func(int) *recorder.Event{event, counted} {
+			for _, saved := range []int{0, 3, 5} {
+				t.Run(name, func(t *testing.T) {
+					inWorld(t, 3, func(w *world) {
+						rec := w.start(c.options)
+						for n := 1; n <= 5; n++ {
+							if w.must(w.open(rec, "r").Append(give(n))); n == saved {
+								w.must(rec.Flush(w.soon()))
+							}
+						}
+						c.end(rec)
+						w.must(w.start(recorder.Options{}).Close(w.soon()))
+						time.Sleep(time.Minute)
+						w.expect("r", c.want)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestOnlyEndClosesALogThatAnEarlierRunLeftOpen(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
-		first, second := w.start(recorder.Options{}), w.start(recorder.Options{})
-		log := w.write(first, "r", 1, 3)
-		w.must(first.Flush(w.soon()))
-		w.write(second, "r", 4, 5)
-		w.must(errors.Join(second.Flush(w.soon()), log.Append(event(4))))
-		if err := first.Flush(w.soon()); !errors.Is(err, recorder.ErrFenced) || log.Saved() != 3 {
-			w.Errorf("got %v, with %d saved", err, log.Saved())
-		}
-		if err := log.Append(event(5)); !errors.Is(err, recorder.ErrFenced) {
-			w.Errorf("got %v", err)
-		}
+		rec := w.start(recorder.Options{})
+		w.must(errors.Join(w.write(rec, "r", 1, 3).Stop(), w.open(rec, "r").Close(), rec.Flush(w.soon())))
+		w.expect("r", "1-3 silent")
+		w.must(errors.Join(w.open(rec, "r").End(), rec.Flush(w.soon())))
+		w.expect("r", "1-3 closed")
 	})
 }
 
-func TestCountedRunsContinueOnlyWhereThatIsSafe(t *testing.T) {
+func TestACountedRunLeavesAGapAfterOneThatDidNotClose(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		run := func(restore bool, end func(*recorder.Recorder, context.Context) error, want string) {
 			w.Helper()
@@ -434,8 +461,8 @@ func TestCountedRunsContinueOnlyWhereThatIsSafe(t *testing.T) {
 		}
 		run(false, (*recorder.Recorder).Close, "1-2 closed")
 		run(false, (*recorder.Recorder).Stop, "1-4 silent")
-		run(true, (*recorder.Recorder).Stop, "1-7 silent")
-		run(false, (*recorder.Recorder).Close, "1-7 9-10 closed")
+		run(true, (*recorder.Recorder).Stop, "1-4 6-8 silent")
+		run(false, (*recorder.Recorder).Close, "1-4 6-8 10-11 closed")
 	})
 }
 
@@ -455,8 +482,8 @@ func TestAFullSpoolIsAGapEvenAtTheTail(t *testing.T) {
 		crash(rec)
 		w.set(healthy, w.Map().Nodes...)
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
-		w.expect("hot", fmt.Sprintf("1-%d end 5000 silent", kept))
-		w.expect("quiet", "1-20 silent")
+		w.expect("hot", fmt.Sprintf("1-%d end 5000 closed", kept))
+		w.expect("quiet", "1-20 closed")
 	})
 }
 
@@ -559,13 +586,6 @@ func TestRandomFaults(t *testing.T) {
 					switch nodes := w.Map().Nodes; random.IntN(12) {
 					case 0:
 						crash(rec)
-						w.mu.Lock()
-						for _, l := range w.logs { // as Open does for a tail that it finds on one node
-							if last := l.records[l.progress.Pos]; last != nil {
-								last.holders["repair"] = true
-							}
-						}
-						w.mu.Unlock()
 						rec = w.start(recorder.Options{})
 					case 1, 2, 3:
 						w.set(fault(random.IntN(4)%3), nodes[random.IntN(len(nodes))])

@@ -2,13 +2,12 @@ package recorder
 
 import (
 	"errors"
-	"math/rand/v2"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
-	"example.com/splitpoint/internal/send/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
@@ -16,14 +15,14 @@ import (
 const turnPatience = time.Second / 2
 
 // recovery is the sending of what dead recorders left in the spool folder.
-// Their logs go the same way as any other: opened, compared, shipped.
+// Each run goes on under its own epoch, so two recorders that send it send the same.
 type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
 
 	// Another recorder has adopted these, and is slow or frozen. Before we write to
-	// one of their logs we send its records ourselves, or they would become a gap.
+	// one of their logs we send its records ourselves, so that they come first.
 	borrowed []spool.Orphan
 	lent     map[protocol.LogID][]spool.Leftover
 }
@@ -41,7 +40,6 @@ func (p *pump) recover() {
 	if err != nil {
 		p.report(&Error{Recovered: true, Err: err})
 	}
-	var meek []*writer
 	for _, orphan := range orphans {
 		if orphan.Borrowed {
 			r.borrow(orphan)
@@ -49,19 +47,9 @@ func (p *pump) recover() {
 		}
 		r.orphans = append(r.orphans, orphan)
 		for _, queue := range orphan.Queues {
-			w := p.revive(queue)
-			if w == nil {
-				continue
-			}
-			// Asking meekly is slow, and needless if our host is about to open the log.
-			if w.meek && p.first[w.log.id] == nil && r.lent[w.log.id] == nil {
-				w.busy, meek = true, append(meek, w)
-			}
-			r.left++
-			p.admit(w, time.Now())
+			p.revive(queue)
 		}
 	}
-	p.resumeLater(meek)
 	p.endRecovery()
 }
 
@@ -80,64 +68,45 @@ func (p *pump) admitLent(id protocol.LogID) {
 	queues := p.recovery.lent[id]
 	delete(p.recovery.lent, id)
 	for _, queue := range queues {
-		if queue.Removed() {
-			continue
-		}
-		if w := p.revive(queue); w != nil {
-			w.restart()
-			p.recovery.left++
-			p.admit(w, time.Now())
+		if !queue.Removed() {
+			p.revive(queue)
 		}
 	}
-}
-
-// restart has a recovered run ask as if it had never been granted an epoch. The
-// next after its own may be in use by the recorder from which it is borrowed.
-func (w *writer) restart() {
-	w.phase, w.epoch, w.meek = unopened, protocol.NextEpoch(max(w.epoch, w.log.recall(wordEpoch))), true
-	w.unread, w.repeats, w.resuming, w.granted = 0, false, false, w.log.recall(wordEpoch)
 }
 
 // sentByAnother reports whether another recorder has finished this recovered run.
 func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Removed() }
 
-// takenUp reports whether another recorder has begun this recovered run since we did.
-func (w *writer) takenUp() bool {
-	return w.sentByAnother() || (w.recovered && w.log.recall(wordEpoch) != w.granted)
-}
-
-// giveWay leaves a run to the recorder that has taken it up, but only for a
-// while, since that one may die. A run that our host waits for is the sooner back.
-func (p *pump) giveWay(w *writer) {
-	pause := turnPatience
-	if w.restart(); w.awaited() || w.sentByAnother() {
-		pause = uplink.RetryDelay
-	}
-	p.resumeAfter(pause+rand.N(pause), []*writer{w})
-}
-
-// revive returns a dead recorder's run, or nil if that left nothing undone.
-func (p *pump) revive(q spool.Leftover) *writer {
-	if q.Start() == q.End() && q.Word(wordLost) == 0 && q.Word(wordClosed) == 0 {
-		q.Remove()
-		return nil
+// revive puts a dead recorder's run in line.
+func (p *pump) revive(q spool.Leftover) {
+	if q.Word(wordEpoch) == 0 {
+		nameRun(q.Queue)
 	}
 	id, members := readLabel(q.Label)
-	l := newLog(p.recorder, id, q.Queue)
-	l.lost = q.Word(wordLost)
-	l.intake = intake{last: l.lost, counted: q.Word(wordCounted) == 1, members: members, roster: uint32(bit(len(members) > 0)), ending: left}
+	l, flags := newLog(p.recorder, id, q.Queue), q.Word(wordFlags)
+	l.passed = q.Word(wordPassed)
+	l.intake = intake{
+		last: l.passed, counted: flags&flagCounted != 0, concludes: flags&flagConcludes != 0,
+		members: members, roster: uint32(bit(len(members) > 0)), ending: left,
+	}
 	if q.Newest != nil {
 		l.last = max(l.last, readEntry(q.Newest).number)
 	}
 	if last := q.Word(wordClosed); last > 0 {
 		l.ending, l.last = closed, max(l.last, last-1)
+	} else if q.Whole && flags&flagComplete != 0 {
+		l.ending = closed
 	}
 	w := &l.writer
-	w.recovered, w.granted = true, q.Word(wordEpoch)
-	if w.meek = w.granted == 0; !w.meek {
-		w.epoch = w.granted + 1 // below any epoch that a successor has taken
+	w.recovered = true
+	if q.Start() == q.End() && w.based() { // it has nothing to send but its end
+		w.phase, w.after, w.told = writing, history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.last > 0 && !l.counted}
+	} else if q.Start() == q.End() && l.last == 0 && l.ending == left {
+		q.Remove()
+		return
 	}
-	return w
+	p.recovery.left++
+	p.admit(w, time.Now())
 }
 
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.

@@ -25,7 +25,7 @@ type round struct {
 	batch        *batch
 	waited       time.Duration              // by the batch's runs, in all
 	openings     [2]calls[protocol.Opening] // for each session
-	declarations calls[protocol.Declaration]
+	declarations calls[declaration]
 }
 
 // round starts the next step of each ready log. Those for which there is no room stay first in line.
@@ -49,28 +49,30 @@ func (p *pump) round() {
 func (r *round) step(w *writer) bool {
 	n := w.log.look()
 	switch {
-	case w.phase == unopened && !w.disowned && w.sentByAnother():
+	case w.sentByAnother():
 		r.finish(w)
 		return true
-	case w.phase == unbased:
-		return r.declare(w, protocol.Declaration{Base: w.base})
-	case w.phase == unopened || w.owesMembers(&n):
+	case w.phase == unopened:
 		return r.open(w, &n)
+	case w.owes(&n):
+		return r.declare(w, &n, protocol.Claim{})
 	}
-	w.place(&n)
 	if backlog := n.end - max(w.unread, n.start); backlog > 0 {
 		return r.write(w, backlog)
 	}
-	if w.released < n.end { // entries that were dropped as flawed
-		w.cover(0, n.end)
+	if w.released < n.end { // entries that were dropped as flawed, or were saved already
+		w.release(n.end, n.last)
 	}
-	closing := n.ending == closed || (n.ending == left && w.wasClosed && !w.wrote && w.lastPosition(&n) <= w.end)
+	reach := w.reach(&n)
 	switch {
-	case closing || w.lastPosition(&n) > w.end:
-		return r.declare(w, protocol.Declaration{End: max(w.end, w.lastPosition(&n)), Closed: closing})
-	case n.ending == stopped && !w.disowned && w.next == nil:
-		w.disowned, w.phase, w.epoch = true, unopened, w.epoch+1
-		return r.step(w)
+	case n.ending == closed:
+		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})
+	case reach > w.end:
+		return r.declare(w, &n, protocol.Claim{End: reach})
+	case n.ending == left && w.end == 0 && !w.wrote && !w.recovered: // which leaves the log as it was found
+		return r.declare(w, &n, protocol.Claim{Closed: true})
+	case (n.ending == stopped || w.failed) && !w.recovered:
+		return r.declare(w, &n, protocol.Claim{Abandoned: true})
 	case n.ending != going:
 		r.finish(w)
 	default:
@@ -135,18 +137,19 @@ func (p *pump) landed(b *batch, outcomes []uplink.Outcome) {
 	// Logs that had to wait for room have waited long enough.
 	p.hurry = p.hurry || p.shippingBytes >= maxShippingBytes
 	for _, outcome := range outcomes {
-		p.land(b.receipts[outcome.Run], outcome.Err)
+		p.land(b.receipts[outcome.Run], outcome)
 	}
 	p.recorder.wakeWaiters()
 }
 
-func (p *pump) land(r receipt, err error) {
+func (p *pump) land(r receipt, outcome uplink.Outcome) {
 	w := r.writer
-	if p.shippingBytes -= r.bytes; err != nil {
-		p.refused(w, w.errorAt(0, 0, err))
+	if p.shippingBytes -= r.bytes; outcome.Err != nil {
+		p.fail(w, w.errorAt(0, 0, outcome.Err))
 		return
 	}
 	p.hurry = p.hurry || w.next != nil
+	r.succeeded = outcome.Succeeded
 	p.acknowledge(r)
 	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't visit them again
 		w.busy = false
@@ -158,7 +161,15 @@ func (p *pump) land(r receipt, err error) {
 
 func (p *pump) acknowledge(r receipt) {
 	w, l := r.writer, r.writer.log
-	if w.cover(r.pos, r.offset); r.pos <= l.Saved() {
+	if r.succeeded {
+		l.mu.Lock()
+		l.succeeded = true
+		l.mu.Unlock()
+	}
+	if !r.repeat {
+		w.end = max(w.end, r.pos)
+	}
+	if w.release(r.offset, uint64(r.pos)-w.offset()); r.pos <= l.Saved() {
 		return
 	}
 	l.saved.Store(uint64(r.pos))

@@ -18,9 +18,9 @@ var ErrNoCut = errors.New("a snapshot needs State.Cut, or else Options.TrackCuts
 // Provenance says which events a snapshot holds, and where it was taken. It is
 // ASCII text, to be stored as it is, and every later version reads it.
 //
-//	"sp1." and then, in URL-safe base64: room replica pos cut CRC-32(4)
+//	"sp1." and then, in URL-safe base64: room replica pos cut [run] CRC-32(4)
 //
-// Its position is zero if that wasn't known yet.
+// With a run's tag, the position counts that run's records. It is zero if the check has none.
 type Provenance string
 
 const provenancePrefix = "sp1."
@@ -31,10 +31,10 @@ const provenancePrefix = "sp1."
 // Unless the error is ErrNoCut, the result is good even if the check was lost.
 func (l *Log) Snapshot(s *State) (Provenance, error) {
 	r := s.record(history.Check)
-	if _, offset := l.position(); s.Cut != nil {
+	if s.Cut != nil {
 		r.Extra.Cut = encodeCut(s.Cut)
 	} else {
-		r.Extra.Cut = l.applied.encode(s.Pos, offset > 0)
+		r.Extra.Cut = l.applied.encode(s.Pos, l.continues())
 	}
 	err := l.appendNoted(r)
 	if r.Extra.Cut == nil {
@@ -42,38 +42,43 @@ func (l *Log) Snapshot(s *State) (Provenance, error) {
 	}
 	pos := s.Pos
 	if pos == 0 && err == nil {
-		pos, _ = l.position()
+		l.mu.Lock()
+		pos = history.Pos(l.last)
+		l.mu.Unlock()
 	}
 	b := field.Text(field.Uints(field.Text(field.Text(nil, l.Room()), l.Replica()), uint64(pos)), r.Extra.Cut)
+	if s.Pos == 0 {
+		b = field.Uints(b, l.writer.tag)
+	}
 	b = binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	return Provenance(provenancePrefix + base64.RawURLEncoding.EncodeToString(b)), err
 }
 
-// position returns that of the last counted record, and how many came before the
-// run. Both are zero until the nodes have told where the run goes.
-func (l *Log) position() (last history.Pos, offset uint64) {
+// continues reports whether the nodes have told that records come before the run's.
+func (l *Log) continues() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.err != nil || l.queue.Word(wordOffset) == 0 {
-		return 0, 0
-	}
-	offset = l.queue.Word(wordOffset) - 1
-	return history.Pos(l.last + offset), offset
+	return l.err == nil && l.queue.Word(wordOffset) > 1
 }
 
-// read returns the cut and the source. A snapshot of another room, such as a template, has no source in this one.
-func (p Provenance) read(room string) (cut []byte, from history.Place, err error) {
+// read gives a restore its cut and its source. A snapshot of another room, such as a template, has no source in this one.
+func (p Provenance) read(room string, into *history.Extra) error {
 	text, known := strings.CutPrefix(string(p), provenancePrefix)
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	end := len(b) - crc32.Size
 	if !known || err != nil || end < 0 || crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil, from, invalid("its provenance is damaged, or of a later version")
+		return invalid("its provenance is damaged, or of a later version")
 	}
 	in := field.NewReader(b[:end])
-	if source, place := in.Text(), (history.Place{Replica: in.Text(), Pos: history.Pos(in.Uint())}); source == room && place.Pos != 0 {
-		from = place
+	source, replica, pos := in.Text(), in.Text(), in.Uint()
+	switch into.Cut = in.Bytes(); { // the pump checks every cut
+	case source != room || pos == 0:
+	case in.Done():
+		into.From = history.Place{Replica: replica, Pos: history.Pos(pos)}
+	default:
+		into.Taken = history.Counted{Replica: replica, Run: in.Uint(), Number: pos}
 	}
-	return in.Bytes(), from, nil // the pump checks every cut
+	return nil
 }
 
 // applied is the cut of all that the host has appended, which is ahead of the pump's.

@@ -2,13 +2,16 @@ package recorder_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
 )
 
@@ -16,7 +19,16 @@ import (
 func (w *world) line(room, replica string, pos history.Pos) string {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	record := &w.logs[protocol.LogID{Room: room, Replica: replica}].records[pos].Record
+	store := w.logs[protocol.LogID{Room: room, Replica: replica}]
+	var logs []*succession.Log
+	for _, name := range []string{"a", "b"} {
+		if l := w.logs[protocol.LogID{Room: room, Replica: name}]; l != nil {
+			logs = append(logs, l.resolve(room))
+		}
+	}
+	spans := Must(succession.Read(w.Context(), store, logs, []source.Range{{Replica: replica, From: pos, To: pos}}, true))
+	span := spans[slices.IndexFunc(spans, func(s history.Span) bool { return s.First() <= pos && pos <= s.Last() })]
+	record := &span.Records[pos-span.First()]
 	_, line, _ := strings.Cut(string(lines.Append(nil, room, replica, record, nil)), `"pos":`)
 	return strings.TrimSpace(line)
 }

@@ -33,7 +33,7 @@ func (p *pump) startStream(w *writer) bool {
 			p.streams.Add(-1)
 			p.hurry = true
 			if failure != nil {
-				p.refused(w, failure)
+				p.fail(w, failure)
 			} else {
 				p.resume(w)
 			}
@@ -107,9 +107,10 @@ func (s *stream) ship() {
 		if f.err = before.wait(); f.err != nil {
 			return
 		}
-		var refusal error
-		err := shipment.Save(p.ctx, func(outcomes []uplink.Outcome) { refusal = outcomes[0].Err })
-		if f.err = cmp.Or(err, refusal); f.err == nil {
+		var outcome uplink.Outcome
+		err := shipment.Save(p.ctx, func(outcomes []uplink.Outcome) { outcome = outcomes[0] })
+		if f.err = cmp.Or(err, outcome.Err); f.err == nil {
+			b.receipts[0].succeeded = outcome.Succeeded
 			s.acknowledge(b.receipts[0])
 		}
 	})
@@ -149,11 +150,11 @@ func (s *stream) compare() *Error {
 	}
 	next := request.From + history.Pos(reply.Same)
 	if reply.Same == len(tags) {
-		s.acknowledge(receipt{writer: w, pos: next - 1, offset: w.unread})
+		s.acknowledge(receipt{writer: w, pos: next - 1, offset: w.unread, repeat: true})
 		return nil
 	}
 	if reply.Same > 0 {
-		s.acknowledge(receipt{writer: w, pos: next - 1})
+		s.acknowledge(receipt{writer: w, pos: next - 1, repeat: true})
 	}
 	if reply.InGap {
 		return w.errorAt(next, tags[reply.Same], ErrInGap)

@@ -6,7 +6,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/spool"
 )
 
 // phase is how far a run has got with claiming its log.
@@ -14,7 +13,6 @@ type phase uint8
 
 const (
 	unopened phase = iota
-	unbased        // opened, and its Base is still to be declared
 	writing
 	finished
 )
@@ -30,23 +28,21 @@ type writer struct {
 	busy      bool    // it waits for a call, or for its turn
 	listed    bool    // it is on the pump's list for the next round
 	recovered bool    // its recorder is dead
-	disowned  bool    // it has failed, and only has to stop being vouched for
-	meek      bool    // it is recovered, and was never granted an epoch
-	resuming  bool    // it was fenced, and asks for the log back
+	failed    bool    // it has dropped records, and only has to stop being vouched for
+	overtaken bool    // as in protocol.Opening
+	waits     uint8   // how often it has waited for the run before it to end
 
-	phase     phase
-	epoch     uint64
-	granted   uint64 // the last epoch that was, or 0
-	base      protocol.Base
-	roster    uint32      // the last of the log's that the nodes were told
-	telling   uint32      // the one in the call that is in progress
-	wasClosed bool        // the run before it closed the log
-	closedAt  history.Pos // where, if that is known
-	closed    bool        // this run has closed it
-	end       history.Pos // every position up to this one is saved or declared lost
-	offset    uint64      // a position less its entry's number
-	placed    bool        // offset is known
-	released  uint64      // the spool offset before which all is saved
+	phase    phase
+	tag      uint64
+	epoch    uint64
+	base     protocol.Base
+	after    history.Pos // as in protocol.Claim
+	told     told
+	found    history.Pos // where the earlier runs ended when it began
+	unended  bool        // and they might have had more
+	resumed  history.Pos // its last record that was saved before it was recovered
+	end      history.Pos // the last of its own positions that is saved or declared lost
+	released uint64      // the spool offset before which all is saved
 
 	tracker
 	chain   history.ChainHash
@@ -56,6 +52,12 @@ type writer struct {
 
 	checkpointed time.Time // when it last wrote one, or else its first record
 	waiting      time.Time // about when the oldest record that it hasn't sent came
+}
+
+// told is what the nodes have heard of a run, apart from its records and its end.
+type told struct {
+	based, numbered, rivalled bool
+	roster                    uint32
 }
 
 // tracker is a log's progress, in one piece with what that points to.
@@ -134,69 +136,50 @@ func (l *Log) recall(word int) uint64 {
 	return l.queue.Word(word)
 }
 
-func (w *writer) position(number uint64) history.Pos { return history.Pos(number + w.offset) }
-
-// lastPosition is the position of the last record that the host had given, or 0.
-func (w *writer) lastPosition(n *news) history.Pos {
-	if n.last == 0 {
+// offset is a position less its entry's number.
+func (w *writer) offset() uint64 {
+	if w.told.numbered {
 		return 0
 	}
-	return w.position(n.last)
+	return uint64(w.after)
 }
 
-// place decides where a run's counted records go. A log that wasn't closed may
-// have lost its tail, and going straight on would hide that, so unless the run
-// starts by stating its own state, it leaves a gap.
-func (w *writer) place(n *news) {
-	if w.placed || n.last == 0 {
-		return
+func (w *writer) position(number uint64) history.Pos { return history.Pos(number + w.offset()) }
+
+// reach is the position of the last record that the host had given, if that says anything
+// new: it is the run's own, or shows that a run before it, which didn't close, lost nothing.
+func (w *writer) reach(n *news) history.Pos {
+	if last := w.position(n.last); n.last > 0 && (w.wrote || last > w.found || (last == w.found && w.unended)) {
+		return last
 	}
-	if w.placed = true; !n.counted {
-		return
-	}
-	if decided := w.log.recall(wordOffset); decided > 0 {
-		w.offset = decided - 1
-		return
-	}
-	if w.offset = uint64(w.end); w.end > 0 && !w.wasClosed && !w.startsWithRestore() {
-		w.offset++
-	}
-	w.log.remember(wordOffset, w.offset+1)
+	return 0
 }
 
-func (w *writer) startsWithRestore() bool {
-	entries, _ := w.log.read(nil, 0)
-	for raw := range spool.Entries(entries) {
-		var r history.Record
-		return r.ReadContent(readEntry(raw).content) == nil && r.Kind == history.Restore
-	}
-	return false
+// telling is what the nodes will have heard once they have the news.
+func (n *news) telling() told { return told{true, n.last > 0 && !n.counted, n.rivalled, n.roster} }
+
+// owes reports whether the nodes have yet to hear some of the news.
+func (w *writer) owes(n *news) bool {
+	t := n.telling()
+	return !w.told.based || t.roster > w.told.roster || (t.numbered && !w.told.numbered) || (t.rivalled && !w.told.rivalled)
 }
 
-// cover notes that a position is saved or declared lost, and that the entries
-// before an offset are done with.
-func (w *writer) cover(pos history.Pos, offset uint64) {
+// release notes that the entries before an offset are done with, and so are the numbers up to one.
+func (w *writer) release(offset, number uint64) {
 	l := w.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.pass(number)
 	l.queue.Release(offset)
-	w.end, w.released = max(w.end, pos), l.queue.Start()
-	if l.lost > 0 && w.placed && w.position(l.lost) <= w.end {
-		l.noteLost(0)
-	}
+	w.released = l.queue.Start()
 }
 
 // covers reports whether all that the host had given at some moment is saved or declared.
 func (w *writer) covers(n *news) bool {
-	if w.phase != writing || w.disowned || n.ending != going {
+	if w.phase != writing || n.ending != going {
 		return w.phase == finished
 	}
-	return w.released >= n.end && (n.last == 0 || w.placed) && w.end >= w.lastPosition(n) && !w.owesMembers(n)
-}
-
-// owesMembers reports whether the nodes have yet to hear of the latest list of members.
-func (w *writer) owesMembers(n *news) bool {
-	return n.roster > w.roster
+	return w.released >= n.end && !w.owes(n) && w.end >= w.reach(n) && !w.failed
 }
 
 func (w *writer) errorAt(pos history.Pos, tag uint64, err error) *Error {

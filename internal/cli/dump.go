@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +23,7 @@ func newDump(app *App) *cobra.Command {
 		Short: "Show a room's runs and copies, superseded and forked records included",
 		Long: `Dump shows how a room lies on the cluster. A log has a run for each time that a
 recorder opened it. For each run, dump lists which nodes hold which positions, and
-which of them a later run has superseded.
+at which of them the log has another run's records.
 
 With --run it prints all of that run's records as history lines, also those that
 cat leaves out because they are superseded or on one side of a fork.`,
@@ -74,16 +73,21 @@ func describeRuns(w io.Writer, log *succession.Log) {
 		fmt.Fprintf(w, "  lacks %d-%d (%s)\n", m.From, m.To, m.Reason)
 	}
 	for _, run := range log.Runs {
-		state := "left open"
+		state := "open"
 		switch {
-		case run.Sealed:
+		case run.Sealed && run.Ended() && (run.Fencing || !run.Closed):
 			state = fmt.Sprintf("sealed at %d", run.End)
 		case run.Closed:
-			state = fmt.Sprintf("closed at %d", run.End)
-		case run == log.Newest():
-			state = "open"
+			state = fmt.Sprintf("closed at %d", max(run.End, run.Base.Pos))
+		case run != log.Newest():
+			state = "left open"
 		}
 		fmt.Fprintf(w, "  run %d: recorder %x, begins after %d, %s\n", run.Epoch, run.Session[:4], run.Base.Pos, state)
+		for _, p := range log.Pieces {
+			if p.Run == run && p.Move.By != 0 {
+				fmt.Fprintf(w, "    its positions %s are the log's %s\n", p.Stored(p.Positions()), p.Positions())
+			}
+		}
 		for _, held := range run.Copies {
 			if len(held.Held) > 0 {
 				fmt.Fprintf(w, "    %s holds %s\n", render.Name(held.Node), held.Held)
@@ -96,12 +100,12 @@ func describeRuns(w io.Writer, log *succession.Log) {
 }
 
 func dumpRun(ctx context.Context, w io.Writer, c *client.Client, room string, log *succession.Log, epoch uint64) error {
-	i := slices.IndexFunc(log.Runs, func(r *succession.Run) bool { return r.Epoch == epoch })
-	if i < 0 {
+	run := log.Run(epoch)
+	if run == nil {
 		return fmt.Errorf("replica %q has no run %d", log.Replica, epoch)
 	}
 	var line []byte
-	return c.EachRecord(ctx, protocol.LogID{Room: room, Replica: log.Replica}, log.Runs[i], log.Runs[i].Held, func(r *history.Record) error {
+	return c.EachRecord(ctx, protocol.LogID{Room: room, Replica: log.Replica}, run, func(r *history.Record) error {
 		line = lines.Append(line[:0], room, log.Replica, r, nil)
 		_, err := w.Write(line)
 		return err

@@ -67,7 +67,7 @@ func (f *feeder) take(line *lines.Line) error {
 	case line.End && line.Room == "":
 		return f.closeAll()
 	case line.End:
-		return f.close(name, f.find(name))
+		return f.close(name, f.find(name), (*recorder.Log).End)
 	}
 	l := f.find(name)
 	if line.Members != nil {
@@ -139,11 +139,11 @@ func (f *feeder) stop(name logName, l *fedLog) error {
 	return err
 }
 
-func (f *feeder) close(name logName, l *fedLog) error {
+func (f *feeder) close(name logName, l *fedLog, how func(*recorder.Log) error) error {
 	if f.inDoubt(l) {
 		return nil
 	}
-	err := f.use(name, l, nil, (*recorder.Log).Close)
+	err := f.use(name, l, nil, how)
 	delete(f.logs, name)
 	return err
 }
@@ -152,7 +152,7 @@ func (f *feeder) close(name logName, l *fedLog) error {
 func (f *feeder) closeAll() (err error) {
 	for name, l := range f.logs {
 		if l.last > 0 {
-			err = errors.Join(err, f.close(name, l))
+			err = errors.Join(err, f.close(name, l, (*recorder.Log).Close))
 		}
 	}
 	return err

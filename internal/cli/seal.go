@@ -28,8 +28,8 @@ func newSeal(app *App) *cobra.Command {
 was captured. It needs the admin's credential, and refuses if the recorder is alive.
 
 If the server may come back, wait instead: its recorder sends what is left in its
-spool when it starts again, and can't once the log is sealed. A sealed log can be
-continued.`,
+spool when it starts again. Records that come after a seal are still saved, and undo
+it. A sealed log can be continued.`,
 		Example: `  splitpoint seal doc-42 eu-1 --cluster admin.json
   splitpoint seal doc-42 eu-1 --server --cluster admin.json`,
 		Args: cobra.ExactArgs(2),
@@ -83,10 +83,10 @@ func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
 		return fmt.Errorf("room %q: %w", named.Room, err)
 	}
 	log := succession.Find(logs, named.Replica)
-	if log == nil || log.Newest().Closed {
+	if log == nil || len(log.Unsealed()) == 0 {
 		return fmt.Errorf("room %q has no open log of replica %q, by which to tell the server", named.Room, named.Replica)
 	}
-	session := log.Newest().Session
+	session := log.Unsealed()[0].Session
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(sealWorkers)
 	for room, err := range s.client.Rooms(working) {

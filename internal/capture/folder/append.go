@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
 	"example.com/splitpoint/internal/format/pack"
@@ -20,6 +21,21 @@ type draft struct {
 	extents []block.Extent
 }
 
+type runID struct {
+	room, replica string
+	epoch         uint64
+}
+
+// tip returns where a run stands. The writer's own commits are all there are.
+func (w *Writer) tip(id runID) protocol.Base {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r := w.catalog.rooms[id.room][id.replica].find(id.epoch); r != nil {
+		return r.tip()
+	}
+	return protocol.Base{}
+}
+
 // append stores what is new in a pack, as one block for each room.
 func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
 	runs, err := w.decoder.Decode(packed)
@@ -27,23 +43,20 @@ func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
 		return nil, err
 	}
 	var drafts []*draft
-	byRoom, tips := map[string]*draft{}, map[protocol.LogID]protocol.Base{}
+	byRoom, tips := map[string]*draft{}, map[runID]protocol.Base{}
 	for i, run := range runs {
-		id := protocol.LogID{Room: run.Room, Replica: run.Replica}
-		l := w.log(id)
+		id := runID{run.Room, run.Replica, run.Epoch}
 		tip, moved := tips[id]
 		if !moved {
-			tip = protocol.Base{Pos: l.tip(), Chain: l.chain}
+			tip = w.tip(id)
 		}
 		if tip.Pos >= run.First && tip.Pos < run.Last() {
 			run = run.Slice(tip.Pos+1, run.Last())
 		}
 		switch {
-		case l.claim.Epoch > run.Epoch:
-			refused = append(refused, protocol.Refusal{Span: i, Fenced: true, Detail: "a later run has the log"})
-		case run.Last() <= tip.Pos && w.holds(l, tip, &run):
+		case run.Last() <= tip.Pos && w.holds(tip, &run):
 		case run.First-history.Pos(run.Gap) != tip.Pos+1 || (tip.Pos > 0 && run.Prev != tip.Chain):
-			refused = append(refused, protocol.Refusal{Span: i, Detail: "the records don't continue the log"})
+			refused = append(refused, protocol.Refusal{Span: i, Detail: "the records don't continue their run"})
 		default:
 			if byRoom[run.Room] == nil {
 				byRoom[run.Room] = &draft{room: run.Room}
@@ -57,16 +70,16 @@ func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
 }
 
 // holds reports whether a run that was sent again is as it was saved.
-func (w *Writer) holds(l *log, tip protocol.Base, run *pack.Run) bool {
+func (w *Writer) holds(tip protocol.Base, run *pack.Run) (same bool) {
 	if run.Last() == tip.Pos {
 		return run.Chain == tip.Chain
 	}
-	i := l.reaching(run.Last())
-	if i == len(l.spans) || l.spans[i].first > run.Last() {
-		return false
-	}
-	saved, err := w.decode(run.Replica, l.spans[i])
-	return err == nil && saved.ChainAt(run.Last()) == run.Chain
+	last := succession.Need{Replica: run.Replica, Run: &succession.Run{Claim: protocol.Claim{Epoch: run.Epoch}}, Left: succession.Between(run.Last(), run.Last())}
+	err := succession.EachSpan(w.failed, view{folder: w.Folder, room: run.Room}, last, func(saved *history.Span) error {
+		same = saved.Chain == run.Chain
+		return nil
+	})
+	return same && err == nil
 }
 
 func (w *Writer) store(drafts []*draft) error {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -51,88 +51,46 @@ func answer[Request, Reply any](body []byte, handle func(Request) (Reply, error)
 	return protocol.Encode(reply), err
 }
 
-// log returns a log as it is now. The writer's own commits are all there are.
-func (w *Writer) log(id protocol.LogID) *log {
-	l, _ := w.snapshot(id.Room, id.Replica, 0)
-	return &l
-}
-
 func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenReply, err error) {
 	var items []byte
 	reply.Logs = make([]protocol.Opened, len(request.Logs))
-	for i, opening := range request.Logs {
-		l, opened := w.log(opening.Log), &reply.Logs[i]
-		living := l.claim.Epoch > 0 && !l.claim.Closed && l.claim.Session == w.status.Session && l.claim.Session != request.Session
-		// No call comes late here, so whatever has fenced a run was a real writer.
-		if opening.Resumes != 0 {
-			opened.Outcome.Later = opening.Epoch
+	for i := range request.Logs {
+		o, opened := &request.Logs[i], &reply.Logs[i]
+		v := w.resolve(o.Log.Room, o.Log.Replica)
+		l := succession.Find(v.logs, o.Log.Replica)
+		if opened.Outcome.Later = l.Admit(o); !opened.Outcome.Done() {
 			continue
 		}
-		if l.claim.Epoch > opening.Epoch || (opening.Meek && living) {
-			opened.Outcome.Later = l.claim.Epoch
-			continue
+		if opened.Epoch = o.Epoch; l != nil {
+			if *opened, _, err = l.Begin(w.failed, v, o, false, 1); err != nil {
+				w.fail(fmt.Errorf("a damaged log can't be continued: %w", err))
+				return reply, err
+			}
 		}
-		if opened.Tail, err = w.tail(opening.Log, l); err != nil {
-			w.fail(fmt.Errorf("a damaged log can't be continued: %w", err))
-			return reply, err
-		}
-		opened.Base, opened.End = protocol.Base{Pos: l.tip(), Chain: l.chain}, l.end()
-		opened.Closed = l.claim.Closed
-		items = appendClaim(items, opening.Log, protocol.Claim{Epoch: opening.Epoch, Session: request.Session, Members: opening.Members})
+		items = appendClaim(items, o.Log, o.Claim(request.Session))
 	}
 	return reply, w.commit(nil, items)
 }
 
-// tail returns where a log stands after its last record.
-func (w *Writer) tail(id protocol.LogID, l *log) (history.Checkpoint, error) {
-	last, err := w.Checkpoint(w.failed, id.Room, id.Replica, l.tip())
-	if err != nil || last.Pos == l.tip() {
-		return last, err
-	}
-	progress, err := history.Resume(new(history.Origins), last)
-	if err != nil {
-		return last, err
-	}
-	if err := w.eachRecord(id.Replica, l, last.Pos+1, l.tip(), func(r *history.Record) bool {
-		_, err = progress.Advance(r)
-		return err == nil
-	}); err != nil {
-		return last, err
-	}
-	return progress.Checkpoint(l.chain), err
-}
-
-func (w *Writer) declare(request protocol.DeclareRequest) (reply protocol.DeclareReply, err error) {
+func (w *Writer) declare(request protocol.DeclareRequest) (protocol.DeclareReply, error) {
 	var items []byte
-	reply.Logs = make([]protocol.Outcome, len(request.Logs))
-	for i, d := range request.Logs {
-		if newest := w.log(d.Log).claim.Epoch; newest > d.Epoch {
-			reply.Logs[i].Later = newest
-		} else if d.End > 0 || d.Closed {
-			items = appendClaim(items, d.Log, protocol.Claim{Epoch: d.Epoch, End: d.End, Closed: d.Closed})
-		}
+	for _, d := range request.Logs {
+		items = appendClaim(items, d.Log, d.Claim.ByRecorder())
 	}
-	return reply, w.commit(nil, items)
+	return protocol.DeclareReply{Logs: make([]protocol.Outcome, len(request.Logs))}, w.commit(nil, items)
 }
 
 func (w *Writer) compare(request protocol.CompareRequest) (reply protocol.CompareReply, err error) {
-	var content []byte
-	differs := false
-	last := request.From + history.Pos(len(request.Digests)) - 1
-	err = w.eachRecord(request.Log.Replica, w.log(request.Log), request.From, last, func(r *history.Record) bool {
-		if r.Pos != request.From+history.Pos(reply.Same) {
-			return false
-		}
-		content = r.AppendContent(content[:0])
-		if differs = protocol.DigestOf(content) != request.Digests[reply.Same]; !differs {
-			reply.Same++
-		}
-		return !differs
-	})
+	v := w.resolve(request.Log.Room, request.Log.Replica)
+	if len(v.logs) == 0 {
+		return reply, fmt.Errorf("no log of replica %q", request.Log.Replica)
+	}
+	if err = v.logs[0].Settle(w.failed, v, v.room); err == nil {
+		reply, err = v.logs[0].Compare(w.failed, v, request, true)
+	}
 	if err != nil {
 		w.fail(fmt.Errorf("a damaged log can't be compared with: %w", err))
 	}
-	reply.InGap = !differs && reply.Same < len(request.Digests)
 	return reply, err
 }
 

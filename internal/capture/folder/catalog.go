@@ -1,42 +1,40 @@
 package folder
 
 import (
+	"cmp"
 	"slices"
 	"sort"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/frame"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // A commit is a list of items, each a kind, a room, a replica, and then:
 const (
-	claimItem = 1 // a protocol.Claim, as text
-	spanItem  = 2 // first, last, the block's offset and size, first checkpoint, last time, latest time, chain, restores
+	claimItem = 1 // a stored protocol.Claim, as text
+	// first, last, the block's offset and size, first checkpoint, last time, latest time, chain, restores.
+	// Only version 1 wrote it, in which a span always continued its log and belonged to the newest run.
+	oldSpanItem = 2
+	spanItem    = 3 // the same, and then epoch, gap and the chain hash before it
 )
 
 // catalog is what the commits so far say.
 type catalog struct {
-	rooms     map[string]map[string]*log
+	rooms     map[string]map[string]log
 	blocksEnd int64
 }
 
-// log is one replica's records. The folder has one writer, which takes only
-// what continues a log, so no record is ever superseded.
-type log struct {
-	claim    protocol.Claim // of the newest run, with the last Members that any gave
-	spans    []span
-	restores []history.Pos
-	chain    history.ChainHash
-	time     int64
-	declared history.Pos // positions up to here exist, captured or not
-	// The first so many spans have been read, and these of them are damaged.
-	checked int
-	damaged []span
+// log is one replica's runs, in order of epoch.
+type log []run
+
+// run is what the folder holds of a run. Its spans continue each other.
+type run struct {
+	protocol.Run
+	spans   []span
+	checked int // the first so many spans have been read, and any damage is noted
 }
 
 type span struct {
@@ -56,7 +54,7 @@ func appendItem(b []byte, kind byte, room, replica string) []byte {
 }
 
 func appendClaim(b []byte, id protocol.LogID, claim protocol.Claim) []byte {
-	return field.Text(appendItem(b, claimItem, id.Room, id.Replica), protocol.Encode(claim))
+	return field.Text(appendItem(b, claimItem, id.Room, id.Replica), protocol.EncodeClaim(claim))
 }
 
 func appendSpan(b []byte, room string, e *block.Extent, at location) []byte {
@@ -70,36 +68,28 @@ func appendSpan(b []byte, room string, e *block.Extent, at location) []byte {
 	for _, pos := range e.Restores {
 		b = field.Uints(b, uint64(pos))
 	}
-	return b
+	return append(field.Uints(b, e.Epoch, e.Gap), e.Prev[:]...)
 }
 
 // apply takes in a commit.
 func (c *catalog) apply(commit []byte) error {
 	in := field.NewReader(commit)
-	pos := func() history.Pos { return history.Pos(in.Uint()) }
 	for len(in.Rest()) > 0 {
-		kind, l := in.Byte(), c.add(in.Bytes(), in.Bytes())
+		kind, room, replica := in.Byte(), in.Text(), in.Text()
+		l, ok := c.rooms[room][replica], false
 		switch kind {
 		case claimItem:
-			var claim protocol.Claim
-			if protocol.Decode(in.Bytes(), &claim) != nil {
-				return ErrDamaged
-			}
-			l.addClaim(claim)
-		case spanItem:
-			s := span{first: pos(), last: pos(), at: location{int64(in.Uint()), int(in.Uint())}, checkpoint: pos()}
-			if s.first <= l.tip() || s.last < s.first || s.at.offset < 0 || uint(s.at.size) > 2*block.MaxContentBytes {
-				return ErrDamaged
-			}
-			l.time = int64(in.Uint())
-			s.latest, l.chain = l.time+int64(in.Uint()), in.Hash()
-			for range in.Count() {
-				l.restores = append(l.restores, pos())
-			}
-			l.spans, c.blocksEnd = append(l.spans, s), max(c.blocksEnd, s.at.offset+frame.HeadSize+int64(s.at.size))
-		default:
+			ok = l.addClaim(in.Bytes())
+		case oldSpanItem, spanItem:
+			ok = c.addSpan(&l, &in, kind, history.ChainStart(room, replica))
+		}
+		if !ok {
 			return ErrDamaged
 		}
+		if c.rooms[room] == nil {
+			c.rooms[room] = map[string]log{}
+		}
+		c.rooms[room][replica] = l
 	}
 	if !in.Done() {
 		return ErrDamaged
@@ -107,81 +97,84 @@ func (c *catalog) apply(commit []byte) error {
 	return nil
 }
 
-func (c *catalog) add(room, replica []byte) *log {
-	l := c.rooms[string(room)][string(replica)]
-	if l == nil {
-		if c.rooms[string(room)] == nil {
-			c.rooms[string(room)] = map[string]*log{}
-		}
-		l = new(log)
-		c.rooms[string(room)][string(replica)] = l
+func (l *log) addClaim(stored []byte) bool {
+	claim, err := protocol.DecodeClaim(stored)
+	if err != nil {
+		return false
 	}
-	return l
-}
-
-func (l *log) addClaim(claim protocol.Claim) {
-	members := l.claim.Members
-	if claim.Epoch > l.claim.Epoch {
-		l.claim = protocol.Claim{}
-	}
-	if l.claim = l.claim.Merge(claim); len(l.claim.Members) > 0 {
-		members = l.claim.Members
-	}
-	l.claim.Members, l.declared = members, max(l.declared, claim.End)
-}
-
-// tip is the position of the last record.
-func (l *log) tip() history.Pos {
-	if len(l.spans) == 0 {
-		return 0
-	}
-	return l.spans[len(l.spans)-1].last
-}
-
-func (l *log) end() history.Pos { return max(l.tip(), l.declared) }
-
-// reaching returns the index of the first span that ends at pos or later.
-func (l *log) reaching(pos history.Pos) int {
-	return sort.Search(len(l.spans), func(i int) bool { return l.spans[i].last >= pos })
-}
-
-// missing lists what can't be read of a range.
-func (l *log) missing(r source.Range) (missing []source.Missing) {
-	note := func(from, to history.Pos, reason source.Reason) {
-		from, to = max(from, r.From), min(to, r.To)
-		if last := len(missing) - 1; last >= 0 && from <= to && missing[last].Reason == reason && missing[last].To+1 == from {
-			missing[last].To = to
-		} else if from <= to {
-			missing = append(missing, source.Missing{Range: source.Range{Replica: r.Replica, From: from, To: to}, Reason: reason})
+	if claim.Fencing && l.find(claim.Epoch) == nil { // version 1 left the base unsaid
+		for _, r := range *l {
+			if tip := r.tip(); tip.Pos > claim.Base.Pos {
+				claim.Base = tip
+			}
 		}
 	}
-	next, damaged := r.From, l.damaged
-	for _, s := range l.spans[l.reaching(r.From):] {
-		if next > r.To {
-			break
-		}
-		note(next, s.first-1, source.Gap)
-		for ; len(damaged) > 0 && damaged[0].first <= s.first; damaged = damaged[1:] {
-			note(damaged[0].first, damaged[0].last, source.Chain)
-		}
-		next = s.last + 1
-	}
-	note(next, l.end(), source.Gap)
-	note(l.end()+1, r.To, source.Unflushed)
-	return missing
+	r := l.add(claim.Epoch)
+	r.Claim = r.Claim.Merge(claim)
+	return true
 }
 
-// describe returns the log as a reader sees it, Silent unless it is closed.
-func (l *log) describe(replica string) source.Log {
-	described := source.Log{
-		Replica: replica, End: l.end(), Chain: l.chain, Restores: slices.Clip(l.restores),
-		Missing: l.missing(source.Range{Replica: replica, From: 1, To: l.end()}),
+func (c *catalog) addSpan(l *log, in *field.Reader, kind byte, start history.ChainHash) bool {
+	pos := func() history.Pos { return history.Pos(in.Uint()) }
+	s := span{first: pos(), last: pos(), at: location{int64(in.Uint()), int(in.Uint())}, checkpoint: pos()}
+	e := protocol.Extent{From: s.first, To: s.last, Time: int64(in.Uint())}
+	s.latest, e.Chain = e.Time+int64(in.Uint()), in.Hash()
+	var restores []history.Pos
+	for range in.Count() {
+		restores = append(restores, pos())
 	}
-	if len(l.spans) > 0 {
-		described.Time = time.Unix(0, l.time)
+	var r *run
+	if kind == spanItem {
+		r, e.Gap, e.Prev = l.add(in.Uint()), in.Uint(), in.Hash()
+	} else if len(*l) > 0 {
+		r = &(*l)[len(*l)-1]
+		e.Gap, e.Prev = uint64(s.first-r.tip().Pos-1), cmp.Or(r.tip().Chain, start)
 	}
-	if l.claim.Closed {
-		described.Tail = source.Closed
+	if r == nil || s.first <= r.tip().Pos || s.last < s.first || s.last > history.MaxPos || s.at.offset < 0 || uint(s.at.size) > 2*block.MaxContentBytes {
+		return false
 	}
-	return described
+	if last := len(r.Extents) - 1; last >= 0 && e.Gap == 0 {
+		r.Extents[last].To, r.Extents[last].Chain, r.Extents[last].Time = e.To, e.Chain, e.Time
+	} else {
+		r.Extents = append(r.Extents, e)
+	}
+	r.spans, r.Restores = append(r.spans, s), append(r.Restores, restores...)
+	c.blocksEnd = max(c.blocksEnd, s.at.offset+frame.HeadSize+int64(s.at.size))
+	return true
+}
+
+func (l log) search(epoch uint64) (int, bool) {
+	return slices.BinarySearchFunc(l, epoch, func(r run, epoch uint64) int { return cmp.Compare(r.Claim.Epoch, epoch) })
+}
+
+// find returns the run of an epoch, or nil.
+func (l log) find(epoch uint64) *run {
+	if i, found := l.search(epoch); found {
+		return &l[i]
+	}
+	return nil
+}
+
+// add is find, and adds the run if need be.
+func (l *log) add(epoch uint64) *run {
+	i, found := l.search(epoch)
+	if !found {
+		*l = slices.Insert(*l, i, run{Run: protocol.Run{Claim: protocol.Claim{Epoch: epoch}}})
+	}
+	return &(*l)[i]
+}
+
+// tip is the run's last record, or else its base.
+func (r *run) tip() protocol.Base {
+	if len(r.Extents) == 0 {
+		return r.Claim.Base
+	}
+	last := r.Extents[len(r.Extents)-1]
+	return protocol.Base{Pos: last.To, Chain: last.Chain, Epoch: r.Claim.Epoch}
+}
+
+// within returns the spans that reach into a range.
+func (r *run) within(from, to history.Pos) []span {
+	spans := r.spans[sort.Search(len(r.spans), func(i int) bool { return r.spans[i].last >= from }):]
+	return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].first > to })]
 }

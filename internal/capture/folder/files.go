@@ -32,8 +32,8 @@ const (
 	catalogFile = "catalog"
 	statusFile  = "status"
 
-	// version is the tag of every frame.
-	version = 1
+	// version is the tag of every new frame. Those of version 1 hold older kinds of items.
+	version = 2
 )
 
 // Owns reports whether a folder keeps history under this name.
@@ -96,7 +96,7 @@ func readFrame(path string, offset int64, size int) ([]byte, error) {
 
 func payloadAt(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	found, err := frame.Read(file, offset, size)
-	if err == nil && found.Tag != version {
+	if err == nil && found.Tag > version {
 		return nil, errVersion
 	}
 	return found.Payload, err
@@ -116,7 +116,7 @@ func scanFile(path string, from int64, visit func(frame.Frame) error) error {
 		return err
 	}
 	for found, err := range frame.Scan(file, from, info.Size()) {
-		if err == nil && found.Tag != version {
+		if err == nil && found.Tag > version {
 			err = errVersion
 		}
 		if err == nil {

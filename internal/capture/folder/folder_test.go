@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +31,11 @@ func call[Request, Reply any](w *Writer, method protocol.Method[Request, Reply],
 }
 
 func open(w *Writer, epoch uint64) protocol.Opened {
-	return call(w, protocol.Open, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: idA, Epoch: epoch}}}).Logs[0]
+	opened := call(w, protocol.Open, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: idA, Epoch: epoch, Tag: rand.Uint64(), Numbered: true}}}).Logs[0]
+	if opened.Base.Pos > 0 {
+		call(w, protocol.Declare, protocol.DeclareRequest{Logs: []protocol.LogClaim{{Log: idA, Claim: protocol.Claim{Epoch: epoch, Base: opened.Base}}}})
+	}
+	return opened
 }
 
 func send(w *Writer, runs ...pack.Run) []protocol.Refusal {
@@ -40,7 +45,7 @@ func send(w *Writer, runs ...pack.Run) []protocol.Refusal {
 }
 
 func closeLog(w *Writer, epoch uint64, end history.Pos) {
-	call(w, protocol.Declare, protocol.DeclareRequest{Logs: []protocol.Declaration{{Log: idA, Epoch: epoch, End: end, Closed: true}}})
+	call(w, protocol.Declare, protocol.DeclareRequest{Logs: []protocol.LogClaim{{Log: idA, Claim: protocol.Claim{Epoch: epoch, End: end, Closed: true}}}})
 }
 
 func positions(from, to history.Pos) source.Range {
@@ -65,13 +70,13 @@ func TestLaterWriterContinuesWhileAReaderReads(t *testing.T) {
 	Equal(t, "an earlier epoch", open(w, 1).Outcome.Later, uint64(2))
 	other := packtest.NewLog("r", "a", 2, 110)
 	refused := send(w, logA.Run(1, 101, 110), other.Run(2, 101, 110), other.Run(2, 5, 9), logA.Run(2, 101, 600))
-	Equal(t, "refusals", []any{len(refused), refused[0].Fenced, refused[1].Fenced}, []any{3, true, false})
+	Equal(t, "refusals", []int{len(refused), refused[0].Span, refused[1].Span}, []int{2, 1, 2})
 	digests := []protocol.Digest{protocol.DigestOf(logA.Records[100].AppendContent(nil)), {}}
 	Equal(t, "compared", call(w, protocol.Compare, protocol.CompareRequest{Log: idA, From: 100, Digests: digests}), protocol.CompareReply{Same: 1})
 	closeLog(w, 2, 610)
 
 	Equal(t, "head", Must(f.Head(ctx, "r")).Logs, []source.Log{{
-		Replica: "a", End: 610, Chain: logA.After[600].Chain, Time: time.Unix(0, logA.Records[600].Time), Tail: source.Closed,
+		Replica: "a", Epoch: 2, End: 610, Chain: logA.After[600].Chain, Time: time.Unix(0, logA.Records[600].Time), Tail: source.Closed,
 		Missing: []source.Missing{{Range: positions(601, 610), Reason: source.Gap}}, Restores: []history.Pos{500},
 	}})
 	read := 0
@@ -204,9 +209,11 @@ func FuzzCommit(f *testing.F) {
 	f.Add(appendClaim(nil, idA, protocol.Claim{Epoch: 1, End: 9}))
 	f.Add(append(appendItem(nil, spanItem, "r", "a"), append([]byte{2, 4, 0, 9, 0, 0, 0}, make([]byte, 17)...)...))
 	f.Fuzz(func(_ *testing.T, commit []byte) {
-		c := catalog{rooms: map[string]map[string]*log{}}
-		if c.apply(commit) == nil && c.rooms["r"]["a"] != nil {
-			c.rooms["r"]["a"].describe("a")
+		f := Folder{catalog: catalog{rooms: map[string]map[string]log{}}}
+		if f.catalog.apply(commit) == nil {
+			for _, l := range f.resolve("r").logs {
+				l.Describe(true, nil)
+			}
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +16,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
 	"example.com/splitpoint/internal/format/source"
@@ -51,7 +50,7 @@ func Open(dir string) (*Folder, error) {
 	if unused(dir) {
 		return nil, fmt.Errorf("%s: %w", dir, ErrNotCapture)
 	}
-	f := &Folder{dir: dir, catalog: catalog{rooms: map[string]map[string]*log{}}}
+	f := &Folder{dir: dir, catalog: catalog{rooms: map[string]map[string]log{}}}
 	_, err := f.refresh()
 	return f, err
 }
@@ -127,14 +126,9 @@ func (f *Folder) FreshHead(ctx context.Context, room string, replicas []string) 
 
 // open reports whether any of the replicas, or of all if none is named, has not been closed.
 func (f *Folder) open(room string, replicas []string) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for replica, l := range f.catalog.rooms[room] {
-		if !l.claim.Closed && (len(replicas) == 0 || slices.Contains(replicas, replica)) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(f.resolve(room).logs, func(l *succession.Log) bool {
+		return len(l.Open) > 0 && (len(replicas) == 0 || slices.Contains(replicas, l.Replica))
+	})
 }
 
 func (f *Folder) head(ctx context.Context, room string, vouched func(status) bool) (head source.Head, err error) {
@@ -143,39 +137,43 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 	if err != nil {
 		return head, err
 	}
-	alive = alive && vouched(st)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	logs := f.catalog.rooms[room]
-	if err := f.check(ctx, logs); err != nil {
+	damaged, err := f.check(ctx, room)
+	if err != nil {
 		return head, err
 	}
-	if f.damaged {
-		return head, f.uncatalogued(room)
-	}
-	if len(logs) == 0 {
+	v, err := f.look(ctx, room)
+	switch {
+	case err != nil:
+		return head, err
+	case damaged:
+		return head, v.uncatalogued()
+	case len(v.logs) == 0:
 		return head, source.ErrNoRoom
 	}
-	for _, replica := range slices.Sorted(maps.Keys(logs)) {
-		l := logs[replica]
-		described := l.describe(replica)
-		if described.Tail == source.Silent && alive && l.claim.Session == st.Session {
-			described.Tail = source.Live
-		}
-		head.Logs, head.Members = append(head.Logs, described), append(head.Members, l.claim.Members...)
+	live := map[protocol.Session]bool{st.Session: alive && vouched(st)}
+	for _, l := range v.logs {
+		head.Logs = append(head.Logs, l.Describe(true, live))
 	}
-	slices.Sort(head.Members)
-	head.Members = slices.Compact(head.Members)
+	head.Members = succession.Members(v.logs)
 	return head, nil
 }
 
-// check reads the blocks of the spans that it hasn't yet, and notes the damaged.
-func (f *Folder) check(ctx context.Context, logs map[string]*log) error {
+// check reads the blocks of a room's spans that it hasn't yet, and notes the damaged.
+// It reports whether the catalog itself is.
+func (f *Folder) check(ctx context.Context, room string) (damaged bool, _ error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var runs []*run
+	for _, l := range f.catalog.rooms[room] {
+		for i := range l {
+			runs = append(runs, &l[i])
+		}
+	}
 	verdicts := map[location]*error{}
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, l := range logs {
-		for _, s := range l.spans[l.checked:] {
+	for _, r := range runs {
+		for _, s := range r.spans[r.checked:] {
 			if verdicts[s.at] == nil && ctx.Err() == nil {
 				verdict := new(error)
 				verdicts[s.at] = verdict
@@ -189,29 +187,26 @@ func (f *Folder) check(ctx context.Context, logs map[string]*log) error {
 		}
 	}
 	if err := errors.Join(readers.Wait(), ctx.Err()); err != nil {
-		return err
+		return false, err
 	}
-	for _, l := range logs {
-		for ; l.checked < len(l.spans); l.checked++ {
-			if s := l.spans[l.checked]; *verdicts[s.at] != nil {
-				l.damaged = append(l.damaged, s)
+	for _, r := range runs {
+		for ; r.checked < len(r.spans); r.checked++ {
+			if s := r.spans[r.checked]; *verdicts[s.at] != nil {
+				r.Damaged = succession.Set(r.Damaged).Union(succession.Between(s.first, s.last))
 			}
 		}
 	}
-	return nil
+	return f.damaged, nil
 }
 
 // uncatalogued names what a damaged catalog can't vouch for in a room: the
 // records that it has lost track of, and whatever follows those that it knows.
-func (f *Folder) uncatalogued(room string) error {
-	logs := maps.Clone(f.catalog.rooms[room])
-	if logs == nil {
-		logs = map[string]*log{}
-	}
-	err := scanFile(f.path(blocksFile), 0, func(found frame.Frame) error {
-		if b, err := block.Open(found.Payload); err == nil && b.Room == room {
+func (v view) uncatalogued() error {
+	logs := map[string]*succession.Log{}
+	err := scanFile(v.folder.path(blocksFile), 0, func(found frame.Frame) error {
+		if b, err := block.Open(found.Payload); err == nil && b.Room == v.room {
 			for _, e := range b.Extents {
-				logs[e.Replica] = cmp.Or(logs[e.Replica], new(log))
+				logs[e.Replica] = new(succession.Log)
 			}
 		}
 		return nil
@@ -219,35 +214,25 @@ func (f *Folder) uncatalogued(room string) error {
 	if err != nil {
 		return err
 	}
+	for _, l := range v.logs {
+		logs[l.Replica] = l
+	}
 	if len(logs) == 0 {
-		logs[""] = new(log)
+		logs[""] = new(succession.Log)
 	}
 	refusal := new(source.MissingError)
 	for _, replica := range slices.Sorted(maps.Keys(logs)) {
 		l := logs[replica]
-		for _, m := range l.missing(source.Range{Replica: replica, From: 1, To: l.tip()}) {
-			refusal.Missing = append(refusal.Missing, source.Missing{Range: m.Range, Reason: source.Chain})
+		for _, m := range l.Missing(true) {
+			if m.From <= l.Tip.Pos {
+				refusal.Missing = append(refusal.Missing, source.Missing{Range: m.Range, Reason: source.Chain})
+			}
 		}
-		rest := source.Range{Replica: replica, From: l.tip() + 1}
-		if l.claim.Closed && l.end() > l.tip() {
-			rest.To = l.end()
+		rest := source.Range{Replica: replica, From: l.Tip.Pos + 1}
+		if len(l.Open) == 0 && l.End > l.Tip.Pos {
+			rest.To = l.End
 		}
 		refusal.Missing = append(refusal.Missing, source.Missing{Range: rest, Reason: source.Chain})
 	}
 	return refusal
-}
-
-// snapshot returns a log as it is now, having looked for new commits if it doesn't reach pos.
-func (f *Folder) snapshot(room, replica string, pos history.Pos) (l log, err error) {
-	for try := 0; ; try++ {
-		f.mu.Lock()
-		if held := f.catalog.rooms[room][replica]; held != nil {
-			l = *held // its slices are only appended to
-		}
-		f.mu.Unlock()
-		if l.tip() >= pos || try > 0 {
-			return l, err
-		}
-		_, err = f.refresh()
-	}
 }

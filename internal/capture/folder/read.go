@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
 	"example.com/splitpoint/internal/format/source"
@@ -24,50 +27,90 @@ func (f *Folder) Mark(context.Context, string, string, uint64) (source.Mark, err
 	return source.Mark{}, nil
 }
 
-// fetch reads the block of a span.
-func (f *Folder) fetch(replica string, s span) ([]byte, error) {
-	f.bytesRead.Add(int64(s.at.size))
-	encoded, err := readFrame(f.path(blocksFile), s.at.offset, s.at.size)
-	if errors.Is(err, frame.ErrDamaged) {
-		lost := source.Range{Replica: replica, From: s.first, To: s.last}
-		return nil, &source.MissingError{Missing: []source.Missing{{Range: lost, Reason: source.Chain}}}
-	}
-	return encoded, err
+// view is a room as of some commit. It is a succession.Store.
+type view struct {
+	folder *Folder
+	room   string
+	logs   []*succession.Log
 }
 
-// covering returns the spans that hold a range, which must be whole.
-func (f *Folder) covering(room string, r source.Range) ([]span, error) {
-	if r.From = max(r.From, 1); r.From > r.To {
-		return nil, nil
+// resolve returns a room's logs, or only the named ones, as of the commits that have been read.
+func (f *Folder) resolve(room string, replicas ...string) view {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	logs, held := f.catalog.rooms[room], protocol.Holding{}
+	if replicas == nil {
+		replicas = slices.Collect(maps.Keys(logs))
 	}
-	l, err := f.snapshot(room, r.Replica, r.To)
-	if err != nil {
-		return nil, err
-	}
-	if missing := l.missing(r); len(missing) > 0 {
-		return nil, &source.MissingError{Missing: missing}
-	}
-	return l.spans[l.reaching(r.From) : l.reaching(r.To)+1], nil
-}
-
-// Read implements source.Source.
-func (f *Folder) Read(ctx context.Context, room string, ranges []source.Range) (spans []history.Span, err error) {
-	seen := map[location]bool{}
-	for _, r := range ranges {
-		covering, err := f.covering(room, r)
-		if err != nil {
-			return nil, err
+	for _, replica := range replicas {
+		runs := make([]protocol.Run, len(logs[replica]))
+		for i, r := range logs[replica] {
+			runs[i] = r.Run
 		}
-		for _, s := range covering {
+		held.Logs = append(held.Logs, protocol.Log{Replica: replica, Runs: runs})
+	}
+	return view{f, room, succession.Resolve([]succession.Answer{{Holding: held}})}
+}
+
+// look is resolve with the logs settled, having looked for new commits if they don't reach as far as the ranges.
+func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) (view, error) {
+	v := f.resolve(room)
+	if slices.ContainsFunc(ranges, func(r source.Range) bool {
+		l := succession.Find(v.logs, r.Replica)
+		return l == nil || l.Tip.Pos < r.To
+	}) {
+		if _, err := f.refresh(); err != nil {
+			return v, err
+		}
+		v = f.resolve(room)
+	}
+	for _, l := range v.logs {
+		_ = l.Settle(ctx, v, room) // a failure is among its Missing
+	}
+	return v, ctx.Err()
+}
+
+// spans returns those that hold any of a need, in order.
+func (v view) spans(n succession.Need) (spans []span) {
+	v.folder.mu.Lock()
+	defer v.folder.mu.Unlock()
+	if r := v.folder.catalog.rooms[v.room][n.Replica].find(n.Run.Epoch); r != nil {
+		for _, part := range n.Left {
+			spans = append(spans, r.within(part.From, part.To)...)
+		}
+	}
+	return slices.Compact(spans)
+}
+
+// fetch reads the block of one of a need's spans.
+func (v view) fetch(n succession.Need, s span) (*block.Block, []byte, error) {
+	v.folder.bytesRead.Add(int64(s.at.size))
+	encoded, err := readFrame(v.folder.path(blocksFile), s.at.offset, s.at.size)
+	if errors.Is(err, frame.ErrDamaged) {
+		n.Left = succession.Between(s.first, s.last)
+		err = &source.MissingError{Missing: []source.Missing{{Range: n.Range(), Reason: source.Chain}}}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	b, err := block.Open(encoded)
+	return b, encoded, err
+}
+
+// Spans implements succession.Store.
+func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []history.Span, _ error) {
+	seen := map[location]bool{}
+	for _, n := range needs {
+		for _, s := range v.spans(n) {
 			if seen[s.at] {
 				continue
 			}
 			seen[s.at] = true
-			encoded, err := f.fetch(r.Replica, s)
+			b, _, err := v.fetch(n, s)
 			if err = errors.Join(err, ctx.Err()); err != nil {
 				return nil, err
 			}
-			decoded, err := block.Decode(encoded)
+			decoded, err := b.Spans()
 			if err != nil {
 				return nil, err
 			}
@@ -77,98 +120,99 @@ func (f *Folder) Read(ctx context.Context, room string, ranges []source.Range) (
 	return spans, nil
 }
 
-// Blocks implements block.Source.
-func (f *Folder) Blocks(_ context.Context, room string, r source.Range) (blocks [][]byte, err error) {
-	covering, err := f.covering(room, r)
-	for i, size := 0, 0; i < len(covering) && size < blocksAnswerBytes && err == nil; i++ {
-		if i == 0 || covering[i].at != covering[i-1].at {
-			var encoded []byte
-			encoded, err = f.fetch(r.Replica, covering[i])
-			blocks, size = append(blocks, encoded), size+len(encoded)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return blocks, nil
-}
-
-// Checkpoint implements source.Source.
-func (f *Folder) Checkpoint(_ context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
-	l, err := f.snapshot(room, replica, pos)
-	if err != nil {
-		return history.Checkpoint{}, err
-	}
-	for _, s := range slices.Backward(l.spans[:min(l.reaching(pos)+1, len(l.spans))]) {
-		if s.checkpoint > 0 && s.checkpoint <= pos {
-			return f.checkpointIn(replica, s, pos)
+// Checkpoint implements succession.Store.
+func (v view) Checkpoint(_ context.Context, needs []succession.Need, _ bool) (history.Checkpoint, error) {
+	for _, n := range slices.Backward(needs) {
+		last := n.Left[len(n.Left)-1].To
+		for _, s := range slices.Backward(v.spans(n)) {
+			if s.checkpoint == 0 || s.checkpoint > last {
+				continue
+			}
+			b, _, err := v.fetch(n, s)
+			if err != nil {
+				return history.Checkpoint{}, err
+			}
+			c, err := b.Checkpoint(last, func(e *block.Extent) bool {
+				return e.Replica == n.Replica && e.Epoch == n.Run.Epoch && e.First == s.first
+			})
+			if c.Pos == 0 {
+				return c, cmp.Or(err, ErrDamaged)
+			} else if n.Left.Has(c.Pos) {
+				return c, nil
+			}
 		}
 	}
 	return history.Checkpoint{}, nil
 }
 
-func (f *Folder) checkpointIn(replica string, s span, pos history.Pos) (history.Checkpoint, error) {
-	encoded, err := f.fetch(replica, s)
+// Read implements source.Source.
+func (f *Folder) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	v, err := f.look(ctx, room, ranges...)
 	if err != nil {
-		return history.Checkpoint{}, err
+		return nil, err
 	}
-	b, err := block.Open(encoded)
+	return succession.Read(ctx, v, v.logs, ranges, true)
+}
+
+// Blocks implements block.Source.
+func (f *Folder) Blocks(ctx context.Context, room string, r source.Range) (blocks [][]byte, _ error) {
+	v, err := f.look(ctx, room, r)
 	if err != nil {
-		return history.Checkpoint{}, err
+		return nil, err
 	}
-	c, err := b.Checkpoint(pos, func(e *block.Extent) bool { return e.Replica == replica && e.First == s.first })
-	if c.Pos == 0 {
-		err = cmp.Or(err, ErrDamaged)
+	needs, err := succession.Plan(v.logs, []source.Range{r}, true)
+	if err != nil || len(needs) == 0 {
+		return nil, err
 	}
-	return c, err
+	spans := slices.CompactFunc(v.spans(needs[0]), func(a, b span) bool { return a.at == b.at })
+	for i, size := 0, 0; i < len(spans) && size < blocksAnswerBytes; i++ {
+		b, encoded, err := v.fetch(needs[0], spans[i])
+		if err == nil {
+			encoded, err = succession.PresentBlock(v.logs, b, encoded)
+		}
+		if err != nil {
+			return nil, err
+		}
+		blocks, size = append(blocks, encoded), size+len(encoded)
+	}
+	return blocks, nil
+}
+
+// Checkpoint implements source.Source.
+func (f *Folder) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
+	v, err := f.look(ctx, room, source.Range{Replica: replica, To: pos})
+	if l := succession.Find(v.logs, replica); l != nil && err == nil {
+		return l.Checkpoint(ctx, v, pos)
+	}
+	return history.Checkpoint{}, err
 }
 
 // SeekTime implements source.Source.
-func (f *Folder) SeekTime(_ context.Context, room, replica string, t time.Time) (history.Pos, error) {
-	l, err := f.snapshot(room, replica, history.MaxPos)
+func (f *Folder) SeekTime(ctx context.Context, room, replica string, t time.Time) (history.Pos, error) {
+	v, err := f.look(ctx, room, source.Range{Replica: replica, To: history.MaxPos})
+	l := succession.Find(v.logs, replica)
+	if l == nil || err != nil {
+		return 1, err
+	}
 	reached := func(nanoseconds int64) bool { return !time.Unix(0, nanoseconds).Before(t) }
-	i := slices.IndexFunc(l.spans, func(s span) bool { return reached(s.latest) })
-	if i < 0 || err != nil {
-		return l.end() + 1, err
-	}
-	found, err := f.decode(replica, l.spans[i])
-	if err != nil {
-		return 0, err
-	}
-	return found.First() + history.Pos(slices.IndexFunc(found.Records, func(r history.Record) bool { return reached(r.Time) })), nil
-}
-
-// decode returns one span's records.
-func (f *Folder) decode(replica string, s span) (history.Span, error) {
-	encoded, err := f.fetch(replica, s)
-	if err != nil {
-		return history.Span{}, err
-	}
-	spans, err := block.Decode(encoded)
-	for _, found := range spans {
-		if found.Replica == replica && found.First() == s.first {
-			return found, nil
-		}
-	}
-	return history.Span{}, errors.Join(ErrDamaged, err)
-}
-
-// eachRecord visits the records of a log in from..to that were captured, in
-// order, until visit returns false.
-func (f *Folder) eachRecord(replica string, l *log, from, to history.Pos, visit func(*history.Record) bool) error {
-	for _, s := range l.spans[l.reaching(from):] {
-		if s.first > to {
-			break
-		}
-		found, err := f.decode(replica, s)
-		if err != nil {
-			return err
-		}
-		for i := range found.Records {
-			if r := &found.Records[i]; r.Pos >= from && r.Pos <= to && !visit(r) {
+	for _, p := range l.Pieces {
+		n := succession.Need{Replica: replica, Run: p.Run, Left: p.Stored(p.Positions())}
+		for _, s := range v.spans(n) {
+			if !reached(s.latest) {
+				continue
+			}
+			var found history.Pos
+			part := succession.Need{Replica: replica, Run: p.Run, Left: n.Left.Intersect(succession.Between(s.first, s.last))}
+			err := succession.EachSpan(ctx, v, part, func(span *history.Span) error {
+				if i := slices.IndexFunc(span.Records, func(r history.Record) bool { return reached(r.Time) }); i >= 0 {
+					found = span.Records[i].Pos + p.Move.By
+				}
 				return nil
+			})
+			if found > 0 || err != nil {
+				return found, err
 			}
 		}
 	}
-	return nil
+	return l.End + 1, nil
 }

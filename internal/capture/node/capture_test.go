@@ -195,20 +195,18 @@ func (r *rig) leaveUnacknowledgedTail(room string, saved, sent int) {
 	crash(first)
 }
 
-func TestAnUnacknowledgedTailIsSupersededAndKept(t *testing.T) {
+func TestAnUnacknowledgedTailThatDiffersForksTheLogAndBothAreKept(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.leaveUnacknowledgedTail("r", 10, 15)
-		r.record("r", 11, 12, "y")
+		r.record("r", 11, 20, "y")
 		r.heal()
 		r.awaitWhole()
-		r.expect("r", "x1-10 y11-12 closed")
+		r.expect("r", "x1-10 chain11-15 y16-20 closed")
 
-		log := Must(r.reader.Logs(r.soon(), "r"))[0]
-		var kept []history.Pos
-		Check(r.reader.EachRecord(r.soon(), protocol.LogID{Room: "r", Replica: "a"}, log.Runs[0], log.Superseded(log.Runs[0]),
-			func(record *history.Record) error { kept = append(kept, record.Pos); return nil }))
-		if !slices.Equal(kept, []history.Pos{11, 12, 13, 14, 15}) {
-			r.Errorf("the superseded records are %v", kept)
+		for i, want := range []int{15, 10} {
+			kept := 0
+			Check(r.reader.EachRecord(r.soon(), logA, Must(r.reader.Logs(r.soon(), "r"))[0].Runs[i], func(*history.Record) error { kept++; return nil }))
+			Equal(r.T, "a run's records", kept, want)
 		}
 	})
 }
@@ -224,7 +222,7 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoNodesHold(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		crash(first)
-		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(protocol.NextEpoch(0))}
+		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Tag: 1}
 		opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
 		if !opened.Outcome.Done() || opened.Tail.Pos != 15 || r.holds("n1", "r") != 15 {
 			r.Errorf("opened %+v, with %d records on the second node", opened, r.holds("n1", "r"))
@@ -232,17 +230,14 @@ func TestANewRunBuildsOnlyOnRecordsThatTwoNodesHold(t *testing.T) {
 	})
 }
 
-func TestASecondWriterFencesTheFirst(t *testing.T) {
+func TestASecondWriterForksTheLogAndStopsNobody(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		first, second := r.recorder("first"), r.recorder("second")
 		r.save(first, "r", 1, 10, "x")
 		r.save(second, "r", 11, 12, "y")
-		give(first, "r", 11, 20, "x")
-		if err := first.Flush(r.soon()); !errors.Is(err, recorder.ErrFenced) {
-			r.Errorf("the first writer got %v", err)
-		}
+		r.save(first, "r", 11, 20, "x")
 		Check(second.Close(r.soon()))
-		r.expect("r", "x1-10 y11-12 closed")
+		r.expect("r", "x1-10 chain11-12 x13-20 live")
 	})
 }
 

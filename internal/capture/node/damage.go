@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -37,20 +36,14 @@ func (n *Node) damageIn(name string, room store.Room) (damage []protocol.Damage)
 	return damage
 }
 
-// superseded returns the positions at which a run is known to have given way to a later one.
+// superseded returns the positions of a run at which the log has another run's records.
 func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
 	held, err := n.holding(room, &replica)
 	log := succession.Find(succession.Resolve([]succession.Answer{{Holding: held}}), replica)
-	if err != nil || log == nil || log.Tip.Epoch == epoch {
+	if err != nil || log == nil || log.Run(epoch) == nil {
 		return nil
 	}
-	positions := succession.Between(1, history.MaxPos)
-	for _, piece := range log.Pieces {
-		if piece.Run.Epoch == epoch {
-			positions = positions.Without(piece.Positions())
-		}
-	}
-	return positions
+	return log.Superseded(log.Run(epoch))
 }
 
 // damage lists what is still damaged in the rooms that the survey found.

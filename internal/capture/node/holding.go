@@ -17,18 +17,17 @@ func mergeClaims(old, update []byte) []byte {
 	}
 	var merged protocol.Claim
 	for _, encoded := range [][]byte{old, update} {
-		var claim protocol.Claim
-		if protocol.Decode(encoded, &claim) == nil {
+		if claim, err := protocol.DecodeClaim(encoded); err == nil {
 			merged = merged.Merge(claim)
 		}
 	}
-	return protocol.Encode(merged)
+	return protocol.EncodeClaim(merged)
 }
 
 // claimBase is store.Options.ClaimBase.
 func claimBase(encoded []byte) (epoch uint64, pos history.Pos) {
-	var claim protocol.Claim
-	if protocol.Decode(encoded, &claim) != nil {
+	claim, err := protocol.DecodeClaim(encoded)
+	if err != nil {
 		return 0, 0
 	}
 	return claim.Base.Epoch, claim.Base.Pos
@@ -70,7 +69,8 @@ func (n *Node) describeRoom(room string, stored store.Room, only *string) (holdi
 func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, error) {
 	run := protocol.Run{Claim: protocol.Claim{Epoch: stored.Epoch}, Expired: stored.Expired}
 	if stored.Claim != nil {
-		if err := protocol.Decode(stored.Claim, &run.Claim); err != nil {
+		var err error
+		if run.Claim, err = protocol.DecodeClaim(stored.Claim); err != nil {
 			return run, err
 		}
 	}

@@ -81,7 +81,7 @@ func wantsByRoom(parts []protocol.Part) iter.Seq2[string, []store.Want] {
 
 func (n *Node) checkpoint(_ context.Context, _ *wire.Session, parts []protocol.Part) (history.Checkpoint, error) {
 	for _, p := range parts {
-		if found, err := n.store.Checkpoint(runID(p.Log, p.Epoch), p.To); err != nil || found.Pos > 0 {
+		if found, err := n.store.Checkpoint(runID(p.Log, p.Epoch), p.To); err != nil || found.Pos >= max(p.From, 1) {
 			return found, err
 		}
 	}

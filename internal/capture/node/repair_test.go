@@ -126,16 +126,16 @@ func TestExpiredIsNotLost(t *testing.T) {
 		r.heal()
 		r.awaitWhole()
 		time.Sleep(retention * 3 / 2)
-		r.record("r", 41, 50, "y")
-		r.expect("r", "expired1-40 y41-50 closed")
+		r.record("r", 46, 50, "y")
+		r.expect("r", "expired1-45 y46-50 closed")
 		for _, name := range r.names() {
 			r.kill(name)
 			r.hosts[name].fs = vfs.NewCrashableMem()
 			r.start(name)
 			r.awaitReady(name)
 		}
-		r.expect("r", "expired1-40 y41-50 closed")
-		if at := Must(r.reader.Checkpoint(r.soon(), "r", "a", 40)); at.Pos != 40 {
+		r.expect("r", "expired1-45 y46-50 closed")
+		if at := Must(r.reader.Checkpoint(r.soon(), "r", "a", 45)); at.Pos != 45 {
 			r.Errorf("the checkpoint where retention begins is %+v", at)
 		}
 	})

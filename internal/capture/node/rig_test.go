@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,9 +190,11 @@ func (r *rig) soon() context.Context {
 	return ctx
 }
 
-func (r *rig) recorder(name string) *recorder.Recorder {
+func (r *rig) recorder(name string) *recorder.Recorder { return r.recorderOn(name, r.TempDir()) }
+
+func (r *rig) recorderOn(name, spool string) *recorder.Recorder {
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), CheckpointInterval: 16}))
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: spool, CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
 	synctest.Wait() // for its first vouches, or a reader at this same moment might find its logs silent
 	return rec
@@ -265,7 +268,7 @@ func (r *rig) describe(c *client.Client, room string) string {
 		s := spans[slices.IndexFunc(spans, func(s history.Span) bool { return s.First() <= pos && pos <= s.Last() })]
 		for i := pos; i <= min(s.Last(), log.End); i++ {
 			record := &s.Records[i-s.First()]
-			labels[i], chain = strings.Trim(string(record.Payload), `"`), chainer.NextRecord(chain, record)
+			labels[i], chain = cmp.Or(strings.Trim(string(record.Payload), `"`), "restore"), s.Next(&chainer, chain, record)
 		}
 	}
 	if linked && log.End > 0 && chain != log.Chain {

@@ -83,14 +83,16 @@ func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
 	})
 	withCluster(t, 3, func(r *rig) { // if they aren't sent again, they are still missed
 		rotUnsaved(r)
-		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.NextEpoch(protocol.NextEpoch(0))}
+		opening := protocol.Opening{Log: protocol.LogID{Room: "r", Replica: "a"}, Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Tag: 1}
 		r.cut("reader", "n2") // or the opening might not see them at all
 		time.AfterFunc(100*time.Millisecond, r.heal)
 		if opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]; opened.Tail.Pos != 10 {
 			r.Errorf("opened %+v", opened)
 		}
 		Must(r.reader.Seal(r.soon(), opening.Log))
-		r.expect("r", "x1-10 gap11-15 sealed")
+		if got := r.describe(r.reader, "r"); got != "x1-10 gap11-15 sealed" && got != "x1-10 chain11-15 sealed" { // if n0 tells of its damage
+			r.Errorf("the log is %q", got)
+		}
 	})
 	withCluster(t, 3, func(r *rig) { // saved records keep their places
 		first := r.recorder("first")

@@ -211,13 +211,12 @@ func (v *vouches) live(partition cluster.Partition, logs []protocol.Log) (live [
 	defer v.mu.Unlock()
 	now := v.now()
 	for _, log := range logs {
-		if len(log.Runs) == 0 {
-			continue
-		}
-		claim := &log.Runs[len(log.Runs)-1].Claim
-		if s := v.sessions[claim.Session]; s != nil && !claim.Closed {
-			if p := s.proofFor(&partition); p.liveAt(now) {
-				live = append(live, protocol.Live{Session: claim.Session, Age: now - p.vouched, Steady: now - p.steadySince})
+		for i := range log.Runs {
+			claim := &log.Runs[i].Claim
+			if s := v.sessions[claim.Session]; s != nil && !claim.Closed {
+				if p := s.proofFor(&partition); p.liveAt(now) {
+					live = append(live, protocol.Live{Session: claim.Session, Age: now - p.vouched, Steady: now - p.steadySince})
+				}
 			}
 		}
 	}

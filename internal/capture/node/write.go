@@ -25,7 +25,11 @@ func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte
 	}
 	reply := protocol.AppendReply{Map: n.view.Map().Version, Incarnations: incarnations}
 	for _, r := range refusals {
-		reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Fenced: errors.Is(r.Err, store.ErrFenced), Detail: r.Err.Error()})
+		if errors.Is(r.Err, store.ErrSucceeded) {
+			reply.Succeeded = append(reply.Succeeded, r.Index)
+		} else {
+			reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Detail: r.Err.Error()})
+		}
 	}
 	return protocol.Encode(reply), nil
 }
@@ -65,7 +69,7 @@ func checkClaim(c *protocol.LogClaim) error {
 	if len(c.Log.Room) > history.MaxNameBytes || len(c.Log.Replica) > history.MaxNameBytes {
 		return fmt.Errorf("%w: a name is longer than %d bytes", protocol.ErrMalformed, history.MaxNameBytes)
 	}
-	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.Base.Pos) > history.MaxPos {
+	if c.Claim.Epoch == 0 || max(c.Claim.Spent.Oldest, c.Claim.Spent.Before) > c.Claim.Epoch || max(c.Claim.End, c.Claim.After, c.Claim.Base.Pos) > history.MaxPos {
 		return fmt.Errorf("%w: a claim's epoch or position is out of range", protocol.ErrMalformed)
 	}
 	return nil
@@ -75,18 +79,12 @@ func (n *Node) putClaims(_ context.Context, _ *wire.Session, claims []protocol.L
 	if err := checkBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
-	var kept []protocol.LogClaim
-	for i, c := range claims {
+	for i := range claims {
 		if err := checkClaim(&claims[i]); err != nil {
 			return nil, err
 		}
-		if late, err := n.tooLate(c); err != nil {
-			return nil, err
-		} else if !late {
-			kept = append(kept, c)
-		}
 	}
-	incarnations, err := n.acknowledge(func() error { return n.saveClaims(kept) })
+	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {
 		return nil, err
 	}
@@ -112,28 +110,13 @@ func (n *Node) forgetSpent(room string, held protocol.Holding) error {
 	return nil
 }
 
-// tooLate reports whether a claim opens a run below the log's newest. Most
-// restarts begin with such a guess, and storing it would only lengthen every Head.
-func (n *Node) tooLate(c protocol.LogClaim) (bool, error) {
-	if c.Claim.Session == (protocol.Session{}) {
-		return false, nil
-	}
-	room, err := n.store.Room(c.Log.Room)
-	for _, log := range room.Logs {
-		if log.Replica == c.Log.Replica && len(log.Runs) > 0 {
-			return log.Runs[len(log.Runs)-1].Epoch > c.Claim.Epoch, nil
-		}
-	}
-	return false, err
-}
-
 func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 	if len(claims) == 0 {
 		return nil
 	}
 	updates := make([]store.Claim, len(claims))
 	for i, c := range claims {
-		updates[i] = store.Claim{RunID: runID(c.Log, c.Claim.Epoch), Value: protocol.Encode(protocol.Claim{}.Merge(c.Claim))}
+		updates[i] = store.Claim{RunID: runID(c.Log, c.Claim.Epoch), Value: protocol.EncodeClaim(protocol.Claim{}.Merge(c.Claim))}
 	}
 	defer n.wear.note()
 	err := n.store.Claim(updates)

@@ -2,7 +2,7 @@ package node_test
 
 import (
 	"context"
-	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -22,73 +22,51 @@ var logA = protocol.LogID{Room: "r", Replica: "a"}
 func (r *rig) newestEpoch() uint64 { return Must(r.reader.Logs(r.soon(), "r"))[0].Newest().Epoch }
 
 // openAsTheDead makes a call of a recorder that has died since it sent it.
-func (r *rig) openAsTheDead(epoch uint64) protocol.Outcome {
-	request := protocol.OpenRequest{Session: protocol.Session{9}, Logs: []protocol.Opening{{Log: logA, Epoch: epoch}}}
-	return Must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), request)).Logs[0].Outcome
+func (r *rig) openAsTheDead() {
+	opening := protocol.Opening{Log: logA, Epoch: protocol.NextEpoch(r.newestEpoch()), Tag: rand.Uint64()}
+	request := protocol.OpenRequest{Session: protocol.Session{9}, Logs: []protocol.Opening{opening}}
+	Equal(r.T, "the outcome", Must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), request)).Logs[0].Outcome, protocol.Outcome{})
 }
 
-func TestALateOpenIsRefused(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		if outcome := r.openAsTheDead(protocol.LastOfGeneration(r.newestEpoch())); outcome.Done() {
-			r.Error("an epoch that is higher by luck took the log")
-		}
-		r.expect("r", "x1-10 closed")
-	})
-}
-
-func TestAClaimThatNeverWroteCostsALiveWriterNothing(t *testing.T) {
+func TestAClaimThatNeverWroteCostsALiveWriterNoRecord(t *testing.T) {
 	for _, last := range []int{10, 20, 20000} { // only a close, a batch, a stream
 		withCluster(t, 3, func(r *rig) {
 			rec := r.recorder("recorder")
 			r.save(rec, "r", 1, 10, "x")
 			for _, from := range []int{11, last} {
-				if outcome := r.openAsTheDead(protocol.NextEpoch(r.newestEpoch())); !outcome.Done() {
-					r.Fatal(outcome)
-				}
+				r.openAsTheDead()
 				r.save(rec, "r", from, last, "x")
 			}
+			Must(r.reader.Seal(r.soon(), logA))
+			Equal(r.T, "the tail", Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail, source.Live)
 			Check(rec.Close(r.soon()))
-			if head := Must(r.reader.Head(r.soon(), "r")).Logs[0]; int(head.End) != last || head.Tail != source.Closed || len(head.Missing) > 0 {
+			if head := Must(r.reader.Head(r.soon(), "r")).Logs[0]; int(head.End) != last || head.Tail != source.Sealed || len(head.Missing) > 0 {
 				r.Errorf("the log is %+v, want %d records", head, last)
 			}
 		})
 	}
 }
 
-func TestRecordsThatReachedOneNodeSurviveAClaimThatNeverWrote(t *testing.T) {
+func TestAClaimThatItsRunGaveUpCountsForNothing(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		rec := r.recorder("recorder")
-		r.save(rec, "r", 1, 10, "x")
-		r.cut("recorder", "n1", "n2")
-		give(rec, "r", 11, 15, "x")
-		time.Sleep(time.Second)
-		r.openAsTheDead(protocol.NextEpoch(r.newestEpoch()))
-		r.heal()
-		r.save(rec, "r", 16, 20, "x")
-		Check(rec.Close(r.soon()))
-		r.expect("r", "x1-20 closed")
+		r.record("r", 1, 10, "x")
+		run := Must(r.reader.Logs(r.soon(), "r"))[0].Newest()
+		late := protocol.Claim{Epoch: run.Epoch - 1, Tag: run.Tag, Session: run.Session}
+		Must(protocol.PutClaims.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.LogClaim{{Log: logA, Claim: late}}))
+		r.awaitWhole()
+		r.expect("r", "x1-10 closed")
 	})
 }
 
-func TestAFencedWriterYieldsToARealOne(t *testing.T) {
-	for want, takeOver := range map[string]func(*rig, *recorder.Recorder){
-		"x1-10 live":          func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 10, "y") },
-		"x1-10 closed":        func(r *rig, second *recorder.Recorder) { give(second, "r", 11, 10, "y"); Check(second.Close(r.soon())) },
-		"x1-10 y11-12 silent": func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 12, "y"); crash(second) },
-	} {
-		withCluster(t, 3, func(r *rig) {
-			first := r.recorder("first")
-			r.save(first, "r", 1, 10, "x")
-			takeOver(r, r.recorder("second"))
-			give(first, "r", 13, 20, "x")
-			if err := first.Flush(r.soon()); !errors.Is(err, recorder.ErrFenced) {
-				r.Errorf("%s: the first writer got %v", want, err)
-			}
-			time.Sleep(2 * protocol.MaxLag)
-			r.expect("r", want)
-		})
-	}
+func TestARunFollowsOneWhoseClockWasAhead(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		ahead := protocol.Claim{Epoch: protocol.EpochAt(time.Now().Add(time.Hour)), Tag: 1, End: 3, Closed: true}
+		Must(r.reader.Declare(r.soon(), protocol.DeclareRequest{Logs: []protocol.LogClaim{{Log: logA, Claim: ahead}}}))
+		rec := r.recorder("recorder")
+		count(rec, false, 2, "x")
+		Check(rec.Close(r.soon()))
+		r.expect("r", "gap1-3 x4-5 closed")
+	})
 }
 
 // detour holds up the packs of some rooms.
@@ -138,11 +116,10 @@ func TestALogThatCannotBeSavedLeavesTheOthersTheirVerdicts(t *testing.T) {
 
 func TestALogThatALiveRecorderHasGivenUpCanBeSealed(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		r.save(r.recorder("recorder"), "other", 1, 10, "x")
-		session := Must(r.reader.Logs(r.soon(), "other"))[0].Newest().Session
-		claim := protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: logA, Epoch: protocol.NextEpoch(r.newestEpoch())}}}
-		Must(r.reader.Open(r.soon(), claim))
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		Check(Must(rec.Log("r", "a")).Stop())
+		r.flush(rec)
 		r.expect("r", "x1-10 silent")
 		Must(r.reader.Seal(r.soon(), logA))
 		r.expect("r", "x1-10 sealed")

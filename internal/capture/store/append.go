@@ -10,10 +10,10 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
-// Refusal says that one run of a pack was not taken.
+// Refusal says that one run of a pack was not taken, or else warns its sender.
 type Refusal struct {
 	Index int
-	Err   error // ErrFenced or ErrConflict
+	Err   error // ErrConflict, or the warning ErrSucceeded
 }
 
 // Append stores a pack, and returns once all its runs but the refused are
@@ -105,16 +105,15 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 		return nil, err
 	}
 	defer r.mu.Unlock()
-	if !replayed && r.fenced(arrived.Replica, arrived.Epoch) {
-		return ErrFenced, nil
-	}
 	last, refusal := s.take(r, arrived, pin)
 	if last != nil && !last.draft.sealed && last.to%windowPositions != 0 {
 		s.tips.set(log, last)
 	} else if last == nil && replayed {
 		s.notePassed(r, arrived, log)
 	}
-	s.checkTips(r)
+	if s.checkTips(r); refusal == nil && r.succeeded(arrived.Replica, arrived.Epoch) {
+		return ErrSucceeded, nil
+	}
 	return refusal, nil
 }
 

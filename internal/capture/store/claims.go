@@ -14,8 +14,7 @@ type Claim struct {
 	Value []byte
 }
 
-// Claim durably merges claims, which fences the logs' lower epochs. Once it
-// has returned, Room shows every run of those that Append will ever accept.
+// Claim durably merges claims.
 func (s *Store) Claim(claims []Claim) error {
 	if len(claims) == 0 {
 		return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,12 +33,11 @@ func newSender(replica string, rooms, length int) *sender {
 }
 
 func (s *sender) run(t *testing.T, to *Store, random *rand.Rand) {
-	fenced := make([]bool, len(s.logs))
 	for {
 		var runs []pack.Run
 		var owners []int
 		for i, l := range s.logs {
-			if from := history.Pos(s.acked[i].Load() + 1); from <= l.End() && !fenced[i] {
+			if from := history.Pos(s.acked[i].Load() + 1); from <= l.End() {
 				runs, owners = append(runs, l.Run(1, from, min(l.End(), from+history.Pos(random.IntN(3))))), append(owners, i)
 			}
 		}
@@ -47,20 +45,16 @@ func (s *sender) run(t *testing.T, to *Store, random *rand.Rand) {
 			return
 		}
 		for _, refusal := range Must(to.Append(t.Context(), packtest.Pack(runs...))) {
-			if fenced[owners[refusal.Index]] = true; !errors.Is(refusal.Err, ErrFenced) {
-				t.Error(refusal.Err)
-			}
+			t.Error(refusal.Err)
 		}
 		for n, i := range owners {
-			if !fenced[i] {
-				s.acked[i].Store(uint64(runs[n].Last()))
-			}
+			s.acked[i].Store(uint64(runs[n].Last()))
 		}
 		time.Sleep(time.Duration(random.IntN(3)) * 100 * time.Millisecond)
 	}
 }
 
-func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
+func TestReadersClaimsAndCrashesAmongManySenders(t *testing.T) {
 	senders := []*sender{newSender("a", 30, 400), newSender("b", 30, 400), newSender("c", 30, 400)}
 	bubble(t, func(t *testing.T) {
 		fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(9, 9))
@@ -70,7 +64,8 @@ func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 			sending.Go(func() { from.run(t, s, rand.New(rand.NewPCG(uint64(i), 0))) })
 		}
 		// holdsAcked also demands one extent: a reader never sees a later run without the one before.
-		holdsAcked := func(s *Store, l *packtest.Log, acked uint64) (end history.Pos) {
+		holdsAcked := func(s *Store, l *packtest.Log, acked uint64) {
+			var end history.Pos
 			if h := holdingOf(s, l, 1); len(h.Extents) == 1 && h.Extents[0].From == 1 {
 				end = h.Extents[0].To
 			}
@@ -85,15 +80,12 @@ func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 			if uint64(end) < acked || slices.Contains(read[1:end+1], false) {
 				t.Errorf("%s/%s was acknowledged up to %d, and is held up to %d, readable %v", l.Room, l.Replica, acked, end, read[1:end+1])
 			}
-			return end
 		}
-		endsAtClaim := map[*atomic.Uint64]history.Pos{}
 		for step := range 200 {
 			time.Sleep(100 * time.Millisecond)
 			from, i := senders[random.IntN(len(senders))], random.IntN(30)
 			if step%10 == 9 {
 				Check(s.Claim([]Claim{{idOf(from.logs[i], 2), []byte("x")}}))
-				endsAtClaim[&from.acked[i]] = holdsAcked(s, from.logs[i], 0)
 			}
 			acked := from.acked[i].Load()
 			if holdsAcked(s, from.logs[i], acked); step%25 == 24 {
@@ -104,12 +96,8 @@ func TestReadersFencesAndCrashesAmongManySenders(t *testing.T) {
 		}
 		sending.Wait()
 		for _, from := range senders {
-			for i, l := range from.logs {
-				if end, fenced := endsAtClaim[&from.acked[i]]; fenced {
-					Equal(t, "a fenced run's end", history.Pos(from.acked[i].Load()), end)
-				} else {
-					wantWhole(t, s, l, 1)
-				}
+			for _, l := range from.logs {
+				wantWhole(t, s, l, 1)
 			}
 		}
 	})

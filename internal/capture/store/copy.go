@@ -18,7 +18,7 @@ type Block struct {
 }
 
 // Import durably stores other nodes' blocks as they are, of any rooms. It
-// ignores fences, mends damage, and passes over blocks that hold nothing new.
+// mends damage, and passes over blocks that hold nothing new.
 // It checks their checksums and how they link to what is held; their chains
 // were checked by the node that made them.
 func (s *Store) Import(blocks []Block) (err error) {

@@ -161,9 +161,7 @@ func (s *Store) replay() error {
 			*packed = append((*packed)[:0], entry...)
 			packs.Go(func() error {
 				defer copies.Put(packed)
-				// An invalid pack was refused the first time too. Fences are ignored: a
-				// run may have been acknowledged just before its claim came, and one
-				// that wasn't is superseded like any other tail.
+				// An invalid pack was refused the first time too.
 				_, _, err := s.admit(*packed, commit, true)
 				return err
 			})

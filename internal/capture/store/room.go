@@ -173,10 +173,10 @@ func (r *room) run(replica string, epoch uint64) *run {
 	return &r.runs[i]
 }
 
-// fenced reports whether a later run has claimed the log.
-func (r *room) fenced(replica string, epoch uint64) bool {
+// succeeded reports whether a later run of the log has records.
+func (r *room) succeeded(replica string, epoch uint64) bool {
 	for i, _ := r.find(replica, epoch); i < len(r.runs) && r.runs[i].replica == replica; i++ {
-		if r.runs[i].epoch > epoch && r.runs[i].claim != nil {
+		if r.runs[i].epoch > epoch && r.runs[i].held.last() != nil {
 			return true
 		}
 	}

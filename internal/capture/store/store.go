@@ -51,10 +51,10 @@ type Options struct {
 
 // Errors of a store.
 var (
-	ErrFenced   = errors.New("a later run has claimed the log")
-	ErrConflict = errors.New("the records contradict those held")
-	ErrFull     = errors.New("the disk is full")
-	ErrFailed   = errors.New("the store takes no more writes")
+	ErrSucceeded = errors.New("the run was taken, but a later one has records")
+	ErrConflict  = errors.New("the records contradict those held")
+	ErrFull      = errors.New("the disk is full")
+	ErrFailed    = errors.New("the store takes no more writes")
 	// ErrIndex is a failure that opening the store again mends: it builds a new index from the blocks.
 	ErrIndex  = errors.New("the index is damaged")
 	ErrClosed = errors.New("the store is closed")

@@ -164,7 +164,7 @@ func TestReadOfADraftStartsNearTheWant(t *testing.T) {
 	})
 }
 
-func TestFencesAndConflicts(t *testing.T) {
+func TestRunsAndConflicts(t *testing.T) {
 	s := openOn(t, vfs.NewMem())
 	l, other := packtest.NewLog("r", "a", 1, 100), packtest.NewLog("r", "a", 2, 100)
 	put(t, s, l.Run(1, 1, 50))
@@ -172,9 +172,9 @@ func TestFencesAndConflicts(t *testing.T) {
 	Equal(t, "conflicts", refused, []Refusal{{0, ErrConflict}, {1, ErrConflict}})
 	Check(s.Claim([]Claim{{idOf(l, 2), []byte("second")}}))
 	refused = Must(s.Append(t.Context(), packtest.Pack(other.Run(2, 1, 100), l.Run(1, 56, 60))))
-	Equal(t, "fenced", refused, []Refusal{{1, ErrFenced}})
+	Equal(t, "warnings", refused, []Refusal{{1, ErrSucceeded}})
 	wantWhole(t, s, other, 2)
-	Equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 55)
+	Equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 60)
 
 	forged := l.Run(2, 1, 5)
 	forged.Contents[2] = forged.Contents[3]

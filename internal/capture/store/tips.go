@@ -132,10 +132,10 @@ func (s *Store) checkTips(r *room) {
 	}
 }
 
-// endsWith reports whether a piece holds the last record of a run that may go on.
+// endsWith reports whether a piece holds the last record of a log's latest run.
 func (r *room) endsWith(p *piece) bool {
 	i, found := r.find(p.replica, p.epoch)
-	if r.gone || !found || r.fenced(p.replica, p.epoch) {
+	if r.gone || !found || r.succeeded(p.replica, p.epoch) {
 		return false
 	}
 	last := r.runs[i].held.last()

@@ -35,7 +35,8 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 		held    []Stretch
 	}{
 		"none":      {func(*testing.T, *Store) {}, nil, []Stretch{{1, 20}}},
-		"fence":     {func(_ *testing.T, s *Store) { Check(s.Claim([]Claim{{idOf(l, 2), []byte("x")}})) }, []Refusal{{0, ErrFenced}}, []Stretch{{1, 10}}},
+		"claim":     {func(_ *testing.T, s *Store) { Check(s.Claim([]Claim{{idOf(l, 2), []byte("x")}})) }, nil, []Stretch{{1, 20}}},
+		"successor": {func(t *testing.T, s *Store) { put(t, s, fork.Run(2, 11, 12)) }, []Refusal{{0, ErrSucceeded}}, []Stretch{{1, 20}}},
 		"later run": {func(t *testing.T, s *Store) { put(t, s, l.Run(1, 31, 40)) }, nil, []Stretch{{1, 20}, {31, 40}}},
 		"import":    {func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, l.Run(1, 11, 30)))) }, nil, []Stretch{{1, 30}}},
 		"import of a fork": {

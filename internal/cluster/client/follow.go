@@ -108,7 +108,7 @@ func (b *followMemory) fill(sequels []source.Sequel, room string, answer *protoc
 			return err
 		}
 		for i := range sequels {
-			sequels[i].Fill(spans)
+			sequels[i].Fill(slices.DeleteFunc(slices.Clone(spans), func(s history.Span) bool { return s.Epoch != sequels[i].Epoch }))
 		}
 	}
 	if !answer.Done() {

@@ -47,18 +47,19 @@ func (c *Client) Logs(ctx context.Context, room string) ([]*succession.Log, erro
 func (v *view) head(live map[protocol.Session]bool) source.Head {
 	head := source.Head{Members: succession.Members(v.logs)}
 	for _, l := range v.logs {
-		log := l.Describe(v.level == everyone)
-		// The records that the answers lack may be on nodes that didn't answer.
-		if v.level < whole && log.Tail != source.Closed && log.Tail != source.Sealed {
-			log.Tail = source.Unreachable
-		} else if log.Tail == source.Silent && live[l.Newest().Session] && begun(l) {
-			log.Tail = source.Live
-		}
-		if last := len(log.Missing) - 1; v.level < whole && last >= 0 && log.Missing[last].From > l.Tip.Pos {
-			log.Missing[last].Reason = source.Unavailable
-		}
-		if from := max(l.Exposed, l.Expired+1); v.level < whole && l.Exposed > 0 && from <= log.End {
-			log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
+		log := l.Describe(v.level == everyone, live)
+		if v.level < whole { // the records that the answers lack may be on nodes that didn't answer
+			for i := range log.Missing {
+				if log.Missing[i].Reason == source.Gap {
+					log.Missing[i].Reason = source.Unavailable
+				}
+			}
+			if exposed := l.Exposed(); len(l.Open) > 0 || exposed > log.End {
+				log.Tail = source.Unreachable
+			}
+			if from := max(l.Exposed(), l.Expired+1); l.Exposed() > 0 && from <= log.End {
+				log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
+			}
 		}
 		head.Logs = append(head.Logs, log)
 	}
@@ -73,12 +74,6 @@ func unavailableFrom(missing []source.Missing, last source.Range) []source.Missi
 		missing[n-1].To = min(missing[n-1].To, last.From-1)
 	}
 	return append(missing, source.Missing{Range: last, Reason: source.Unavailable})
-}
-
-// begun reports whether the newest run has taken up the log. Its session's
-// vouches say nothing about a claim that it has given up, or hasn't heard of.
-func begun(l *succession.Log) bool {
-	return l.Tip.Pos == 0 || l.Tip.Epoch == l.Newest().Epoch || l.Newest().Base.Pos > 0
 }
 
 // look polls a room's nodes, and remembers the view for the reads that follow.
@@ -107,8 +102,10 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 			// Likewise one node may have told of a close, and the others answered before the last records came.
 			doubts++
 		default:
-			if err := c.settleRivals(ctx, v); err != nil {
-				return nil, err
+			for _, log := range v.logs {
+				if log.Settle(ctx, roomStore{c, room}, room) != nil && ctx.Err() != nil { // any other failure is among its Missing
+					return nil, ctx.Err()
+				}
 			}
 			c.views.Add(room, v)
 			return v, nil
@@ -157,12 +154,14 @@ func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) 
 		}
 		var unasked []protocol.Session
 		for _, log := range v.logs {
-			run := log.Newest()
-			if run.Closed || (len(replicas) > 0 && !slices.Contains(replicas, log.Replica)) {
+			if len(replicas) > 0 && !slices.Contains(replicas, log.Replica) {
 				continue
 			}
-			if _, asked := fresh[run.Session]; !asked {
-				fresh[run.Session], unasked = false, append(unasked, run.Session)
+			// A run that the log has gone on from is waited for only if it lives.
+			for _, run := range log.Unended() {
+				if _, asked := fresh[run.Session]; !asked && (v.live[run.Session] || slices.Contains(log.Open, run)) {
+					fresh[run.Session], unasked = false, append(unasked, run.Session)
+				}
 			}
 		}
 		if len(unasked) == 0 || round == maxRounds || v.level < whole {

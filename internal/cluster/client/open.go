@@ -49,9 +49,7 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	for i, t := range tallies {
 		r := &results[i]
 		r.view, r.answers = &view{room: p.rooms[i], logs: succession.Resolve(t.answers), level: t.level}, t.answers
-		if logs := r.view.logs; len(logs) > 0 && logs[0].Newest().Epoch > claims[i].Claim.Epoch {
-			r.Later = logs[0].Newest().Epoch
-		} else if t.level < accept || len(logs) == 0 {
+		if t.level < accept || len(r.view.logs) == 0 {
 			r.Retry = t.err().Error()
 		}
 	}
@@ -67,7 +65,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	defer done()
 	claims := make([]protocol.LogClaim, len(request.Logs))
 	for i, d := range request.Logs {
-		claims[i] = protocol.LogClaim{Log: d.Log, Claim: protocol.Claim{Epoch: d.Epoch, Base: d.Base, End: d.End, Closed: d.Closed}}
+		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder()}
 	}
 	results, err := c.putClaims(ctx, claims, stored, stored)
 	var reply protocol.DeclareReply
@@ -77,7 +75,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	return reply, err
 }
 
-// Open fences the logs' earlier writers, and finds where each log stands.
+// Open claims a run on each log, and finds where it goes on from.
 func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protocol.OpenReply, error) {
 	reply := protocol.OpenReply{Logs: make([]protocol.Opened, len(request.Logs))}
 	var readers errgroup.Group
@@ -87,68 +85,62 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 		return reply, err
 	}
 	defer done()
-	spent, contested, err := c.screen(ctx, request, reply.Logs)
+	logs, levels, err := c.screen(ctx, request.Logs, reply.Logs)
 	if err != nil {
 		return reply, err
-	}
-	if len(contested) > 0 {
-		done() // a dead writer is waited for, which takes seconds and no work
-		if err := c.yieldToLive(ctx, request, contested, reply.Logs); err != nil {
-			return reply, err
-		}
-		if done, err = c.admit(ctx, len(request.Logs)); err != nil {
-			return reply, err
-		}
-		defer done()
 	}
 	var claims []protocol.LogClaim
-	var answers []*protocol.Opened
-	for i, o := range request.Logs {
-		if reply.Logs[i].Outcome.Done() {
-			claim := protocol.Claim{Epoch: o.Epoch, Session: request.Session, Members: o.Members, Spent: spent[i]}
-			claims, answers = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim}), append(answers, &reply.Logs[i])
+	var indexes []int
+	for i := range request.Logs {
+		o, outcome := &request.Logs[i], &reply.Logs[i].Outcome
+		if outcome.Later = logs[i].Admit(o); !outcome.Done() {
+			continue
 		}
+		claim := o.Claim(request.Session)
+		if logs[i] != nil && levels[i] >= whole && logs[i].Newest().Epoch < o.Epoch && logs[i].Settle(ctx, roomStore{c, o.Log.Room}, o.Log.Room) == nil {
+			claim.Spent = logs[i].Spent()
+		}
+		claims, indexes = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim}), append(indexes, i)
 	}
 	results, err := c.putClaims(ctx, claims, whole, majority)
-	if err == nil {
-		err = c.noteUnfenced(ctx, claims, results)
-	}
 	if err != nil {
 		return reply, err
 	}
-	for i, r := range results {
-		opened := answers[i]
-		if opened.Outcome = r.Outcome; !r.Done() {
-			continue
+	for k, r := range results {
+		o, opened := &request.Logs[indexes[k]], &reply.Logs[indexes[k]]
+		switch opened.Outcome = r.Outcome; {
+		case !r.Done():
+		case !o.Based && !r.view.logs[0].Holds(o): // something has come in between
+			opened.Outcome.Later = r.view.logs[0].Newest().Epoch
+		default:
+			readers.Go(func() (err error) {
+				if *opened, err = c.begin(ctx, r, o); err != nil {
+					opened.Outcome.Retry = err.Error()
+				}
+				return ctx.Err()
+			})
 		}
-		log := r.view.logs[0]
-		if before := len(log.Runs) - 2; before >= 0 {
-			opened.Closed = log.Runs[before].Closed && !log.Runs[before].Sealed
-		}
-		if opened.Base, opened.End = log.Tip, log.End; log.Tip.Pos == 0 {
-			continue
-		}
-		readers.Go(func() error {
-			if err := c.findTail(ctx, r, opened); err != nil {
-				opened.Outcome.Retry = err.Error()
-			}
-			return ctx.Err()
-		})
 	}
 	return reply, readers.Wait()
 }
 
-// noteUnfenced records which runs begin while an earlier writer might still save.
-func (c *Client) noteUnfenced(ctx context.Context, claims []protocol.LogClaim, results []claimed) error {
-	var indexes []int
-	for i, r := range results {
-		if r.Done() && r.view.level < whole {
-			claims[i].Claim.Unfenced, indexes = true, append(indexes, i)
+// screen looks at the logs before anything is claimed. One that doesn't exist is nil.
+func (c *Client) screen(ctx context.Context, openings []protocol.Opening, answers []protocol.Opened) (logs []*succession.Log, levels []level, err error) {
+	p := poll{want: whole, accept: majority}
+	replicas := make([]string, len(openings))
+	for i, o := range openings {
+		p.rooms, replicas[i] = append(p.rooms, o.Log.Room), o.Log.Replica
+	}
+	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes)})
+		return reply.Rooms, err
+	}
+	tallies, err := p.run(ctx, c)
+	for i, t := range tallies {
+		if t.level < majority {
+			answers[i].Outcome.Retry = t.err().Error()
 		}
+		logs, levels = append(logs, succession.Find(succession.Resolve(t.answers), replicas[i])), append(levels, t.level)
 	}
-	noted, err := c.putClaims(ctx, pick(claims, indexes), majority, majority)
-	for k := range noted {
-		results[indexes[k]].Outcome = noted[k].Outcome
-	}
-	return err
+	return logs, levels, err
 }

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -18,11 +18,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// need is the positions of one run that a read has yet to get.
-type need struct {
-	replica string
-	run     *succession.Run
-	left    succession.Set
+// roomStore is a room's runs as its nodes hold them.
+type roomStore struct {
+	*Client
+	room string
 }
 
 // fetched is a block whose checksum holds.
@@ -34,7 +33,7 @@ type fetched struct {
 // Read implements source.Source.
 func (c *Client) Read(ctx context.Context, room string, ranges []source.Range) (spans []history.Span, err error) {
 	err = c.withView(ctx, room, func(v *view) error {
-		spans, err = c.read(ctx, v, ranges)
+		spans, err = succession.Read(ctx, roomStore{c, room}, v.logs, ranges, v.level == everyone)
 		return err
 	})
 	return spans, err
@@ -79,27 +78,15 @@ func lacksOnly(err error, reason source.Reason) bool {
 	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != reason })
 }
 
-func (c *Client) read(ctx context.Context, v *view, ranges []source.Range) ([]history.Span, error) {
-	needs, err := v.plan(ranges)
-	if err != nil {
-		return nil, err
-	}
-	spans, err := c.readAll(ctx, v.room, needs)
-	var sound []history.Span
-	for i := range spans {
-		sound = v.appendSound(sound, &spans[i])
-	}
-	return sound, err
-}
-
-func (c *Client) readAll(ctx context.Context, room string, needs []need) ([]history.Span, error) {
+// Spans implements succession.Store.
+func (s roomStore) Spans(ctx context.Context, needs []succession.Need) ([]history.Span, error) {
 	var decoders errgroup.Group
 	decoders.SetLimit(runtime.GOMAXPROCS(0))
 	var decoded []*[]history.Span
 	var err error
 	for len(needs) > 0 && err == nil {
 		var blocks []fetched
-		blocks, needs, err = c.fetch(ctx, room, needs)
+		blocks, needs, err = s.fetch(ctx, s.room, needs)
 		for _, b := range blocks {
 			into := new([]history.Span)
 			decoded = append(decoded, into)
@@ -119,33 +106,9 @@ func (c *Client) readAll(ctx context.Context, room string, needs []need) ([]hist
 	return spans, nil
 }
 
-// eachSpan visits spans that cover some positions of a run, each once and in order.
-func (c *Client) eachSpan(ctx context.Context, log protocol.LogID, run *succession.Run, positions succession.Set, visit func(*history.Span) error) error {
-	const page = 1 << 14
-	for len(positions) > 0 {
-		next := positions.Intersect(succession.Between(0, positions[0].From+page-1))
-		spans, err := c.readAll(ctx, log.Room, []need{{log.Replica, run, next}})
-		if err != nil {
-			return err
-		}
-		spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != log.Replica || s.Epoch != run.Epoch })
-		slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
-		positions = positions.Without(next)
-		for i := range spans {
-			for _, part := range appendTrimmed(nil, &spans[i], next) {
-				if err := visit(&part); err != nil {
-					return err
-				}
-			}
-			next = next.Without(succession.Between(spans[i].First(), spans[i].Last()))
-		}
-	}
-	return nil
-}
-
-// EachRecord visits a run's records at some positions, superseded or not, in order.
-func (c *Client) EachRecord(ctx context.Context, log protocol.LogID, run *succession.Run, positions succession.Set, visit func(*history.Record) error) error {
-	return c.eachSpan(ctx, log, run, positions, func(s *history.Span) (err error) {
+// EachRecord visits all that can be read of a run, as its recorder wrote it, in order.
+func (c *Client) EachRecord(ctx context.Context, log protocol.LogID, run *succession.Run, visit func(*history.Record) error) error {
+	return succession.EachSpan(ctx, roomStore{c, log.Room}, succession.Need{Replica: log.Replica, Run: run, Left: run.Held}, func(s *history.Span) (err error) {
 		for i := 0; i < len(s.Records) && err == nil; i++ {
 			err = visit(&s.Records[i])
 		}
@@ -156,28 +119,49 @@ func (c *Client) EachRecord(ctx context.Context, log protocol.LogID, run *succes
 // Blocks implements block.Source.
 func (c *Client) Blocks(ctx context.Context, room string, r source.Range) (encoded [][]byte, err error) {
 	err = c.withView(ctx, room, func(v *view) error {
-		needs, err := v.plan([]source.Range{r})
-		if err != nil || len(needs) == 0 {
+		needs, err := succession.Plan(v.logs, []source.Range{r}, v.level == everyone)
+		if encoded = nil; err != nil || len(needs) == 0 {
 			return err
 		}
 		var blocks, more []fetched
 		first := needs[0]
-		for needs = needs[:1]; !first.covered(blocks).Has(first.left[0].From); blocks = append(blocks, more...) {
+		for needs = needs[:1]; !covered(first, blocks).Has(first.Left[0].From); blocks = append(blocks, more...) {
 			if more, needs, err = c.fetch(ctx, room, needs); err != nil {
 				return err
 			}
 		}
-		encoded, err = v.soundBlocks(blocks, first)
-		return err
+		unbroken := first.Left.Intersect(covered(first, blocks))[:1]
+		for i, b := range blocks {
+			if len(covered(first, blocks[i:i+1]).Intersect(unbroken)) > 0 {
+				if b.encoded, err = succession.PresentBlock(v.logs, b.Block, b.encoded); err != nil {
+					return err
+				}
+				encoded = append(encoded, b.encoded)
+			}
+		}
+		return nil
 	})
 	return encoded, err
 }
 
+// Compare checks records that were given again against those that are saved.
+func (c *Client) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
+	v, err := c.look(ctx, request.Log.Room, whole)
+	if err != nil {
+		return protocol.CompareReply{}, err
+	}
+	log := succession.Find(v.logs, request.Log.Replica)
+	if log == nil {
+		return protocol.CompareReply{}, fmt.Errorf("no log of replica %q", request.Log.Replica)
+	}
+	return log.Compare(ctx, roomStore{c, v.room}, request, v.level == everyone)
+}
+
 // fetch gets some of what is needed from one node, and returns what is left.
-func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetched, []need, error) {
+func (c *Client) fetch(ctx context.Context, room string, needs []succession.Need) ([]fetched, []succession.Need, error) {
 	var parts []protocol.Part
 	for _, n := range needs {
-		parts = append(parts, n.left.Parts(protocol.LogID{Room: room, Replica: n.replica}, n.run.Epoch)...)
+		parts = append(parts, n.Left.Parts(protocol.LogID{Room: room, Replica: n.Replica}, n.Run.Epoch)...)
 	}
 	first := needs[0]
 	holders, others := c.holders(room, first)
@@ -192,7 +176,7 @@ func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetche
 				blocks = append(blocks, fetched{b, encoded})
 			}
 		}
-		if !slices.ContainsFunc(needs, func(n need) bool { return len(n.left.Intersect(n.covered(blocks))) > 0 }) {
+		if !slices.ContainsFunc(needs, func(n succession.Need) bool { return len(n.Left.Intersect(covered(n, blocks))) > 0 }) {
 			return nil, errNoCopy
 		}
 		return blocks, nil
@@ -205,12 +189,12 @@ func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetche
 	}
 	if err != nil {
 		// Nodes note damage as they meet it, so the next view tells if that was the cause.
-		lacking := source.Range{Replica: first.replica, From: first.left[0].From, To: first.left[0].To}
+		lacking := first.Range()
 		return nil, nil, &source.MissingError{Missing: []source.Missing{{Range: lacking, Reason: source.Unavailable}}}
 	}
-	var rest []need
+	var rest []succession.Need
 	for _, n := range needs {
-		if n.left = n.left.Without(n.covered(blocks)); len(n.left) > 0 {
+		if n.Left = n.Left.Without(covered(n, blocks)); len(n.Left) > 0 {
 			rest = append(rest, n)
 		}
 	}
@@ -218,11 +202,11 @@ func (c *Client) fetch(ctx context.Context, room string, needs []need) ([]fetche
 }
 
 // covered returns the positions of the need's run that the blocks hold.
-func (n need) covered(blocks []fetched) succession.Set {
+func covered(n succession.Need, blocks []fetched) succession.Set {
 	var held []protocol.Interval
 	for _, b := range blocks {
 		for i := range b.Extents {
-			if e := &b.Extents[i]; e.Replica == n.replica && e.Epoch == n.run.Epoch {
+			if e := &b.Extents[i]; e.Replica == n.Replica && e.Epoch == n.Run.Epoch {
 				held = append(held, protocol.Interval{From: e.First, To: e.Last})
 			}
 		}
@@ -232,9 +216,9 @@ func (n need) covered(blocks []fetched) succession.Set {
 
 // holders orders the nodes to ask for a need: those known to hold its start,
 // in a random order that spreads a scan, and then any others that may.
-func (c *Client) holders(room string, n need) (nodes, others []string) {
-	for _, i := range rand.Perm(len(n.run.Copies)) {
-		if held := n.run.Copies[i]; held.Held.Has(n.left[0].From) {
+func (c *Client) holders(room string, n succession.Need) (nodes, others []string) {
+	for _, i := range rand.Perm(len(n.Run.Copies)) {
+		if held := n.Run.Copies[i]; held.Held.Has(n.Left[0].From) {
 			nodes = append(nodes, held.Node)
 		}
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
@@ -18,63 +18,55 @@ var (
 	ErrClosed = errors.New("it is closed already")
 )
 
-// Seal ends a log whose recorder is gone for good, at the last position known,
-// which it returns. It fences that recorder, and a later one may still continue the log.
+// Seal ends those of a log's runs whose recorders are gone for good, each at its last
+// position known, and returns where the log then ends. It stops no recorder: a run that brings more is open again.
 func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, error) {
-	v, err := c.look(ctx, id.Room, whole)
+	log, err := c.wholeLog(ctx, id, everyone)
 	if err != nil {
 		return 0, err
+	}
+	open := log.Unsealed()
+	if len(open) == 0 {
+		return log.End, ErrClosed
+	}
+	var claims []protocol.LogClaim
+	for _, run := range open {
+		if run.Abandoned || !c.alive(ctx, id.Room, run.Session) {
+			claims = append(claims, protocol.LogClaim{Log: id, Claim: protocol.Claim{Epoch: run.Epoch, End: run.Last.To, Sealed: true}})
+		}
+	}
+	if len(claims) == 0 {
+		return 0, ErrAlive
+	}
+	results, err := c.putClaims(ctx, claims, stored, stored)
+	if err != nil {
+		return 0, err
+	}
+	for _, r := range results {
+		if !r.Done() {
+			return 0, fmt.Errorf("%w: %s", source.ErrUnavailable, r.Retry)
+		}
+	}
+	if log, err = c.wholeLog(ctx, id, whole); err != nil {
+		return 0, err
+	}
+	return log.End, nil
+}
+
+// wholeLog returns a log with all that is saved of it, and whatever else the nodes that answer have.
+func (c *Client) wholeLog(ctx context.Context, id protocol.LogID, want level) (*succession.Log, error) {
+	v, err := c.look(ctx, id.Room, want)
+	if err != nil {
+		return nil, err
 	}
 	log := succession.Find(v.logs, id.Replica)
 	switch {
 	case log == nil:
-		return 0, errors.New("no such replica")
+		return nil, errors.New("no such replica")
 	case v.level < whole:
-		return 0, source.ErrUnavailable
-	case log.Newest().Closed:
-		return log.End, ErrClosed
-	case c.alive(ctx, id.Room, log.Newest().Session) && !c.forsaken(ctx, id, log):
-		return 0, ErrAlive
+		return nil, source.ErrUnavailable
 	}
-	claim := protocol.Claim{Epoch: protocol.NextEpoch(log.Newest().Epoch), Closed: true, Sealed: true}
-	reply, err := c.Open(ctx, protocol.OpenRequest{Logs: []protocol.Opening{{Log: id, Epoch: claim.Epoch}}})
-	if err != nil {
-		return 0, err
-	}
-	opened := reply.Logs[0]
-	if err := outcomeError(opened.Outcome); err != nil {
-		return 0, err
-	}
-	claim.Base, claim.End = opened.Base, opened.End
-	results, err := c.putClaims(ctx, []protocol.LogClaim{{Log: id, Claim: claim}}, stored, stored)
-	if err != nil {
-		return 0, err
-	}
-	return claim.End, outcomeError(results[0].Outcome)
-}
-
-// forsaken reports whether a live recorder has given up its claim to a log, as the
-// loser of two writers may. It has saved all that it accepted, and yet hasn't begun the run.
-func (c *Client) forsaken(ctx context.Context, id protocol.LogID, log *succession.Log) bool {
-	if begun(log) || !c.flushed(ctx, id.Room, log.Newest().Session) || wait.For(ctx, patience) != nil {
-		return false
-	}
-	v, err := c.look(ctx, id.Room, whole)
-	if err != nil || v.level < whole {
-		return false
-	}
-	now := succession.Find(v.logs, id.Replica)
-	return now != nil && now.Newest().Epoch == log.Newest().Epoch && !begun(now)
-}
-
-func outcomeError(o protocol.Outcome) error {
-	switch {
-	case o.Later != 0:
-		return ErrAlive
-	case o.Retry != "":
-		return fmt.Errorf("%w: %s", source.ErrUnavailable, o.Retry)
-	}
-	return nil
+	return log, nil
 }
 
 // OpenLogs lists the replicas of a room whose logs a session holds open.
@@ -84,7 +76,7 @@ func (c *Client) OpenLogs(ctx context.Context, room string, session protocol.Ses
 		return nil, err
 	}
 	for _, log := range v.logs {
-		if run := log.Newest(); run.Session == session && !run.Closed {
+		if slices.ContainsFunc(log.Unsealed(), func(run *succession.Run) bool { return run.Session == session }) {
 			replicas = append(replicas, log.Replica)
 		}
 	}

@@ -23,26 +23,22 @@ func (c *Client) Checkpoint(ctx context.Context, room, replica string, pos histo
 		}
 	}
 	err = c.withView(ctx, room, func(v *view) error {
-		found, err = c.checkpoint(ctx, v, replica, pos)
+		if log := succession.Find(v.logs, replica); log != nil {
+			found, err = log.Checkpoint(ctx, roomStore{c, room}, pos)
+		}
 		return err
 	})
 	return found, err
 }
 
-func (c *Client) checkpoint(ctx context.Context, v *view, replica string, pos history.Pos) (history.Checkpoint, error) {
-	log := succession.Find(v.logs, replica)
-	if log == nil || pos == 0 {
-		return history.Checkpoint{}, nil
-	} else if pos < log.Expired {
-		gone := source.Range{Replica: replica, From: 1, To: log.Expired}
-		return history.Checkpoint{}, &source.MissingError{Missing: []source.Missing{{Range: gone, Reason: source.Expired}}}
-	}
-	s := newSearch(v.room, log, max(log.Expired, 1), pos)
+// Checkpoint implements succession.Store.
+func (r roomStore) Checkpoint(ctx context.Context, needs []succession.Need, exists bool) (history.Checkpoint, error) {
+	c, s := r.Client, newSearch(r.room, needs)
 	slices.Reverse(s.parts)
 	var denied atomic.Bool
 	ask := func(ctx context.Context, node *wire.Peer) (history.Checkpoint, error) {
 		checkpoint, err := protocol.Checkpoint.Call(ctx, node, s.parts)
-		if err == nil && checkpoint.Pos < log.Expired {
+		if err == nil && exists && checkpoint.Pos == 0 {
 			err = errNoCopy
 			denied.Store(true)
 		}
@@ -74,18 +70,22 @@ func (c *Client) SeekTime(ctx context.Context, room, replica string, t time.Time
 		if first = 1; log == nil {
 			return nil
 		}
-		s := newSearch(room, log, log.Expired+1, log.End)
-		found, err := consult(ctx, c, s, func(ctx context.Context, node *wire.Peer) (history.Pos, error) {
-			return protocol.Seek.Call(ctx, node, protocol.SeekRequest{Parts: s.parts, Time: nanos})
-		})
 		first = log.End + 1
-		for _, pos := range found {
-			if pos > 0 {
-				first = min(first, pos)
+		for _, g := range log.Groups(func(succession.Piece) succession.Set { return succession.Between(log.Expired+1, log.End) }) {
+			s := newSearch(room, g.Needs)
+			found, err := consult(ctx, c, s, func(ctx context.Context, node *wire.Peer) (history.Pos, error) {
+				return protocol.Seek.Call(ctx, node, protocol.SeekRequest{Parts: s.parts, Time: nanos})
+			})
+			for _, pos := range found {
+				if pos > 0 {
+					first = min(first, pos+g.Move.By)
+				}
+			}
+			if settled = first <= log.End; settled || err != nil {
+				return err
 			}
 		}
-		settled = first <= log.End
-		return err
+		return nil
 	}
 	if err = c.withView(ctx, room, seek); err == nil && !settled {
 		c.views.Remove(room)
@@ -103,17 +103,14 @@ type search struct {
 	complete, partial []string
 }
 
-func newSearch(room string, log *succession.Log, from, to history.Pos) *search {
-	s := &search{Range: source.Range{Replica: log.Replica, From: from, To: to}}
+func newSearch(room string, needs []succession.Need) *search {
+	first, last := needs[0], needs[len(needs)-1]
+	s := &search{Range: source.Range{Replica: first.Replica, From: first.Range().From, To: last.Range().To}}
 	runsHeld := map[string]int{}
-	for _, p := range log.Pieces {
-		if p.From > to || p.To < from {
-			continue
-		}
-		part := protocol.Part{Log: protocol.LogID{Room: room, Replica: log.Replica}, Epoch: p.Run.Epoch, From: max(from, p.From), To: min(to, p.To)}
-		s.parts = append(s.parts, part)
-		wanted := succession.Between(max(part.From, log.Expired+1), part.To).Intersect(p.Run.Held)
-		for _, held := range p.Run.Copies {
+	for _, n := range needs {
+		s.parts = append(s.parts, n.Left.Parts(protocol.LogID{Room: room, Replica: n.Replica}, n.Run.Epoch)...)
+		wanted := n.Left.Intersect(n.Run.Held).Without(succession.Between(0, n.Run.Expired()))
+		for _, held := range n.Run.Copies {
 			if len(wanted.Without(held.Held)) == 0 {
 				runsHeld[held.Node]++
 			}
@@ -123,7 +120,7 @@ func newSearch(room string, log *succession.Log, from, to history.Pos) *search {
 		}
 	}
 	for _, i := range rand.Perm(len(s.partial)) {
-		if node := s.partial[i]; runsHeld[node] == len(s.parts) {
+		if node := s.partial[i]; runsHeld[node] == len(needs) {
 			s.complete = append(s.complete, node)
 		}
 	}
@@ -133,7 +130,6 @@ func newSearch(room string, log *succession.Log, from, to history.Pos) *search {
 // consult returns one complete node's answer or, if there is no such node, every node's.
 func consult[T any](ctx context.Context, c *Client, s *search, ask call[T]) (found []T, err error) {
 	switch {
-	case len(s.parts) == 0:
 	case len(s.complete) > 0:
 		limit := callTimeout
 		if len(s.complete) == 1 {

@@ -11,18 +11,19 @@
 //
 // # Runs
 //
-// A log is written in runs. Each has an epoch that no other writer has, so a
-// position within a run names one record for ever. A run starts from a Base in
-// an earlier run, and supersedes whatever that run holds beyond it.
+// A run is one opening of a log by one recorder. Each has an epoch that no other
+// has, so an epoch and a position name one record for ever. Nodes take whatever
+// any run sends, and package succession works out what the runs make together.
 //
 // # A recorder's rules
 //
 //  1. Pick a random Session when starting.
-//  2. Open each log with NextEpoch(0). Any node coordinates the call: ask the
+//  2. Open each log with EpochAt(now). Any node coordinates the call: ask the
 //     room's first home, and the next one too if it is slow or fails. Repeating
-//     a call is harmless. If the answer is Later, try NextEpoch(Later).
-//  3. If the Tail is not empty, Declare it as the run's Base before appending,
-//     and before reporting any position as saved. A run has one Base for ever.
+//     a call is harmless. If the answer is Later, try NextEpoch(Later), or ask
+//     as Overtaken if that run began while this one was on its way.
+//  3. Declare the run's Base and After, and whether it is Numbered, before
+//     appending. A run has one Base for ever.
 //  4. Saved positions that are given again go to Compare, not Append.
 //  5. Append each pack to the room's homes, or in a backlog to two of them, and to
 //     further candidates while fewer than two homes answer. Send a node a span
@@ -32,9 +33,8 @@
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
 //     nothing. The new map has arrived with it: send again. Nor does one
 //     count once another answer has named a later incarnation of its node.
-//  7. A span refused as Fenced ends the run. Open the log again, as Meek and
-//     with Resumes: that succeeds if the other writer is dead and wrote nothing.
-//     If the Base then lies in a run after one's own, give up without declaring it.
+//  7. A run that counts its positions, and is given a record after a node has
+//     called it Succeeded, declares that it is Rivalled. It goes on saving.
 //  8. To close a log, wait until its records are saved and Declare its End.
 //     Declare an End without Closed for records that were lost at the tail.
 //  9. Keep one Vouch call open to every node. When it returns a token, wait
@@ -44,17 +44,16 @@
 //     some logs are slow, echo it with their partitions as Behind, and again
 //     when they have caught up.
 //
-// What a dead recorder left in its spool may be appended and declared under
-// its old epochs, with no Open and no vouch.
+// What a dead recorder left in its spool is sent under its own epochs, after an
+// Open that finds how far each run has got. No session vouches for it.
 //
 // # A node's rules
 //
 //  1. Acknowledge only what is fsynced, and read the map's version and the
 //     Incarnations afterwards. After a start, first hear from a peer.
-//  2. Once a run is claimed, refuse spans of earlier runs from recorders.
-//  3. Open first looks whether the epoch Succeeds the newest. Then it fences all
-//     candidates but one, so that the old writer can save nothing more, and sees
-//     to it that the Tail is on two nodes. Its claim names the runs that are Spent.
+//  2. Refuse a span only if it contradicts what is held of its own run.
+//  3. Open saves its claim on most of the homes, and sees to it that the Tail is
+//     on two nodes. The claim names the runs that are Spent.
 //  4. After a start, call a partition Ready only once its peers' copies have
 //     been fetched; after a change of map, call it Settled only then. After the
 //     loss of data, tell every node of a new incarnation and then copy from it,

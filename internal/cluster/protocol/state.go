@@ -8,20 +8,69 @@ import (
 	"example.com/splitpoint/history"
 )
 
-// Claim is what is known of a run, apart from its records.
+// Claim is what is known of a run, apart from its records. Its positions are the run's own.
 type Claim struct {
 	_       struct{} `cbor:",toarray"`
 	Epoch   uint64
 	Session Session
 	Members []string
 	Base    Base
-	End     history.Pos
-	Closed  bool
-	Sealed  bool // an operator closed it for a recorder that is gone
-	// Unfenced says that the run was opened without all candidates but one, so
-	// an earlier run may have saved records beyond Base.
+	End     history.Pos // the run has positions up to this one, captured or not
+	Closed  bool        // and no more, by its recorder's word
+	Sealed  bool        // or by an operator's, which a record past End voids
+	// Unfenced says of a Fencing run that it was opened without all candidates but
+	// one, so an earlier run may have saved records beyond Base.
 	Unfenced bool
 	Spent    Spent
+
+	// Fencing says that a release wrote the run whose openings stopped earlier
+	// writers. It ends the runs before it at its Base.
+	Fencing bool
+	// Tag is random, and names the run before it has an epoch. A Fencing run has none.
+	Tag uint64
+	// After is the position from which the run counts, unless it is Numbered.
+	After     history.Pos
+	Numbered  bool // its host gives the positions
+	Concludes bool // its host says that the earlier runs are over too
+	Abandoned bool // it has dropped records, so its session's vouches don't cover it
+	Rivalled  bool // its host gave it a record after a later run was known to have some
+}
+
+// claimVersion leads a stored claim. Version 1 ends before Fencing.
+const claimVersion = 2
+
+// EncodeClaim returns a claim as it is stored.
+func EncodeClaim(c Claim) []byte {
+	stored := Encode(c)
+	stored[0] = claimVersion
+	return stored
+}
+
+// DecodeClaim reads a stored claim of any version.
+func DecodeClaim(stored []byte) (c Claim, err error) {
+	switch {
+	case len(stored) > 0 && stored[0] == claimVersion:
+		err = decoder.Unmarshal(stored[1:], &c)
+	case len(stored) > 0 && stored[0] == 1:
+		var old struct {
+			_                        struct{} `cbor:",toarray"`
+			Epoch                    uint64
+			Session                  Session
+			Members                  []string
+			Base                     Base
+			End                      history.Pos
+			Closed, Sealed, Unfenced bool
+			Spent                    Spent
+		}
+		err = decoder.Unmarshal(stored[1:], &old)
+		c = Claim{
+			Epoch: old.Epoch, Session: old.Session, Members: old.Members, Base: old.Base, End: old.End,
+			Closed: old.Closed, Sealed: old.Sealed, Unfenced: old.Unfenced, Spent: old.Spent, Fencing: true,
+		}
+	default:
+		err = ErrMalformed
+	}
+	return c, err
 }
 
 // Spent names earlier runs of a log that no reader will need again. Nodes forget
@@ -64,7 +113,16 @@ func (c Claim) Merge(other Claim) Claim {
 		c.Base = other.Base
 	}
 	c.End, c.Spent = max(c.End, other.End), c.Spent.merge(other.Spent)
-	c.Closed, c.Sealed, c.Unfenced = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Unfenced || other.Unfenced
+	c.Tag, c.After = max(c.Tag, other.Tag), max(c.After, other.After)
+	c.Closed, c.Sealed, c.Concludes = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Concludes || other.Concludes
+	c.Fencing, c.Unfenced = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced
+	c.Numbered, c.Abandoned, c.Rivalled = c.Numbered || other.Numbered, c.Abandoned || other.Abandoned, c.Rivalled || other.Rivalled
+	return c
+}
+
+// ByRecorder leaves out what only a node or an operator may say of a run.
+func (c Claim) ByRecorder() Claim {
+	c.Sealed, c.Fencing, c.Unfenced, c.Spent = false, false, false, Spent{}
 	return c
 }
 

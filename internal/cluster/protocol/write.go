@@ -40,22 +40,18 @@ type LogID struct {
 	Room, Replica string
 }
 
-// An epoch's high bits are its generation. Its low bits are random, so that two
-// writers who saw the same epoch don't pick the same next one.
-const randomBits = 1<<40 - 1
+// An epoch is the Unix time in microseconds at which a host opened the log, and
+// then some random bits. So runs that race to the nodes still line up as their hosts did.
+const randomBits = 12
 
-// NextEpoch returns an epoch of the generation after the given one's.
-func NextEpoch(after uint64) uint64 { return LastOfGeneration(after) + 1 + rand.Uint64N(randomBits) }
+// EpochAt returns an epoch for a run that begins at some time.
+func EpochAt(t time.Time) uint64 { return NextEpoch(uint64(t.UnixMicro()) << randomBits) }
 
-// LastOfGeneration returns the highest epoch of the given one's generation.
-func LastOfGeneration(epoch uint64) uint64 { return epoch | randomBits }
+// NextEpoch returns an epoch a little above the given one, for a run whose clock is behind.
+func NextEpoch(after uint64) uint64 { return after + 1 + rand.Uint64N(1<<randomBits) }
 
-// Succeeds reports whether an epoch was chosen in knowledge of another: it is of
-// a later generation, or counts on from it. One that is higher by mere luck may
-// be the call of a recorder that died before the other began.
-func Succeeds(epoch, other uint64) bool {
-	return epoch > LastOfGeneration(other) || (epoch >= other && epoch-other < 1<<16)
-}
+// EpochTime is about when a run began, by its recorder's clock or an earlier run's.
+func EpochTime(epoch uint64) time.Time { return time.UnixMicro(int64(epoch >> randomBits)) }
 
 // OpenRequest starts a run on each of some logs.
 type OpenRequest struct {
@@ -63,17 +59,21 @@ type OpenRequest struct {
 	Logs    []Opening
 }
 
-// Opening asks for one log.
+// Opening asks for one log. If a run of this Tag or Epoch has it already, that run goes on.
 type Opening struct {
-	_       struct{} `cbor:",toarray"`
-	Log     LogID
-	Epoch   uint64
-	Members []string // the room's replicas, if the recorder knows them
-	// Meek yields if another session holds the log and is alive.
-	Meek bool
-	// Resumes, unless zero, is the epoch of the caller's run, which was fenced.
-	// The opening yields if any run since then has added to the log, or closed it.
-	Resumes uint64
+	_         struct{} `cbor:",toarray"`
+	Log       LogID
+	Epoch     uint64
+	Tag       uint64
+	Members   []string // the room's replicas, if the recorder knows them
+	Numbered  bool     // as in Claim, if the recorder knows it
+	Overtaken bool     // the run takes its place before any of a higher epoch
+	Based     bool     // the run has its Base, even if that is the log's start
+}
+
+// Claim returns what the opening says of its run.
+func (o *Opening) Claim(session Session) Claim {
+	return Claim{Epoch: o.Epoch, Tag: o.Tag, Session: session, Members: o.Members, Numbered: o.Numbered}
 }
 
 // OpenReply answers for each log, in order.
@@ -82,8 +82,7 @@ type OpenReply struct{ Logs []Opened }
 // Outcome says how a coordinated call went for one log.
 type Outcome struct {
 	_ struct{} `cbor:",toarray"`
-	// Later, unless zero, is an epoch that an opening has to succeed. If it is no
-	// higher than the one asked for, the opening has yielded, and would again.
+	// Later, unless zero, is the epoch of a run that an opening has to follow, unless it was Overtaken.
 	Later uint64
 	// Retry, unless empty, says why the call could not be completed for now.
 	Retry string
@@ -92,41 +91,33 @@ type Outcome struct {
 // Done reports whether the call took effect.
 func (o Outcome) Done() bool { return o.Later == 0 && o.Retry == "" }
 
-// Opened is the answer for one log. Tail and Base count only if Outcome.Done.
+// Opened is the answer for one log. The rest counts only if Outcome.Done.
 type Opened struct {
 	_       struct{} `cbor:",toarray"`
 	Outcome Outcome
-	// Tail is where the log stands after its last record, all of which is saved.
+	Epoch   uint64 // the run's
+	// Base and After are for the run's Claim.
+	Base  Base
+	After history.Pos
+	// Tail is where the run goes on from: its last record, or else its Base. All up to there is saved.
 	Tail history.Checkpoint
-	// Base is Tail's place, to be declared unless its Pos is zero.
-	Base Base
-	// End is Tail.Pos, or more if the positions between were declared lost. The
-	// next span's Gap counts from Tail.Pos all the same.
-	End history.Pos
-	// Closed says that the run before this one was closed by its own writer.
-	Closed bool
+	// End is the last position that the earlier runs are known to have, and Unended says that they may have more.
+	End     history.Pos
+	Unended bool
+	// Partial says that nodes which may hold more have not answered.
+	Partial bool
 }
 
-// Base is the record after which a run begins.
+// Base is the log's last record as a run found it, from which the run's chain goes on.
 type Base struct {
 	_     struct{} `cbor:",toarray"`
 	Pos   history.Pos
 	Chain history.ChainHash
-	Epoch uint64 // of the run that holds the record
+	Epoch uint64 // of the run that holds the record; zero if that is moved, and so has it under another position or hash
 }
 
-// DeclareRequest saves what writers say about their runs.
-type DeclareRequest struct{ Logs []Declaration }
-
-// Declaration adds to what is known of a run. Zero fields add nothing.
-type Declaration struct {
-	_      struct{} `cbor:",toarray"`
-	Log    LogID
-	Epoch  uint64
-	Base   Base
-	End    history.Pos // the log has positions up to this one, captured or not
-	Closed bool        // and the run adds no more
-}
+// DeclareRequest adds to what is known of some runs. Zero fields add nothing.
+type DeclareRequest struct{ Logs []LogClaim }
 
 // DeclareReply answers for each log, in order.
 type DeclareReply struct{ Logs []Outcome }
@@ -160,12 +151,13 @@ type AppendReply struct {
 	Map          uint64 // the version of the node's map
 	Refused      []Refusal
 	Incarnations Incarnations `cbor:",omitempty"`
+	// Succeeded lists the spans, all taken, whose logs have records of a later run.
+	Succeeded []int `cbor:",omitempty"`
 }
 
-// Refusal says that a node has not taken a span.
+// Refusal says that a node has not taken a span, which contradicts what it holds of that run.
 type Refusal struct {
 	Span   int    // its index in the pack
-	Fenced bool   // a later run has the log; otherwise the span contradicts what the node holds
 	Detail string // for people
 }
 

@@ -8,17 +8,28 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// Run is one run, as all the nodes together hold it.
+// Run is one run, as all the nodes together hold it. Its positions are its own.
 type Run struct {
 	protocol.Claim
 	Copies []Copy
 	Held   Set             // readable on some node
 	Last   protocol.Extent // the one that reaches furthest; zero if there are no records
 
-	gaps     Set
-	damaged  Set
-	restores []history.Pos
-	links    []link
+	gaps       Set
+	damaged    Set
+	restores   []history.Pos
+	links      []link
+	askedTwice bool // it has left a claim under a lower epoch
+	layout
+}
+
+// layout is a run's place in its log.
+type layout struct {
+	limit    history.Pos // its records past this are superseded
+	built    history.Pos // a later run has gone on from this record
+	shift    history.Pos // the log's positions less its own, modulo 2^64
+	gapAfter history.Pos // the log's position that stands for its unknown end, if it is Followed
+	supplies Set         // in the log's positions
 }
 
 // Copy is the part of a run that one node can serve.
@@ -27,8 +38,7 @@ type Copy struct {
 	Held    Set
 	Expired history.Pos
 
-	damaged   Set
-	base, end history.Pos // by the node's claim
+	damaged Set
 }
 
 // link is someone's word on the chain hash after a position.
@@ -40,7 +50,7 @@ type link struct {
 func (r *Run) add(node string, held *protocol.Run) {
 	r.Claim = r.Merge(held.Claim)
 	readable := Readable(held)
-	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired, damaged: held.Damaged, base: held.Claim.Base.Pos, end: held.Claim.End})
+	r.Copies = append(r.Copies, Copy{Node: node, Held: readable, Expired: held.Expired, damaged: held.Damaged})
 	r.Held = r.Held.Union(readable)
 	r.damaged = r.damaged.Union(held.Damaged)
 	r.restores = append(r.restores, held.Restores...)
@@ -56,18 +66,42 @@ func (r *Run) add(node string, held *protocol.Run) {
 }
 
 // begun reports whether the run's writer has done more than claim it.
-func (r *Run) begun() bool { return r.Last.To > 0 || r.Base.Pos > 0 || r.End > 0 || r.Closed }
+func (r *Run) begun() bool { return max(r.Last.To, r.Base.Pos, r.After, r.End) > 0 || r.Closed }
 
-// firstBreak returns the first position at which the run's copies are not known
-// to be one chain, given that they contradict each other; or zero.
-func (r *Run) firstBreak() history.Pos {
+// Ended reports whether the run is known to bring no more. One that no node knows of won't.
+func (r *Run) Ended() bool { return r.Closed || (r.Sealed && r.Last.To <= r.End) || len(r.Copies) == 0 }
+
+// counts reports whether the run's positions are automatic. One with no Tag is from before runs could move.
+func (r *Run) counts() bool { return r.Tag != 0 && !r.Numbered }
+
+// start is the position after which the run's records may lie.
+func (r *Run) start() history.Pos {
+	if r.counts() {
+		return max(r.After, r.Base.Pos)
+	}
+	return r.Base.Pos
+}
+
+// reach is the last position that the run is known to have, or zero.
+func (r *Run) reach() history.Pos {
+	if reach := max(min(max(r.Last.To, r.built), r.limit), r.End); !r.counts() || reach > r.start() {
+		return reach
+	}
+	return 0
+}
+
+// held is Held in the log's positions.
+func (r *Run) held() Set { return r.Held.Intersect(Between(r.start()+1, history.MaxPos)).plus(r.shift) }
+
+// contradictsItself reports whether the run's copies, and the runs that go on from it, are not one chain.
+func (r *Run) contradictsItself() bool {
 	slices.SortFunc(r.links, func(a, b link) int { return cmp.Compare(a.pos, b.pos) })
 	for i := 1; i < len(r.links); i++ {
 		if a, b := r.links[i-1], r.links[i]; a.pos == b.pos && a.chain != b.chain {
-			return r.Base.Pos + 1
+			return r.limit > 0
 		}
 	}
-	return 0
+	return false
 }
 
 // holes returns the positions in a range that were captured, but that no node can serve.
@@ -75,9 +109,9 @@ func (r *Run) holes(from, to history.Pos) Set {
 	return Between(from, to).Without(r.Held).Without(r.gaps)
 }
 
-// expired keeps as much as the nodes still can serve, since they expire records
+// Expired is the run's last position past retention. It keeps as much as the nodes still can serve, since they expire records
 // at different moments, and by clocks that may be wrong.
-func (r *Run) expired() history.Pos {
+func (r *Run) Expired() history.Pos {
 	var latest history.Pos
 	for _, c := range r.Copies {
 		latest = max(latest, c.Expired)

@@ -63,6 +63,15 @@ func (s Set) Without(other Set) Set {
 // Intersect returns the positions in both sets.
 func (s Set) Intersect(other Set) Set { return s.Without(s.Without(other)) }
 
+// plus moves the positions, modulo 2^64. None may pass zero.
+func (s Set) plus(distance history.Pos) Set {
+	moved := slices.Clone(s)
+	for i := range moved {
+		moved[i].From, moved[i].To = moved[i].From+distance, moved[i].To+distance
+	}
+	return moved
+}
+
 // Has reports whether pos is in the set.
 func (s Set) Has(pos history.Pos) bool {
 	i := s.search(pos)

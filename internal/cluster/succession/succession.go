@@ -1,23 +1,29 @@
-// Package succession works out what a log is from what several nodes hold of it.
-// It does no I/O.
+// Package succession works out what a log is from the runs that nodes hold of it.
 //
-// Each run names the record after which it begins, so the newest run that has
-// begun picks one path back to the log's start:
+// Nodes take whatever any run sends, so the meaning lies here. The runs are laid
+// down in order of epoch, each by its kind:
 //
-//	run 1   1 ........ 100 101 102        101-102 are superseded
-//	run 2                  101 ... 250    Base is 100 in run 1
-//	run 3                              (claimed only: it says how the log ends)
+//   - A run whose host gives the positions lies where those say. What an earlier run
+//     has there stays, and where the two differ the log is forked. If it gets as far
+//     as the earlier runs do, their end is no longer unknown.
+//   - A run that counts its positions follows all of the earlier runs. While the end of
+//     one of those is unknown, a gap of one position stands for what it may yet bring.
+//
+// So a late tail moves the counted runs after it (history.Move):
+//
+//	as written            1 .. 100 101 102        run 1, which closed late
+//	                               gap 102 .. 250 run 2
+//	before the tail came  1 .. 100 gap 102 .. 250
+//	and after             1 .. 100 101 102 103 .. 251
 package succession
 
 import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // Answer is what one node holds of a room.
@@ -26,7 +32,8 @@ type Answer struct {
 	protocol.Holding
 }
 
-// Log is one log, as all the nodes together hold it.
+// Log is one log, as all the nodes together hold it. Its positions are the reader's.
+// Its chain hashes, and whether it is forked, are known once it has been through Settle.
 type Log struct {
 	Replica string
 	Runs    []*Run // in order of epoch; never empty
@@ -34,26 +41,42 @@ type Log struct {
 	Tip     protocol.Base // the last record
 	Expired history.Pos
 	End     history.Pos
-	// Rivals are records that an earlier writer may have had acknowledged after
-	// a later run took over. Unless they equal the log's own, it is forked there.
-	Rivals []Piece
-	// Exposed is the first position at which there can be such records, or zero.
-	Exposed history.Pos
 
-	broken Set
-	oldest uint64 // see protocol.Spent
+	// Of the runs whose end is unknown, Open are those on which the log's end depends,
+	// Followed those after which it has a gap, and Outrun those that another has gone on from.
+	Open, Followed, Outrun []*Run
+
+	sealed             bool
+	captured, readable Set
+	broken, unsure     Set
+	overlaps           []overlap
+	oldest             uint64 // see protocol.Spent
 }
 
-// Piece is the stretch of a log that one run supplies.
+// overlap is positions at which two runs both have records.
+type overlap struct {
+	earlier, later *Run
+	positions      Set
+}
+
+// Piece is a stretch of a log that one run supplies, with any gaps that lie inside.
 type Piece struct {
 	Run      *Run
 	From, To history.Pos
+	Move     history.Move
+
+	gap uint64 // since the piece before
 }
 
 // Positions returns the piece's positions.
 func (p Piece) Positions() Set { return Between(p.From, p.To) }
 
-// Resolve merges the nodes' answers into logs, in order of replica.
+// Stored returns the positions that its run gave to some of the piece's.
+func (p Piece) Stored(positions Set) Set { return positions.Intersect(p.Positions()).plus(-p.Move.By) }
+
+func (p Piece) moved() bool { return p.Move != history.Move{} }
+
+// Resolve merges the nodes' answers into logs, in order of replica. It does no I/O.
 func Resolve(answers []Answer) []*Log {
 	var logs []*Log
 	for _, answer := range answers {
@@ -71,7 +94,8 @@ func Resolve(answers []Answer) []*Log {
 		}
 	}
 	for _, log := range logs {
-		log.trace()
+		log.dropVoid()
+		log.layOut()
 	}
 	return logs
 }
@@ -88,172 +112,179 @@ func search(logs []*Log, replica string) (int, bool) {
 	return slices.BinarySearchFunc(logs, replica, func(l *Log, name string) int { return strings.Compare(l.Replica, name) })
 }
 
+func (l *Log) search(epoch uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.Runs, epoch, func(r *Run, e uint64) int { return cmp.Compare(r.Epoch, e) })
+}
+
+// Run returns the run of an epoch, or nil.
+func (l *Log) Run(epoch uint64) *Run {
+	if i, found := l.search(epoch); found {
+		return l.Runs[i]
+	}
+	return nil
+}
+
 // run returns the run of an epoch, adding it if need be.
 func (l *Log) run(epoch uint64) *Run {
-	i, found := slices.BinarySearchFunc(l.Runs, epoch, func(r *Run, e uint64) int { return cmp.Compare(r.Epoch, e) })
+	i, found := l.search(epoch)
 	if !found {
 		l.Runs = slices.Insert(l.Runs, i, &Run{Claim: protocol.Claim{Epoch: epoch}})
 	}
 	return l.Runs[i]
 }
 
-// Newest returns the run that holds the log now.
+// Newest returns the last of the runs.
 func (l *Log) Newest() *Run { return l.Runs[len(l.Runs)-1] }
 
-// trace follows the bases back from the newest run that has begun.
-func (l *Log) trace() {
-	var run *Run
-	for _, r := range l.Runs {
-		if r.begun() {
-			run = r
-		}
-		l.oldest = max(l.oldest, r.Spent.Oldest)
+// before returns the log that the runs below an epoch make. It may have none.
+func (l *Log) before(epoch uint64) *Log {
+	n, _ := l.search(epoch)
+	short := &Log{Replica: l.Replica, oldest: l.oldest}
+	for _, r := range l.Runs[:n] {
+		short.Runs = append(short.Runs, new(*r))
 	}
-	if run == nil {
-		return
-	}
-	l.Tip = run.Base
-	if run.Last.To > run.Base.Pos {
-		l.Tip = protocol.Base{Pos: run.Last.To, Chain: run.Last.Chain, Epoch: run.Epoch}
-	}
-	l.End = l.Tip.Pos
-	for _, r := range l.Runs {
-		if r.Epoch >= l.Tip.Epoch {
-			l.End = max(l.End, r.End)
-		}
-	}
-	for to := l.Tip.Pos; ; {
-		base := run.Base
-		if base.Pos > 0 {
-			run.links = append(run.links, link{base.Pos, base.Chain})
-		}
-		if to > base.Pos {
-			l.Pieces = append(l.Pieces, Piece{Run: run, From: base.Pos + 1, To: to})
-			l.Expired = max(l.Expired, min(to, run.expired()))
-		}
-		if from := run.firstBreak(); from > 0 {
-			l.broken = l.broken.Union(Between(from, max(from, to)))
-		}
-		l.findRivals(run)
-		if base.Pos == 0 {
-			break
-		}
-		if base.Epoch < l.oldest {
-			l.Expired = max(l.Expired, to)
-			break
-		}
-		to, run = min(to, base.Pos), l.run(base.Epoch)
-		run.links = append(run.links, link{base.Pos, base.Chain})
-	}
-	slices.Reverse(l.Pieces)
+	short.layOut()
+	return short
 }
 
-// findRivals looks past a run's base, if that was chosen while an earlier writer
-// could still save: by the run itself, or by one before it that it took the base from.
-func (l *Log) findRivals(later *Run) {
-	unfenced := false
-	for _, r := range slices.Backward(l.Runs) {
-		if r.Epoch < later.Base.Epoch || r.Epoch > later.Epoch {
+func (l *Log) layOut() {
+	for _, r := range l.Runs {
+		r.layout, r.links = layout{limit: history.MaxPos}, slices.Clone(r.links)
+	}
+	l.applyFences()
+	for _, r := range slices.Clone(l.Runs) {
+		if r.Base.Pos == 0 || r.limit == 0 {
 			continue
 		}
-		if unfenced && r.Last.To > later.Base.Pos {
-			l.Rivals = append(l.Rivals, Piece{Run: r, From: later.Base.Pos + 1, To: r.Last.To})
-		}
-		unfenced = unfenced || (r.Unfenced && r.Base == later.Base && r.begun())
-	}
-	if unfenced {
-		l.Exposed = later.Base.Pos + 1
-	}
-}
-
-// Holes returns the retained positions that were captured, but that none of the
-// nodes can serve.
-func (l *Log) Holes() Set {
-	var holes Set
-	for _, p := range l.Pieces {
-		holes = append(holes, p.Run.holes(max(p.From, l.Expired+1), p.To)...)
-	}
-	return holes
-}
-
-// Superseded returns the records of a run that are no part of the log.
-func (l *Log) Superseded(run *Run) Set {
-	rest := run.Held
-	for _, p := range l.Pieces {
-		if p.Run == run {
-			rest = rest.Without(p.Positions())
-		}
-	}
-	return rest
-}
-
-// Fork notes that a rival's records are not the log's own.
-func (l *Log) Fork(rival Piece) {
-	l.broken, l.End = l.broken.Union(rival.Positions()), max(l.End, rival.To)
-}
-
-// Sound returns the positions of a piece that may be handed to a reader.
-func (l *Log) Sound(p Piece) Set { return p.Positions().Without(l.broken) }
-
-// Missing lists what can't be read. A hole is lost only if everyone has answered.
-func (l *Log) Missing(everyone bool) []source.Missing {
-	holes, gaps, damaged := l.Holes(), Between(l.Tip.Pos+1, l.End), Set(nil)
-	for _, p := range l.Pieces {
-		gaps = gaps.Union(p.Run.gaps.Intersect(p.Positions()))
-		damaged = damaged.Union(p.Run.damaged.Intersect(p.Positions()))
-	}
-	var missing []source.Missing
-	listed := Between(0, l.Expired)
-	list := func(set Set, reason source.Reason) {
-		for _, r := range set.Without(listed) {
-			missing = append(missing, source.Missing{Range: source.Range{Replica: l.Replica, From: r.From, To: r.To}, Reason: reason})
-		}
-		listed = listed.Union(set)
-	}
-	list(l.broken, source.Chain)
-	if !everyone {
-		list(holes, source.Unavailable)
-	}
-	list(holes.Intersect(damaged), source.Chain)
-	list(holes.Union(gaps), source.Gap)
-	slices.SortFunc(missing, func(a, b source.Missing) int { return cmp.Compare(a.From, b.From) })
-	return missing
-}
-
-// Describe returns the log as a reader sees it. An open log is Silent: whether
-// its recorder is alive is not among the facts that nodes store.
-func (l *Log) Describe(everyone bool) source.Log {
-	log := source.Log{Replica: l.Replica, Epoch: l.Newest().Epoch, Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone)}
-	for _, p := range l.Pieces {
-		log.Time = time.Unix(0, p.Run.Last.Time)
-		for _, pos := range p.Run.restores {
-			if pos >= p.From && pos <= p.To && pos > l.Expired {
-				log.Restores = append(log.Restores, pos)
+		r.links = append(r.links, link{r.Base.Pos, r.Base.Chain})
+		if r.Base.Epoch >= max(l.oldest, 1) {
+			parent := l.run(r.Base.Epoch)
+			parent.built, parent.links = max(parent.built, r.Base.Pos), append(parent.links, link{r.Base.Pos, r.Base.Chain})
+			if len(parent.Copies) == 0 {
+				parent.limit = history.MaxPos
 			}
 		}
 	}
-	slices.Sort(log.Restores)
-	log.Restores = slices.Compact(log.Restores)
-	switch newest := l.Newest(); {
-	case newest.Sealed:
-		log.Tail = source.Sealed
-	case newest.Closed:
-		log.Tail = source.Closed
+	for _, r := range l.Runs {
+		l.follow(r)
+		l.lay(r)
 	}
-	return log
+	l.cut()
+	l.findRivals()
 }
 
-// Members returns the replicas that the logs' recorders last declared.
-func Members(logs []*Log) []string {
-	var members []string
-	for _, log := range logs {
-		for _, run := range slices.Backward(log.Runs) {
-			if len(run.Members) > 0 {
-				members = append(members, run.Members...)
-				break
+// applyFences limits the runs of a release in which an opening stopped the writers
+// before it, and superseded whatever they had left unacknowledged past its base.
+func (l *Log) applyFences() {
+	var heir *Run
+	unfenced := false
+	for _, r := range slices.Backward(l.Runs) {
+		switch {
+		case !r.Fencing || (heir == nil && !r.begun()):
+		case heir == nil:
+			heir, unfenced = r, r.Unfenced
+		case r.Epoch == heir.Base.Epoch:
+			if !unfenced {
+				r.limit = min(heir.limit, heir.Base.Pos)
 			}
+			heir, unfenced = r, r.Unfenced
+		case !unfenced:
+			r.limit, unfenced = 0, r.Unfenced && r.Base == heir.Base && r.begun()
 		}
 	}
-	slices.Sort(members)
-	return slices.Compact(members)
+}
+
+// follow places a run after those before it, and notes what it says of their ends.
+func (l *Log) follow(r *Run) {
+	reach := r.reach()
+	if r.Fencing && r.Last.To > 0 {
+		l.End = l.Tip.Pos
+	}
+	switch {
+	case r.Fencing && !r.Unfenced:
+		l.Open = nil
+	case r.counts() && reach > 0:
+		if len(l.Open) > 0 {
+			l.End++
+			for _, open := range l.Open {
+				open.gapAfter = l.End
+			}
+			l.Followed, l.Open = append(l.Followed, l.Open...), nil
+		}
+		if r.Epoch != l.oldest {
+			r.shift = l.End - r.After
+		}
+	case r.Concludes || (reach > 0 && reach >= l.End):
+		l.Outrun, l.Open = append(l.Outrun, l.Open...), nil
+	}
+	if reach > 0 {
+		l.End = max(l.End, reach+r.shift)
+	}
+	if sealed := r.Sealed && (r.Fencing || !r.Closed); sealed || reach > 0 || r.Concludes || r.Fencing {
+		l.sealed = sealed
+	}
+	if !r.Ended() {
+		l.Open = append(l.Open, r)
+	}
+}
+
+// lay gives a run the positions at which no earlier one has a record that can be read.
+func (l *Log) lay(r *Run) {
+	captured := Between(r.start()+1, min(max(r.Last.To, r.built), r.limit)).Without(r.gaps).plus(r.shift)
+	if len(captured) == 0 {
+		return
+	}
+	held := r.held().Intersect(captured)
+	readable := held.Union(Between(r.start()+1, r.Expired()).plus(r.shift).Intersect(captured))
+	r.supplies = captured.Without(l.captured).Union(readable.Without(l.readable))
+	for i := 0; captured[0].From <= l.Tip.Pos && l.Runs[i] != r; i++ {
+		earlier := l.Runs[i]
+		earlier.supplies = earlier.supplies.Without(r.supplies)
+		if both := earlier.supplies.Intersect(earlier.held()).Intersect(held); len(both) > 0 {
+			l.overlaps = append(l.overlaps, overlap{earlier, r, both})
+		}
+	}
+	l.captured, l.readable = l.captured.Union(captured), l.readable.Union(readable)
+	l.Tip.Pos = max(l.Tip.Pos, captured[len(captured)-1].To)
+}
+
+// cut lists the pieces.
+func (l *Log) cut() {
+	var stretches []Piece
+	for _, r := range l.Runs {
+		for _, s := range r.supplies {
+			stretches = append(stretches, Piece{Run: r, From: s.From, To: s.To, Move: history.Move{By: r.shift}})
+		}
+		if r.contradictsItself() {
+			l.broken = l.broken.Union(r.supplies).Union(Between(r.start()+1, r.start()+1).plus(r.shift))
+		}
+	}
+	slices.SortFunc(stretches, func(a, b Piece) int { return cmp.Compare(a.From, b.From) })
+	for _, p := range stretches {
+		if last := len(l.Pieces) - 1; last >= 0 && l.Pieces[last].Run == p.Run {
+			l.Pieces[last].To = p.To
+		} else {
+			l.Pieces = append(l.Pieces, p)
+		}
+		if expired := p.Stored(p.Positions()).Intersect(Between(1, p.Run.Expired())); len(expired) > 0 {
+			l.Expired = expired[0].To + p.Move.By
+		}
+		if p.Run.Epoch == l.oldest && p.Run.Base.Pos > 0 {
+			l.Expired = p.To
+		}
+	}
+}
+
+// findRivals forks the log where a counted run was given records after its successor was.
+func (l *Log) findRivals() {
+	for i, r := range l.Runs {
+		if !r.Rivalled || r.reach() == 0 {
+			continue
+		}
+		from := r.start()
+		if next := slices.IndexFunc(l.Runs[i:], func(later *Run) bool { return later.Base.Epoch == r.Epoch }); next > 0 {
+			from = min(l.Runs[i+next].Base.Pos, r.reach()-1)
+		}
+		l.broken = l.broken.Union(Between(from+1, r.reach()).plus(r.shift))
+	}
 }

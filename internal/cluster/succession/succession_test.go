@@ -37,9 +37,9 @@ func TestSetsAgreeWithBitmaps(t *testing.T) {
 // chain stands for the hash after a position, whoever wrote it.
 func chain(pos history.Pos) history.ChainHash { return history.ChainHash{byte(pos)} }
 
-// run holds the positions between each pair of bounds.
+// run holds the positions between each pair of bounds, as a release that fenced wrote it.
 func run(epoch, parent uint64, base history.Pos, bounds ...history.Pos) protocol.Run {
-	r := protocol.Run{Claim: protocol.Claim{Epoch: epoch, Base: protocol.Base{Pos: base, Chain: chain(base), Epoch: parent}}}
+	r := protocol.Run{Claim: protocol.Claim{Epoch: epoch, Fencing: true, Base: protocol.Base{Pos: base, Chain: chain(base), Epoch: parent}}}
 	for pair := range slices.Chunk(bounds, 2) {
 		r.Extents = append(r.Extents, protocol.Extent{From: pair[0], To: pair[1], Prev: chain(pair[0] - 1), Chain: chain(pair[1])})
 	}
@@ -120,10 +120,10 @@ func TestAnUnfencedBaseKeepsItsRivalsWhenItIsHandedOn(t *testing.T) {
 	unfenced := with(run(2, 1, 10), func(r *protocol.Run) { r.Claim.Unfenced = true })
 	runs := []protocol.Run{run(1, 0, 0, 1, 15), unfenced, run(3, 1, 10), run(4, 1, 10, 11, 12)}
 	log := resolve([][]protocol.Run{runs, runs})[0]
-	if len(log.Rivals) != 1 || log.Rivals[0].From != 11 || log.Rivals[0].To != 15 {
-		t.Errorf("the rivals are %v", log.Rivals)
+	if len(log.overlaps) != 1 || !slices.Equal(log.overlaps[0].positions, Between(11, 12)) || log.End != 15 {
+		t.Errorf("the log ends at %d, with the overlaps %v", log.End, log.overlaps)
 	}
-	if spent := log.Spent(2); spent.Covers(1) || spent.Covers(2) || !spent.Covers(3) {
+	if spent := log.Spent(); spent.Covers(1) || spent.Covers(2) {
 		t.Errorf("the spent runs are %+v", spent)
 	}
 }
@@ -137,18 +137,15 @@ func FuzzResolve(f *testing.F) {
 			return
 		}
 		for _, log := range resolve(nodes) {
-			next := history.Pos(1)
-			for i, p := range log.Pieces {
-				if i == 0 && p.From <= log.Expired+1 {
-					next = p.From
+			last := history.Pos(0)
+			for _, p := range log.Pieces {
+				if p.From <= last || p.To < p.From {
+					t.Fatalf("the pieces %v overlap", log.Pieces)
 				}
-				if p.From != next || p.To < p.From {
-					t.Fatalf("the pieces %v don't tile the log", log.Pieces)
-				}
-				next = p.To + 1
+				last = p.To
 			}
-			log.Describe(true)
-			log.Spent(2)
+			log.Describe(true, nil)
+			log.Spent()
 		}
 	})
 }

@@ -91,7 +91,7 @@ func (p *page) read(ctx context.Context, src source.Source, room string) error {
 				p.prev, p.chain = chain, chain
 			}
 			linked := r.Pos == next && next <= p.To && chain == p.chain
-			if chain = chainer.NextRecord(chain, r); linked {
+			if chain = s.Next(&chainer, chain, r); linked {
 				p.chain, next = chain, next+1
 			}
 		}

@@ -129,7 +129,7 @@ func (b *Block) SpansIn(m *Memory) ([]history.Span, error) {
 	}
 	spans := make([]history.Span, len(b.Extents))
 	for i, e := range b.Extents {
-		spans[i] = history.Span{Replica: e.Replica, Epoch: e.Epoch, Gap: e.Gap, Prev: e.Prev, Chain: e.Chain, Checkpoints: checkpoints[i]}
+		spans[i] = history.Span{Replica: e.Replica, Epoch: e.Epoch, Gap: e.Gap, Prev: e.Prev, Chain: e.Chain, Checkpoints: checkpoints[i], Move: e.Move}
 	}
 	if !readRecords(b.records, b.Extents, spans, m) {
 		return nil, fmt.Errorf("%w: malformed records", ErrDamaged)
@@ -164,7 +164,7 @@ func (b *Block) Verify() error {
 	for _, span := range spans {
 		chain, checkpoints := span.Prev, span.Checkpoints
 		for i := range span.Records {
-			chain = chainer.NextRecord(chain, &span.Records[i])
+			chain = span.Next(&chainer, chain, &span.Records[i])
 			if len(checkpoints) > 0 && checkpoints[0].Pos == span.Records[i].Pos && checkpoints[0].Chain == chain {
 				checkpoints = checkpoints[1:]
 			}

@@ -71,8 +71,9 @@ const (
 	hasExtra = 1 << iota
 	extraWhole
 	extraListed
-	kindShift = iota
-	extraFrom = 1 << (kindShift + 2) // above the kind, where version 1 has a zero
+	kindShift  = iota
+	extraFrom  = 1 << (kindShift + 2) // above the kind, where version 1 has a zero
+	extraTaken = extraFrom << 1
 )
 
 const manyItems = 15

@@ -263,7 +263,7 @@ func (d *decoder) readID() history.ID {
 
 func (d *decoder) readUnusual() {
 	flags := d.columns[lengthsColumn].Uint()
-	d.kind, d.extra = history.Kind(flags&^extraFrom>>kindShift), nil
+	d.kind, d.extra = history.Kind(flags&^(extraFrom|extraTaken)>>kindShift), nil
 	if flags&hasExtra != 0 {
 		d.extra = &history.Extra{
 			Whole: flags&extraWhole != 0, Listed: flags&extraListed != 0,
@@ -273,6 +273,9 @@ func (d *decoder) readUnusual() {
 		}
 		if flags&extraFrom != 0 {
 			d.extra.From = history.Place{Replica: d.readString(textColumn), Pos: history.Pos(d.columns[oldNumbersColumn].Uint())}
+		}
+		if flags&extraTaken != 0 {
+			d.extra.Taken = history.Counted{Replica: d.readString(textColumn), Run: d.columns[oldNumbersColumn].Uint(), Number: d.columns[oldNumbersColumn].Uint()}
 		}
 	}
 	if !hasSoundKind(d.kind, d.extra) {

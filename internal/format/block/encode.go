@@ -269,7 +269,7 @@ func (e *encoder) putKey(name string) {
 
 func sameExtra(a, b *history.Extra) bool {
 	return a == b || a != nil && b != nil && a.Build == b.Build && a.OwnHash == b.OwnHash && a.Whole == b.Whole &&
-		a.Listed == b.Listed && a.State == b.State && a.From == b.From && bytes.Equal(a.Snapshot, b.Snapshot) && bytes.Equal(a.Cut, b.Cut)
+		a.Listed == b.Listed && a.State == b.State && a.From == b.From && a.Taken == b.Taken && bytes.Equal(a.Snapshot, b.Snapshot) && bytes.Equal(a.Cut, b.Cut)
 }
 
 func (e *encoder) putUnusual(r *history.Record) {
@@ -279,7 +279,7 @@ func (e *encoder) putUnusual(r *history.Record) {
 		e.putUint(lengthsColumn, int(r.Kind)<<kindShift)
 		return
 	}
-	flags := hasExtra | flagIf(x.Whole, extraWhole) | flagIf(x.Listed, extraListed) | flagIf(x.From.Pos != 0, extraFrom)
+	flags := hasExtra | flagIf(x.Whole, extraWhole) | flagIf(x.Listed, extraListed) | flagIf(x.From.Pos != 0, extraFrom) | flagIf(x.Taken.Run != 0, extraTaken)
 	e.putUint(lengthsColumn, int(r.Kind)<<kindShift|int(flags))
 	putText(e, textColumn, x.Build)
 	putText(e, textColumn, x.OwnHash)
@@ -289,5 +289,9 @@ func (e *encoder) putUnusual(r *history.Record) {
 	if x.From.Pos != 0 {
 		putText(e, textColumn, x.From.Replica)
 		e.columns[oldNumbersColumn] = field.Uints(e.columns[oldNumbersColumn], uint64(x.From.Pos))
+	}
+	if x.Taken.Run != 0 {
+		putText(e, textColumn, x.Taken.Replica)
+		e.columns[oldNumbersColumn] = field.Uints(e.columns[oldNumbersColumn], x.Taken.Run, x.Taken.Number)
 	}
 }

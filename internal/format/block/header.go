@@ -16,6 +16,7 @@ type Extent struct {
 	Epoch, Gap  uint64
 	First, Last history.Pos
 	Prev, Chain history.ChainHash
+	Move        history.Move
 	LastTime    int64         // of the last record
 	MaxTime     int64         // the latest of any record, since clocks may step back
 	Restores    []history.Pos // in order
@@ -40,7 +41,7 @@ func describe(extents []Extent, spans []history.Span) ([]Extent, error) {
 			return nil, fmt.Errorf("a span of replica %q is empty or out of range", span.Replica)
 		}
 		e := &extents[i]
-		*e = Extent{Replica: span.Replica, Epoch: span.Epoch, Gap: span.Gap, First: span.First(), Last: span.Last(), Prev: span.Prev, Chain: span.Chain, MaxTime: span.Records[0].Time}
+		*e = Extent{Replica: span.Replica, Epoch: span.Epoch, Gap: span.Gap, First: span.First(), Last: span.Last(), Prev: span.Prev, Chain: span.Chain, Move: span.Move, MaxTime: span.Records[0].Time}
 		for j := range span.Records {
 			r := &span.Records[j]
 			if r.Pos != e.First+history.Pos(j) {
@@ -87,7 +88,7 @@ func ContentBytes(r *history.Record) int {
 		size += perItem + len(c.Key) + len(c.Before) + len(c.After)
 	}
 	if x := r.Extra; x != nil {
-		size += len(x.Build) + len(x.OwnHash) + len(x.Snapshot) + len(x.Cut) + len(x.From.Replica)
+		size += len(x.Build) + len(x.OwnHash) + len(x.Snapshot) + len(x.Cut) + len(x.From.Replica) + len(x.Taken.Replica)
 	}
 	return size
 }
@@ -101,6 +102,7 @@ func ContentBytes(r *history.Record) int {
 //	prev                     16 bytes, unless the log starts here
 //	gap                      if not zero
 //	maxTime                  its lead over time, if not zero
+//	move                     its distance and its mask, if not zero
 //	restores, checkpoints    a count and then distances, if not empty
 const (
 	hasPrev = 1 << iota
@@ -109,6 +111,7 @@ const (
 	hasRestores
 	hasCheckpoints
 	inMilliseconds // the difference in time
+	hasMove
 )
 
 const millisecond = 1_000_000
@@ -121,7 +124,7 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 		flags := flagIf(e.First-history.Pos(e.Gap) != 1 || e.Prev != history.ChainStart(room, e.Replica), hasPrev) |
 			flagIf(e.Gap != 0, hasGap) | flagIf(e.MaxTime != e.LastTime, hasMaxTime) |
 			flagIf(len(e.Restores) > 0, hasRestores) | flagIf(len(e.Checkpoints) > 0, hasCheckpoints) |
-			flagIf(elapsed%millisecond == 0, inMilliseconds)
+			flagIf(elapsed%millisecond == 0, inMilliseconds) | flagIf(e.Move != history.Move{}, hasMove)
 		if flags&inMilliseconds != 0 {
 			elapsed /= millisecond
 		}
@@ -138,6 +141,9 @@ func appendHeader(b []byte, room string, extents []Extent) []byte {
 		}
 		if flags&hasMaxTime != 0 {
 			b = binary.AppendUvarint(b, uint64(e.MaxTime-e.LastTime))
+		}
+		if flags&hasMove != 0 {
+			b = append(binary.AppendVarint(b, int64(e.Move.By)), e.Move.Mask[:]...)
 		}
 		b = appendPositions(appendPositions(b, e.First, e.Restores), e.First, e.Checkpoints)
 		before = e
@@ -202,6 +208,9 @@ func readHeader(in *field.Reader, extents []Extent) (room string, _ []Extent) {
 		e.MaxTime = e.LastTime
 		if flags&hasMaxTime != 0 {
 			e.MaxTime += int64(in.Uint())
+		}
+		if flags&hasMove != 0 {
+			e.Move = history.Move{By: history.Pos(in.Int()), Mask: in.Hash()}
 		}
 		if e.First == 0 || e.Last < e.First || e.Last > history.MaxPos || e.Len() > MaxRecords-records {
 			in.Fail()

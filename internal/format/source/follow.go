@@ -53,7 +53,10 @@ func Follow(ctx context.Context, src Source, room string, sequels []Sequel) (don
 }
 
 func (s Sequel) lacks() bool {
-	return slices.Contains(s.Records, nil) || s.More && s.Chain == history.ChainHash{}
+	unplaced := func(r *history.Record) bool {
+		return r == nil || r.Extra != nil && r.Extra.Taken.Run != 0 && r.Extra.From.Pos == 0
+	}
+	return slices.ContainsFunc(s.Records, unplaced) || s.More && s.Chain == history.ChainHash{}
 }
 
 func followByHead(ctx context.Context, src Source, room string, sequels []Sequel) error {
@@ -95,11 +98,11 @@ func (s *Sequel) Extend(end history.Pos, chain history.ChainHash) {
 	s.Records, s.Chain = append(s.Records, make([]*history.Record, end+1-s.Next())...), chain
 }
 
-// Fill puts in the records that it has places for.
+// Fill puts in the records that it has places for. The spans must be the logs' own.
 func (s *Sequel) Fill(spans []history.Span) {
 	for i := range spans {
 		span := &spans[i]
-		for pos := max(span.First(), s.From); span.Replica == s.Replica && span.Epoch == s.Epoch && pos <= span.Last() && pos < s.Next(); pos++ {
+		for pos := max(span.First(), s.From); span.Replica == s.Replica && pos <= span.Last() && pos < s.Next(); pos++ {
 			if s.Records[pos-s.From] = &span.Records[pos-span.First()]; s.More && pos == s.Next()-1 {
 				s.Chain = span.ChainAt(pos)
 			}

@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,13 +10,11 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
-// ErrFenced says that a later writer has the log.
-var ErrFenced = errors.New("another recorder has taken the log over")
-
 // Outcome is the end of one run of a shipment: saved, unless Err is set.
 type Outcome struct {
-	Run int
-	Err error
+	Run       int
+	Err       error
+	Succeeded bool // a node has records of a later run of the log
 }
 
 // copyState is how far one run has got on one of its candidates.
@@ -46,6 +43,8 @@ type Shipment struct {
 	routes *routes // that chose the candidates
 	places []place // routes.width for each run
 	packs  []packed
+	// succeeded has the runs that a node has called so.
+	succeeded map[int32]bool
 	// incarnations has the latest of each node that an answer has named. Only their copies count.
 	incarnations protocol.Incarnations
 	// overdue says that it has waited for minHedge.
@@ -54,7 +53,7 @@ type Shipment struct {
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
-	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), incarnations: protocol.Incarnations{}}
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), succeeded: map[int32]bool{}, incarnations: protocol.Incarnations{}}
 	s.route(l.to.Map())
 	for _, runs := range s.plan() {
 		if len(runs) > 0 {
@@ -170,6 +169,11 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 	for _, refusal := range a.reply.Refused {
 		refusals[refusal.Span] = refusal
 	}
+	for _, i := range a.reply.Succeeded {
+		if i >= 0 && i < len(a.runs) {
+			s.succeeded[a.runs[i]] = true
+		}
+	}
 	enough := s.routes.enough
 	counts := a.err == nil && a.reply.Map <= s.routes.m.Version && !s.incarnations.Outdate(s.routes.m.Nodes[a.node].Name, a.reply.Incarnations)
 	for i, run := range a.runs {
@@ -186,15 +190,13 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 			if here.state = synced; tally(candidates, synced) < enough {
 				continue
 			}
-		case refusal.Fenced:
-			err = ErrFenced
 		default: // one node's copy may be damaged, so its word alone doesn't end the log
 			if here.state = refused; tally(candidates, refused) < enough && len(candidates)-tally(candidates, refused) >= enough {
 				continue
 			}
 			err = fmt.Errorf("the nodes refuse the records: %s", refusal.Detail)
 		}
-		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err})
+		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err, s.succeeded[run]})
 		s.left--
 	}
 	return outcomes

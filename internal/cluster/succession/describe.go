@@ -1,0 +1,122 @@
+package succession
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Holes returns the retained positions that were captured, but that none of the
+// nodes can serve.
+func (l *Log) Holes() Set { return l.captured.Without(l.readable).Without(Between(0, l.Expired)) }
+
+// Superseded returns those of a run's records, by its own positions, that are no part of the log.
+func (l *Log) Superseded(run *Run) Set {
+	return run.Held.Union(run.damaged).Without(run.supplies.plus(-run.shift))
+}
+
+// Exposed returns the first position at which nodes that haven't answered may
+// hold records that would change the log, or zero if every run has ended.
+func (l *Log) Exposed() (first history.Pos) {
+	for _, r := range l.Unended() {
+		if next := max(r.reach(), r.Base.Pos) + r.shift + 1; first == 0 || next < first {
+			first = next
+		}
+	}
+	return first
+}
+
+// Unended returns the runs that may yet bring more.
+func (l *Log) Unended() []*Run { return slices.Concat(l.Followed, l.Outrun, l.Open) }
+
+// Unsealed returns those of them that keep the log from being whole.
+func (l *Log) Unsealed() []*Run { return slices.Concat(l.Followed, l.Open) }
+
+// Missing lists what can't be read. A hole is lost only if everyone has answered.
+func (l *Log) Missing(everyone bool) []source.Missing {
+	holes, damaged := l.Holes(), Set(nil)
+	for _, p := range l.Pieces {
+		damaged = append(damaged, p.Stored(p.Positions()).Intersect(p.Run.damaged).plus(p.Move.By)...)
+	}
+	var missing []source.Missing
+	listed := Between(0, l.Expired)
+	list := func(set Set, reason source.Reason) {
+		for _, r := range set.Without(listed) {
+			missing = append(missing, source.Missing{Range: source.Range{Replica: l.Replica, From: r.From, To: r.To}, Reason: reason})
+		}
+		listed = listed.Union(set)
+	}
+	list(l.broken, source.Chain)
+	list(l.unsure, source.Unavailable)
+	if !everyone {
+		list(holes, source.Unavailable)
+	}
+	list(holes.Intersect(damaged), source.Chain)
+	list(Between(1, l.End).Without(l.readable), source.Gap)
+	slices.SortFunc(missing, func(a, b source.Missing) int { return cmp.Compare(a.From, b.From) })
+	return missing
+}
+
+// Describe returns the log as a reader sees it, given the sessions that vouch for it.
+func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log {
+	log := source.Log{Replica: l.Replica, Epoch: l.epoch(), Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone)}
+	for _, p := range l.Pieces {
+		log.Time, log.Restores = time.Unix(0, p.Run.Last.Time), append(log.Restores, p.restores(l.Expired)...)
+	}
+	switch {
+	case slices.ContainsFunc(l.Open, func(r *Run) bool { return r.Abandoned || !live[r.Session] }):
+		log.Tail = source.Silent
+	case len(l.Open) > 0:
+		log.Tail = source.Live
+	case l.sealed:
+		log.Tail = source.Sealed
+	default:
+		log.Tail = source.Closed
+	}
+	return log
+}
+
+// restores returns, in order, those of the piece's that lie past a position.
+func (p Piece) restores(after history.Pos) (restores []history.Pos) {
+	for _, pos := range p.Run.restores {
+		if pos += p.Move.By; pos >= p.From && pos <= p.To && pos > after {
+			restores = append(restores, pos)
+		}
+	}
+	slices.Sort(restores)
+	return slices.Compact(restores)
+}
+
+// epoch is source.Log.Epoch.
+func (l *Log) epoch() uint64 {
+	var last Piece
+	if len(l.Pieces) > 0 {
+		last = l.Pieces[len(l.Pieces)-1]
+	}
+	if newest := l.Newest(); !last.moved() && (len(l.Open) == 0 || l.Open[0] == newest) {
+		return newest.Epoch
+	}
+	return xxh3.Hash(field.Uints(last.Move.Mask[:], l.Newest().Epoch, uint64(last.Move.By)))
+}
+
+// Members returns the replicas that the logs' recorders last declared.
+func Members(logs []*Log) []string {
+	var members []string
+	for _, log := range logs {
+		for _, run := range slices.Backward(log.Runs) {
+			if len(run.Members) > 0 {
+				members = append(members, run.Members...)
+				break
+			}
+		}
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
+}

@@ -1,0 +1,123 @@
+package succession
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Admit says whether an opening may claim the log, which may be nil. If its run
+// has done so already, the opening gets that epoch. Otherwise it may have to follow a later one.
+func (l *Log) Admit(o *protocol.Opening) (later uint64) {
+	if l == nil {
+		return 0
+	}
+	if i := slices.IndexFunc(l.Runs, func(r *Run) bool { return r.Tag == o.Tag && (o.Tag != 0 || r.Epoch == o.Epoch) }); i >= 0 {
+		o.Epoch = l.Runs[i].Epoch
+		return 0
+	}
+	newest := l.Newest().Epoch
+	if o.Based || o.Epoch > newest || (o.Overtaken && l.Run(o.Epoch) == nil && !l.isSpent(o.Epoch)) {
+		return 0
+	}
+	return newest
+}
+
+// Holds reports whether an opening's claim stands.
+func (l *Log) Holds(o *protocol.Opening) bool {
+	run := l.Run(o.Epoch)
+	return run != nil && run.Tag == o.Tag
+}
+
+// Begin says where the run of an opening that has claimed the log goes on from, and
+// returns the piece that ends there. A record is saved once it has so many copies.
+func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, everyone bool, copies int) (opened protocol.Opened, tail Piece, err error) {
+	own, view := cmp.Or(l.Run(o.Epoch), new(Run)), l.before(o.Epoch)
+	opened = protocol.Opened{Epoch: o.Epoch, Base: own.Base, After: own.After, End: view.End, Unended: len(view.Open) > 0}
+	lastOf := func(r *Run) history.Pos {
+		if everyone {
+			return r.beforeLostTail(copies)
+		}
+		return max(r.Last.To, r.built)
+	}
+	based, last := o.Based || own.begun(), min(lastOf(own), own.Last.To)
+	at := own.Base.Pos
+	switch {
+	case last > own.start():
+		view = l.before(o.Epoch + 1)
+		at = last + view.Newest().shift
+	case !based && len(view.Pieces) > 0:
+		run := view.pieceAt(view.Tip.Pos).Run
+		at = lastOf(run) + run.shift
+	}
+	if err := view.Settle(ctx, store, o.Log.Room); err != nil {
+		return opened, tail, err
+	}
+	if tail = view.pieceAt(at); !based {
+		if opened.Base, err = view.endOf(ctx, store, tail); err != nil {
+			return opened, tail, err
+		}
+	}
+	if !based || own.Fencing { // which never said
+		if opened.After = max(view.End, own.Base.Pos); opened.Unended {
+			opened.After++
+		}
+	}
+	opened.Tail, err = view.progressAt(ctx, store, tail.To, everyone)
+	opened.Tail.Pos, opened.Tail.Chain = opened.Base.Pos, opened.Base.Chain
+	if last > own.start() && err == nil {
+		tail, opened.Tail.Pos = Piece{Run: own, From: own.start() + 1, To: last}, last
+		opened.Tail.Chain, err = l.chainAt(ctx, store, own, last)
+	}
+	return opened, tail, err
+}
+
+// beforeLostTail returns the run's last position, or the one before records that were lost
+// while they had too few copies. A run that built on those would refuse them when they come again.
+func (r *Run) beforeLostTail(copies int) history.Pos {
+	end := max(r.Last.To, r.built)
+	// Whatever lies before a record that enough nodes hold, or held until it rotted, was saved.
+	scarce := r.scarce(Between(max(r.start(), r.built, r.Expired())+1, end), copies, func(c Copy) Set { return c.Held.Union(c.damaged) })
+	if r.Closed || r.End > end || !scarce.Has(end) {
+		return end
+	}
+	holes := r.holes(scarce[len(scarce)-1].From, end)
+	if len(holes) == 0 {
+		return end
+	}
+	if last := holes[0].From - 1; last == r.start() || r.Held.Has(last) {
+		return last
+	}
+	return end
+}
+
+// progressAt returns where the log stands after a position, all but its chain.
+// Records that are lost make it Blind, and don't keep the log from going on.
+func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, everyone bool) (history.Checkpoint, error) {
+	last, err := l.Checkpoint(ctx, store, max(pos, l.Expired))
+	if err != nil {
+		return last, err
+	}
+	progress, err := history.Resume(new(history.Origins), last)
+	if err != nil {
+		return last, err
+	}
+	unread := Between(max(last.Pos, l.Expired)+1, pos)
+	for _, m := range l.Missing(everyone) {
+		if m.Reason != source.Unavailable {
+			unread = unread.Without(Between(m.From, m.To))
+		}
+	}
+	err = l.eachOwn(ctx, store, unread, everyone, func(r *history.Record) error {
+		_, err := progress.Advance(r)
+		return err
+	})
+	if progress.Pos < pos {
+		progress.PassGap()
+	}
+	return progress.Checkpoint(history.ChainHash{}), err
+}

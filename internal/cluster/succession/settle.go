@@ -1,0 +1,116 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// Settle joins the pieces' chains, and finds where runs have forked the log. It
+// reads only where runs overlap. What it can't read makes those positions unavailable.
+func (l *Log) Settle(ctx context.Context, store Store, room string) (failure error) {
+	unsure := func(positions Set, err error) {
+		if err != nil {
+			l.unsure, failure = l.unsure.Union(positions), err
+		}
+	}
+	l.Tip = protocol.Base{}
+	for i := range l.Pieces {
+		p := &l.Pieces[i]
+		first := p.From - p.Move.By
+		if gap := p.Run.gaps.Intersect(Between(1, first-1)); gap.Has(first - 1) {
+			first = gap[len(gap)-1].From
+		}
+		p.gap = uint64(p.From - l.Tip.Pos - 1)
+		if i > 0 {
+			prev, err := history.ChainStart(room, l.Replica), error(nil)
+			if first > 1 {
+				prev, err = l.chainAt(ctx, store, p.Run, first-1)
+			}
+			// A hash that has expired or is lost can't show that the piece belongs elsewhere.
+			if unsure(Between(p.From, p.From), err); prev != (history.ChainHash{}) && l.Tip.Chain != (history.ChainHash{}) {
+				p.Move.Mask = history.Move{Mask: prev}.Masked(l.Tip.Chain)
+			}
+		} else if l.Expired >= p.From {
+			p.gap = 0
+		}
+		var err error
+		l.Tip, err = l.endOf(ctx, store, *p)
+		unsure(Between(p.To, p.To), err)
+	}
+	for _, o := range l.overlaps {
+		for _, r := range o.positions.Without(Between(0, l.Expired)) {
+			same, err := l.sameUpTo(ctx, store, o, r)
+			if unsure(Between(same+1, r.To), err); err == nil {
+				l.broken = l.broken.Union(Between(same+1, r.To))
+			}
+		}
+	}
+	return failure
+}
+
+// endOf returns a piece's last record.
+func (l *Log) endOf(ctx context.Context, store Store, p Piece) (end protocol.Base, err error) {
+	if p.Run == nil {
+		return end, nil
+	}
+	if end.Pos = p.To; !p.moved() {
+		end.Epoch = p.Run.Epoch
+	}
+	if end.Chain, err = l.chainAt(ctx, store, p.Run, p.To-p.Move.By); end.Chain != (history.ChainHash{}) {
+		end.Chain = p.Move.Masked(end.Chain)
+	}
+	return end, err
+}
+
+// chainAt returns a run's own chain hash after one of its own positions, or zero if nobody has that.
+func (l *Log) chainAt(ctx context.Context, store Store, run *Run, pos history.Pos) (chain history.ChainHash, err error) {
+	if i := slices.IndexFunc(run.links, func(k link) bool { return k.pos == pos }); i >= 0 {
+		return run.links[i].chain, nil
+	}
+	err = EachSpan(ctx, store, Need{l.Replica, run, Between(pos, pos+1).Intersect(run.Held)}, func(s *history.Span) error {
+		if chain = s.Prev; s.First() == pos {
+			chain = s.ChainAt(pos)
+		}
+		return nil
+	})
+	return chain, err
+}
+
+// sameUpTo returns how far two runs have the same records in part of their overlap.
+func (l *Log) sameUpTo(ctx context.Context, store Store, o overlap, r protocol.Interval) (same history.Pos, err error) {
+	one, err := l.chainAt(ctx, store, o.earlier, r.To-o.earlier.shift)
+	other, otherErr := l.chainAt(ctx, store, o.later, r.To-o.later.shift)
+	if err = errors.Join(err, otherErr); err == nil && one == other {
+		return r.To, nil
+	}
+	// Chains differ also where the runs only came another way, as over a gap.
+	const page = 1 << 12
+	var content []byte
+	for same = r.From - 1; same < r.To && err == nil; {
+		var digests []protocol.Digest
+		positions := Between(same+1, min(same+page, r.To))
+		err = l.eachRecord(ctx, store, o.earlier, positions, func(r *history.Record) error {
+			content = r.AppendContent(content[:0])
+			digests = append(digests, protocol.DigestOf(content))
+			return nil
+		})
+		if err != nil {
+			break
+		}
+		err = l.eachRecord(ctx, store, o.later, positions, func(r *history.Record) error {
+			if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != digests[r.Pos-positions[0].From] {
+				return errDiffers
+			}
+			same = r.Pos
+			return nil
+		})
+	}
+	if errors.Is(err, errDiffers) {
+		err = nil
+	}
+	return same, err
+}
