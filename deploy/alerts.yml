@@ -60,6 +60,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A recorder is more than 10 seconds behind, so queries about its rooms are refused.
+      - alert: SplitpointSilentRecorder
+        expr: max(splitpoint_node_silent_logs) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A recorder is frozen, cut off or dead, so queries about its rooms are refused. See `splitpoint status`.
       - alert: SplitpointNodeDown
         expr: up{job="splitpoint-node"} == 0 or splitpoint_node_disk_failing == 1
         for: 5m

@@ -33,6 +33,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
 | [Restarts and refills at the full load](repair-under-load.md) | What may a restart skip, and what limits a refill? |
 | [Lost disks and changed maps](lost-disks.md) | When does an acknowledgement stop counting, whom must a wiped node hear, and when may a node expire records? |
+| [Silent recorders](silent-recorders.md) | How does a node show a recorder that it no longer hears? |
 | [Changing the map](membership.md) | Gossip, Raft or neither? |
 
 | Storage and files | The question |

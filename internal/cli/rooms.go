@@ -21,8 +21,9 @@ func newRooms(app *App) *cobra.Command {
 		Use:   "rooms [PREFIX]",
 		Short: "List the captured rooms, and how fresh and whole each is",
 		Long: `Rooms lists the captured rooms, or those whose names start with PREFIX. RECORDS
-is the length of the longest log. HISTORY is "whole", or else the reasons for
-which bisect would refuse; replicas has the ranges.`,
+is the length of the longest log. LIVE and SILENT count the open logs, by whether
+their recorders have been heard within 10 seconds. HISTORY is "whole", or else the
+reasons for which bisect would refuse; replicas has the ranges.`,
 		Example: `  splitpoint rooms doc-
   splitpoint rooms --json | jq -r 'select(.whole | not) | .room'`,
 		Args: cobra.MaximumNArgs(1),
@@ -40,10 +41,10 @@ which bisect would refuse; replicas has the ranges.`,
 		if bar.Stop(); err != nil {
 			return err
 		}
-		rows := newRows(app.Stdout, *asJSON, "ROOM", "REPLICAS", "RECORDS", "LAST RECORD", "LIVE", "HISTORY")
+		rows := newRows(app.Stdout, *asJSON, "ROOM", "REPLICAS", "RECORDS", "LAST RECORD", "LIVE", "SILENT", "HISTORY")
 		for _, r := range rooms {
 			history := cmp.Or(strings.Join(r.Reasons, ", "), "whole")
-			if err := rows.add(r, render.Name(r.Room), len(r.Replicas), r.Records, clock(r.Time), r.Live, history); err != nil {
+			if err := rows.add(r, render.Name(r.Room), len(r.Replicas), r.Records, clock(r.Time), r.Live, r.Silent, history); err != nil {
 				return err
 			}
 		}
@@ -58,6 +59,7 @@ type roomRow struct {
 	Records  history.Pos `json:"records"`
 	Time     time.Time   `json:"time,omitzero"`
 	Live     int         `json:"live"`
+	Silent   int         `json:"silent"`
 	Whole    bool        `json:"whole"`
 	Reasons  []string    `json:"reasons,omitempty"`
 }
@@ -96,8 +98,11 @@ func (r *roomRow) fill(ctx context.Context, src source.Source) error {
 		if replica.Time.After(r.Time) {
 			r.Time = replica.Time
 		}
-		if replica.Tail == tailNames[source.Live] {
+		switch replica.Tail {
+		case tailNames[source.Live]:
 			r.Live++
+		case tailNames[source.Silent]:
+			r.Silent++
 		}
 		for _, m := range replica.Missing {
 			r.Reasons = append(r.Reasons, string(m.Reason))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,11 @@ func newStatus(app *App) *cobra.Command {
 every node up and no copy missing, and 3 if not.
 
 CAPTURE LAG is the age of the oldest vouch from a connected recorder. REPAIR LAG is
-how long ago the node last held all that its peers had for it.`,
+how long ago the node last held all that its peers had for it.
+
+A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
+that it has left open. Their rooms refuse as "unflushed". That is no fault of the
+nodes, so it doesn't change the exit code.`,
 		Example: `  splitpoint status --cluster cluster.json
   splitpoint status --wait --timeout 10m && systemctl restart splitpoint-node`,
 		Args: cobra.NoArgs,
@@ -48,10 +53,14 @@ how long ago the node last held all that its peers had for it.`,
 		if err != nil {
 			return err
 		}
+		status := clusterStatus{Health: health}
+		if err := status.addSilent(cmd.Context(), c); err != nil {
+			return err
+		}
 		if asJSON {
-			err = render.JSON(app.Stdout, health)
+			err = render.JSON(app.Stdout, status)
 		} else {
-			err = printHealth(app.Stdout, health)
+			err = printHealth(app.Stdout, status)
 		}
 		if err == nil && !health.Whole {
 			return exitRefused
@@ -59,6 +68,22 @@ how long ago the node last held all that its peers had for it.`,
 		return err
 	}
 	return cmd
+}
+
+type clusterStatus struct {
+	client.Health
+	SilentLogs int               `json:"silent_logs"`
+	Silent     []*silentRecorder `json:"silent_recorders"`
+}
+
+// addSilent takes the word of whichever nodes answer.
+func (s *clusterStatus) addSilent(ctx context.Context, c *client.Client) error {
+	var logs []protocol.SilentLog
+	if slices.ContainsFunc(s.Nodes, func(n client.NodeHealth) bool { return n.Status != nil && n.Status.SilentLogs > 0 }) {
+		logs, _ = c.SilentLogs(ctx)
+	}
+	s.SilentLogs, s.Silent = len(logs), silentRecorders(logs)
+	return ctx.Err()
 }
 
 func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.Duration) (client.Health, error) {
@@ -77,7 +102,7 @@ func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.
 	return c.Health(ctx, time.Since(began))
 }
 
-func printHealth(w io.Writer, health client.Health) error {
+func printHealth(w io.Writer, health clusterStatus) error {
 	table := render.Table(w)
 	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS")
 	for _, node := range health.Nodes {
@@ -104,7 +129,15 @@ func printHealth(w io.Writer, health client.Health) error {
 	if !health.Whole {
 		verdict = "not whole"
 	}
-	_, err := fmt.Fprintf(w, "the cluster is %s, under map %d\n", verdict, health.Map)
+	if _, err := fmt.Fprintf(w, "the cluster is %s, under map %d\n", verdict, health.Map); err != nil || health.SilentLogs == 0 {
+		return err
+	}
+	const mostShown = 20
+	fmt.Fprintf(w, "\nopen logs whose recorders are silent: %d. Their rooms refuse until those return, or `seal --silent-for` ends the logs.\n", health.SilentLogs)
+	err := printSilent(w, health.Silent[:min(len(health.Silent), mostShown)])
+	if more := len(health.Silent) - mostShown; more > 0 {
+		fmt.Fprintf(w, "and %d more\n", more)
+	}
 	return err
 }
 

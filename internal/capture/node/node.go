@@ -4,6 +4,7 @@
 //	write.go, read.go   the calls of recorders and of readers
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
+//	silence.go          which logs the others have left open
 //	wear.go             whether the disk is the one that the node last had
 //	incarnation.go      whose acknowledgements have died with their disks
 //	standing.go         for which partitions the node may vote
@@ -60,6 +61,7 @@ type Node struct {
 	cluster *client.Client
 
 	vouches  *vouches
+	silence  *silence
 	wear     *wear
 	standing *standing
 	copier   *copier
@@ -91,6 +93,7 @@ func Open(options Options) (*Node, error) {
 	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n, options.Dial)
 	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, briskWhileFollowing)
 	n.importing = newLeisure(&n.pressure, briskWhileImporting)
+	n.silence = newSilence()
 	n.reading = make(chan struct{}, max(runtime.GOMAXPROCS(0), 4))
 	n.upkeep.strayCount.Store(-1)
 
@@ -106,6 +109,7 @@ func Open(options Options) (*Node, error) {
 	n.workers.Go(func() { n.standing.run(ctx) })
 	n.workers.Go(func() { n.survey(ctx) })
 	n.workers.Go(func() { n.scrub(ctx) })
+	n.workers.Go(func() { n.watchSilence(ctx) })
 	return n, nil
 }
 
@@ -154,6 +158,8 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.Witness.Handle(server, n.witness)
 	protocol.Hurry.Handle(server, n.hurry)
+	protocol.Heard.Handle(server, n.heard)
+	protocol.SilentLogs.Handle(server, n.silentLogs)
 	protocol.Verify.Handle(server, n.verify)
 	protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) {
 		return n.Status(), nil
@@ -175,6 +181,7 @@ func (n *Node) Status() protocol.NodeStatus {
 	}
 	n.standing.report(&status)
 	n.vouches.report(&status)
+	n.silence.report(&status)
 	if n.upkeep.surveyedMap.Load() != status.Map {
 		status.Strays = -1
 	}

@@ -58,6 +58,7 @@ type session struct {
 	apart      []straggler // that a recent vouch has left out, in order
 	spare      []straggler // memory for the next apart
 	oldest     moment      // up to which every partition is vouched for
+	heard      time.Time   // its last vouch to this node or, by their word, to others
 	poked      moment
 	touched    moment
 	backlog    time.Duration
@@ -171,6 +172,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s.connection, s.backlog = from.Context(), request.Backlog
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
+		s.heard = time.Now().Add(s.vouched - s.touched)
 		due := issued + min(max(minVouchInterval, time.Duration(v.connected)*time.Millisecond), maxVouchInterval)
 		for now := s.touched; s.poked < issued && now < due && ctx.Err() == nil; now = v.now() {
 			v.await(ctx, s, due-now)
@@ -221,6 +223,31 @@ func (v *vouches) live(partition cluster.Partition, logs []protocol.Log) (live [
 		}
 	}
 	return live
+}
+
+// ages is protocol.Heard.
+func (v *vouches) ages(sessions []protocol.Session) []time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	ages := make([]time.Duration, len(sessions))
+	for i, id := range sessions {
+		if s := v.sessions[id]; s != nil && !s.heard.IsZero() {
+			ages[i] = max(time.Since(s.heard), 1)
+		}
+	}
+	return ages
+}
+
+// hear takes a peer's word that a session has vouched, unless that is the zero Time, and returns
+// the last that is known. The session is then not forgotten for a while.
+func (v *vouches) hear(id protocol.Session, at time.Time) time.Time {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	s := v.session(id)
+	if at.After(s.heard) {
+		s.heard = at
+	}
+	return s.heard
 }
 
 func (v *vouches) report(status *protocol.NodeStatus) {

@@ -121,6 +121,7 @@ func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 	defer n.wear.note()
 	err := n.store.Claim(updates)
 	for _, c := range claims {
+		n.silence.noteClaim(c.Log.Room)
 		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
 			err = n.store.Forget(c.Log.Room, c.Log.Replica, spent.Covers)
 		}

@@ -40,6 +40,9 @@ func (r *runningNode) Measure(m monitor.Sample) {
 	m.Gauge("node_recorders", "Recorders that have vouched lately.", float64(status.Recorders))
 	m.Gauge("node_stalled_recorders", "Recorders that are connected but can't vouch.", float64(status.Stalled))
 	m.Gauge("node_capture_lag_seconds", "Age of the oldest vouch of a connected recorder.", status.RecorderLag.Seconds())
+	m.Gauge("node_silent_logs", "Open logs of its rooms whose recorders no node has heard for 10 seconds.", float64(status.SilentLogs))
+	m.Gauge("node_silent_recorders", "Recorders of those logs, connected or not.", float64(status.SilentRecorders))
+	m.Gauge("node_silence_seconds", "The longest of their silences.", status.Silence.Seconds())
 	m.Gauge("node_pack_seconds", "Time from a pack's arrival to its acknowledgement, of late.", status.PackTime.Seconds())
 	m.Gauge("node_sweepers", "Sweepers that check in with it.", float64(r.board.Sweepers()))
 

@@ -136,6 +136,10 @@ type NodeStatus struct {
 	// Stalled counts recorders that are connected, but can't vouch.
 	Stalled     int           `json:"stalled"`
 	RecorderLag time.Duration `json:"recorder_lag_ns"` // the oldest vouch of a connected recorder
+	// SilentLogs counts those that it is a home to. Their recorders, connected or not, have been silent for up to Silence.
+	SilentLogs      int           `json:"silent_logs"`
+	SilentRecorders int           `json:"silent_recorders"`
+	Silence         time.Duration `json:"silence_ns"`
 	// PackTime is how long a pack has lately taken on the node. Repair gives way as it grows.
 	PackTime time.Duration `json:"pack_time_ns"`
 

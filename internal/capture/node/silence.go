@@ -1,0 +1,208 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// silentPerPage keeps a page of the longest names within a reply.
+const silentPerPage = 4096
+
+// silence finds the open logs, of the rooms that the node is a home to, whose recorders
+// no node hears. It goes by the stored claims, so neither time nor a restart hides one.
+type silence struct {
+	mu      sync.Mutex
+	claimed map[string]bool // rooms whose claims have changed since they were reviewed
+
+	holders map[protocol.Session]*holder // only watchSilence uses these
+	found   atomic.Pointer[silent]
+}
+
+// holder is a recorder that has left logs open.
+type holder struct {
+	noticed time.Time // its silence counts from here, if no node remembers a vouch
+	rooms   map[string]bool
+}
+
+// silent is the outcome of one look.
+type silent struct {
+	at        time.Time
+	logs      []protocol.SilentLog // in order
+	recorders int
+	longest   time.Duration
+}
+
+func (s *silence) noteClaim(room string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claimed[room] = true
+}
+
+func (s *silence) takeClaimed() []string {
+	s.mu.Lock()
+	claimed := s.claimed
+	s.claimed = map[string]bool{}
+	s.mu.Unlock()
+	return slices.Collect(maps.Keys(claimed))
+}
+
+func newSilence() *silence {
+	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}}
+	s.found.Store(new(silent))
+	return s
+}
+
+func (s *silence) report(status *protocol.NodeStatus) {
+	if found := s.found.Load(); len(found.logs) > 0 {
+		status.SilentLogs, status.SilentRecorders, status.Silence = len(found.logs), found.recorders, found.longest+time.Since(found.at)
+	}
+}
+
+func (n *Node) watchSilence(ctx context.Context) {
+	const restFactor = 10
+	select {
+	case <-n.Ready(): // until then it may lack the claims that close logs
+	case <-ctx.Done():
+	}
+	var version uint64
+	for rest := time.Duration(0); wait.For(ctx, rest) == nil; {
+		began, m := time.Now(), n.view.Map()
+		err := n.reviewRooms(ctx, m, m.Version != version)
+		if version = 0; err == nil {
+			version, err = m.Version, n.findSilent(ctx, m)
+		}
+		n.warnUnlessStopping(ctx, "can't look for silent logs", err)
+		rest = min(max(surveyInterval, restFactor*time.Since(began)), protocol.MaxLag/2)
+	}
+}
+
+// reviewRooms reviews those whose claims have changed, or all.
+func (n *Node) reviewRooms(ctx context.Context, m *cluster.Map, all bool) error {
+	review := func(room string) error {
+		_, err := n.review(m, room)
+		return err
+	}
+	for cursor := (protocol.Cursor{}); all; all = cursor.From != "" {
+		rooms, next, err := n.Changed(cursor)
+		if cursor = next; err != nil {
+			return err
+		}
+		if err := inSteps(ctx, n.tending, rooms, review); err != nil {
+			return err
+		}
+	}
+	return inSteps(ctx, n.tending, n.silence.takeClaimed(), review)
+}
+
+// review notes who holds a room's logs open, and lists those.
+func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, err error) {
+	if !m.IsHome(cluster.PartitionOf(room), n.name) {
+		return nil, nil
+	}
+	held, err := n.holding(room, nil)
+	holders := n.silence.holders
+	for _, log := range succession.Resolve([]succession.Answer{{Holding: held}}) {
+		for _, run := range log.Runs {
+			if h := holders[run.Session]; h != nil {
+				delete(h.rooms, room)
+			}
+		}
+		if run := log.Newest(); !run.Closed && run.Session != (protocol.Session{}) {
+			open = append(open, protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session})
+		}
+	}
+	for _, log := range open {
+		if holders[log.Session] == nil {
+			holders[log.Session] = &holder{noticed: time.Now(), rooms: map[string]bool{}}
+		}
+		holders[log.Session].rooms[room] = true
+	}
+	return open, err
+}
+
+func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
+	found := &silent{at: time.Now()}
+	for session, silence := range n.silentHolders(ctx, m) {
+		h, before := n.silence.holders[session], len(found.logs)
+		// Records too can end a run, so the rooms are reviewed again.
+		err := inSteps(ctx, n.tending, slices.Collect(maps.Keys(h.rooms)), func(room string) error {
+			delete(h.rooms, room)
+			open, err := n.review(m, room)
+			if err != nil {
+				n.silence.noteClaim(room)
+			}
+			for _, log := range open {
+				if log.For = silence; log.Session == session {
+					found.logs = append(found.logs, log)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if len(found.logs) > before {
+			found.recorders, found.longest = found.recorders+1, max(found.longest, silence)
+		}
+	}
+	slices.SortFunc(found.logs, protocol.SilentLog.Compare)
+	n.silence.found.Store(found)
+	return nil
+}
+
+// silentHolders says for how long those have been that are. A recorder may be cut off
+// from this node alone, so the peers are asked too.
+func (n *Node) silentHolders(ctx context.Context, m *cluster.Map) map[protocol.Session]time.Duration {
+	holders := n.silence.holders
+	maps.DeleteFunc(holders, func(_ protocol.Session, h *holder) bool { return len(h.rooms) == 0 })
+	var suspects []protocol.Session
+	for session := range holders {
+		if time.Since(n.vouches.hear(session, time.Time{})) > protocol.MaxLag {
+			suspects = append(suspects, session)
+		}
+	}
+	for batch := range slices.Chunk(suspects, protocol.MaxBatch) {
+		asked := time.Now() // so that a vouch doesn't grow younger as it is passed around
+		for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.Heard, batch) {
+			for i, age := range answer.Reply[:min(len(answer.Reply), len(batch))] {
+				if age > 0 {
+					n.vouches.hear(batch[i], asked.Add(-age))
+				}
+			}
+		}
+	}
+	silences := map[protocol.Session]time.Duration{}
+	for _, session := range suspects {
+		if silence := time.Since(cmp.Or(n.vouches.hear(session, time.Time{}), holders[session].noticed)); silence > protocol.MaxLag {
+			silences[session] = silence
+		}
+	}
+	return silences
+}
+
+func (n *Node) heard(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]time.Duration, error) {
+	return n.vouches.ages(sessions), checkBatch(len(sessions), protocol.MaxBatch)
+}
+
+func (n *Node) silentLogs(_ context.Context, _ *wire.Session, after protocol.SilentLog) ([]protocol.SilentLog, error) {
+	found := n.silence.found.Load()
+	rest := found.logs[sort.Search(len(found.logs), func(i int) bool { return found.logs[i].Compare(after) > 0 }):]
+	page := slices.Clone(rest[:min(len(rest), silentPerPage)])
+	for i := range page {
+		page[i].For += time.Since(found.at)
+	}
+	return page, nil
+}

@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/render"
+)
+
+// silentRecorder sums up the logs that one recorder has left open.
+type silentRecorder struct {
+	Recorder string        `json:"recorder"` // as dump names it
+	For      time.Duration `json:"silent_ns"`
+	Logs     int           `json:"logs"`
+	// The first of them.
+	Room    string `json:"room"`
+	Replica string `json:"replica"`
+}
+
+// silentRecorders puts the longest silent first.
+func silentRecorders(logs []protocol.SilentLog) []*silentRecorder {
+	recorders, bySession := []*silentRecorder{}, map[protocol.Session]*silentRecorder{}
+	for _, log := range logs {
+		r := bySession[log.Session]
+		if r == nil {
+			r = &silentRecorder{Recorder: hex.EncodeToString(log.Session[:4]), Room: log.Log.Room, Replica: log.Log.Replica}
+			recorders, bySession[log.Session] = append(recorders, r), r
+		}
+		r.For, r.Logs = max(r.For, log.For), r.Logs+1
+	}
+	slices.SortStableFunc(recorders, func(a, b *silentRecorder) int { return cmp.Compare(b.For, a.For) })
+	return recorders
+}
+
+func printSilent(w io.Writer, recorders []*silentRecorder) error {
+	table := render.Table(w)
+	fmt.Fprintln(table, "RECORDER\tSILENT FOR\tOPEN LOGS\tFIRST ROOM\tREPLICA")
+	for _, r := range recorders {
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\n", r.Recorder, r.For.Truncate(time.Second), r.Logs, render.Name(r.Room), render.Name(r.Replica))
+	}
+	return table.Flush()
+}

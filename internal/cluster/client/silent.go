@@ -1,0 +1,39 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// SilentLogs lists, in order, the open logs whose recorders no node has heard for protocol.MaxLag.
+// If so many nodes fail to answer that it may miss some, it also returns source.ErrUnavailable.
+func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err error) {
+	m := c.Map()
+	list := func(ctx context.Context, node *wire.Peer) (all []protocol.SilentLog, err error) {
+		for after := (protocol.SilentLog{}); ; after = all[len(all)-1] {
+			paging, cancel := context.WithTimeout(ctx, 2*patience)
+			page, err := protocol.SilentLogs.Call(paging, node, after)
+			if cancel(); err != nil || len(page) == 0 {
+				return all, err
+			}
+			all = append(all, page...)
+		}
+	}
+	unheard := 0
+	for r := range askAll(ctx, c, names(m.Nodes), callTimeout, list) {
+		if logs = append(logs, r.value...); r.err != nil {
+			if unheard++; unheard >= m.HomeCount() {
+				err = fmt.Errorf("%w: %w", source.ErrUnavailable, r.err)
+			}
+		}
+	}
+	// A node that has restarted may know of only a part of a silence.
+	slices.SortFunc(logs, func(a, b protocol.SilentLog) int { return cmp.Or(a.Compare(b), cmp.Compare(b.For, a.For)) })
+	return slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Compare(b) == 0 }), cmp.Or(ctx.Err(), err)
+}
