@@ -1,6 +1,6 @@
 # Fault simulation
 
-Real processes can't lose power, and a run takes minutes. So `internal/faultsim` runs the real code under `testing/synctest`. Its author, a model, wrote none of the capture code beforehand. All times are from a shared, loaded machine.
+Real processes can't lose power, and a run takes minutes. So `internal/lab/faultsim` runs the real code under `testing/synctest`. Its author, a model, wrote none of the capture code beforehand. All times are from a shared, loaded machine.
 
 ## Choices
 
@@ -99,3 +99,55 @@ These four were corrected later, by the model that fixed 17 to 25, and read by a
 | 402118 | Every replica in a verdict | Leaving out one whose log has ended and may have expired whole, if two remain (`departed`) |
 
 The second reader saw each old check fail a sound run (for `departed`, seeds 800638, 800664 and 801016, since a rule new in `17bbd66` leaves such replicas out), and found no limit, timing or workload eased. `entry.disputed` stands, but three were wider than their reasons and are narrowed: `entry.torn` also covered records never accepted and power cuts that took nothing, `beyondRepair` a node without rot and the problems that `status` ranks after damage, and `departed` a log that was reopened, or had saved nothing and was too young to expire. Two changes outside the simulation are narrowed too: the oracle's allowance for a drift that was rolled back (`b1171d5`) needs a life that shares no later event with the other's log, and `TestSkimmingAgainstOracle` again holds the sweeper to the query's own split unless it has an `--until`.
+
+## Aimed faults
+
+Tens of thousands of random schedules had passed, and then a handful of scripted ones lost records or agreed over a split. More seeds would not have found them, for three reasons.
+
+- **The workload lacked them.** Every record gave its position, no replica restored, and none opened a log without writing to it. There were never six nodes, so a draining node never stopped being a candidate.
+- **The checker excused them.** A log that moved before its tail was saved was marked `contested`, which forgave lost records and `chain`. That was the design's behaviour written into the checker, and no promise says it.
+- **They take four or five steps in order**, and must hit the few records that only two nodes hold. Repair closes that window within a second.
+
+| Choice | The other way | Why |
+| --- | --- | --- |
+| An aimed fault is a script with random choices, and random faults fall around it. | Pairs of random faults, timed to meet | Not built. A wipe during a drain needs a cut, an acknowledgement, a drain, a pause, a wipe and a restart, on the right two of six nodes. Even the script shows it only in one schedule of 20. |
+| Its room makes up events as the schedule goes. | Timing the fault to a generated room's bug | The fault decides when the split comes and where the restores go, and both depend on how long the cluster takes. |
+| That room's checkers know a record by its content. | By position, as the first rooms' do | With automatic positions, the position is the system's answer and so can't be the checker's key. |
+| New seeds, from 100,000,001 | New kinds in the old list | That would have given every pinned seed another schedule. |
+
+### What they find in the released code
+
+The code is that of "internal: move the packages into the design's folders", with `internal/lab/faultsim` taken from "faultsim: move between wrong clocks, and strike while rooms change homes". Of the first 500 aimed schedules, 304 fail. Each kind leads every tenth seed, so a seed's last three digits count all the schedules up to it. The last column counts only those with no second aimed fault, about 40 of each kind.
+
+| The fault | What the checker saw | First seed | Schedules of that kind until then | Failed so |
+| --- | --- | --- | --- | --- |
+| A clean move drops the old server's tail | An accepted record is never saved | 100000030 | 3 | 26 |
+| | The sweeper announces a false `drift` | 100000040 | 4 | 2 |
+| | `agree` over the split | 100000090 | 9 | 1 |
+| A lost tail is forgotten | A false `drift` | 100000011 | 2 | 1 |
+| | `agree` over the split | 100000031 | 4 | 14 |
+| A wipe during a drain | `agree` on a short log, and acknowledged records absent | 100000153 | 16 | 2 |
+| | `agree` over the split | 100000433 | 44 | 1 |
+| A takeover during a cut | `chain` for good, with no conflict | 100000002 | 1 | 18 |
+| | `agree` over the split | 100000142 | 15 | 3 |
+| Retention raised during a cut | The cluster is "whole" with too few copies | 100000006 | 1 | 20 |
+| | Records expired early, and `agree` over the split | 100000076 | 8 | 3 |
+| A wipe between two acknowledgements | An acknowledged record is lost | 100000005 | 1 | 27 |
+| Read errors | The node doesn't start | 100000008 | 1 | 36 |
+| | Pebble spins for ever, collecting a table's statistics | 100000018 | 2 | 4 |
+| A start on a full disk | The node doesn't start | 100000009 | 1 | 42 |
+
+The wipe between two acknowledgements had only been suspected, and the spin was new. Faults during a repair and during an expiry found nothing of their own.
+
+### Wrong guesses
+
+- **The first takeover never got its `agree`**, in 50 schedules, though it got `chain` in nine. It asked once, within three seconds, and by then the new run had not yet closed the log beside the two homes. Asking for 15 seconds finds it in one of 13.
+- **A simulated cut loses nothing.** As in TCP, what was sent arrives when the cut ends, even from a dead process, so a lost tail could come back. Aimed cuts mostly sever their connections first.
+
+### One excuse
+
+A run with automatic positions that has not reached the cluster can't be known of. If a later run has, its restore looks like a `drift`, and no log can say otherwise. The checker allows a `drift` only while an earlier run of an automatic log has no acknowledgement, and allows the sweeper any finding in a room where that has once been so. It counts the queries: 8 of about 11,000 in the released code.
+
+## The race detector
+
+`go test -race` on the nodes' package died twice in two runs, with a SIGSEGV inside the race runtime. `runtime/time.go` gives all the timers of a synctest bubble one race context, which two threads can use at once; golang/go#78156 reports a crash of the same pair. On one thread it didn't crash, but the package was not done after six minutes. With a process for each test, all of capture takes three minutes on six cores. It found no race, and one test that failed when its blocks straddled the turn of a minute.
