@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
@@ -14,9 +15,11 @@ import (
 // judgeAlert gives the verdict on the two states that --hash names.
 func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (*render.Verdict, error) {
 	bar, bytesBefore := b.app.startProgress("finding the hashes"), src.BytesRead()
-	alert, unfound := inspect.FindHashes(ctx, src, inspect.AlertQuery{
-		Room: b.query.Room, Replicas: b.query.Replicas, Hashes: [2]string(b.hashes), Around: b.around, Progress: bar.Update,
-	})
+	q := inspect.AlertQuery{Room: b.query.Room, Replicas: b.query.Replicas, Hashes: [2]string(b.hashes), Around: b.around, Progress: bar.Update}
+	if b.from.cluster != "" {
+		q.Grace = time.Second
+	}
+	alert, unfound := inspect.FindHashes(ctx, src, q)
 	switch bar.Stop(); {
 	case unfound == nil:
 		b.query.States = alert.States()

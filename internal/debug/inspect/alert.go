@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -20,6 +21,9 @@ type AlertQuery struct {
 	Replicas []string  // where to look; everywhere, if empty
 	Hashes   [2]string // each HASH or REPLICA=HASH; our state hash or the product's own
 	Around   time.Time // a hash that recurs means its place nearest to this, or else its newest
+	// Grace is how long a replica that has only just loaded the room may take to open its log.
+	// Until then nothing tells of it, so a search that fails waits for that.
+	Grace    time.Duration
 	Progress func(done, total int64)
 }
 
@@ -55,10 +59,26 @@ type Sighting struct {
 func FindHashes(ctx context.Context, src source.Source, q AlertQuery) (*Alert, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop() // ends the reading ahead
-	room, err := Open(ctx, src, q.Room)
-	if err != nil {
-		return nil, err
+	over := time.Now().Add(q.Grace)
+	var alert *Alert
+	head, err := src.Head(ctx, q.Room)
+	if err == nil {
+		alert, err = findHashes(ctx, src, head, q)
+	} else {
+		err = fmt.Errorf("room %q: %w", q.Room, err)
 	}
+	if err == nil || q.Grace == 0 || wait.For(ctx, time.Until(over)) != nil {
+		return alert, err
+	}
+	sameRun := func(x, y source.Log) bool { return x.Replica == y.Replica && x.Epoch == y.Epoch && x.Tail == y.Tail }
+	if later, failed := src.Head(ctx, q.Room); failed == nil && !slices.EqualFunc(head.Logs, later.Logs, sameRun) {
+		return findHashes(ctx, src, later, q)
+	}
+	return alert, err
+}
+
+func findHashes(ctx context.Context, src source.Source, head source.Head, q AlertQuery) (*Alert, error) {
+	room := roomAt(ctx, src, q.Room, head)
 	for _, replica := range q.Replicas {
 		if _, err := room.Log(replica); err != nil && !slices.Contains(room.Members, replica) {
 			return nil, err
@@ -73,8 +93,7 @@ func FindHashes(ctx context.Context, src source.Source, q AlertQuery) (*Alert, e
 			if err != nil {
 				return nil, err
 			}
-			room = timeline.At(ctx, src, q.Room, head)
-			room.CacheBytes = cacheBytes
+			room = roomAt(ctx, src, q.Room, head)
 		} else if s != nil {
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -111,6 +112,16 @@ func TestAHashThatIsNotFoundIsRefusedOnlyIfItMayBeMissing(t *testing.T) {
 		}
 		Equal(t, fmt.Sprint(hashes), got, want)
 	}
+}
+
+func TestASearchWaitsForAReplicaThatHasJustLoaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		src := &memory.Source{}
+		Check(src.Append("room", "a", owned(1, 1, "a1")))
+		time.AfterFunc(time.Second/2, func() { Check(src.Append("room", "b", owned(1, 1, "b1"))) })
+		alert := Must(FindHashes(t.Context(), src, AlertQuery{Room: "room", Hashes: [2]string{"a=a1", "b=b1"}, Grace: time.Second}))
+		Equal(t, "places", places(alert), "[{a 1} {b 1}]")
+	})
 }
 
 func TestAStateHashAfterAGapIsNotTheReplicas(t *testing.T) {

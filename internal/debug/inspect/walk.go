@@ -14,16 +14,20 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// cacheBytes suits one goroutine, which has no use for the large cache that a verdict wants.
-const cacheBytes = 96 << 20
-
 // Open opens a room for inspection.
 func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, error) {
-	room, err := timeline.Open(ctx, src, name)
-	if err == nil {
-		room.CacheBytes = cacheBytes
+	head, err := src.Head(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", name, err)
 	}
-	return room, err
+	return roomAt(ctx, src, name, head), nil
+}
+
+// roomAt is for one goroutine, which has no use for the large cache that a verdict wants.
+func roomAt(ctx context.Context, src source.Source, name string, head source.Head) *timeline.Room {
+	room := timeline.At(ctx, src, name, head)
+	room.CacheBytes = 96 << 20
+	return room
 }
 
 // Visit takes a record and the state hash after it.
