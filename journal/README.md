@@ -15,6 +15,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
+| [From a page to its event](pages.md) | How are two hashes found, and how is a week of pages judged? |
 | [Reducers as commands](reducer-commands.md) | What if the command doesn't flush, or answers twice? |
 | [Yjs](yjs.md) | How is a document with no content hash hashed after every event, and what of changes that no event holds? |
 

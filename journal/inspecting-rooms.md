@@ -36,10 +36,4 @@ The first version took the intersection of the replicas' cuts. That leaves out t
 
 ## Two hashes
 
-A hash has no index, so the search reads outward from `--around`, or back from the end. A window around the time would be simpler, but clocks are wrong, and "not found" would then mean nothing.
-
-"Only behind" needs two comparisons. Equal states at the events that both had is not enough, since the event that one was ahead by may be the one that it got wrong. So they are compared at the events that either had, too.
-
-## Commands around a gap
-
-`--until b:99` looks right for a gap that starts at 100. If another replica lacks the same positions it isn't, since b's cut at 99 holds events that the other applied at 100 or later. Each suggested range is checked against every log, and its ends move inward until it is whole. A test runs the suggestions on 40 rooms and wants a verdict from each.
+A hash has no index, so the search reads outward from `--around`, or back from the end. A window around the time would be simpler, but clocks are wrong, and "not found" would then mean nothing. What is done with the two places is in [pages.md](pages.md).

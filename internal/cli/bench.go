@@ -42,7 +42,8 @@ against what was planted and every record is read back: a miss fails the run.`,
 			return suite.Run(cmd.Context(), app.benchOutput(), cluster, debugger)
 		})
 	}
-	cmd.AddCommand(newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchFailures(app), newBenchWatch(app))
+	cmd.AddCommand(newBenchLoad(app), newBenchRoom(app), newBenchVerdicts(app), newBenchLimits(app), newBenchWeek(app), newBenchKanban(app),
+		newBenchFailures(app), newBenchWatch(app))
 	return cmd
 }
 

@@ -69,6 +69,17 @@ func TestLimits(t *testing.T) {
 	}
 }
 
+func TestWeek(t *testing.T) {
+	if !*newCore {
+		t.Skip("it needs -new-core")
+	}
+	dir := t.TempDir()
+	output := program(t, "bench", "week", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
+	if strings.Count(output, " right, 0 wrong") != 2 {
+		t.Error(output)
+	}
+}
+
 func TestFailures(t *testing.T) {
 	runBench(t, []string{"failures"}, "paused", "refill when idle", "all as sent")
 }

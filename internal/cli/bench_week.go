@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/lab/bench"
+)
+
+func newBenchWeek(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "week",
+		Short: "Live through a product's week on a temporary cluster, and answer each page with one bisect",
+		Long: `A kanban product deploys, moves and resyncs its boards, and loses a server each day.
+Each answer is judged by what the replicas really held. A wrong one fails the run,
+as do refusals of over 1% of the pages whose records were saved.`,
+		Example: `  splitpoint bench week
+  splitpoint bench week --names stable --seed 2 --export-missed .`,
+		Args: cobra.NoArgs,
+	}
+	var week bench.Week
+	setup, flags := addBenchSetupFlags(cmd), cmd.Flags()
+	flags.Uint64Var(&week.Seed, "seed", 1, "the seed of all that is generated")
+	flags.IntVar(&week.Days, "days", 7, "days to live through")
+	flags.IntVar(&week.Boards, "boards", 60, "rooms of the product")
+	flags.DurationVar(&week.Hour, "hour", 200*time.Millisecond, "how long an hour lasts, at least")
+	flags.StringVar(&week.ExportMissedTo, "export-missed", "", "export the rooms of the listed misses into `DIR`, for 'bench kanban bisect --local'")
+	names := flags.String("names", "both", "the replicas' names: pod, stable or both")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		stable := map[string][]bool{"pod": {false}, "stable": {true}, "both": {false, true}}[*names]
+		if stable == nil || week.Days < 1 || week.Boards < 1 {
+			return usagef("give --names as pod, stable or both, and at least one day and one board")
+		}
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		week.Program = []string{self, "bench", "kanban"}
+		setup.Program = week.Program
+		return setup.withNewCluster(cmd.Context(), func(cluster *bench.Cluster) (err error) {
+			for _, week.StableNames = range stable {
+				err = errors.Join(err, week.Run(cmd.Context(), app.benchOutput(), cluster))
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+func newBenchKanban(app *App) *cobra.Command {
+	return &cobra.Command{
+		Use:                "kanban COMMAND...",
+		Short:              "Run any command as a program built with the week's reducer",
+		DisableFlagParsing: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			built := *app
+			built.Reducer = bench.Kanban
+			return exitStatus(built.Run(cmd.Context(), args))
+		},
+	}
+}

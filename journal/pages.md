@@ -1,0 +1,41 @@
+# From a page to its event
+
+## The problem
+
+`--hash` used to explain two hashes after a verdict on the whole room. In a fleet that deploys and resyncs, the room's earliest split is seldom the page's. `bench week --days 2 --boards 30` on the released verdict, with the hashes found but not used: of 126 pages, 44 (pod names) and 49 (stable names) got their event, and the rest another incident's, `content` for a cascade, or nothing that lasts.
+
+So the hashes are found first and become the question. The explanation, which brought both replicas to two constructed cuts to tell "behind" from "diverged", is gone: `alert.meaning` is read off the verdict, and can't contradict it.
+
+## Finding the places
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| Read each log outward until it can't give a nearer place | Stop at the first pair found, as before | The answer depended on the size of a read and the order of the logs. A test holds it to a plain scan. |
+| Prefer two replicas | The newest place of each, whatever it is | After a resync the good hash's newest place is on the bad replica, and the page would be about one replica. |
+| Pass over state hashes after a gap | Match them, as `cat` prints them | An event that changes nothing after a gap repeats the page's hash, and that newer place would refuse a page whose lineage is whole. |
+| Stride over saved positions | Stride over positions | One jump to position 2^60 never ended. |
+
+The week's first run gave exit 2, "no such room", for pages raised milliseconds after a board was loaded. Nothing tells of a log before it is opened, so a search that fails on a cluster waits a second, and looks again if a log has appeared. Waiting the whole 10 s that capture may lag would make each typing mistake cost that.
+
+## Suggestions after a refusal
+
+The command line used to work out the whole ranges around gaps by itself, oldest first, and so led to an `agree` from before the incident. The verdict has to find a whole range for its lead anyway, so that one is the suggestion.
+
+## Rooms that are large in one dimension
+
+`bench limits`, four cores of a shared 32-core machine, one run each. I expected recording to be the trouble with holes, from the checkpoints. It wasn't: they thin out as the cut grows, and 500,000 holes take 4.6 s and 183 MB. These were:
+
+| What | Cause | Now |
+| --- | --- | --- |
+| `cat` in gaps | For each gap: a scan of all gaps, a walk from the last checkpoint, and a search for the next. Gaps that cover the multiples of 1,024 leave no checkpoints. | The hash is carried over a gap that the recorder declared. 0.27 s for 10,000, and 0.5 s for 20,000. |
+| `show`, 20,000 gaps: over 10 s | A search in each life | Cuts only grow across gaps, so the lives are bisected: 0.65 s |
+| `export`, 20,000 gaps: over 10 s | The set of wanted positions was rebuilt for each block | 0.5 s |
+| Filling a hole | It moved all the origin's later holes | Pages of 512 |
+| A cut at a position | All records since the checkpoint were held at once, and with holes that is up to half the log | Read in steps |
+| The recorder's memory | 16 bytes a hole, without end | A limit of 2^21 origins and holes |
+
+Not mended: a recorder sends one run of a log at a time, and a gap ends a run, so each gap costs a round trip: 0.8 ms on a local folder, 8.8 s for 10,000 and 16 s for 20,000.
+
+## Judging the week
+
+The judge knows only real states: each replica also applies every event to a state with no faults, and notes which event first made a key differ from that. A card gets at most one glitch. With two, the first may be overwritten and yet count as unhealed, because no match lay between them, and the judge would need the verdict's own definition to tell.
