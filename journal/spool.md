@@ -158,6 +158,22 @@ Only the last was built. macOS allows System V 4 MB by default, so there it is `
 Memory can't hold the whole limit of 1 GiB, since it is charged to the host and can't be reclaimed. So the spiller moves a backlog beyond 32 MiB to the file. Pages
 name their own stream and index, so recovery needs no table: it takes each page from memory, or else a moved copy, or else a mirrored one. A file of version 1 is the same with no segment.
 
+The segment's token was first in the file's header. Then a `record` that was killed on a full disk couldn't start again to send its spool, since the disk took
+a new file but not its first page. So the token is in the file's name, and the header is mirrored like any other page.
+
+### Real kills
+
+`splitpoint record` took 100,000 lines while its three nodes were paused, and was killed at once. Then a second one sent the spool.
+
+| | Shared memory in use | Records saved |
+| --- | --- | --- |
+| A sound disk | 10 MiB | All |
+| ... with 300,000 lines of 1 KB | 33 MiB | All |
+| ... in an IPC namespace that died with it | 10 MiB | All: the file had caught up in the milliseconds before the kill |
+| A frozen btrfs, with lines of 1 KB | 109 MiB | All |
+| A full btrfs, with lines of 1 KB, still full for the second | 109 MiB | All |
+| A spool of the released program | | All |
+
 ### What it costs
 
 `go test ./recorder -run xx -bench Append/event -cpu 4`, two runs each, at a load average of 11. The benchmark keeps 48 MiB waiting, so pages are moved and read back all the time.

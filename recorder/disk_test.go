@@ -70,6 +70,7 @@ func TestTheHostOutlivesAFullDisk(t *testing.T) {
 		command(t, "btrfs", "subvolume", "snapshot", dir, dir+"/snapshot")
 		command(t, "sh", "-c", `for size in 1M 4K 4K; do dd if=/dev/zero of="$0/filler" bs=$size oflag=append conv=notrunc; sync -f "$0"; done`, dir)
 	})
+	recordThrough(t, dir, func() {}) // a server that starts now
 }
 
 func TestTheHostDoesNotWaitForAFrozenDisk(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -35,14 +35,14 @@ const (
 type put func(entry []byte, n int) error
 
 func newFile(dir string) *os.File {
-	file := Must(os.Create(filepath.Join(dir, "spool")))
-	Must(file.Write(make([]byte, fileBytes)))
+	file := expect.Must(os.Create(filepath.Join(dir, "spool")))
+	expect.Must(file.Write(make([]byte, fileBytes)))
 	return file
 }
 
 // mapped is the released spool's way.
 func mapped(dir string) put {
-	memory := Must(unix.Mmap(int(newFile(dir).Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+	memory := expect.Must(unix.Mmap(int(newFile(dir).Fd()), 0, fileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
 	return func(entry []byte, n int) error {
 		copy(memory[n*entryBytes:], entry)
 		return nil
@@ -82,17 +82,17 @@ func handedOff(inner put) put {
 	}()
 	errLate := errors.New("late")
 	return func(entry []byte, n int) error {
-		if stuck && len(done) == 0 {
-			return errLate
+		if stuck && len(done) > 0 {
+			stuck = false
+			return errors.Join(errLate, <-done)
 		} else if stuck {
-			<-done
+			return errLate
 		}
 		copy(copied, entry)
 		work <- n
 		patience.Reset(20 * time.Millisecond)
 		select {
 		case err := <-done:
-			stuck = false
 			return err
 		case <-patience.C:
 			stuck = true
@@ -102,8 +102,8 @@ func handedOff(inner put) put {
 }
 
 func shared(dir string) (_ put, end func()) {
-	s := Must(spool.Create(dir, "nowhere", 1<<20))
-	q := Must(s.NewQueue([]byte("log")))
+	s := expect.Must(spool.Create(dir, "nowhere", 1<<20))
+	q := expect.Must(s.NewQueue([]byte("log")))
 	return func(entry []byte, n int) error {
 			if n == 0 {
 				q.Release(q.End())
@@ -147,7 +147,7 @@ func main() {
 	}()
 	usual, _, _ := load(way, time.Second)
 	if len(os.Args) > 3 {
-		Check(exec.Command("sh", "-c", os.Args[3]).Run())
+		expect.Check(exec.Command("sh", "-c", os.Args[3]).Run())
 	}
 	_, worst, lost := load(way, 3*time.Second)
 	time.Sleep(10 * time.Millisecond)

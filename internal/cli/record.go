@@ -150,11 +150,12 @@ func withLine(err error) error {
 	return err
 }
 
-// warnWhileStuck says why, whenever lines have waited some seconds in vain.
+// warnWhileStuck says why, whenever lines have waited some seconds in vain, and when the spool's disk fails.
 func (app *App) warnWhileStuck(rec *recorder.Recorder, acks *ackPrinter) (stop func()) {
 	done := make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
+		var troubled bool
 		for printed, waiting, pause := uint64(0), false, 2*time.Second; ; {
 			select {
 			case <-done:
@@ -166,7 +167,10 @@ func (app *App) warnWhileStuck(rec *recorder.Recorder, acks *ackPrinter) (stop f
 				fmt.Fprintln(app.Stderr, "warning: nothing is being saved, still trying:", render.Line(stats.Trouble.Error()))
 				pause = min(2*pause, time.Minute)
 			}
-			printed, waiting = now, stats.SpoolBytes > 0
+			if stats.SpoolTrouble != nil && !troubled {
+				fmt.Fprintln(app.Stderr, "warning:", render.Line(stats.SpoolTrouble.Error()))
+			}
+			printed, waiting, troubled = now, stats.SpoolBytes > 0, stats.SpoolTrouble != nil
 		}
 	})
 	return func() { close(done); running.Wait() }

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func Adopt(dir, destination string) (orphans []Orphan, err error) {
 			continue
 		}
 		if queues, readErr := s.recover(); readErr != nil {
-			note(path, errors.Join(readErr, s.segment.detach(), s.file.Close()))
+			note(path, errors.Join(readErr, s.release()))
 		} else {
 			orphans = append(orphans, Orphan{s, queues, s.borrowed})
 		}
@@ -88,7 +87,7 @@ func renameIfOrphaned(path, destination string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.file.Close(), os.Rename(path, orphanName(path)))
+	return errors.Join(s.release(), os.Rename(path, orphanName(path)))
 }
 
 func orphanName(path string) string { return strings.TrimSuffix(path, suffix) + orphanSuffix }
@@ -135,16 +134,30 @@ func open(path, destination string, lock int) (_ *Spool, err error) {
 	if !isOurs(info) {
 		return nil, errors.New("it belongs to another user")
 	}
+	s := &Spool{path: path, file: file, segment: findSegment(path), borrowed: lock == unix.LOCK_UN}
+	if err := s.checkHeader(destination); err != nil {
+		return nil, errors.Join(err, s.segment.detach())
+	}
+	return s, nil
+}
+
+func (s *Spool) checkHeader(destination string) error {
 	got := make([]byte, pageBytes)
-	_, err = io.ReadFull(file, got)
+	if s.segment != nil {
+		got = s.segment.page(0)
+	} else if n, err := s.file.ReadAt(got, 0); n == 0 && errors.Is(err, io.EOF) {
+		return nil // nothing ever reached the disk
+	} else if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
 	found := binary.LittleEndian.Uint32(got[len(magic):])
-	if err != nil || !bytes.HasPrefix(got, []byte(magic)) || found < 1 || found > version {
-		return nil, cmp.Or(err, fmt.Errorf("not a spool of version 1 to %d", version))
+	if !bytes.HasPrefix(got, []byte(magic)) || found < 1 || found > version {
+		return fmt.Errorf("not a spool of version 1 to %d", version)
 	}
-	if !bytes.Equal(got[:tokenOffset], header(found, destination)[:tokenOffset]) {
-		return nil, errElsewhere
+	if !bytes.Equal(got, header(found, destination)) {
+		return errElsewhere
 	}
-	return &Spool{path: path, file: file, borrowed: lock == unix.LOCK_UN}, nil
+	return nil
 }
 
 func isOurs(info fs.FileInfo) bool {
@@ -165,9 +178,6 @@ func (s *Spool) locate() (map[place]page, error) {
 		n, err := s.file.ReadAt(chunk, (onDisk | first).fileOffset())
 		if more = err == nil; !more && !errors.Is(err, io.EOF) {
 			return nil, err
-		}
-		if first == 0 {
-			s.segment = findSegment(token(chunk[tokenOffset:pageBytes]))
 		}
 		moved := first/chunkPages%2 == 1
 		for i := range page(n / pageBytes) {

@@ -196,6 +196,7 @@ func TestAKillLosesNothingThatTheDiskRefused(t *testing.T) {
 		Check(q.Append(numbered(n)))
 	}
 	Check(s.Close())
+	Equal(t, "bytes in the file", int(Must(os.Stat(s.path)).Size()), 0)
 	orphan := Must(Adopt(dir, "here"))[0]
 	Equal(t, "entries", len(numbers(t, orphan.Queues[0].Queue)), 5000)
 	orphan.Queues[0].Remove()
@@ -210,7 +211,7 @@ func TestASegmentEndsWithItsFile(t *testing.T) {
 	kill(s)
 	survives := func() bool {
 		removeAbandoned(0)
-		found := findSegment(s.segment.token)
+		found := findSegment(s.path)
 		return found != nil && found.detach() == nil
 	}
 	Equal(t, "it survives with its file", survives(), true)

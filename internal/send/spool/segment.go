@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,7 +43,7 @@ type segment struct {
 
 // newSegment makes do with the process's own memory where the system shares none.
 // A kill then loses what the file hasn't got yet.
-func newSegment(path string) (*segment, error) {
+func newSegment() (*segment, error) {
 	removeAbandoned(abandonedAfter)
 	g, err := new(segment), fs.ErrExist
 	for errors.Is(err, fs.ErrExist) {
@@ -51,22 +54,28 @@ func newSegment(path string) (*segment, error) {
 		}
 	}
 	if err != nil {
-		g.token, g.unshared = token{}, fmt.Errorf("the spool has no shared memory, so a kill loses its newest records: %w", err)
+		g.unshared = fmt.Errorf("the spool has no shared memory, so a kill loses its newest records: %w", err)
 		if g.whole, err = unix.Mmap(-1, 0, segmentBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
 			return nil, os.NewSyscallError("mmap", err)
 		}
 	}
-	copy(g.whole[pathAt:labelBytes-1], path)
-	copy(g.whole, magic+string(g.token[:]))
 	g.memory = g.whole[labelBytes:]
 	return g, nil
 }
 
-// findSegment returns nil if the segment is lost.
-func findSegment(t token) *segment {
-	if t == (token{}) {
+func (g *segment) label(path string) {
+	copy(g.whole[pathAt:labelBytes-1], path)
+	copy(g.whole, magic+string(g.token[:]))
+}
+
+// findSegment returns a spool file's segment, or nil if that is lost.
+func findSegment(path string) *segment {
+	_, name, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), "-")
+	decoded, _ := hex.DecodeString(name)
+	if len(decoded) != len(token{}) {
 		return nil
 	}
+	t := token(decoded)
 	whole, err := attachShared(t)
 	if err != nil {
 		return nil

@@ -113,7 +113,7 @@ func (sp *spiller) pass() (worked bool, err error) {
 // mirror writes each run of changed blocks. A block that changes meanwhile is marked again.
 func (sp *spiller) mirror() (worked bool, err error) {
 	sp.mu.Lock()
-	words := sp.dirty[:sp.segment.used()/blockPages/64] // a word covers one chunk
+	words := sp.dirty[:max(1, sp.segment.used()/chunkPages)] // a word covers one chunk
 	sp.mu.Unlock()
 	for i := range words {
 		if words[i].Load() == 0 {

@@ -10,7 +10,8 @@
 // pages that it holds. So queues drain in any order, an idle one costs one page,
 // and the pages in use stay few and hot. Integers are little-endian.
 //
-//	page 0    "splitpoint spool" version(4) length(4) destination, and last the segment's token(16)
+//	name      serial, a hyphen, the segment's token, both in hexadecimal
+//	page 0    "splitpoint spool" version(4) length(4) destination
 //	page      stream(8) index(8) then 496 bytes of that stream; stream 0 is free
 //	frame     length(4) checksum(4) bytes; the checksum covers stream and offset too
 //	file      chunks of 512 pages: the even ones mirror memory, the odd ones hold what was moved
@@ -19,13 +20,12 @@
 // place, and then frames with its label, of which the last counts. Stream 2n+1
 // has a frame for each entry, from the offset in the head's first word on. The
 // last word is 1 plus the offset after them, once the owner has closed the spool.
-// Version 1 had no token, and its pages lay anywhere in the file.
+// Version 1 had no segment, and its pages lay anywhere in the file.
 //
 // Nothing is synced. After a power cut a queue ends at its first bad frame.
 package spool
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -119,7 +119,7 @@ func create(dir, destination string, limitBytes int64) (*Spool, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	path, err := filepath.Abs(filepath.Join(dir, nextName(dir)))
+	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -128,18 +128,22 @@ func create(dir, destination string, limitBytes int64) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{path: path, file: file, limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
-	if s.segment, err = newSegment(path); err == nil {
-		copy(s.segment.page(0), append(header(version, destination)[:tokenOffset], s.segment.token[:]...))
-		if _, err = file.Write(s.segment.page(0)); err == nil {
-			err = errors.Join(tryLock(file), os.Rename(file.Name(), path))
-		}
-	}
-	if err != nil {
-		os.Remove(file.Name())
+	s := &Spool{path: file.Name(), file: file, limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
+	if s.segment, err = newSegment(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.spiller = newSpiller(s)
+	// The name has the token because a full disk may take a name, and no bytes.
+	path := filepath.Join(dir, fmt.Sprintf("%016x-%x%s", nextSerial(dir), s.segment.token, suffix))
+	s.segment.label(path)
+	copy(s.segment.page(0), header(version, destination))
+	if err = tryLock(file); err == nil {
+		err = os.Rename(s.path, path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.path, s.spiller = path, newSpiller(s)
+	s.spiller.changed(0)
 	return s, nil
 }
 
@@ -156,9 +160,9 @@ func MakePrivate(dir string) error {
 	return err
 }
 
-// nextName sorts after every spool in dir, whatever the clock does: a log's
+// nextSerial sorts after every spool in dir, whatever the clock does: a log's
 // runs must be recovered in the order in which they were written.
-func nextName(dir string) string {
+func nextSerial(dir string) uint64 {
 	files, _ := os.ReadDir(dir)
 	var last uint64
 	for _, file := range files {
@@ -167,12 +171,10 @@ func nextName(dir string) string {
 			last = max(last, n)
 		}
 	}
-	return fmt.Sprintf("%016x-%s%s", last+1, rand.Text()[:8], suffix)
+	return last + 1
 }
 
-const tokenOffset = pageBytes - len(token{})
-
-// header returns page 0, without a token.
+// header returns page 0.
 func header(version uint32, destination string) []byte {
 	b := binary.LittleEndian.AppendUint32([]byte(magic), version)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(destination))), destination...)
@@ -196,8 +198,10 @@ func (s *Spool) Close() error {
 	if needless {
 		s.segment.remove()
 	}
-	return errors.Join(err, s.segment.detach(), s.file.Close())
+	return errors.Join(err, s.release())
 }
+
+func (s *Spool) release() error { return errors.Join(s.segment.detach(), s.file.Close()) }
 
 // Bytes is how much of the spool entries take.
 func (s *Spool) Bytes() int64 {

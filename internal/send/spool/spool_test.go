@@ -31,7 +31,7 @@ func contents(q *Queue) (entries [][]byte, ends []uint64) {
 }
 
 // kill leaves what a kill would, of a spool whose spiller isn't running.
-func kill(s *Spool) { Check(errors.Join(s.segment.detach(), s.file.Close())) }
+func kill(s *Spool) { Check(s.release()) }
 
 // TestQueuesOutliveTheirProcess compares adopted queues with plain slices,
 // after enough appends, releases and removals that every page has been reused.
@@ -132,7 +132,7 @@ func TestAKilledProcessLetsGoAtOnce(t *testing.T) {
 	}
 	orphans[0].Queues[0].Remove()
 	Check(orphans[0].Close())
-	Equal(t, "the segment is gone", findSegment(orphans[0].segment.token) == nil, true)
+	Equal(t, "the segment is gone", findSegment(orphans[0].path) == nil, true)
 }
 
 func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
