@@ -13,6 +13,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |
 | [The baseline](baseline.md) | What are later commits compared with? |
 | [Sharing and pacing the sweep](sweeping-service.md) | Which sweeper visits a room, and when, with no leader? |
+| [From a bad deploy to one alert](alerts.md) | What stops a hung reducer from stalling every room, and how is each incident posted once, in its group? |
 | [What sweeping costs](sweeper-cost.md) | What can be done about a flat profile? |
 | [State, differences and alerts](inspecting-rooms.md) | How is a state printed when none is stored? |
 | [From a page to its event](pages.md) | How are two hashes found, and how is a week of pages judged? |

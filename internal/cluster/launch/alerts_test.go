@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -104,6 +105,23 @@ func TestABadDeployIsOneGroupInSplitsAndInAlertmanager(t *testing.T) {
 		t.Errorf("splits printed\n%s", listing)
 	}
 	Equal(t, "rows with --all", strings.Count(run(t, 0, "", "splits", "--all", "--cluster", c.File), "a:5"), rooms+1)
+}
+
+var manySplits = flag.Bool("many-splits", false, "also split 140,000 rooms, which takes a minute")
+
+func TestANodeThatRestartsGetsAnyNumberOfSplitsBack(t *testing.T) {
+	if !*manySplits {
+		t.Skip("needs -many-splits; package sweep has the same test on a fake clock")
+	}
+	const rooms = 140_000
+	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1})
+	listed := func() bool { return len(survey(t, c).Splits) == rooms }
+	run(t, 0, badDeploy(rooms), "record", "--complete", "--cluster", c.File)
+	eventually(t, "all are listed", listed)
+	if err := c.Nodes[0].Restart(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "all are listed again", listed)
 }
 
 func TestUpPassesATemplateAndHeadersOn(t *testing.T) {
