@@ -24,6 +24,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | --- | --- |
 | [Why this is a cluster](why-a-cluster.md) | Why not files beside each replica? |
 | [Canonical JSON](canonical-json.md) | Why not RFC 8785? |
+| [What `record` may say about its input](record-input.md) | When is a pipe drained, and whose was a broken line? |
 | [The spool](spool.md) | How does an append take no system call, outlive a kill, and never wait for a full or frozen disk? |
 | [From the spool to the nodes](recorder-pump.md) | How does one recorder serve many quiet logs and a hot one? |
 | [What a recorder costs](recorder-cost.md) | Where did 49 GB go, and why was a quiet log five times as dear as a hot one? |

@@ -120,13 +120,15 @@ func (f *feeder) use(name logName, l *fedLog, members []string, act func(*record
 	if l.failed {
 		return nil
 	}
-	if l.log == nil || members != nil {
-		l.log, err = f.rec.Log(name.room, name.replica, members...)
+	if before := l.log; before == nil || members != nil {
+		if l.log, err = f.rec.Log(name.room, name.replica, members...); err == nil && before != nil && l.log != before {
+			act, l.failed = (*recorder.Log).Stop, true // only one that has failed is opened anew
+		}
 	}
 	if err == nil && act != nil {
 		err = act(l.log)
 	}
-	if _, ended := errors.AsType[*recorder.Error](err); ended && f.live { // the recorder has reported why
+	if _, ended := errors.AsType[*recorder.Error](err); ended && f.live || l.failed { // the recorder has reported why
 		l.log, l.failed = nil, true
 		return nil
 	}

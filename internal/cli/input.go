@@ -16,10 +16,11 @@ import (
 	"example.com/splitpoint/internal/format/lines"
 )
 
-// A writer that a full pipe has held up needs a moment to fill it again, so the
-// pipe counts as drained only once it has been found empty several times.
+// A writer that a full pipe has held up needs a moment to fill it again. So after
+// a large read, an empty pipe counts only once it has been so for refillTime in all.
 const (
-	emptyLooks    = 4
+	largeRead     = 4096 // the least that a pipe holds
+	refillTime    = 100 * time.Millisecond
 	lookingPeriod = 2 * time.Millisecond
 )
 
@@ -28,11 +29,13 @@ type input struct {
 	*lines.Reader
 	source io.Reader
 	file   *os.File // nil if the source is none
+	size   int      // of the last read
 
 	mu      sync.Mutex
-	waiting bool   // for the file, having dealt with every whole line, and taken nothing more
-	done    uint64 // the lines that were dealt with when it last waited
-	begun   uint64 // those, and the one that had begun then
+	waiting bool      // for the file, having dealt with every whole line, and taken nothing more
+	done    uint64    // the lines that were dealt with when it last waited
+	begun   uint64    // those, and the one that had begun then
+	filled  time.Time // when it last came back from a large read
 }
 
 func newInput(source io.Reader) *input {
@@ -49,9 +52,12 @@ func (in *input) is(types ...fs.FileMode) bool {
 }
 
 // Read is called by the lines.Reader, and so only when its caller has dealt with all earlier lines.
-func (in *input) Read(b []byte) (int, error) {
+func (in *input) Read(b []byte) (_ int, err error) {
 	in.mu.Lock()
 	in.waiting, in.done, in.begun = true, in.Number()-1, in.Number()-1
+	if in.size >= largeRead {
+		in.filled = time.Now()
+	}
 	if in.Begun() {
 		in.begun++
 	}
@@ -60,7 +66,8 @@ func (in *input) Read(b []byte) (int, error) {
 	in.mu.Lock()
 	in.waiting = false
 	in.mu.Unlock()
-	return in.source.Read(b)
+	in.size, err = in.source.Read(b)
+	return in.size, err
 }
 
 // readable reports false only if a read would wait. An input that has ended is readable.
@@ -77,12 +84,12 @@ func (in *input) readable(timeoutMillis int) bool {
 // drained waits until every line that had begun before the call is dealt with.
 // That is never known of an input which has ended, since its writer may have died.
 func (in *input) drained(ctx context.Context) error {
-	for looks, begun := 0, uint64(0); ; {
+	for empty, begun := time.Duration(0), uint64(0); ; {
 		in.mu.Lock()
-		if looks < emptyLooks && in.waiting && !in.readable(0) {
-			looks, begun = looks+1, in.begun
+		if empty < refillTime && in.waiting && !in.readable(0) {
+			empty, begun = max(empty+lookingPeriod, time.Since(in.filled)), in.begun
 		}
-		drained := looks == emptyLooks && in.done >= begun
+		drained := empty >= refillTime && in.done >= begun
 		in.mu.Unlock()
 		if drained {
 			return nil
