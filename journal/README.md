@@ -38,6 +38,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Lost disks and changed maps](lost-disks.md) | When does an acknowledgement stop counting, whom must a wiped node hear, and when may a node expire records? |
 | [Silent recorders](silent-recorders.md) | How does a node show a recorder that it no longer hears? |
 | [Changing the map](membership.md) | Gossip, Raft or neither? |
+| [Operators and credentials](operators.md) | Who may seal, and where is the list of credentials kept? |
 
 | Storage and files | The question |
 | --- | --- |

@@ -30,7 +30,7 @@ A change that moves rooms first waits until the last one is finished.`,
   splitpoint admin remove a`,
 	}
 	cmd.AddCommand(newAdminAdd(app), newAdminDrain(app), newAdminActivate(app), newAdminRemove(app), newAdminReplace(app),
-		newAdminSet(app), newAdminIssue(app), newAdminRevoke(app))
+		newAdminSet(app), newAdminIssue(app), newAdminCredentials(app), newAdminRevoke(app))
 	return cmd
 }
 

@@ -6,12 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/debug/render"
 )
@@ -20,17 +22,17 @@ func newAdminIssue(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "issue FILE --role ROLE",
 		Short:   "Write a cluster file with a new credential",
-		Long:    "Issue writes a file for --cluster whose credential can be revoked by itself. Keep a copy: 'revoke' takes the file.",
+		Long:    "Issue writes a file for --cluster whose credential can be revoked by itself. The credential is named after the file.",
 		Example: "  splitpoint admin issue alice.json --role reader --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	roles := cmd.Flags().StringSlice("role", nil, "`ROLES` among recorder, reader and sweeper")
+	roles := cmd.Flags().StringSlice("role", nil, "`ROLES` among recorder, reader, sweeper and operator")
 	return adminCommand(app, cmd, func(a *admin, args []string) error {
 		role, err := cluster.ParseRole(*roles...)
 		if err != nil || role == 0 || role&(cluster.RoleNode|cluster.RoleAdmin) != 0 {
-			return usagef("--role takes one or more of recorder, reader and sweeper")
+			return usagef("--role takes one or more of recorder, reader, sweeper and operator")
 		}
-		if role&cluster.RoleSweeper != 0 {
+		if role&(cluster.RoleSweeper|cluster.RoleOperator) != 0 {
 			role |= cluster.RoleReader
 		}
 		path := args[0]
@@ -41,35 +43,85 @@ func newAdminIssue(app *App) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// The file comes first, since it is the likelier to fail.
 		if err := disk.WriteFile(path, config.Marshal()); err != nil {
 			return err
+		}
+		if err := a.change(func(m *cluster.Map) error { return m.Enrol(config.Credential()) }); err != nil {
+			return errors.Join(err, os.Remove(path))
 		}
 		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), role)
 		return nil
 	})
 }
 
+func newAdminCredentials(app *App) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "credentials",
+		Short: "List the credentials that count",
+		Long: `Credentials lists those of recorders, readers, sweepers and operators. One with no time
+of issue is older than the cluster's list, and is shown only if its file lies beside admin.json.`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each")
+	return adminCommand(app, cmd, func(a *admin, _ []string) error {
+		rows := newRows(a.Stdout, *asJSON, "NAME", "ROLES", "ISSUED", "ID")
+		for _, c := range a.credentials() {
+			issued := "-"
+			if !c.Issued.IsZero() {
+				issued = clock(c.Issued)
+			}
+			if err := rows.add(c, render.Name(c.Name), strings.Join(c.Roles, ","), issued, c.ID); err != nil {
+				return err
+			}
+		}
+		return rows.flush()
+	})
+}
+
+func (a *admin) credentials() []cluster.Credential {
+	return clusterdir.Credentials(a.dir, a.config.WithMap(a.newest()))
+}
+
 func newAdminRevoke(app *App) *cobra.Command {
 	return adminCommand(app, &cobra.Command{
-		Use:     "revoke FILE",
-		Short:   "End the credential in a cluster file",
-		Long:    "Revoke has the nodes drop every connection that uses the file's credential, and refuse new ones.",
-		Example: "  splitpoint admin revoke alice.json --cluster ./prod/admin.json",
+		Use:     "revoke NAME|ID|FILE",
+		Short:   "End a credential",
+		Long:    "Revoke has the nodes drop every connection that uses the credential, and refuse new ones. 'credentials' lists the names.",
+		Example: "  splitpoint admin revoke alice --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}, func(a *admin, args []string) error {
-		config, err := cluster.Load(args[0])
-		switch {
-		case err != nil:
-			return err
-		case !config.SameCluster(a.config):
-			return fmt.Errorf("%s belongs to another cluster", args[0])
-		case config.Authority != nil:
-			return errors.New("admin.json holds the cluster's authority, which can't be revoked")
-		}
-		if err := a.change(membership.Revoke(config.ID)); err != nil {
+		c, err := a.findCredential(args[0])
+		if err != nil {
 			return err
 		}
-		fmt.Fprintf(a.Stdout, "Revoked %s (%s).\n", render.Line(args[0]), config.Role)
+		if err := a.change(membership.Revoke(c.ID)); err != nil {
+			return err
+		}
+		fmt.Fprintf(a.Stdout, "Revoked %s (%s).\n", render.Line(args[0]), strings.Join(c.Roles, ", "))
 		return nil
 	})
+}
+
+func (a *admin) findCredential(word string) (none cluster.Credential, _ error) {
+	if info, err := os.Stat(word); err == nil && !info.IsDir() {
+		config, err := cluster.Load(word)
+		switch {
+		case err != nil:
+			return none, err
+		case !config.SameCluster(a.config):
+			return none, fmt.Errorf("%s belongs to another cluster", word)
+		case config.Authority != nil:
+			return none, errors.New("admin.json holds the cluster's authority, which can't be revoked")
+		}
+		return config.Credential(), nil
+	}
+	found := slices.DeleteFunc(a.credentials(), func(c cluster.Credential) bool { return c.Name != word && c.ID != word })
+	switch len(found) {
+	case 0:
+		return none, fmt.Errorf("%q is no file, and no name or ID that `admin credentials` lists", word)
+	case 1:
+		return found[0], nil
+	}
+	return none, fmt.Errorf("%d credentials are named %q: give the ID that `admin credentials` shows", len(found), word)
 }

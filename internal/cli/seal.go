@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -16,36 +18,49 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 )
 
-const sealWorkers = 64
+// sealWorkers is large, since each mostly waits to see that a recorder doesn't answer.
+const sealWorkers = 512
 
 func newSeal(app *App) *cobra.Command {
-	var server bool
+	var server, dryRun bool
+	var silentFor time.Duration
 	cmd := &cobra.Command{
-		Use:   "seal ROOM REPLICA",
+		Use:   "seal {ROOM REPLICA | --silent-for TIME}",
 		Short: "End the log of a recorder that is gone for good",
 		Long: `A log whose recorder went silent without closing it makes its room refuse as
 "unflushed". Seal ends it at its last saved position, so that verdicts cover what
-was captured. It needs the admin's credential, and refuses if the recorder is alive.
+was captured. It needs an operator's credential, and refuses if the recorder is alive.
 
 If the server may come back, wait instead: its recorder sends what is left in its
 spool when it starts again. Records that come after a seal are still saved, and undo
 it. A sealed log can be continued.`,
-		Example: `  splitpoint seal doc-42 eu-1 --cluster admin.json
-  splitpoint seal doc-42 eu-1 --server --cluster admin.json`,
-		Args: cobra.ExactArgs(2),
+		Example: `  splitpoint seal --silent-for 1h --dry-run --cluster operator.json
+  splitpoint seal --silent-for 1h --cluster operator.json
+  splitpoint seal doc-42 eu-1 --server --cluster operator.json`,
 	}
 	from := addClusterFlag(cmd)
 	cmd.Flags().BoolVar(&server, "server", false, "seal every log that this log's recorder left open, in all rooms")
+	cmd.Flags().Func("silent-for", "show and seal every log whose recorder has been silent for over `TIME`, such as 30m or 2d", func(text string) (err error) {
+		silentFor, err = parseDays(text)
+		return err
+	})
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "with --silent-for, only show them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if named := len(args) == 2 && silentFor == 0 && !dryRun; !named && (len(args) > 0 || silentFor == 0 || server) {
+			return usagef("give either ROOM REPLICA [--server], or --silent-for TIME [--dry-run]")
+		}
 		c, err := client.Load(from.cluster)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		if c.Wire().View().Config().Role&cluster.RoleAdmin == 0 {
-			return fmt.Errorf("%q holds no admin's credential: give --cluster the cluster's admin.json", from.cluster)
+		if c.Wire().View().Config().Role&(cluster.RoleOperator|cluster.RoleAdmin) == 0 && !dryRun {
+			return fmt.Errorf("%q holds no operator's credential: give --cluster the cluster's operator.json or admin.json", from.cluster)
 		}
 		s := &sealer{app: app, client: c}
+		if silentFor > 0 {
+			return s.sealSilent(cmd.Context(), silentFor, dryRun)
+		}
 		id := protocol.LogID{Room: args[0], Replica: args[1]}
 		if server {
 			return s.sealServer(cmd.Context(), id)
@@ -70,10 +85,50 @@ func (s *sealer) seal(ctx context.Context, id protocol.LogID) error {
 	if err != nil {
 		return fmt.Errorf("room %q, replica %q: %w", id.Room, id.Replica, err)
 	}
+	return s.tell(id, fmt.Sprintf("%s at position %d", outcome, end))
+}
+
+func (s *sealer) tell(id protocol.LogID, outcome string) error {
 	s.output.Lock()
 	defer s.output.Unlock()
-	_, err = fmt.Fprintf(s.app.Stdout, "room %s, replica %s: %s at position %d\n", render.Name(id.Room), render.Name(id.Replica), outcome, end)
+	_, err := fmt.Fprintf(s.app.Stdout, "room %s, replica %s: %s\n", render.Name(id.Room), render.Name(id.Replica), outcome)
 	return err
+}
+
+// sealSilent passes over a recorder that comes back meanwhile.
+func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRun bool) error {
+	logs, err := s.client.SilentLogs(ctx)
+	if err != nil {
+		return err
+	}
+	recent := map[protocol.LogID]bool{} // one log may have several silent recorders
+	for _, log := range logs {
+		recent[log.Log] = recent[log.Log] || log.For <= longerThan
+	}
+	if logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] }); len(logs) == 0 {
+		_, err := fmt.Fprintf(s.app.Stdout, "no log has been silent for over %v\n", longerThan)
+		return err
+	}
+	if err := printSilent(s.app.Stdout, silentRecorders(logs)); err != nil {
+		return err
+	}
+	workers, working := errgroup.WithContext(ctx)
+	workers.SetLimit(sealWorkers)
+	for _, log := range slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Log == b.Log }) {
+		if dryRun {
+			if err := s.tell(log.Log, "would be sealed"); err != nil {
+				return err
+			}
+			continue
+		}
+		workers.Go(func() error {
+			if err := s.seal(working, log.Log); !errors.Is(err, client.ErrAlive) {
+				return err
+			}
+			return s.tell(log.Log, "left open, since its recorder is back")
+		})
+	}
+	return workers.Wait()
 }
 
 // sealServer leaves the named log for last, so that a run that fails can be repeated.

@@ -23,7 +23,7 @@ func addSettingsFlags(cmd *cobra.Command) *clusterSettings {
 	s := new(clusterSettings)
 	addCountFlag(cmd, &s.copies, "copies", fmt.Sprintf("keep each room on `N` nodes (%d in a new cluster)", cluster.DefaultCopies))
 	cmd.Flags().Func("retention", "keep records for `TIME`, such as 36h or 30d (7d in a new cluster)", func(text string) (err error) {
-		s.retention, err = parseRetention(text)
+		s.retention, err = parseDays(text)
 		return err
 	})
 	return s
@@ -39,7 +39,7 @@ func addCountFlag(cmd *cobra.Command, count *int, name, usage string) {
 	})
 }
 
-func parseRetention(text string) (time.Duration, error) {
+func parseDays(text string) (time.Duration, error) {
 	scale := time.Duration(1)
 	if days, ok := strings.CutSuffix(text, "d"); ok && !strings.ContainsAny(days, "hms") {
 		text, scale = days+"h", 24

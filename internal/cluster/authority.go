@@ -112,12 +112,13 @@ func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
 
 // A signed map is
 //
-//	| format: 1 | version: 8, big-endian | the Map as JSON | Ed25519 signature of all before: 64 |
+//	| format: 2 | version: 8, big-endian | the Map as JSON | Ed25519 signature of all before: 64 |
 //
 // The version stands in front so that a map already known costs no verifying.
 // Certificates, which the same key signs, start with 0x30, which no format may be.
+// Format 1 has no Credentials.
 const (
-	mapFormat    = 1
+	mapFormat    = 2
 	mapHeaderLen = 9
 )
 
@@ -143,8 +144,8 @@ func claimedVersion(signed []byte) (uint64, error) {
 	if len(signed) < mapHeaderLen+ed25519.SignatureSize {
 		return 0, errors.New("the cluster map is cut short")
 	}
-	if signed[0] != mapFormat {
-		return 0, fmt.Errorf("the cluster map has format %d, and this build reads %d", signed[0], mapFormat)
+	if signed[0] < 1 || signed[0] > mapFormat {
+		return 0, fmt.Errorf("the cluster map has format %d, and this build reads up to %d", signed[0], mapFormat)
 	}
 	return binary.BigEndian.Uint64(signed[1:]), nil
 }

@@ -51,6 +51,8 @@ type Map struct {
 	Retention time.Duration `json:"retention_ns"`
 	Nodes     []Node        `json:"nodes"`
 	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count
+	// Credentials are the clients' that count, except for any that were issued before maps listed them.
+	Credentials []Credential `json:"credentials,omitempty"`
 	// Lost is the last version that dropped a node without its copies. What was
 	// saved before it may have been left on one node only.
 	Lost uint64 `json:"lost,omitempty"`
@@ -63,7 +65,7 @@ type Map struct {
 func (m *Map) Next() *Map {
 	return &Map{
 		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost,
-		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked),
+		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked), Credentials: slices.Clone(m.Credentials),
 	}
 }
 

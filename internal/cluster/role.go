@@ -16,11 +16,12 @@ const (
 	RoleSweeper                   // writes marks
 	RoleNode                      // serves, and repairs other nodes
 	RoleAdmin                     // changes the cluster, and seals logs
+	RoleOperator                  // seals logs
 
-	AnyRole = RoleRecorder | RoleReader | RoleSweeper | RoleNode | RoleAdmin
+	AnyRole = RoleRecorder | RoleReader | RoleSweeper | RoleNode | RoleAdmin | RoleOperator
 )
 
-var roleNames = []string{"recorder", "reader", "sweeper", "node", "admin"}
+var roleNames = []string{"recorder", "reader", "sweeper", "node", "admin", "operator"}
 
 // ParseRole returns the union of the named roles.
 func ParseRole(names ...string) (Role, error) {

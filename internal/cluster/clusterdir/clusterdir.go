@@ -4,6 +4,7 @@
 //	recorder.json   only records
 //	reader.json     only reads
 //	sweeper.json    reads, and writes marks
+//	operator.json   reads, and seals logs
 //	admin.json      does all that, changes the cluster and issues credentials
 //	NAME/           all that the node NAME needs, on whichever host it runs
 //	    node.json   its credential, and the newest map that it has seen
@@ -20,6 +21,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/cluster"
@@ -31,6 +34,7 @@ const (
 	RecorderFile = "recorder.json"
 	ReaderFile   = "reader.json"
 	SweeperFile  = "sweeper.json"
+	OperatorFile = "operator.json"
 	AdminFile    = "admin.json"
 
 	NodeFile    = "node.json"
@@ -48,6 +52,7 @@ var clientFiles = []struct {
 	{RecorderFile, "recorder", cluster.RoleRecorder},
 	{ReaderFile, "reader", cluster.RoleReader},
 	{SweeperFile, "sweeper", cluster.RoleReader | cluster.RoleSweeper},
+	{OperatorFile, "operator", cluster.RoleReader | cluster.RoleOperator},
 	{ClusterFile, "client", cluster.RoleRecorder | cluster.RoleReader},
 }
 
@@ -61,6 +66,18 @@ func Exists(dir string) bool {
 func Create(dir string, first *cluster.Map) error {
 	admin, nodes, err := cluster.Create(first)
 	if err != nil {
+		return err
+	}
+	clients := make([]*cluster.Config, len(clientFiles))
+	for i, f := range clientFiles {
+		if clients[i], err = admin.Authority.Issue(f.name, f.role, admin.Map); err != nil {
+			return err
+		}
+		if err := admin.Map.Enrol(clients[i].Credential()); err != nil {
+			return err
+		}
+	}
+	if err := admin.Authority.Sign(admin.Map); err != nil { // again: nobody has seen it yet
 		return err
 	}
 	if err := checkUnused(dir); err != nil {
@@ -77,12 +94,8 @@ func Create(dir string, first *cluster.Map) error {
 	if err := disk.WriteFile(filepath.Join(dir, AdminFile), admin.Marshal()); err != nil {
 		return err
 	}
-	for _, f := range clientFiles {
-		config, err := admin.Authority.Issue(f.name, f.role, admin.Map)
-		if err != nil {
-			return err
-		}
-		if err := disk.WriteFile(filepath.Join(dir, f.file), config.Marshal()); err != nil {
+	for i, f := range clientFiles {
+		if err := disk.WriteFile(filepath.Join(dir, f.file), clients[i].Marshal()); err != nil {
 			return err
 		}
 	}
@@ -123,6 +136,24 @@ func Newest(dir string) (*cluster.Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// Credentials lists the clients' credentials that count: those in the map, and
+// any older ones whose files lie in dir.
+func Credentials(dir string, newest *cluster.Config) []cluster.Credential {
+	all := slices.Clone(newest.Map.Credentials)
+	paths, _ := fs.Glob(os.DirFS(dir), "*.json")
+	for _, path := range paths {
+		c, err := cluster.Load(filepath.Join(dir, path))
+		if err != nil || !c.SameCluster(newest) || c.Role&(cluster.RoleNode|cluster.RoleAdmin) != 0 || slices.Contains(newest.Map.Revoked, c.ID) {
+			continue
+		}
+		if !slices.ContainsFunc(all, func(listed cluster.Credential) bool { return listed.ID == c.ID }) {
+			all = append(all, c.Credential())
+		}
+	}
+	slices.SortStableFunc(all, func(a, b cluster.Credential) int { return strings.Compare(a.Name, b.Name) })
+	return all
 }
 
 // Refresh puts newest's map into the file at path, and into the files that

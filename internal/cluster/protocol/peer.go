@@ -10,7 +10,7 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-const coordinators = cluster.RoleNode | cluster.RoleAdmin
+const coordinators = cluster.RoleNode | cluster.RoleAdmin | cluster.RoleOperator
 
 // The methods for nodes and operators.
 var (
