@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer/process"
+)
+
+func TestARefusalsFirstStepProvesItsLead(t *testing.T) {
+	const flags = " --reducer-cmd 'python3 kv.py'"
+	lead := func() *verdict.Culprit { return &verdict.Culprit{ID: &history.ID{Origin: "u", Seq: 7}} }
+	whole := &verdict.Range{Since: "b:6", Until: "pod 2:9"}
+	for name, c := range map[string]struct {
+		report verdict.Report
+		paged  bool
+		want   string
+	}{
+		"a gap":   {verdict.Report{Reason: source.Gap, Lead: lead(), Whole: whole}, false, "splitpoint bisect r --local data --since b:6 --until 'pod 2:9'"},
+		"no lead": {verdict.Report{Reason: source.Gap, Whole: &verdict.Range{Since: "b:6"}}, false, "splitpoint bisect r --local data --since b:6"},
+		"reducer": {verdict.Report{Reason: source.Reducer, Lead: lead()}, false, "splitpoint show r u:7 --local data"},
+		"a page": {verdict.Report{Reason: source.Gap, Lead: lead(), Whole: &verdict.Range{Since: "b:6"}}, true,
+			"splitpoint bisect r --local data --hash a=1 --hash b=2 --around 1970-01-01T00:00:01Z --since b:6"},
+	} {
+		b := &bisectCall{app: &App{}, from: &sourceFlags{local: "data"}, reducers: &reducerFlags{command: "python3 kv.py", timeout: process.DefaultTimeout}}
+		if b.query.Room = "r"; c.paged {
+			b.hashes, b.around, b.query.States = []string{"a=1", "b=2"}, time.Unix(1, 0).UTC(), make([]history.Place, 2)
+		}
+		c.report.Outcome, c.report.Room = verdict.Refused, "r"
+		Equal(t, name, b.stepsAfter(&render.Verdict{Report: &c.report})[0].Command, c.want+flags)
+		if c.report.Lead != nil {
+			Equal(t, name+", the lead", c.report.Lead.Command, c.want+flags)
+		}
+	}
+}
