@@ -70,13 +70,28 @@ func (p *pump) resumeLater(writers []*writer) {
 // move that one is about to close, and records that needn't be moved are cheaper to read.
 const maxWaits = 3
 
+// announce has the next run claim the log before this one closes. Otherwise the
+// log would read as complete while the host is already giving it more.
+func (p *pump) announce(w *writer) {
+	w.busy, w.next.herald, p.hurry = true, w, true
+	w.next.follow(w)
+	p.resume(w.next)
+}
+
+// follow keeps the runs of one recorder in their order.
+func (w *writer) follow(before *writer) {
+	if !w.based() && w.epoch <= before.epoch {
+		w.epoch = protocol.NextEpoch(before.epoch)
+	}
+}
+
 // based reports whether the run has had its base, perhaps under a recorder that has died.
 func (w *writer) based() bool { return w.log.recall(wordOffset) > 0 }
 
 func (r *round) open(w *writer, n *news) bool {
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Members: n.members,
-		Numbered: n.telling().numbered, Overtaken: w.overtaken, Based: w.based(),
+		First: n.first, Overtaken: w.overtaken, Based: w.based(),
 	}
 	w.told.roster = n.roster
 	unvouched := bit(w.recovered)
@@ -101,6 +116,11 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 		w.epoch, w.overtaken = protocol.NextEpoch(later), false
 	case answer.Outcome.Retry != "":
 		return true
+	case w.herald != nil:
+		w.epoch, w.claimed = answer.Epoch, true
+		p.resume(w.herald)
+		w.herald = nil
+		return false
 	case answer.Unended && !w.recovered && w.waits < maxWaits:
 		w.waits++
 		return true
@@ -115,17 +135,16 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 // way. One from the future only shows a wrong clock. A host that goes on counting
 // records is the log's latest writer in any case.
 func (w *writer) overtakenBy(epoch uint64) bool {
-	const slack = 100 * time.Microsecond // NextEpoch runs ahead of the clock
 	w.log.mu.Lock()
 	defer w.log.mu.Unlock()
-	began, counting := protocol.EpochTime(epoch), w.log.ending == going && (w.log.counted || w.log.last == 0)
-	return !counting && began.Sub(protocol.EpochTime(w.epoch)) > slack && began.Before(time.Now())
+	counting := w.log.ending == going && (w.log.counted || w.log.last == 0)
+	return !counting && epoch < protocol.EpochAt(time.Now())
 }
 
 // begin starts the run from its tail, and reports false if the answer won't do.
 func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	w.epoch, w.base, w.after, w.found, w.unended = opened.Epoch, opened.Base, opened.After, opened.End, opened.Unended
-	w.told.numbered, w.told.based = asked.Numbered, opened.After == 0 && opened.Base.Pos == 0
+	w.told.numbered, w.told.based = asked.First > 0, opened.After == 0 && opened.Base.Pos == 0
 	if asked.Based {
 		w.after = history.Pos(w.log.recall(wordOffset) - 1)
 		passed := w.log.recall(wordPassed)

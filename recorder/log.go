@@ -46,8 +46,9 @@ type Log struct {
 
 // intake is what the host has given a log.
 type intake struct {
-	last                uint64 // the highest number accepted, whether its record was kept or lost
-	counted             bool   // numbers count this run's records; otherwise they are positions
+	first               history.Pos // the position of the first record, if the host gave one
+	last                uint64      // the highest number accepted, whether its record was kept or lost
+	counted             bool        // numbers count this run's records; otherwise they are positions
 	ending              ending
 	concludes, rivalled bool   // as in protocol.Claim
 	roster              uint32 // counts the lists of members that were given
@@ -182,7 +183,7 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 	case pos > history.MaxPos:
 		return invalid("position %d is past the limit of 2^62", pos)
 	case l.last == 0:
-		l.counted = counted
+		l.counted, l.first = counted, pos
 		l.setFlag(flagCounted, counted)
 	case l.counted != counted:
 		return errMixed

@@ -177,8 +177,8 @@ func (p *pump) finish(w *writer) {
 	l.queue.Remove()
 	l.dirty = true
 	l.mu.Unlock()
-	if next := w.next; next != nil && !next.based() && next.epoch <= w.epoch {
-		next.epoch = protocol.NextEpoch(w.epoch)
+	if w.next != nil {
+		w.next.follow(w)
 	}
 	w.phase, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)

@@ -97,10 +97,17 @@ func (p *pump) revive(q spool.Leftover) {
 	} else if q.Whole && flags&flagComplete != 0 {
 		l.ending = closed
 	}
+	if !l.counted {
+		l.first = history.Pos(l.last)
+		entries, _ := q.From(0).Read(nil, 1)
+		for raw := range spool.Entries(entries) {
+			l.first = min(l.first, history.Pos(readEntry(raw).number))
+		}
+	}
 	w := &l.writer
 	w.recovered = true
 	if q.Start() == q.End() && w.based() { // it has nothing to send but its end
-		w.phase, w.after, w.told = writing, history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.last > 0 && !l.counted}
+		w.phase, w.after, w.told = writing, history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.first > 0}
 	} else if q.Start() == q.End() && l.last == 0 && l.ending == left {
 		q.Remove()
 		return

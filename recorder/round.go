@@ -65,6 +65,8 @@ func (r *round) step(w *writer) bool {
 	}
 	reach := w.reach(&n)
 	switch {
+	case n.ending == closed && w.next != nil && !w.next.claimed && !w.next.recovered:
+		r.announce(w)
 	case n.ending == closed:
 		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})
 	case reach > w.end:

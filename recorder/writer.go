@@ -23,6 +23,8 @@ type writer struct {
 	log       *Log
 	partition cluster.Partition
 	next      *writer // a later run of the same log, which waits for this one
+	herald    *writer // the run before it, while that waits for this one to claim the log
+	claimed   bool    // it has done so
 	slot      int     // 1 plus its place among the unsettled, or 0
 	admitted  bool    // it is the first in line for its log, or has a place in line
 	busy      bool    // it waits for a call, or for its turn
@@ -156,7 +158,7 @@ func (w *writer) reach(n *news) history.Pos {
 }
 
 // telling is what the nodes will have heard once they have the news.
-func (n *news) telling() told { return told{true, n.last > 0 && !n.counted, n.rivalled, n.roster} }
+func (n *news) telling() told { return told{true, n.first > 0, n.rivalled, n.roster} }
 
 // owes reports whether the nodes have yet to hear some of the news.
 func (w *writer) owes(n *news) bool {

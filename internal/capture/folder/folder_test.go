@@ -31,7 +31,7 @@ func call[Request, Reply any](w *Writer, method protocol.Method[Request, Reply],
 }
 
 func open(w *Writer, epoch uint64) protocol.Opened {
-	opened := call(w, protocol.Open, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: idA, Epoch: epoch, Tag: rand.Uint64(), Numbered: true}}}).Logs[0]
+	opened := call(w, protocol.Open, protocol.OpenRequest{Session: session, Logs: []protocol.Opening{{Log: idA, Epoch: epoch, Tag: rand.Uint64(), First: 1}}}).Logs[0]
 	if opened.Base.Pos > 0 {
 		call(w, protocol.Declare, protocol.DeclareRequest{Logs: []protocol.LogClaim{{Log: idA, Claim: protocol.Claim{Epoch: epoch, Base: opened.Base}}}})
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -90,9 +91,8 @@ func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
 			r.Errorf("opened %+v", opened)
 		}
 		Must(r.reader.Seal(r.soon(), opening.Log))
-		if got := r.describe(r.reader, "r"); got != "x1-10 gap11-15 sealed" && got != "x1-10 chain11-15 sealed" { // if n0 tells of its damage
-			r.Errorf("the log is %q", got)
-		}
+		log := Must(r.reader.Logs(r.soon(), "r"))[0].Describe(true, nil) // from every node, since only n0 knows of the damage
+		Equal(r.T, "the log", fmt.Sprintln(log.Missing, tails[log.Tail]), "[replica \"a\" lacks positions 11-15 (chain)] sealed\n")
 	})
 	withCluster(t, 3, func(r *rig) { // saved records keep their places
 		first := r.recorder("first")

@@ -222,6 +222,40 @@ func TestALateTailByNumber(t *testing.T) {
 	}
 }
 
+func TestARunByNumberThatSeemsToBeTheLaterIsStillSaved(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.record("r", 21, 50, "z")
+		r.record("r", 11, 20, "y")
+		r.expectSound("x1-10 y11-20 z21-50 closed")
+	})
+}
+
+func TestALogThatItsRecorderHasOpenedAgainNeverReadsAsClosed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		old, _ := r.strand(spool)
+		crash(old)
+		r.cut("next", "*")
+		next := r.recorderOn("next", spool)
+		Check(count(next, false, 1, "y").Close())
+		count(next, false, 1, "z")
+		r.heal()
+		var flushed error
+		done := make(chan struct{})
+		go func() { flushed = next.Flush(r.soon()); close(done) }()
+		for range 1000 {
+			if log := Must(r.reader.Head(r.soon(), "r")).Logs[0]; log.Tail == source.Closed {
+				r.Fatalf("the log is %+v", log)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		<-done
+		Check(flushed)
+		r.expectSound("x1-15 y16-16 z17-17 live")
+	})
+}
+
 func TestGoingOnByNumberEndsTheRunBefore(t *testing.T) {
 	for from, want := range map[[2]int]string{{11, 12}: "x1-12 closed", {1, 10}: "x1-10 closed", {1, 9}: "x1-10 silent"} {
 		withCluster(t, 3, func(r *rig) {

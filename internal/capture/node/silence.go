@@ -120,8 +120,10 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 				delete(h.rooms, room)
 			}
 		}
-		if run := log.Newest(); !run.Closed && run.Session != (protocol.Session{}) {
-			open = append(open, protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session})
+		for _, run := range log.Unsealed() {
+			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); run.Session != (protocol.Session{}) && !slices.Contains(open, silent) {
+				open = append(open, silent)
+			}
 		}
 	}
 	for _, log := range open {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -44,14 +45,29 @@ type LogID struct {
 // then some random bits. So runs that race to the nodes still line up as their hosts did.
 const randomBits = 12
 
-// EpochAt returns an epoch for a run that begins at some time.
-func EpochAt(t time.Time) uint64 { return NextEpoch(uint64(t.UnixMicro()) << randomBits) }
+var lastEpoch atomic.Uint64
 
-// NextEpoch returns an epoch a little above the given one, for a run whose clock is behind.
-func NextEpoch(after uint64) uint64 { return after + 1 + rand.Uint64N(1<<randomBits) }
+// EpochAt returns an epoch for a run that begins at some time. Within a process,
+// later calls give higher epochs even if the clock hasn't moved.
+func EpochAt(t time.Time) uint64 {
+	for {
+		last, epoch := lastEpoch.Load(), uint64(t.UnixMicro())<<randomBits|rand.Uint64N(1<<(randomBits-1))
+		if last>>randomBits == epoch>>randomBits {
+			epoch = last + 1
+		}
+		if lastEpoch.CompareAndSwap(last, epoch) {
+			return epoch
+		}
+	}
+}
 
-// EpochTime is about when a run began, by its recorder's clock or an earlier run's.
-func EpochTime(epoch uint64) time.Time { return time.UnixMicro(int64(epoch >> randomBits)) }
+// NextEpoch returns an epoch for a run that begins now, and has to follow another whatever the clock says.
+func NextEpoch(after uint64) uint64 {
+	if epoch := EpochAt(time.Now()); epoch > after {
+		return epoch
+	}
+	return after + 1 + rand.Uint64N(1<<randomBits)
+}
 
 // OpenRequest starts a run on each of some logs.
 type OpenRequest struct {
@@ -65,15 +81,15 @@ type Opening struct {
 	Log       LogID
 	Epoch     uint64
 	Tag       uint64
-	Members   []string // the room's replicas, if the recorder knows them
-	Numbered  bool     // as in Claim, if the recorder knows it
-	Overtaken bool     // the run takes its place before any of a higher epoch
-	Based     bool     // the run has its Base, even if that is the log's start
+	Members   []string    // the room's replicas, if the recorder knows them
+	First     history.Pos // the first position that the host gave, if the run is known to be Numbered
+	Overtaken bool        // the run takes its place before any of a higher epoch
+	Based     bool        // the run has its Base, even if that is the log's start
 }
 
 // Claim returns what the opening says of its run.
 func (o *Opening) Claim(session Session) Claim {
-	return Claim{Epoch: o.Epoch, Tag: o.Tag, Session: session, Members: o.Members, Numbered: o.Numbered}
+	return Claim{Epoch: o.Epoch, Tag: o.Tag, Session: session, Members: o.Members, Numbered: o.First > 0}
 }
 
 // OpenReply answers for each log, in order.

@@ -50,6 +50,8 @@ func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, every
 	case last > own.start():
 		view = l.before(o.Epoch + 1)
 		at = last + view.Newest().shift
+	case !based && view.jumped(o.First):
+		at = o.First - 1
 	case !based && len(view.Pieces) > 0:
 		run := view.pieceAt(view.Tip.Pos).Run
 		at = lastOf(run) + run.shift
@@ -74,6 +76,14 @@ func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, every
 		opened.Tail.Chain, err = l.chainAt(ctx, store, own, last)
 	}
 	return opened, tail, err
+}
+
+// jumped reports whether a position is missing only because a run began beyond it. A run
+// that begins there came before that one, whatever their clocks say, and may fill the gap.
+func (l *Log) jumped(pos history.Pos) bool {
+	return pos > l.Expired && !l.captured.Has(pos) && slices.ContainsFunc(l.Runs, func(r *Run) bool {
+		return !r.counts() && len(r.gaps) > 0 && r.gaps[0].From == r.Base.Pos+1 && r.gaps[:1].Has(pos)
+	})
 }
 
 // beforeLostTail returns the run's last position, or the one before records that were lost

@@ -44,7 +44,8 @@ func (s *spell) tearSpool() {
 	defer s.fillSpool(server)()
 	written := server.spoolFiles()
 	time.Sleep(between(s.random, 0, 2*time.Second))
-	s.restartServer(server, func() { server.tearSpool(s.random, written) })
+	running := server.spoolFiles() // stopping a recorder writes out that its spool is whole, which a power cut doesn't
+	s.restartServer(server, func() { server.tearSpool(s.random, written, running) })
 }
 
 // movable picks a log with one writer, and another server. It needs world.mu.

@@ -190,11 +190,12 @@ func (s *server) spoolFiles() map[string][]byte {
 }
 
 // tearSpool takes some of the spool's pages back to what was last written out.
-func (s *server) tearSpool(random *rand.Rand, written map[string][]byte) {
+func (s *server) tearSpool(random *rand.Rand, written, running map[string][]byte) {
 	const page = 4096
 	lost := false
 	for name, content := range s.spoolFiles() {
 		intact, old := slices.Clone(content), append(written[name], make([]byte, len(content))...)
+		copy(content, append(running[name], make([]byte, len(content))...))
 		for at := 0; at < len(content); at += page {
 			if random.IntN(2) == 0 {
 				copy(content[at:min(at+page, len(content))], old[at:])
