@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -99,7 +100,7 @@ func (r *reader) canonical(pos history.Pos, e *entry) (content []byte, err error
 // repeats digests a log's next entries, for as long as they are at consecutive
 // positions that were given already.
 func (r *reader) repeats(w *writer) (request protocol.CompareRequest, tags []uint64) {
-	request.Log = w.log.id
+	request.Log, request.Rounded = w.log.id, map[int]protocol.Digest{}
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		n := len(request.Digests)
 		if pos > w.progress.Pos || n == protocol.MaxDigests || (n > 0 && pos != request.From+history.Pos(n)) {
@@ -109,6 +110,9 @@ func (r *reader) repeats(w *writer) (request protocol.CompareRequest, tags []uin
 		if content := r.decode(w, pos, &e); content != nil {
 			request.From, request.Digests = pos-history.Pos(n), append(request.Digests, protocol.DigestOf(content))
 			tags = append(tags, e.tag)
+			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
+				request.Rounded[n] = protocol.DigestOf(rounded)
+			}
 		}
 		return true
 	})

@@ -153,6 +153,8 @@ type CompareRequest struct {
 	Log     LogID
 	From    history.Pos
 	Digests []Digest
+	// Rounded holds, by index, the digest of each Record.Rounded that differs from its record's.
+	Rounded map[int]Digest `cbor:",omitempty"`
 }
 
 // CompareReply counts the leading records that are as saved, or past

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -288,6 +289,13 @@ func (l *Log) pieceAt(pos history.Pos) Piece {
 
 var errDiffers = errors.New("differs")
 
+// sameOnceRounded reports whether a saved record may be the one given again, as the first release stored it.
+func (l *Log) sameOnceRounded(r *history.Record, request protocol.CompareRequest) bool {
+	index := int(r.Pos - request.From)
+	return slices.ContainsFunc(l.Pieces, func(p Piece) bool { return p.From <= r.Pos && r.Pos <= p.To && history.RoundedIn(p.Run.Epoch) }) &&
+		protocol.DigestOf(r.Rounded().AppendContent(nil)) == cmp.Or(request.Rounded[index], request.Digests[index])
+}
+
 // Compare checks records that were given again against those that are saved.
 func (l *Log) Compare(ctx context.Context, store Store, request protocol.CompareRequest, everyone bool) (protocol.CompareReply, error) {
 	from, to := max(request.From, l.Expired+1), request.From+history.Pos(len(request.Digests))-1
@@ -301,7 +309,7 @@ func (l *Log) Compare(ctx context.Context, store Store, request protocol.Compare
 	var content []byte
 	err := l.eachOwn(ctx, store, Between(from, to), everyone, func(r *history.Record) error {
 		index := int(r.Pos - request.From)
-		if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != request.Digests[index] {
+		if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != request.Digests[index] && !l.sameOnceRounded(r, request) {
 			reply = protocol.CompareReply{Same: index}
 			return errDiffers
 		}

@@ -88,6 +88,16 @@ func Value(src []byte) ([]byte, error) {
 	return bytes.Clone(*buffer), nil
 }
 
+// Round returns a canonical value with each number rounded to a double.
+func Round(value []byte) []byte {
+	p := parser{src: value, round: true}
+	if !p.value(0) || p.copied == 0 {
+		return value
+	}
+	p.flush()
+	return p.out
+}
+
 // parser rewrites src into out in one pass. Its methods report success, and
 // leave the cause of a failure in err.
 //
@@ -97,6 +107,7 @@ type parser struct {
 	src, out   []byte
 	copied, at int
 	err        error
+	round      bool // every number becomes a double, if there is one near it
 }
 
 // size is the length of the output so far.

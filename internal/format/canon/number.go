@@ -45,6 +45,13 @@ func (p *parser) number() bool {
 		}
 	}
 	literal, integer := p.src[start:p.at], p.at == whole
+	if p.round {
+		if double, err := strconv.ParseFloat(string(literal), 64); err == nil {
+			p.drop(start)
+			p.out = jsontext.AppendFloat(p.out, cmp.Or(double, 0), 64) // never -0
+		}
+		return true
+	}
 	if integer && (!zero || len(literal) == 1) && len(literal) <= plainDigits {
 		return true
 	}

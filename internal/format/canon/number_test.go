@@ -58,6 +58,15 @@ func TestEveryNumberHasOneSpelling(t *testing.T) {
 	Equal(t, "one, at length", string(Must(Value([]byte("0."+strings.Repeat("0", 200_000)+"1e200001")))), "1")
 }
 
+// The pairs are what the first release and this one make of the same text.
+func TestRoundJoinsTheOldSpellingToTheNew(t *testing.T) {
+	const before = `{"a":[18446744073709552000,1798761600123456768,0.1,0],"b":"18446744073709551557"}`
+	const now = `{"a":[18446744073709551557,1798761600123456800,0.10000000000000000001,-1e-400],"b":"18446744073709551557"}`
+	const want = `{"a":[18446744073709552000,1798761600123456800,0.1,0],"b":"18446744073709551557"}`
+	Equal(t, "old", string(Round([]byte(before))), want)
+	Equal(t, "new", string(Round([]byte(now))), want)
+}
+
 func FuzzNumbers(f *testing.F) {
 	f.Add("1.7987616001234568e+18", "1798761600123456800")
 	f.Add("-0.10000000000000000001", "1e-400")

@@ -1,0 +1,31 @@
+package history
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// The first release rounded long numbers before it stored them, so its record of a
+// value may differ from today's. The digits are gone, and the chain covers what is
+// left. So the two are compared once both are rounded: see journal/canonical-json.md.
+
+// RoundedIn reports whether the run with this epoch was the first release's.
+// Its epochs counted a log's openings in units of 2^40, and later ones are times.
+func RoundedIn(epoch uint64) bool { return epoch < 1<<60 }
+
+// Rounded returns a copy of the record in which every number is a double, and which has no hash of its values.
+func (r *Record) Rounded() *Record {
+	rounded := *r
+	rounded.Payload, rounded.Changes = canon.Round(r.Payload), slices.Clone(r.Changes)
+	for i, c := range r.Changes {
+		rounded.Changes[i].Before, rounded.Changes[i].After = canon.Round(c.Before), canon.Round(c.After)
+	}
+	if r.Extra != nil {
+		rounded.Extra = new(*r.Extra)
+		if rounded.Extra.Snapshot = canon.Round(r.Extra.Snapshot); r.Extra.Listed {
+			rounded.Extra.State = StateHash{}
+		}
+	}
+	return &rounded
+}
