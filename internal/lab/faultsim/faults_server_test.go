@@ -80,7 +80,6 @@ func (s *spell) moveLog() {
 	if w.server = to; err == nil {
 		w.tailsOn = slices.DeleteFunc(w.tailsOn, func(other *server) bool { return other == from })
 	}
-	w.contested = w.contested || (err != nil && s.seed < firstAimed)
 	s.note("%v is on %s (its tail is saved: %v)", w.ledger, to.name, err == nil)
 }
 
