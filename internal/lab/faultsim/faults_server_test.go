@@ -2,6 +2,7 @@ package faultsim
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -44,8 +45,14 @@ func (s *spell) tearSpool() {
 	defer s.fillSpool(server)()
 	written := server.spoolFiles()
 	time.Sleep(between(s.random, 0, 2*time.Second))
-	running := server.spoolFiles() // stopping a recorder writes out that its spool is whole, which a power cut doesn't
-	s.restartServer(server, func() { server.tearSpool(s.random, written, running) })
+	running, stoppedFirst := server.spoolFiles(), s.randomFor(fmt.Sprint("power cut at ", s.at)).IntN(2) == 0
+	s.restartServer(server, func() {
+		// Stopping a recorder writes out where its spool ends, which only a power cut just afterwards may keep.
+		if s.locked(func() { server.endNoted = stoppedFirst }); stoppedFirst {
+			running = server.spoolFiles()
+		}
+		server.tearSpool(s.random, written, running)
+	})
 }
 
 // movable picks a log with one writer, and another server. It needs world.mu.

@@ -26,6 +26,7 @@ type server struct {
 	running  *process
 	onSaved  map[*recorder.Log]func(history.Pos)
 	torn     bool // its spool has been through a power cut
+	endNoted bool // its last recorder had been stopped by then
 }
 
 // writer is a replica that feeds its log to a server's recorder.
@@ -148,9 +149,10 @@ func (s *server) restart(random *rand.Rand, spoolIntact bool) {
 			w.contested = w.contested || slices.Contains(w.tailsOn, s)
 		}
 		for _, run := range s.runsOn(s) {
-			run.lost, run.endless = time.Now(), !run.closed && run.process == s.running
+			run.lost, run.endless = time.Now(), !run.closed && run.process == s.running && !s.endNoted
 		}
 	}
+	s.endNoted = false
 	s.start()
 	for _, r := range s.liveOn(s) {
 		r.restarted()
