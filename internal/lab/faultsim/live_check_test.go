@@ -60,6 +60,9 @@ func (room *liveRoom) checkInTheEnd(ctx context.Context, src source.Source, when
 func (r *replica) readBack(ctx context.Context, src source.Source) map[*liveRecord]bool {
 	room, asked := r.room, time.Now()
 	log, saved, err := readLog(ctx, src, room.name, r.name)
+	if overtaken, ok := errors.AsType[*source.MissingError](err); ok && overtaken.Missing[0].Reason == source.Expired {
+		log, saved, err = readLog(ctx, src, room.name, r.name) // passes of expiry are seconds apart
+	}
 	room.detail("%v reads as %+v, %v", r, log, err)
 	room.mu.Lock()
 	defer room.mu.Unlock()
