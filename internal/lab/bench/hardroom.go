@@ -72,7 +72,7 @@ var hardRooms = []hardRoom{
 		replicas := s.join(3)
 		replicas[0].lossy = true
 		s.long(replicas, 2*n+1)
-		s.want = verdict.Report{Outcome: verdict.Refused, Reason: source.Gap}
+		s.want.Report = verdict.Report{Outcome: verdict.Refused, Reason: source.Gap}
 	}},
 }
 
@@ -88,12 +88,19 @@ func HardRooms() (names []string) {
 type script struct {
 	out    *bufio.Writer
 	faulty bool
-	want   verdict.Report
+	want   expectation
 
 	events, replicas int
 	stride           uint64 // between an origin's numbers
 	tops             map[string]uint64
 	last             []history.ID // the next event's parents
+}
+
+// expectation is the verdict on a script's room.
+type expectation struct {
+	verdict.Report
+	// AnyBehind is set where the logs don't say which of three equal replicas a newcomer replaced.
+	AnyBehind bool
 }
 
 const scriptRoom = "room"
@@ -216,6 +223,7 @@ func (s *script) restore(r, from *counters, named bool) {
 // moves replaces the oldest of three replicas n times, each from its last state.
 func (s *script) moves(n int, named bool) {
 	live := s.join(3)
+	s.want.AnyBehind = !named
 	for i := range n {
 		s.busy(live, 10, i == n/2)
 		next := s.join(1)

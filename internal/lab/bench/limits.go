@@ -75,7 +75,8 @@ func (l Limits) measure(ctx context.Context, room hardRoom, health string) (cost
 		}
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		s := &script{out: bufio.NewWriterSize(writer, 1<<20), faulty: health == "faulty", want: verdict.Report{Outcome: verdict.Agree}, stride: 1, tops: map[string]uint64{}}
+		s := &script{out: bufio.NewWriterSize(writer, 1<<20), faulty: health == "faulty", stride: 1, tops: map[string]uint64{}}
+		s.want.Outcome = verdict.Agree
 		go func() {
 			room.write(s, room.size)
 			writer.CloseWithError(s.out.Flush())
@@ -92,10 +93,14 @@ func (l Limits) measure(ctx context.Context, room hardRoom, health string) (cost
 	if err := errors.Join(run(l.Time, nil, nil, "cat", scriptRoom, "r0"), run(l.Time, nil, &answer, "bisect", scriptRoom, "--json")); err != nil {
 		return costs, err
 	}
-	var got, want verdict.Report
+	var got verdict.Report
+	var want expectation
 	text, err := os.ReadFile(truth)
-	if err = cmp.Or(err, json.Unmarshal(text, &want), json.Unmarshal(answer.Bytes(), &got)); err == nil && gist(&got) != gist(&want) {
-		err = fmt.Errorf("want %s, got %s %s", gist(&want), gist(&got), got.Detail)
+	if err = cmp.Or(err, json.Unmarshal(text, &want), json.Unmarshal(answer.Bytes(), &got)); want.AnyBehind {
+		got.Behind = nil
+	}
+	if err == nil && gist(&got) != gist(&want.Report) {
+		err = fmt.Errorf("want %s, got %.500s %s", gist(&want.Report), gist(&got), got.Detail)
 	}
 	return costs, err
 }
