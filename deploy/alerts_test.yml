@@ -1,6 +1,19 @@
 # Run with: promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: a silent recorder is told of, but not one that merely restarts
+    interval: 1m
+    input_series:
+      - {series: 'splitpoint_node_silent_logs{instance="a"}', values: 0 600 0x8 600x10}
+      - {series: 'splitpoint_node_silent_logs{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="SplitpointSilentRecorder", alertstate="firing"}[9m])
+        eval_time: 9m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="SplitpointSilentRecorder", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a split pages for ten minutes, and not again after a failed scrape or a restart
     interval: 1m
     input_series:

@@ -1,7 +1,7 @@
 # Lost disks and changed maps
 
 Random faults lost nothing in 1,755 tries, and yet three scripted ones did. Each needs a second event inside the recovery from a first.
-The tests are in `internal/capture/node/loss_test.go`. They use real nodes, a real recorder and the reader, and all five fail on the released code.
+The tests are in `internal/capture/node/loss_test.go`. They use real nodes, a real recorder and the reader, and each of these scripts fails on the released code.
 
 | Script | What the reader got |
 | --- | --- |
@@ -23,7 +23,14 @@ Now each step of a catch-up is stamped with its **term**, the map's version and 
 A third way to the same hole: a peer's word counted toward "settled" unless it said that it was behind, and a new machine doesn't know that until a witness has answered. Now it counts only once the peer is ready.
 That made a new cluster take a second round to settle, which a test noticed. A quicker retry didn't help, and was the wrong idea: nothing precedes the first map, so under it every node is settled.
 
-A draining node is no longer a candidate. The price is that while one of three drains, the two others must both be up, as they must once it has gone.
+## Leaving empty
+
+The first fix for the third script was that a draining node is no candidate. The simulation refuted it within 1,000 schedules, twice over:
+
+- With one of three draining and one other faulty, nothing could be saved (seeds 20847 and 21452).
+- With two candidates, "all but one of the others" is nobody. A new machine called itself ready without having met a witness, and a saved record read as a gap (seed 100000053). A cluster of two had always had that hole.
+
+So a drained node stays a spare, and only removal has a step, `leaving`, in which it takes nothing and is seen empty once more. And no node is ready before it has heard a peer, except one of two that has kept its disk.
 
 ## An acknowledgement that outlives its disk
 

@@ -190,7 +190,7 @@ func (a *admin) removeDrained(name string) error {
 		return err
 	}
 	return a.move(func(m *cluster.Map) error {
-		if now, ok := m.Node(name); ok && now.State != cluster.Draining {
+		if now, ok := m.Node(name); ok && now.State == cluster.Active {
 			return fmt.Errorf("node %s has been made active meanwhile", name)
 		}
 		return membership.Remove(node)(m)

@@ -32,7 +32,10 @@ const (
 	// Active nodes are homes to their share of the rooms.
 	Active State = "active"
 	// Draining nodes are nobody's home. They serve what they still hold while they hand it off.
+	// Where there are few others they are still spares, so that one of those may fail.
 	Draining State = "draining"
+	// Leaving nodes are no spares either, so one that has been seen empty stays so, and can be removed.
+	Leaving State = "leaving"
 )
 
 // Node is a capture node.
@@ -78,10 +81,10 @@ func (m *Map) Node(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// Active counts the nodes that are not draining.
-func (m *Map) Active() (count int) {
+// Count counts the nodes in a state.
+func (m *Map) Count(state State) (count int) {
 	for _, n := range m.Nodes {
-		if n.State == Active {
+		if n.State == state {
 			count++
 		}
 	}
@@ -89,7 +92,7 @@ func (m *Map) Active() (count int) {
 }
 
 // HomeCount is the number of homes that each room has: Copies, or all active nodes if they are fewer.
-func (m *Map) HomeCount() int { return min(m.Copies, m.Active()) }
+func (m *Map) HomeCount() int { return min(m.Copies, m.Count(Active)) }
 
 // SaveCount is the number of different nodes that must hold a record before it
 // is saved: two, except in a cluster of one node.
@@ -142,7 +145,7 @@ func (n Node) Validate() error {
 	if err != nil || host == "" || number < 1 || number > 65535 || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("node %s: address %q: want the host:port that others dial", n.Name, n.Addr)
 	}
-	if n.State != Active && n.State != Draining {
+	if n.State != Active && n.State != Draining && n.State != Leaving {
 		return fmt.Errorf("node %s: unknown state %q", n.Name, n.State)
 	}
 	return nil

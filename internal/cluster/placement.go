@@ -34,7 +34,7 @@ func (m *Map) IsHome(p Partition, name string) bool {
 
 // Order returns every node, in the order in which p prefers them: the best
 // active node of each zone, then each zone's second best and so on, and the
-// draining nodes last. The caller must not change it.
+// draining and then the leaving nodes last. The caller must not change it.
 func (m *Map) Order(p Partition) []Node {
 	if order := m.orders[p].Load(); order != nil {
 		return *order
@@ -59,7 +59,9 @@ func (m *Map) rank(p Partition) []Node {
 	taken := map[string]int{}
 	for i, c := range candidates {
 		switch n := m.Nodes[c.index]; {
-		case n.State != Active:
+		case n.State == Leaving:
+			candidates[i].round = MaxNodes + 1
+		case n.State == Draining:
 			candidates[i].round = MaxNodes
 		case n.Zone != "":
 			candidates[i].round = taken[n.Zone]

@@ -94,13 +94,17 @@ func TestACatchUpBeginsAgainUnderANewMap(t *testing.T) {
 	})
 }
 
-// It may be removed at any moment once it has been seen empty.
-func TestADrainingNodeAcknowledgesNothing(t *testing.T) {
+func TestADrainingNodeStandsInUntilItLeaves(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		rec := r.recorder("recorder")
-		r.save(rec, "r", 1, 10, "x")
+		rec, node := r.recorder("recorder"), r.reader.Map().Nodes[0]
 		r.edit(membership.SetState("n0", cluster.Draining))
 		r.awaitWhole()
+		r.cut("n1", "*")
+		r.save(rec, "r", 1, 10, "x")
+
+		r.heal()
+		r.edit(membership.Remove(node))
+		r.awaitWhole() // from here on it may be gone at any moment
 		r.cut("n1", "*")
 		give(rec, "r", 11, 20, "y")
 		ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
@@ -110,8 +114,25 @@ func TestADrainingNodeAcknowledgesNothing(t *testing.T) {
 		}
 		r.heal()
 		Check(rec.Close(r.soon()))
+		r.edit(membership.Remove(node))
+		r.awaitWhole()
 		r.kill("n0", "n2")
 		r.expect("r", "x1-10 y11-20 closed")
+	})
+}
+
+func TestANewMachineThatHasHeardNobodyIsNotReady(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.cut("n1", "*")
+		r.wipe("n0")
+		time.Sleep(10 * time.Second)
+		r.expect("r", "unavailable")
+		r.heal()
+		r.awaitReady("n0")
+		r.kill("n1")
+		r.expect("r", "x1-10 closed")
 	})
 }
 

@@ -1,11 +1,17 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/recorder"
 )
 
 // expectSilent wants so many silent logs, each for a time within bounds, in the list and by the nodes' own counts.
@@ -67,4 +73,34 @@ func TestSilentLogsAreShown(t *testing.T) {
 			r.expectSilent(1, 10*time.Second, time.Hour)
 		})
 	}
+}
+
+func TestAnOperatorMayOnlySeal(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec, id := r.recorder("recorder"), protocol.LogID{Room: "r", Replica: "a"}
+		r.save(rec, "r", 1, 10, "x")
+		crash(rec)
+		operator := r.client(Must(r.admin.Authority.Issue("operator", cluster.RoleReader|cluster.RoleOperator, r.admin.Map)))
+		closing := protocol.Claim{Epoch: Must(operator.Logs(r.soon(), "r"))[0].Runs[0].Epoch, End: 10, Closed: true}
+		if _, err := protocol.PutClaims.Call(r.soon(), operator.Wire().Peer("n0"), []protocol.LogClaim{{Log: id, Claim: closing}}); !errors.Is(err, wire.ErrDenied) {
+			r.Errorf("closing a log in its recorder's name gave %v", err)
+		}
+		Must(operator.Seal(r.soon(), id))
+		r.expect("r", "x1-10 sealed")
+	})
+}
+
+// A later recorder doesn't answer for the tail of one that died.
+func TestALogThatHasMovedOnIsStillSilent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		dead := r.recorder("dead")
+		r.save(dead, "r", 1, 10, "x")
+		r.save(dead, "continued", 1, 10, "x")
+		crash(dead)
+		next := r.recorder("next")
+		Check(Must(next.Log("r", "a")).Append(&recorder.Event{ID: history.ID{Origin: "a", Seq: 20}, Payload: []byte("1")}))
+		r.save(next, "continued", 11, 20, "x")
+		time.Sleep(15 * time.Second)
+		r.expectSilent(1, 10*time.Second, 20*time.Second)
+	})
 }

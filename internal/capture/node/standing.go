@@ -247,6 +247,11 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
 	spared := isRespread && !behind && heardAll && m.HomeCount() > m.SaveCount()
 
+	// Only a witness can tell a new node from a new machine. One with a past needs none if it has but one peer.
+	if others := len(m.Nodes) - 1; s.witnesses.Load() == 0 && (others > 1 || (others == 1 && w.atStart.Generation == 0)) {
+		return false
+	}
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	uncopied, awaited := s.uncopied(m, now, behind)

@@ -75,13 +75,16 @@ func checkClaim(c *protocol.LogClaim) error {
 	return nil
 }
 
-func (n *Node) putClaims(_ context.Context, _ *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
+func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protocol.LogClaim) ([]protocol.Holding, error) {
 	if err := checkBatch(len(claims), protocol.MaxBatch); err != nil {
 		return nil, err
 	}
-	for i := range claims {
+	for i, c := range claims {
 		if err := checkClaim(&claims[i]); err != nil {
 			return nil, err
+		}
+		if seal := (protocol.Claim{Epoch: c.Claim.Epoch, End: c.Claim.End, Sealed: true}); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
+			return nil, fmt.Errorf("%w: an operator may only seal", wire.ErrDenied)
 		}
 	}
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })

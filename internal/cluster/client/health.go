@@ -67,7 +67,7 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 		return "lacks copies"
 	case status.Lag >= maxLag || len(status.Lags) < len(m.Nodes)-1:
 		return "has yet to compare itself with a peer"
-	case node.State == cluster.Draining && status.Strays != 0:
+	case node.State != cluster.Active && status.Strays != 0:
 		return "handing off rooms"
 	}
 	return ""

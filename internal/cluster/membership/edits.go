@@ -39,25 +39,33 @@ func SetState(name string, state cluster.State) Edit {
 	}
 }
 
-// Remove takes a node out, and revokes its credential.
+// Remove, given to Move, takes a node out and revokes its credential. The node first stops
+// acknowledging, and hands off what it has taken until then.
 func Remove(node cluster.Node) Edit {
 	return func(m *cluster.Map) error {
-		if now, ok := m.Node(node.Name); ok && now.Credential != node.Credential {
-			return fmt.Errorf("node %s has been replaced meanwhile", node.Name)
+		if now, ok := m.Node(node.Name); ok && now.Credential == node.Credential && now.State != cluster.Leaving {
+			return SetState(node.Name, cluster.Leaving)(m)
 		}
-		m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == node.Name })
-		return Revoke(node.Credential)(m)
+		return drop(m, node)
 	}
 }
 
-// RemoveLost is Remove for a node that has not handed its rooms off.
+// RemoveLost takes out, in one step, a node that has not handed its rooms off.
 func RemoveLost(node cluster.Node) Edit {
 	return func(m *cluster.Map) error {
 		if _, present := m.Node(node.Name); present {
 			m.Lost = m.Version
 		}
-		return Remove(node)(m)
+		return drop(m, node)
 	}
+}
+
+func drop(m *cluster.Map, node cluster.Node) error {
+	if now, ok := m.Node(node.Name); ok && now.Credential != node.Credential {
+		return fmt.Errorf("node %s has been replaced meanwhile", node.Name)
+	}
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == node.Name })
+	return Revoke(node.Credential)(m)
 }
 
 // Replace gives a node's name, and so its rooms, to a new address and

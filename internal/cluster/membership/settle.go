@@ -18,7 +18,8 @@ const settlePoll = 250 * time.Millisecond
 var errMoved = errors.New("the map has changed")
 
 // Move is Change for an edit that moves rooms. It first waits for earlier moves
-// to finish, so that a room's old and new nodes always overlap.
+// to finish, so that a room's old and new nodes always overlap. An edit may take
+// several steps: it is applied until it changes nothing.
 func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reasons []string)) (*cluster.Map, error) {
 	for {
 		// A trial, which tells of a wrong or needless edit before the wait.
@@ -38,14 +39,14 @@ func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reas
 		if err != nil {
 			return nil, err
 		}
-		m, err = Change(ctx, client, func(next *cluster.Map) error {
+		_, err = Change(ctx, client, func(next *cluster.Map) error {
 			if next.Version != settled.Version+1 {
 				return errMoved
 			}
 			return edit(next)
 		})
-		if !errors.Is(err, errMoved) {
-			return m, err
+		if err != nil && !errors.Is(err, errMoved) {
+			return nil, err
 		}
 	}
 }
@@ -89,7 +90,7 @@ func unsettled(ctx context.Context, client *wire.Client, m *cluster.Map) (reason
 			a.err = protocol.Decode(a.body, &status)
 		}
 		node, _ := m.Node(a.node)
-		switch draining := node.State == cluster.Draining; {
+		switch draining := node.State != cluster.Active; {
 		case a.err != nil:
 			reasons = append(reasons, a.err.Error())
 		case status.Map != m.Version:

@@ -10,13 +10,14 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-const coordinators = cluster.RoleNode | cluster.RoleAdmin | cluster.RoleOperator
+// Coordinators may make any claim, where an operator may only seal.
+const Coordinators = cluster.RoleNode | cluster.RoleAdmin
 
 // The methods for nodes and operators.
 var (
 	// PutClaims saves claims, and then says what the node holds of each one's log.
-	PutClaims = method[[]LogClaim, []Holding](40, "put claims", coordinators, maxBatchBytes)
-	Fetch     = method[FetchRequest, None](41, "fetch", coordinators, maxBatchBytes)
+	PutClaims = method[[]LogClaim, []Holding](40, "put claims", Coordinators|cluster.RoleOperator, maxBatchBytes)
+	Fetch     = method[FetchRequest, None](41, "fetch", Coordinators, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.

@@ -4,7 +4,7 @@
 //
 // # Where facts lie
 //
-// A room's Candidates are its homes and the next two active nodes in its order.
+// A room's Candidates are its homes and the next two nodes in its order.
 // A fact is saved once two candidates have fsynced it (one, on a cluster of
 // one node). A reader hears from all candidates but
 // one, so it meets every saved fact, and never waits for one faulty node.
@@ -82,10 +82,9 @@ import (
 const Version = 1
 
 // Candidates returns the nodes on which a partition's facts may be saved.
-// A draining node is none of them, since it may be removed as soon as it is seen empty.
 func Candidates(m *cluster.Map, p cluster.Partition) []cluster.Node {
 	order := m.Order(p)
-	return order[:min(m.Active(), m.HomeCount()+2)]
+	return order[:min(len(order)-m.Count(cluster.Leaving), m.HomeCount()+2)]
 }
 
 // Method is a call with the types of its request and its reply.
