@@ -20,7 +20,7 @@ type Style struct {
 	Listed  bool    // restores and checks list the state, besides its hash
 	From    bool    // a restore says where its snapshot was taken
 	Checked bool    // a replica logs a check where it takes a snapshot
-	Unaware bool    // a snapshot's cut covers the events that its replica skipped
+	Unaware bool    // a cut gives only each origin's last applied event, and says nothing of skipped ones
 	Members bool    // the replicas that haven't left are declared
 	OwnHash bool    // each event carries the product's own hash
 	// TwoBuilds has each replica that misapplies an event run a second build, which
@@ -189,7 +189,9 @@ func (a *actor) apply(act Act) {
 		m.Fault, proper = Misapplied, Effect(a.Product, act.ID, act.Payload, a.state)
 	}
 	for _, parent := range act.Parents {
-		a.cut.Mention(a.origins.Dot(parent))
+		if !a.Unaware {
+			a.cut.Mention(a.origins.Dot(parent))
+		}
 	}
 	if m.Fault != "" {
 		m.Wrong = Differences(a.state, m.Writes, proper)

@@ -98,7 +98,7 @@ func naming(c *verdict.Culprit) string {
 			text += " " + id.String()
 		}
 	}
-	return fmt.Sprintf("%s on %q keys %v healed=%v", text, c.Replica, c.Keys, c.Healed)
+	return fmt.Sprintf("%s on %q keys %v healed=%v witnessed=%v", text, c.Replica, c.Keys, c.Healed, c.Witnessed)
 }
 
 // failure is a room that got a wrong answer.
@@ -133,10 +133,14 @@ func (f *failure) String() string {
 		return b.String()
 	}
 	fmt.Fprintf(&b, "view: %s\nstyle: %+v, members %v\n", describeView(f.view), f.room.Style, f.room.Members)
+	longest := 0
+	for _, moments := range f.room.Moments {
+		longest = max(longest, len(moments))
+	}
 	for _, replica := range f.room.Replicas {
 		moments := f.room.Moments[replica]
 		for i, m := range moments {
-			if len(moments) <= small {
+			if longest <= small {
 				fmt.Fprintf(&b, "  %-72s %s\n", describeMoment(m), describeState(m))
 			} else if m.Fault != "" || m.Record != nil && m.Record.Kind == history.Restore || i == len(moments)-1 {
 				fmt.Fprintf(&b, "  %s\n", describeMoment(m))

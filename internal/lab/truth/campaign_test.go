@@ -276,7 +276,10 @@ func (t *trial) shuffled(replicas []string) []string {
 // narrowed picks some of the replicas, and bounds by position or by time.
 func (t *trial) narrowed() (view truth.View) {
 	view.Replicas = t.shuffled(nil)
-	view.Replicas = view.Replicas[:2+t.IntN(len(view.Replicas)-1)]
+	// With no "from", a restore may rightly be said to continue another lineage than it really did, and so rest on other logs.
+	if t.style.From || len(t.Lives) == 0 {
+		view.Replicas = view.Replicas[:2+t.IntN(len(view.Replicas)-1)]
+	}
 	replica, byTime := pick(t.plan, view.Replicas...), t.IntN(4) == 0
 	log, places := t.room.Log(replica), make([]int, 2)
 	faults := slices.DeleteFunc(slices.Clone(t.room.Moments[replica]), func(m *sim.Moment) bool { return m.Fault == "" })

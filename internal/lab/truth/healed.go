@@ -65,7 +65,7 @@ func (p *pair) mends(f *fault) bool {
 	return len(open) == 0 && len(f.keys) > 0
 }
 
-// lasts reports whether a lineage in use has a fault, ends unequal to one in use that doesn't, and since then has equalled none that doesn't.
+// lasts reports whether a lineage in use has a fault, ends unequal to a replica that doesn't, and since then has equalled none that doesn't.
 func (h *hearing) lasts(f *fault) bool {
 	return !h.lostLineage() && slices.ContainsFunc(h.faults(func(g *fault) bool { return g.lineage.find(f) == g }), func(f *fault) bool {
 		return f.lineage.inUse && slices.ContainsFunc(f.keys, func(key string) bool {
@@ -83,7 +83,7 @@ func (h *hearing) lasts(f *fault) bool {
 				if p.level() && !apart {
 					return false
 				}
-				witnessed = witnessed || other.inUse && !other.hasLike(f) && (apart || len(later) > 0)
+				witnessed = witnessed || !other.hasLike(f) && (other.inUse && len(later) > 0 || !other.abandoned && apart)
 			}
 			return witnessed
 		})

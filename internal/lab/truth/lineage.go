@@ -79,6 +79,7 @@ type lineage struct {
 	logged  sim.State // the same, without the drifts that no record has shown
 
 	hidesDrift bool
+	abandoned  bool // by a restore
 
 	// A restore with no "from" may or may not be said to continue from another replica's last record.
 	inUse, mayBeInUse bool
@@ -244,7 +245,8 @@ func (j *Judge) findLineages() {
 		for _, m := range j.room.Moments[replica] {
 			if isRestore(m) {
 				if restores = append(restores, m); last != nil && lastRecord(m.Prev) != last {
-					j.lineages = append(j.lineages, j.newLineage(last))
+					l := j.newLineage(last)
+					l.abandoned, j.lineages = true, append(j.lineages, l)
 				}
 			}
 			if m.Record != nil {

@@ -16,7 +16,7 @@ type pair struct {
 	stretches []*stretch // each after those that it needs
 	of        map[int]*stretch
 	cells     map[string][]*cell // each key's, from before its first use
-	unmatched map[string]bool    // keys of events that both have, and that are in no stretch
+	unmatched map[string]bool    // keys whose value at the last match takes a replay: a shared event, a repeat or a drift lies past their stretches
 }
 
 type stretch struct {
@@ -206,6 +206,9 @@ func (p *pair) readValues(side int) {
 			if c.values[side], c.next[side] = rest[0].values, none; len(rest) > 1 {
 				c.next[side] = rest[1].from
 			}
+		}
+		if slices.ContainsFunc(rest[1:], func(r *run) bool { return len(r.values) > 1 }) {
+			p.unmatched[key] = true
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (h *hearing) divides(f *fault) bool {
 			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
 		case f.kind == verdict.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
-		case !other.hasLike(f):
+		case !other.hasLike(f) || !h.Until.IsZero(): // a bound may fall between like faults
 			return true
 		case f.kind == verdict.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
@@ -197,7 +197,7 @@ func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) 
 			if x == nil || y == nil || !a.held.has(with) || !b.held.has(e) || a.at[e] > a.at[with] || b.at[e] < b.at[with] {
 				continue
 			}
-			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) {
+			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && h.Until.IsZero() {
 				m = mistake("an order that no match shows", "%s and %s", c.ID, c.With)
 			} else if h.commute(x, y) && h.commute(b.record(e), a.record(with)) {
 				m = mistake("an order of events that commute", "%s and %s", c.ID, c.With)

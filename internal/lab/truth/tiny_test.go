@@ -70,7 +70,7 @@ var families = []family{
 	{name: "restore", replicas: 2, events: 3, ops: "ap", restore: true, styles: snapshots},
 	{name: "restore_all_ops", replicas: 2, events: 3, ops: "aspb", restore: true, styles: snapshots},
 	{name: "move", replicas: 2, events: 3, ops: "ap", restore: true, moves: true, styles: with(snapshots, asIs, func(s *sim.Style) { s.Members = true })},
-	{name: "one_origin", replicas: 2, events: 3, ops: "as", restore: true, chained: true, styles: with(snapshots, asIs, func(s *sim.Style) { s.Unaware = true })},
+	{name: "one_origin", replicas: 2, events: 3, ops: "as", restore: true, chained: true, styles: snapshots},
 	{name: "three_replicas", replicas: 3, events: 3, ops: "aspb", styles: plain},
 	{name: "three_replicas_restore", replicas: 3, events: 3, ops: "ap", restore: true, styles: snapshots},
 	{name: "four_events", replicas: 2, events: 4, ops: "aspb", styles: plain},
@@ -261,7 +261,7 @@ func (y *tiny) story() sim.Story {
 
 // plantings lists the faults but for duplicates, of which there is one for each event.
 var plantings = []string{
-	"none", "mistaken", "ignored", "skipped", "content", "content elsewhere", "shallow", "unlisted",
+	"none", "mistaken", "ignored", "skipped", "skipped, unaware", "content", "content elsewhere", "shallow", "unlisted",
 	"count drifts", "value drifts", "other key drifts", "count drifts, checked", "value drifts, checked", "other key drifts, checked",
 	"spoiled count", "spoiled value", "unrecorded",
 }
@@ -314,8 +314,9 @@ func (y *tiny) plant(story sim.Story) bool {
 		a.Slip, a.Other = sim.Mistaken, y.payload(e, 100, false)
 	case "ignored":
 		a.Slip = sim.Ignored
-	case "skipped":
-		*acts = slices.Delete(*acts, y.place, y.place+1)
+	case "skipped", "skipped, unaware":
+		*acts, y.Unaware = slices.Delete(*acts, y.place, y.place+1), name != "skipped"
+		return y.restore || !y.Unaware
 	case "content":
 		a.Slip, a.Payload, a.Other = sim.Corrupt, y.payload(e, 100, false), a.Payload
 	case "content elsewhere":

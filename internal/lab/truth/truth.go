@@ -18,6 +18,7 @@ package truth
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -128,12 +129,12 @@ func (h *hearing) checkForm() *Mistake {
 	return nil
 }
 
-// gapsInRange returns the gaps, unless a bound or retention may leave some out.
+// gapsInRange returns the gaps, that haven't expired, unless a bound may leave some out.
 func (h *hearing) gapsInRange() []source.Range {
-	if !h.Since.IsZero() || !h.Until.IsZero() || len(h.Expired) > 0 {
+	if !h.Since.IsZero() || !h.Until.IsZero() {
 		return nil
 	}
-	return h.Gaps
+	return slices.DeleteFunc(slices.Clone(h.Gaps), func(gap source.Range) bool { return gap.To <= h.Expired[gap.Replica] })
 }
 
 func (h *hearing) checkNothingIsMissing() *Mistake {
@@ -144,7 +145,8 @@ func (h *hearing) checkNothingIsMissing() *Mistake {
 		return nil
 	}
 	for _, gap := range h.Gaps {
-		if !slices.ContainsFunc(h.room.Log(gap.Replica)[gap.To:], func(r history.Record) bool {
+		inUse := slices.ContainsFunc(h.compared, func(l *lineage) bool { return l.replica == gap.Replica && l.inUse })
+		if inUse && !slices.ContainsFunc(h.room.Log(gap.Replica)[gap.To:], func(r history.Record) bool {
 			return r.Kind == history.Restore || r.Kind == history.Check && len(r.Extra.Cut) > 0
 		}) {
 			return mistake("agree past a gap", "nothing says where the replica stands after %v", gap)
@@ -169,7 +171,8 @@ func (h *hearing) alone() (found *lineage) {
 func (h *hearing) checkRefusal() *Mistake {
 	r := h.report
 	if gaps := h.gapsInRange(); len(gaps) > 0 {
-		if r.Reason != source.Gap || !slices.EqualFunc(r.Missing, gaps, func(m verdict.Missing, gap source.Range) bool {
+		missing := slices.DeleteFunc(slices.Clone(r.Missing), func(m verdict.Missing) bool { return m.From <= h.Expired[m.Replica] })
+		if r.Reason != source.Gap || !slices.EqualFunc(missing, gaps, func(m verdict.Missing, gap source.Range) bool {
 			return m.Replica == gap.Replica && m.From == gap.From && m.To != nil && *m.To == gap.To
 		}) {
 			return mistake("a refusal with other ranges", "the gaps are %v", gaps)
@@ -206,7 +209,8 @@ func (h *hearing) provablySound() bool {
 	return (len(h.Expired) == 0 || h.Until.IsZero()) && all(h.compared, func(l *lineage) bool {
 		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
 	}) && !h.anyPair(func(p *pair) bool {
-		return slices.ContainsFunc(p.stretches, (*stretch).differs) || p.sides[0].mayBeInUse && p.sides[1].mayBeInUse && !p.endsEqual()
+		needsReplay := len(h.Expired) > 0 || slices.Contains(slices.Collect(maps.Values(p.unmatched)), true)
+		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual()
 	})
 }
 
@@ -243,7 +247,7 @@ func (h *hearing) checkSplits() *Mistake {
 func (h *hearing) checkNamed(c *verdict.Culprit, rivals []split) *Mistake {
 	meant, m := h.recognize(c)
 	for _, s := range meant {
-		if m = cmp.Or(h.checkEarliest(s, rivals), h.checkHealed(c, s)); m == nil {
+		if m = cmp.Or(h.checkEarliest(s, rivals), h.checkHealed(c, s), h.checkWitnessed(c, s)); m == nil {
 			break
 		}
 	}

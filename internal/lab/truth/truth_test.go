@@ -57,9 +57,9 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		apart    = twoReplicas(sim.Style{}, acts{x}, acts{y})
 
 		agree = report{Outcome: verdict.Agree}
-		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: true}
-		last  = culprit{Kind: verdict.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}}
-		onA   = culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}}
+		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: true, Witnessed: true}
+		last  = culprit{Kind: verdict.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}, Witnessed: true}
+		onA   = culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}, Witnessed: true}
 		onB   = culprit{Kind: verdict.Drift, Replica: "b", Keys: []string{"k"}, Between: &[2]history.Pos{0, 1}}
 		gap   = truth.View{Gaps: []source.Range{{Replica: "a", From: 1, To: 1}}}
 		to    = history.Pos(1)
@@ -103,6 +103,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: twice, report: split(but(first, func(c *culprit) { c.Kind = verdict.Duplicate }), last), class: "a false duplicate"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Keys = last.Keys }), last), class: "wrong keys for misapplied"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Positions = map[string]history.Pos{"a": 2} }), last), class: "a wrong position"},
+		{room: twice, report: split(but(first, func(c *culprit) { c.Witnessed = false }), last), class: "not witnessed, though the records show it"},
 		{room: alike, report: agree},
 		{room: alike, report: split(onA), class: "no split, though misapplied"},
 		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID})},

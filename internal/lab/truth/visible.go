@@ -79,7 +79,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	if f.kind == verdict.Drift {
 		drifted := slices.ContainsFunc(other.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
 		if e := f.lineage.steps[f.step].event; e != none {
-			return !drifted && !f.atStart && other.counted.has(e)
+			return !drifted && other.counted.has(e) && (!f.atStart || other.held.has(e) && other.record(e).Change(f.keys[0]) != nil)
 		}
 		return !drifted && !f.atStart && other.counted.covers(f.held)
 	}
@@ -92,14 +92,29 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Duplicate:
 		return other.counted.covers(f.held)
 	case verdict.Skipped:
-		return len(f.keys) > 0 && theirs.Changed() && twin.Fault == ""
+		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
+		linked := len(h.compared) == len(h.lineages) || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
+		return linked && len(f.keys) > 0 && theirs.Changed() && twin.Fault == ""
 	case verdict.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
 	default:
-		sameInputs := slices.EqualFunc(ours.Changes, theirs.Changes, func(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) })
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil })
-		return listed && (sameInputs || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
+		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
+}
+
+func sameInputs(a, b *history.Record) bool {
+	return slices.EqualFunc(a.Changes, b.Changes, func(x, y history.Change) bool { return x.Key == y.Key && bytes.Equal(x.Before, y.Before) })
+}
+
+// checkWitnessed demands that a misapplied event is said to be witnessed if another replica recorded another outcome from the same inputs.
+func (h *hearing) checkWitnessed(c *verdict.Culprit, s split) *Mistake {
+	if f := s.fault; !c.Witnessed && h.seesAll() && f != nil && f.kind == verdict.Misapplied && slices.ContainsFunc(h.compared, func(other *lineage) bool {
+		return other.replica != f.lineage.replica && h.shows(f, other) && sameInputs(f.planted.Record, other.record(f.event))
+	}) {
+		return mistake("not witnessed, though the records show it", "%s", h.describe(s))
+	}
+	return nil
 }
 
 // inView reports whether an event's record is retained and in range, on a log with no gap.
@@ -129,12 +144,12 @@ func only(e int) *events {
 	return s
 }
 
-// span says what a fault ranks by. A drift that a snapshot spread before anything showed it has no one rank.
+// span says what a fault ranks by. An unequal start has no one rank, nor has a drift that a snapshot spread before anything showed it.
 func (h *hearing) span(f *fault) *events {
 	switch e := f.lineage.steps[f.step].event; {
 	case f.kind != verdict.Drift:
 		return only(f.event)
-	case len(h.showings(f)) > 1 || e == none && (isEvent(f.shown) || f.held.empty()):
+	case f.atStart || len(h.showings(f)) > 1 || e == none && (isEvent(f.shown) || f.held.empty()):
 		return nil
 	case e != none:
 		return only(e)
