@@ -1,0 +1,69 @@
+# Judging by real states
+
+## The problem
+
+[The first oracle](oracle.md) read the same records as the debugger, and so shared its blind spots. It grew to 1,900 lines, and was changed in about twenty-five places, mostly to accept more. A prototype that knew the replicas' real states found the debugger wrong on 1,565 of 360,114 three-event rooms with a restore, and that oracle accepted 1,440 of them.
+
+The new core runs its own definition as the oracle for its fast paths. That can't show that the definition is right, or rightly coded. So `internal/lab/truth` was written from the contract and the design alone, without sight of the new core.
+
+## Options
+
+| Option | Why not, or what came of it |
+| --- | --- |
+| A second coding of the definition, from the records | It needs constructed cuts and rules for shared faults, which is where both would go wrong alike. |
+| The prototype's grader, of 45 lines: one planted fault, end states, and equal sets of events key by key | It knows no rank, no second fault, no tied keys and no lineage, so it can't judge a generated room. |
+| Teach the fast generator's `Truth` to follow damage across restores | It follows what a value should have been. The contract says that healing is never judged by what might have been. |
+| **Keep every real state, and ask only whether a report contradicts one** | Chosen. One judge serves tiny rooms and generated ones. |
+
+The generator is tuned for a million events a second, and the benchmarks depend on its bytes. So the new kinds of room are not switches inside it. It tells a story, with no values, and a plain second stage enacts that. A test holds the two to the same records, which also keeps the old failing seeds the same rooms. The old tests' edits of records became edits of stories, so an edited room has real states too.
+
+A match is found as a strongly connected component: an event needs whatever either side applied before it on a shared key. The judge reads the real values there and replays nothing, except to see that two events don't commute, and that a skipped or altered one has an effect.
+
+## Checking the judge
+
+There was no new core to try it on, so it was tried on the released debugger and on the definition's prototype. Neither reports `behind` or `witnessed`, so those two checks were off.
+
+| Debugger | Rooms | Rejected |
+| --- | --- | --- |
+| The prototype, on tiny rooms: two replicas with a restore, three replicas, four events | 952,529 | 0 |
+| The prototype, on 48 scenarios, each also with bounds or fewer replicas | 9,600 | 39 |
+| The released one, on three events with a restore | 361,515 | 3,693 |
+
+Of the 39, 21 are `disjoint`, which the prototype lacks. Most of the rest fit three known departures from the contract: it matches a batch's keys one by one, it drops a split that healed before a named replica's own log began, and with `--since` it says that all has healed while an earlier split lasts. I read their summaries, and not their records.
+
+| The released debugger's 3,693 | |
+| --- | --- |
+| `healed`, though the key was never equal again | 2,971 |
+| A drift that all sides made alike | 418 |
+| Not `healed`, though all in use end equal | 175 |
+| `agree` despite a skip | 70 |
+| A drift that never happened, or on other keys | 52 |
+| Not the earliest | 7 |
+
+That is more than the 1,565, and the rooms are not the same ones: these have six ways to record a restore, and more kinds of drift. The first row is the contract's new rule for healing, which the prototype's grader didn't check. I read a sample of five of these classes record by record.
+
+To see how much it lets through, each accepted report of the prototype was spoiled in four ways:
+
+| Spoiled report | Two replicas and a restore | Three replicas |
+| --- | --- | --- |
+| Another event | 3,127 of 3,127 caught | 6,458 of 6,458 |
+| Another replica | 5,743 of 5,929 | 11,834 of 11,834 |
+| `agree` | 7,906 of 8,146 | 16,027 of 16,245 |
+| `healed` flipped | 7,157 of 8,146 | 15,047 of 16,245 |
+
+In the samples that I read, what passes is a drift that a snapshot copied with no check, an order split that only a constructed cut shows, a wrong side that every replica took, and the healing of one split under another. Those are left to the definition.
+
+## What I had wrong
+
+- **"An unequal match is a split."** Not where keys depend on the state. 5 of 100 healthy boards had one, and none of 500 once the following was allowed for. A card moves into a list, and out again. One replica renames the list first, and the other last. Neither rename touches the card, so the first move and the rename are a match, at which the card has two different names. The next move mends it. The definition must go on to the next match there, and the judge now demands nothing of such a key.
+- **"A lineage that holds the same drift is wrong alike."** Only if its records show it. If a copy's restore states the drift and the source never does, the logs can only blame the restore.
+- **"Real equality is healing."** A hidden drift makes two states equal that the records show as different. Both must be equal.
+- **"The real source is the lineage."** With no `from`, a restore continues its own lineage if that held the same state. So such rooms are never asked about only some of their replicas. And a drifted snapshot with no `from` matches no log, so nothing can be demanded of its keys or healing.
+- **"A key's last match needs no replay if no shared event follows."** A repeat of a shared event can follow an unshared one. That was 1 room in 206,382 with four events, and none with three.
+- **"A snapshot's cut lists its holes."** The first 17,099 rooms never gave the released debugger's best-known wrong `agree`. A replica that doesn't know that it skipped an event gives a cut with no hole. Both kinds are now generated.
+
+Padding that descends from its event would change causal depths, and so the choice among concurrent culprits. Padding that is spread freely would change which replicas hold the same events. So each filler has an origin of its own and no parents, and follows its event on every replica, even one that skipped it.
+
+## Cost
+
+Making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.
