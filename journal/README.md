@@ -33,6 +33,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [Sharding](sharding.md) | By room, or by server? What did twelve and fifty machines show? |
 | [Transport](transport.md) | Framed TCP or gRPC? |
 | [Quorums and runs](quorums-and-runs.md) | How do readers meet all that is saved, without consensus? |
+| [Runs without fences](runs-without-fences.md) | Where does a late tail go, if the next run has taken its positions? |
 | [Repair](repair.md) | How do nodes compare copies, and when may one vote again? |
 | [Restarts and refills at the full load](repair-under-load.md) | What may a restart skip, and what limits a refill? |
 | [Lost disks and changed maps](lost-disks.md) | When does an acknowledgement stop counting, whom must a wiped node hear, and when may a node expire records? |

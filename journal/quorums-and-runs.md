@@ -1,5 +1,7 @@
 # Quorums and runs
 
+The fencing described here has been replaced: see [Runs without fences](runs-without-fences.md).
+
 The starting design saves a record on any two nodes, going down the room's order as far as it must, and fences a majority of the room's homes when a log is opened.
 Those two don't meet. A record saved on one home and one spare is invisible to the other two homes, so a reader of that majority would pass a short log for whole, and a new run would overwrite an acknowledged record.
 

@@ -29,6 +29,9 @@ A log's offset comes from the nodes, and nothing may wait for them. A guess woul
 for differing from it. So until the offset is known the result has no `from`. The verdict then looks for a lineage that held that state
 at that cut, and the check is there to be found. What is lost is the blame for a snapshot that was also loaded wrongly.
 
+That held until a late tail could move a run. The result now names the check by its run and number, which needs no offset:
+see [Runs without fences](runs-without-fences.md).
+
 ## Noting keys
 
 `reducer.Track` wraps `Get` and `Set`, and reads each value after from the store again, so that a store which loses a write shows.

@@ -205,8 +205,13 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 	if asked.told.rivalled && !w.told.rivalled {
 		p.report(w.errorAt(0, 0, ErrFenced))
 	}
+	if asked.Claim.Drained {
+		p.mu.Lock()
+		p.recovery.inherited = append(p.recovery.inherited, protocol.LogClaim{Log: w.log.id, Claim: protocol.Claim{Epoch: w.epoch, End: asked.Claim.End, Closed: true}})
+		p.mu.Unlock()
+	}
 	w.log.remember(wordOffset, uint64(w.after)+1)
-	if w.told, w.end = asked.told, max(w.end, asked.Claim.End); asked.Claim.Closed || asked.Claim.Abandoned {
+	if w.told, w.end = asked.told, max(w.end, asked.Claim.End); asked.Claim.Closed || asked.Claim.Abandoned || asked.Claim.Drained {
 		p.finish(w)
 	} else {
 		p.resume(w)

@@ -23,6 +23,7 @@ const (
 	closed         // its end is declared
 	left           // it is left unclosed
 	stopped        // it is left unclosed, by a recorder that goes on vouching for its other logs
+	drained        // its recorder died, and left a spool that shows where it ends
 )
 
 // Log is one replica's history of one room. It is safe for concurrent use, but

@@ -279,6 +279,7 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 		}
 		r.wakeWaiters()
 		if err = r.Flush(ctx); ctx.Err() == nil {
+			r.pump.closeInherited(ctx)
 			r.pump.link.Linger(ctx)
 		}
 		err = errors.Join(err, r.pump.close(), r.spool.Close())

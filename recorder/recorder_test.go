@@ -270,6 +270,8 @@ func TestAKilledRecorderLosesNothing(t *testing.T) {
 		rec = w.start(recorder.Options{})
 		w.must(rec.Flush(w.soon()))
 		time.Sleep(time.Second)
+		w.expect("open", "1-5000 live") // for as long as this server could go on with it
+		w.must(rec.Close(w.soon()))
 		w.expect("open", "1-5000 closed")
 		w.expect("never opened", "1-10 closed")
 	})

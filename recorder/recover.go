@@ -1,13 +1,16 @@
 package recorder
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
@@ -20,6 +23,8 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
+	// inherited has the claims that close the drained runs, once our host can no longer go on with their logs. It needs pump.mu.
+	inherited []protocol.LogClaim
 
 	// Another recorder has adopted these, and is slow or frozen. Before we write to
 	// one of their logs we send its records ourselves, so that they come first.
@@ -95,7 +100,7 @@ func (p *pump) revive(q spool.Leftover) {
 	if last := q.Word(wordClosed); last > 0 {
 		l.ending, l.last = closed, max(l.last, last-1)
 	} else if q.Whole && flags&flagComplete != 0 {
-		l.ending = closed
+		l.ending = drained
 	}
 	if !l.counted {
 		l.first = history.Pos(l.last)
@@ -114,6 +119,20 @@ func (p *pump) revive(q spool.Leftover) {
 	}
 	p.recovery.left++
 	p.admit(w, time.Now())
+}
+
+// closeInherited closes the drained runs. The host must have stopped, and all be flushed.
+func (p *pump) closeInherited(ctx context.Context) {
+	p.mu.Lock()
+	claims := p.recovery.inherited
+	p.mu.Unlock()
+	for batch := range slices.Chunk(claims, protocol.MaxBatch) {
+		for slices.ContainsFunc(p.link.Declare(ctx, protocol.DeclareRequest{Logs: batch}), func(o protocol.Outcome) bool { return !o.Done() }) {
+			if wait.For(ctx, uplink.RetryDelay) != nil {
+				return // they stay silent, as this recorder's own logs would
+			}
+		}
+	}
 }
 
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.

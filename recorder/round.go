@@ -69,6 +69,8 @@ func (r *round) step(w *writer) bool {
 		r.announce(w)
 	case n.ending == closed:
 		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})
+	case n.ending == drained:
+		return r.declare(w, &n, protocol.Claim{End: reach, Drained: true, Session: r.session})
 	case reach > w.end:
 		return r.declare(w, &n, protocol.Claim{End: reach})
 	case n.ending == left && w.end == 0 && !w.wrote && !w.recovered: // which leaves the log as it was found

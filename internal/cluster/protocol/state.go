@@ -34,6 +34,9 @@ type Claim struct {
 	Concludes bool // its host says that the earlier runs are over too
 	Abandoned bool // it has dropped records, so its session's vouches don't cover it
 	Rivalled  bool // its host gave it a record after a later run was known to have some
+	// Drained says that its recorder died, and that another has sent all of its spool, so it
+	// ends at End. The replica may go on there, so Session is now that one's, until it closes the run.
+	Drained bool
 }
 
 // claimVersion leads a stored claim. Version 1 ends before Fencing.
@@ -100,8 +103,8 @@ func (s Spent) merge(other Spent) Spent {
 // matter, so copies converge.
 func (c Claim) Merge(other Claim) Claim {
 	c.Epoch = max(c.Epoch, other.Epoch)
-	if slices.Compare(other.Session[:], c.Session[:]) > 0 {
-		c.Session = other.Session
+	if (other.Drained && !c.Drained) || (other.Drained == c.Drained && slices.Compare(other.Session[:], c.Session[:]) > 0) {
+		c.Session, c.Drained = other.Session, other.Drained
 	}
 	if len(other.Members) > 0 && !slices.Equal(c.Members, other.Members) {
 		c.Members = slices.Concat(c.Members, other.Members)

@@ -37,7 +37,7 @@ func (l *Log) Holds(o *protocol.Opening) bool {
 // returns the piece that ends there. A record is saved once it has so many copies.
 func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, everyone bool, copies int) (opened protocol.Opened, tail Piece, err error) {
 	own, view := cmp.Or(l.Run(o.Epoch), new(Run)), l.before(o.Epoch)
-	opened = protocol.Opened{Epoch: o.Epoch, Base: own.Base, After: own.After, End: view.End, Unended: len(view.Open) > 0}
+	opened = protocol.Opened{Epoch: o.Epoch, Base: own.Base, After: own.After, End: view.End, Unended: len(slices.DeleteFunc(view.Open, drained)) > 0}
 	lastOf := func(r *Run) history.Pos {
 		if everyone {
 			return r.beforeLostTail(copies)

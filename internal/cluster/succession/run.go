@@ -66,7 +66,9 @@ func (r *Run) add(node string, held *protocol.Run) {
 }
 
 // begun reports whether the run's writer has done more than claim it.
-func (r *Run) begun() bool { return max(r.Last.To, r.Base.Pos, r.After, r.End) > 0 || r.Closed }
+func (r *Run) begun() bool {
+	return max(r.Last.To, r.Base.Pos, r.After, r.End) > 0 || r.Closed || r.Drained
+}
 
 // Ended reports whether the run is known to bring no more. One that no node knows of won't.
 func (r *Run) Ended() bool { return r.Closed || (r.Sealed && r.Last.To <= r.End) || len(r.Copies) == 0 }

@@ -21,7 +21,7 @@ func (l *Log) Spent() (spent protocol.Spent) {
 		}
 	}
 	for _, r := range slices.Backward(l.Runs[:len(l.Runs)-1]) {
-		if !r.Closed || r.reach() > 0 || r.Fencing || r.Concludes || r.askedTwice || (len(r.Members) > 0 && len(newest.Members) == 0) {
+		if (!r.Closed && !r.Drained) || r.reach() > 0 || r.Fencing || r.Concludes || r.askedTwice || (len(r.Members) > 0 && len(newest.Members) == 0) {
 			spent.After = r.Epoch
 			break
 		}

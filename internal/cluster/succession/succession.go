@@ -44,6 +44,7 @@ type Log struct {
 
 	// Of the runs whose end is unknown, Open are those on which the log's end depends,
 	// Followed those after which it has a gap, and Outrun those that another has gone on from.
+	// The newest run is also Open while it is Drained and not closed.
 	Open, Followed, Outrun []*Run
 
 	sealed             bool
@@ -197,6 +198,7 @@ func (l *Log) applyFences() {
 // follow places a run after those before it, and notes what it says of their ends.
 func (l *Log) follow(r *Run) {
 	reach := r.reach()
+	l.Open = slices.DeleteFunc(l.Open, drained)
 	if r.Fencing && r.Last.To > 0 {
 		l.End = l.Tip.Pos
 	}
@@ -227,6 +229,8 @@ func (l *Log) follow(r *Run) {
 		l.Open = append(l.Open, r)
 	}
 }
+
+func drained(r *Run) bool { return r.Drained }
 
 // lay gives a run the positions at which no earlier one has a record that can be read.
 func (l *Log) lay(r *Run) {
