@@ -42,6 +42,7 @@ type receipt struct {
 	offset    uint64      // the spool may release what lies before it
 	bytes     int         // the memory that its run takes
 	repeat    bool        // the position was only compared
+	restore   history.Pos // the first among its records, if any
 	succeeded bool        // as in uplink.Outcome
 }
 
@@ -90,7 +91,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
 	first, size, progress := len(b.contents), bytesOfRun, &w.progress
 	interval := w.log.recorder.options.CheckpointInterval
-	now := time.Now()
+	now, restore := time.Now(), history.Pos(0)
 	if !w.wrote {
 		w.checkpointed = now
 	}
@@ -113,6 +114,9 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 		if !begun {
 			run.First, run.Gap = pos, uint64(pos-progress.Pos-1)
 		}
+		if r.record.Kind == history.Restore && restore == 0 {
+			restore = pos
+		}
 		_, _ = progress.Advance(&r.record) // it fails only on a cut, which decode has read
 		if progress.CheckpointDue(&r.record, interval) || lapped {
 			w.checkpointed, lapped = now, false
@@ -129,7 +133,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
-	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: size})
+	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: size, restore: restore})
 	return true
 }
 

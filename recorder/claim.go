@@ -178,9 +178,9 @@ type declaration struct {
 
 // declare tells the nodes all the news, and anything else that a claim says.
 func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
-	t := n.telling()
-	t.numbered = t.numbered || w.told.numbered
-	c.Epoch, c.Tag, c.Base, c.After, c.Numbered, c.Rivalled = w.epoch, w.tag, w.base, w.after, t.numbered, t.rivalled
+	t := w.telling(n)
+	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
+	c.Numbered, c.Rivalled = t.numbered, t.rivalled
 	if t.roster > w.told.roster {
 		c.Members = n.members
 	}

@@ -170,6 +170,9 @@ func (p *pump) acknowledge(r receipt) {
 		l.succeeded = true
 		l.mu.Unlock()
 	}
+	if w.restored == 0 && w.after > 0 { // a log's first run stays where it is
+		w.restored = r.restore
+	}
 	if !r.repeat {
 		w.end = max(w.end, r.pos)
 	}

@@ -39,6 +39,7 @@ type writer struct {
 	epoch    uint64
 	base     protocol.Base
 	after    history.Pos // as in protocol.Claim
+	restored history.Pos // likewise
 	told     told
 	found    history.Pos // where the earlier runs ended when it began
 	unended  bool        // and they might have had more
@@ -58,8 +59,8 @@ type writer struct {
 
 // told is what the nodes have heard of a run, apart from its records and its end.
 type told struct {
-	based, numbered, rivalled bool
-	roster                    uint32
+	based, numbered, rivalled, restored bool
+	roster                              uint32
 }
 
 // tracker is a log's progress, in one piece with what that points to.
@@ -158,13 +159,12 @@ func (w *writer) reach(n *news) history.Pos {
 }
 
 // telling is what the nodes will have heard once they have the news.
-func (n *news) telling() told { return told{true, n.first > 0, n.rivalled, n.roster} }
+func (w *writer) telling(n *news) told {
+	return told{true, n.first > 0 || w.told.numbered, n.rivalled || w.told.rivalled, w.restored > 0, max(n.roster, w.told.roster)}
+}
 
 // owes reports whether the nodes have yet to hear some of the news.
-func (w *writer) owes(n *news) bool {
-	t := n.telling()
-	return !w.told.based || t.roster > w.told.roster || (t.numbered && !w.told.numbered) || (t.rivalled && !w.told.rivalled)
-}
+func (w *writer) owes(n *news) bool { return w.telling(n) != w.told }
 
 // release notes that the entries before an offset are done with, and so are the numbers up to one.
 func (w *writer) release(offset, number uint64) {

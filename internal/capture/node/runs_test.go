@@ -108,6 +108,36 @@ func TestAMoveKeepsTheOldServersTail(t *testing.T) {
 	}
 }
 
+func TestMovedRunsExpireAndKeepTheirPositions(t *testing.T) {
+	for _, restore := range []bool{true, false} {
+		withCluster(t, 3, func(r *rig) {
+			old, log := r.strand(r.TempDir())
+			Check(log.Close())
+			next := r.recorder("next")
+			count(next, restore, 5, "y")
+			Check(next.Close(r.soon()))
+			r.heal()
+			Check(old.Close(r.soon()))
+			end := Must(r.reader.Head(r.soon(), "r")).Logs[0].End
+			for range 4 {
+				time.Sleep(retention * 3 / 2)
+				rec := r.recorder("recorder")
+				count(rec, false, 3, "z")
+				Check(rec.Close(r.soon()))
+				r.awaitWhole()
+				r.expect("r", fmt.Sprintf("expired1-%d z%d-%d closed", end, end+1, end+3))
+				floor := Must(r.reader.Checkpoint(r.soon(), "r", "a", end))
+				first := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: end + 1, To: end + 1}}))[0]
+				Equal(r.T, "where retention begins", []any{floor.Pos, floor.Chain, floor.Blind}, []any{end, first.Prev, !restore})
+				end += 3
+			}
+			if runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs; len(runs) > 3 {
+				r.Errorf("%d runs are kept", len(runs))
+			}
+		})
+	}
+}
+
 func TestTwoMovesWhileTheNodesPauseKeepTheirOrder(t *testing.T) {
 	for _, late := range []string{"old", "second", "third"} {
 		withCluster(t, 3, func(r *rig) {

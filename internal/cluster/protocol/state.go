@@ -34,6 +34,9 @@ type Claim struct {
 	Concludes bool // its host says that the earlier runs are over too
 	Abandoned bool // it has dropped records, so its session's vouches don't cover it
 	Rivalled  bool // its host gave it a record after a later run was known to have some
+	// Restored is the position of one of its first restores. From there on its checkpoints
+	// hold wherever it moves, and that has to be known also once the restore has expired.
+	Restored history.Pos
 	// Drained says that its recorder died, and that another has sent all of its spool, so it
 	// ends at End. The replica may go on there, so Session is now that one's, until it closes the run.
 	Drained bool
@@ -116,7 +119,7 @@ func (c Claim) Merge(other Claim) Claim {
 		c.Base = other.Base
 	}
 	c.End, c.Spent = max(c.End, other.End), c.Spent.merge(other.Spent)
-	c.Tag, c.After = max(c.Tag, other.Tag), max(c.After, other.After)
+	c.Tag, c.After, c.Restored = max(c.Tag, other.Tag), max(c.After, other.After), max(c.Restored, other.Restored)
 	c.Closed, c.Sealed, c.Concludes = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Concludes || other.Concludes
 	c.Fencing, c.Unfenced = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced
 	c.Numbered, c.Abandoned, c.Rivalled = c.Numbered || other.Numbered, c.Abandoned || other.Abandoned, c.Rivalled || other.Rivalled

@@ -157,7 +157,11 @@ func (p Piece) trusted() history.Pos {
 	if !p.moved() {
 		return p.From
 	}
-	return append(p.restores(0), p.To+1)[0]
+	first := append(p.restores(0), p.To+1)[0]
+	if restored := p.Run.Restored + p.Move.By; p.Run.Restored > 0 && restored >= p.From {
+		first = min(first, restored)
+	}
+	return first
 }
 
 // PresentBlock returns a stored block as block.Source does: as it is, if all of it lies in the logs where it was written.
