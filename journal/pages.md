@@ -39,3 +39,5 @@ Not mended: a recorder sends one run of a log at a time, and a gap ends a run, s
 ## Judging the week
 
 The judge knows only real states: each replica also applies every event to a state with no faults, and notes which event first made a key differ from that. A card gets at most one glitch. With two, the first may be overwritten and yet count as unhealed, because no match lay between them, and the judge would need the verdict's own definition to tell.
+
+At first it wanted the very replica on which the damage had arisen. But a snapshot taken before its log is open has no `from`, and two replicas of the bad build hold the same state, so either is a source by the contract. It now takes any replica that really got that event wrong.

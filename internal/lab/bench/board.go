@@ -29,6 +29,7 @@ type board struct {
 	copies  []*boardCopy
 	stored  holding         // the snapshot in the product's database
 	hurt    map[string]bool // cards that have had their glitch: one each, so that a difference has one cause
+	guilty  map[blame]bool
 	ends    map[string]history.Pos
 	pagedAt int
 }
@@ -56,6 +57,12 @@ type fault struct {
 	event   *busEvent
 	replica string
 	skipped bool
+}
+
+// blame is a replica that has got an event wrong.
+type blame struct {
+	id      history.ID
+	replica string
 }
 
 // segment is the part of a log on which a state rests.
@@ -210,6 +217,7 @@ func (c *boardCopy) receive(event *busEvent) {
 			delete(c.damage, change.Key)
 		} else if !known {
 			c.damage[change.Key] = fault{event, c.server.name, times == 0}
+			c.guilty[blame{event.ID, c.server.name}] = true
 		}
 	}
 }

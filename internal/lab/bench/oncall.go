@@ -37,6 +37,7 @@ type page struct {
 	args    []string
 	causes  []fault // of the keys that really differ
 	shared  map[history.ID]bool
+	guilty  map[blame]bool
 	lineage []segment
 
 	report  verdict.Report
@@ -68,7 +69,7 @@ func (o *onCall) compare(b *board) (paged bool) {
 	y := b.copies[at]
 	p := &page{
 		args:   []string{"bisect", b.name, "--hash", x.server.name + "=" + hash(x), "--hash", y.server.name + "=" + hash(y)},
-		shared: map[history.ID]bool{}, lineage: slices.Concat(x.lineage, y.lineage),
+		shared: map[history.ID]bool{}, guilty: b.guilty, lineage: slices.Concat(x.lineage, y.lineage),
 	}
 	for _, pair := range [][2]*boardCopy{{x, y}, {y, x}} {
 		for _, key := range slices.Sorted(maps.Keys(pair[0].damage)) {
@@ -103,8 +104,9 @@ func (o *onCall) compare(b *board) (paged bool) {
 }
 
 // judge holds what a report leads with to what the two replicas really held. It must be
-// an event that damaged a key which still differs, blame no other replica, and follow
-// no such event that only one of the two got wrong.
+// an event that damaged a key which still differs, and follow no such event that only
+// one of the two got wrong. Any replica that got it wrong may be blamed: a snapshot whose
+// position wasn't known yet can't be told from an equal one of another replica.
 func (p *page) judge() error {
 	c := cmp.Or(p.report.Lasting, p.report.Culprit)
 	if (c == nil || c.Healed) && len(p.report.Behind) > 0 { // a dropped event with no descendant yet
@@ -115,7 +117,7 @@ func (p *page) judge() error {
 	}
 	at := slices.IndexFunc(p.causes, func(f fault) bool {
 		named := c.ID != nil && *c.ID == f.event.ID || c.With != nil && *c.With == f.event.ID
-		return named && (c.Replica == "" || c.Replica == f.replica || f.skipped && c.Kind == verdict.Skipped)
+		return named && (c.Replica == "" || p.guilty[blame{f.event.ID, c.Replica}] || f.skipped && c.Kind == verdict.Skipped)
 	})
 	if at < 0 {
 		return fmt.Errorf("it names %s", describe(c))

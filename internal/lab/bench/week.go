@@ -71,7 +71,7 @@ func (w Week) Run(ctx context.Context, out Output, cluster *Cluster) (err error)
 	for i := range w.Boards {
 		f.boards = append(f.boards, &board{
 			name: fmt.Sprintf("%s-board-%d", names, i), random: f.random, ownHash: i%2 == 0, glitches: 0.002 * float64(i%4),
-			hurt: map[string]bool{}, ends: map[string]history.Pos{}, pagedAt: -24,
+			hurt: map[string]bool{}, guilty: map[blame]bool{}, ends: map[string]history.Pos{}, pagedAt: -24,
 		})
 	}
 	for ; f.hour < 24*w.Days; f.hour++ {
