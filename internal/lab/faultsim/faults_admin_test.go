@@ -54,11 +54,11 @@ func (s *spell) addNode() {
 func (s *spell) drainNode() {
 	h := s.everyHost()[s.random.IntN(s.nodes)]
 	s.note("%s is to be drained", h.name)
-	s.locked(func() { s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim) }) // a draining node acknowledges nothing
 	node, _ := s.move(membership.SetState(h.name, cluster.Draining)).Node(h.name)
 	if s.chance() {
 		s.until(func() { s.move(membership.SetState(h.name, cluster.Active)) })
 	} else {
+		s.locked(func() { s.spareless = len(s.hosts) == 3 && h.name != nodeName(s.victim) })
 		s.move(membership.Remove(node))
 		h.retire()
 	}

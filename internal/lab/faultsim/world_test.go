@@ -50,7 +50,7 @@ type world struct {
 	lostAt             time.Time       // when the victim last lost data
 	raised             time.Time       // when the retention became longer than any schedule
 	rotten, everRotten bool
-	// spareless says that only two nodes have been active, the victim among them. Saving then needs both.
+	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
 	burst     chan struct{} // closed by the next burst of records
 	tally     tally
