@@ -197,7 +197,9 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 		return nil, fail(t.room, view, "an error", "%v", err)
 	}
 	report, failed = ask(ctx, src, q, t.room, t.judge, view)
-	if failed == nil && t.want == agreement && report.Outcome != verdict.Agree && report.Reason != "disjoint" && len(view.Expired)+len(view.Gaps) == 0 {
+	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until.
+	if failed == nil && t.want == agreement && len(view.Expired)+len(view.Gaps) == 0 && report.Outcome != verdict.Agree &&
+		report.Reason != "disjoint" && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
 		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
 	}
 	return report, failed

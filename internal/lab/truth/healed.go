@@ -23,11 +23,13 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	return nil
 }
 
-// lostLineage reports whether a drift has made a snapshot's source unknowable.
-func (h *hearing) lostLineage() bool { return len(h.faults((*fault).unsourced)) > 0 }
+// lostLineage reports whether nothing can say where some snapshot came from.
+func (h *hearing) lostLineage() bool {
+	return len(h.faults((*fault).unsourced)) > 0 || slices.ContainsFunc(h.compared, (*lineage).unstated)
+}
 
 func (h *hearing) allEndEqual() bool {
-	return !h.anyPair(func(p *pair) bool { return p.sides[0].mayBeInUse && p.sides[1].mayBeInUse && !p.endsEqual() })
+	return !h.anyPair(func(p *pair) bool { return h.mayUse(p.sides[0]) && h.mayUse(p.sides[1]) && !p.endsEqual() })
 }
 
 // healed reports whether each lineage in use that has a fault, or its like, was later equal to all those in use that don't.
@@ -35,9 +37,9 @@ func (h *hearing) allEndEqual() bool {
 func (h *hearing) healed(f *fault) bool {
 	var wrong, right []*lineage
 	for _, l := range h.compared {
-		if l.mayBeInUse && (l.has(f) || l.hasLike(f)) {
+		if h.mayUse(l) && (l.has(f) || l.hasLike(f)) {
 			wrong = append(wrong, l)
-		} else if l.mayBeInUse {
+		} else if h.mayUse(l) {
 			right = append(right, l)
 		}
 	}
@@ -67,6 +69,7 @@ func (p *pair) mends(f *fault) bool {
 
 // lasts reports whether a lineage in use has a fault, ends unequal to a replica that doesn't, and since then has equalled none that doesn't.
 func (h *hearing) lasts(f *fault) bool {
+	sided := f.kind != verdict.Content && !h.room.TwoBuilds
 	return !h.lostLineage() && slices.ContainsFunc(h.faults(func(g *fault) bool { return g.lineage.find(f) == g }), func(f *fault) bool {
 		return f.lineage.inUse && slices.ContainsFunc(f.keys, func(key string) bool {
 			witnessed := false
@@ -83,7 +86,7 @@ func (h *hearing) lasts(f *fault) bool {
 				if p.level() && !apart {
 					return false
 				}
-				witnessed = witnessed || !other.hasLike(f) && (other.inUse && len(later) > 0 || !other.abandoned && apart)
+				witnessed = witnessed || !other.hasLike(f) && (other.inUse && len(later) > 0 || apart && (other.inUse || sided && other.continued))
 			}
 			return witnessed
 		})

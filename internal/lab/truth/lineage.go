@@ -79,7 +79,7 @@ type lineage struct {
 	logged  sim.State // the same, without the drifts that no record has shown
 
 	hidesDrift bool
-	abandoned  bool // by a restore
+	continued  bool // a restore may continue from its last record, and no members line says more
 
 	// A restore with no "from" may or may not be said to continue from another replica's last record.
 	inUse, mayBeInUse bool
@@ -203,6 +203,12 @@ func lastRecord(m *sim.Moment) *sim.Moment {
 	return m
 }
 
+// unstated reports whether a lineage of whole records ends in a restore that gives neither its hash nor its source.
+func (l *lineage) unstated() bool {
+	r := l.steps[len(l.steps)-1].Record
+	return r.Kind == history.Restore && r.Whole() && len(r.Changes) == 0 && r.Extra.From.Pos == 0
+}
+
 // record returns the lineage's first record of an event, or nil.
 func (l *lineage) record(e int) *history.Record {
 	if !l.held.has(e) {
@@ -245,8 +251,7 @@ func (j *Judge) findLineages() {
 		for _, m := range j.room.Moments[replica] {
 			if isRestore(m) {
 				if restores = append(restores, m); last != nil && lastRecord(m.Prev) != last {
-					l := j.newLineage(last)
-					l.abandoned, j.lineages = true, append(j.lineages, l)
+					j.lineages = append(j.lineages, j.newLineage(last))
 				}
 			}
 			if m.Record != nil {
@@ -258,8 +263,8 @@ func (j *Judge) findLineages() {
 	}
 	for l, last := range ends {
 		if j.room.Members != nil {
-			l.inUse = slices.Contains(j.room.Members, l.replica)
-			l.mayBeInUse = l.inUse
+			l.mayBeInUse = slices.Contains(j.room.Members, l.replica)
+			l.inUse = l.mayBeInUse && !l.unstated()
 			continue
 		}
 		l.inUse, l.mayBeInUse = true, true
@@ -270,6 +275,7 @@ func (j *Judge) findLineages() {
 				l.inUse = false
 			}
 		}
+		l.continued, l.inUse = !l.inUse && !l.unstated(), l.inUse && !l.unstated()
 	}
 }
 

@@ -242,10 +242,10 @@ func (p *pair) endsApart() bool {
 	return p.level() && !a.state.Equal(b.state) && (ownHashes || !a.logged.Equal(b.logged))
 }
 
-// endsUnequal is endsApart, or a key that differs at a last match which needs no replay.
+// endsUnequal is endsApart, or a key that differs after its last use on both sides.
 func (p *pair) endsUnequal() bool {
 	for key := range p.cells {
-		if c := p.last(key); c.prev != nil && c.differs() && !p.unmatched[key] {
+		if c := p.last(key); c.prev != nil && c.differs() && c.next == [2]int{none, none} {
 			return true
 		}
 	}

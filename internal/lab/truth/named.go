@@ -32,6 +32,9 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return h.recognizeOrder(c, e)
 	}
 	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) })
+	if len(faults) == 0 && (c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.endsEarly() && h.cameLate(c, e)) {
+		return []split{{}}, nil
+	}
 	if len(faults) == 0 {
 		return nil, mistake("a false "+string(c.Kind), "%s had no such fault", c.ID)
 	}
@@ -57,6 +60,33 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return nil, mistake("wrong keys for "+string(c.Kind), "%v went wrong", faults[0].keys)
 	}
 	return meant, nil
+}
+
+// cameLate reports whether a replica applied an event after a descendant. Until it came, it was skipped.
+func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return l.held.has(e) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
+			return s.Moment != nil && s.event != none && s.Replica == c.Replica && h.ancestors(s.event).has(e)
+		})
+	})
+}
+
+// divertedCascade reports whether a key drifted before an event that doesn't list it, and no record ever gives its value again.
+// Those are also the records of a cascade that stopped short.
+func (h *hearing) divertedCascade(c *verdict.Culprit, e int) bool {
+	return h.room.Product == sim.Board{} && slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		if !l.held.has(e) || l.steps[l.at[e]].Replica != c.Replica {
+			return false
+		}
+		for i, s := range l.steps[:l.at[e]] {
+			if s.Moment != nil && s.Fault == sim.Drift && slices.Contains(c.Keys, s.Wrong[0]) {
+				return all(l.steps[i:], func(later step) bool {
+					return later.Moment == nil || later.Record == nil || later.Record.Change(s.Wrong[0]) == nil
+				})
+			}
+		}
+		return false
+	})
 }
 
 func (h *hearing) number(id *history.ID) (int, bool) {
@@ -102,7 +132,7 @@ func (h *hearing) divides(f *fault) bool {
 			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
 		case f.kind == verdict.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
-		case !other.hasLike(f) || !h.Until.IsZero(): // a bound may fall between like faults
+		case !other.hasLike(f) || h.endsEarly(): // a bound may fall between like faults
 			return true
 		case f.kind == verdict.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
@@ -197,7 +227,7 @@ func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) 
 			if x == nil || y == nil || !a.held.has(with) || !b.held.has(e) || a.at[e] > a.at[with] || b.at[e] < b.at[with] {
 				continue
 			}
-			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && h.Until.IsZero() {
+			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && !h.endsEarly() {
 				m = mistake("an order that no match shows", "%s and %s", c.ID, c.With)
 			} else if h.commute(x, y) && h.commute(b.record(e), a.record(with)) {
 				m = mistake("an order of events that commute", "%s and %s", c.ID, c.With)

@@ -105,6 +105,14 @@ func (h *hearing) seesStart() bool { return h.Since.IsZero() && len(h.Expired)+l
 func (h *hearing) seesEnd() bool   { return h.Until.IsZero() && len(h.Gaps) == 0 }
 func (h *hearing) seesAll() bool   { return h.seesStart() && h.seesEnd() }
 
+// endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may. That end is one more match.
+func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil }
+
+// mayUse reports whether a lineage may count as in use. The restore that continues it may be out of view.
+func (h *hearing) mayUse(l *lineage) bool {
+	return l.mayBeInUse || l.continued && (len(h.compared) < len(h.lineages) || len(h.Expired) > 0)
+}
+
 // anyPair tries each two compared lineages of different replicas.
 func (h *hearing) anyPair(test func(*pair) bool) bool {
 	for i, a := range h.compared {
@@ -287,7 +295,7 @@ func (h *hearing) checkBehind() *Mistake {
 		if at < 0 && l.inUse && !least.empty() {
 			return mistake("behind leaves one out", "%s lacks %s", l.replica, h.events[least.list()[0]].id)
 		}
-		if at < 0 || !l.mayBeInUse {
+		if at < 0 || !h.mayUse(l) {
 			continue
 		}
 		listed++

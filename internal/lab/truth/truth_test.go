@@ -53,6 +53,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		resynced = twoReplicas(sim.Style{From: true}, acts{ignored(x), load, y}, acts{x, save, y})
 		skipping = twoReplicas(sim.Style{}, acts{u1, u2, save, load, u3}, acts{u1, u3})
 		copied   = sim.Story{{Replica: "a", Acts: acts{x, drift, save, y}}, {Replica: "b", Acts: acts{load, y}}, {Replica: "c", Acts: acts{x, y}}}
+		stopped  = sim.Story{{Replica: "a", Acts: acts{u1, u2}}, {Replica: "b", Acts: acts{ignored(u1), u2}}, {Replica: "c", Acts: acts{u1}}}
 		lagging  = twoReplicas(sim.Style{}, acts{u1, u2, u3}, acts{u1})
 		apart    = twoReplicas(sim.Style{}, acts{x}, acts{y})
 
@@ -104,6 +105,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: twice, report: split(but(first, func(c *culprit) { c.Keys = last.Keys }), last), class: "wrong keys for misapplied"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Positions = map[string]history.Pos{"a": 2} }), last), class: "a wrong position"},
 		{room: twice, report: split(but(first, func(c *culprit) { c.Witnessed = false }), last), class: "not witnessed, though the records show it"},
+		{room: sim.Enact(stopped, sim.Style{}), report: report{Outcome: verdict.Split, Culprit: &first, Behind: []verdict.Behind{{Replica: "c", First: u2.ID, Events: 1, Since: time.Unix(2, 0)}}}},
 		{room: alike, report: agree},
 		{room: alike, report: split(onA), class: "no split, though misapplied"},
 		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID})},

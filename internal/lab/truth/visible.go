@@ -98,7 +98,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
 	default:
-		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil })
+		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
 		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
 }
