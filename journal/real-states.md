@@ -62,8 +62,15 @@ In the samples that I read, what passes is a drift that a snapshot copied with n
 - **"A key's last match needs no replay if no shared event follows."** A repeat of a shared event can follow an unshared one. That was 1 room in 206,382 with four events, and none with three.
 - **"A snapshot's cut lists its holes."** The first 17,099 rooms never gave the released debugger's best-known wrong `agree`. A replica that doesn't know that it skipped an event gives a cut with no hole. Both kinds are now generated.
 
+An early build of the new core, run as a black box, then showed more mistakes of the judge's:
+
+- A replica that stops with an old value is unequal to the others at their last match, and yet the split may heal. "They end unequal" now needs the key's last use on both sides.
+- A parent that comes late is skipped as of an `--until` before it.
+- A lead's range ends early, and that end is one more match.
+- A hidden drift can take a card out of a list. If no record gives the card again, the logs are those of a cascade that stopped short. That is a fourth thing that no log can decide, though the replica is the same either way.
+
 Padding that descends from its event would change causal depths, and so the choice among concurrent culprits. Padding that is spread freely would change which replicas hold the same events. So each filler has an origin of its own and no parents, and follows its event on every replica, even one that skipped it.
 
 ## Cost
 
-Making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.
+Making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.

@@ -97,6 +97,8 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	src := &memory.Source{Interval: t.anyInterval(), SpanSize: pick(t.plan, 3, 64, 1000)}
 	if view.Expired != nil { // retention begins at a checkpoint
 		src.Interval = min(t.interval, 16)
+	} else if t.room.Pad > 0 { // its cuts are large
+		src.Interval = pick[uint64](t.plan, 128, 1024)
 	}
 	rounds, sweeps := 1, 0
 	switch how {

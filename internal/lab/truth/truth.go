@@ -304,7 +304,7 @@ func (h *hearing) checkBehind() *Mistake {
 		switch count := int(b.Events); {
 		case count < max(1, len(least.list())) || count > len(most.list()):
 			return mistake("behind miscounts", "%s lacks %d events, not %d", l.replica, len(least.list()), count)
-		case !known || !most.has(first) || h.ancestors(first).meets(least):
+		case !known || !most.has(first) || len(h.Expired) == 0 && h.ancestors(first).meets(least):
 			return mistake("behind has another first", "%s is not the first that %s lacks", b.First, l.replica)
 		case h.seesStart() && !slices.ContainsFunc(h.events[first].moments, func(m *sim.Moment) bool { return m.Record.Time == b.Since.UnixNano() }):
 			return mistake("behind has another time", "nobody applied %s at %v", b.First, b.Since)
