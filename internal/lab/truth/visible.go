@@ -62,8 +62,9 @@ func (h *hearing) visible() (found []split) {
 // plain reports whether neither side drifted or repeated an event while it went through a stretch. Those rank elsewhere.
 func (p *pair) plain(s *stretch) bool {
 	for side, l := range p.sides {
+		end := slices.MaxFunc(s.cells, func(x, y *cell) int { return x.step[side] - y.step[side] }).step[side]
 		for _, c := range s.cells {
-			if slices.ContainsFunc(l.steps[c.prev.step[side]+1:c.step[side]], func(x step) bool { return x.Moment != nil && x.event == none && slices.Contains(x.Wrong, c.key) }) {
+			if slices.ContainsFunc(l.steps[c.prev.step[side]+1:end], func(x step) bool { return x.Moment != nil && x.event == none && slices.Contains(x.Wrong, c.key) }) {
 				return false
 			}
 		}
