@@ -13,10 +13,15 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
-// draft is what a pack adds to one room.
+// blockRecords ends blocks where a scan's reads do. A reader decodes a block whole, and
+// one that held all of a bulk load's pack would be decoded, and kept, once for each read.
+const blockRecords = 8192
+
+// draft is a block that a pack adds to one room.
 type draft struct {
 	room    string
 	runs    []pack.Run
+	records int
 	framed  []byte
 	extents []block.Extent
 }
@@ -36,7 +41,7 @@ func (w *Writer) tip(id runID) protocol.Base {
 	return protocol.Base{}
 }
 
-// append stores what is new in a pack, as one block for each room.
+// append stores what is new in a pack, in blocks of one room each.
 func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
 	runs, err := w.decoder.Decode(packed)
 	if err != nil {
@@ -58,11 +63,14 @@ func (w *Writer) append(packed []byte) (refused []protocol.Refusal, err error) {
 		case run.First-history.Pos(run.Gap) != tip.Pos+1 || (tip.Pos > 0 && run.Prev != tip.Chain):
 			refused = append(refused, protocol.Refusal{Span: i, Detail: "the records don't continue their run"})
 		default:
-			if byRoom[run.Room] == nil {
-				byRoom[run.Room] = &draft{room: run.Room}
-				drafts = append(drafts, byRoom[run.Room])
+			for from := run.First; from <= run.Last(); {
+				part, d := run.Slice(from, min(run.Last(), (from+blockRecords-1)/blockRecords*blockRecords)), byRoom[run.Room]
+				if d == nil || d.records+len(part.Contents) > blockRecords {
+					d = &draft{room: run.Room}
+					byRoom[run.Room], drafts = d, append(drafts, d)
+				}
+				d.runs, d.records, from = append(d.runs, part), d.records+len(part.Contents), part.Last()+1
 			}
-			byRoom[run.Room].runs = append(byRoom[run.Room].runs, run)
 			tips[id] = protocol.Base{Pos: run.Last(), Chain: run.Chain}
 		}
 	}
