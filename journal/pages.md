@@ -32,6 +32,8 @@ The command line used to work out the whole ranges around gaps by itself, oldest
 | `export`, 20,000 gaps: over 10 s | The set of wanted positions was rebuilt for each block | 0.5 s |
 | Filling a hole | It moved all the origin's later holes | Pages of 512 |
 | A cut at a position | All records since the checkpoint were held at once, and with holes that is up to half the log | Read in steps |
+| A verdict on a million events in a folder: 1.24 GB | A bulk load's blocks held some 50,000 records, and were decoded and kept for each read of 8,192 | Blocks of 8,192 at most: 0.98 GB |
+| The same | The collector let the heap double, its untouched floor of 256 MB included | It is paced past 640 MB: 0.66 GB, in the same time |
 | The recorder's memory | 16 bytes a hole, without end | A limit of 2^21 origins and holes |
 
 Not mended: a recorder sends one run of a log at a time, and a gap ends a run, so each gap costs a round trip: 0.8 ms on a local folder, 8.8 s for 10,000 and 16 s for 20,000.

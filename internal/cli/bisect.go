@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -144,6 +145,9 @@ func (b *bisectCall) judge(ctx context.Context, src source.Source, args []string
 	heapFloor := make(chan []byte, 1)
 	go func() { heapFloor <- prepareHeap() }() // while it connects
 	defer runtime.KeepAlive(heapFloor)
+	if os.Getenv("GOGC") == "" {
+		go bulk.KeepUnder(ctx, queryFloor+queryHeap)
+	}
 	if len(b.hashes) > 0 {
 		return b.judgeAlert(ctx, src)
 	}
@@ -161,10 +165,13 @@ func (b *bisectCall) bisect(ctx context.Context, src source.Source) (*verdict.Re
 	return verdict.Bisect(ctx, src, b.query)
 }
 
+// Past queryHeap, as in a long scan, the heap may grow by little between collections.
+const queryFloor, queryHeap = 256 << 20, 640 << 20
+
 // prepareHeap returns memory to keep. A query starts on an empty heap, which the collector
 // would otherwise go over at every doubling, and page faults would take a third of its CPU.
 func prepareHeap() []byte {
-	floor := make([]byte, 256<<20) // pages that are never touched cost no memory
-	bulk.UseHugePages(256 << 20)
+	floor := make([]byte, queryFloor) // pages that are never touched cost no memory
+	bulk.UseHugePages(queryFloor)
 	return floor
 }
