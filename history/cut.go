@@ -38,7 +38,7 @@ func (c *Cut) Clone() *Cut {
 }
 
 // Reaches reports whether the event is in the cut or is one of its holes.
-func (c *Cut) Reaches(d Dot) bool { return d.Seq <= c.topOf(d.Origin) }
+func (c *Cut) Reaches(d Dot) bool { return d.Seq <= c.Top(d.Origin) }
 
 // Has reports whether the event is in the cut.
 func (c *Cut) Has(d Dot) bool {
@@ -107,7 +107,7 @@ func (c *Cut) AddThrough(d Dot) {
 
 // Mention notes that an event exists. If it is not in the cut, it is a hole.
 func (c *Cut) Mention(d Dot) {
-	if top := c.topOf(d.Origin); d.Seq > top {
+	if top := c.Top(d.Origin); d.Seq > top {
 		c.appendHole(d.Origin, hole{top + 1, d.Seq})
 		c.setTop(d)
 	}
@@ -187,7 +187,7 @@ func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a,
 	var edges []uint64 // membership can change only just after one of these
 	for i := range out.top {
 		origin := uint32(i)
-		mine, theirs := c.topOf(origin), other.topOf(origin)
+		mine, theirs := c.Top(origin), other.Top(origin)
 		out.setTop(Dot{Origin: origin, Seq: pickTop(mine, theirs)})
 		if c.holes[origin] == nil && other.holes[origin] == nil && keep(true, true) {
 			continue // a union or an intersection of two unbroken runs is one too
@@ -295,7 +295,8 @@ func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
 	return c, in.finish()
 }
 
-func (c *Cut) topOf(origin uint32) uint64 {
+// Top returns the highest number that the cut has heard of from an origin.
+func (c *Cut) Top(origin uint32) uint64 {
 	if int(origin) < len(c.top) {
 		return c.top[origin]
 	}
@@ -329,4 +330,22 @@ func (c *Cut) setHoles(origin uint32, holes holeList, added int) {
 		c.holes = map[uint32]holeList{}
 	}
 	c.holes[origin], c.holed = holes, c.holed|1<<(origin%64)
+}
+
+// Firsts yields each origin's first event in the cut.
+func (c *Cut) Firsts() iter.Seq[Dot] {
+	return func(yield func(Dot) bool) {
+		for top := range c.Tops() {
+			first := Dot{Origin: top.Origin, Seq: 1}
+			for h := range c.holes[top.Origin].all() {
+				if h.from == 1 {
+					first.Seq = h.to + 1
+				}
+				break
+			}
+			if first.Seq <= top.Seq && !yield(first) {
+				return
+			}
+		}
+	}
 }

@@ -156,3 +156,10 @@ func (r *Record) Change(key string) *Change {
 	}
 	return &r.Changes[i]
 }
+
+// Clone returns a copy that shares no memory with the record.
+func (r *Record) Clone() *Record {
+	clone := &Record{Pos: r.Pos, Time: r.Time}
+	_ = clone.ReadContent(r.AppendContent(nil)) // what AppendContent writes can be read
+	return clone
+}

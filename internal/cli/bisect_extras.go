@@ -42,7 +42,7 @@ func (c *countingReducer) Apply(event reducer.Event, keys []history.Change) erro
 func (b *bisectCall) addScene(ctx context.Context, src source.Source, v *render.Verdict) error {
 	room, err := inspect.Open(ctx, src, v.Room)
 	if err == nil {
-		v.Scene, err = inspect.Stage(inspect.Involved(room, v.Report, v.Leading()), v.Leading(), replay.New(b.query.Reducer, 0))
+		v.Scene, err = inspect.Stage(inspect.Involved(room, v.Report, v.Leading()), v.Leading(), replay.New(b.query.Reducer))
 	}
 	if err != nil {
 		return fmt.Errorf("drawing the lanes: %w", err)

@@ -87,7 +87,7 @@ func (r *reducerFlags) with(ctx context.Context, work func(reducer.Reducer) erro
 
 // replaying is with, for work that replays through package replay.
 func (r *reducerFlags) replaying(ctx context.Context, work func(*replay.Replayer) error) error {
-	return r.with(ctx, func(chosen reducer.Reducer) error { return work(replay.New(chosen, 0)) })
+	return r.with(ctx, func(chosen reducer.Reducer) error { return work(replay.New(chosen)) })
 }
 
 // args returns the flags that choose this reducer, for a command that we suggest or start.

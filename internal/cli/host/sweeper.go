@@ -90,7 +90,7 @@ func examineWith(nodes *client.Client, reducers map[string]reducer.Reducer) (vis
 	for _, prefix := range prefixes {
 		examiners[prefix] = verdict.NewSweeper(nodes, nodes, reducers[prefix])
 		if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
-			examiners[prefix].PartitionBytes = memory / 2 / uint64(len(reducers))
+			examiners[prefix].MemoryBytes = memory / 2 / uint64(len(reducers))
 		}
 		if prefix == "" {
 			name = reducers[prefix].Name()

@@ -66,7 +66,7 @@ func (l *Log) Missing(everyone bool) []source.Missing {
 
 // Describe returns the log as a reader sees it, given the sessions that vouch for it.
 func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log {
-	log := source.Log{Replica: l.Replica, Epoch: l.epoch(), Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone)}
+	log := source.Log{Replica: l.Replica, Epoch: l.epoch(), Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone), Members: l.members()}
 	for _, p := range l.Pieces {
 		log.Time, log.Restores = time.Unix(0, p.Run.Last.Time), append(log.Restores, p.restores(l.Expired)...)
 	}
@@ -110,13 +110,17 @@ func (l *Log) epoch() uint64 {
 func Members(logs []*Log) []string {
 	var members []string
 	for _, log := range logs {
-		for _, run := range slices.Backward(log.Runs) {
-			if len(run.Members) > 0 {
-				members = append(members, run.Members...)
-				break
-			}
-		}
+		members = append(members, log.members()...)
 	}
 	slices.Sort(members)
 	return slices.Compact(members)
+}
+
+func (l *Log) members() []string {
+	for _, run := range slices.Backward(l.Runs) {
+		if len(run.Members) > 0 {
+			return run.Members
+		}
+	}
+	return nil
 }

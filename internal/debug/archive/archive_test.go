@@ -166,7 +166,7 @@ func TestSparseRangesStartAtCheckpoints(t *testing.T) {
 	spans := Must(src.Read(t.Context(), room, []source.Range{{Replica: "a", From: 410, To: 410}}))
 	want := source.Head{Members: []string{"a"}, Logs: []source.Log{{
 		Replica: "a", Expired: 96, End: 410, Chain: spans[0].ChainAt(410), Time: time.Unix(410, 0).UTC(), Tail: source.Excerpt,
-		Missing: []source.Missing{lacks("a", 126, 384, source.Gap)},
+		Missing: []source.Missing{lacks("a", 126, 384, source.Gap)}, Members: []string{"a", "b", "c"},
 	}}}
 	if got := Must(f.Head(t.Context(), room)); !reflect.DeepEqual(got, want) {
 		t.Fatalf("head is %+v, want %+v", got, want)

@@ -35,6 +35,7 @@ type logEntry struct {
 	Tail     string            `json:"tail"`
 	Missing  []hole            `json:"missing,omitempty"`
 	Restores []history.Pos     `json:"restores,omitempty"`
+	Members  []string          `json:"members,omitempty"`
 	Bases    [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
 	Pages    []indexPage       `json:"pages,omitempty"`
 
@@ -55,7 +56,7 @@ var tailNames = map[source.Tail]string{
 }
 
 func (l *logEntry) log() source.Log {
-	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent}
+	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent, Members: l.Members}
 	for tail, name := range tailNames {
 		if name == l.Tail && tail != source.Live {
 			log.Tail = tail

@@ -62,7 +62,7 @@ func roundTrip(t *testing.T, src *memory.Source, r reducer.Reducer) (*Case, *ver
 	}
 	room, err := timeline.Open(t.Context(), file, "room")
 	Check(err)
-	if scene, err := inspect.Stage(room.Logs, again.Culprit, replay.New(r, 0)); err != nil || len(scene.Lanes) == 0 {
+	if scene, err := inspect.Stage(room.Logs, again.Culprit, replay.New(r)); err != nil || len(scene.Lanes) == 0 {
 		t.Errorf("the case can't be drawn: %v", err)
 	}
 	return c, original

@@ -102,7 +102,7 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Re
 	if err != nil {
 		return err
 	}
-	t := &trial{room: room, replayer: replay.New(r, 0)}
+	t := &trial{room: room, replayer: replay.New(r)}
 	defer func() { proved.Replayed += t.replayer.Calls() }()
 	say := func(fixed bool, why string) { recheck.Fixed, recheck.Fix = &fixed, why }
 

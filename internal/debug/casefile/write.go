@@ -93,7 +93,10 @@ func slim(c *verdict.Culprit) *verdict.Culprit {
 		return nil
 	}
 	kept := *c
-	kept.Evidence, kept.Outcomes = verdict.Evidence{Pair: c.Evidence.Pair}, nil
+	kept.Evidence, kept.Outcomes = verdict.Evidence{Pair: c.Evidence.Pair}, slices.Clone(c.Outcomes)
+	for i := range kept.Outcomes {
+		kept.Outcomes[i].After = nil
+	}
 	return &kept
 }
 

@@ -46,7 +46,7 @@ func (f *fixture) logs() []*timeline.Log {
 	return Must(timeline.Open(f.t.Context(), f.src, "room")).Logs
 }
 
-func replayer() *replay.Replayer { return replay.New(kv.Reducer{}, 0) }
+func replayer() *replay.Replayer { return replay.New(kv.Reducer{}) }
 
 // hashes is the plain twin of Walk. It is indexed by position.
 func (f *fixture) hashes(replica int) []history.StateHash {

@@ -8,14 +8,14 @@ import (
 	"example.com/splitpoint/internal/format/squeeze"
 )
 
-// formatVersion also covers the rules of the examination: marks made under
+// formatVersion also covers the rules of the pass and the judge: marks made under
 // other rules are recomputed, not migrated.
-const formatVersion = 1
+const formatVersion = 2
 
 const maxBytes = 1 << 30 // of a mark, once expanded
 
 // These options are valid.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+var decoder, _ = cbor.DecOptions{MaxArrayElements: 1 << 26, MaxMapPairs: 1 << 26, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func encode(value any) ([]byte, error) {
 	plain, err := cbor.Marshal(value)

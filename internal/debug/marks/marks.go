@@ -1,14 +1,13 @@
-// Package marks stores the sweeper's work on a room: how far each pair of
-// replicas has been examined, and what was found on the way.
+// Package marks stores the sweeper's work on a room.
 //
-//	"head"           the Book: progress, and a directory of everything else
-//	"f/VERSION/N"    a page of findings; never changed, only replaced
-//	"w/GEN/BUCKET"   the boundaries that one stretch passed in a range of positions
+//	"head"   the Book: the pass's newest state, and a directory of everything else
+//	"s/N"    a Snapshot: its state when it first had N times Stride events
+//	"p/N"    a page of closed incidents
 //
 // Each value is a format version byte, then CBOR in a checksummed zstd frame.
-// The book is written together with the pages that it names, and names the
-// reducer and the chain hashes that it rests on. Whatever is lost, damaged or
-// out of date makes for ErrUnusable, which costs time and nothing else.
+// The book is written after the entries that it names, and names the chain
+// hashes that it rests on. Whatever is lost, damaged or out of date makes for
+// ErrUnusable, which costs time and nothing else.
 package marks
 
 import (
@@ -18,17 +17,20 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/debug/examine"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/format/source"
-	"example.com/splitpoint/reducer"
 )
 
-const headKey = "head"
-
-// graceTime keeps a replaced page for queries that have read the book before.
-const graceTime = time.Minute
+const (
+	headKey = "head"
+	// pageIncidents is how many closed incidents make a page.
+	pageIncidents = 256
+)
 
 // ErrUnusable says that the marks can't be relied on.
 var ErrUnusable = errors.New("the sweeper's marks are lost, damaged or out of date")
@@ -39,71 +41,77 @@ var ErrOutOfReach = fmt.Errorf("%w, or out of reach", ErrUnusable)
 
 // Book is the sweeper's progress on one room.
 type Book struct {
-	Version   uint64
-	Reducer   string // its identity
-	Window    history.Pos
-	Anchors   map[string]Anchor // by replica
-	Stretches []*Stretch
-	Replayed  int64
+	Version uint64
+	// Stride is the events between snapshots, and so about the most that a query with an end goes over again.
+	Stride   uint64
+	Anchors  map[string]Anchor // by replica
+	Links    []lineage.Link
+	Linked   uint64 // the greatest version that a link has had
+	Recalled map[string][]lineage.Recollection
+	Head     *Snapshot
+	Shelf    []Run // the snapshots that are stored
 
-	// Split is the room's earliest split as of Judged, in the report's JSON.
-	Split  []byte
-	Judged int64 // Unix milliseconds
-
-	Trash []Ref // replaced entries, with the version that replaced them
+	// Suspects has the records that the reducer didn't give, and those of stretches with a fault or a split.
+	Suspects    map[string][]pass.Span
+	Exam        Exam
+	Late, Tying []history.ID // as in pass.Hints
+	Replayed    int64
+	Listing     []byte // what the sweeper last reported, in its own form
 
 	room    string
 	src     source.Source
 	pending []source.Mark
-	fetched wait.Memo[Ref, source.Mark]
 }
 
-// Anchor ties the book to a log's contents, as far as any stretch has read it.
+// Anchor ties the book to a log's contents, as far as any lane may have read it.
 type Anchor struct {
-	_        struct{} `cbor:",toarray"`
-	Pos      history.Pos
-	Chain    history.ChainHash
-	Restarts map[history.Pos]bool // timeline.Log.Restarts, as far as Pos
+	_     struct{} `cbor:",toarray"`
+	Pos   history.Pos
+	Chain history.ChainHash
+	Epoch uint64
 }
 
-// Ref names one stored entry.
+// Snapshot is a state of the pass, and the incidents that had closed before those that it holds.
+type Snapshot struct {
+	State *pass.Stored
+	Reach uint64
+	Pages []Page
+}
+
+// Page names stored incidents.
+type Page struct {
+	_               struct{} `cbor:",toarray"`
+	Number, Version uint64
+	Reach           uint64 // the pass's, when it was written
+}
+
+// Run is snapshots with consecutive numbers, and the least version that any has.
+type Run struct {
+	_                 struct{} `cbor:",toarray"`
+	From, To, Version uint64
+}
+
+// Ref names one stored entry, and the least version that will do.
 type Ref struct {
 	Key     string
 	Version uint64
 }
 
+func snapshotKey(number uint64) string { return fmt.Sprint("s/", number) }
+
+func (p Page) ref() Ref { return Ref{fmt.Sprint("p/", p.Number), p.Version} }
+
 // New returns an empty book.
-func New(src source.Source, room string, r reducer.Reducer, window history.Pos) *Book {
-	return &Book{Reducer: Identity(r), Window: window, Anchors: map[string]Anchor{}, room: room, src: src}
+func New(src source.Source, room string) *Book {
+	return &Book{Stride: 4 * pass.DefaultPace, Anchors: map[string]Anchor{}, Suspects: map[string][]pass.Span{}, room: room, src: src}
 }
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
-func Load(ctx context.Context, src source.Source, room string, r reducer.Reducer, window history.Pos) (*Book, error) {
-	book, err := load(ctx, src, room, 0)
-	if err != nil {
-		return nil, err
-	}
-	if id := Identity(r); book.Reducer != id || book.Window != window || book.Anchors == nil {
-		book.Discard(func(*Stretch) bool { return true })
-		book.Reducer, book.Window, book.Anchors = id, window, map[string]Anchor{}
-	}
-	return book, nil
-}
-
-// Newer reads the book again. Unless it has been saved since, under the same rules, it returns nil.
-func (b *Book) Newer(ctx context.Context) (*Book, error) {
-	book, err := load(ctx, b.src, b.room, b.Version+1)
-	if err != nil || book.Reducer != b.Reducer || book.Window != b.Window || book.Anchors == nil {
-		return nil, err
-	}
-	return book, nil
-}
-
-func load(ctx context.Context, src source.Source, room string, atLeast uint64) (*Book, error) {
-	mark, err := src.Mark(ctx, room, headKey, atLeast)
-	book := &Book{room: room, src: src}
-	if err == nil && decode(mark.Value, book) != nil {
-		book = &Book{room: room, src: src}
+func Load(ctx context.Context, src source.Source, room string) (*Book, error) {
+	mark, err := src.Mark(ctx, room, headKey, 0)
+	book := New(src, room)
+	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Stride < 4 || book.Anchors == nil || book.Suspects == nil {
+		book = New(src, room)
 	}
 	book.Version = mark.Version
 	return book, err
@@ -112,75 +120,161 @@ func load(ctx context.Context, src source.Source, room string, atLeast uint64) (
 // Keys lists a room's entries, for copying. The first is the book itself. Copy
 // it before reading the room's head, or it may rest on records that the copy lacks.
 func Keys(ctx context.Context, src source.Source, room string) ([]Ref, error) {
-	book, err := load(ctx, src, room, 0)
-	if err != nil || len(book.Stretches) == 0 {
+	book, err := Load(ctx, src, room)
+	if err != nil || book.Head == nil {
 		return nil, err
 	}
 	refs := []Ref{{headKey, book.Version}}
-	for _, s := range book.Stretches {
-		refs = append(refs, s.refs()...)
+	for _, page := range book.Head.Pages {
+		refs = append(refs, page.ref())
+	}
+	for _, run := range book.Shelf {
+		for number := run.From; number <= run.To; number++ {
+			refs = append(refs, Ref{snapshotKey(number), run.Version})
+		}
 	}
 	return refs, nil
 }
-
-// Discard forgets the stretches that drop picks.
-func (b *Book) Discard(drop func(*Stretch) bool) {
-	b.Stretches = slices.DeleteFunc(b.Stretches, func(s *Stretch) bool {
-		if !drop(s) {
-			return false
-		}
-		for _, ref := range s.refs() {
-			b.retire(ref.Key)
-		}
-		b.Split, b.Judged = nil, 0
-		return true
-	})
-}
-
-func (b *Book) retire(key string) { b.Trash = append(b.Trash, Ref{key, b.next()}) }
 
 // next is the version that the next Save will write. It follows the clock so
 // that a sweeper which takes over from an old book still writes the newest.
 func (b *Book) next() uint64 {
 	if len(b.pending) == 0 {
-		b.pending = []source.Mark{{Key: headKey, Version: max(b.Version+1, now())}}
+		b.pending = []source.Mark{{Key: headKey, Version: max(b.Version+1, uint64(time.Now().UnixNano()))}}
 	}
 	return b.pending[0].Version
 }
 
-func now() uint64 { return uint64(time.Now().UnixNano()) }
-
-// due reports whether an entry of the trash may be deleted at a version.
-func (ref Ref) due(version uint64) bool { return ref.Version+uint64(graceTime) < version }
-
-func (b *Book) put(key string, value any) error {
-	version := b.next()
-	encoded, err := encode(value)
-	b.pending = append(b.pending, source.Mark{Key: key, Version: version, Value: encoded})
+// put stores an entry with the next Save, or deletes it if the value is nil.
+func (b *Book) put(key string, value any) (err error) {
+	mark := source.Mark{Key: key, Version: b.next()}
+	if value != nil {
+		mark.Value, err = encode(value)
+	}
+	b.pending = append(slices.DeleteFunc(b.pending, func(m source.Mark) bool { return value != nil && m.Key == key }), mark)
 	return err
+}
+
+// Take makes a state the book's newest. It moves the state's closed incidents to
+// a page if they are many, and shelves a snapshot if one is due.
+func (b *Book) Take(state *pass.State) error {
+	head := &Snapshot{Reach: state.Reach()}
+	if b.Head != nil {
+		head.Pages = b.Head.Pages
+	}
+	if len(state.Closed) >= pageIncidents {
+		page := Page{Version: b.next(), Reach: head.Reach}
+		if n := len(head.Pages); n > 0 {
+			page.Number = head.Pages[n-1].Number + 1
+		}
+		if err := b.put(page.ref().Key, state.Closed); err != nil {
+			return err
+		}
+		head.Pages, state.Closed = append(slices.Clip(head.Pages), page), nil
+	}
+	head.State, b.Head = state.Store(), head
+	if !b.Due(state) {
+		return nil
+	}
+	number := head.Reach / b.Stride
+	if n := len(b.Shelf); n > 0 && b.Shelf[n-1].To+1 == number {
+		b.Shelf[n-1].To++
+	} else {
+		b.Shelf = append(b.Shelf, Run{From: number, To: number, Version: b.next()})
+	}
+	return b.put(snapshotKey(number), head)
+}
+
+// Due reports whether a state is far enough past the last snapshot, for its size, to be the next.
+func (b *Book) Due(state *pass.State) bool {
+	var last uint64
+	if n := len(b.Shelf); n > 0 {
+		last = b.Shelf[n-1].To
+	}
+	return state.Reach()/b.Stride > last+uint64(state.Weight())/pass.DefaultPace
+}
+
+// Before returns the last snapshot whose number is at most some, or nil.
+func (b *Book) Before(ctx context.Context, number uint64) (*Snapshot, error) {
+	for _, run := range slices.Backward(b.Shelf) {
+		if run.From <= number {
+			snapshot := new(Snapshot)
+			return snapshot, b.get(ctx, Ref{snapshotKey(min(number, run.To)), run.Version}, snapshot, false)
+		}
+	}
+	return nil, nil
+}
+
+// Rewind goes back to a snapshot, or with nil to the room's beginning.
+func (b *Book) Rewind(to *Snapshot) {
+	var reach uint64
+	if to != nil {
+		reach = to.Reach
+	}
+	b.unshelve(func(number uint64) bool { return number > reach/b.Stride })
+	b.Exam.drop(func(call Call) bool { return call.Reach > reach || to == nil })
+	b.Head = to
+}
+
+// Expire forgets what concerns only the room's first events.
+func (b *Book) Expire(events uint64) {
+	b.unshelve(func(number uint64) bool { return (number+1)*b.Stride <= events })
+	b.Exam.drop(func(call Call) bool { return call.Reach+b.Stride < events })
+	for b.Head != nil && len(b.Head.Pages) > 1 && b.Head.Pages[0].Reach+b.Stride < events {
+		_ = b.put(b.Head.Pages[0].ref().Key, nil) // a deletion can't fail
+		b.Head.Pages = b.Head.Pages[1:]
+	}
+}
+
+// unshelve deletes the snapshots that pick chooses, at either end of the shelf.
+func (b *Book) unshelve(pick func(number uint64) bool) {
+	for i := range b.Shelf {
+		run := &b.Shelf[i]
+		for ; run.From <= run.To && pick(run.From); run.From++ {
+			_ = b.put(snapshotKey(run.From), nil) // a deletion can't fail
+		}
+		for ; run.From <= run.To && pick(run.To); run.To-- {
+			_ = b.put(snapshotKey(run.To), nil)
+		}
+	}
+	b.Shelf = slices.DeleteFunc(b.Shelf, func(run Run) bool { return run.From > run.To })
+}
+
+// Suspect adds some of a log's records to Suspects. Where those get many, neighbours merge, which costs a query only replays.
+func (b *Book) Suspect(replica string, span pass.Span) {
+	const most = 1024
+	spans := pass.Add(b.Suspects[replica], span)
+	for near := history.Pos(16); len(spans) > most; near *= 4 {
+		merged := []pass.Span{spans[0]}
+		for _, next := range spans[1:] {
+			if last := &merged[len(merged)-1]; next.From-last.To <= near {
+				last.To = next.To
+			} else {
+				merged = append(merged, next)
+			}
+		}
+		spans = merged
+	}
+	b.Suspects[replica] = spans
 }
 
 // Save stores the book together with every entry added since the last Save.
 func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	b.Version = b.next()
-	b.Trash = slices.DeleteFunc(b.Trash, func(ref Ref) bool {
-		old := ref.due(b.Version)
-		if old {
-			b.pending = append(b.pending, source.Mark{Key: ref.Key, Version: b.Version})
-		}
-		return old
-	})
 	head, err := encode(b)
 	if err != nil {
 		return err
 	}
 	batch := b.pending
 	batch[0].Value, b.pending = head, nil
-	// The book goes last, so that it never names a page that isn't there.
+	if b.Head != nil {
+		b.Head = &Snapshot{Reach: b.Head.Reach, Pages: b.Head.Pages} // the sweeper has the state itself
+	}
+	// The book goes last, so that it never names an entry that isn't there.
 	for slices.Reverse(batch); len(batch) > 0; {
 		n, size := 0, 0
 		for ; n < len(batch) && size < 4<<20; n++ {
-			size += len(batch[n].Value)
+			size += len(batch[n].Value) + len(batch[n].Key)
 		}
 		if err := w.PutMarks(ctx, b.room, batch[:n]); err != nil {
 			return err
@@ -190,23 +284,14 @@ func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	return nil
 }
 
-func (b *Book) fetcher(ctx context.Context, ref Ref) func() (source.Mark, error) {
-	return func() (source.Mark, error) { return b.src.Mark(ctx, b.room, ref.Key, ref.Version) }
-}
-
-// expect starts to fetch an entry, and keeps it.
-func (b *Book) expect(ctx context.Context, ref Ref) { b.fetched.Expect(ref, b.fetcher(ctx, ref)) }
-
-// ExpectPages starts to fetch pages for Findings.
-func (b *Book) ExpectPages(ctx context.Context, pages []Page) {
-	for _, page := range pages {
-		b.expect(ctx, page.ref())
+func (b *Book) get(ctx context.Context, ref Ref, into any, exact bool) error {
+	mark, err := b.src.Mark(ctx, b.room, ref.Key, ref.Version)
+	if i := slices.IndexFunc(b.pending, func(m source.Mark) bool { return m.Key == ref.Key }); i >= 0 {
+		mark, err = b.pending[i], nil
 	}
-}
-
-func (b *Book) get(ctx context.Context, ref Ref, into any) error {
-	mark, err := b.fetched.Take(ref, b.fetcher(ctx, ref))
-	if err == nil {
+	if err == nil && exact && mark.Version != ref.Version {
+		err = errors.New("it has been replaced")
+	} else if err == nil {
 		err = decode(mark.Value, into)
 	}
 	if err == nil || ctx.Err() != nil {
@@ -219,9 +304,41 @@ func (b *Book) get(ctx context.Context, ref Ref, into any) error {
 	return fmt.Errorf("%w: %s: %v", kind, ref.Key, err) //nolint:errorlint // the cause must not pass for a refusal
 }
 
-// Findings reads one page.
-func (b *Book) Findings(ctx context.Context, page Page) ([]*examine.Finding, error) {
-	var findings []*examine.Finding
-	err := b.get(ctx, page.ref(), &findings)
-	return findings, err
+// Incidents reads those of some pages that the book hasn't let expire.
+func (b *Book) Incidents(ctx context.Context, pages []Page) ([]*judge.Incident, error) {
+	read := make([][]*judge.Incident, len(pages))
+	var group errgroup.Group
+	group.SetLimit(16)
+	for i, page := range pages {
+		if b.Head == nil || len(b.Head.Pages) == 0 || page.Number >= b.Head.Pages[0].Number {
+			group.Go(func() error { return b.get(ctx, page.ref(), &read[i], true) })
+		}
+	}
+	err := group.Wait()
+	return slices.Concat(read...), err
+}
+
+// Discard empties the book, since the logs aren't those that it read.
+func (b *Book) Discard() {
+	b.Rewind(nil)
+	empty := New(b.src, b.room)
+	empty.Version, empty.Stride, empty.Linked, empty.pending = b.Version, b.Stride, b.Linked, b.pending
+	*b = *empty
+}
+
+// Unsaved reports whether any entry waits for Save.
+func (b *Book) Unsaved() bool { return len(b.pending) > 1 }
+
+// Weight is about the bytes that the book takes in memory.
+func (b *Book) Weight() int {
+	return 128*(len(b.Anchors)+len(b.Links)+len(b.Recalled)+len(b.Exam.Calls)) + b.Exam.Bytes + 3*len(b.Listing)
+}
+
+// Cleared returns a test for the records that the sweeper compared, up to its newest state, and found nothing in.
+func (b *Book) Cleared(newest *pass.State) func(history.Place) bool {
+	compared := newest.Compared()
+	return func(at history.Place) bool {
+		_, suspect := pass.Find(b.Suspects[at.Replica], at.Pos)
+		return !suspect && compared(at)
+	}
 }

@@ -56,7 +56,7 @@ func judge(t *testing.T, room string, replicas []string, fault sim.Fault, lost .
 	if report.Culprit != nil {
 		opened, err := timeline.Open(t.Context(), &src, room)
 		Check(err)
-		v.Scene, err = inspect.Stage(opened.Logs, report.Culprit, replay.New(kv.Reducer{}, 0))
+		v.Scene, err = inspect.Stage(opened.Logs, report.Culprit, replay.New(kv.Reducer{}))
 		Check(err)
 	}
 	return v

@@ -5,14 +5,11 @@ package replay
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
@@ -41,38 +38,25 @@ const (
 	Rejected
 )
 
-// Replayer counts and remembers a reducer's work. It is safe for concurrent use.
+// Replayer counts a reducer's work. It is safe for concurrent use.
 type Replayer struct {
 	*memory
-	calls   atomic.Int64
-	earlier int64 // a branch's: its trunk's calls when it began
+	calls atomic.Int64
 }
 
 // memory is what a replayer shares with its branches.
 type memory struct {
 	reducer reducer.Reducer
-	memo    func() []atomic.Pointer[outcome] // made on first use: most of the sweeper's replayers are never used
 	states  stateCache
 }
 
-// outcome is a remembered replay. Replicas mostly apply an event to the same
-// values, and each replica is compared with several others.
-type outcome struct {
-	input xxh3.Uint128
-	after []Value
-}
-
-// New returns a replayer that remembers about memoSize replays.
-func New(r reducer.Reducer, memoSize int) *Replayer {
-	return &Replayer{memory: &memory{reducer: r, memo: sync.OnceValue(func() []atomic.Pointer[outcome] {
-		return make([]atomic.Pointer[outcome], memoSize)
-	})}}
-}
+// New returns a replayer.
+func New(r reducer.Reducer) *Replayer { return &Replayer{memory: &memory{reducer: r}} }
 
 // Branch returns a replayer that keeps its own count until merge is called, so
 // that many cores don't take turns at one counter.
 func (r *Replayer) Branch() (branch *Replayer, merge func()) {
-	branch = &Replayer{memory: r.memory, earlier: r.Calls()}
+	branch = &Replayer{memory: r.memory}
 	return branch, func() { r.calls.Add(branch.Calls()) }
 }
 
@@ -94,6 +78,23 @@ func BeforeKey(e *timeline.Entry, i int) Value {
 		return Value{Seen: e.Changes[i].Before, whole: &wholeState{before: e}}
 	}
 	return Value{Seen: e.Changes[i].Before}
+}
+
+// AfterKey returns what a record left in its i-th key. The whole state behind a hash takes a replay.
+func (r *Replayer) AfterKey(e *timeline.Entry, i int) (Value, error) {
+	switch {
+	case !e.Whole():
+		return Value{Seen: e.Changes[i].After}, nil
+	case e.Kind != history.Event && e.Extra.Snapshot != nil:
+		return WholeValue(e.Changes[i].After, e.Extra.Snapshot), nil
+	case e.Kind != history.Event:
+		return Value{Status: Unsure}, nil
+	}
+	verdict, after, err := r.Check(e)
+	if verdict != Right {
+		return Value{Status: Unsure}, err
+	}
+	return after[0], nil
 }
 
 // Check replays an event from what the replica held, and says whether that
@@ -127,8 +128,7 @@ func (r *Replayer) Verify(e *timeline.Entry) (Verdict, error) {
 }
 
 func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
-	// On a long run, a look in the memo costs more than the replays that it saves.
-	if !e.Whole() && (r.earlier+r.Calls() > longRun || len(r.memo()) == 0) {
+	if !e.Whole() {
 		if right, err := r.reproduces(e); err != nil {
 			return Unknown, err
 		} else if right {
@@ -138,8 +138,6 @@ func (r *Replayer) verify(e *timeline.Entry) (Verdict, error) {
 	verdict, _, err := r.Check(e)
 	return verdict, err
 }
-
-const longRun = 1 << 16
 
 var spareKeys = sync.Pool{New: func() any { return new([]history.Change) }}
 
@@ -173,34 +171,25 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 			return failed(len(before), Unsure), nil
 		}
 	}
-	if e.Whole() {
+	if e.Whole() && len(before) != 1 {
+		return failed(len(before), Unsure), nil
+	} else if e.Whole() {
 		return r.applyWhole(e, before[0])
 	}
-	memo := r.memo()
-	if len(memo) == 0 {
-		return r.applyKeyed(e, before)
-	}
-	if e.Reproduced.Load() && slices.EqualFunc(before, e.Changes, func(v Value, c history.Change) bool { return bytes.Equal(v.Seen, c.Before) }) {
-		return recorded(e), nil
-	}
-	input := digest(e, before)
-	slot := &memo[input.Lo%uint64(len(memo))]
-	if known := slot.Load(); known != nil && known.input == input {
-		return known.after, nil
-	}
-	after, err := r.applyKeyed(e, before)
-	if err == nil && len(e.Payload) < 4096 {
-		slot.Store(&outcome{input: input, after: after})
-	}
-	return after, err
+	return r.applyKeyed(e, before)
 }
 
-func recorded(e *timeline.Entry) []Value {
-	after := make([]Value, len(e.Changes))
-	for i := range after {
-		after[i].Seen = e.Changes[i].After
+// Rekey returns an event's record for replay on other keys than it lists, which must be in order.
+func Rekey(e *timeline.Entry, keys []string) *timeline.Entry {
+	if e.Whole() || slices.EqualFunc(keys, e.Changes, func(key string, c history.Change) bool { return key == c.Key }) {
+		return e
 	}
-	return after
+	record := *e.Record
+	record.Changes = make([]history.Change, len(keys))
+	for i, key := range keys {
+		record.Changes[i].Key = key
+	}
+	return &timeline.Entry{Record: &record, Log: e.Log, Dot: e.Dot}
 }
 
 func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error) {
@@ -260,15 +249,4 @@ func failed(keys int, status Status) []Value {
 		values[i].Status = status
 	}
 	return values
-}
-
-func digest(e *timeline.Entry, before []Value) xxh3.Uint128 {
-	b := binary.AppendUvarint(make([]byte, 0, 512), e.Dot.Seq)
-	b = append(binary.AppendUvarint(b, uint64(len(e.ID.Origin))), e.ID.Origin...)
-	b = append(binary.AppendUvarint(b, uint64(len(e.Build()))), e.Build()...)
-	for i, value := range before {
-		b = append(binary.AppendUvarint(b, uint64(len(e.Changes[i].Key))), e.Changes[i].Key...)
-		b = append(binary.AppendUvarint(b, uint64(len(value.Seen))), value.Seen...)
-	}
-	return xxh3.Hash128(append(b, e.Payload...))
 }

@@ -236,13 +236,7 @@ func (c *chunk) numberEntries() {
 	for _, span := range c.spans {
 		for ; next <= min(span.Last(), c.to); next++ {
 			e := &c.entries[next-c.from]
-			if e.Record, e.Log = &span.Records[next-span.First()], c.log; e.Kind == history.Event {
-				first := len(parents)
-				for _, parent := range e.Parents {
-					parents = append(parents, dot(parent))
-				}
-				e.Dot, e.ParentDots = dot(e.ID), parents[first:len(parents):len(parents)]
-			}
+			e.Log, parents = c.log, e.number(&span.Records[next-span.First()], parents, dot)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 			continue
 		}
 		life.End, life.Replaced = e.from-1, e.start == Restored
-		if life.End > life.Base || life.Start == Restored {
+		if life.End > life.Base || life.Start == Restored || life.Start == AfterExpiry {
 			lives = append(lives, life)
 		}
 		life = &Life{Log: l, Base: e.to, Start: e.start}

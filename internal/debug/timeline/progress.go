@@ -54,7 +54,7 @@ func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
 			return err
 		}
 		for _, e := range entries {
-			if err := e.advance(progress); err != nil {
+			if err := e.Advance(progress); err != nil {
 				return err
 			}
 		}
@@ -65,7 +65,8 @@ func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
 	return nil
 }
 
-func (e *Entry) advance(progress *history.Progress) error {
+// Advance is history.Progress.Advance, for ids that are numbered already.
+func (e *Entry) Advance(progress *history.Progress) error {
 	if e.Kind != history.Event {
 		_, err := progress.Advance(e.Record)
 		return err

@@ -163,3 +163,33 @@ func (l *Log) lost(from, to history.Pos) error { return l.missing(from, to, sour
 func (l *Log) missing(from, to history.Pos, reason source.Reason) error {
 	return &source.MissingError{Missing: []source.Missing{{Range: source.Range{Replica: l.Replica, From: from, To: to}, Reason: reason}}}
 }
+
+// Head returns the head that describes the room.
+func (r *Room) Head() source.Head {
+	head := source.Head{Members: r.Members}
+	for _, log := range r.Logs {
+		head.Logs = append(head.Logs, log.Log)
+	}
+	return head
+}
+
+// Number makes entries of records that were read without a room, and so have no Log.
+func Number(origins *history.Origins, records []*history.Record) []Entry {
+	entries, parents := make([]Entry, len(records)), make([]history.Dot, 0, 2*len(records))
+	for i, record := range records {
+		parents = entries[i].number(record, parents, origins.Dot)
+	}
+	return entries
+}
+
+// number fills in an entry, and appends its parents to a shared list.
+func (e *Entry) number(record *history.Record, parents []history.Dot, dot func(history.ID) history.Dot) []history.Dot {
+	if e.Record = record; e.Kind == history.Event {
+		first := len(parents)
+		for _, parent := range e.Parents {
+			parents = append(parents, dot(parent))
+		}
+		e.Dot, e.ParentDots = dot(e.ID), parents[first:len(parents):len(parents)]
+	}
+	return parents
+}

@@ -2,113 +2,192 @@ package verdict
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
-	"example.com/splitpoint/internal/debug/examine"
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/format/source"
 )
 
-// leadWorkload is the size of examination that is worth a bisection beside it.
-const leadWorkload = 1 << 20
+const (
+	// scoutEvents is the length of pass that is worth a bisection beside it.
+	scoutEvents = 1 << 20
+	// probedReplicas is how many of the lineages in use are probed, each against the first.
+	probedReplicas = 5
+	// finalEvents is where bisection hands over to the pass.
+	finalEvents = 1024
+)
 
-// judgeQuickly names a split that lasts, by bisection alone. Where the hashes
-// at the end agree or can't be compared, only the full examination can tell.
-func (in *inquiry) judgeQuickly() error {
-	found, err := in.bisect(true)
-	if found || err != nil {
-		return err
-	}
-	return in.judgeFully()
+// probe is two lineages' state hashes at a cut that neither need have passed through.
+type probe struct {
+	cut   *history.Cut
+	lives [2]*lineage.Life
+	at    [2]replay.AtCut
 }
 
-// bisect reports whether it found a split, and puts it in the report if so.
-// Unless name is set, it only makes the probes.
-func (in *inquiry) bisect(name bool) (bool, error) {
-	in.weave()
-	for _, t := range in.threads {
-		if !t.last() {
-			continue
+func (p probe) sure() bool  { return p.at[0].Sure && p.at[1].Sure }
+func (p probe) equal() bool { return p.sure() && p.at[0].Hash == p.at[1].Hash }
+
+// near returns the life of a lineage that had about some number of events, and the position at which it did.
+func (e *end) near(events uint64) (*lineage.Life, history.Pos) {
+	life, through := e.life, e.pos
+	for life.Source != nil && life.Size > events {
+		life, through = life.Source, life.From.Pos
+	}
+	return life, min(life.Base+history.Pos(events-min(events, life.Size)), through)
+}
+
+// probe constructs two lineages' states at the events that both had when each had about some number.
+func (in *inquiry) probe(pair [2]*end, events uint64) (p probe, err error) {
+	var cuts [2]*history.Cut
+	var hints [2]history.Pos
+	err = each([]int{0, 1}, func(side int) error {
+		p.lives[side], hints[side] = pair[side].near(events)
+		progress, err := p.lives[side].Log.ProgressAt(hints[side])
+		if err == nil {
+			cuts[side] = progress.Cut
 		}
-		ledger := examine.NewLedger(&t.Stretch)
-		if empty, err := t.begin(ledger); err != nil {
-			return false, err
-		} else if empty || t.from.Adrift || t.from.Start != nil || len(ledger.Found) > 0 {
-			continue
+		return err
+	})
+	if err != nil {
+		return p, err
+	}
+	// Left out, a skipped event would hide its split, and have the other side read everything after it.
+	if p.cut = cuts[0].Intersect(cuts[1]).Filled(); in.extent.until != nil {
+		p.cut = p.cut.Intersect(in.extent.until)
+	}
+	err = each([]int{0, 1}, func(side int) (err error) {
+		if !p.lives[side].Root().FollowsGap() && !p.lives[side].Root().Attached {
+			p.at[side], err = in.replayer.HashAt(p.lives[side].Life, p.cut, hints[side])
 		}
-		end, err := t.ProbeEnd(nil)
-		if err != nil {
-			return false, err
-		}
-		if in.noteProbes(t, end); !end.Differs() {
-			continue
-		}
-		from, last, probes, err := t.Bisect(t.from, end)
-		if err != nil {
-			return false, err
-		}
-		if in.noteProbes(t, probes...); !name {
-			return false, nil
-		}
-		limit := t.Limit
-		t.Limit = last.Filled()
-		if _, err = t.Examine(in.ctx, from, ledger.Absorb); err == nil {
-			err = ledger.Resolve()
-		}
-		if t.Limit = limit; err != nil {
-			return false, err
-		}
-		// A drift that was overwritten at once leaves the values equal, and the running hashes not.
-		// A check that names no key may have seen only that, from before the window.
-		found := slices.DeleteFunc(ledger.Found, func(f *examine.Finding) bool {
-			return f.Standing != examine.Firm || f.Healed() || f.Kind == examine.Unexplained || f.Kind == examine.Opening || len(f.Keys) == 0 || !t.inRange(f) || (&lead{f, t}).secondHand() > 0
+		return err
+	})
+	if p.sure() && err == nil {
+		in.report.Probes = append(in.report.Probes, Probe{
+			Replicas: [2]string{p.lives[0].Begins.Replica, p.lives[1].Begins.Replica}, Events: p.cut.Size(), Hashes: [2]history.StateHash{p.at[0].Hash, p.at[1].Hash},
 		})
-		if len(found) > 0 {
-			first := &lead{slices.MinFunc(found, (*examine.Finding).Compare), t}
-			alike, err := first.wrongAlike()
-			if err == nil && !alike {
-				alike, err = first.repeatedAlike()
-			}
+	}
+	return p, err
+}
+
+// probed lists the pairs whose hashes can be compared. Those of whole states are the product's, and aren't sums.
+func (x *extent) probed() (pairs [][2]*end, err error) {
+	inUse := slices.DeleteFunc(slices.Clone(x.ends), func(e *end) bool { return !e.inUse })
+	for _, e := range inUse[min(1, len(inUse)):min(len(inUse), probedReplicas)] {
+		if last, err := e.life.Log.Range(max(e.pos, e.life.Base+1), e.pos); err != nil || len(last) > 0 && last[0].Whole() && len(x.Lives) > len(x.logs) {
+			return nil, err
+		}
+		pairs = append(pairs, [2]*end{inUse[0], e})
+	}
+	return pairs, nil
+}
+
+// bisect looks for a split that lasts, and reports whether it found one. If name is set, it puts it in the report.
+//
+// The hashes are equal at low, and differ at high. A difference that comes and goes
+// isn't monotone, so this finds a split that lasts for a time, and not always the earliest.
+func (in *inquiry) bisect(name bool) (bool, error) {
+	pairs, err := in.extent.probed()
+	if err != nil {
+		return false, err
+	}
+	for _, pair := range pairs {
+		unequal, err := in.probe(pair, ^uint64(0)>>2)
+		if err != nil {
+			return false, err
+		}
+		if !unequal.sure() || unequal.equal() {
+			continue
+		}
+		var equal probe
+		for low, high := max(pair[0].life.Root().Size, pair[1].life.Root().Size), unequal.cut.Size(); low+finalEvents < high; {
+			middle := low + (high-low)/2
+			p, err := in.probe(pair, middle)
 			if err != nil {
 				return false, err
-			} else if alike {
-				continue
 			}
-			in.threads = []*thread{t}
-			in.report.Outcome, in.report.Quick = Split, true
-			if in.report.Culprit, err = in.name(first); err == nil {
-				// It may heal past its window, while another split keeps the hashes apart.
-				in.report.Culprit.Healed, in.report.Culprit.Unfollowed = false, true
+			if p.equal() {
+				equal, low = p, middle
+			} else if high = middle; p.sure() {
+				unequal = p
 			}
-			return true, err
+		}
+		if !name {
+			return false, nil
+		}
+		if found, err := in.nameBetween(equal, unequal); found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
 }
 
-func (in *inquiry) noteProbes(t *thread, probes ...examine.Probe) {
-	for _, p := range probes {
-		if p.Sure {
-			in.report.Probes = append(in.report.Probes, Probe{Replicas: [2]string{t.logs[0].Replica, t.logs[1].Replica}, Events: p.Cut.Size(), Hashes: p.Hashes})
+// nameBetween passes over the records between two probes, as if all before them had expired.
+func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
+	head, q := in.extent.Room.Head(), in.Query
+	q.States, q.Until, q.Quick, q.Lead, q.Probes = nil, Bound{}, false, nil, false
+	for side, life := range unequal.lives {
+		at := life.Place(max(unequal.at[side].Pos, life.Base))
+		if q.States = append(q.States, at); equal.cut == nil {
+			continue
+		}
+		life = equal.lives[side]
+		from, err := life.Seek(equal.at[side].Pos, func(c *history.Cut) bool { return !equal.cut.Contains(c) || c.Contains(equal.cut) })
+		if err != nil {
+			return false, err
+		}
+		if i := slices.IndexFunc(head.Logs, func(l source.Log) bool { return l.Replica == life.Begins.Replica }); from.Pos > life.Base {
+			head.Logs[i].Expired = from.Pos
+			head.Logs[i].Missing = slices.DeleteFunc(slices.Clone(head.Logs[i].Missing), func(m source.Missing) bool { return m.From <= from.Pos })
 		}
 	}
+	window := newInquiry(in.ctx, in.src, q)
+	window.replayer = in.replayer
+	err := window.measure(head)
+	if err == nil {
+		err = window.judge()
+	}
+	c := window.report.Lasting
+	if c == nil {
+		c = window.report.Culprit
+	}
+	if errors.As(err, new(*refusal)) || err == nil && (c == nil || c.Healed) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	// It may heal past its window, while another split keeps the hashes apart.
+	c.Unfollowed, in.report.Outcome, in.report.Culprit, in.report.Quick = true, Split, c, true
+	return true, nil
 }
 
-// seekLead bisects beside a long examination, for someone who is waiting.
-// The function that it returns waits for it, or abandons it.
-func (in *inquiry) seekLead() (finish func(abandon bool)) {
-	awaited := in.Lead != nil && in.workload() >= leadWorkload
+// scout bisects beside a long pass, for someone who is waiting. The function that it returns waits for it, or abandons it.
+func (in *inquiry) scout() (finish func(abandon bool)) {
+	var events uint64
+	for _, e := range in.extent.ends {
+		events = max(events, e.life.Size+uint64(e.pos-e.life.Base))
+	}
+	if head := in.book.Head; head != nil {
+		events -= min(events, head.Reach)
+	}
+	awaited := in.Lead != nil && events >= scoutEvents
 	if !awaited && !in.Probes {
 		return func(bool) {}
 	}
 	ctx, stop := context.WithCancel(in.ctx)
-	scout := newInquiry(ctx, in.src, in.Query)
-	scout.extent, scout.replayer, scout.prover = in.extent, in.replayer, in.prover
+	scout, head := newInquiry(ctx, in.src, in.Query), in.extent.Room.Head()
+	scout.replayer = in.replayer
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if found, err := scout.bisect(awaited); found && err == nil {
-			in.Lead(scout.report.Culprit)
+		if scout.measure(head) == nil {
+			if found, err := scout.bisect(awaited); found && err == nil {
+				in.Lead(scout.report.Culprit)
+			}
 		}
 	}()
 	return func(abandon bool) {
@@ -123,23 +202,19 @@ func (in *inquiry) seekLead() (finish func(abandon bool)) {
 
 // confirmAgreement checks the sweeper's word against the replicas' own state
 // hashes, which would show any lasting split that it had missed.
-func (in *inquiry) confirmAgreement() error {
-	for _, t := range in.threads {
-		swept := t.upTo > 0
-		if !t.last() || t.empty || t.recalledTo > 0 || t.from.Adrift || t.start != nil || t.logs[0] != in.extent.logs[0] || len(t.fresh) > 0 || swept && len(t.saved.Pages) > 0 {
-			continue
-		}
-		near := &t.from
-		if t.Lives[0].End-t.from.From[0] > leadWorkload/64 {
-			near = nil
-		}
-		end, err := t.ProbeEnd(near)
+func (in *inquiry) confirmAgreement(f *findings) error {
+	if in.report.Background.Examined == 0 || len(f.incidents) > 0 {
+		return nil
+	}
+	pairs, err := in.extent.probed()
+	for _, pair := range pairs {
+		p, err := in.probe(pair, ^uint64(0)>>2)
 		if err != nil {
 			return err
 		}
-		if in.noteProbes(t, end); end.Sure && end.Differs() && swept {
+		if p.sure() && !p.equal() {
 			return fmt.Errorf("%w: they show no split, but the state hashes differ", marks.ErrUnusable)
 		}
 	}
-	return nil
+	return err
 }

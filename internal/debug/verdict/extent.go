@@ -2,28 +2,33 @@ package verdict
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// extent is a query's range as it falls on each log, and what is missing from it.
-type extent struct {
-	room     *timeline.Room
-	replicas []string
-	departed []string // not among them: see leaveOutDeparted
-	logs     []*log
+// cacheBytes bounds the records that a query keeps. It goes over most of them once.
+const cacheBytes = 192 << 20
 
-	// since holds the events before the range, and through those up to its first.
+// extent is a query's range as it falls on each lineage, and what is missing from it.
+type extent struct {
+	*lineage.Forest
+	replicas []string
+	logs     []*log
+	// ends has the last state of each compared lineage.
+	ends []*end
+
+	// since holds the events before the range, and until those through its end.
 	// Either is nil where it isn't a replica's position that bounds the range.
-	since, through *history.Cut
-	blindSince     bool // since comes after a gap, and so lacks events
+	since, until *history.Cut
 
 	missing []source.Missing
 	live    []string // logs whose recorders may hold more of the range
@@ -33,97 +38,167 @@ type extent struct {
 // log is one compared replica.
 type log struct {
 	*timeline.Log
-	first history.Pos  // of the range, or zero where only a cut says
-	stop  history.Pos  // of the range, or End where only a cut says
-	limit *history.Cut // the events in the range, or nil
-	end   history.Pos  // how far the log may be read
-	lives []*timeline.Life
+	first history.Pos // of the range, or zero where only a cut says
+	stop  history.Pos
 
 	missing []source.Missing
 	live    bool
 }
 
-// measure tells foresee the compared logs, before it reads any.
-func measure(room *timeline.Room, q Query, book *marks.Book, foresee func(*timeline.Room, []*timeline.Log)) (*extent, error) {
-	x := &extent{room: room, replicas: q.Replicas}
+// end is a lineage as far as a position of its last life.
+type end struct {
+	life      *lineage.Life
+	pos       history.Pos
+	inUse     bool
+	continued bool         // a restore goes on from its last record
+	cut       *history.Cut // the events that it has applied, once they are known
+}
+
+func (e *end) place() history.Place { return e.life.Place(e.pos) }
+
+func (in *inquiry) measure(head source.Head) (err error) {
+	room := timeline.At(in.ctx, in.src, in.Room, head)
+	room.Origins, room.CacheBytes = in.origins, in.cacheBytes
+	x := &extent{replicas: in.Replicas}
+	var departed []string
 	if len(x.replicas) == 0 {
-		x.replicas = slices.Clone(room.Members)
-		for _, l := range room.Logs {
-			x.replicas = append(x.replicas, l.Replica)
-		}
-		slices.Sort(x.replicas)
-		x.replicas = slices.Compact(x.replicas)
-		x.leaveOutDeparted()
+		x.replicas, departed = present(room)
 	}
 	var together []*timeline.Log
 	for _, replica := range x.replicas {
-		l, err := room.Log(replica)
-		switch {
-		case err == nil:
-			x.logs, together = append(x.logs, &log{Log: l, stop: l.End, end: l.End}), append(together, l)
-		case slices.Contains(room.Members, replica):
+		if l, err := room.Log(replica); err == nil {
+			x.logs, together = append(x.logs, &log{Log: l, stop: l.End}), append(together, l)
+		} else if slices.Contains(room.Members, replica) {
 			x.lack(replica, 1, 0, source.Gap)
-		default:
-			return nil, err
+		} else {
+			return err
 		}
 	}
-	room.ReadTogether(together)
-	x.preload(book)
-	foresee(room, together)
+	if len(together) <= 8 { // more are not side by side, but one after another
+		room.ReadTogether(together)
+	}
+	in.foresee(room)
+	if x.Forest, err = in.grow(room); err != nil {
+		return err
+	}
+	in.extent, in.report = x, &Report{Replicas: x.replicas}
+	for _, l := range x.logs {
+		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End})
+	}
+	for _, replica := range departed {
+		in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
+	}
+	return x.measure(in.Query)
+}
 
-	var until *history.Cut
+// foresee starts the reads at the range's ends, so that they don't wait for each other.
+func (in *inquiry) foresee(room *timeline.Room) {
+	for _, bound := range []Bound{in.Since, in.Until} {
+		if bound.Replica != "" {
+			room.Approach(bound.Pos)
+		}
+	}
+}
+
+// grow builds the forest with the book's help, or drops the book if the logs aren't those that it read.
+func (in *inquiry) grow(room *timeline.Room) (*lineage.Forest, error) {
+	var checks errgroup.Group
+	checks.SetLimit(16)
+	for replica, anchor := range in.book.Anchors {
+		checks.Go(func() error {
+			l, err := room.Log(replica)
+			if err != nil || anchor.Pos > l.End {
+				return marks.ErrUnusable
+			}
+			if l.Epoch == anchor.Epoch && anchor.Pos < l.End || len(l.Lacks(anchor.Pos, anchor.Pos)) > 0 || anchor.Pos == 0 {
+				return nil
+			}
+			if chain, err := l.ChainAt(anchor.Pos); err != nil || chain != anchor.Chain {
+				return cmp.Or(err, marks.ErrUnusable)
+			}
+			return nil
+		})
+	}
+	if err := checks.Wait(); err == marks.ErrUnusable { //nolint:errorlint // it is never wrapped here
+		in.book.Discard()
+	} else if err != nil {
+		return nil, err
+	}
+	in.book.Linked++
+	forest, err := lineage.Grow(room, in.book.Links, in.book.Linked)
+	if err == nil && in.book.Recalled != nil {
+		forest.Recalled = in.book.Recalled
+	}
+	return forest, err
+}
+
+// present lists a room's replicas. It leaves out those whose logs ended, and have
+// since expired whole, if two others remain. Such a one has nothing in any range.
+func present(room *timeline.Room) (replicas, departed []string) {
+	replicas = slices.Clone(room.Members)
+	for _, l := range room.Logs {
+		if replicas = append(replicas, l.Replica); l.Expired > 0 && l.Expired >= l.End && ended(l) {
+			departed = append(departed, l.Replica)
+		}
+	}
+	slices.Sort(replicas)
+	if replicas = slices.Compact(replicas); len(replicas)-len(departed) < 2 {
+		return replicas, nil
+	}
+	return slices.DeleteFunc(replicas, func(replica string) bool { _, found := slices.BinarySearch(departed, replica); return found }), departed
+}
+
+func ended(l *timeline.Log) bool { return l.Tail == source.Closed || l.Tail == source.Sealed }
+
+func (x *extent) measure(q Query) (err error) {
 	for _, bound := range []Bound{q.Since, q.Until} {
 		if usable, err := x.checkBound(bound); !usable {
-			return x, err
+			return err
 		}
 	}
 	var cuts errgroup.Group
-	cuts.Go(func() error { return x.checkAnchors(book) })
-	if q.Until.Replica != "" {
+	if q.Until.Replica != "" && len(q.States) == 0 {
 		cuts.Go(func() (err error) {
-			until, _, err = x.cutAt(q.Until.Replica, q.Until.Pos)
+			x.until, err = x.cutAt(q.Until.Replica, q.Until.Pos)
 			return err
 		})
 	}
 	if q.Since.Replica != "" {
 		cuts.Go(func() (err error) {
-			if x.through, x.blindSince, err = x.cutAt(q.Since.Replica, q.Since.Pos); err == nil {
-				x.since, _, err = x.cutAt(q.Since.Replica, max(q.Since.Pos, 1)-1)
-			}
+			x.since, err = x.cutAt(q.Since.Replica, max(q.Since.Pos, 1)-1)
 			return err
 		})
 	}
 	if err := cuts.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	var logs errgroup.Group
-	for _, l := range x.logs {
-		logs.Go(func() error { return x.measureLog(l, q, until, book) })
+	if err := each(x.logs, func(l *log) error { return x.measureLog(l, q) }); err != nil {
+		return err
 	}
-	if err := logs.Wait(); err != nil {
-		return nil, err
+	if len(q.States) > 0 {
+		err = x.endAt(q.States)
+	} else {
+		err = x.endAtStops()
 	}
-	for _, l := range x.logs {
-		if x.missing = append(x.missing, l.missing...); l.live {
-			x.live = append(x.live, l.Replica)
+	for _, life := range x.Lives {
+		if life.Needed && life.Source == nil && err == nil {
+			err = x.checkRoot(life, q)
 		}
 	}
-	slices.SortStableFunc(x.missing, func(a, b source.Missing) int { return cmp.Compare(a.Replica, b.Replica) })
-	return x, nil
+	slices.SortStableFunc(x.missing, func(a, b source.Missing) int {
+		return cmp.Or(cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.From, b.From))
+	})
+	x.missing = slices.CompactFunc(x.missing, func(a, b source.Missing) bool { return a.Replica == b.Replica && a.From == b.From })
+	return err
 }
 
-// leaveOutDeparted drops the replicas whose logs ended, and have since expired
-// whole, if two others remain. Such a replica has nothing in any range.
-func (x *extent) leaveOutDeparted() {
-	var departed []string
-	for _, l := range x.room.Logs {
-		if l.Expired > 0 && l.Expired >= l.End && (l.Tail == source.Closed || l.Tail == source.Sealed) {
-			departed = append(departed, l.Replica)
-		}
+func each[T any](items []T, do func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, item := range items {
+		group.Go(func() error { return do(item) })
 	}
-	if len(x.replicas)-len(departed) >= 2 {
-		x.departed, x.replicas = departed, slices.DeleteFunc(x.replicas, func(replica string) bool { return slices.Contains(departed, replica) })
-	}
+	return group.Wait()
 }
 
 func (x *extent) lack(replica string, from, to history.Pos, reason source.Reason) {
@@ -135,20 +210,14 @@ func (x *extent) checkBound(b Bound) (usable bool, err error) {
 	if b.Replica == "" {
 		return true, nil
 	}
-	owner, err := x.room.Log(b.Replica)
+	owner, err := x.Log(b.Replica)
 	if err != nil {
 		return false, err
 	}
 	lacking := owner.Lacks(b.Pos, b.Pos)
 	switch {
 	case b.Pos > owner.End:
-		x.awaited = owner.Tail == source.Live && len(x.missing) == 0
-		if x.lack(b.Replica, owner.End+1, b.Pos, tailReason(owner.Tail)); x.awaited {
-			x.live = x.replicas
-			if !slices.Contains(x.live, b.Replica) {
-				x.live = append(slices.Clone(x.live), b.Replica)
-			}
-		}
+		x.await(owner, b.Pos, source.Unflushed)
 		return false, nil
 	case len(lacking) > 0 && (lacking[0].Reason == source.Expired || !slices.Contains(x.replicas, b.Replica)):
 		x.missing = append(x.missing, lacking...)
@@ -157,11 +226,23 @@ func (x *extent) checkBound(b Bound) (usable bool, err error) {
 	return true, nil
 }
 
+// await notes that the range needs a log through a position past its end.
+func (x *extent) await(l *timeline.Log, through history.Pos, ifEnded source.Reason) {
+	x.awaited = l.Tail == source.Live && (x.awaited || len(x.missing) == 0)
+	if x.awaited {
+		x.live = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.live, x.replicas, []string{l.Replica}))))
+	}
+	if ended(l) {
+		x.lack(l.Replica, l.End+1, through, ifEnded)
+	} else {
+		x.lack(l.Replica, l.End+1, through, tailReason(l.Tail))
+	}
+}
+
 // silent lists the logs that the range reaches past, and whose recorders have not been heard from.
 func (x *extent) silent() (replicas []string) {
-	for _, l := range x.room.Logs {
-		unflushed := func(m source.Missing) bool { return m.Replica == l.Replica && m.Reason == source.Unflushed }
-		if l.Tail == source.Silent && slices.ContainsFunc(x.missing, unflushed) {
+	for _, m := range x.missing {
+		if l, err := x.Log(m.Replica); err == nil && l.Tail == source.Silent && m.Reason == source.Unflushed {
 			replicas = append(replicas, l.Replica)
 		}
 	}
@@ -176,75 +257,51 @@ func tailReason(tail source.Tail) source.Reason {
 }
 
 // cutAt fills the cut's holes: a skipped event belongs where its descendants do.
-func (x *extent) cutAt(replica string, pos history.Pos) (cut *history.Cut, blind bool, err error) {
-	owner, err := x.room.Log(replica)
+func (x *extent) cutAt(replica string, pos history.Pos) (*history.Cut, error) {
+	owner, err := x.Log(replica)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	progress, err := owner.ProgressAt(pos)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	return progress.Cut.Filled(), progress.Blind, nil
+	return progress.Cut.Filled(), nil
 }
 
-func (x *extent) measureLog(l *log, q Query, until *history.Cut, book *marks.Book) (err error) {
-	l.limit = until
+// measureLog finds where the range begins and ends in a log, and what it lacks in between.
+func (x *extent) measureLog(l *log, q Query) (err error) {
 	if q.Since.Replica == l.Replica || !q.Since.Time.IsZero() {
 		if l.first, _, err = l.Extent(q.Since, Bound{}); err != nil {
 			return err
 		}
 	}
-	if q.Until.Replica == l.Replica || !q.Until.Time.IsZero() {
-		if _, l.stop, err = l.Extent(Bound{}, q.Until); err != nil {
-			return err
+	whole := false // the log is known to have no more of the range
+	switch {
+	case len(q.States) > 0:
+		return nil
+	case q.Until.Replica == l.Replica:
+		l.stop, whole = q.Until.Pos, true
+	case x.until != nil:
+		l.stop, whole, err = x.stopAt(l.Replica, x.until)
+	case !q.Until.Time.IsZero():
+		_, l.stop, err = l.Extent(Bound{}, q.Until)
+		// By time, only a later record proves it.
+		whole = l.stop < l.End && len(l.Lacks(l.stop+1, l.stop+1)) == 0
+		if lacking := l.Lacks(l.stop, l.stop+1); l.stop < l.End && !whole && l.stop > l.Expired {
+			l.stop = max(l.stop, lacking[0].From)
 		}
 	}
-	if !q.Until.Time.IsZero() && l.stop < l.End {
-		if l.limit, _, err = x.cutAt(l.Replica, l.stop); err != nil {
-			return err
-		}
-	}
-
-	// endsBy reports whether the log has the whole range by a position.
-	endsBy := func(pos history.Pos) (bool, error) {
-		switch {
-		case q.Until.Replica == l.Replica:
-			return l.stop <= pos, nil
-		case until == nil:
-			return l.stop < pos, nil // by time, only a later record proves it
-		}
-		cut, _, err := x.cutAt(l.Replica, pos)
-		return err == nil && cut.Contains(until), err
-	}
-	ended := false
 	for _, m := range l.Missing {
-		if ended, err = endsBy(m.From - 1); ended || err != nil {
-			l.end = m.From - 1
-			break
-		}
-		before, err := x.precedesRange(l, m, q.Since)
-		if err != nil {
+		if err != nil || m.From > l.stop && (whole || !q.Until.Time.IsZero() && m.From > l.stop+1) {
 			return err
 		}
-		if !before {
+		var before bool
+		if before, err = x.precedesRange(l.Log, m, q.Since); !before {
 			l.missing = append(l.missing, m)
 		}
 	}
-	l.lives = slices.DeleteFunc(l.Lives(l.end), func(life *timeline.Life) bool { return life.Base > l.stop })
-	if ended || err != nil || l.Tail == source.Closed || l.Tail == source.Sealed || l.Tail == source.Excerpt {
-		return err
-	}
-	if until != nil && len(l.Missing) == 0 {
-		life := l.lives[len(l.lives)-1]
-		if near := book.Progress(x.room.Origins, l.Replica, life.Base, life.End); near != nil {
-			life.Expect(near)
-		}
-		last, err := life.Last() // the examination needs it too
-		if err != nil || q.Until.Replica == l.Replica || last.Cut.Filled().Contains(until) {
-			return err
-		}
-	} else if ended, err = endsBy(l.End); ended || err != nil {
+	if whole || err != nil || ended(l.Log) || l.Tail == source.Excerpt {
 		return err
 	}
 	if l.Tail == source.Live && !q.Until.Time.After(time.Now()) {
@@ -255,48 +312,171 @@ func (x *extent) measureLog(l *log, q Query, until *history.Cut, book *marks.Boo
 	return nil
 }
 
-// precedesRange reports whether a missing range lies before the query's. On
-// another replica than the bound's, checkGaps has the last word.
-func (x *extent) precedesRange(l *log, m source.Missing, since Bound) (bool, error) {
+// stopAt finds the position by which a replica has all that it will of a cut, and says whether a later record could change that.
+func (x *extent) stopAt(replica string, cut *history.Cut) (stop history.Pos, whole bool, err error) {
+	size := cut.Size()
+	for _, life := range x.Of(replica) {
+		first, err := life.First()
+		if err != nil {
+			return 0, false, err
+		}
+		if !cut.Contains(first.Cut) { // it took a snapshot from past the range, or lost records on the way there
+			if life.Start == timeline.AfterGap {
+				return life.Base, false, nil
+			}
+			return stop, true, nil
+		}
+		last, err := life.Last()
+		if err != nil {
+			return 0, false, err
+		}
+		stop, whole = life.End, last.Cut.Filled().Contains(cut)
+		if inside := last.Cut.Intersect(cut); whole || !cut.Contains(last.Cut) {
+			pos, found, err := life.LastInside(inside, life.Base+history.Pos(size-min(size, life.Size)))
+			if stop = max(pos, life.Base); err != nil || whole && found {
+				return stop, true, err
+			}
+		}
+	}
+	return stop, false, nil
+}
+
+// precedesRange reports whether a missing range lies before the query's.
+func (x *extent) precedesRange(l *timeline.Log, m source.Missing, since Bound) (bool, error) {
 	switch {
 	case since.IsZero() || m.To == 0 || m.To >= l.End:
 		return false, nil
 	case since.Replica == l.Replica:
-		return m.To < l.first, nil
+		return m.To < since.Pos, nil
 	case since.Replica == "":
-		return m.To+1 < l.first, nil // by time, only an earlier record proves it
+		first, _, err := l.Extent(since, Bound{})
+		return m.To+1 < first, err // by time, only an earlier record proves it
 	}
 	next := m.To + 1
-	if len(l.Lacks(next, next)) > 0 {
-		return x.precedesRange(l, l.Lacks(next, next)[0], since)
+	if lacking := l.Lacks(next, next); len(lacking) > 0 {
+		return x.precedesRange(l, lacking[0], since)
 	}
-	cut, _, err := x.cutAt(l.Replica, next)
-	return err == nil && x.through.Contains(cut), err
+	cut, err := x.cutAt(l.Replica, next)
+	if err != nil {
+		return false, err
+	}
+	through, err := x.cutAt(since.Replica, since.Pos)
+	return err == nil && through.Contains(cut), err
 }
 
-func (x *extent) describe() []Log {
-	var logs []Log
+// endAtStops compares each life of the compared logs that begins in the range.
+func (x *extent) endAtStops() error {
 	for _, l := range x.logs {
-		logs = append(logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End})
+		if x.missing = append(x.missing, l.missing...); l.live {
+			x.live = append(x.live, l.Replica)
+		}
+		for _, life := range x.Of(l.Replica) {
+			if life.Base <= l.stop && (l.stop > l.Expired || l.stop == l.End) {
+				life.Compared = true
+				life.Need(min(life.End, l.stop))
+			}
+		}
 	}
-	return logs
+	current, err := x.members()
+	for _, l := range x.logs {
+		lives := slices.DeleteFunc(slices.Clone(x.Of(l.Replica)), func(life *lineage.Life) bool { return !life.Compared })
+		for i, life := range lives {
+			e := &end{life: life, pos: min(life.End, l.stop)}
+			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.From.Pos == life.End })
+			if listed, said := current(l); i < len(lives)-1 {
+				e.inUse = false
+			} else if said {
+				e.inUse = listed
+			} else {
+				e.inUse = !continued || e.pos < l.End
+			}
+			if e.continued = continued; life.Heir() == nil {
+				x.ends = append(x.ends, e)
+			}
+		}
+	}
+	return err
 }
 
-// checkGaps refuses if an event in the range may lie in a gap that looked older than it.
-func (in *inquiry) checkGaps() error {
-	x := in.extent
-	for _, t := range in.threads {
-		if t.start == nil || x.through == nil || x.blindSince {
-			continue
+// members returns a test of whether the other replicas' latest members lines list one, and of whether they say.
+// The latest are those of the logs that have gone furthest, since a replica that left long ago still lists its peers of then.
+func (x *extent) members() (func(*log) (listed, said bool), error) {
+	type line struct {
+		log   *timeline.Log
+		reach uint64
+	}
+	var lines []line
+	var lasts []*lineage.Life
+	differ := false
+	for _, l := range x.Room.Logs {
+		if lives := x.Of(l.Replica); len(lives) > 0 {
+			lasts = append(lasts, lives[len(lives)-1])
+			differ = differ || len(l.Members) > 0 && len(l.Members) < len(x.replicas) || len(l.Members) > 0 && !slices.Equal(slices.Sorted(slices.Values(l.Members)), x.replicas)
 		}
-		for side, life := range t.Lives {
-			base, err := t.Lives[1-side].First()
-			if err != nil {
-				return err
+	}
+	if !differ {
+		return func(l *log) (bool, bool) {
+			return true, slices.ContainsFunc(lasts, func(life *lineage.Life) bool { return life.Log != l.Log && len(life.Log.Members) > 0 })
+		}, nil
+	}
+	err := each(lasts, (*lineage.Life).Measure)
+	for _, life := range lasts {
+		if len(life.Log.Members) > 0 {
+			lines = append(lines, line{life.Log, life.Reach})
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(b.reach, a.reach) })
+	return func(l *log) (listed, said bool) {
+		var furthest uint64
+		for _, line := range lines {
+			if said && line.reach < furthest {
+				break
+			} else if line.log != l.Log {
+				listed, said, furthest = listed || slices.Contains(line.log.Members, l.Replica), true, line.reach
 			}
-			if life.Start == timeline.AfterGap && life.Log.Replica != in.Since.Replica && x.through.Contains(base.Cut) && !x.through.Contains(t.start) {
-				return refuse(life.Log.Lacks(life.Base, life.Base))
-			}
+		}
+		// The others may have ended before they could hear of it.
+		lives := x.Of(l.Replica)
+		return listed || l.stop < l.End || lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
+	}, err
+}
+
+// endAt compares the lineages of a page's states, on the events that both have.
+func (x *extent) endAt(states []history.Place) error {
+	for _, at := range states {
+		life := x.At(at)
+		if life == nil {
+			return fmt.Errorf("replica %q has no position %d", at.Replica, at.Pos)
+		}
+		progress, err := life.Log.ProgressAt(at.Pos)
+		if err != nil {
+			return err
+		}
+		life.Compared = true
+		life.Need(at.Pos)
+		x.ends = append(x.ends, &end{life: life, pos: at.Pos, inUse: true, cut: progress.Cut})
+	}
+	return nil
+}
+
+// checkRoot notes the missing records on which a needed lineage rests.
+func (x *extent) checkRoot(life *lineage.Life, q Query) error {
+	at := life.From
+	if life.Start == timeline.AfterGap {
+		at = life.Begins
+	}
+	l, err := x.Log(at.Replica)
+	if at.Replica == "" || err != nil || at.Pos <= l.Expired {
+		return nil //nolint:nilerr // a source that was never captured isn't missing
+	}
+	if at.Pos > l.End {
+		x.await(l, at.Pos, source.Gap)
+	}
+	for _, m := range l.Lacks(at.Pos, at.Pos) {
+		if before, err := x.precedesRange(l, m, q.Since); err != nil {
+			return err
+		} else if !before {
+			x.missing = append(x.missing, m)
 		}
 	}
 	return nil

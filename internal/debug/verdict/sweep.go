@@ -3,17 +3,23 @@ package verdict
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/examine"
-	"example.com/splitpoint/internal/debug/skim"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
@@ -21,214 +27,361 @@ import (
 const (
 	// sweepSlice bounds one call, so that a backlog is saved as it goes and starves no other room.
 	sweepSlice = 4 * time.Second
-	// rejudgeAfter is how stale the listed split of a live room may get.
-	rejudgeAfter = 10 * time.Second
-	// keptPages is how many pages of unhealed findings are worth keeping in memory between visits.
-	keptPages = 8
+	// unsavedEvents and unsavedReplays bound what a query repeats because the sweeper has yet to save it.
+	unsavedEvents, unsavedReplays = 512, 256
+	// A room leaves memory once it is idle, and is opened anew now and then for the sake of retention.
+	roomIdle, roomLife = 5 * time.Minute, time.Hour
 
-	// Many visits run at once, so each examines a little and caches little. A
-	// few at a time may take on a backlog, with all the cores and more memory.
-	lightEvents, lightCacheBytes = 1 << 13, 32 << 20
-	heavyVisits, heavyCacheBytes = 2, 256 << 20
-	// lightEventsInAll bounds the backlogs that light visits examine at once.
-	lightEventsInAll = 96 * lightEvents
-	// lightRecords bounds what one pair of replicas holds of a long partition in a light visit.
-	lightRecords = 1 << 14
-	// A heavy one takes about recordBytes for each, and defaultPartitionBytes in all.
-	recordBytes, defaultPartitionBytes = 600, 4 << 30
-	// skimmedBacklog is the most that is left to a skim, which has one core.
-	skimmedBacklog = 1 << 16
+	// Many visits run at once, so each caches little. A few at a time may take on a long backlog.
+	lightCacheBytes, heavyCacheBytes = 16 << 20, 256 << 20
+	heavyVisits, heavyEvents         = 2, 1 << 15
+	// stepBytes is about what a step that waits for a match takes, and roomBytes a room with none.
+	stepBytes, roomBytes = 256, 4096
+	defaultMemoryBytes   = 4 << 30
 )
 
-var (
-	errSliceOver = errors.New("the slice is over")
-	errUnopened  = errors.New("can't open it")
-	errTooLight  = errors.New("a long partition in it must wait for memory")
-)
+// ErrTooLarge says that a room's replicas have been apart for longer than the sweeper has memory for.
+var ErrTooLarge = errors.New("too many of the room's events wait for a match")
 
-// Sweeper examines rooms as their data lands, and stores its work as marks.
+// Sweeper passes over rooms as their data lands, and stores its work as marks.
 // It is safe for concurrent use on different rooms.
 type Sweeper struct {
-	Window uint64 // as in Query
-	// PartitionBytes bounds the memory for comparing replicas that were long apart. Zero is the default.
-	PartitionBytes uint64
+	// MemoryBytes bounds the state of all the rooms that it keeps, and a quarter of it any one's. Zero is the default.
+	MemoryBytes uint64
+
+	Pace uint64 // as in Query
 
 	src     source.Source
 	writer  source.MarkWriter
 	reducer reducer.Reducer
-	kept    sync.Map // of room to *keptRoom
-	calm    calmRooms
+	heavy   *semaphore.Weighted
 
-	light *semaphore.Weighted // events
-	heavy *semaphore.Weighted // visits
-	spare *semaphore.Weighted // one more, for a visit that can't be light, which backlogs would keep waiting
-	wide  *semaphore.Weighted // see examine.Stretch.WideTurns
-}
-
-// keptRoom is the unhealed findings of a room that has very many, as of one version of its book.
-type keptRoom struct {
-	version uint64
-	tallies map[uint64]*tally // by generation
+	mu     sync.Mutex
+	rooms  map[string]*sweptRoom
+	weight uint64
+	tidied time.Time
 }
 
 // Swept is what one call of Sweep did.
 type Swept struct {
-	Split              *Culprit   // the room's earliest so far
-	Splits             []*Culprit // the first split of each of the room's incidents, in order of rank
-	Lagging            []Behind   // as in Report.Behind
-	WrongReducer       bool       // the reducer doesn't reproduce what the replicas agree on, so Splits rests on the records alone
-	Behind             bool       // there is more to do already
-	Again              bool       // some work is put off, and needs another call even if no record comes
-	Skimmed            bool       // it took the short way
-	Examined, Replayed int64      // an event is examined once for each pair of replicas
-	Held               int64      // of Examined, the events that the marks can't take yet
-	Handover           []byte     // if set, another Sweeper can TakeOver from it
+	Listing
+	Behind             bool // there is more to do already
+	Again              bool // some work is put off, and needs another call even if no record comes
+	Examined, Replayed int64
 }
 
 // NewSweeper returns a sweeper that reads from src and stores its work through writer.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
-	return &Sweeper{
-		src: src, writer: writer, reducer: r, calm: calmRooms{rooms: map[string]*calmRoom{}},
-		light: semaphore.NewWeighted(lightEventsInAll),
-		heavy: semaphore.NewWeighted(heavyVisits), spare: semaphore.NewWeighted(1), wide: semaphore.NewWeighted(1),
-	}
+	return &Sweeper{src: src, writer: writer, reducer: r, heavy: semaphore.NewWeighted(heavyVisits), rooms: map[string]*sweptRoom{}}
 }
 
-func (s *Sweeper) window() history.Pos { return history.Pos(cmp.Or(s.Window, examine.DefaultWindow)) }
+// sweptRoom is a room between visits.
+type sweptRoom struct {
+	*inquiry
+	*pass.Pass
+	examiner marks.Examiner
+	logs     []source.Sequel // where each log goes on, if the pass has read all of them
+	listed   listed
+
+	saved           pass.Tally // when it was last saved
+	dirty           bool       // it has read records since
+	replays         int64      // the same
+	crowd           int        // steps that waited after the last visit with a forest
+	weight          uint64
+	opened, visited time.Time
+}
 
 // Sweep advances one room's marks.
-func (s *Sweeper) Sweep(ctx context.Context, room string) (Swept, error) {
-	swept, err := s.sweep(ctx, room)
-	if swept.Split != nil {
-		swept.Splits = []*Culprit{swept.Split}
-	}
-	return swept, err
-}
-
-func (s *Sweeper) sweep(ctx context.Context, room string) (Swept, error) {
-	how, known := skimming, s.calm.take(room)
-	if known != nil {
-		swept, err := s.skim(ctx, known, false)
-		if how = byBacklog; err == nil {
-			return swept, nil
-		} else if !errors.Is(err, skim.ErrUnread) {
-			known = nil
-		}
-	}
-	swept, err := s.visit(ctx, room, how)
-	if known != nil && errors.Is(err, errUnopened) {
-		s.calm.keep(known) // or an outage would cost every room its unsaved work
-	}
-	if errors.Is(err, skim.ErrNotCalm) {
-		swept, err = s.visit(ctx, room, byBacklog)
-	}
-	if errors.Is(err, errTooLight) {
-		return s.visit(ctx, room, heavily)
-	}
-	return swept, err
-}
-
-// approach is how a visit goes about its work.
-type approach int
-
-const (
-	skimming  approach = iota // if the book allows
-	byBacklog                 // in full; heavy if there is much to do, and a place for that is free
-	heavily                   // or not at all for now
-)
-
-// visit starts from the room's book and head.
-func (s *Sweeper) visit(ctx context.Context, room string, how approach) (Swept, error) {
-	if how == heavily {
-		if !s.spare.TryAcquire(1) {
-			return Swept{}, errTooLight
-		}
-		defer s.spare.Release(1)
-	}
+func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	q := Query{Room: room, Reducer: s.reducer, Window: s.Window}
-	v := &visit{inquiry: newInquiry(ctx, s.src, q), deadline: time.Now().Add(sweepSlice), turn: make(chan struct{}, 1)}
-	logs, err := v.open()
-	if err != nil {
-		return Swept{}, fmt.Errorf("%w: %w", errUnopened, err)
+	r := s.take(name)
+	if r == nil {
+		r = &sweptRoom{inquiry: newInquiry(ctx, s.src, Query{Room: name, Reducer: s.reducer, Pace: s.Pace}), opened: time.Now()}
 	}
-	if v.heavy = how == heavily; !v.heavy && v.backlog > lightEvents && s.heavy.TryAcquire(1) {
-		defer s.heavy.Release(1)
-		v.heavy = true
+	r.ctx, r.replayer = ctx, replay.New(s.reducer)
+	if swept, err = s.visit(r); overtaken(err) || errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) {
+		// What waited for a match has expired, or what the book names is lost.
+		r.book.Discard()
+		r.Pass, r.logs = r.newPass(), nil
+		swept, err = s.visit(r)
 	}
-	if logs.CacheBytes = lightCacheBytes; v.heavy {
-		logs.CacheBytes = heavyCacheBytes
-	}
-	if err := v.survey(logs); err != nil {
-		return Swept{}, err
-	}
-	for _, t := range v.threads {
-		if t.MaxRecords = lightRecords; v.heavy {
-			t.MaxRecords, t.WideTurns = int(cmp.Or(s.PartitionBytes, defaultPartitionBytes)/recordBytes), s.wide
-		}
-	}
-	if kept, ok := s.kept.LoadAndDelete(v.Room); ok && kept.(*keptRoom).version == v.book.Version {
-		v.tallies = kept.(*keptRoom).tallies
-	}
-	if err := v.expire(); err != nil {
-		return Swept{}, err
-	}
-	if how == skimming && v.backlog > 0 && (v.backlog <= skimmedBacklog || !v.heavy) {
-		if c := cmp.Or(v.calm(), v.newborn()); c != nil {
-			if swept, err := s.skim(ctx, c, !v.live); err == nil {
-				return swept, nil
-			}
-			return Swept{}, skim.ErrNotCalm
-		}
-	}
-	if events := int64(min(v.backlog, lightEvents)); !v.heavy {
-		if err := s.light.Acquire(ctx, events); err != nil {
-			return Swept{}, err
-		}
-		defer s.light.Release(events)
-	}
-	swept, err := s.sweepFully(ctx, v)
-	if !v.heavy && errors.Is(err, examine.ErrTooWide) {
-		err = errTooLight
+	if r.extent = nil; err == nil || errors.Is(err, errUnopened) && r.Pass != nil {
+		s.keep(r) // or an outage would cost every room its unsaved work
 	}
 	return swept, err
 }
 
-func (s *Sweeper) sweepFully(ctx context.Context, v *visit) (Swept, error) {
-	if err := v.eachThread(v.advance); err != nil {
-		return Swept{}, err
-	}
-	if v.stirred && v.book.Split == nil {
-		v.book.Judged = 0 // so that the next visit lists what this one found, if this one can't
-	}
-	err := v.anchor()
-	if err == nil && (v.moved || v.book.TrashDue()) {
-		v.book.Replayed, v.moved = v.book.Replayed+v.replayer.Calls(), false
-		err = v.book.Save(ctx, s.writer)
-	}
-	if err == nil && (v.stirred && (v.book.Split == nil || !v.live || time.Since(time.UnixMilli(v.book.Judged)) > rejudgeAfter)) {
-		if err = v.list(); err == nil {
-			err = v.book.Save(ctx, s.writer)
+var errUnopened = errors.New("can't open it")
+
+func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
+	var before pass.Tally
+	grew, followed := false, false
+	if r.Pass != nil && r.State != nil {
+		before = r.Tally
+		r.equip()
+		if grew, followed, err = r.follow(); err != nil {
+			return Swept{}, err
 		}
 	}
+	if !followed {
+		if before, grew, swept.Behind, err = s.advance(r); err != nil {
+			return Swept{}, err
+		}
+	}
+	r.dirty, r.replays = r.dirty || grew, r.replays+r.calls()
+	swept.Examined, swept.Replayed = max(r.Examined-before.Examined, 0), r.calls()
+	changed, err := r.list(grew, swept.Behind)
 	if err != nil {
 		return Swept{}, err
 	}
-	for generation, t := range v.tallies {
-		if len(t.pages) < keptPages {
-			delete(v.tallies, generation)
+	// A large state is saved only after as much work as that takes.
+	unsaved := r.Examined - r.saved.Examined + int64(r.Pending()-r.listed.savedPending)
+	due := (unsaved >= unsavedEvents || r.replays >= unsavedReplays || !followed) && unsaved >= int64(r.Weight()/4) || r.book.Due(r.State)
+	if changed || r.dirty && (due || !grew) || r.book.Unsaved() && !followed {
+		err = s.save(r)
+	}
+	r.Unbind()
+	swept.Listing, swept.Again = r.listed.Listing, r.dirty || r.listed.owed
+	return swept, err
+}
+
+func (r *sweptRoom) calls() int64 { return r.replayer.Calls() + r.Judge.Replayer.Calls() }
+
+// equip ties the pass to this visit, and has it note in the book what other reducers and queries need.
+func (r *sweptRoom) equip() {
+	r.examiner = marks.Examiner{Reducer: r.Reducer, Exam: &r.book.Exam}
+	r.Patience, r.Growing, r.Pass.Replayer = r.book.Stride, true, r.replayer
+	r.Unsound = func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }
+	r.Judge = &judge.Judge{Origins: r.origins, Replayer: replay.New(&r.examiner), Forest: r.forest, Judged: func(suspects [2][]*judge.Step) {
+		r.examiner.Settle(len(suspects[0])+len(suspects[1]) > 0, r.Reach())
+		for _, step := range slices.Concat(suspects[:]...) {
+			r.Unsound(step.At)
+		}
+	}}
+}
+
+// forest opens the room, if this visit has yet to.
+func (r *sweptRoom) forest() (*lineage.Forest, error) {
+	if r.extent == nil {
+		head, err := r.src.Head(r.ctx, r.Room)
+		if err == nil {
+			err = r.survey(head, lightCacheBytes)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	if len(v.tallies) > 0 {
-		s.kept.Store(v.Room, &keptRoom{v.book.Version, v.tallies})
+	return r.extent.Forest, nil
+}
+
+// survey measures all that there is of the room, gaps or not.
+func (r *sweptRoom) survey(head source.Head, cacheBytes int) error {
+	for _, l := range head.Logs {
+		for _, m := range l.Missing {
+			if m.Reason == source.Unavailable { // it will be back, and to pass over it would cost a second pass
+				return &source.MissingError{Missing: []source.Missing{m}}
+			}
+		}
 	}
-	if c := v.calm(); c != nil && v.backlog <= skimmedBacklog {
-		s.calm.keep(c)
+	r.cacheBytes = cacheBytes
+	return r.measure(head)
+}
+
+// follow takes the newest records of logs that have simply grown, which needs no head and no checkpoint.
+// It reports whether that was all there was to do.
+func (r *sweptRoom) follow() (grew, followed bool, err error) {
+	if r.logs == nil || r.Pending() > 2*r.crowd+1024 {
+		return false, false, nil
 	}
-	swept := Swept{Behind: v.behind, Examined: v.examined.Load(), Replayed: v.replayer.Calls() + v.prover.Calls()}
-	if swept.Held = swept.Examined - v.passed; v.book.Split != nil {
-		err = json.Unmarshal(v.book.Split, &swept.Split)
+	sequels := slices.Clone(r.logs)
+	done, err := source.Follow(r.ctx, r.src, r.Room, sequels)
+	if errors.Is(err, source.ErrNotPlain) || errors.As(err, new(*source.MissingError)) {
+		return false, false, nil
+	} else if err != nil {
+		return false, false, fmt.Errorf("%w: %w", errUnopened, err)
 	}
-	return swept, err
+	defer done()
+	lanes, records := r.Lanes(), 0
+	for _, s := range sequels {
+		records += len(s.Records)
+		reshapes := func(record *history.Record) bool { return record.Kind != history.Event || record.Whole() }
+		if s.More || len(s.Records) > 0 && !slices.Contains(lanes, history.Place{Replica: s.Replica, Pos: s.From - 1}) || slices.ContainsFunc(s.Records, reshapes) {
+			return false, false, nil
+		}
+	}
+	// A visit for no new record may be for marks that a node has lost.
+	if records == 0 {
+		return false, r.dirty, nil
+	}
+	if records < r.Pending()/8 && time.Since(r.listed.at) < relistAfter { // each match goes through all that waits
+		r.dirty = true
+		return true, true, nil
+	}
+	for i, s := range sequels {
+		entries := timeline.Number(r.origins, s.Records)
+		for j := 0; j < len(entries) && err == nil; j++ {
+			err = r.Take(history.Place{Replica: s.Replica, Pos: s.From + history.Pos(j)}, &entries[j])
+		}
+		if r.logs[i].From = s.Next(); len(entries) > 0 {
+			r.book.Anchors[s.Replica] = marks.Anchor{Pos: s.Next() - 1, Chain: s.Chain, Epoch: s.Epoch}
+		}
+	}
+	if err == nil {
+		err = r.Settle()
+	}
+	if errors.Is(err, pass.ErrWrongGuess) {
+		r.State = nil
+		return true, false, nil
+	}
+	return true, true, err
+}
+
+// advance opens the room, and passes on from the newest state that fits it.
+func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, err error) {
+	deadline, known := time.Now().Add(sweepSlice), r.book
+	var head source.Head
+	var unread error
+	if r.Pass != nil && r.State != nil && r.dirty {
+		head, err = r.src.Head(r.ctx, r.Room)
+	} else if head, unread, err = r.readBookAndHead(); r.Pass != nil && r.State != nil && known.Version == r.book.Version && r.book.Head != nil {
+		r.book = known
+	} else if err == nil && unread == nil {
+		old := r.Pass
+		if r.Pass, r.listed = r.newPass(), readListed(r.book.Listing); old != nil {
+			r.Hints = old.Hints
+		}
+	}
+	if err = cmp.Or(err, unread); err != nil {
+		r.book = known
+		return before, false, false, fmt.Errorf("%w: %w", errUnopened, err)
+	}
+	var backlog history.Pos
+	for _, l := range head.Logs {
+		backlog = max(backlog, l.End-min(l.End, max(l.Expired, r.book.Anchors[l.Replica].Pos)))
+	}
+	cacheBytes := lightCacheBytes
+	if (backlog > heavyEvents || r.logs == nil && r.book.Head != nil) && s.heavy.TryAcquire(1) {
+		defer s.heavy.Release(1)
+		cacheBytes = heavyCacheBytes
+	}
+	if err := r.survey(head, cacheBytes); err != nil {
+		return before, false, false, err
+	}
+	if r.logs = nil; r.book.Head == nil {
+		r.book.Stride = 4 * r.Pass.Pace
+	}
+	for _, l := range head.Logs {
+		r.book.Anchors[l.Replica] = marks.Anchor{Pos: l.End, Chain: l.Chain, Epoch: l.Epoch}
+	}
+	r.equip()
+	limit := int(cmp.Or(s.MemoryBytes, defaultMemoryBytes) / 4 / stepBytes)
+	_, err = r.resume(r.Pass, ^uint64(0), func(from *marks.Snapshot) (err error) {
+		if from != r.book.Head || from == nil {
+			r.book.Rewind(from)
+		}
+		r.trust, r.Judge.Cleared = ^uint64(0), nil
+		before, behind = r.Tally, true
+		for read := r.Read(); behind && err == nil && time.Now().Before(deadline); grew = grew || r.Read() != read {
+			if behind, err = r.Round((r.Reach()/r.book.Stride + 1) * r.book.Stride); err == nil && r.book.Due(r.State) {
+				r.Forget() // going back past a snapshot is the book's business
+				err = r.book.Take(r.State)
+			}
+			if r.Pending() > limit {
+				return ErrTooLarge
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return before, false, false, err
+	}
+	if r.crowd = r.Pending(); !behind {
+		for _, l := range head.Logs {
+			r.logs = append(r.logs, source.Sequel{Replica: l.Replica, Epoch: l.Epoch, From: l.End + 1})
+		}
+	}
+	return before, grew, behind, r.expire()
+}
+
+// expire drops the marks of events that every log has let go, and notes in the book what the forest has learned.
+func (r *sweptRoom) expire() error {
+	x, events := r.extent, ^uint64(0)
+	for _, life := range x.Lives {
+		if life.Needed && life.Source == nil {
+			events = min(events, life.Size)
+		}
+	}
+	if events != ^uint64(0) {
+		r.book.Expire(events)
+	}
+	for key, recalled := range x.Recalled {
+		if x.Recalled[key] = slices.DeleteFunc(recalled, func(r lineage.Recollection) bool { return x.expired(r.Through) }); len(x.Recalled[key]) == 0 {
+			delete(x.Recalled, key)
+		}
+	}
+	for replica, spans := range r.book.Suspects {
+		r.book.Suspects[replica] = slices.DeleteFunc(spans, func(s pass.Span) bool { return x.expired(history.Place{Replica: replica, Pos: s.To}) })
+	}
+	// With their sizes on record, a query reads none of the logs that have ended.
+	err := each(slices.DeleteFunc(slices.Clone(x.Lives), func(life *lineage.Life) bool { return !life.Replaced && !ended(life.Log) }), (*lineage.Life).Measure)
+	r.book.Links, r.book.Recalled = x.Links(), x.Recalled
+	return err
+}
+
+func (s *Sweeper) save(r *sweptRoom) error {
+	if err := r.book.Take(r.State); err != nil {
+		return err
+	}
+	ids := func(dots map[history.Dot]bool) (ids []history.ID) {
+		for dot := range dots {
+			ids = append(ids, r.origins.ID(dot))
+		}
+		return ids[:min(len(ids), 1024)] // a hint that is forgotten is learned again
+	}
+	r.book.Late, r.book.Tying, r.book.Replayed = ids(r.Hints.Late), ids(r.Hints.Tying), r.book.Replayed+r.replays
+	r.saved, r.dirty, r.replays, r.listed.savedPending = r.Tally, false, 0, r.Pending()
+	return r.book.Save(r.ctx, s.writer)
+}
+
+// period numbers the periods of roomLife. The name shifts them, so that rooms that were opened together aren't again.
+func period(room string, t time.Time) uint64 {
+	return (uint64(t.UnixNano()) + xxh3.HashString(room)%uint64(roomLife)) / uint64(roomLife)
+}
+
+func (s *Sweeper) take(name string) *sweptRoom {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.rooms[name]
+	if r == nil {
+		return nil
+	}
+	delete(s.rooms, name)
+	if s.weight -= r.weight; period(name, time.Now()) != period(name, r.opened) {
+		r.logs, r.opened = nil, time.Now()
+	}
+	return r
+}
+
+// keep takes no more rooms when memory is full: rooms are visited in turn, so
+// dropping the oldest would drop each just before its visit.
+func (s *Sweeper) keep(r *sweptRoom) {
+	if r.weight = roomBytes + uint64(r.book.Weight()); r.State != nil {
+		r.weight += stepBytes * uint64(r.Weight())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.visited = time.Now(); r.visited.Sub(s.tidied) > time.Minute {
+		s.tidied = r.visited
+		maps.DeleteFunc(s.rooms, func(_ string, other *sweptRoom) bool {
+			idle := r.visited.Sub(other.visited) > roomIdle
+			if idle {
+				s.weight -= other.weight
+			}
+			return idle
+		})
+	}
+	if s.rooms[r.Room] == nil && s.weight+r.weight <= cmp.Or(s.MemoryBytes, defaultMemoryBytes) {
+		s.rooms[r.Room], s.weight = r, s.weight+r.weight
+	}
 }

@@ -5,44 +5,37 @@
 // without one look at every event. The sweeper takes that look as data lands
 // (sweep.go), and a query does the rest:
 //
-//  1. Prove the range whole, from the room's head, or refuse (extent.go).
-//  2. For each pair of replicas, take the sweeper's findings, and examine what
-//     lies past them (thread.go, resume.go, pages.go, and package examine). With no
-//     sweeper that is the whole history: slower, and the same answer.
-//  3. Pick the finding that no other precedes (choose.go).
-//  4. Prove it again from the logs, and try the reducer on events around it (prove.go).
-//
-// A finding is one pair's view, and may be no split of the room. So step 3 passes
-// over a restore that only copied a split (inherited.go) and a mistake that both
-// replicas made (alike.go). It looks behind restores that no pair can judge
-// (restores.go), and refuses where the cause lies before the range (earlier.go, expired.go).
+//  1. Work out the range on each lineage, and prove it whole or refuse (extent.go).
+//  2. Resume the sweeper's pass from its last state inside the range, and end it
+//     there (examine.go, and packages pass and judge). With no sweeper that is
+//     the whole history: slower, and the same answer.
+//  3. Work out which splits have healed (findings.go), and pick the one that no
+//     other precedes (earliest.go).
+//  4. Write it up (culprit.go), check it against the logs with code that the judge
+//     doesn't share (check.go), and try the reducer on the events before it (trial.go).
 //
 // Bisecting the checkpoints finds a split that lasts without the sweeper. It
 // gives an early lead on an unswept room, and checks the sweeper's word before
 // any "agree" (bisect.go).
-//
-// Say a applies x, y, z and b applies y, x, z, and b gets x wrong. No prefix
-// short of the end matches, and z may hide the damage. But x's two records
-// disagree, so both are replayed, b's fails, and the culprit is x.
 package verdict
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/examine"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
+
+// expiryTries is how often a query begins again because retention has moved past what it was reading.
+const expiryTries = 8
 
 // Query asks for a verdict.
 type Query struct {
@@ -52,11 +45,12 @@ type Query struct {
 	States       []history.Place // none, or the two of a page: only their lineages are compared, and the range ends at them
 	Reducer      reducer.Reducer
 	Exhaustive   bool                    // ignore the sweeper's work, and replay every event
+	Oracle       bool                    // give the judge whole logs, with no pass; for tests, since it holds them all
 	Quick        bool                    // bisect only: find a lasting split, not the earliest
 	Probes       bool                    // bisect even where the verdict needs no bisection, for Report.Probes
-	Window       uint64                  // events between constructed cuts; zero is the default
+	Pace         uint64                  // events in a round of the pass, which changes no answer; zero is the default
 	Progress     func(done, total int64) // optional; called from any goroutine
-	Lead         func(*Culprit)          // optional; told what bisection found while a long examination runs
+	Lead         func(*Culprit)          // optional; told what bisection found while a long pass runs
 }
 
 // Bound is one end of a range: a replica's position, a time, or nothing.
@@ -65,23 +59,17 @@ type Bound = timeline.Bound
 // inquiry is one query at work.
 type inquiry struct {
 	Query
-	ctx      context.Context
-	src      source.Source
-	replayer *replay.Replayer
-	prover   *replay.Replayer // remembers nothing, so that a proof really replays
-	examined atomic.Int64
+	ctx        context.Context
+	src        source.Source
+	replayer   *replay.Replayer
+	origins    *history.Origins
+	cacheBytes int // for records
 
-	book    *marks.Book
-	extent  *extent
-	threads []*thread
-	places  map[placeKey]history.Pos // where events were applied
-	ranks   map[placeKey]history.Pos // where they rank, which for a skipped one is no record's position
-	report  *Report
-
-	anywhere bool // findings from before --since count too
-
-	mayWait    bool     // for the sweeper: see crowded.go
-	endAtMarks []uint64 // the generations that it has waited for
+	book   *marks.Book
+	trust  uint64 // the book's states hold under this reducer up to this many events
+	sat    int64  // calls of the reducer that it took to tell
+	extent *extent
+	report *Report
 }
 
 // refusal is an error that ends in a report.
@@ -89,27 +77,51 @@ type refusal struct {
 	reason  source.Reason
 	detail  string
 	missing []source.Missing
+	lead    *Culprit
 }
 
 func (r *refusal) Error() string { return r.detail }
+
+func refuse(missing []source.Missing) *refusal {
+	if len(missing) == 0 {
+		return &refusal{reason: source.Chain, detail: "the history is damaged"}
+	}
+	gravest := source.Gravest(missing)
+	return &refusal{reason: gravest.Reason, detail: gravest.String(), missing: missing}
+}
 
 // Bisect gives the verdict. A refusal is a report, not an error.
 func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
-	return in.conclude(in.run)
+	return in.conclude(func() error {
+		err := in.run()
+		for try := 1; try < expiryTries && overtaken(err); try++ {
+			err = in.run()
+		}
+		if refused := new(*refusal); errors.As(err, refused) && len((*refused).missing) > 0 {
+			in.seekLead(*refused)
+		}
+		return err
+	})
+}
+
+// overtaken reports whether a read failed only because its records have expired since the head was read.
+func overtaken(err error) bool {
+	var lacking *source.MissingError
+	return errors.As(err, &lacking) && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
 }
 
 func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
-	q.Window, q.Replicas = cmp.Or(q.Window, examine.DefaultWindow), slices.Compact(slices.Sorted(slices.Values(q.Replicas)))
-	in := &inquiry{Query: q, ctx: ctx, src: src, replayer: replay.New(q.Reducer, 1<<16), prover: replay.New(q.Reducer, 0)}
-	in.report, in.book = &Report{Replicas: q.Replicas}, in.emptyBook()
-	return in
-}
-
-func (in *inquiry) emptyBook() *marks.Book {
-	return marks.New(in.src, in.Room, in.Reducer, history.Pos(in.Window))
+	for _, state := range q.States {
+		q.Replicas = append(slices.Clip(q.Replicas), state.Replica)
+	}
+	q.Replicas = slices.Compact(slices.Sorted(slices.Values(q.Replicas)))
+	return &inquiry{
+		Query: q, ctx: ctx, src: src, replayer: replay.New(q.Reducer), origins: new(history.Origins), cacheBytes: cacheBytes,
+		book: marks.New(src, q.Room), report: &Report{Replicas: q.Replicas},
+	}
 }
 
 // conclude runs an inquiry, and turns whatever is missing into a refusal.
@@ -134,7 +146,8 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 	}
 	r := in.report
 	if refused != nil {
-		r.Outcome, r.Reason, r.Detail, r.Culprit, r.Lasting = Refused, refused.reason, refused.detail, nil, nil
+		r.Outcome, r.Reason, r.Detail, r.Lead = Refused, refused.reason, refused.detail, refused.lead
+		r.Culprit, r.Lasting, r.Behind = nil, nil, nil
 		for _, m := range refused.missing {
 			r.Missing = append(r.Missing, Missing{Replica: m.Replica, From: m.From, Reason: m.Reason})
 			if m.To != 0 {
@@ -143,50 +156,35 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 		}
 	}
 	r.Room, r.Replicas, r.Reducer = in.Room, append([]string{}, r.Replicas...), in.Reducer.Name()
-	r.Replayed, r.BytesRead, r.Examined = in.replayer.Calls()+in.prover.Calls(), in.src.BytesRead()-bytesBefore, in.examined.Load()
+	r.Replayed, r.BytesRead = in.replayer.Calls()+in.sat, in.src.BytesRead()-bytesBefore
 	return r, nil
-}
-
-// refuse names the gravest reason among what is missing.
-func refuse(missing []source.Missing) *refusal {
-	gravity := []source.Reason{source.Chain, source.Gap, source.Expired, source.Unavailable, source.Unflushed}
-	r := &refusal{reason: source.Chain, detail: "the history is damaged", missing: missing}
-	if len(missing) > 0 {
-		gravest := slices.MinFunc(missing, func(x, y source.Missing) int {
-			return cmp.Compare(slices.Index(gravity, x.Reason), slices.Index(gravity, y.Reason))
-		})
-		r.reason, r.detail = gravest.Reason, gravest.String()
-	}
-	return r
 }
 
 func (in *inquiry) run() error {
 	head, _, err := in.readBookAndHead() // a query can do without marks
+	if err == nil {
+		err = in.measure(head)
+	}
 	if err != nil {
 		return err
 	}
-	if err := in.measureBeyondBook(head); err != nil {
-		return err
-	}
-	in.mayWait = len(in.extent.live) > 0 && in.Until.IsZero()
 	// Head waits for no recorder, so one that has only just connected looks silent.
 	if silent := in.extent.silent(); len(silent) > 0 {
 		return in.judgeFresh(slices.Compact(slices.Sorted(slices.Values(append(silent, in.extent.replicas...)))))
 	}
-	// A split needs no wait for the flush. But examining a tail twice costs more
+	live := in.extent.live
+	switch {
+	case len(live) == 0:
+		return in.judge()
+	case len(in.extent.missing) > 0 && !in.extent.awaited:
+		return refuse(in.extent.missing)
+	// A split needs no wait for the flush. But going over a tail twice costs more
 	// than the wait, so go ahead only where the sweeper has found something.
 	// An end that was asked for has to be flushed, whatever the verdict.
-	live := in.extent.live
-	if len(live) > 0 && in.Until.IsZero() && len(in.extent.missing) == 0 && in.promising() {
-		if err := in.judge(); err != nil || in.report.Outcome == Split {
+	case in.Until.IsZero() && len(in.extent.missing) == 0 && in.promising():
+		if err := in.judge(); !errors.As(err, new(*refusal)) && (err != nil || in.report.Outcome == Split) {
 			return err
 		}
-	}
-	if len(live) == 0 {
-		return in.judge()
-	}
-	if len(in.extent.missing) > 0 && !in.extent.awaited {
-		return refuse(in.extent.missing)
 	}
 	return in.judgeFresh(live)
 }
@@ -200,8 +198,11 @@ func (in *inquiry) readBookAndHead() (head source.Head, unread, err error) {
 	if reading.Wait(); err == nil && unread != nil {
 		unread = in.readBook() // the nodes may have just come back
 	}
-	if err == nil && in.bookLeads(head) {
+	if ahead := in.sweptPast(head); err == nil && len(ahead) > 0 { // the book may be the newer of the two
 		head, err = in.src.Head(in.ctx, in.Room)
+	}
+	if ahead := in.sweptPast(head); err == nil && len(ahead) > 0 && slices.ContainsFunc(head.Logs, isLive) { // or the head from one node alone
+		head, err = in.src.FreshHead(in.ctx, in.Room, ahead)
 	}
 	if err != nil {
 		err = fmt.Errorf("room %q: %w", in.Room, err)
@@ -209,114 +210,86 @@ func (in *inquiry) readBookAndHead() (head source.Head, unread, err error) {
 	return head, unread, err
 }
 
-func (in *inquiry) readBook() error {
-	if in.Exhaustive || in.Quick {
-		return nil
-	}
-	book, err := marks.Load(in.ctx, in.src, in.Room, in.Reducer, history.Pos(in.Window))
-	if err == nil {
-		in.book = book
+func isLive(log source.Log) bool { return log.Tail == source.Live }
+
+func (in *inquiry) readBook() (err error) {
+	if !in.Exhaustive && !in.Oracle && !in.Quick {
+		in.book, err = marks.Load(in.ctx, in.src, in.Room)
+		trust, calls := in.book.Exam.Sit(in.Reducer)
+		in.trust, in.sat = trust, in.sat+calls
 	}
 	return err
 }
 
-// bookLeads reports whether the book may have been saved after the head was read.
-func (in *inquiry) bookLeads(head source.Head) bool {
-	for replica, anchor := range in.book.Anchors {
-		if !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica && l.End >= anchor.Pos }) {
-			return true
-		}
-	}
-	return false
-}
-
-// measureBeyondBook is measure for a head that may lack what the sweeper has read, as from one node alone.
-func (in *inquiry) measureBeyondBook(head source.Head) (err error) {
-	if ahead := in.sweptPast(head); len(ahead) > 0 {
-		if head, err = in.src.FreshHead(in.ctx, in.Room, ahead); err != nil {
-			return err
-		}
-	}
-	return in.measure(head)
-}
-
-// judgeFresh gives the verdict once capture has passed this moment for some replicas.
-func (in *inquiry) judgeFresh(replicas []string) error {
-	head, err := in.src.FreshHead(in.ctx, in.Room, replicas)
-	if err != nil {
-		return err
-	}
-	if err := in.measure(head); err != nil {
-		return err
-	}
-	return in.judge()
-}
-
-func (in *inquiry) measure(head source.Head) (err error) {
-	suspects := make(chan []*examine.Finding, 1)
-	foresee := func(room *timeline.Room, logs []*timeline.Log) { in.foresee(room, logs, suspects) }
-	in.extent, err = measure(timeline.At(in.ctx, in.src, in.Room, head), in.Query, in.book, foresee)
-	if err == nil {
-		go func(logs []*log) { foreseePlaces(logs, <-suspects) }(in.extent.logs)
-		in.report = &Report{Replicas: in.extent.replicas, Logs: in.extent.describe()}
-		for _, replica := range in.extent.departed {
-			in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
-		}
-	}
-	return err
-}
-
+// sweptPast lists the logs of which the book has read more than a head has.
 func (in *inquiry) sweptPast(head source.Head) (replicas []string) {
+	ends := map[string]history.Pos{}
 	for _, log := range head.Logs {
-		if log.Tail == source.Live && in.book.Anchors[log.Replica].Pos > log.End {
-			replicas = append(replicas, log.Replica)
+		ends[log.Replica] = log.End
+	}
+	for replica, anchor := range in.book.Anchors {
+		if anchor.Pos > ends[replica] {
+			replicas = append(replicas, replica)
 		}
 	}
 	return replicas
 }
 
-// promising reports whether the book holds findings for the compared replicas.
+// judgeFresh gives the verdict once capture has passed this moment for some replicas.
+func (in *inquiry) judgeFresh(replicas []string) error {
+	head, err := in.src.FreshHead(in.ctx, in.Room, replicas)
+	if err == nil {
+		err = in.measure(head)
+	}
+	if err != nil {
+		return err
+	}
+	return in.judge()
+}
+
+// promising reports whether the book holds any incident.
 func (in *inquiry) promising() bool {
-	return slices.ContainsFunc(in.book.Stretches, func(s *marks.Stretch) bool {
-		return len(s.Pages) > 0 && slices.Contains(in.extent.replicas, s.Replicas[0]) && slices.Contains(in.extent.replicas, s.Replicas[1])
-	})
+	head := in.book.Head
+	return head != nil && (len(head.Pages) > 0 || head.State.Stirred())
 }
 
 // judge gives the verdict on the measured range, without the marks if they fail it.
 func (in *inquiry) judge() error {
-	if len(in.extent.missing) > 0 {
-		return refuse(in.extent.missing)
+	x := in.extent
+	if len(x.missing) > 0 {
+		return refuse(x.missing)
 	}
-	if len(in.extent.logs) < 2 {
-		return fmt.Errorf("room %q: a verdict compares two replicas or more, and there is only %q", in.Room, in.extent.replicas)
+	if len(x.replicas) < 2 && len(in.States) == 0 {
+		return fmt.Errorf("room %q: a verdict compares two replicas or more, and there is only %q", in.Room, x.replicas)
 	}
 	if in.Quick {
-		return in.judgeQuickly()
+		if found, err := in.bisect(true); found || err != nil {
+			return err
+		}
 	}
 	err := in.judgeFully()
-	if errors.Is(err, errCrowded) {
-		return in.judgeAfterSweeper()
-	}
-	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, examine.ErrStale) {
-		in.report.Notes = append(in.report.Notes[:len(in.extent.departed)], err.Error()+", so the history was examined afresh")
-		in.book, in.report.Background, in.report.Probes = in.emptyBook(), Background{}, nil
+	if errors.Is(err, marks.ErrUnusable) || errors.Is(err, errUnproved) && in.report.Background.Examined > 0 {
+		in.report.Notes = append(in.report.Notes, marks.ErrUnusable.Error()+", so the history was examined afresh")
+		in.book, in.report.Background, in.report.Probes = marks.New(in.src, in.Room), Background{}, nil
 		err = in.judgeFully()
 	}
 	return err
 }
 
 func (in *inquiry) judgeFully() error {
-	in.weave()
-	stopLead := in.seekLead()
-	err := in.eachThread(func(t *thread) error { return t.examine(false) })
-	if stopLead(err != nil); err != nil {
+	stopScout := in.scout()
+	found, err := in.examine()
+	if stopScout(err != nil); err != nil {
 		return err
 	}
-	if err := in.checkGaps(); err != nil {
+	if err := in.decide(found); err != nil {
 		return err
 	}
-	if err := in.decide(); err != nil || in.report.Outcome == Split {
-		return err
+	if in.report.Outcome == Agree {
+		if err := in.confirmAgreement(found); err != nil {
+			return err
+		}
 	}
-	return in.confirmAgreement()
+	in.report.Behind, err = found.behind()
+	return err
 }

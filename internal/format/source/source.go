@@ -91,6 +91,7 @@ type Log struct {
 	Time     time.Time         // of the last record
 	Tail     Tail
 	Missing  []Missing     // in order, between Expired and End
+	Members  []string      // the room's replicas, as its recorder last declared them
 	Restores []history.Pos // the positions of its Restore records, in order
 }
 

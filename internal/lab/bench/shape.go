@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/internal/debug/examine"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -147,7 +146,7 @@ func (p *plan) harmlessRepeat() {
 // the same cut of that key, so errors are seen to cancel only if a constructed one follows.
 func (p *plan) faultsOn(key string) {
 	kinds := []sim.Kind{sim.Misapplied, sim.Duplicate, sim.Skipped, sim.Content, sim.Drift}
-	count := int(min(roomFaults, p.events/(4*examine.DefaultWindow)))
+	count := int(min(roomFaults, p.events/(2048)))
 	for i := range count {
 		kind := kinds[i%len(kinds)]
 		p.Faults = append(p.Faults, sim.Fault{

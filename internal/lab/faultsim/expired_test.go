@@ -41,7 +41,7 @@ func TestASplitThatHasExpiredIsNoAgreement(t *testing.T) {
 			at := src.Expire("r", l.replica, min(end/2+history.Pos(random.Uint64N(uint64(end))), end))
 			told += fmt.Sprintf(" [%s: gap %d-%d, expired %d, end %d]", l.replica, from+1, to, at, end)
 		}
-		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Window: window}))
+		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Pace: pace}))
 		if report.Outcome == verdict.Agree && slices.Contains(report.Replicas, bug.Replica) {
 			t.Errorf("seed %d: %v on %s at %v is missed:%s", seed, bug.ID, bug.Replica, bug.Positions, told)
 		}

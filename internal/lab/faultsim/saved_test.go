@@ -232,11 +232,11 @@ func (w *world) checkReplay(ctx context.Context, l *ledger, log *timeline.Log) e
 	}
 	want := map[history.Pos]history.StateHash{}
 	perfect := Must(Must(inspect.Open(w.ctx, &l.room.perfect, l.room.name)).Log(l.replica))
-	Check(inspect.Replay(perfect, from, to, replay.New(kv.Reducer{}, 0), func(e *timeline.Entry, hash history.StateHash) error {
+	Check(inspect.Replay(perfect, from, to, replay.New(kv.Reducer{}), func(e *timeline.Entry, hash history.StateHash) error {
 		want[e.Pos] = hash
 		return nil
 	}))
-	return inspect.Replay(log, from, to, replay.New(w.sabotage.reducer(), 0), func(e *timeline.Entry, hash history.StateHash) error {
+	return inspect.Replay(log, from, to, replay.New(w.sabotage.reducer()), func(e *timeline.Entry, hash history.StateHash) error {
 		if hash != want[e.Pos] {
 			w.violate(promise2, "a replay of %v gives another hash at %d than a replay of what was sent", l, e.Pos)
 		}

@@ -20,8 +20,8 @@ const (
 	mostLag = 10 * time.Second // of capture, by promise 5
 	// atOnce is shorter than any timeout of a connection, so a verdict within it has not waited for a faulty node.
 	atOnce = 4 * time.Second
-	// window is small, so that the sweeper's marks matter in small rooms.
-	window = 16
+	// pace is small, so that the sweeper's marks matter in small rooms.
+	pace = 4
 )
 
 // question is one query with its answer.
@@ -35,7 +35,7 @@ type question struct {
 
 // ask puts a query, and checks the answer. It returns nil after an error.
 func (w *world) ask(ctx context.Context, src source.Source, r *room, query verdict.Query) *verdict.Report {
-	query.Room, query.Reducer, query.Window, query.Quick = r.name, kv.Reducer{}, window, w.sabotage.onlyBisect
+	query.Room, query.Reducer, query.Pace, query.Quick = r.name, kv.Reducer{}, pace, w.sabotage.onlyBisect
 	q := question{world: w, room: r, until: query.Until, asked: time.Now()}
 	var err error
 	if q.report, err = verdict.Bisect(ctx, src, query); err != nil {

@@ -193,7 +193,7 @@ func (w *world) sweep() {
 	nodes := w.connect(sweeperMachine)
 	defer nodes.Close()
 	examiner := verdict.NewSweeper(nodes, nodes, kv.Reducer{})
-	examiner.Window = window
+	examiner.Pace = pace
 	sweep.New(sweep.Options{
 		Cluster: nodes, Reducer: kv.Reducer{}.Name(), Post: w.checkFinding,
 		Visit: examiner.Sweep,

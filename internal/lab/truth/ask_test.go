@@ -28,7 +28,6 @@ import (
 )
 
 var (
-	verdictFlag = flag.Bool("verdict", false, "run the tests that ask the debugger")
 	showFlag    = flag.Int("show", 1, "failures to print of each class, in each family or scenario")
 	keepFlag    = flag.String("keep", "", "a folder for the history lines of the failures that are printed")
 	stuckFlag   = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
@@ -37,12 +36,6 @@ var (
 const roomName = "r"
 
 var bisect = verdict.Bisect
-
-func needsVerdict(t *testing.T) {
-	if !*verdictFlag {
-		t.Skip("needs -verdict")
-	}
-}
 
 // captured returns a replica's records, without those in the view's gaps.
 func captured(room *sim.Reality, replica string, view truth.View) []history.Record {
@@ -248,7 +241,7 @@ func (y *tally) each(t *testing.T, count uint64, number func(i uint64) uint64, f
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
 				n := number(i)
 				repeat := func() string {
-					return fmt.Sprintf("go test ./internal/lab/truth -verdict -run '^%s$' "+flags, strings.ReplaceAll(t.Name(), "/", "$/^"), n)
+					return fmt.Sprintf("go test ./internal/lab/truth -run '^%s$' "+flags, strings.ReplaceAll(t.Name(), "/", "$/^"), n)
 				}
 				stuck := time.AfterFunc(*stuckFlag, func() { panic("no answer from: " + repeat()) })
 				f := recovering(func() *failure { return check(n) })

@@ -83,7 +83,8 @@ type circumstance string
 
 const (
 	unswept    circumstance = "unswept"
-	exhaustive circumstance = "exhaustive" // the definition, run on whole logs
+	oracle     circumstance = "from the oracle" // the definition, run on whole logs
+	exhaustive circumstance = "exhaustive"
 	reordered  circumstance = "with the replicas in another order"
 	swept      circumstance = "swept"
 	following  circumstance = "swept as the logs grew"
@@ -114,6 +115,7 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	default:
 	}
 	sweeper, sent := verdict.NewSweeper(src, src, t.room.Reducer), map[string]int{}
+	sweeper.Pace = t.anyPace()
 	for round := 1; round <= rounds; round++ {
 		for _, replica := range t.room.Replicas {
 			log := captured(t.room, replica, view)
@@ -143,6 +145,9 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	expire(src, view)
 	return src, nil
 }
+
+// anyPace is mostly short, so that a small room has many rounds and snapshots.
+func (t *trial) anyPace() uint64 { return pick[uint64](t.plan, 0, 1, 3, 8, 40) }
 
 func sweep(ctx context.Context, sweeper *verdict.Sweeper) error {
 	for {
@@ -183,7 +188,8 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	}()
 	view.Expired = maps.Clone(view.Expired)
 	q := query(t.room, view)
-	if q.Exhaustive = how == exhaustive; how == reordered {
+	q.Pace = t.anyPace()
+	if q.Oracle, q.Exhaustive = how == oracle, how == exhaustive; how == reordered {
 		q.Replicas = t.shuffled(view.Replicas)
 	}
 	var src source.Source
@@ -226,19 +232,19 @@ func (t *trial) examine(ctx context.Context) *failure {
 	if !t.enact() {
 		return noRoom
 	}
-	report, failed := t.askEach(ctx, t.whole, exhaustive, unswept, reordered, swept, pick(t.plan, following, forgetful), halfSwept, exported)
+	report, failed := t.askEach(ctx, t.whole, oracle, pick(t.plan, unswept, exhaustive), reordered, swept, pick(t.plan, following, forgetful), halfSwept, exported)
 	if failed != nil || t.gaps {
 		return failed
 	}
 	if failed := t.examinePadded(ctx, report); failed != nil {
 		return failed
 	}
-	if _, failed := t.askEach(ctx, t.narrowed(), exhaustive, unswept, pick(t.plan, swept, following, halfSwept)); failed != nil {
+	if _, failed := t.askEach(ctx, t.narrowed(), oracle, unswept, pick(t.plan, swept, following, halfSwept)); failed != nil {
 		return failed
 	}
 	// A sweeper's splits outlive their records, so it may know more of a room whose start is lost.
 	view := pick(t.plan, t.retained, t.retained, t.pastAGap)()
-	if _, failed := t.askEach(ctx, view, exhaustive, unswept); failed != nil {
+	if _, failed := t.askEach(ctx, view, oracle, unswept); failed != nil {
 		return failed
 	}
 	_, failed = t.ask(ctx, view, pick(t.plan, swept, following, halfSwept, forgetful))
@@ -344,7 +350,6 @@ func (y *tally) eachSeed(t *testing.T, name string, check func(seed uint64) *fai
 }
 
 func TestCampaign(t *testing.T) {
-	needsVerdict(t)
 	all := newTally(t)
 	for _, s := range scenarios {
 		all.eachSeed(t, s.testName(), func(seed uint64) *failure { return newTrial(s, seed).anyStyle().examine(t.Context()) })
@@ -353,7 +358,6 @@ func TestCampaign(t *testing.T) {
 
 // These rooms turned up only in long runs. Each is recorded in every way that a restore can be.
 func TestPinnedRooms(t *testing.T) {
-	needsVerdict(t)
 	for name, seeds := range map[string][]uint64{
 		"a_merge_bug_among_lives":                   {16391, 9001794},
 		"a_fault_among_lives_in_a_small_room":       {9000500},
@@ -383,7 +387,6 @@ func scenarioNamed(name string) scenario {
 
 // Records arrive and expire by their times, and each query finds the replicas in mid-flight.
 func TestAHealthyBusyRoomAgreesThroughoutExpiry(t *testing.T) {
-	needsVerdict(t)
 	const rounds, kept = 16, 5
 	all := newTally(t)
 	for name, shape := range map[string]func(*plan){

@@ -52,7 +52,6 @@ func (copier) Apply(event reducer.Event, keys []history.Change) error {
 
 // j goes wrong, is copied to k, and heals. The split lasts all the same.
 func TestDamageThatPassesBetweenKeys(t *testing.T) {
-	needsVerdict(t)
 	for seed := range uint64(40) {
 		dice := rand.New(rand.NewPCG(seed, 5))
 		var acts []sim.Act
@@ -147,7 +146,6 @@ func tracePayload(i, wrongBy int) []byte {
 
 // These are too large for the judge, so each has one fault that no write erases.
 func TestRealCausalGraphs(t *testing.T) {
-	needsVerdict(t)
 	paths, _ := filepath.Glob("../../../../shared/traces/*.json.gz")
 	if len(paths) == 0 {
 		t.Skip("there are no traces in ../shared/traces")

@@ -384,7 +384,6 @@ func (f *family) sample(schedules []schedule) (uint64, func(i uint64) uint64) {
 }
 
 func TestTinyRooms(t *testing.T) {
-	needsVerdict(t)
 	all := newTally(t)
 	for _, f := range families {
 		t.Run(f.name, func(t *testing.T) {

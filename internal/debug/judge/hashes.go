@@ -1,0 +1,100 @@
+package judge
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// compareOwns compares the product's own hashes wherever both sides held the same events.
+func (c *comparison) compareOwns() {
+	theirs := c.sides[1].Owns
+	for _, x := range c.sides[0].Owns {
+		for len(theirs) > 0 && theirs[0].Size < x.Size {
+			theirs = theirs[1:]
+		}
+		if len(theirs) == 0 || theirs[0].Size != x.Size || theirs[0].Digest != x.Digest || c.sight() >= Attached {
+			continue
+		}
+		y, open := theirs[0], c.pair.on(ownKey)
+		at, seen := [2]history.Place{x.At, y.At}, [2]uint64{x.N, y.N}
+		switch {
+		case len(open) > 0:
+			if open[0].Seen, open[0].By = seen, at; x.Hash == y.Hash {
+				c.healed = append(c.healed, open[0])
+				c.pair.damage(open[0], nil)
+			}
+		case x.Hash != y.Hash && x.Sum == y.Sum:
+			split := &Split{Kind: OwnDrift, Side: Neither, At: at, Witnessed: true}
+			if c.pair.Agreed[0].Replica == "" && c.sight() > Plain {
+				split.Kind = Earlier
+			}
+			for side := range at {
+				split.Since[side] = c.since(c.pair.Agreed[side], at[side])
+			}
+			c.open(split, []string{ownKey}, Incident{Seen: seen})
+		}
+		if x.Hash == y.Hash {
+			c.pair.Agreed = at
+		}
+	}
+}
+
+// compareHidden names the changes that only one side's checks have shown, and that no key explains.
+func (c *comparison) compareHidden() {
+	if len(c.sides[0].Hidden)+len(c.sides[1].Hidden) == 0 || c.sight() == Gapped {
+		return
+	}
+	var hidden [2][]Hidden
+	var totals [2]uint64
+	reach := c.reach()
+	for side, s := range c.sides {
+		for _, h := range s.Hidden {
+			if h.N < reach[side] {
+				hidden[side], totals[side] = append(hidden[side], h), totals[side]+h.Change
+			}
+		}
+	}
+	for side, own := range hidden {
+		for _, h := range own {
+			if slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
+				continue
+			}
+			split := &Split{Kind: Drift, Side: side, Change: h.Change, Witnessed: true}
+			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure {
+				split.Kind = Earlier
+			}
+			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
+			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
+			if totals[side] == 0 || totals[0] == totals[1] {
+				incident.Damage = nil
+			}
+			c.healed = append(c.healed, &incident)
+			break
+		}
+	}
+}
+
+// compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
+func (c *comparison) compareSums() {
+	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside }
+	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || c.sides[0].Lost == nil && c.sides[1].Lost == nil {
+		return
+	}
+	sums := c.moved
+	for side, s := range c.sides {
+		sums[side] += s.Sum + c.pair.Drifted[side]
+		for _, step := range s.Steps {
+			for _, use := range step.Uses {
+				sums[side] -= use.After - use.Before
+			}
+		}
+	}
+	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
+	if c.unmatched {
+		split.Kind = Untied
+	} else if sums[0] == sums[1] {
+		return
+	}
+	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}

@@ -1,0 +1,263 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+)
+
+// Incident is one or more splits between two lineages that left the same keys different, and so heal together.
+type Incident struct {
+	Splits []*Split
+	Damage []string // the keys that still differ, in order; none once it has healed
+	// Seen is each side's N at the last match that showed it, or that healed it.
+	Seen [2]uint64
+	// By is each side's last record in the match that healed it.
+	By [2]history.Place
+	// Residue is what no key has yet explained of the difference between two roots' state hashes.
+	Residue uint64
+
+	// Sides is how far each lineage had been read when the incident healed, or one of them
+	// ended. It holds for every lineage that passes through there.
+	Sides [2]history.Place
+	Ended [2]bool // that lineage ended there, so it holds for no other
+}
+
+// Keys that stand for what no real key shows. Real ones are valid UTF-8.
+const (
+	ownKey   = "\xffown"
+	stateKey = "\xffstate"
+)
+
+// Healed reports whether the damage was seen to be gone.
+func (i *Incident) Healed() bool { return len(i.Damage) == 0 }
+
+// Pair is what two lineages carry from one match to the next. The zero value is ready.
+type Pair struct {
+	Incidents []*Incident      // that haven't healed
+	Agreed    [2]history.Place // where their own hashes were last equal
+	Drifted   [2]uint64        // what each side's drifts have added to its state, which its running hash misses
+
+	byKey map[string][]*Incident
+}
+
+// Empty reports whether the pair is as good as new.
+func (p *Pair) Empty() bool {
+	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted[0] == p.Drifted[1]
+}
+
+// Clone returns an independent copy.
+func (p *Pair) Clone() *Pair {
+	clone := &Pair{Agreed: p.Agreed, Drifted: p.Drifted}
+	for _, incident := range p.Incidents {
+		copied := *incident
+		copied.Splits = slices.Clip(copied.Splits)
+		clone.Incidents = append(clone.Incidents, &copied)
+	}
+	return clone
+}
+
+// Begin compares two lineages' roots. Those with the same cut should have the same state.
+func (p *Pair) Begin(roots [2]Root) {
+	if roots[0].Sight == Plain && roots[1].Sight == Plain && roots[0].Digest == roots[1].Digest && roots[0].Sum != roots[1].Sum {
+		split := &Split{Kind: UnequalStart, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Witnessed: true}
+		p.open(&Incident{Splits: []*Split{split}, Damage: []string{stateKey}, Residue: roots[0].Sum - roots[1].Sum})
+	}
+}
+
+// Unsettled reports whether the lineages' roots differ in keys that are yet to be found.
+// Any key may be one, even if both find the same in it: a log needn't say how it began.
+func (p *Pair) Unsettled() bool {
+	return slices.ContainsFunc(p.on(stateKey), func(i *Incident) bool { return i.Splits[0].At[0].Pos == 0 || i.Splits[0].At[1].Pos == 0 })
+}
+
+// on returns the incidents that have left a key different.
+func (p *Pair) on(key string) []*Incident {
+	if p.byKey == nil && len(p.Incidents) > 0 {
+		p.byKey = map[string][]*Incident{}
+		for _, incident := range p.Incidents {
+			for _, key := range incident.Damage {
+				p.byKey[key] = append(p.byKey[key], incident)
+			}
+		}
+	}
+	return p.byKey[key]
+}
+
+func (p *Pair) open(incident *Incident) {
+	p.Incidents = append(p.Incidents, incident)
+	if p.byKey != nil {
+		damage := incident.Damage
+		incident.Damage = nil
+		p.damage(incident, damage)
+	}
+}
+
+// damage replaces an incident's keys.
+func (p *Pair) damage(incident *Incident, keys []string) {
+	if slices.Equal(incident.Damage, keys) {
+		return
+	}
+	for _, key := range incident.Damage {
+		if p.byKey[key] = slices.DeleteFunc(p.on(key), func(other *Incident) bool { return other == incident }); len(p.byKey[key]) == 0 {
+			delete(p.byKey, key)
+		}
+	}
+	for _, key := range keys {
+		p.byKey[key] = append(p.on(key), incident)
+	}
+	incident.Damage = keys
+}
+
+// follow turns a stretch's splits into incidents, and follows the damage of those before it.
+func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
+	var seen Incident
+	for side, steps := range s.steps {
+		seen.Seen[side], seen.By[side] = c.sides[side].Matched, c.sides[side].At
+		if len(steps) > 0 {
+			seen.Seen[side], seen.By[side] = steps[len(steps)-1].N, steps[len(steps)-1].At
+		}
+	}
+	c.explainStarts(s, v)
+	var earlier []*Incident
+	touched := map[*Incident]bool{}
+	for _, k := range s.keys {
+		for _, incident := range c.pair.on(k.name) {
+			if !touched[incident] {
+				touched[incident], earlier = true, append(earlier, incident)
+			}
+		}
+	}
+	claimed := map[string]bool{}
+	for _, split := range v.splits {
+		for _, key := range split.Keys {
+			claimed[key] = true
+		}
+	}
+	var spread []string // keys that have come to differ, with no split of their own
+	for _, k := range s.keys {
+		if k.end[0].differs(k.end[1]) && !claimed[k.name] && len(c.pair.on(k.name)) == 0 {
+			spread = append(spread, strings.Clone(k.name))
+		}
+	}
+	if len(spread) > 0 && len(earlier)+len(v.splits) == 0 && c.sight() != Gapped {
+		v.splits = append(v.splits, c.lastResort(s, v, spread))
+	}
+	remaining := func(keys []string) []string {
+		keys = slices.DeleteFunc(slices.Concat(keys, spread), func(name string) bool {
+			k := c.keys[name]
+			return k != nil && k.stretch == s && k.end[0].equals(k.end[1])
+		})
+		slices.Sort(keys)
+		return slices.Compact(keys)
+	}
+	for _, incident := range earlier {
+		if len(s.events) > 0 || !s.last {
+			incident.Seen, incident.By = seen.Seen, seen.By
+		}
+		if c.pair.damage(incident, remaining(incident.Damage)); incident.Healed() {
+			c.healed = append(c.healed, incident)
+		}
+	}
+	for _, split := range v.splits {
+		split.Witnessed = split.Witnessed || unequal
+		for i, key := range split.Keys {
+			split.Keys[i] = strings.Clone(key)
+		}
+		c.open(split, remaining(split.Keys), seen)
+	}
+}
+
+// open adds a split to the incident that has the same damage, or to a new one.
+func (c *comparison) open(split *Split, damage []string, incident Incident) {
+	if len(damage) > 0 {
+		for _, other := range c.pair.on(damage[0]) {
+			if slices.Equal(other.Damage, damage) {
+				other.Splits = append(other.Splits, split)
+				return
+			}
+		}
+	}
+	incident.Splits, incident.Damage = []*Split{split}, damage
+	if incident.Healed() {
+		c.healed = append(c.healed, &incident)
+	} else {
+		c.pair.open(&incident)
+	}
+}
+
+// explainStarts accounts for keys that differ where a stretch begins, with no split behind them.
+func (c *comparison) explainStarts(s *stretch, v *verdicts) {
+	for _, k := range s.keys {
+		lost := func(e *event) bool { return (e.lost[0] || e.lost[1]) && slices.Contains(e.keys, k) }
+		if !k.start[0].differs(k.start[1]) || len(c.pair.on(k.name)) > 0 || c.sight() == Gapped || s.blind && slices.ContainsFunc(s.events, lost) {
+			continue
+		}
+		roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
+		split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{k.name}, Witnessed: true}
+		if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At {
+			split.Kind = UnequalStart
+		}
+		if len(c.pair.on(stateKey)) > 0 && split.Kind == UnequalStart {
+			c.explainRoots(k, split)
+		} else {
+			v.splits = append(v.splits, split)
+		}
+	}
+}
+
+// explainRoots puts some of the difference between two roots' hashes down to a key's
+// start. With no split, the lineages turn out to have been alike there all the same.
+func (c *comparison) explainRoots(k *key, split *Split) {
+	incident := c.pair.on(stateKey)[0]
+	damage := slices.Clone(incident.Damage)
+	if incident.Residue -= k.start[0].Hash - k.start[1].Hash; incident.Residue == 0 {
+		damage = slices.DeleteFunc(damage, func(key string) bool { return key == stateKey })
+	}
+	if split != nil {
+		split.Keys[0] = strings.Clone(k.name)
+		incident.Splits, damage = append(incident.Splits, split), slices.Sorted(slices.Values(append(damage, split.Keys[0])))
+	}
+	if c.pair.damage(incident, damage); incident.Healed() {
+		if c.healed = append(c.healed, incident); len(incident.Splits) == 1 {
+			incident.Splits = nil
+		}
+	}
+}
+
+// lastResort explains an unequal end that no split does.
+func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
+	if len(v.shared) > 0 && !s.blind {
+		// Side by side, each log's first is a cause of its later ones, or concurrent with them.
+		split := slices.MinFunc(v.shared, (*Split).Compare)
+		if split.Shared = true; len(split.Keys) == 0 {
+			split.Keys = keys
+		}
+		return split
+	}
+	split := &Split{Kind: Unexplained, Side: Neither, Keys: keys}
+	if len(s.events) > 0 {
+		split = c.about(s.events[0], Unexplained, Neither, keys)
+	}
+	if s.blind || c.sight() == Attached {
+		split.Kind = Earlier
+	}
+	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.
+	split.Shared = split.Kind == Unexplained || len(s.keys) > 1
+	return split
+}
+
+// closed returns the incidents that have healed and, at the end, all the others.
+func (c *comparison) closed() []*Incident {
+	if len(c.healed) > 0 {
+		c.pair.Incidents = slices.DeleteFunc(c.pair.Incidents, (*Incident).Healed)
+	}
+	if c.final {
+		c.healed = append(c.healed, c.pair.Incidents...)
+	}
+	for _, incident := range c.healed {
+		incident.Sides = [2]history.Place{c.sides[0].At, c.sides[1].At}
+	}
+	return c.healed
+}

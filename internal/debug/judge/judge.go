@@ -1,0 +1,217 @@
+// Package judge is the definition of a split, for two lineages.
+//
+// Two lineages match on a set of events if both applied it, and neither applied
+// another event before one of these on a shared key. A stretch is the least set
+// of events from one match to the next, and its splits are:
+//
+//  1. A fault that the other side doesn't share: an event misapplied, repeated or
+//     skipped, or a drift. It shares one if it got the same event wrong, repeated
+//     it too, or drifted too. Two outcomes from the same value are never shared.
+//  2. An id with two payloads, whose effects differ.
+//  3. If it ends unequal, two events whose order differs and matters.
+//  4. If it ends unequal on a key that none of these explains, nor any earlier
+//     split: its first shared fault.
+//
+// A split has healed once all the keys that it left different, and those that
+// the difference spread to, have been equal at a later match.
+//
+// Say a applies x, y, z to one key, and b applies y, x, z and gets x wrong. The
+// stretches are {x, y} and {z}. The records of x differ, so both are replayed,
+// and b's fails: that is the split. If z then makes the key equal, it has healed.
+//
+// The judge can be given whole logs, which is the oracle, or one match at a
+// time, which is what package pass does. No rule depends on which.
+package judge
+
+import (
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// Step is one thing that a lineage did.
+type Step struct {
+	Kind    StepKind
+	Sound   bool        // the reducer is known to reproduce the record
+	Dot     history.Dot // the event; zero for a check
+	N       uint64      // counts the lineage's records up to this one
+	At      history.Place
+	Payload uint64          // a hash
+	Uses    []Use           // in order of key; a Repeated or Seen step has one
+	Entry   *timeline.Entry // the record at At, if it is at hand
+}
+
+// StepKind is what a step did.
+type StepKind uint8
+
+// The kinds of step. The first three count as having the event.
+const (
+	Applied StepKind = iota
+	// Skipped is an event that the lineage never applies. At is its first descendant.
+	Skipped
+	// Lost is an event that it applied before its records begin.
+	Lost
+	// Repeated is an event that came again, and changed a key.
+	Repeated
+	// Seen is a key that a check or a harmless repeat didn't find as it was left.
+	Seen
+)
+
+// Floats reports whether a step belongs with the next use of its key, and not with an event.
+func (s *Step) Floats() bool { return s.Kind >= Repeated }
+
+// Use is one key of a step, with the lineage.Hash of its values.
+type Use struct {
+	_             struct{} `cbor:",toarray"`
+	Key           string
+	Before, After uint64
+	// Unlisted says that only another lineage's record has the key. The judge works that out for itself.
+	Unlisted bool
+}
+
+// Side is one of the two lineages, and its steps since their last match.
+type Side struct {
+	Steps []*Step
+	Later []*Step // that have been read, and belong to later matches
+	Owns  []Own
+	*Lineage
+}
+
+// Lineage is what the judge needs to know of one, apart from its steps.
+type Lineage struct {
+	At      history.Place // the last record that has been read
+	Matched uint64        // the greatest N that an earlier match took
+	Sum     uint64        // the running state hash at At, which drifts and checks don't move
+	Whole   bool          // its reducer can't be split by key
+	Root    Root
+	// Held has its values, as of the last match, for keys on which lineages differed there.
+	Held   map[string]lineage.Value
+	Hidden []Hidden
+
+	Cut  *history.Cut `cbor:"-"` // the events applied through At
+	Lost *history.Cut `cbor:"-"` // those from before a blind root, or nil
+}
+
+// Root is how a lineage began.
+type Root struct {
+	At     history.Place
+	Digest uint64 // of its cut
+	Sum    uint64 // of its state
+	Sight  Sight
+}
+
+// Sight says how much is known of what came before a root.
+type Sight uint8
+
+// From the most to the least.
+const (
+	Plain    Sight = iota // nothing that was captured is missing
+	Partial               // its cut and its state hash are known
+	Attached              // capture began in a running room
+	Gapped                // nothing says where the replica stands
+)
+
+// Hidden is a change that a check's hash showed, in keys that no record has named since.
+type Hidden struct {
+	N      uint64
+	At     history.Place
+	Since  history.Pos // the previous check
+	Change uint64
+	Unsure bool // it may be older than the lineage's records
+}
+
+// Own is the product's own state hash after a record.
+type Own struct {
+	Size, Digest uint64 // of the cut
+	Hash, Sum    uint64 // the product's, and the running one
+	N            uint64
+	At           history.Place
+}
+
+// Judge compares lineages. It is for one goroutine.
+type Judge struct {
+	Origins  *history.Origins
+	Forest   func() (*lineage.Forest, error) // called only when a step's own hashes aren't enough
+	Replayer *replay.Replayer
+	Limit    *history.Cut // the events in range; nil for all
+
+	// Cleared, if set, reports whether an earlier judge had a record in a stretch with no fault and no split.
+	Cleared func(history.Place) bool
+	// Judged, if set, is called after each stretch, with its steps if it had a fault or a split.
+	Judged func(suspects [2][]*Step)
+
+	err error // the first; what follows it is worthless, and harmless
+}
+
+// Match judges two lineages' steps up to a match, and returns the incidents that healed.
+func (j *Judge) Match(pair *Pair, sides [2]Side) ([]*Incident, error) {
+	c := newComparison(j, pair, sides)
+	c.judgeStretches()
+	c.compareOwns()
+	return c.closed(), j.err
+}
+
+// End judges what is left of two lineages, which is a match on the events that
+// both have. It returns all of the pair's incidents, healed or not.
+func (j *Judge) End(pair *Pair, sides [2]Side) ([]*Incident, error) {
+	c := newComparison(j, pair, sides)
+	c.final = true
+	c.judgeStretches()
+	c.compareOwns()
+	c.compareHidden()
+	c.compareSums()
+	return c.closed(), j.err
+}
+
+func (j *Judge) fail(err error) {
+	if j.err == nil {
+		j.err = err
+	}
+}
+
+// forest returns nil after an error.
+func (j *Judge) forest() *lineage.Forest {
+	if j.err != nil {
+		return nil
+	}
+	f, err := j.Forest()
+	j.fail(err)
+	return f
+}
+
+// Entry returns a step's record. Once Forest has been called, it is safe for concurrent use.
+func (j *Judge) Entry(step *Step) (*timeline.Entry, error) {
+	if step.Entry != nil {
+		return step.Entry, nil
+	}
+	f, err := j.Forest()
+	if err != nil {
+		return nil, err
+	}
+	return f.Entry(step.At)
+}
+
+// entry returns nil after an error.
+func (j *Judge) entry(step *Step, at history.Place) *timeline.Entry {
+	if step != nil && step.Entry != nil && j.err == nil {
+		return step.Entry
+	}
+	f := j.forest()
+	if f == nil {
+		return nil
+	}
+	e, err := f.Entry(at)
+	j.fail(err)
+	return e
+}
+
+func (j *Judge) recall(key string, before history.Place) lineage.Value {
+	f := j.forest()
+	if f == nil {
+		return lineage.Value{}
+	}
+	value, err := f.Recall(key, before)
+	j.fail(err)
+	return value
+}

@@ -1,0 +1,96 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"sort"
+)
+
+// judgeOrder replays an unequal stretch in both sides' orders. If that gives
+// different values, it turns one order into the other, and bisects for a swap of
+// two neighbours that changes the outcome.
+func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
+	var orders [2][]*event
+	cleared := !s.last && c.Cleared != nil
+	for side, steps := range s.steps {
+		for _, step := range steps {
+			if e := c.byDot[step.Dot]; step.Kind == Applied && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {
+				orders[side], cleared = append(orders[side], e), cleared && c.Cleared(step.At)
+			}
+		}
+	}
+	same := 0
+	for same < len(orders[0]) && orders[0][same] == orders[1][same] {
+		same++
+	}
+	if same == len(orders[0]) || cleared {
+		return
+	}
+	// The side is picked by its events, so that the answer is the same for every pair with these two orders.
+	side := 0
+	if c.Origins.ID(orders[0][same].dot).Compare(c.Origins.ID(orders[1][same].dot)) > 0 {
+		side = 1
+	}
+	start := map[*key]value{}
+	for _, k := range s.keys {
+		start[k] = k.start[side]
+	}
+	for _, step := range slices.Backward(s.steps[side]) { // a check may have shown a start by its hash alone
+		for i := range step.Uses {
+			if use := &step.Uses[i]; step.Kind == Applied && !use.Unlisted && found(step, use).equals(start[c.keys[use.Key]]) {
+				start[c.keys[use.Key]] = found(step, use)
+			}
+		}
+	}
+	run := func(from map[*key]value, order ...*event) map[*key]value {
+		state := maps.Clone(from)
+		for _, e := range order {
+			keys := s.replayKeys(e)
+			for i, after := range c.replay(e.steps[side], keys, pick(state, keys)) {
+				state[keys[i]] = after
+			}
+		}
+		return state
+	}
+	start = run(start, orders[side][:same]...)
+	a, b := orders[side][same:], orders[1-side][same:]
+	goal := pick(run(start, a...), s.keys)
+	reaches := func(order []*event) bool {
+		return len(differing(s.keys, goal, pick(run(start, order...), s.keys))) == 0
+	}
+	if reaches(b) {
+		return
+	}
+	// front is a's first n events, and then the rest in b's order.
+	front := func(n int) []*event {
+		return append(slices.Clone(a[:n]), slices.DeleteFunc(slices.Clone(b), func(e *event) bool { return n > 0 && e.steps[side].N <= a[n-1].steps[side].N })...)
+	}
+	n := sort.Search(len(a), func(n int) bool { return reaches(front(n)) }) - 1
+	if n < 0 {
+		return // the reducer isn't deterministic
+	}
+	from := front(n)
+	at := slices.Index(from, a[n])
+	moved := func(by int) []*event { return slices.Insert(slices.Delete(slices.Clone(from), at, at+1), at-by, a[n]) }
+	at -= sort.Search(at-n, func(by int) bool { return reaches(moved(by)) })
+	x, y, state := a[n], from[at], run(start, from[:at]...)
+	keys := s.keys
+	if len(keys) > widest {
+		keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return !slices.Contains(x.keys, k) && !slices.Contains(y.keys, k) })
+	}
+	split := c.about(x, Order, Neither, differing(keys, pick(run(state, x, y), keys), pick(run(state, y, x), keys)))
+	if len(split.Keys) == 0 {
+		return
+	}
+	with := c.about(y, Order, Neither, nil)
+	split.With, split.WithAt, split.From, split.Witnessed = with.ID, with.At, c.given(keys, pick(state, keys)), true
+	split.Replayed, v.splits = side, append(v.splits, split)
+}
+
+func pick(state map[*key]value, keys []*key) []value {
+	values := make([]value, len(keys))
+	for i, k := range keys {
+		values[i] = state[k]
+	}
+	return values
+}

@@ -1,0 +1,480 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+)
+
+// Split is one split between two lineages. It is never changed once it has been returned.
+type Split struct {
+	Kind Kind
+	// Side is the one at fault, or Neither.
+	Side int
+	// ID is the event. For a drift it is the one that showed it, if any did.
+	ID history.ID
+	// At is each side's record of the event. On the side at fault it is a skipped
+	// event's first descendant, the repeat of a duplicate, or what showed a drift.
+	At       [2]history.Place
+	With     history.ID       // Order: the other event
+	WithAt   [2]history.Place // Order
+	Replayed int              // Order: the side whose records, and so whose builds, show it
+	Since    [2]history.Pos   // drift: the nearest position before At that touches the key
+	Left     history.Place    // Drift: the record that left the key otherwise
+	Keys     []string
+	// From is a state in which the split shows, where the records don't hold one.
+	From []Given
+
+	// Unlisted has the keys that each side's record of the event lacks. If one is next found changed, it had drifted, and the event is innocent.
+	Unlisted [2][]string
+	Aside    bool   // see aside
+	Change   uint64 // Drift: what it added to the state hash
+
+	Shared     bool // the other side has such a fault too, and nothing else explains their difference
+	Witnessed  bool // the records show a split without the reducer
+	SameInputs bool // and from the same inputs
+}
+
+// Neither is the Side of a split in which the records convict nobody.
+const Neither = 2
+
+// Kind is what happened. Splits that one record shows rank in this order.
+type Kind uint8
+
+// The kinds of split.
+const (
+	// Earlier is a difference whose cause may lie before a blind root.
+	Earlier Kind = iota
+	// Untied says that two blind lineages can't be compared, since one lacks events that the other has lost.
+	Untied
+	// UnequalStart is two roots with the same cut and different states.
+	UnequalStart
+	Skip
+	Drift
+	Content
+	Misapplied
+	Disputed
+	Duplicate
+	Order
+	// OwnDrift is a difference in the product's own hashes alone.
+	OwnDrift
+	// Unexplained is a difference for which replay finds no cause.
+	Unexplained
+)
+
+// Given is one key of a state.
+type Given struct {
+	Key   string
+	Value []byte
+	State []byte // the whole state, if Value is its hash
+}
+
+// Shown is the record by which a split ranks.
+func (s *Split) Shown() history.Place {
+	if s.Side != Neither {
+		return s.At[s.Side]
+	}
+	places := slices.DeleteFunc([]history.Place{s.At[0], s.At[1], s.WithAt[0], s.WithAt[1]}, func(p history.Place) bool { return p.Replica == "" })
+	if len(places) == 0 {
+		return history.Place{}
+	}
+	return slices.MinFunc(places, ComparePlaces)
+}
+
+// ComparePlaces orders by replica, and then by position.
+func ComparePlaces(x, y history.Place) int {
+	return cmp.Or(strings.Compare(x.Replica, y.Replica), cmp.Compare(x.Pos, y.Pos))
+}
+
+// Compare is a fixed order of splits that follows each log's own.
+func (s *Split) Compare(other *Split) int {
+	return cmp.Or(ComparePlaces(s.Shown(), other.Shown()), cmp.Compare(s.Kind, other.Kind), s.ID.Compare(other.ID), s.With.Compare(other.With), slices.Compare(s.Keys, other.Keys))
+}
+
+// verdicts collects what one stretch shows.
+type verdicts struct {
+	splits []*Split
+	shared []*Split // faults that count only if nothing else explains an unequal end
+	// hypothetical says that the end was constructed with builds that differ, on inputs that one of them never had.
+	hypothetical bool
+}
+
+// judge finds a stretch's splits, and moves its keys to its end.
+func (c *comparison) judge(s *stretch) {
+	for _, k := range s.keys {
+		c.begin(s, k)
+	}
+	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
+	for side := range drifts {
+		for _, d := range drifts[side] {
+			if !c.final {
+				c.pair.Drifted[side] += d.found - d.left
+			}
+		}
+	}
+	unequal := slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) })
+	var v verdicts
+	for _, e := range s.events {
+		c.judgeEvent(s, e, unequal, &v)
+	}
+	if c.sight() == Gapped {
+		// Any event may be a repeat there, and any difference older. Only a wrong change is sure.
+		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
+			return split.Kind != Misapplied || !slices.ContainsFunc(c.byDot[c.Origins.Dot(split.ID)].steps[split.Side].Uses, func(u Use) bool { return u.Before != u.After })
+		})
+	} else if c.judgeFloats(s, drifts, &v); unequal && !s.blind {
+		c.judgeOrder(s, &v)
+	}
+	if unequal && len(v.splits) == 0 && !s.blind && c.sight() != Gapped {
+		c.judgeUnlisted(s, &v)
+	}
+	if v.hypothetical && len(v.splits) == 0 {
+		for _, k := range s.keys {
+			k.end[0].Known = k.end[0].equals(k.end[1])
+		}
+	}
+	c.follow(s, &v, unequal)
+	if c.Judged != nil {
+		var suspects [2][]*Step
+		if len(v.splits)+len(v.shared) > 0 {
+			suspects = s.steps
+		}
+		c.Judged(suspects)
+	}
+	for _, k := range s.keys {
+		for side, end := range k.end {
+			if k.now[side] = end; end.Known && k.start[side].Known {
+				c.moved[side] += end.Hash - k.start[side].Hash
+			} else if k.start[side].Known {
+				c.unsure = true
+			}
+		}
+	}
+}
+
+func (c *comparison) sight() Sight { return max(c.sides[0].Root.Sight, c.sides[1].Root.Sight) }
+
+func (c *comparison) about(e *event, kind Kind, side int, keys []string) *Split {
+	split := &Split{Kind: kind, Side: side, ID: c.Origins.ID(e.dot), Keys: keys}
+	for side, step := range e.steps {
+		if step != nil {
+			split.At[side] = step.At
+		}
+	}
+	return split
+}
+
+func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts) {
+	for side := range e.steps {
+		if !e.applied(side) {
+			if e.steps[side] != nil && e.applied(1-side) && !s.blind {
+				c.judgeSkip(e, side, v)
+			}
+			return
+		}
+	}
+	outputs := [2][]value{e.outputs(0), e.outputs(1)}
+	samePayload := e.steps[0].Payload == e.steps[1].Payload
+	sameInputs := samePayload && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	apart := differing(e.keys, outputs[0], outputs[1])
+	switch {
+	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1): // twins are clean under every reducer
+		return
+	case !s.last && c.Cleared != nil && c.Cleared(e.steps[0].At) && c.Cleared(e.steps[1].At):
+		return
+	}
+	wrong := [2][]string{c.wrong(e, 0), c.wrong(e, 1)}
+	for side, keys := range wrong {
+		if len(keys) == 0 {
+			continue
+		}
+		split := c.about(e, Misapplied, side, keys)
+		c.unlisted(split, e, side)
+		switch {
+		case len(wrong[1-side]) > 0 && (!sameInputs || len(apart) == 0):
+			v.shared = append(v.shared, split)
+		case !sameInputs:
+			v.splits = append(v.splits, split)
+		case len(wrong[1-side]) == 0 && c.steady(e, 1-side):
+			split.Witnessed, split.SameInputs = true, true
+			v.splits = append(v.splits, split)
+			return
+		}
+	}
+	switch {
+	case sameInputs && len(apart) > 0:
+		split := c.about(e, Disputed, Neither, apart)
+		c.unlisted(split, e, 0)
+		split.Witnessed, split.SameInputs = true, true
+		v.splits = append(v.splits, split)
+	case !samePayload:
+		if split := c.contrast(e, Content); split != nil {
+			v.splits = append(v.splits, split)
+		} else {
+			v.shared = append(v.shared, c.about(e, Content, Neither, apart))
+		}
+	case unequal && c.builds(e):
+		if split := c.contrast(e, Disputed); split != nil && s.last {
+			v.hypothetical = true
+		} else if split != nil {
+			v.shared = append(v.shared, split)
+		}
+	}
+}
+
+// judgeUnlisted looks for an event that should have touched a key which has come to differ, though neither side's record of it lists that key.
+func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
+	unexplained := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !k.end[0].differs(k.end[1]) || len(c.pair.on(k.name)) > 0 })
+	for _, e := range s.events {
+		narrow := len(e.keys)
+		for _, k := range unexplained[:min(len(unexplained), widest)] {
+			at, listed := slices.BinarySearchFunc(e.keys, k, func(x, y *key) int { return strings.Compare(x.name, y.name) })
+			if !listed && e.applied(0) && e.applied(1) {
+				e.keys = slices.Insert(e.keys, at, k)
+				for side, step := range e.steps {
+					e.inputs[side] = slices.Insert(e.inputs[side], at, value{Value: c.recall(k.name, step.At)})
+				}
+			}
+		}
+		if len(e.keys) > narrow {
+			c.judgeEvent(s, e, true, v)
+		}
+	}
+}
+
+// unlisted notes in a split the keys that a record of its event doesn't list, and the values that they were taken to have.
+func (c *comparison) unlisted(split *Split, e *event, inputs int) {
+	for _, k := range e.keys {
+		for side, step := range e.steps {
+			if step.Use(k.name) == nil {
+				split.Unlisted[side] = append(split.Unlisted[side], strings.Clone(k.name))
+			}
+		}
+	}
+	if len(split.Unlisted[0])+len(split.Unlisted[1]) > 0 {
+		split.From = c.given(e.keys, e.inputs[inputs])
+	}
+}
+
+// aside notes a drift that only a step out of range shows, on a key that differs. It is no
+// split of the range, but it may be why an event in range left that key alone.
+func (c *comparison) aside(side int, d drift) {
+	split := &Split{Kind: Drift, Side: side, Keys: []string{strings.Clone(d.key.name)}, Change: d.found - d.left, Witnessed: true, Aside: true}
+	split.At[side], split.Left = d.step.At, c.recall(d.key.name, d.step.At).At
+	if split.Since[side] = c.since(split.Left, d.step.At); d.step.Dot.Seq != 0 {
+		split.ID = c.Origins.ID(d.step.Dot)
+	}
+	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: split.Keys})
+}
+
+// wrong names the keys on which the reducer is seen not to give a side's record.
+func (c *comparison) wrong(e *event, side int) []string {
+	step := e.steps[side]
+	if step.Sound && e.lists(side) {
+		return nil
+	}
+	expected := c.replay(step, e.keys, e.inputs[side])
+	if rejected(expected) {
+		return names(e.keys)
+	}
+	return differing(e.keys, expected, e.outputs(side))
+}
+
+func names(keys []*key) []string {
+	names := make([]string, len(keys))
+	for i, k := range keys {
+		names[i] = k.name
+	}
+	return names
+}
+
+// steady reports whether the reducer gives a side's record time after time, so that it didn't by chance.
+func (c *comparison) steady(e *event, side int) bool {
+	for range 2 {
+		if !slices.EqualFunc(c.replay(e.steps[side], e.keys, e.inputs[side]), e.outputs(side), value.equals) {
+			return false
+		}
+	}
+	return true
+}
+
+// builds reports whether different builds of the reducer applied an event.
+func (c *comparison) builds(e *event) bool {
+	x, y := c.entry(e.steps[0], e.steps[0].At), c.entry(e.steps[1], e.steps[1].At)
+	return x != nil && y != nil && x.Build() != y.Build()
+}
+
+// contrast replays both records of an event on each side's inputs, and returns a split if their effects differ.
+func (c *comparison) contrast(e *event, kind Kind) *Split {
+	first := 0
+	if ComparePlaces(e.steps[0].At, e.steps[1].At) > 0 {
+		first = 1
+	}
+	for _, inputs := range [][]value{e.inputs[first], e.inputs[1-first]} {
+		x, y := c.replay(e.steps[0], e.keys, inputs), c.replay(e.steps[1], e.keys, inputs)
+		keys := differing(e.keys, x, y)
+		if rejected(x) != rejected(y) || len(keys) == 0 && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals) && !slices.ContainsFunc(x, func(v value) bool { return v.Known }) {
+			keys = differing(e.keys, e.outputs(0), e.outputs(1))
+		}
+		if len(keys) > 0 {
+			split := c.about(e, kind, Neither, keys)
+			split.From, split.Witnessed = c.given(e.keys, inputs), true
+			return split
+		}
+	}
+	return nil
+}
+
+func (c *comparison) judgeSkip(e *event, side int, v *verdicts) {
+	other := 1 - side
+	changed := differing(e.keys, e.inputs[other], e.outputs(other))
+	// It is tried on what the lineage held when it went on without it, which a later match may have moved past.
+	inputs, keys := slices.Clone(e.inputs[side]), changed
+	for i, k := range e.keys {
+		if at := e.steps[side].At; at != c.sides[side].Root.At && (inputs[i].step == nil || inputs[i].step.N >= e.steps[side].N) {
+			if left := (value{Value: c.recall(k.name, at)}); left.Known && !left.equals(inputs[i]) {
+				inputs[i] = left
+			}
+		}
+	}
+	if !slices.EqualFunc(inputs, e.inputs[other], value.equals) {
+		keys = differing(e.keys, inputs, c.replay(e.steps[other], e.keys, inputs))
+	}
+	split := c.about(e, Skip, side, keys)
+	if split.Witnessed = len(changed) > 0; len(keys) == 0 {
+		split.Keys, v.shared = changed, append(v.shared, split)
+	} else {
+		split.From, v.splits = c.given(e.keys, inputs), append(v.splits, split)
+	}
+	// Had it applied the event, it might have got it just as wrong.
+	if wrong := c.wrong(e, other); len(wrong) > 0 {
+		v.shared = append(v.shared, c.about(e, Misapplied, other, wrong))
+	}
+}
+
+func (c *comparison) given(keys []*key, values []value) []Given {
+	given := make([]Given, len(keys))
+	for i, k := range keys {
+		v := c.load(k.name, values[i])
+		state, _, err := c.Replayer.State(v)
+		c.fail(err)
+		given[i] = Given{Key: strings.Clone(k.name), Value: slices.Clone(v.Seen), State: slices.Clone(state)}
+	}
+	return given
+}
+
+// judgeFloats weighs each key's drifts, and each event's repeats on it, against the other side's.
+func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
+	type subject struct {
+		key      *key
+		repeated history.Dot
+	}
+	var subjects []subject
+	changes := map[subject]*[2][]drift{}
+	note := func(side int, about subject, change drift) {
+		if changes[about] == nil {
+			changes[about], subjects = new([2][]drift), append(subjects, about)
+		}
+		changes[about][side] = append(changes[about][side], change)
+	}
+	for side, steps := range s.steps {
+		for _, d := range drifts[side] {
+			note(side, subject{key: d.key}, d)
+		}
+		for _, step := range steps {
+			if step.Kind == Repeated && !s.outside[step] {
+				k := c.keys[step.Uses[0].Key]
+				note(side, subject{k, step.Dot}, drift{k, step, step.Uses[0].Before, step.Uses[0].After})
+			}
+		}
+	}
+	for _, about := range subjects {
+		both, k := changes[about], about.key
+		blame := func(side int, d drift) *Split { return c.blame(s, side, d, about.repeated.Seq != 0) }
+		// What both sides did alike before the stretch's first event only moves its start.
+		for len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && both[0][0].found == both[1][0].found &&
+			both[0][0].step == k.first[0] && both[1][0].step == k.first[1] && both[0][0].left == both[1][0].left {
+			for side := range both {
+				step := both[side][0].step
+				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
+			}
+		}
+		if len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && c.startsApart(both[0][0], both[1][0]) {
+			for side := range both {
+				step := both[side][0].step
+				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
+			}
+		}
+		for side, own := range both {
+			// A log with no opening restore may have begun with what the other side's restore gave.
+			if len(own) > 0 && about.repeated.Seq == 0 && c.begins(side, own[0]) && k.start[1-side].Known && k.start[1-side].Hash == own[0].found && len(c.pair.on(stateKey)) > 0 && len(c.pair.on(k.name)) == 0 {
+				c.explainRoots(k, nil)
+				k.start[side], both[side] = found(own[0].step, own[0].step.Use(k.name)), own[1:]
+			}
+		}
+		for side, own := range both {
+			others := both[1-side]
+			for _, d := range own {
+				twins := func(o drift) bool { return o.found == d.found }
+				rivals := func(o drift) bool {
+					return o.left == d.left && !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
+				}
+				switch {
+				case slices.ContainsFunc(others, twins):
+					v.shared = append(v.shared, blame(side, d))
+				case len(own) > len(others) && !slices.ContainsFunc(others, func(o drift) bool {
+					return !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
+				}),
+					slices.ContainsFunc(others, rivals):
+					v.splits = append(v.splits, blame(side, d))
+				case len(own) >= len(others):
+					v.shared = append(v.shared, blame(side, d))
+				}
+			}
+		}
+	}
+}
+
+// startsApart reports whether two drifts are only what logs with no opening restore first found in a key.
+func (c *comparison) startsApart(x, y drift) bool {
+	return c.begins(0, x) && c.begins(1, y)
+}
+
+func (c *comparison) begins(side int, d drift) bool {
+	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At
+}
+
+// blame makes a split of a drift or a repeat.
+func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
+	split := &Split{Kind: Duplicate, Side: side, Keys: []string{d.key.name}, Witnessed: true}
+	if split.At[side] = d.step.At; d.step.Dot.Seq != 0 {
+		split.ID = c.Origins.ID(d.step.Dot)
+	}
+	// The other side may have done the same before its records begin.
+	if k := d.key; s.blind || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
+		split.Kind = Earlier
+	} else if !repeat {
+		split.Change = d.found - d.left
+		split.Kind, split.Left = Drift, c.recall(k.name, d.step.At).At
+		split.Since[side] = c.since(split.Left, d.step.At)
+	}
+	return split
+}
+
+// since places an earlier record of a lineage in the log of a later one: if it lies in another, at the restore.
+func (c *comparison) since(earlier, later history.Place) history.Pos {
+	f := c.forest()
+	if f == nil || earlier.Replica == later.Replica {
+		return earlier.Pos
+	}
+	life := f.At(later)
+	for life.Source != nil && life.From.Replica == later.Replica {
+		life = life.Source
+	}
+	if life.Base == later.Pos {
+		return life.Base - 1
+	}
+	return life.Base
+}

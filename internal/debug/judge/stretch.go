@@ -1,0 +1,318 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+)
+
+// comparison is one call of the judge.
+type comparison struct {
+	*Judge
+	pair  *Pair
+	sides [2]Side
+	final bool
+	// unmatched says that one side has lost an event which the other lacks, so that no match is sure.
+	unmatched bool
+
+	events   []*event
+	byDot    map[history.Dot]*event
+	keys     map[string]*key
+	trailing []*key // with floats that no event follows
+	healed   []*Incident
+	moved    [2]uint64 // what the stretches added to each side's state hash
+	unsure   bool      // some end couldn't be worked out
+}
+
+// event is one id on both sides.
+type event struct {
+	dot    history.Dot
+	steps  [2]*Step   // nil where a side lacks it, or holds it from before its root
+	floats [2][]*Step // those that it is the next to follow on their key
+	keys   []*key     // that either side listed, in order
+	needs  []*event   // came before it on a shared key, on either side
+	lost   [2]bool
+	open   bool // it is in no match short of the end
+
+	order, low int // for finding stretches
+	placed     bool
+	inputs     [2][]value // for each of keys
+}
+
+type key struct {
+	name   string
+	first  [2]*Step // the first to list it
+	last   [2]*event
+	floats [2][]*Step // that no event follows yet
+	group  *key       // for joining the last stretches
+
+	begun      bool
+	now        [2]value // at the last match
+	start, end [2]value // of the stretch at hand
+	real       [2]value // as the records have it, during that
+	stretch    *stretch
+}
+
+// stretch is the steps from one match to the next.
+type stretch struct {
+	events  []*event   // in both lineages, and in range
+	steps   [2][]*Step // in order; the last stretches have those out of range too
+	keys    []*key
+	outside map[*Step]bool // the floats that are out of range
+	last    bool
+	blind   bool
+}
+
+func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
+	c := &comparison{Judge: j, pair: pair, sides: sides, byDot: map[history.Dot]*event{}, keys: map[string]*key{}}
+	for side := range sides {
+		for _, step := range sides[side].Steps {
+			c.take(side, step)
+		}
+	}
+	return c
+}
+
+func (c *comparison) take(side int, step *Step) {
+	var e *event
+	if !step.Floats() {
+		if e = c.byDot[step.Dot]; e == nil {
+			e = &event{dot: step.Dot}
+			c.byDot[step.Dot], c.events = e, append(c.events, e)
+		}
+		if e.lost[side] = step.Kind == Lost; !e.lost[side] {
+			e.steps[side] = step
+		}
+	}
+	merge := e != nil && len(e.keys) > 0
+	for _, use := range step.Uses {
+		if use.Unlisted {
+			continue
+		}
+		k := c.keys[use.Key]
+		if k == nil {
+			k = &key{name: use.Key}
+			c.keys[use.Key] = k
+		}
+		if k.first[side] = cmp.Or(k.first[side], step); e == nil {
+			k.floats[side], c.trailing = append(k.floats[side], step), append(c.trailing, k)
+		} else {
+			e.keys, e.floats[side], k.floats[side] = append(e.keys, k), append(e.floats[side], k.floats[side]...), nil
+		}
+	}
+	if merge {
+		slices.SortFunc(e.keys, func(x, y *key) int { return strings.Compare(x.name, y.name) })
+		e.keys = slices.Compact(e.keys)
+	}
+}
+
+func (e *event) has(side int) bool { return e.steps[side] != nil || e.lost[side] }
+
+func (e *event) applied(side int) bool { return e.steps[side] != nil && e.steps[side].Kind == Applied }
+
+func (c *comparison) inRange(e *event) bool {
+	return e.has(0) && e.has(1) && (c.Limit == nil || c.Limit.Has(e.dot))
+}
+
+// tie works out which events each one needs.
+func (c *comparison) tie() {
+	for side, s := range c.sides {
+		for _, step := range c.sides[1-side].Steps {
+			if e := c.byDot[step.Dot]; step.Kind == Applied && e.steps[side] == nil && s.Lost != nil && s.Lost.Has(e.dot) {
+				e.lost[side] = true
+				for _, k := range e.keys {
+					k.last[side] = e // all its records follow all that it has lost
+				}
+			}
+		}
+		for _, step := range s.Steps {
+			if step.Kind > Skipped {
+				continue
+			}
+			e := c.byDot[step.Dot]
+			for _, k := range e.keys {
+				if k.last[side] != nil {
+					e.needs = append(e.needs, k.last[side])
+				}
+				// A skip has no place of its own, so nothing waits for it.
+				if step.Kind == Applied {
+					k.last[side] = e
+				}
+			}
+		}
+		if c.final && s.Lost != nil {
+			c.unmatched = c.unmatched || !c.sides[1-side].Cut.Filled().Contains(s.Lost)
+		}
+	}
+}
+
+// judgeStretches takes the strongly connected events, by Tarjan's method, so that each stretch follows those that it needs.
+func (c *comparison) judgeStretches() {
+	c.tie()
+	var path, stack, open []*event
+	visited := 0
+	for _, root := range c.events {
+		for path = append(path, root); len(path) > 0 && c.err == nil; {
+			e := path[len(path)-1]
+			if e.order == 0 {
+				visited++
+				e.order, e.low, e.open, stack = visited, visited, !c.inRange(e), append(stack, e)
+			}
+			if len(e.needs) > 0 {
+				if need := e.needs[0]; need.order == 0 {
+					path = append(path, need)
+				} else if e.needs, e.open = e.needs[1:], e.open || need.open; !need.placed {
+					e.low = min(e.low, need.low)
+				}
+				continue
+			}
+			if path = path[:len(path)-1]; e.placed || e.low < e.order {
+				continue
+			}
+			at := len(stack) - 1
+			for stack[at] != e {
+				at--
+			}
+			members := stack[at:]
+			isOpen := slices.ContainsFunc(members, func(m *event) bool { return m.open })
+			for _, m := range members {
+				m.placed, m.open = true, isOpen
+			}
+			if stack = stack[:at]; isOpen {
+				open = append(open, members...)
+			} else {
+				c.judge(c.gather(new(stretch), members))
+			}
+		}
+	}
+	if c.final {
+		c.judgeLast(open)
+	}
+}
+
+func (c *comparison) gather(s *stretch, events []*event) *stretch {
+	for _, e := range events {
+		if c.inRange(e) {
+			s.events, s.blind = append(s.events, e), s.blind || e.lost[0] || e.lost[1]
+		}
+		for side, step := range e.steps {
+			if s.steps[side] = append(s.steps[side], e.floats[side]...); step != nil {
+				s.steps[side] = append(s.steps[side], step)
+			}
+		}
+		for _, k := range e.keys {
+			s.add(k)
+		}
+	}
+	for _, steps := range s.steps {
+		slices.SortStableFunc(steps, CompareSteps)
+	}
+	slices.SortFunc(s.keys, func(x, y *key) int { return strings.Compare(x.name, y.name) })
+	s.blind = s.blind || c.unmatched
+	return s
+}
+
+func (s *stretch) add(k *key) {
+	if k.stretch != s {
+		k.stretch, s.keys = s, append(s.keys, k)
+	}
+}
+
+// CompareSteps orders one lineage's steps. A skip comes before the record that shows it.
+func CompareSteps(x, y *Step) int {
+	rank := [...]int{Lost: 0, Skipped: 0, Seen: 1, Repeated: 2, Applied: 2}
+	return cmp.Or(cmp.Compare(x.N, y.N), rank[x.Kind]-rank[y.Kind])
+}
+
+// judgeLast ends one stretch for each group of keys that the remaining events tie together.
+func (c *comparison) judgeLast(open []*event) {
+	for _, e := range open {
+		for _, k := range e.keys {
+			if root, first := k.root(), e.keys[0].root(); root != first {
+				root.group = first
+			}
+		}
+	}
+	type group struct {
+		stretch
+		members []*event
+	}
+	var groups []*group
+	byRoot := map[*key]*group{}
+	groupOf := func(k *key) *group {
+		if byRoot[k.root()] == nil {
+			byRoot[k.root()] = &group{stretch: stretch{last: true, outside: map[*Step]bool{}}}
+			groups = append(groups, byRoot[k.root()])
+		}
+		return byRoot[k.root()]
+	}
+	for _, e := range open {
+		if len(e.keys) > 0 {
+			g := groupOf(e.keys[0])
+			g.members = append(g.members, e)
+		}
+	}
+	for _, k := range c.trailing {
+		for side, floats := range k.floats {
+			if k.floats[side] = nil; len(floats) > 0 {
+				g := groupOf(k)
+				g.add(k)
+				g.steps[side] = append(g.steps[side], floats...)
+			}
+		}
+	}
+	reach := c.reach()
+	for _, g := range groups {
+		s := c.gather(&g.stretch, g.members)
+		floats := false
+		for side, steps := range s.steps {
+			for _, step := range steps {
+				if step.Floats() {
+					s.outside[step] = s.outside[step] || !c.holds(side, step, reach)
+					floats = floats || !s.outside[step]
+				}
+			}
+		}
+		if floats || len(s.events) > 0 || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
+			c.judge(s)
+		}
+	}
+}
+
+func (k *key) root() *key {
+	root := k
+	for root.group != nil {
+		root = root.group
+	}
+	for k != root {
+		k, k.group = k.group, root
+	}
+	return root
+}
+
+// reach returns for each side the N before which a repeat or a check is in range: it
+// comes before an event that is, or before all that aren't.
+func (c *comparison) reach() (reach [2]uint64) {
+	for side, s := range c.sides {
+		lastIn, firstOut := s.Matched, ^uint64(0)
+		for _, step := range s.Steps {
+			if step.Kind == Applied && c.inRange(c.byDot[step.Dot]) {
+				lastIn = max(lastIn, step.N)
+			} else if step.Kind == Applied {
+				firstOut = min(firstOut, step.N)
+			}
+		}
+		reach[side] = max(lastIn, firstOut)
+	}
+	return reach
+}
+
+func (c *comparison) holds(side int, float *Step, reach [2]uint64) bool {
+	known := float.Kind == Seen || c.sides[1-side].Cut.Reaches(float.Dot) && (c.Limit == nil || c.Limit.Has(float.Dot))
+	if e := c.byDot[float.Dot]; float.Kind == Repeated && e != nil {
+		known = c.inRange(e)
+	}
+	return known && float.N < reach[side]
+}

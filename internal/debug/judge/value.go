@@ -1,0 +1,324 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+)
+
+// widest is the most keys of a stretch that a replay is given beyond its event's own.
+// Without a bound, a long stretch would cost its events times its keys.
+const widest = 256
+
+// value is a key's value: its hash, and where to find its bytes if a replay needs them.
+type value struct {
+	lineage.Value
+	step    *Step // the one at At, if known
+	assumed bool  // no record of this side has shown it
+	made    *replay.Value
+}
+
+func found(step *Step, use *Use) value {
+	return value{Value: lineage.Value{Hash: use.Before, At: step.At, Known: true, Found: step.Kind != Seen || step.Dot.Seq != 0}, step: step}
+}
+
+func left(step *Step, use *Use) value {
+	if step.Kind == Seen {
+		return found(step, use)
+	}
+	return value{Value: lineage.Value{Hash: use.After, At: step.At, Known: true}, step: step}
+}
+
+func (v value) equals(other value) bool  { return v.Known && other.Known && v.Hash == other.Hash }
+func (v value) differs(other value) bool { return v.Known && other.Known && v.Hash != other.Hash }
+
+// Use returns nil unless the step's record lists the key.
+func (s *Step) Use(key string) *Use {
+	i, ok := s.find(key)
+	if !ok || s.Uses[i].Unlisted {
+		return nil
+	}
+	return &s.Uses[i]
+}
+
+// Ties reports whether any record of the step's event lists the key.
+func (s *Step) Ties(key string) bool {
+	_, ok := s.find(key)
+	return ok
+}
+
+func (s *Step) find(key string) (int, bool) {
+	return slices.BinarySearchFunc(s.Uses, key, func(u Use, key string) int { return strings.Compare(u.Key, key) })
+}
+
+// begin finds a key's values at the last match. Where the sides were equal there,
+// the pass has forgotten the key, and two first uses that agree stand for it.
+func (c *comparison) begin(st *stretch, k *key) {
+	if k.begun {
+		return
+	}
+	k.begun = true
+	var first [2]value
+	for side, step := range k.first {
+		if step != nil && step.Kind != Seen {
+			first[side] = found(step, step.Use(k.name))
+		}
+	}
+	for side, s := range c.sides {
+		switch held, ok := s.Held[k.name]; {
+		case ok:
+			k.now[side] = value{Value: held}
+		case c.hasLost(side, k): // it is unknown until a record shows it
+		case first[side].equals(first[1-side]) && !c.pair.Unsettled(), first[side].Known && c.hasLost(1-side, k):
+			k.now[side] = first[side]
+		case k.first[side] != nil:
+			k.now[side] = value{Value: c.recall(k.name, k.first[side].At)}
+		default:
+			if f := c.forest(); f != nil {
+				left, err := s.Unused(f, k.name)
+				k.now[side] = value{Value: left}
+				c.fail(err)
+			}
+		}
+	}
+	// A blind lineage that passes a key over shows nothing of it, and is taken to hold what the other does.
+	for side, first := range k.first {
+		if !k.now[side].Known && !c.hasLost(side, k) && (first == nil || !slices.Contains(st.steps[side], first)) {
+			k.now[side] = k.now[1-side]
+			k.now[side].assumed = true
+		}
+	}
+}
+
+// Next returns the first of the Later steps that lists a key, or nil.
+func (s Side) Next(key string) *Step {
+	if i := slices.IndexFunc(s.Later, func(step *Step) bool { return step.Use(key) != nil }); i >= 0 {
+		return s.Later[i]
+	}
+	return nil
+}
+
+// Unused finds the value of a key that none of Steps lists.
+func (s Side) Unused(f *lineage.Forest, key string) (lineage.Value, error) {
+	next := s.Next(key)
+	if next == nil {
+		return f.Left(key, s.At)
+	}
+	return f.Recall(key, next.At)
+}
+
+// hasLost reports whether the first event that the other side applied to a key is one that this side has lost.
+func (c *comparison) hasLost(side int, k *key) bool {
+	step := k.first[1-side]
+	return step != nil && step.Kind == Applied && c.byDot[step.Dot].lost[side]
+}
+
+func (c *comparison) load(key string, v value) replay.Value {
+	switch {
+	case v.made != nil:
+		return *v.made
+	case !v.Known:
+		return replay.Value{Status: replay.Unsure}
+	case v.Hash == 0:
+		return replay.Value{}
+	}
+	e := c.entry(v.step, v.At)
+	if e == nil {
+		return replay.Value{Status: replay.Unsure}
+	}
+	i, listed := slices.BinarySearchFunc(e.Changes, key, func(c history.Change, key string) int { return strings.Compare(c.Key, key) })
+	switch {
+	case !listed:
+		return replay.Value{Status: replay.Unsure}
+	case v.Found:
+		return replay.BeforeKey(e, i)
+	}
+	after, err := c.Replayer.AfterKey(e, i)
+	c.fail(err)
+	return after
+}
+
+// replay applies a step's event to some keys' values. The result is unknown if the reducer can't say.
+func (c *comparison) replay(step *Step, keys []*key, before []value) []value {
+	after := make([]value, len(keys))
+	e := c.entry(step, step.At)
+	if e == nil {
+		return after
+	}
+	inputs := make([]replay.Value, len(keys))
+	for i, k := range keys {
+		inputs[i] = c.load(k.name, before[i])
+	}
+	outputs, err := c.Replayer.Apply(replay.Rekey(e, names(keys)), inputs)
+	c.fail(err)
+	for i := range outputs {
+		after[i] = value{Value: lineage.Value{Hash: lineage.Hash(keys[i].name, outputs[i].Seen), Known: outputs[i].Status == replay.Sure}, made: &outputs[i]}
+	}
+	return after
+}
+
+// rejected reports whether a replay failed because the reducer doesn't understand the event.
+func rejected(after []value) bool {
+	return len(after) > 0 && after[0].made != nil && after[0].made.Status == replay.Rejected
+}
+
+// replayKeys returns the keys that an event is replayed on where its inputs are
+// not the recorded ones, since it may then touch others.
+func (s *stretch) replayKeys(e *event) []*key {
+	if len(s.keys) > widest {
+		return e.keys
+	}
+	return s.keys
+}
+
+// differing names the keys on which two lists of values are known to differ.
+func differing(keys []*key, x, y []value) (names []string) {
+	for i, k := range keys {
+		if x[i].differs(y[i]) {
+			names = append(names, k.name)
+		}
+	}
+	return names
+}
+
+// lists reports whether a side's record of an event has all its keys.
+func (e *event) lists(side int) bool {
+	return !slices.ContainsFunc(e.keys, func(k *key) bool { return e.steps[side].Use(k.name) == nil })
+}
+
+// outputs returns what a side recorded for an event's keys. One that it didn't list is unchanged.
+func (e *event) outputs(side int) []value {
+	after := slices.Clone(e.inputs[side])
+	for i, k := range e.keys {
+		if use := e.steps[side].Use(k.name); use != nil {
+			after[i] = left(e.steps[side], use)
+		}
+	}
+	return after
+}
+
+// drift is a key that a step didn't find as it was left.
+type drift struct {
+	key         *key
+	step        *Step
+	left, found uint64
+}
+
+// walk follows one side through a stretch. It notes each event's inputs and each
+// key's end, and returns the drifts. Steps out of range are left out of the ends,
+// and whatever they touched is replayed without them.
+func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
+	bent := 0 // keys whose end is not what the records have
+	set := func(k *key, real, end value) {
+		if k.real[side].Value != k.end[side].Value && !k.real[side].equals(k.end[side]) {
+			bent--
+		}
+		if k.real[side], k.end[side] = real, end; real.Value != end.Value && !real.equals(end) {
+			bent++
+		}
+	}
+	for _, k := range s.keys {
+		k.start[side], k.real[side], k.end[side] = k.now[side], k.now[side], k.now[side]
+	}
+	for _, e := range s.events {
+		for _, k := range e.keys {
+			if e.lost[side] {
+				k.start[side], k.real[side], k.end[side] = value{}, value{}, value{}
+			}
+		}
+	}
+	for _, step := range s.steps[side] {
+		e := c.byDot[step.Dot]
+		counts := !s.outside[step] && (step.Floats() || c.inRange(e))
+		for i := range step.Uses {
+			use := &step.Uses[i]
+			if use.Unlisted {
+				continue
+			}
+			k, real := c.keys[use.Key], found(step, use)
+			switch was, end := k.real[side], k.end[side]; {
+			case !was.Known || was.assumed:
+				k.start[side] = real
+				set(k, real, real)
+			case was.Hash == real.Hash && was.equals(end):
+				if k.start[side].Value == was.Value && k.start[side].made == nil {
+					k.start[side] = real // a whole state is cheaper to find before a record than after one
+				}
+				set(k, real, real)
+			case was.Hash == real.Hash:
+				set(k, real, end)
+			case !counts:
+				if len(c.pair.on(k.name)) > 0 || len(s.events) > 0 {
+					c.aside(side, drift{k, step, was.Hash, real.Hash})
+				}
+				set(k, real, end)
+			case was.equals(end):
+				drifts = append(drifts, drift{k, step, was.Hash, real.Hash})
+				set(k, real, real)
+			default: // nothing says on which side of the cut it drifted
+				drifts = append(drifts, drift{k, step, was.Hash, real.Hash})
+				set(k, real, value{})
+			}
+		}
+		var keys []*key
+		var ends []value
+		if !step.Floats() && counts {
+			e.inputs[side] = make([]value, len(e.keys))
+			for i, k := range e.keys {
+				e.inputs[side][i] = k.real[side]
+			}
+			if step.Kind == Applied && bent > 0 {
+				keys, ends = c.construct(s, side, e)
+			}
+		}
+		for i := range step.Uses {
+			if use := &step.Uses[i]; !use.Unlisted {
+				k, real := c.keys[use.Key], left(step, use)
+				switch end := k.end[side]; {
+				case !counts || step.Kind == Seen:
+					set(k, real, end)
+				case end.equals(k.real[side]):
+					set(k, real, real)
+				default:
+					set(k, real, value{})
+				}
+			}
+		}
+		for i, k := range keys {
+			set(k, k.real[side], ends[i])
+		}
+	}
+	return drifts
+}
+
+// construct replays an event on the values that it would have found without the events out of range.
+func (c *comparison) construct(s *stretch, side int, e *event) ([]*key, []value) {
+	var keys []*key
+	var inputs []value
+	bent := false
+	for _, k := range s.replayKeys(e) {
+		// A key that the event never touched is no reason to give up on it.
+		if k.end[side].Known || slices.Contains(e.keys, k) {
+			keys, inputs, bent = append(keys, k), append(inputs, k.end[side]), bent || !k.end[side].equals(k.real[side])
+		}
+	}
+	switch {
+	case !bent:
+		return nil, nil
+	case !c.reproduces(e, side): // nobody can say what a bug does from another input
+		return e.keys, make([]value, len(e.keys))
+	}
+	return keys, c.replay(e.steps[side], keys, inputs)
+}
+
+// reproduces reports whether the reducer is seen to give a side's record of an event.
+func (c *comparison) reproduces(e *event, side int) bool {
+	step := e.steps[side]
+	if step.Sound && e.lists(side) {
+		return true
+	}
+	return slices.EqualFunc(c.replay(step, e.keys, e.inputs[side]), e.outputs(side), value.equals)
+}

@@ -1,0 +1,236 @@
+// Package lineage traces each state in a room back to the records that led to it.
+//
+// A restore or a gap cuts a log into lives. A life that began with a restore
+// continues the life that its snapshot came from, so the lives form a forest,
+// and a lineage is a path from a root:
+//
+//	a ──●──●──●──●──●──●──▶        b2's lineage is b's first two
+//	b ──●──●──●──╳                 records, and then its own.
+//	       └─ b2 ──●──●──▶
+//
+// A root that isn't the empty state is blind: its history is expired, lost in
+// a gap or was never captured, and it starts from a cut and a state hash.
+package lineage
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// Forest is a room's lives. It is for one goroutine.
+type Forest struct {
+	Room  *timeline.Room
+	Lives []*Life // in order of replica and position
+	// Recalled remembers by key the answers of Left that were costly, and may be given those of an earlier forest.
+	Recalled map[string][]Recollection
+
+	logs map[string][]*Life
+}
+
+// Life is a whole part of one log, in which the cut only grows.
+type Life struct {
+	*timeline.Life
+	Link
+	Source *Life   // where its snapshot came from; nil for a root
+	Copies []*Life // the lives whose source it is, in order of From
+
+	// Stop is the last position that a query needs, once Need has been called.
+	Stop   history.Pos
+	Needed bool
+	// Compared says that the query asks about the state at Stop, and not only about copies.
+	Compared bool
+
+	reached *history.Progress
+	restore *timeline.Entry
+	cut     *history.Cut // the restore's
+	scanned history.Pos  // by Recall
+	uses    *useIndex
+}
+
+// Grow builds the forest. Known links, from Links, save it the reading. A link
+// that is new or has changed gets the given version.
+func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
+	f := &Forest{Room: room, Recalled: map[string][]Recollection{}, logs: map[string][]*Life{}}
+	links := make(map[history.Place]Link, len(known))
+	for _, link := range known {
+		links[link.Begins] = link
+	}
+	for _, log := range room.Logs {
+		lives, err := livesOf(log, links)
+		if err != nil {
+			return nil, err
+		}
+		for _, life := range lives {
+			f.logs[log.Replica] = append(f.logs[log.Replica], &Life{Life: life, Link: Link{Begins: history.Place{Replica: log.Replica, Pos: life.Base}}})
+		}
+		f.Lives = append(f.Lives, f.logs[log.Replica]...)
+	}
+	if err := f.link(links, version); err != nil {
+		return nil, err
+	}
+	for _, life := range f.Lives {
+		if life.Source != nil {
+			life.Source.Copies = append(life.Source.Copies, life)
+		}
+	}
+	for _, life := range f.Lives {
+		slices.SortStableFunc(life.Copies, func(x, y *Life) int { return cmp.Compare(x.From.Pos, y.From.Pos) })
+	}
+	return f, nil
+}
+
+// livesOf also begins a life at the check which says where a replica stands after a gap.
+func livesOf(log *timeline.Log, known map[history.Place]Link) ([]*timeline.Life, error) {
+	lives, restores := log.Lives(log.End), len(log.Restores)
+	for _, life := range lives {
+		if !life.FollowsGap() {
+			continue
+		}
+		pos, err := firstCut(life, known)
+		if err != nil {
+			return nil, err
+		} else if pos != 0 {
+			log.Restores = append(slices.Clip(log.Restores), pos)
+		}
+	}
+	if len(log.Restores) == restores {
+		return lives, nil
+	}
+	slices.Sort(log.Restores)
+	return log.Lives(log.End), nil
+}
+
+func firstCut(life *timeline.Life, known map[history.Place]Link) (history.Pos, error) {
+	for at := range known {
+		if at.Replica == life.Log.Replica && at.Pos > life.Base && at.Pos <= life.End {
+			return at.Pos, nil
+		}
+	}
+	if last, err := life.Last(); err != nil || last.Gapped {
+		return 0, err
+	}
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		if err != nil {
+			return 0, err
+		} else if e.Kind == history.Check && len(e.Extra.Cut) > 0 {
+			return e.Pos, nil
+		}
+	}
+	return 0, nil
+}
+
+// Of returns a replica's lives, in order.
+func (f *Forest) Of(replica string) []*Life { return f.logs[replica] }
+
+// At returns the life that holds a place or begins just after it, or nil.
+func (f *Forest) At(at history.Place) *Life {
+	lives := f.logs[at.Replica]
+	i := sort.Search(len(lives), func(i int) bool { return lives[i].End >= at.Pos })
+	if i == len(lives) || lives[i].Base > at.Pos {
+		return nil
+	}
+	return lives[i]
+}
+
+// Entry reads the record at a place.
+func (f *Forest) Entry(at history.Place) (*timeline.Entry, error) {
+	log, err := f.Log(at.Replica)
+	if err != nil {
+		return nil, err
+	}
+	return log.At(at.Pos)
+}
+
+// Log finds a replica's log.
+func (f *Forest) Log(replica string) (*timeline.Log, error) {
+	if lives := f.logs[replica]; len(lives) > 0 {
+		return lives[0].Log, nil
+	}
+	return f.Room.Log(replica)
+}
+
+// Need has a query read a life through a position, and with it all that it rests on.
+func (life *Life) Need(through history.Pos) {
+	for ; life != nil; life, through = life.Source, life.From.Pos {
+		known := life.Needed
+		if life.Needed, life.Stop = true, max(life.Stop, life.Base, through); known {
+			return
+		}
+	}
+}
+
+// Root is the life at which this one's lineage begins.
+func (life *Life) Root() *Life {
+	for life.Source != nil {
+		life = life.Source
+	}
+	return life
+}
+
+// Restarts reports whether the life only goes on from its replica's previous record.
+func (life *Life) Restarts() bool {
+	return life.Source != nil && life.From.Replica == life.Begins.Replica && life.From.Pos+1 == life.Base
+}
+
+// Place is a position in the life's log.
+func (life *Life) Place(pos history.Pos) history.Place {
+	return history.Place{Replica: life.Begins.Replica, Pos: pos}
+}
+
+// Through reports whether this life's lineage, as far as pos, holds the record at a place.
+func (life *Life) Through(pos history.Pos, at history.Place) bool {
+	for ; life != nil; life, pos = life.Source, life.From.Pos {
+		if life.Begins.Replica == at.Replica && life.Base <= at.Pos && at.Pos <= pos {
+			return true
+		}
+	}
+	return false
+}
+
+// Ahead reports whether a test holds for the first and last cuts of this life,
+// or of a needed one that goes on from a later position of it.
+func (life *Life) Ahead(pos history.Pos, test func(first, last *history.Cut) bool) (bool, error) {
+	first, err := life.First()
+	if err != nil {
+		return false, err
+	}
+	last, err := life.Reached()
+	if err != nil || test(first.Cut, last.Cut) {
+		return err == nil, err
+	}
+	for _, next := range life.Copies {
+		if next.Needed && next.From.Pos >= pos {
+			if found, err := next.Ahead(0, test); found || err != nil {
+				return found, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// Reached returns the progress at Stop. The caller must not change it.
+func (life *Life) Reached() (_ *history.Progress, err error) {
+	if life.Stop == life.End {
+		return life.Last()
+	}
+	if life.reached == nil || life.reached.Pos != life.Stop {
+		life.reached, err = life.Log.ProgressAt(life.Stop)
+	}
+	return life.reached, err
+}
+
+// Heir returns the needed life that only goes on from this one's last record, or nil.
+func (life *Life) Heir() *Life {
+	for _, next := range slices.Backward(life.Copies) {
+		if next.From.Pos < life.End {
+			break
+		} else if next.Needed && next.Restarts() {
+			return next
+		}
+	}
+	return nil
+}

@@ -1,0 +1,433 @@
+package lineage
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Link says how a life began. The sweeper stores links, so that a query needn't read every restore.
+type Link struct {
+	Begins  history.Place // the life's Base
+	From    history.Place // where its snapshot was taken, even if that is missing; zero if nowhere
+	Sourced bool          // From could be read
+	Size    uint64        // the events that it began with
+	// Attached says that capture began in a running room, with no cut to say where.
+	Attached bool
+	// Inferred links were worked out from the other logs, and are again when those gain a record of a cut as small as Near.
+	Inferred bool
+	Near     uint64
+	// Reach counts the events that the life had heard of at ReachedAt.
+	Reach     uint64
+	ReachedAt history.Pos
+	Version   uint64 // with which Grow was called when From or Attached last changed
+}
+
+// Links lists the forest's links, for a later Grow.
+func (f *Forest) Links() []Link {
+	links := make([]Link, len(f.Lives))
+	for i, life := range f.Lives {
+		links[i] = life.Link
+	}
+	return links
+}
+
+func (f *Forest) link(known map[history.Place]Link, version uint64) error {
+	var unknown []*Life
+	for _, life := range f.Lives {
+		if link, ok := known[life.Begins]; ok && (link.Sourced || link.From.Replica == "" || f.At(link.From) == nil) {
+			life.Link = link
+		} else {
+			life.Version, unknown = version, append(unknown, life)
+		}
+	}
+	if err := each(unknown, f.readStart); err != nil {
+		return err
+	}
+	frontier := ^uint64(0) // no record is new below this size
+	for _, life := range f.Lives {
+		if f.attach(life); life.ReachedAt != life.End || life.Version == version {
+			frontier = min(frontier, max(life.Reach, life.Size))
+		}
+	}
+	open := slices.DeleteFunc(slices.Clone(f.Lives), func(life *Life) bool {
+		return !life.Inferred || life.Start != timeline.Restored && life.Start != timeline.Born || life.Near < frontier
+	})
+	if len(open) == 0 {
+		return nil
+	}
+	if err := each(f.Lives, (*Life).Measure); err != nil {
+		return err
+	}
+	for _, life := range open {
+		life.Source = nil
+	}
+	slices.SortStableFunc(open, func(x, y *Life) int { return cmp.Compare(x.Size, y.Size) })
+	for _, life := range open {
+		before := life.Link
+		if err := f.infer(life); err != nil {
+			return err
+		}
+		if f.attach(life); life.From != before.From || life.Attached != before.Attached {
+			life.Version = version
+		}
+	}
+	return nil
+}
+
+func each(lives []*Life, do func(*Life) error) error {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for _, life := range lives {
+		group.Go(func() error { return do(life) })
+	}
+	return group.Wait()
+}
+
+// attach follows a life's link, unless that leads in a circle.
+func (f *Forest) attach(life *Life) {
+	if from := f.At(life.From); life.From.Replica != "" && life.Start == timeline.Restored && from != nil && from.Root() != life {
+		life.Source, life.Sourced = from, true
+	}
+}
+
+// Measure brings Reach up to date.
+func (life *Life) Measure() error {
+	if life.ReachedAt == life.End && life.End != 0 {
+		return nil
+	}
+	last, err := life.Last()
+	if err == nil {
+		life.Reach, life.ReachedAt = last.Cut.Filled().Size(), life.End
+	}
+	return err
+}
+
+// readStart links a life as far as its own records can. It changes no other life.
+func (f *Forest) readStart(life *Life) error {
+	if life.Start != timeline.Restored && life.Start != timeline.Born {
+		first, err := life.First()
+		if err == nil {
+			life.Size = first.Cut.Size()
+		}
+		return err
+	}
+	if err := life.readRestore(); err != nil {
+		return err
+	}
+	if life.Size, life.Near = life.cut.Size(), life.cut.Size(); life.Size == 0 {
+		before, err := life.firstAncestors()
+		if life.Inferred = before.HasHoles() || life.End == life.Base; err != nil || life.restore == nil || life.Inferred && life.restore.Extra.From.Pos == 0 {
+			return err
+		}
+	}
+	// A `from` that fits settles it, and so does a plain restart.
+	from, named := life.restore.Extra.From, true
+	if _, err := f.Log(from.Replica); err != nil || from.Replica == life.Begins.Replica && from.Pos >= life.Base {
+		from, named = life.Place(life.Base-1), false
+	}
+	donor := f.At(from)
+	if donor == nil || donor == life || donor.FollowsGap() {
+		life.Inferred = !named
+		if named {
+			life.From = from
+		}
+		return nil
+	}
+	held, err := donor.Log.ProgressAt(from.Pos)
+	if err != nil {
+		return err
+	}
+	fit, err := life.fit(donor, held)
+	if life.Inferred = !fit.state && !(named && fit.cut > claimsMore) || fit.cut == 0 || !named && fit.cut == claimsMore; !life.Inferred {
+		life.From = from
+	}
+	return err
+}
+
+func (life *Life) readRestore() (err error) {
+	if life.cut != nil {
+		return nil
+	}
+	var encoded []byte
+	if life.Start == timeline.Restored {
+		if life.restore, err = life.Log.At(life.Base); err != nil {
+			return err
+		}
+		// A copy, or thousands of restores would each pin a block.
+		record, extra := *life.restore.Record, *life.restore.Extra
+		encoded, record.Changes, extra.Cut, extra.Snapshot = extra.Cut, nil, nil, nil
+		if extra.Whole && len(life.restore.Changes) > 0 {
+			record.Changes = []history.Change{{Key: history.WholeKey, After: bytes.Clone(life.restore.Changes[0].After)}}
+		}
+		record.Extra, life.restore = &extra, &timeline.Entry{Record: &record}
+	}
+	life.cut, err = history.ReadCut(life.Log.Room.Origins, encoded)
+	return err
+}
+
+// firstAncestors returns a cut whose holes are what the life's first event follows.
+func (life *Life) firstAncestors() (*history.Cut, error) {
+	before := history.NewCut(life.Log.Room.Origins)
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		if err != nil {
+			return before, err
+		} else if e.Kind == history.Event {
+			before.Mention(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
+			for _, parent := range e.ParentDots {
+				before.Mention(parent)
+			}
+			break
+		}
+	}
+	return before, nil
+}
+
+// fit is how well a place in some life suits a restore as its source.
+type fit struct {
+	state bool
+	cut   int
+}
+
+// How a restore's cut compares with a possible source's.
+const (
+	claimsMore  = 1 + iota // than the source has heard of
+	claimsHoles            // as a replica does that skipped an event unawares
+	sameCut
+)
+
+func (life *Life) fit(donor *Life, held *history.Progress) (fit fit, err error) {
+	switch {
+	case !life.cut.Contains(held.Cut):
+		return fit, nil
+	case held.Cut.Contains(life.cut):
+		fit.cut = sameCut
+	case held.Cut.Filled().Contains(life.cut):
+		fit.cut = claimsHoles
+	default:
+		fit.cut = claimsMore
+	}
+	fit.state = held.State == life.restore.Extra.State
+	claimed, whole, err := life.wholeHash()
+	if err != nil {
+		return fit, err
+	}
+	left, err := donor.lastHash(held.Pos)
+	if whole {
+		fit.state = left.Known && left.Hash == Hash(history.WholeKey, claimed)
+	} else if left.Known { // with nothing better to go by, a state given under the whole key may tell the sources apart
+		fit.state = left.Hash == life.restore.Extra.State.Lo
+	}
+	return fit, err
+}
+
+// lastHash returns the product's own hash of a life's whole state at a position, as far as the life itself shows it.
+func (life *Life) lastHash(through history.Pos) (Value, error) {
+	for e, err := range life.Log.Backward(life.first(), through) {
+		if err != nil {
+			return Value{}, err
+		} else if states(e, history.WholeKey) {
+			return Value{Hash: Hash(history.WholeKey, e.Changes[0].After), Known: true}, nil
+		} else if e.Kind == history.Event {
+			return Value{}, nil
+		}
+	}
+	for e, err := range life.Log.Scan(through+1, min(through+1, life.End)) {
+		if err != nil || e.Kind != history.Event || !e.Whole() {
+			return Value{}, err
+		}
+		return Value{Hash: Hash(history.WholeKey, e.Changes[0].Before), Known: true}, nil
+	}
+	return Value{}, nil
+}
+
+// wholeHash returns the product's own hash of a restored state, in a log of whole records.
+func (life *Life) wholeHash() (hash []byte, whole bool, err error) {
+	if len(life.restore.Changes) > 0 {
+		return life.restore.Changes[0].After, true, nil
+	}
+	if life.End == life.Base {
+		return nil, false, nil
+	}
+	next, err := life.Log.At(life.Base + 1)
+	if err != nil || next.Kind != history.Event || !next.Whole() {
+		return nil, false, err
+	}
+	return next.Changes[0].Before, true, nil
+}
+
+// infer finds the source of a restore that names none, or none that fits.
+func (f *Forest) infer(life *Life) error {
+	if err := life.readRestore(); err != nil {
+		return err
+	}
+	life.From, life.Attached = history.Place{}, false
+	if life.cut.Size() == 0 {
+		attached, err := f.beganLate(life)
+		if life.Attached = attached; err != nil || attached || life.restore == nil {
+			return err
+		}
+	}
+	type choice struct {
+		donor *Life
+		pos   history.Pos
+		fit
+	}
+	var choices []choice
+	size := life.cut.Size()
+	for _, donor := range f.Lives {
+		own := donor.Log == life.Log
+		if donor.Size > size || donor.Reach < size && !own || own && donor.Base >= life.Base || donor.FollowsGap() || donor.Root() == life {
+			continue
+		}
+		if donor.Reach < size && donor.End+1 != life.Base {
+			continue
+		}
+		pos, fit, err := life.bestIn(donor)
+		if err != nil {
+			return err
+		}
+		// Two restores at one cut may differ without either being the other's source.
+		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base {
+			choices = append(choices, choice{donor, pos, fit})
+		}
+	}
+	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't.
+	for i := 0; i < len(choices) && !slices.ContainsFunc(choices, func(c choice) bool { return c.state && c.cut > claimsMore }); i++ {
+		state, err := f.StateAt(choices[i].donor.Place(choices[i].pos))
+		if err != nil {
+			return err
+		}
+		choices[i].state = choices[i].state || state.Complete && state.Sum() == life.restore.Extra.State.Lo
+	}
+	if len(choices) == 0 {
+		return nil
+	}
+	merits := func(c choice) []int {
+		loose := c.cut == claimsMore
+		return []int{count(c.state && !loose), count(c.state), count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.pos > c.donor.Base)}
+	}
+	best := choices[0]
+	for _, c := range choices[1:] {
+		if order := slices.Compare(merits(c), merits(best)); order > 0 || order == 0 && c.donor.Log == life.Log {
+			best = c
+		}
+	}
+	// A restore can be held against its source only if no missing record could be the true one.
+	if hidden, err := f.mayHide(life); err != nil || hidden && !best.state {
+		return err
+	}
+	life.From = best.donor.Place(best.pos)
+	return nil
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// bestIn finds the place in another life that fits the restore best.
+func (life *Life) bestIn(donor *Life) (best history.Pos, bestFit fit, err error) {
+	size := life.cut.Size()
+	at, err := donor.Seek(donor.Base+history.Pos(size-min(size, donor.Size)), func(c *history.Cut) bool {
+		return !life.cut.Contains(c) || c.Filled().Contains(life.cut)
+	})
+	if err != nil || !life.cut.Contains(at.Cut) {
+		return 0, fit{}, err
+	}
+	lacking := life.cut.CountOutside(at.Cut)
+	for cursor := donor.Log.Cursor(at.Pos+1, donor.End); ; {
+		e, err := cursor.Next()
+		if err != nil {
+			return 0, fit{}, err
+		}
+		leaves := e == nil || e.Kind == history.Event && !life.cut.Has(e.Dot)
+		// Only repeats and checks lie between the places at the last cut.
+		if leaves || lacking == 0 || at.Cut.HasHoles() && (e.Kind != history.Event || at.Cut.Has(e.Dot)) {
+			fit, err := life.fit(donor, at)
+			if fit.cut > bestFit.cut || fit.cut == bestFit.cut && (fit.state || !bestFit.state) {
+				best, bestFit = at.Pos, fit
+			}
+			if leaves || err != nil {
+				return best, bestFit, err
+			}
+		}
+		if e.Kind == history.Event && !at.Cut.Has(e.Dot) {
+			lacking--
+		}
+		if err := e.Advance(at); err != nil {
+			return 0, fit{}, err
+		}
+	}
+}
+
+// mayHide reports whether a missing record could have held a restore's cut.
+func (f *Forest) mayHide(life *Life) (bool, error) {
+	size := life.cut.Size()
+	for _, other := range f.Lives {
+		if other.Start == timeline.AfterExpiry && other.Size >= size || other.FollowsGap() && other.Size <= size || other.End == other.Log.End && len(other.Log.Missing) > 0 && other.Log.Missing[0].From == other.Log.Expired+1 {
+			return true, nil
+		}
+		ended := other.Replaced && len(other.Log.Lacks(other.End+1, other.End+1)) == 0 || other.End == other.Log.End && (other.Log.Tail == source.Closed || other.Log.Tail == source.Sealed)
+		if ended || other == life || other.Size > size {
+			continue
+		}
+		last, err := other.Last()
+		if err != nil || life.cut.Contains(last.Cut) && !last.Cut.Contains(life.cut) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// beganLate reports whether a life's first event follows events that no log holds.
+func (f *Forest) beganLate(life *Life) (bool, error) {
+	before, err := life.firstAncestors()
+	if err != nil || !before.HasHoles() {
+		return false, err
+	}
+	life.Near = before.Filled().Size()
+	// What one log began after, another may hold, and yet have begun late itself.
+	held := history.NewCut(f.Room.Origins)
+	for _, other := range f.Lives {
+		last, err := other.Last()
+		if err != nil {
+			return false, err
+		}
+		if held = held.Union(last.Cut); other.Start == timeline.Born {
+			more, err := other.firstAncestors()
+			if before = before.Union(more); err != nil {
+				return false, err
+			}
+		}
+	}
+	return !held.Contains(before.Filled()), nil
+}
+
+// Blind reports whether a root began from a state that no record explains.
+func (life *Life) Blind() bool {
+	return life.Attached || life.Start == timeline.AfterExpiry || life.Start == timeline.AfterGap || life.Start == timeline.Restored && life.Size > 0
+}
+
+// Whole reports whether the life's first event is of a reducer that can't be split by key.
+func (life *Life) Whole() (bool, error) {
+	for e, err := range life.Log.Scan(life.first(), life.End) {
+		if err != nil || e.Kind == history.Event || e.Whole() {
+			return err == nil && e.Whole(), err
+		}
+	}
+	return false, nil
+}
+
+// Intact reports whether nothing that was captured of the room is missing or has expired.
+func (f *Forest) Intact() bool {
+	return !slices.ContainsFunc(f.Room.Logs, func(l *timeline.Log) bool { return l.Expired > 0 || len(l.Missing) > 0 })
+}

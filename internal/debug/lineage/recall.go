@@ -1,0 +1,285 @@
+package lineage
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// Value is what a lineage's records last left in a key.
+type Value struct {
+	Hash  uint64        // from Hash; zero for an absent key
+	At    history.Place // the record; zero if there is none
+	Known bool          // false where a blind lineage has no record of the key
+	Found bool          // it is what the record at At found, and not what it left
+}
+
+// Hash stands for a key's value. It is the low half of the key's term in the state hash, so these add up too.
+func Hash(key string, value []byte) uint64 { return history.KeyHash(key, value).Lo }
+
+// Recollection is an answer of Left.
+type Recollection struct {
+	Through history.Place
+	Value
+}
+
+// costlyRecall is the distance from which an answer is worth keeping.
+const costlyRecall = 4096
+
+// Recall finds a key's value in the lineage of a record, just before it.
+func (f *Forest) Recall(key string, before history.Place) (Value, error) {
+	switch life := f.At(before); {
+	case life == nil || life.Base == before.Pos && life.Source == nil:
+		return Value{}, nil
+	case life.Base == before.Pos:
+		return f.Left(key, life.From)
+	}
+	return f.Left(key, history.Place{Replica: before.Replica, Pos: before.Pos - 1})
+}
+
+// Left finds a key's value in the lineage of a record, just after it.
+func (f *Forest) Left(key string, at history.Place) (value Value, err error) {
+	var distance history.Pos
+	for life, through := f.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
+		from, known := life.first(), false
+		for _, r := range f.Recalled[key] {
+			if f.At(r.Through) == life && r.Through.Pos >= from && (r.At.Replica != r.Through.Replica || r.At.Pos <= through) {
+				from, value, known = r.Through.Pos+1, r.Value, true
+			}
+		}
+		e, err := life.lastUse(key, from, through)
+		if err != nil {
+			return Value{}, err
+		} else if e != nil {
+			from, value, known = e.Pos, Value{Hash: Hash(key, After(e, key)), At: life.Place(e.Pos), Known: true}, true
+		}
+		if distance += through + 1 - min(from, through+1); known {
+			break
+		} else if life.Source == nil {
+			if value, err = life.initial(key); err != nil {
+				return Value{}, err
+			}
+		}
+	}
+	f.remember(key, at, distance, value)
+	return value, nil
+}
+
+func (f *Forest) remember(key string, at history.Place, distance history.Pos, value Value) {
+	if distance >= costlyRecall && len(f.Recalled) < maxRecalled && len(f.Recalled[key]) < 8 {
+		f.Recalled[strings.Clone(key)] = append(f.Recalled[key], Recollection{at, value})
+	}
+}
+
+// initial returns a key's value at a root. No log states the hash of a whole state that is still empty, but its first event finds it.
+func (life *Life) initial(key string) (Value, error) {
+	if key != history.WholeKey || life.Blind() {
+		return Value{Known: life.beginsEmpty()}, nil
+	}
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		if err != nil {
+			return Value{}, err
+		} else if e.Kind == history.Event && e.Whole() {
+			return Value{Hash: Hash(key, e.Changes[0].Before), At: life.Place(e.Pos), Known: true, Found: true}, nil
+		} else if e.Kind == history.Event {
+			return Value{Known: life.beginsEmpty()}, nil
+		}
+	}
+	return Value{}, nil
+}
+
+const maxRecalled = 1024
+
+// After returns what a record left in a key, or nothing if it doesn't list it.
+func After(e *timeline.Entry, key string) []byte {
+	if c := e.Change(key); c != nil {
+		return c.After
+	}
+	return nil
+}
+
+func (life *Life) beginsEmpty() bool {
+	if life.Blind() {
+		return false
+	}
+	first, err := life.First()
+	return err == nil && first.State == history.StateHash{}
+}
+
+// first is the position of the life's first record, its restore included.
+func (life *Life) first() history.Pos {
+	if life.Start == timeline.Restored {
+		return life.Base
+	}
+	return life.Base + 1
+}
+
+// states reports whether a record says what a key held after it. In a log of
+// whole records only the product's own hashes count.
+func states(e *timeline.Entry, key string) bool {
+	if e.Kind == history.Event || key == history.WholeKey {
+		return e.Change(key) != nil && (e.Kind == history.Event || e.Whole())
+	}
+	return e.Extra.Listed && !e.Whole()
+}
+
+func (life *Life) lastUse(key string, from, through history.Pos) (*timeline.Entry, error) {
+	if from > through {
+		return nil, nil
+	}
+	// Many long searches cost more than one index.
+	if life.uses == nil && life.scanned > 4*(life.End-life.Base)+costlyRecall {
+		if err := life.index(); err != nil {
+			return nil, err
+		}
+	}
+	if life.uses != nil {
+		pos := lastThrough(life.uses.keys[key], through)
+		if key != history.WholeKey {
+			pos = max(pos, lastThrough(life.uses.listings, through))
+		}
+		if pos < max(from, 1) {
+			return nil, nil
+		}
+		return life.Log.At(pos)
+	}
+	for e, err := range life.Log.BackwardFor(from, through, func() ([]string, history.Pos) { return []string{key}, 0 }) {
+		if life.scanned++; err != nil || states(e, key) {
+			return e, err
+		}
+	}
+	return nil, nil
+}
+
+// useIndex has the positions of a life's records that state each key, and of those that state all.
+type useIndex struct {
+	keys     map[string][]history.Pos
+	listings []history.Pos
+}
+
+func (life *Life) index() error {
+	uses := &useIndex{keys: map[string][]history.Pos{}}
+	for e, err := range life.Log.Scan(life.first(), life.End) {
+		if err != nil {
+			return err
+		}
+		if e.Kind != history.Event && !e.Whole() {
+			if e.Extra.Listed {
+				uses.listings = append(uses.listings, e.Pos)
+			}
+			continue
+		}
+		for _, c := range e.Changes {
+			uses.keys[strings.Clone(c.Key)] = append(uses.keys[c.Key], e.Pos)
+		}
+	}
+	life.uses = uses
+	return nil
+}
+
+func lastThrough(positions []history.Pos, through history.Pos) history.Pos {
+	if i, _ := slices.BinarySearch(positions, through+1); i > 0 {
+		return positions[i-1]
+	}
+	return 0
+}
+
+// Between yields the records of a lineage that follow one place, through another.
+// It starts at the lineage's root if the first place isn't in it.
+func (f *Forest) Between(after, through history.Place) iter.Seq2[*timeline.Entry, error] {
+	type part struct {
+		log      *timeline.Log
+		from, to history.Pos
+	}
+	var path []part
+	for life, to := f.At(through), through.Pos; life != nil; life, to = life.Source, life.From.Pos {
+		if life.Begins.Replica == after.Replica && life.Base <= after.Pos && after.Pos <= to {
+			path = append(path, part{life.Log, after.Pos + 1, to})
+			break
+		}
+		path = append(path, part{life.Log, life.first(), to})
+	}
+	return func(yield func(*timeline.Entry, error) bool) {
+		for _, p := range slices.Backward(path) {
+			for e, err := range p.log.Scan(p.from, p.to) {
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// State is every key's value as a lineage's records left it.
+type State struct {
+	Values   map[string]uint64
+	Complete bool          // or else a key that Values lacks is unknown, not absent
+	At       history.Place // the last record taken
+}
+
+// StateAt reads a lineage from its root through a place.
+func (f *Forest) StateAt(through history.Place) (*State, error) {
+	s := &State{Values: map[string]uint64{}}
+	if life := f.At(through); life != nil {
+		s.Complete = life.Root().beginsEmpty()
+	}
+	return s, s.Advance(f, through)
+}
+
+// Advance takes the records through a later place in the same lineage.
+func (s *State) Advance(f *Forest, through history.Place) error {
+	for e, err := range f.Between(s.At, through) {
+		if err != nil {
+			return err
+		}
+		s.Take(e, nil)
+	}
+	s.At = through
+	return nil
+}
+
+// Take follows one record, and tells drifted of each key that it doesn't find as it was left.
+func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uint64)) {
+	if e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
+		return
+	}
+	for _, c := range e.Changes {
+		left, known := s.Values[c.Key]
+		found := c.Before
+		if e.Kind != history.Event {
+			found = c.After
+		}
+		if drifted != nil && (known || s.Complete && !e.Whole()) && left != Hash(c.Key, found) {
+			drifted(c.Key, left, Hash(c.Key, found))
+		}
+		s.Values[strings.Clone(c.Key)] = Hash(c.Key, c.After)
+	}
+	if e.Kind == history.Event {
+		return
+	}
+	var gone []string
+	for key := range s.Values {
+		if e.Change(key) == nil {
+			gone = append(gone, key)
+		}
+	}
+	slices.Sort(gone)
+	for _, key := range gone {
+		if left := s.Values[key]; left != 0 && drifted != nil {
+			drifted(key, left, 0)
+		}
+		delete(s.Values, key)
+	}
+	s.Complete = true
+}
+
+// Sum is the low half of the state hash, if the state is complete.
+func (s *State) Sum() (sum uint64) {
+	for _, value := range s.Values {
+		sum += value
+	}
+	return sum
+}

@@ -1,0 +1,245 @@
+package pass
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// feed turns a lane's next record into steps.
+func (p *Pass) feed(l *lane, e *timeline.Entry) error {
+	previous := l.At
+	l.N, l.At.Pos, l.fed = l.N+1, l.At.Pos+1, true
+	p.Records, p.unkept = p.Records+1, p.unkept+1
+	if e.Kind != history.Event {
+		return p.check(l, e, previous)
+	}
+	if l.Residue != 0 {
+		if err := p.explain(l, e); err != nil {
+			return err
+		}
+	}
+	if l.Cut.Has(e.Dot) {
+		return p.repeat(l, e)
+	}
+	if l.skipped.Has(e.Dot) || p.retired.Has(e.Dot) {
+		return hint(&p.Hints.Late, e.Dot)
+	}
+	if err := p.mention(l, history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}, l.N, l.At); err != nil {
+		return err
+	}
+	l.Cut.Add(e.Dot)
+	for _, parent := range e.ParentDots {
+		if err := p.mention(l, parent, l.N, l.At); err != nil {
+			return err
+		}
+	}
+	l.Size, l.Digest = l.Size+1, l.Digest+xxh3.HashString(e.ID.Origin)
+	step := l.push(judge.Step{Kind: judge.Applied, Dot: e.Dot, Payload: xxh3.Hash(e.Payload), Entry: e}, len(e.Changes))
+	for i := range e.Changes {
+		step.Uses[i] = l.use(&e.Changes[i])
+	}
+	if e.Extra != nil {
+		if e.Extra.Whole {
+			l.Whole, l.Sum = true, step.Uses[0].After
+		}
+		p.own(l, e)
+	}
+	return nil
+}
+
+func (l *lane) use(c *history.Change) judge.Use {
+	use := judge.Use{Key: c.Key, Before: lineage.Hash(c.Key, c.Before), After: lineage.Hash(c.Key, c.After)}
+	l.Sum += use.After - use.Before
+	return use
+}
+
+// push adds a step at the lane's record, with room for some uses.
+func (l *lane) push(step judge.Step, uses int) *judge.Step {
+	if len(l.steps) == 0 {
+		l.steps = make([]judge.Step, min(max(len(l.Steps), 4), 1024))
+	}
+	if len(l.uses) < uses {
+		l.uses = make([]judge.Use, max(uses, len(l.steps)))
+	}
+	step.N, step.At, step.Uses, l.uses = l.N, l.At, l.uses[:uses:uses], l.uses[uses:]
+	l.steps[0], l.Steps = step, append(l.Steps, &l.steps[0])
+	l.steps = l.steps[1:]
+	return l.Steps[len(l.Steps)-1]
+}
+
+func (p *Pass) own(l *lane, e *timeline.Entry) {
+	if e.Extra.OwnHash == "" || l.OwnSize == l.Size+1 || l.Cut.HasHoles() && !l.Cut.Union(l.skipped).Contains(l.Cut.Filled()) {
+		return
+	}
+	if l.OwnSize = l.Size + 1; p.Judge.Limit == nil || l.within(p.Judge.Limit) {
+		l.Owns = append(l.Owns, judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At})
+	}
+}
+
+// within reports whether all the lane's events are in a cut. Those that aren't are never matched, so they wait.
+func (l *lane) within(cut *history.Cut) bool {
+	for _, step := range l.Steps[min(l.inside, len(l.Steps)):] {
+		if step.Kind == judge.Applied && !cut.Has(step.Dot) {
+			return false
+		}
+		l.inside++
+	}
+	return true
+}
+
+// mention notes that an event exists, with all its origin's earlier ones.
+func (p *Pass) mention(l *lane, dot history.Dot, n uint64, at history.Place) error {
+	if l.Cut.Reaches(dot) && (n == l.N || l.Cut.Has(dot)) {
+		return nil
+	}
+	first := history.Dot{Origin: dot.Origin, Seq: min(l.Cut.Top(dot.Origin)+1, dot.Seq)}
+	if !l.Cut.Reaches(first) && p.retired.Has(first) {
+		return hint(&p.Hints.Late, first)
+	}
+	l.Cut.Mention(dot)
+	l.heard[dot.Origin] = append(l.heard[dot.Origin], mention{first.Seq, dot.Seq, n, at})
+	return nil
+}
+
+func (p *Pass) repeat(l *lane, e *timeline.Entry) error {
+	for i := range e.Changes {
+		use, kind := l.use(&e.Changes[i]), judge.Repeated
+		if use.Before == use.After {
+			if changed, err := p.changed(l, use.Key, use.Before); err != nil {
+				return err
+			} else if !changed {
+				continue
+			}
+			kind = judge.Seen
+		}
+		l.push(judge.Step{Kind: kind, Dot: e.Dot, Entry: e}, 1).Uses[0] = use
+	}
+	return nil
+}
+
+// changed reports whether the lane's record finds a key otherwise than it was left.
+func (p *Pass) changed(l *lane, key string, found uint64) (bool, error) {
+	for _, step := range slices.Backward(l.Steps[max(len(l.Steps)-leastRound, 0):]) {
+		if use := step.Use(key); use != nil {
+			return use.After != found, nil
+		}
+	}
+	f, err := p.Judge.Forest()
+	if err != nil {
+		return false, err
+	}
+	left, err := f.Recall(key, l.At)
+	return left.Known && left.Hash != found, err
+}
+
+// see notes that a key had changed by some record.
+func (l *lane) see(key string, found, n uint64, at history.Place) {
+	step := l.push(judge.Step{Kind: judge.Seen}, 1)
+	step.N, step.At, step.Uses[0] = n, at, judge.Use{Key: strings.Clone(key), Before: found, After: found}
+	if n < l.N {
+		l.sort()
+	}
+}
+
+func (l *lane) sort() {
+	slices.SortStableFunc(l.Steps, judge.CompareSteps)
+	l.owned, l.inside = 0, 0
+}
+
+// check takes a check or a restore. While it states what the running hash does,
+// there is no more to do. If not, the lineage is read again to see which keys moved.
+func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
+	defer p.own(l, e)
+	if l.Whole || e.Whole() {
+		if !e.Whole() || len(e.Changes) == 0 {
+			return nil
+		}
+		found := lineage.Hash(history.WholeKey, e.Changes[0].After)
+		changed, err := p.changed(l, history.WholeKey, found)
+		if changed {
+			l.see(history.WholeKey, found, l.N, l.At)
+		}
+		return err
+	}
+	skew := e.Extra.State.Lo - l.Sum
+	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Unsure: !l.Calibrated}
+	l.Skew, l.LastCheck, l.Calibrated = skew, e.Pos, true
+	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
+		l.Checked = l.At
+		return nil
+	}
+	f, err := p.recollect(l)
+	if err != nil {
+		return err
+	}
+	hidden.Unsure = hidden.Unsure || f.At(l.Checked) == nil
+	for e, err := range f.Between(l.Checked, previous) {
+		if err != nil {
+			return err
+		}
+		l.values.Take(e, func(_ string, left, found uint64) { hidden.Change -= found - left })
+	}
+	l.values.Take(e, func(key string, left, found uint64) {
+		hidden.Change -= found - left
+		l.see(key, found, l.N, l.At)
+	})
+	l.Checked, l.values.At = l.At, l.At
+	if l.Residue += hidden.Change; e.Extra.Listed && l.Residue == 0 && hidden.Change != 0 {
+		l.forgetHidden()
+	} else if hidden.Change != 0 {
+		l.Hidden = append(l.Hidden, hidden)
+	}
+	return nil
+}
+
+// recollect brings the lane's values up to Checked.
+func (p *Pass) recollect(l *lane) (*lineage.Forest, error) {
+	f, err := p.Judge.Forest()
+	switch {
+	case err != nil:
+	case l.values == nil:
+		l.values, err = f.StateAt(l.Checked)
+	case l.values.At != l.Checked:
+		err = l.values.Advance(f, l.Checked)
+	}
+	return f, err
+}
+
+// explain looks whether an event finds the keys whose change a check's hash has shown.
+func (p *Pass) explain(l *lane, e *timeline.Entry) error {
+	if _, err := p.recollect(l); err != nil {
+		return err
+	}
+	l.values.Take(e, func(key string, left, found uint64) {
+		l.Residue -= found - left
+		if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == found-left }); i >= 0 {
+			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
+			l.Hidden = slices.Delete(l.Hidden, i, i+1)
+		} else if l.Residue == 0 {
+			l.forgetHidden()
+		}
+	})
+	if l.Checked, l.values.At = l.At, l.At; l.Residue == 0 {
+		l.values = nil
+	}
+	return nil
+}
+
+// forgetHidden drops the changes that keys have now explained, and keeps those that had undone each other.
+func (l *lane) forgetHidden() {
+	var total uint64
+	undone := 0
+	for i, h := range l.Hidden {
+		if total += h.Change; total == 0 {
+			undone = i + 1
+		}
+	}
+	l.Hidden = l.Hidden[:undone]
+}

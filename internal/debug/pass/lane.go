@@ -1,0 +1,228 @@
+package pass
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// lane reads one lineage, and those that have yet to part from it.
+type lane struct {
+	judge.Side
+	progress
+	skipped *history.Cut         // the holes that have been decided
+	heard   map[uint32][]mention // by origin: when holes came to be known
+
+	life   *lineage.Life
+	cursor *timeline.Cursor
+	copies []*lineage.Life // the life's that have yet to begin
+	values *lineage.State  // as of Checked, if it has been read
+	owned  int             // of Steps, how many share memory with nothing else
+	inside int             // of Steps, how many are known to be in range
+	fed    bool            // since the last match
+	steps  []judge.Step    // room for more
+	uses   []judge.Use
+}
+
+// progress is the part of a lane that is stored as it is.
+type progress struct {
+	ID           uint32
+	Begun        history.Pos // the Base of its life
+	N            uint64      // records
+	Size, Digest uint64      // of its cut
+	Active       uint64      // the pass's reach when it last took a record
+	OwnSize      uint64      // one more than the size of its last own hash
+	Joined       bool        // every lane has the events that it has lost
+
+	// Skew is what its last check stated beyond the running hash, and Residue
+	// the part of that which no key has explained through Checked.
+	Skew, Residue uint64
+	Checked       history.Place
+	LastCheck     history.Pos
+	Calibrated    bool // its real state hash has been known at some point
+}
+
+// mention is a record that showed an origin's events to exist, through some number.
+type mention struct {
+	From, Through uint64
+	N             uint64
+	At            history.Place
+}
+
+func (l *lane) bind(life *lineage.Life) {
+	l.life, l.cursor, l.copies = life, life.Log.Cursor(l.At.Pos+1, life.Stop), life.Copies
+}
+
+// settled reports whether the lane has nothing left to compare.
+func (l *lane) settled() bool {
+	return len(l.Steps)+len(l.Owns)+len(l.Hidden) == 0 && l.Lost == nil
+}
+
+func (l *lane) clone() *lane {
+	shared := *l.Lineage
+	shared.Held, shared.Hidden, shared.Cut = maps.Clone(l.Held), slices.Clone(l.Hidden), l.Cut.Clone()
+	clone := &lane{
+		Side:     judge.Side{Steps: slices.Clone(l.Steps), Owns: slices.Clone(l.Owns), Lineage: &shared},
+		progress: l.progress, skipped: l.skipped.Clone(), heard: map[uint32][]mention{}, owned: l.owned,
+	}
+	for origin, mentions := range l.heard {
+		clone.heard[origin] = slices.Clone(mentions)
+	}
+	return clone
+}
+
+func (p *Pass) add(l *lane) {
+	p.NextID++
+	l.ID, l.Active, p.lanes = p.NextID, l.Size, append(p.lanes, l)
+}
+
+// begin gives the first waiting root a lane.
+func (p *Pass) begin() error {
+	life := p.waiting[0]
+	p.waiting, p.horizon = p.waiting[1:], p.horizon[1:]
+	first, err := life.First()
+	if err != nil {
+		return err
+	}
+	at, origins := life.Place(life.Base), first.Cut.Origins()
+	l := &lane{skipped: history.NewCut(origins), heard: map[uint32][]mention{}}
+	l.Lineage = &judge.Lineage{At: at, Sum: first.State.Lo, Cut: first.Cut.Clone()}
+	l.Begun, l.Size, l.Checked, l.LastCheck = life.Base, life.Size, at, life.Base
+	for top := range first.Cut.Tops() {
+		l.Digest += top.Seq * xxh3.HashString(origins.ID(top).Origin)
+	}
+	if l.Size > 0 {
+		l.Lost = first.Cut
+	}
+	if l.Whole, err = life.Whole(); l.Whole {
+		l.Sum = 0
+	}
+	if err != nil {
+		return err
+	}
+	l.Root = judge.Root{At: at, Digest: l.Digest, Sum: l.Sum}
+	switch {
+	case life.FollowsGap():
+		l.Root.Sight = judge.Gapped
+	case life.Attached:
+		l.Root.Sight = judge.Attached
+	case life.Start == timeline.AfterExpiry, life.Blind() && !p.forest.Intact():
+		l.Root.Sight = judge.Partial
+	}
+	l.Calibrated = life.Start == timeline.Restored || !life.Blind()
+	l.bind(life)
+	p.add(l)
+	p.Records++
+	for _, other := range p.lanes[:len(p.lanes)-1] {
+		if other.Root.Sum != l.Root.Sum {
+			pair := &pairing{Lanes: pairOf(other, l)}
+			if pair.Begin([2]judge.Root{other.Root, l.Root}); !pair.Empty() {
+				p.pairs[pair.Lanes] = pair
+			}
+		}
+	}
+	return nil
+}
+
+// fork begins the lives whose snapshots were taken where a lane stands.
+func (p *Pass) fork(l *lane) error {
+	for len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos {
+		life := l.copies[0]
+		l.copies = l.copies[1:]
+		if life.Needed && !life.Restarts() && !p.begun(life) {
+			copied := l.clone()
+			p.add(copied)
+			for _, other := range p.lanes {
+				if pair := p.pairs[pairOf(l, other)]; pair != nil {
+					inherited := &pairing{Pair: *pair.Clone(), Lanes: pair.Lanes}
+					inherited.Lanes[slices.Index(pair.Lanes[:], l.ID)] = copied.ID
+					p.pairs[pairOf(copied, other)] = inherited
+				}
+			}
+			if len(l.Owns) > 0 || l.OwnSize > 0 {
+				p.pairs[pairOf(l, copied)] = &pairing{Pair: judge.Pair{Agreed: [2]history.Place{l.At, l.At}}, Lanes: pairOf(l, copied)}
+			}
+			if err := p.restore(copied, life); err != nil {
+				return err
+			}
+		}
+	}
+	if l.At.Pos < l.life.End {
+		return nil
+	}
+	heir := l.life.Heir()
+	if heir == nil {
+		return nil
+	}
+	p.finish(l)
+	if err := p.restore(l, heir); err != nil {
+		return err
+	}
+	return p.fork(l)
+}
+
+func (p *Pass) begun(life *lineage.Life) bool {
+	_, done := p.finished(life)
+	return done || slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.life == life })
+}
+
+// restore moves a lane from where a snapshot was taken to the life that began with it.
+func (p *Pass) restore(l *lane, life *lineage.Life) error {
+	e, err := life.Log.At(life.Base)
+	if err != nil {
+		return err
+	}
+	if life.Begins.Replica != l.At.Replica {
+		l.LastCheck = life.Base - 1
+	}
+	whole, err := life.Whole()
+	if l.Whole = l.Whole || whole; err != nil {
+		return err
+	}
+	previous := l.At
+	p.Records++
+	l.N, l.At, l.Begun = l.N+1, life.Begins, life.Base
+	l.bind(life)
+	if life.Size > l.Size { // it claims events that it doesn't have
+		first, err := life.First()
+		if err != nil {
+			return err
+		}
+		for top := range first.Cut.Tops() {
+			if err := p.mention(l, top, l.N, l.At); err != nil {
+				return err
+			}
+		}
+	}
+	return p.check(l, e, previous)
+}
+
+// drop forgets a lane.
+func (p *Pass) drop(l *lane) {
+	p.finish(l)
+	p.lanes = slices.DeleteFunc(p.lanes, func(other *lane) bool { return other == l })
+	for i := 0; i < len(p.lanes) && len(p.pairs) > 0; i++ {
+		delete(p.pairs, pairOf(l, p.lanes[i]))
+	}
+}
+
+// pairing is two lanes' Pair, and which of them is its side 0.
+type pairing struct {
+	judge.Pair
+	Lanes [2]uint32
+}
+
+func pairOf(x, y *lane) [2]uint32 { return [2]uint32{min(x.ID, y.ID), max(x.ID, y.ID)} }
+
+func (pair *pairing) arrange(x, y *lane) [2]*lane {
+	if x.ID == pair.Lanes[0] {
+		return [2]*lane{x, y}
+	}
+	return [2]*lane{y, x}
+}

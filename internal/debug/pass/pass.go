@@ -1,0 +1,397 @@
+// Package pass goes once through a room, all its lineages together, and hands
+// the judge only what may hold a split.
+//
+// Each lineage is read by a lane, and a restore copies the lane of its source
+// at the moment when that holds the snapshot, so each record is taken once. A
+// round reads a little on every lane (feed.go), and then takes the greatest set
+// of events on which all lanes match (match.go). A screen marks the keys in it
+// that aren't plainly sound (screen.go). The judge gets those, pair by pair, and
+// the rest is forgotten. A lane that ends is judged against each of the others.
+//
+// The screen may mark too much, and where rounds end changes nothing. So a pass
+// can be saved after any round (state.go), and resumed under a longer or a
+// narrower range.
+//
+// Three of its steps guess that something won't come: that a hole is a skipped
+// event, that an ended lane's events won't reach another, and that an event has
+// no keys beyond those seen so far. A wrong guess shows when it does come. The
+// pass then notes the event in its Hints, and goes back to before the guess.
+package pass
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+const (
+	// DefaultPace is the usual Options.Pace. A round that ends with a lane still takes leastRound events.
+	DefaultPace, leastRound = 4096, 32
+	// idleLanes is how many lanes may wait at their ends before one is judged, whatever the patience.
+	idleLanes = 8
+	// A wrong guess goes back to one of keptStates copies, which lie at least keptApart rounds apart.
+	keptStates, keptApart = 4, 8
+)
+
+// Errors that ask for an earlier state.
+var (
+	ErrUnfit      = errors.New("the saved state doesn't fit the logs")
+	ErrWrongGuess = errors.New("a later record has shown a guess to be wrong")
+)
+
+// Options says how a pass goes about its work. None changes what it finds.
+type Options struct {
+	Judge    *judge.Judge
+	Hints    *Hints
+	Replayer *replay.Replayer // for the screen, which calls it from many goroutines
+	// Pace is about how many events a round reads on each lane.
+	Pace uint64
+	// Patience is how many events may go by before it guesses that something won't come.
+	Patience uint64
+	// Growing says that the logs may go on past what the forest has.
+	Growing bool
+	// ReplayTwins replays even the records that are the same on every lane.
+	ReplayTwins bool
+	// Oracle leaves everything to the judge, at the end, on whole logs.
+	Oracle bool
+	// Unsound, if set, is told of each record that the reducer doesn't reproduce.
+	Unsound func(history.Place)
+}
+
+// Hints names the events about which a guess was wrong.
+type Hints struct {
+	Late  map[history.Dot]bool // they came after all
+	Tying map[history.Dot]bool // they touch other keys on other lanes
+}
+
+func hint(set *map[history.Dot]bool, dot history.Dot) error {
+	if *set == nil {
+		*set = map[history.Dot]bool{}
+	}
+	(*set)[dot] = true
+	return ErrWrongGuess
+}
+
+// Pass is a state at work. It is for one goroutine, and of no use after an error.
+type Pass struct {
+	*State
+	Options
+
+	forest  *lineage.Forest
+	waiting []*lineage.Life // roots that no lane has come near, in order of size
+	horizon []*history.Cut  // what each of those and all after it began with
+	kept    []*State
+	unkept  int   // steps since the last was kept
+	wrongAt int64 // records read at the last wrong guess; none is kept short of that, or it might hold the guess
+}
+
+// Bind has the pass go on in a forest whose lives have been told what is needed.
+// It fails with ErrUnfit if the state has read past that, or passed over some of it.
+func (p *Pass) Bind(f *lineage.Forest) error {
+	p.forest, p.waiting, p.horizon = f, nil, nil
+	p.Forget()
+	lanes := map[*lineage.Life]*lane{}
+	for _, l := range slices.Clone(p.lanes) {
+		life := f.At(l.At)
+		switch {
+		case life != nil && (!life.Needed || l.At.Pos > life.Stop && !life.Compared), life == nil && !slices.ContainsFunc(f.Of(l.At.Replica), needed):
+			p.drop(l)
+		case life == nil || l.At.Pos > life.Stop || l.Begun > life.Base || p.Judge.Limit != nil && !p.Judge.Limit.Contains(l.Cut):
+			return ErrUnfit
+		default:
+			l.bind(life)
+			lanes[life] = l
+		}
+	}
+	if p.Judge.Limit != nil && !p.Judge.Limit.Contains(p.retired) {
+		return ErrUnfit
+	}
+	for _, life := range f.Lives {
+		if life.Needed && !p.fits(life, lanes) {
+			return ErrUnfit
+		}
+	}
+	for _, life := range f.Lives {
+		p.Version = max(p.Version, life.Version)
+	}
+	slices.SortStableFunc(p.waiting, func(x, y *lineage.Life) int { return cmp.Compare(x.Size, y.Size) })
+	p.horizon = make([]*history.Cut, len(p.waiting))
+	for i, life := range slices.Backward(p.waiting) {
+		first, err := life.First()
+		if err != nil {
+			return err
+		}
+		if p.horizon[i] = first.Cut; i+1 < len(p.horizon) {
+			p.horizon[i] = first.Cut.Intersect(p.horizon[i+1])
+		}
+	}
+	if len(p.waiting) > 0 && (p.beyond(p.horizon[0]) || !p.horizon[0].Contains(p.retired)) {
+		return ErrUnfit
+	}
+	return nil
+}
+
+func needed(life *lineage.Life) bool { return life.Needed }
+
+// fits checks one life against the state, and notes a root that has yet to begin.
+func (p *Pass) fits(life *lineage.Life, lanes map[*lineage.Life]*lane) bool {
+	through, done := p.finished(life)
+	switch linked := life.Start == timeline.Born || life.Start == timeline.Restored; {
+	case (done || lanes[life] != nil) && linked && life.Version > p.Version:
+		return false
+	case lanes[life] != nil:
+		return true
+	case done:
+		// An heir that isn't needed has taken over the lane that should have ended here.
+		unended := slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Restarts() && !next.Needed })
+		return min(through, life.End) == life.Stop && !(unended && life.Compared && through > life.End) || through > life.Stop && !life.Compared
+	case life.Source == nil:
+		p.waiting = append(p.waiting, life)
+		return true
+	case lanes[life.Source] != nil:
+		return lanes[life.Source].At.Pos <= life.From.Pos
+	}
+	_, passed := p.finished(life.Source)
+	return !passed
+}
+
+func (p *Pass) beyond(cut *history.Cut) bool {
+	return slices.ContainsFunc(p.lanes, func(l *lane) bool { return !cut.Contains(l.Cut) })
+}
+
+// Round reads on, and reports whether there may be more. No lane goes past a
+// number of events, unless all have reached it.
+func (p *Pass) Round(upTo uint64) (more bool, err error) {
+	if more, err = p.round(upTo); !errors.Is(err, ErrWrongGuess) || len(p.kept) == 0 {
+		return more, err
+	}
+	kept := p.kept
+	p.wrongAt = max(p.wrongAt, p.Records)
+	p.State = kept[len(kept)-1]
+	err = p.Bind(p.forest)
+	p.kept = kept[:len(kept)-1]
+	return true, err
+}
+
+func (p *Pass) round(upTo uint64) (bool, error) {
+	if err := p.join(); err != nil {
+		return false, err
+	}
+	target, least := ^uint64(0), ^uint64(0)
+	for _, l := range p.lanes {
+		if left := uint64(l.life.Stop - l.At.Pos); left > 0 {
+			// A round ends where a lane does, or thousands of short lives would all be open at once.
+			least, target = min(least, l.Size), min(target, l.Size+max(left, min(leastRound, p.Pace)))
+		}
+	}
+	if least == ^uint64(0) {
+		if len(p.waiting) == 0 {
+			return false, nil
+		}
+		return true, p.begin()
+	}
+	// What waits is gone through in every round, so rounds grow with it.
+	carried := uint64(p.Pending() / len(p.lanes))
+	if target = min(target, least+p.Pace); upTo > least {
+		target = min(target, upTo)
+	}
+	target = max(target, least+carried/2)
+	for i := 0; i < len(p.lanes); i++ {
+		if err := p.read(p.lanes[i], target, 2*max(p.Pace, carried)); err != nil {
+			return false, err
+		}
+	}
+	if err := p.join(); err != nil || p.Oracle {
+		return true, err
+	}
+	if err := p.Settle(); err != nil {
+		return false, err
+	}
+	if err := p.retireIdle(); err != nil {
+		return false, err
+	}
+	if p.unkept >= keptApart*int(p.Pace)+4*p.Weight() && p.Records > p.wrongAt {
+		p.kept, p.unkept = append(p.kept[max(len(p.kept)+1-keptStates, 0):], p.Clone()), 0
+	}
+	return true, nil
+}
+
+// join begins each root that must be there before the next match, and each copy that is due.
+func (p *Pass) join() error {
+	for len(p.waiting) > 0 && (len(p.lanes) == 0 || p.Reach() >= p.waiting[0].Size || p.beyond(p.horizon[0])) {
+		if err := p.begin(); err != nil {
+			return err
+		}
+	}
+	for i := 0; i < len(p.lanes); i++ {
+		if err := p.fork(p.lanes[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read takes a lane's records until it has some number of events, or has taken a number of records.
+func (p *Pass) read(l *lane, size, records uint64) error {
+	for ; ; records-- {
+		if err := p.fork(l); err != nil || records == 0 || l.Size >= size || l.At.Pos == l.life.Stop {
+			return err
+		}
+		e, err := l.cursor.Next()
+		if err == nil {
+			err = p.feed(l, e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Take gives a lane its next record with no forest, which must not be a restore.
+// The record need only last until the next Settle.
+func (p *Pass) Take(at history.Place, e *timeline.Entry) error {
+	return p.feed(p.lanes[slices.IndexFunc(p.lanes, func(l *lane) bool { return l.At == history.Place{Replica: at.Replica, Pos: at.Pos - 1} })], e)
+}
+
+// Forget drops the copies that a wrong guess would go back to.
+func (p *Pass) Forget() { p.kept, p.unkept = nil, 0 }
+
+// Abandon drops all that waits for a match, so that Finish judges nothing new.
+func (p *Pass) Abandon() {
+	for _, l := range p.lanes {
+		l.Steps, l.Owns, l.Hidden, l.Lost, l.owned = nil, nil, nil, nil, 0
+	}
+}
+
+// Unbind lets go of the forest, and of all that was read through it.
+func (p *Pass) Unbind() {
+	p.forest, p.waiting, p.horizon, p.kept = nil, nil, nil, nil
+	for _, l := range p.lanes {
+		l.life, l.cursor, l.copies = nil, nil, nil
+	}
+}
+
+// retireIdle ends the lanes that have no more records, once the others have gone far ahead.
+func (p *Pass) retireIdle() error {
+	idle := slices.DeleteFunc(slices.Clone(p.lanes), func(l *lane) bool { return l.At.Pos < l.life.Stop })
+	reach, spare := p.Reach(), len(idle)-idleLanes
+	if len(idle) == len(p.lanes) && len(p.waiting) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(idle, func(x, y *lane) int { return cmp.Compare(x.Size, y.Size) })
+	for _, l := range idle {
+		if !l.life.Compared {
+			p.drop(l)
+			continue
+		}
+		if spare <= 0 && reach < max(l.Size, l.Active)+p.Patience {
+			continue
+		}
+		if awaited, err := p.awaited(l); err != nil {
+			return err
+		} else if !awaited {
+			if err := p.decideHoles(func(other *lane) bool { return other == l }); err != nil {
+				return err
+			}
+			if err := p.retire(l); err != nil {
+				return err
+			}
+			spare--
+		}
+	}
+	return nil
+}
+
+// awaited reports whether another lane has yet to apply, or to hear of, one of an ended lane's events.
+func (p *Pass) awaited(ended *lane) (bool, error) {
+	heard := ended.Cut.Filled()
+	for _, l := range p.lanes {
+		if l == ended {
+			continue
+		}
+		for dot := range p.Hints.Late {
+			if heard.Has(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot) && l.At.Pos < l.life.Stop {
+				return true, nil
+			}
+		}
+		var unheard, holes []history.Dot
+		for first := range heard.Without(l.Cut.Union(l.skipped)).Firsts() {
+			if l.Cut.Reaches(first) {
+				holes = append(holes, first)
+			} else {
+				unheard = append(unheard, first)
+			}
+		}
+		if len(unheard)+len(holes) == 0 {
+			continue
+		}
+		if slices.ContainsFunc(holes, ended.Cut.Has) {
+			return true, nil // it has yet to be decided
+		}
+		found, err := l.life.Ahead(l.At.Pos+1, func(first, last *history.Cut) bool {
+			return slices.ContainsFunc(unheard, last.Reaches) || slices.ContainsFunc(holes, func(d history.Dot) bool { return last.Has(d) && !first.Has(d) })
+		})
+		if found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// retire judges an ended lane against each of the others.
+func (p *Pass) retire(ended *lane) error {
+	for _, other := range p.lanes {
+		id := pairOf(ended, other)
+		pair := p.pairs[id]
+		if other == ended || pair == nil && ended.settled() && other.settled() {
+			continue
+		}
+		if pair == nil {
+			pair = &pairing{Lanes: id}
+		}
+		lanes := pair.arrange(ended, other)
+		incidents, err := p.Judge.End(&pair.Pair, [2]judge.Side{lanes[0].Side, lanes[1].Side})
+		if err != nil {
+			return err
+		}
+		for _, incident := range incidents {
+			incident.Ended = [2]bool{lanes[0] == ended, lanes[1] == ended}
+		}
+		p.Closed = append(p.Closed, incidents...)
+	}
+	p.retired = p.retired.Union(ended.Cut.Filled())
+	p.drop(ended)
+	return nil
+}
+
+// Finish ends every lane, so that Closed has every incident. It returns the
+// events that each had applied, by its last record.
+func (p *Pass) Finish() (map[history.Place]*history.Cut, error) {
+	cuts := map[history.Place]*history.Cut{}
+	for _, l := range slices.Clone(p.lanes) {
+		if l.life != nil && !l.life.Compared {
+			p.drop(l)
+		}
+	}
+	if err := p.decideHoles(func(*lane) bool { return true }); err != nil {
+		return nil, err
+	}
+	if !p.Oracle {
+		if err := p.Settle(); err != nil {
+			return nil, err
+		}
+	}
+	for _, l := range slices.Clone(p.lanes) {
+		cuts[l.At] = l.Cut
+		if err := p.retire(l); err != nil {
+			return nil, err
+		}
+	}
+	return cuts, nil
+}

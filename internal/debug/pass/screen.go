@@ -1,0 +1,282 @@
+package pass
+
+import (
+	"cmp"
+	"math/bits"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+)
+
+const (
+	// replaysEach is a goroutine's least share of a round's replays.
+	replaysEach = 128
+	// One event in sampleEvery is replayed even if its records are the same, to tell whether the reducer is the replicas'.
+	sampleEvery = 1024
+)
+
+// agreement is a hash table that says whether a hash has come with two values.
+type agreement [][2]uint64
+
+func (a *agreement) reset(entries int) {
+	size := 1 << bits.Len(uint(2*entries))
+	*a = slices.Grow((*a)[:0], size)[:size]
+	clear(*a)
+}
+
+func (a agreement) put(hash, value uint64) (known, differs bool) {
+	hash |= 1
+	for i := hash >> 1; ; i++ {
+		if slot := &a[i&uint64(len(a)-1)]; slot[0] == 0 {
+			*slot = [2]uint64{hash, value}
+			return false, false
+		} else if slot[0] == hash {
+			return true, slot[1] != value
+		}
+	}
+}
+
+// suspect is a record to replay, and one of its keys.
+type suspect struct {
+	step *judge.Step
+	key  int32
+}
+
+// screen marks the keys of the match that may hold a split. A key is clean if it
+// begins equal, each use finds it as the last one left it, two lanes that have
+// applied the same events to it hold the same value, and the reducer gives each
+// record that isn't the same on all lanes.
+func (p *Pass) screen(t *table) error {
+	entries := 0
+	for i, l := range p.lanes {
+		entries += len(t.rows[i].keys) + 2*len(l.Steps)
+		for j, id := range t.rows[i].events {
+			if id >= 0 && (p.Judge.Cleared == nil || t.events[id].differs && !p.Judge.Cleared(l.Steps[j].At)) {
+				t.events[id].uncleared = true
+			}
+		}
+	}
+	t.seen.reset(entries)
+	unsettled := false
+	for _, pair := range p.pairs {
+		unsettled = unsettled || pair.Unsettled()
+	}
+	var suspects []suspect
+	for i, l := range p.lanes {
+		r, stamp := &t.rows[i], int32(len(p.lanes)+i+1)
+		all := r.keys
+		for j, step := range l.Steps {
+			keys := all[:len(step.Uses)]
+			if all = all[len(keys):]; !r.closed[j] || len(keys) == 0 {
+				continue
+			}
+			id := r.events[j]
+			if id < 0 || t.events[id].odd {
+				t.join(keys).marked = true
+				continue
+			}
+			e, inputs, outputs, marked := &t.events[id], mix(1, uint64(id)), uint64(0), false
+			for u, keyID := range keys {
+				k, use := &t.keys[keyID], &step.Uses[u]
+				if k.lane != stamp {
+					if !k.started {
+						k.started, k.start, marked = true, use.Before, marked || unsettled || p.differing[k.name]
+					}
+					k.lane, k.value, k.digest = stamp, k.start, mix(2, uint64(keyID))
+				}
+				k.digest += mix(mix(3, uint64(id)), 4)
+				_, differs := t.seen.put(mix(k.digest, 5), use.After)
+				marked, k.value = marked || differs || use.Unlisted || use.Before != k.value, use.After
+				inputs, outputs = mix(inputs, use.Before), mix(outputs, use.After)
+			}
+			if !e.applied {
+				e.applied, p.Examined = true, p.Examined+1
+				e.differs = e.differs || p.ReplayTwins || p.Growing && p.Examined%sampleEvery == 1
+			}
+			if e.differs {
+				known, differs := t.seen.put(mix(inputs, 6), outputs)
+				if marked = marked || differs; !known && e.uncleared {
+					suspects = append(suspects, suspect{step, keys[0]})
+				}
+			}
+			if marked || len(keys) > 1 {
+				root := t.join(keys)
+				root.marked = root.marked || marked
+			}
+		}
+	}
+	return p.replay(t, suspects)
+}
+
+// join puts keys in one group, and returns the key that stands for it.
+func (t *table) join(keys []int32) *key {
+	root := t.root(keys[0])
+	for _, id := range keys[1:] {
+		if other := t.root(id); other != root {
+			t.keys[other].group, t.keys[root].marked = root, t.keys[root].marked || t.keys[other].marked
+		}
+	}
+	return &t.keys[root]
+}
+
+func (t *table) root(id int32) int32 {
+	for t.keys[id].group != id {
+		t.keys[id].group = t.keys[t.keys[id].group].group
+		id = t.keys[id].group
+	}
+	return id
+}
+
+func (p *Pass) replay(t *table, suspects []suspect) error {
+	if slices.ContainsFunc(suspects, func(s suspect) bool { return s.step.Entry == nil }) {
+		if _, err := p.Judge.Forest(); err != nil { // before the goroutines ask for it
+			return err
+		}
+	}
+	verdicts := make([]replay.Verdict, len(suspects))
+	verify := func(from, to int) error {
+		replayer, merge := p.Replayer.Branch()
+		defer merge()
+		for i := from; i < to; i++ {
+			e, err := p.Judge.Entry(suspects[i].step)
+			if err == nil {
+				verdicts[i], err = replayer.Verify(e)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	// Each whole state is worked out from the one before.
+	share := max(len(suspects)/runtime.GOMAXPROCS(0)+1, replaysEach)
+	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Whole }) {
+		share = len(suspects)
+	}
+	var group errgroup.Group
+	for from := share; from < len(suspects); from += share {
+		group.Go(func() error { return verify(from, min(from+share, len(suspects))) })
+	}
+	err := verify(0, min(share, len(suspects)))
+	if failed := group.Wait(); err != nil || failed != nil {
+		return cmp.Or(err, failed)
+	}
+	for i, s := range suspects {
+		if p.Tried++; verdicts[i] == replay.Wrong {
+			p.Failed++
+			if t.keys[t.root(s.key)].marked = true; p.Unsound != nil {
+				p.Unsound(s.step.At)
+			}
+		}
+		s.step.Sound = verdicts[i] == replay.Right
+	}
+	return nil
+}
+
+// judgePairs hands each pair of lanes' marked steps to the judge, with the own hashes that all lanes have passed.
+func (p *Pass) judgePairs(sides []judge.Side) error {
+	least, busy := ^uint64(0), false
+	for _, l := range p.lanes {
+		least = min(least, l.Size)
+	}
+	signatures := make([]uint64, len(sides))
+	for i, l := range p.lanes {
+		passed := 0
+		for passed < len(l.Owns) && l.Owns[passed].Size < least {
+			passed++
+		}
+		sides[i].Owns, l.Owns = l.Owns[:passed], slices.Clone(l.Owns[passed:])
+		busy = busy || passed+len(sides[i].Steps) > 0
+		for _, step := range sides[i].Steps {
+			signatures[i] = mix(mix(mix(mix(signatures[i], uint64(step.Kind)), uint64(step.Dot.Origin)), step.Dot.Seq), step.Payload)
+			for _, use := range step.Uses {
+				signatures[i] = mix(mix(mix(signatures[i], use.Before), use.After), l.Held[use.Key].Hash)
+			}
+		}
+	}
+	for i := 0; i < len(sides) && busy; i++ {
+		for j := i + 1; j < len(sides); j++ {
+			id := pairOf(p.lanes[i], p.lanes[j])
+			if signatures[i] == signatures[j] && len(sides[i].Owns) == 0 && (len(p.pairs) == 0 || p.pairs[id] == nil) {
+				continue
+			}
+			pair, both := p.pairs[id], [2]judge.Side{sides[i], sides[j]}
+			if pair == nil {
+				pair = &pairing{Lanes: id}
+			}
+			if pair.Lanes[0] != p.lanes[i].ID {
+				both = [2]judge.Side{sides[j], sides[i]}
+			}
+			healed, err := p.Judge.Match(&pair.Pair, both)
+			if p.Closed = append(p.Closed, healed...); err != nil {
+				return err
+			}
+			if p.pairs[id] = pair; pair.Empty() {
+				delete(p.pairs, id)
+			}
+		}
+	}
+	return nil
+}
+
+// hold has every lane remember the keys that the match left different on some.
+func (p *Pass) hold(sides []judge.Side) error {
+	ends := map[string][]lineage.Value{}
+	for i, side := range sides {
+		for _, step := range side.Steps {
+			for _, use := range step.Uses {
+				if ends[use.Key] == nil {
+					ends[use.Key] = make([]lineage.Value, len(sides))
+				}
+				if !use.Unlisted {
+					ends[use.Key][i] = lineage.Value{Hash: use.After, At: step.At, Known: true}
+				} else if step.Kind == judge.Lost && !ends[use.Key][i].Known {
+					ends[use.Key][i].At = step.At
+				}
+			}
+		}
+	}
+	for key, values := range ends {
+		var first lineage.Value
+		differs := false
+		for i, l := range p.lanes {
+			held, ok := l.Held[key]
+			if values[i].At.Replica == "" && ok {
+				values[i] = held
+			} else if values[i].At.Replica == "" && slices.ContainsFunc(sides[i].Steps, func(s *judge.Step) bool { return s.Ties(key) }) {
+				f, err := p.Judge.Forest()
+				if err == nil {
+					values[i], err = sides[i].Unused(f, key)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			if !first.Known {
+				first = values[i]
+			}
+			differs = differs || values[i].Known && values[i].Hash != first.Hash
+		}
+		if key = strings.Clone(key); differs {
+			p.differing[key] = true
+		} else {
+			delete(p.differing, key)
+		}
+		for i, l := range p.lanes {
+			if !differs || !values[i].Known {
+				delete(l.Held, key)
+			} else if l.Held == nil {
+				l.Held = map[string]lineage.Value{key: values[i]}
+			} else {
+				l.Held[key] = values[i]
+			}
+		}
+	}
+	return nil
+}

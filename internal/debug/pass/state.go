@@ -1,0 +1,263 @@
+package pass
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sort"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+)
+
+// State is all that a pass carries from one round to the next.
+type State struct {
+	Tally
+	lanes     []*lane
+	pairs     map[[2]uint32]*pairing
+	retired   *history.Cut    // the events that ended lanes had heard of
+	differing map[string]bool // the keys that some lane holds
+}
+
+// Tally is the part of a state that is stored as it is.
+type Tally struct {
+	// Version is that of the newest link that the state may rest on.
+	Version uint64
+	// Closed has the incidents that have healed, or whose lanes have ended. The owner may move them elsewhere.
+	Closed []*judge.Incident
+	// Done has, for each replica, the positions of the lives that no lane reads any more, from their Base.
+	Done   map[string][]Span
+	NextID uint32
+
+	Records       int64
+	Examined      int64 // events
+	Tried, Failed int64 // records that the screen replayed, and that the reducer didn't give
+}
+
+// Span is an inclusive range of positions.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	From, To history.Pos
+}
+
+// NewState returns the state before any record.
+func NewState(origins *history.Origins) *State {
+	return &State{Tally: Tally{Done: map[string][]Span{}}, pairs: map[[2]uint32]*pairing{}, retired: history.NewCut(origins), differing: map[string]bool{}}
+}
+
+// Clone returns an independent copy, which must be bound before it reads on.
+func (s *State) Clone() *State {
+	clone := &State{Tally: s.Tally, pairs: map[[2]uint32]*pairing{}, retired: s.retired, differing: maps.Clone(s.differing)}
+	clone.Closed, clone.Done = slices.Clip(s.Closed), maps.Clone(s.Done)
+	for _, l := range s.lanes {
+		clone.lanes = append(clone.lanes, l.clone())
+	}
+	for id, pair := range s.pairs {
+		clone.pairs[id] = &pairing{Pair: *pair.Clone(), Lanes: pair.Lanes}
+	}
+	return clone
+}
+
+// Add returns a sorted list of spans with one more. It changes no span of the list.
+func Add(spans []Span, span Span) []Span {
+	from := sort.Search(len(spans), func(i int) bool { return spans[i].To+1 >= span.From })
+	to := sort.Search(len(spans), func(i int) bool { return spans[i].From > span.To+1 })
+	if from < to {
+		span.From, span.To = min(span.From, spans[from].From), max(span.To, spans[to-1].To)
+	}
+	return slices.Concat(spans[:from], []Span{span}, spans[to:])
+}
+
+// Find returns the span of a sorted list that holds a position.
+func Find(spans []Span, pos history.Pos) (Span, bool) {
+	if i := sort.Search(len(spans), func(i int) bool { return spans[i].To >= pos }); i < len(spans) && spans[i].From <= pos {
+		return spans[i], true
+	}
+	return Span{}, false
+}
+
+func (s *State) finish(l *lane) {
+	s.Done[l.At.Replica] = Add(s.Done[l.At.Replica], Span{From: l.Begun, To: l.At.Pos})
+}
+
+// finished says whether a life was read, and through where in its log.
+func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
+	span, done := Find(s.Done[life.Begins.Replica], life.Base)
+	return span.To, done
+}
+
+// Compared returns a test for the records that have been compared with every other lane's.
+func (s *State) Compared() func(history.Place) bool {
+	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
+	for _, l := range s.lanes {
+		read[l.At.Replica] = Add(read[l.At.Replica], Span{From: l.Begun, To: l.At.Pos})
+		for _, step := range l.Steps {
+			waiting[step.At] = true
+		}
+	}
+	return func(at history.Place) bool {
+		_, found := Find(read[at.Replica], at.Pos)
+		return found && !waiting[at]
+	}
+}
+
+// Lanes lists the last record that each lane has read.
+func (s *State) Lanes() []history.Place {
+	places := make([]history.Place, len(s.lanes))
+	for i, l := range s.lanes {
+		places[i] = l.At
+	}
+	return places
+}
+
+// Reach counts the events of the lane that has the most.
+func (s *State) Reach() (reach uint64) {
+	for _, l := range s.lanes {
+		reach = max(reach, l.Size)
+	}
+	return reach
+}
+
+// Pending counts the steps that wait for a match.
+func (s *State) Pending() (steps int) {
+	for _, l := range s.lanes {
+		steps += len(l.Steps)
+	}
+	return steps
+}
+
+// Weight is about what the state costs to copy or to store, in steps.
+func (s *State) Weight() int {
+	if len(s.lanes) == 0 {
+		return 0
+	}
+	weight := s.Pending() + len(s.lanes)*(len(s.differing)+s.lanes[0].Cut.Weight()/16)
+	for _, pair := range s.pairs {
+		for _, incident := range pair.Incidents {
+			weight += 2 * len(incident.Splits)
+		}
+	}
+	return weight
+}
+
+// Stir sums up what has been found, so that it changes whenever that may have.
+// Suspense says that the steps which wait may show more, if the room ended here.
+func (s *State) Stir() (stir uint64, suspense bool) {
+	stir = uint64(len(s.Closed)) << 24
+	for _, pair := range s.pairs {
+		for _, incident := range pair.Incidents {
+			stir += uint64(len(incident.Splits))
+		}
+	}
+	for _, l := range s.lanes {
+		stir, suspense = stir+uint64(len(l.Hidden)), suspense || len(l.Steps)+len(l.Owns) > 0
+	}
+	return stir, suspense
+}
+
+// Read counts the records that the pass has taken.
+func (s *State) Read() int64 { return s.Records }
+
+// Oldest returns the first step that waits on each lane.
+func (s *State) Oldest() (oldest []history.Place) {
+	for _, l := range s.lanes {
+		if len(l.Steps) > 0 {
+			oldest = append(oldest, l.Steps[0].At)
+		}
+	}
+	return oldest
+}
+
+// Stored is a state in a form that needs no table of origins.
+type Stored struct {
+	Tally
+	Lanes   []storedLane
+	Pairs   []*pairing
+	Retired []byte
+}
+
+type storedLane struct {
+	Progress           progress
+	Lineage            *judge.Lineage
+	Owns               []judge.Own
+	Steps              []storedStep
+	Cut, Lost, Skipped []byte
+	Heard              map[string][]mention
+}
+
+type storedStep struct {
+	_       struct{} `cbor:",toarray"`
+	Kind    judge.StepKind
+	Origin  string
+	Seq, N  uint64
+	Replica string
+	Pos     history.Pos
+	Payload uint64
+	Uses    []judge.Use
+}
+
+// Store returns the state's stored form, which shares memory with it.
+func (s *State) Store() *Stored {
+	origins := s.retired.Origins()
+	stored := &Stored{Tally: s.Tally, Pairs: slices.Collect(maps.Values(s.pairs)), Retired: s.retired.Bytes()}
+	for _, l := range s.lanes {
+		lane := storedLane{Progress: l.progress, Lineage: l.Lineage, Owns: l.Owns, Cut: l.Cut.Bytes(), Skipped: l.skipped.Bytes(), Heard: map[string][]mention{}}
+		if l.Lost != nil {
+			lane.Lost = l.Lost.Bytes()
+		}
+		for origin, mentions := range l.heard {
+			lane.Heard[origins.ID(history.Dot{Origin: origin}).Origin] = mentions
+		}
+		for _, step := range l.Steps {
+			lane.Steps = append(lane.Steps, storedStep{Kind: step.Kind, Seq: step.Dot.Seq, N: step.N, Replica: step.At.Replica, Pos: step.At.Pos, Payload: step.Payload, Uses: step.Uses})
+			if step.Dot.Seq != 0 {
+				lane.Steps[len(lane.Steps)-1].Origin = origins.ID(step.Dot).Origin
+			}
+		}
+		stored.Lanes = append(stored.Lanes, lane)
+	}
+	return stored
+}
+
+// Stirred reports whether the state holds any incident.
+func (stored *Stored) Stirred() bool {
+	return len(stored.Closed) > 0 || slices.ContainsFunc(stored.Pairs, func(pair *pairing) bool { return len(pair.Incidents) > 0 })
+}
+
+// Load is the inverse of Store, and shares memory with the stored form.
+func (stored *Stored) Load(origins *history.Origins) (*State, error) {
+	s := NewState(origins)
+	var failed error
+	read := func(encoded []byte) *history.Cut {
+		cut, err := history.ReadCut(origins, encoded)
+		failed = errors.Join(failed, err)
+		return cut
+	}
+	if s.Tally, s.retired = stored.Tally, read(stored.Retired); s.Done == nil {
+		s.Done = map[string][]Span{}
+	}
+	for _, pair := range stored.Pairs {
+		s.pairs[[2]uint32{min(pair.Lanes[0], pair.Lanes[1]), max(pair.Lanes[0], pair.Lanes[1])}] = pair
+	}
+	for _, from := range stored.Lanes {
+		l := &lane{Side: judge.Side{Owns: from.Owns, Lineage: from.Lineage}, progress: from.Progress, skipped: read(from.Skipped), heard: map[uint32][]mention{}, owned: len(from.Steps)}
+		if l.Cut = read(from.Cut); from.Lost != nil {
+			l.Lost = read(from.Lost)
+		}
+		for origin, mentions := range from.Heard {
+			l.heard[origins.Dot(history.ID{Origin: origin}).Origin] = mentions
+		}
+		for _, step := range from.Steps {
+			loaded := &judge.Step{Kind: step.Kind, N: step.N, At: history.Place{Replica: step.Replica, Pos: step.Pos}, Payload: step.Payload, Uses: step.Uses}
+			if l.Steps = append(l.Steps, loaded); step.Seq != 0 {
+				loaded.Dot = origins.Dot(history.ID{Origin: step.Origin, Seq: step.Seq})
+			}
+		}
+		for key := range l.Held {
+			s.differing[key] = true
+		}
+		s.lanes = append(s.lanes, l)
+	}
+	return s, failed
+}

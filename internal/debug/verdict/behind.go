@@ -1,0 +1,75 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// donors is how many of the replicas that have what another lacks are asked what that is.
+const donors = 4
+
+// behind lists the replicas in use that lack events which another has.
+func (f *findings) behind() ([]Behind, error) {
+	placed := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return e.life.Root().FollowsGap() })
+	if err := each(placed, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+		return nil, err
+	}
+	all := history.NewCut(f.origins)
+	for _, e := range placed {
+		all = all.Union(e.cut)
+	}
+	if f.extent.until != nil {
+		all = all.Intersect(f.extent.until)
+	}
+	found := make([]Behind, len(placed))
+	err := each(placed, func(e *end) error {
+		heard, b := e.cut.Filled(), &found[slices.Index(placed, e)]
+		if b.Replica, b.Events = e.life.Begins.Replica, all.CountOutside(heard); b.Events == 0 {
+			return nil
+		}
+		lacking, asked := all.Without(heard), 0
+		for _, other := range placed {
+			if asked == donors || other.cut.Intersect(lacking).Size() == 0 {
+				continue
+			}
+			asked++
+			first, err := firstOf(other, lacking)
+			switch {
+			case err != nil:
+				return err
+			case first == nil:
+			case b.First.Seq == 0 || first.ID.Compare(b.First) < 0 || first.ID == b.First && timeOf(first).Before(b.Since):
+				b.First, b.Since = f.origins.ID(first.Dot), timeOf(first)
+			}
+		}
+		for first := range lacking.Firsts() { // the others had them all before their records begin
+			if id := f.origins.ID(first); b.Since.IsZero() && (b.First.Seq == 0 || id.Compare(b.First) < 0) {
+				b.First = id
+			}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(found, func(b Behind) bool { return b.Events == 0 }), err
+}
+
+// firstOf returns a lineage's first record of any event in a set, or nil if that isn't on record.
+func firstOf(e *end, set *history.Cut) (*timeline.Entry, error) {
+	rest := e.cut.Without(set)
+	for life, through := e.life, e.pos; life != nil; life, through = life.Source, life.From.Pos {
+		first, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		if first.Cut.Intersect(set).Size() > 0 {
+			continue
+		}
+		pos, found, err := life.FirstOutside(rest.Union(first.Cut), through-min(through, history.Pos(e.cut.CountOutside(rest))))
+		if !found || err != nil {
+			return nil, err
+		}
+		return life.Log.At(pos)
+	}
+	return nil, nil
+}

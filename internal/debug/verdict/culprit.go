@@ -1,0 +1,289 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+var kinds = map[judge.Kind]Kind{
+	judge.UnequalStart: Drift, judge.Drift: Drift, judge.OwnDrift: Drift, judge.Content: Content, judge.Misapplied: Misapplied,
+	judge.Disputed: Disputed, judge.Skip: Skipped, judge.Duplicate: Duplicate, judge.Order: Order,
+}
+
+func timeOf(e *timeline.Entry) time.Time { return time.Unix(0, e.Time).UTC() }
+
+// name writes a split up, once the checker has proved it and the reducer has passed its trial.
+func (f *findings) name(found *finding) (*Culprit, error) {
+	if found.Kind == judge.Unexplained {
+		sides := found.sightings[0].incident.Sides
+		return nil, &refusal{reason: source.Reducer, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
+			sides[0].Replica, sides[1].Replica, found.Keys[0], found.ID)}
+	}
+	cause := found
+	if found.excused != nil {
+		cause = found.excused
+		cause.blamed = cause.Shown()
+	}
+	c, claim, err := f.describe(f.trace(cause))
+	if err != nil {
+		return nil, err
+	}
+	c.Healed = c.Healed && f.healed(found)
+	if c.Evidence.Reproduced, err = f.tryReducer(f.extent.Room, claim, c.Witnessed); err != nil {
+		return nil, err
+	}
+	return c, f.prove(f.extent.Room, claim, c)
+}
+
+// trace takes a drift that a restore showed back to the snapshot's source, if that later found the very same change.
+func (f *findings) trace(found *finding) *finding {
+	life := f.extent.At(found.blamed)
+	if found.Kind != judge.Drift || life == nil || life.Begins != found.blamed || life.Source == nil {
+		return found
+	}
+	for _, other := range f.all {
+		same := func(s sighting) bool {
+			return slices.ContainsFunc(found.sightings, func(mine sighting) bool { return mine.Change == s.Change })
+		}
+		at := other.blamed
+		if other == found || other.Kind != judge.Drift || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
+			continue
+		}
+		// The source must have found it at its first look after the snapshot.
+		if later := f.extent.At(at); at != life.From && later.Begins != at && later.Through(at.Pos, life.From) && (other.Left.Replica == "" || life.Source.Through(life.From.Pos, other.Left)) {
+			return other
+		}
+	}
+	return found
+}
+
+// describe turns a finding into a culprit, and into the claim that the checker is to prove.
+func (f *findings) describe(found *finding) (*Culprit, *claim, error) {
+	c := &Culprit{Kind: kinds[found.Kind], Replica: found.blamed.Replica, Keys: []string{}, Positions: map[string]history.Pos{}, Healed: f.healed(found)}
+	actual := found.side(sighting{Split: found.Split})
+	if actual == judge.Neither {
+		actual = count(judge.ComparePlaces(found.At[0], found.At[1]) < 0)
+	}
+	claim := &claim{
+		Version: proofVersion, Kind: c.Kind, ID: found.ID, With: found.With, Faint: found.Shared, Replayed: count(found.Replayed == actual),
+		At: [2]history.Place{found.At[1-actual], found.At[actual]}, WithAt: [2]history.Place{found.WithAt[1-actual], found.WithAt[actual]},
+	}
+	for _, given := range found.From {
+		claim.From = append(claim.From, witness(given))
+	}
+	others := []string{}
+	for _, s := range found.sightings {
+		c.Keys, c.Witnessed = append(c.Keys, s.Keys...), c.Witnessed || s.Witnessed
+		if side := found.side(s); side != judge.Neither {
+			others = append(others, s.incident.Sides[1-side].Replica)
+		}
+	}
+	slices.Sort(c.Keys)
+	c.Keys = slices.Compact(c.Keys)
+	if c.Evidence.Pair = [2]string{claim.At[0].Replica, claim.At[1].Replica}; c.Evidence.Pair[0] == "" {
+		c.Evidence.Pair[0] = slices.Min(others)
+	}
+	if shown := found.Shown(); shown.Pos > 0 {
+		e, err := f.extent.Entry(shown)
+		if err != nil {
+			return nil, nil, err
+		}
+		c.Time = timeOf(e)
+	}
+	if c.Kind == Drift {
+		return c, claim, f.describeDrift(found, actual, c, claim)
+	}
+	c.ID = &claim.ID
+	if c.Kind == Order {
+		c.With, c.WithPositions = &claim.With, map[string]history.Pos{}
+	}
+	if c.Kind == Duplicate {
+		original, err := f.original(found)
+		if claim.Original = original; err != nil {
+			return nil, nil, err
+		}
+		if original.Replica == c.Replica {
+			c.Original = original.Pos
+		}
+	}
+	f.place(found, c)
+	if c.Kind != Skipped {
+		c.Positions[claim.At[1].Replica] = claim.At[1].Pos
+	}
+	if claim.At[0].Replica != "" && claim.At[0].Replica != claim.At[1].Replica {
+		c.Positions[claim.At[0].Replica] = claim.At[0].Pos
+	}
+	if c.Kind == Misapplied || c.Kind == Disputed {
+		return c, claim, f.compareOutcomes(found, c, claim)
+	}
+	return c, claim, nil
+}
+
+// place notes where each replica applied a culprit's events, by every split that names one.
+func (f *findings) place(found *finding, c *Culprit) {
+	note := func(id history.ID, at history.Place) {
+		into := c.Positions
+		if id != found.ID {
+			into = c.WithPositions
+		}
+		if at.Replica != "" && (into[at.Replica] == 0 || at.Pos < into[at.Replica]) {
+			into[at.Replica] = at.Pos
+		}
+	}
+	for _, other := range f.all {
+		for i := 0; i < len(other.sightings) && other.Kind == found.Kind && (other == found || other.ID == found.ID && found.Kind != judge.Order); i++ {
+			s := other.sightings[i]
+			for side := range 2 {
+				if s.Kind != judge.Skip || side != s.Side {
+					note(s.ID, s.At[side])
+					note(s.With, s.WithAt[side])
+				}
+			}
+		}
+	}
+	if found.Kind != judge.Duplicate {
+		return
+	}
+	// No split names the others' records of a duplicate's event.
+	for _, e := range f.inUse[:min(len(f.inUse), 8)] {
+		if pos, has, err := e.life.Locate(found.ID, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
+			note(found.ID, e.life.Place(pos))
+		}
+	}
+}
+
+// compareOutcomes groups the replicas that applied a culprit to the same values by what they recorded.
+func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *claim) error {
+	places := map[history.Place]bool{found.Shown(): true}
+	for grown := true; grown; {
+		grown = false
+		for _, other := range f.all {
+			for i := 0; i < len(other.sightings) && other.ID == found.ID; i++ {
+				if s := other.sightings[i]; (s.SameInputs || s.Split == found.Split) && places[s.At[0]] != places[s.At[1]] {
+					places[s.At[0]], places[s.At[1]], grown = true, true, true
+				}
+			}
+		}
+	}
+	known := map[string]int{}
+	for _, at := range slices.SortedFunc(maps.Keys(places), judge.ComparePlaces) {
+		if f.extent.expired(at) {
+			continue
+		}
+		e, err := f.extent.Entry(at)
+		if err != nil {
+			return err
+		}
+		after := claim.outcome(e, c.Keys)
+		text := fmt.Sprintf("%q", after)
+		if _, ok := known[text]; !ok {
+			known[text], c.Outcomes = len(c.Outcomes), append(c.Outcomes, Result{After: after})
+		}
+		o := &c.Outcomes[known[text]]
+		o.Replicas, o.Builds = slices.Compact(append(o.Replicas, at.Replica)), slices.Compact(slices.Sorted(slices.Values(append(o.Builds, e.Build()))))
+	}
+	return nil
+}
+
+func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *claim) error {
+	at := claim.At[1]
+	c.Between, c.Positions[at.Replica] = &[2]history.Pos{found.Since[actual], at.Pos}, at.Pos
+	switch found.Kind {
+	case judge.OwnDrift:
+		claim.Own, c.Positions[claim.At[0].Replica] = true, claim.At[0].Pos
+		return nil
+	case judge.UnequalStart:
+		return f.describeStart(c, claim)
+	}
+	var shown []*judge.Split // one for each key
+	for _, s := range found.sightings {
+		if c.Between[0] = max(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !slices.ContainsFunc(shown, func(o *judge.Split) bool { return o.Keys[0] == s.Keys[0] }) {
+			shown = append(shown, s.Split)
+		}
+	}
+	slices.SortFunc(shown, (*judge.Split).Compare)
+	for _, s := range shown {
+		left := witness{Key: s.Keys[0]}
+		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
+			e, err := f.extent.Entry(s.Left)
+			if err != nil {
+				return err
+			}
+			left.Value = lineage.After(e, left.Key)
+		}
+		claim.From, claim.Left = append(claim.From, left), append(claim.Left, s.Left)
+	}
+	return nil
+}
+
+// describeStart names the keys on which two roots' snapshots differ, as far as they list them.
+func (f *findings) describeStart(c *Culprit, claim *claim) error {
+	var states [2]*history.Record
+	for side, at := range claim.At {
+		if states[side] = (&history.Record{Extra: &history.Extra{Listed: true}}); at.Pos > 0 {
+			e, err := f.extent.Entry(at)
+			if err != nil {
+				return err
+			}
+			states[side] = e.Record
+		}
+	}
+	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 {
+		c.Between[1] = 1
+	}
+	if !states[0].Extra.Listed || !states[1].Extra.Listed {
+		return nil
+	}
+	value := func(side int, key string) []byte { return lineage.After(&timeline.Entry{Record: states[side]}, key) }
+	for _, change := range slices.Concat(states[0].Changes, states[1].Changes) {
+		if string(value(0, change.Key)) != string(value(1, change.Key)) {
+			c.Keys = append(c.Keys, change.Key)
+		}
+	}
+	slices.Sort(c.Keys)
+	c.Keys = slices.Compact(c.Keys)
+	for _, key := range c.Keys {
+		if string(value(0, key)) != string(value(1, key)) {
+			claim.From, claim.Left = append(claim.From, witness{Key: key, Value: value(0, key)}), append(claim.Left, history.Place{})
+		}
+	}
+	return nil
+}
+
+// dispute writes a split up as the records alone show it, for when the reducer can't be trusted.
+func (f *findings) dispute(found *finding) (*Culprit, error) {
+	if found.Kind == judge.Misapplied {
+		split := *found.Split
+		split.Kind, split.Side = judge.Disputed, judge.Neither
+		found = &finding{Split: &split, sightings: found.sightings, lasts: !f.healed(found)}
+	}
+	c, claim, err := f.describe(found)
+	if err != nil {
+		return nil, err
+	}
+	claim.Recorded = true
+	return c, f.prove(f.extent.Room, claim, c)
+}
+
+// firstDispute returns the first event whose records differ from the same inputs, or nil.
+func (f *findings) firstDispute(candidates []*finding) (*Culprit, error) {
+	found, err := f.earliest(slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool { return !found.SameInputs }))
+	if found == nil {
+		return nil, err
+	}
+	c, err := f.dispute(found)
+	if errors.Is(err, errUnproved) {
+		return nil, nil
+	}
+	return c, err
+}

@@ -1,0 +1,402 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// decide fills in the verdict.
+func (in *inquiry) decide(f *findings) (err error) {
+	r := in.report
+	r.Culprit, r.Lasting = nil, nil
+	current, older, err := f.sortOut()
+	if err != nil {
+		return err
+	}
+	first, err := f.earliest(current)
+	if err != nil {
+		return err
+	}
+	var lasting *finding
+	if first != nil && f.healed(first) {
+		if lasting, err = f.earliest(slices.DeleteFunc(slices.Clone(current), f.healed)); err != nil {
+			return err
+		}
+	}
+	// Two replicas that still differ don't pass for healed, even if the cause lies before the range.
+	if first != nil && f.healed(first) && lasting == nil {
+		older = slices.DeleteFunc(older, f.healed)
+		if blind := slices.IndexFunc(older, f.blind); blind >= 0 {
+			return f.refuseOlder(older[blind:])
+		}
+		if lasting, err = f.earliest(older); err == nil && lasting == nil {
+			err = f.checkPlaced()
+		}
+	} else if first == nil {
+		older = slices.DeleteFunc(older, func(found *finding) bool {
+			differed, failed := f.differedAtStart(found)
+			err = cmp.Or(err, failed)
+			return !differed
+		})
+		if len(older) > 0 && err == nil {
+			err = f.refuseOlder(older)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if first == nil {
+		r.Outcome = Agree
+		return cmp.Or(f.checkPlaced(), f.checkCompared())
+	}
+	r.Outcome = Split
+	if r.Culprit, err = f.name(first); err == nil && lasting != nil {
+		r.Lasting, err = f.name(lasting)
+	}
+	if refused, ok := err.(*refusal); ok { //nolint:errorlint // it is never wrapped here
+		refused.lead, err = f.firstDispute(current)
+		if err == nil {
+			return refused
+		}
+	}
+	return err
+}
+
+// sortOut parts the splits in the range from the differences that are older.
+func (f *findings) sortOut() (current, older []*finding, err error) {
+	for _, found := range f.all {
+		past := f.blind(found)
+		if !past {
+			if past, err = f.precedes(found); err != nil {
+				return nil, nil, err
+			}
+		}
+		if past {
+			older = append(older, found)
+		} else {
+			current = append(current, found)
+		}
+	}
+	return current, older, nil
+}
+
+// blind reports whether the records that would show a split's cause are gone, or never were.
+func (f *findings) blind(found *finding) bool {
+	return found.Kind == judge.Earlier || found.Kind == judge.Untied || f.expired(found)
+}
+
+// expired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.
+func (f *findings) expired(found *finding) bool {
+	gone := func(s *judge.Split) bool {
+		return slices.ContainsFunc([]history.Place{s.At[0], s.At[1], s.WithAt[0], s.WithAt[1], s.Left}, f.extent.expired)
+	}
+	for _, s := range found.sightings {
+		if gone(found.Split) && !gone(s.Split) {
+			found.Split = s.Split
+		}
+	}
+	return gone(found.Split)
+}
+
+func (x *extent) expired(at history.Place) bool {
+	if at.Replica == "" {
+		return false
+	}
+	l, err := x.Log(at.Replica)
+	return err != nil || l.Expired > 0 && at.Pos <= l.Expired
+}
+
+// precedes reports whether a split lies before --since: by its event, or by its place if it has none of its own.
+func (f *findings) precedes(found *finding) (bool, error) {
+	x := f.extent
+	if f.Since.IsZero() {
+		return false, nil
+	}
+	has := func(id history.ID) bool { return id.Seq == 0 || x.since.Has(f.origins.Dot(id)) }
+	switch {
+	case x.since == nil && found.Kind == judge.Order:
+		return f.before(found.Shown(), max(found.Shown().Pos, placeOn(found.Shown().Replica, found.At, found.WithAt)))
+	case x.since != nil && (!has(found.ID) || !has(found.With)):
+		return false, nil
+	case x.since != nil && found.ID.Seq != 0 && found.Kind != judge.Duplicate:
+		return true, nil
+	}
+	return f.before(found.Shown(), found.Shown().Pos)
+}
+
+// placeOn returns the last of some places that lie in one log.
+func placeOn(replica string, places ...[2]history.Place) (last history.Pos) {
+	for _, at := range slices.Concat(places[0][:], places[1][:]) {
+		if at.Replica == replica {
+			last = max(last, at.Pos)
+		}
+	}
+	return last
+}
+
+// before reports whether a position, in the log of some place, lies before --since.
+func (f *findings) before(in history.Place, pos history.Pos) (bool, error) {
+	x := f.extent
+	l, err := x.Log(in.Replica)
+	switch life := x.At(in); {
+	case err != nil:
+		return false, err
+	case f.Since.Replica == in.Replica:
+		return pos < f.Since.Pos, nil
+	case x.since == nil:
+		first, _, err := l.Extent(f.Since, Bound{})
+		return pos < first, err
+	case life == nil:
+		return true, nil
+	default:
+		// On another replica it does if an event from before the range follows it, or it is the last such.
+		at, err := l.ProgressAt(pos)
+		if err != nil {
+			return false, err
+		}
+		last, err := life.Reached()
+		if err != nil || !at.Cut.Contains(last.Cut.Intersect(x.since)) {
+			return err == nil, err
+		}
+		if pos == 0 {
+			return true, nil
+		}
+		earlier, err := l.ProgressAt(pos - 1)
+		return err == nil && !earlier.Cut.Contains(at.Cut.Intersect(x.since)), err
+	}
+}
+
+// differedAtStart reports whether an older split still had two replicas apart where the range begins.
+func (f *findings) differedAtStart(found *finding) (bool, error) {
+	if !f.healed(found) {
+		return true, nil
+	}
+	for _, s := range found.sightings {
+		for side, by := range s.incident.By {
+			if !s.incident.Healed() || by.Replica == "" || f.extent.expired(by) || !f.owners(s.incident, side).inUse || !f.owners(s.incident, 1-side).inUse {
+				continue
+			}
+			if f.Since.IsZero() {
+				return true, nil
+			}
+			if before, err := f.before(by, by.Pos); !before || err != nil {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (f *findings) refuseOlder(older []*finding) error {
+	found := older[0]
+	sides := found.sightings[0].incident.Sides
+	r := &refusal{reason: source.Earlier, detail: fmt.Sprintf("replicas %q and %q already differed where the range begins", sides[0].Replica, sides[1].Replica)}
+	if found.Kind == judge.Untied {
+		r.detail = fmt.Sprintf("one of replicas %q and %q lacks events that the other applied before its records begin", sides[0].Replica, sides[1].Replica)
+	} else if len(found.Keys) > 0 {
+		r.detail += fmt.Sprintf(", on key %q", found.Keys[0])
+	}
+	for _, l := range f.extent.logs {
+		if l.Expired > 0 && f.Since.IsZero() {
+			r.missing = append(r.missing, l.Lacks(1, 1)[0])
+		}
+	}
+	if f.Since.IsZero() && slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Expired > 0 }) {
+		r.reason = source.Expired
+	}
+	return r
+}
+
+// checkPlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
+func (f *findings) checkPlaced() error {
+	for _, e := range f.inUse {
+		if root := e.life.Root(); root.FollowsGap() {
+			lacking := root.Log.Lacks(root.Base, root.Base)
+			return &refusal{reason: source.Gravest(lacking).Reason, missing: lacking, detail: fmt.Sprintf(
+				"after a gap nothing says which events replica %q has, until a restore or a check with a cut", root.Begins.Replica)}
+		}
+	}
+	return nil
+}
+
+// checkCompared refuses to agree where a replica wasn't really compared.
+func (f *findings) checkCompared() error {
+	x := f.extent
+	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
+	roots := make([]*lineage.Life, len(x.ends))
+	for i, e := range x.ends {
+		root := e.life.Root()
+		if other, seen := trees[root]; !seen {
+			trees[root] = e
+		} else if other != nil && (other.life.Log != e.life.Log || len(f.States) > 0) {
+			trees[root] = nil
+		}
+		roots[i] = root
+	}
+	tied := map[string]bool{}
+	for i, e := range x.ends {
+		tied[e.life.Begins.Replica] = tied[e.life.Begins.Replica] || trees[roots[i]] == nil
+	}
+	var once, twice *history.Cut // the events that one replica has, and that two have
+	cuts := map[string]*history.Cut{}
+	for _, e := range x.ends {
+		if !slices.ContainsFunc(x.replicas, func(replica string) bool { return !tied[replica] }) {
+			return nil
+		}
+		cut, err := f.cutOf(e)
+		if err != nil {
+			return err
+		}
+		if own := cuts[e.life.Begins.Replica]; own != nil {
+			cut = cut.Union(own)
+		}
+		cuts[e.life.Begins.Replica] = cut
+	}
+	once, twice = history.NewCut(f.origins), history.NewCut(f.origins)
+	for _, cut := range cuts {
+		once, twice = once.Union(cut), twice.Union(once.Intersect(cut))
+	}
+	for _, replica := range x.replicas {
+		if cut := cuts[replica]; cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 && !cut.Contains(once) {
+			return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("replica %q shares no event with another, so it was never compared", replica)}
+		}
+	}
+	return nil
+}
+
+// cutOf returns the events that a lineage has applied.
+func (f *findings) cutOf(e *end) (*history.Cut, error) {
+	if e.cut != nil {
+		return e.cut, nil
+	}
+	progress, err := e.life.Log.ProgressAt(e.pos)
+	if err != nil {
+		return nil, err
+	}
+	e.cut = progress.Cut
+	return e.cut, nil
+}
+
+// earliest picks a split that has no other's culprit among its causal ancestors.
+//
+// What a lineage had applied before an event includes all that event's ancestors.
+// So it starts from the first split in a fixed order, and moves to the first of those
+// that came before it on its lineage, until none did. The choice among concurrent
+// splits thus goes by the logs' order alone, and by no distance.
+func (f *findings) earliest(candidates []*finding) (*finding, error) {
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	for i, found := range candidates {
+		if i < 1<<10 && len(candidates) > 1 && (i == 0 || found.Shown().Replica != candidates[i-1].Shown().Replica) && len(f.extent.logs) <= 8 {
+			f.extent.Room.Approach(found.Shown().Pos)
+		}
+	}
+	chosen, rest := candidates[0], slices.Clone(candidates[1:])
+	for len(rest) > 0 {
+		before, err := f.ancestry(chosen)
+		if err != nil {
+			return nil, err
+		}
+		rest = slices.DeleteFunc(rest, func(found *finding) bool {
+			var precedes bool
+			if err == nil {
+				precedes, err = f.ranksBefore(found, chosen, before)
+			}
+			return !precedes
+		})
+		if err != nil {
+			return nil, err
+		}
+		if len(rest) > 0 {
+			chosen, rest = rest[0], rest[1:]
+		}
+	}
+	return chosen, nil
+}
+
+func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
+	if found.ID.Seq != 0 {
+		same := func(id history.ID) bool { return id.Seq != 0 && (id == chosen.ID || id == chosen.With) }
+		if (same(found.ID) || same(found.With)) && found.Kind != chosen.Kind {
+			return found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift, nil
+		}
+		return before.Has(f.origins.Dot(found.ID)) || found.With.Seq != 0 && before.Has(f.origins.Dot(found.With)), nil
+	}
+	// One that no event showed ranks just after its cut.
+	at := found.Shown()
+	if life := f.extent.At(at); life == nil || life.Size > before.Size() {
+		return life == nil, nil
+	}
+	cut, err := f.extent.cutAt(at.Replica, at.Pos)
+	return err == nil && before.Contains(cut) && (chosen.ID.Seq != 0 || !cut.Contains(before) || f.leadsTo(at, chosen.Shown())), err
+}
+
+func (f *findings) leadsTo(earlier, later history.Place) bool {
+	return earlier != later && f.extent.At(later).Through(later.Pos, earlier)
+}
+
+// ancestry returns a cut that holds all of a split's ancestors, and none of its descendants.
+func (f *findings) ancestry(found *finding) (*history.Cut, error) {
+	if found.ID.Seq == 0 {
+		return f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
+	}
+	places := []history.Place{found.Shown(), found.At[0], found.At[1]}
+	switch e, err := f.extent.Entry(found.Shown()); {
+	case err != nil:
+		return nil, err
+	case found.Kind == judge.Skip:
+		places = []history.Place{found.At[1-found.Side]}
+	case found.Kind == judge.Duplicate:
+		original, err := f.original(found)
+		if places = []history.Place{original, found.Shown()}; err != nil {
+			return nil, err
+		}
+	case found.Kind == judge.Order && e.ID == found.With:
+		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
+	}
+	// A lineage that applies an event after its descendants, or before its ancestors, is the last resort.
+	var best *history.Cut
+	flaws := 3
+	for _, at := range places {
+		if at.Replica == "" || flaws == 0 || f.extent.expired(at) {
+			continue
+		}
+		e, err := f.extent.Entry(at)
+		if err != nil {
+			return nil, err
+		}
+		progress, err := e.Log.ProgressAt(at.Pos - 1)
+		if err != nil {
+			return nil, err
+		}
+		cut := progress.Cut
+		late := cut.Reaches(e.Dot) && !cut.Has(e.Dot)
+		cut.Mention(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
+		for _, parent := range e.ParentDots {
+			cut.Mention(parent)
+		}
+		if flawed := 2*count(late) + count(!late && cut.HasHoles()); flawed < flaws {
+			best, flaws = cut.Filled(), flawed
+		}
+	}
+	return best, nil
+}
+
+// original finds the first application of a duplicate's event, or nothing if that isn't on record.
+func (f *findings) original(found *finding) (history.Place, error) {
+	for life, hint := f.extent.At(found.Shown()), found.Shown().Pos; life != nil; life, hint = life.Source, life.From.Pos {
+		pos, has, err := life.Locate(found.ID, hint, false)
+		if err != nil || has && (pos > life.Base || life.Start == timeline.Born) {
+			return life.Place(pos), err
+		}
+	}
+	return history.Place{}, nil
+}

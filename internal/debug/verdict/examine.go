@@ -1,0 +1,120 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/pass"
+)
+
+// examine passes over the range, from the book's last state inside it.
+func (in *inquiry) examine() (*findings, error) {
+	x := in.extent
+	p := in.newPass()
+	p.Patience, p.ReplayTwins, p.Oracle = p.Pace, in.Exhaustive, in.Oracle
+	p.Judge.Limit, p.Judge.Forest = x.until, func() (*lineage.Forest, error) { return x.Forest, nil }
+	var total int64
+	for _, life := range x.Lives {
+		if life.Needed {
+			total += int64(life.Stop - life.Base)
+		}
+	}
+	var cuts map[history.Place]*history.Cut
+	from, err := in.resume(p, in.lastSnapshot(), func(*marks.Snapshot) (err error) {
+		swept := p.Examined
+		if in.report.Background = (Background{}); swept > 0 {
+			in.report.Background = Background{Examined: swept, Replayed: in.book.Replayed}
+		}
+		for more := true; more && err == nil; more, err = p.Round(0) {
+			if in.Progress != nil {
+				in.Progress(min(p.Read(), total), total)
+			}
+		}
+		if err == nil {
+			cuts, err = p.Finish()
+		}
+		in.report.Examined = p.Examined - swept
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return in.gather(from, p.Closed, cuts)
+}
+
+func (in *inquiry) newPass() *pass.Pass {
+	hints := &pass.Hints{Late: map[history.Dot]bool{}, Tying: map[history.Dot]bool{}}
+	for _, id := range in.book.Late {
+		hints.Late[in.origins.Dot(id)] = true
+	}
+	for _, id := range in.book.Tying {
+		hints.Tying[in.origins.Dot(id)] = true
+	}
+	return &pass.Pass{Options: pass.Options{Judge: &judge.Judge{Origins: in.origins, Replayer: in.replayer}, Hints: hints, Pace: cmp.Or(in.Pace, pass.DefaultPace), Replayer: in.replayer}}
+}
+
+// lastSnapshot returns the number of the last snapshot that may lie inside the range.
+func (in *inquiry) lastSnapshot() uint64 {
+	x, events := in.extent, uint64(math.MaxUint64)
+	for _, e := range x.ends {
+		if e.pos < e.life.End || e.pos < e.life.Log.End && e.inUse {
+			events = min(events, e.life.Size+uint64(e.pos-e.life.Base))
+		}
+	}
+	if x.until != nil {
+		events = min(events, x.until.Size())
+	}
+	return (events - min(events, in.book.Stride/32)) / in.book.Stride
+}
+
+// resume has a pass work from the book's newest state that fits, and from earlier
+// ones while it finds that it has guessed wrong. It returns the one that did, or nil
+// for the room's beginning. If the pass has a state, that is the newest.
+func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Snapshot) error) (from *marks.Snapshot, err error) {
+	from = in.book.Head
+	if p.State == nil && from != nil {
+		// The book may be asked twice, and a pass changes its state.
+		state, err := from.State.Load(in.origins)
+		if err != nil {
+			return nil, errors.Join(marks.ErrUnusable, err)
+		}
+		p.State, p.Judge.Cleared = state.Clone(), in.book.Cleared(state)
+	}
+	for back, hints := uint64(1), 0; ; back *= 2 {
+		if from == nil {
+			p.State = pass.NewState(in.origins)
+		}
+		if from == nil || from.Reach < in.trust {
+			if err = p.Bind(in.extent.Forest); err == nil {
+				err = work(from)
+			}
+			learned := len(p.Hints.Late)+len(p.Hints.Tying) > hints
+			if hints = len(p.Hints.Late) + len(p.Hints.Tying); from == nil && !(learned && errors.Is(err, pass.ErrWrongGuess)) {
+				return nil, err
+			}
+			if !errors.Is(err, pass.ErrUnfit) && !errors.Is(err, pass.ErrWrongGuess) && !overtaken(err) {
+				return from, err
+			}
+		}
+		if from == nil {
+			back = 1
+			continue
+		}
+		if back > 1 {
+			number = from.Reach/in.book.Stride - min(from.Reach/in.book.Stride, back/2)
+		}
+		if from, err = in.book.Before(in.ctx, min(number, in.trust/in.book.Stride)); err != nil {
+			return nil, err
+		}
+		if from != nil {
+			if p.State, err = from.State.Load(in.origins); err != nil {
+				return nil, errors.Join(marks.ErrUnusable, err)
+			}
+		}
+	}
+}

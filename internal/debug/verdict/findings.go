@@ -1,0 +1,347 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
+)
+
+// findings is what the pass found between the compared lineages.
+type findings struct {
+	*inquiry
+	all       []*finding // in the order of judge.Split.Compare
+	incidents []*judge.Incident
+	bySplit   map[*judge.Split]*finding
+	inUse     []*end
+	endsOf    map[*lineage.Life][]*end
+	below     map[*lineage.Life]owners
+}
+
+// finding is one split of the room, which any number of pairs of lineages may have seen.
+type finding struct {
+	*judge.Split
+	sightings []sighting
+	blamed    history.Place // the record of the side at fault, if any is
+	excused   *finding      // the drift that is behind it
+	lasts     bool          // whatever the other lineages say
+}
+
+type sighting struct {
+	*judge.Split
+	incident *judge.Incident
+}
+
+// identity is the same for one split in every pair that sees it.
+type identity struct {
+	kind judge.Kind
+	x, y history.ID
+	at   [2]history.Place
+}
+
+func identify(s *judge.Split) identity {
+	switch {
+	case s.Side != judge.Neither:
+		return identity{kind: s.Kind, x: s.ID, at: [2]history.Place{s.At[s.Side]}}
+	case s.ID.Seq == 0 && judge.ComparePlaces(s.At[0], s.At[1]) > 0:
+		return identity{kind: s.Kind, at: [2]history.Place{s.At[1], s.At[0]}}
+	case s.ID.Seq == 0:
+		return identity{kind: s.Kind, at: s.At}
+	case s.ID.Compare(s.With) > 0:
+		return identity{kind: s.Kind, x: s.With, y: s.ID}
+	}
+	return identity{kind: s.Kind, x: s.ID, y: s.With}
+}
+
+// gather adds the incidents that a snapshot keeps in pages, and keeps those between compared lineages.
+func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts map[history.Place]*history.Cut) (*findings, error) {
+	if from != nil {
+		paged, err := in.book.Incidents(in.ctx, from.Pages)
+		if closed = append(paged, closed...); err != nil {
+			return nil, err
+		}
+	}
+	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
+	for _, e := range in.extent.ends {
+		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(e.cut, cuts[e.place()]); e.inUse {
+			f.inUse = append(f.inUse, e)
+		}
+	}
+	known := map[identity]*finding{}
+	for _, incident := range closed {
+		x, y := f.owners(incident, 0), f.owners(incident, 1)
+		if x.count == 0 || y.count == 0 || x.count+y.count == 2 && x.replica == y.replica && len(in.States) == 0 {
+			continue
+		}
+		f.incidents = append(f.incidents, incident)
+		for _, split := range incident.Splits {
+			// A difference with no cause that goes away is no more than a match that wasn't one.
+			if (split.Kind == judge.Unexplained || split.Kind == judge.Earlier) && split.Shared && incident.Healed() || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
+				continue
+			}
+			if late, err := f.cameLate(split, incident); err != nil {
+				return nil, err
+			} else if late {
+				continue
+			}
+			id := identify(split)
+			if known[id] == nil {
+				known[id] = &finding{Split: split}
+				f.all = append(f.all, known[id])
+			}
+			found := known[id]
+			if found.sightings, f.bySplit[split] = append(found.sightings, sighting{split, incident}), found; compareSightings(split, found.Split) < 0 {
+				found.Split = split
+			}
+		}
+	}
+	slices.SortFunc(f.all, func(x, y *finding) int { return x.Compare(y.Split) })
+	f.excuse()
+	f.blame()
+	f.keepUnequalEnds()
+	return f, nil
+}
+
+// cameLate reports whether a skipped event was applied after all, by the replica that took over from the one that lacked it.
+func (f *findings) cameLate(split *judge.Split, incident *judge.Incident) (bool, error) {
+	if split.Kind != judge.Skip || !incident.Ended[split.Side] {
+		return false, nil
+	}
+	life, dot := f.extent.At(incident.Sides[split.Side]), f.origins.Dot(split.ID)
+	if !slices.ContainsFunc(f.endsOf[life], func(e *end) bool { return e.continued && !e.inUse }) {
+		return false, nil
+	}
+	return life.Ahead(life.End, func(first, last *history.Cut) bool { return last.Has(dot) && !first.Has(dot) })
+}
+
+// excuse turns the split of an event that left a key alone into the drift of that key, if it was next found changed.
+func (f *findings) excuse() {
+	drifts := map[string][]*finding{}
+	for _, found := range f.all {
+		for _, s := range found.sightings {
+			if found.Kind == judge.Drift && len(s.Keys) > 0 {
+				drifts[s.Keys[0]] = append(drifts[s.Keys[0]], &finding{Split: s.Split, excused: found})
+			}
+		}
+	}
+	for _, found := range f.all {
+		for side, keys := range found.Unlisted {
+			for i := 0; i < len(keys) && found.excused == nil; i++ {
+				at := found.At[side]
+				for _, drift := range drifts[keys[i]] {
+					if !f.extent.expired(drift.Shown()) && !f.extent.expired(at) && f.leadsTo(at, drift.Shown()) && (drift.Left.Replica == "" || f.leadsTo(drift.Left, at)) {
+						found.excused = drift.excused
+					}
+				}
+			}
+		}
+	}
+	f.all = slices.DeleteFunc(f.all, func(found *finding) bool {
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.Aside })
+	})
+}
+
+// compareSightings puts first the one that shows the most, and then by names.
+func compareSightings(x, y *judge.Split) int {
+	other := func(s *judge.Split) history.Place {
+		if s.At[0] == s.Shown() {
+			return s.At[1]
+		}
+		return s.At[0]
+	}
+	rank := func(s *judge.Split) int { return count(!s.SameInputs) + count(s.Shared) + count(s.Aside) }
+	return cmp.Or(judge.ComparePlaces(x.Shown(), y.Shown()), rank(x)-rank(y), x.Compare(y), judge.ComparePlaces(other(x), other(y)))
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// owners sums up the compared lineages that pass through some record.
+type owners struct {
+	count   int // of replicas, up to two
+	replica string
+	inUse   bool
+}
+
+func (o *owners) add(other owners) {
+	if other.count == 0 {
+		return
+	}
+	if o.count > 0 && o.replica != other.replica {
+		other.count = 2
+	}
+	o.count, o.replica, o.inUse = max(o.count, other.count), other.replica, o.inUse || other.inUse
+}
+
+func (f *findings) owners(incident *judge.Incident, side int) owners {
+	at := incident.Sides[side]
+	life := f.extent.At(at)
+	if life == nil { // it has expired, and the log may have gone on
+		if lives := f.extent.Of(at.Replica); len(lives) > 0 && at.Pos < lives[0].Base && !incident.Ended[side] {
+			return f.ownersFrom(lives[0], 0, true)
+		}
+		return owners{}
+	}
+	return f.ownersFrom(life, at.Pos, !incident.Ended[side])
+}
+
+func (f *findings) ownersFrom(life *lineage.Life, pos history.Pos, copies bool) (o owners) {
+	for _, e := range f.endsOf[life] {
+		if e.pos >= pos || len(f.States) > 0 && pos == life.Stop {
+			o.add(owners{1, life.Begins.Replica, e.inUse})
+		}
+	}
+	for _, next := range life.Copies {
+		if copies && next.Needed && next.From.Pos >= pos {
+			if _, known := f.below[next]; !known {
+				f.below[next] = f.ownersFrom(next, 0, true)
+			}
+			o.add(f.below[next])
+		}
+	}
+	return o
+}
+
+// holds reports whether what an incident says of one of its sides is true of a lineage.
+func holds(e *end, incident *judge.Incident, side int) bool {
+	at := incident.Sides[side]
+	if incident.Ended[side] {
+		return e.life.Place(e.life.Stop) == at
+	}
+	root := e.life.Root
+	return e.life.Through(e.life.Stop, at) || at.Pos < root().Base && at.Replica == root().Begins.Replica
+}
+
+// blame finds each split's side at fault. Where no log's own records show it,
+// that is a replica against which all the others, at least two, agree.
+func (f *findings) blame() {
+	type vote struct {
+		kind judge.Kind
+		at   history.Place
+	}
+	against := map[vote][]history.Place{}
+	for _, found := range f.all {
+		if found.Side != judge.Neither {
+			found.blamed = found.At[found.Side]
+		} else if found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift {
+			for side, at := range found.At {
+				against[vote{found.Kind, at}] = append(against[vote{found.Kind, at}], found.At[1-side])
+			}
+		}
+	}
+	// The copies of a root's snapshot began as it did.
+	voices := func(kind judge.Kind, at history.Place) int {
+		var count func(life *lineage.Life) int
+		count = func(life *lineage.Life) int {
+			n := 1
+			for _, next := range life.Copies {
+				if next.Needed && next.From == life.Begins && next.Log != life.Log {
+					n += count(next)
+				}
+			}
+			return n
+		}
+		if life := f.extent.At(at); kind == judge.UnequalStart && life != nil {
+			return count(life)
+		}
+		return 1
+	}
+	for _, found := range f.all {
+		for _, at := range found.At {
+			others, agreeing := against[vote{found.Kind, at}], 0
+			for _, other := range others {
+				if agreeing += voices(found.Kind, other); len(against[vote{found.Kind, other}]) > 1 {
+					agreeing = -len(f.extent.Lives)
+				}
+			}
+			if agreeing >= 2 && voices(found.Kind, at) == 1 {
+				found.blamed = at
+			}
+		}
+	}
+}
+
+// side is the one at fault in a sighting, or judge.Neither.
+func (found *finding) side(s sighting) int {
+	if i := slices.Index(s.At[:], found.blamed); s.Side == judge.Neither && found.blamed.Replica != "" && i >= 0 {
+		return i
+	}
+	return s.Side
+}
+
+// healed reports whether every lineage in use on a split's wrong side has been equal with the
+// other side since. Where no side is wrong, it is enough that no two in use still differ by it.
+func (f *findings) healed(found *finding) bool {
+	if found.lasts {
+		return false
+	}
+	for _, s := range found.sightings {
+		side := found.side(s)
+		if s.incident.Healed() || s.Aside {
+			continue
+		}
+		if side == judge.Neither {
+			if f.owners(s.incident, 0).inUse && f.owners(s.incident, 1).inUse {
+				return false
+			}
+		} else if f.owners(s.incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool { return holds(e, s.incident, side) && !f.mended(e, found, s.Split, 0) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// mended reports whether a lineage was seen to be rid of a split, past some number of records.
+func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
+	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		// One record can show drifts or a repeat on many keys, and each heals by itself.
+		if (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && !slices.Equal(s.Keys, part.Keys) {
+			return false
+		}
+		for side := range 2 {
+			if wrong := found.side(s); s.incident.Healed() && (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && holds(e, s.incident, side) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// unequal reports whether an incident leaves two lineages in use different, for all that any later match has shown.
+func (f *findings) unequal(incident *judge.Incident, found *finding) bool {
+	for side := range 2 {
+		differs := func(e *end) bool {
+			return holds(e, incident, side) && !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1)
+		}
+		if !f.owners(incident, side).inUse || !slices.ContainsFunc(f.inUse, differs) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.
+// Each of their splits may have, towards a third that came to be wrong alike.
+func (f *findings) keepUnequalEnds() {
+	for _, incident := range f.incidents {
+		var first *finding
+		for _, split := range incident.Splits {
+			found := f.bySplit[split]
+			if incident.Healed() || found == nil || split.Aside || !slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.incident.Healed() }) || !f.healed(found) {
+				first = nil
+				break
+			}
+			first = cmp.Or(first, found)
+		}
+		if first != nil && f.unequal(incident, first) {
+			first.lasts = true
+		}
+	}
+}

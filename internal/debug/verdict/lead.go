@@ -1,0 +1,86 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// leadTries is how many of the newest whole ranges are searched for a lead.
+const leadTries = 8
+
+// seekLead looks for a split in the whole ranges between what is missing, newest first.
+// It is a service to someone who has been refused, so whatever fails only leaves them without.
+func (in *inquiry) seekLead(r *refusal) {
+	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired {
+		return
+	}
+	type obstacle struct {
+		source.Missing
+		events uint64 // before it
+	}
+	var obstacles []obstacle
+	for _, m := range r.missing[max(len(r.missing)-1024, 0):] {
+		life := in.extent.At(placeBefore(m))
+		if _, err := in.extent.Log(m.Replica); err != nil {
+			return // a replica that was never captured is missing from every range
+		} else if life == nil {
+			obstacles = append(obstacles, obstacle{m, 0})
+		} else {
+			obstacles = append(obstacles, obstacle{m, life.Size + uint64(m.From-1-life.Base)})
+		}
+	}
+	slices.SortStableFunc(obstacles, func(x, y obstacle) int { return cmp.Compare(x.events, y.events) })
+	// Nothing is whole past the first log whose end is unknown.
+	if open := slices.IndexFunc(obstacles, func(o obstacle) bool { l, _ := in.extent.Log(o.Replica); return o.To == 0 || o.To >= l.End }); open >= 0 {
+		obstacles = obstacles[:open+1]
+	} else {
+		obstacles = append(obstacles, obstacle{})
+	}
+	refused, extent, query := in.report, in.extent, in.Query
+	defer func() { in.report, in.extent, in.Query = refused, extent, query }()
+	in.Lead, in.Probes = nil, false
+	for i := len(obstacles) - 1; i >= max(len(obstacles)-leadTries, 0); i-- {
+		if in.Since, in.Until = query.Since, query.Until; i > 0 {
+			in.Since = Bound{Replica: obstacles[i-1].Replica, Pos: obstacles[i-1].To + 1}
+		}
+		if last := obstacles[i]; last.From == 1 {
+			continue
+		} else if last.From > 1 {
+			in.Until = Bound{Replica: last.Replica, Pos: last.From - 1}
+		}
+		if in.Since == query.Since && in.Until == query.Until {
+			continue
+		}
+		in.report = &Report{}
+		err := in.measure(extent.Room.Head())
+		if err == nil && len(in.extent.missing) == 0 {
+			if refused.Whole == nil {
+				refused.Whole = &Range{Since: boundText(in.Since), Until: boundText(in.Until)}
+			}
+			err = in.judge()
+		}
+		if err == nil && in.report.Culprit != nil {
+			r.lead, refused.Whole = in.report.Culprit, &Range{Since: boundText(in.Since), Until: boundText(in.Until)}
+			return
+		}
+	}
+}
+
+func placeBefore(m source.Missing) history.Place {
+	return history.Place{Replica: m.Replica, Pos: m.From - 1}
+}
+
+func boundText(b Bound) string {
+	switch {
+	case b.IsZero():
+		return ""
+	case b.Replica == "":
+		return b.Time.Format(time.RFC3339Nano)
+	}
+	return fmt.Sprintf("%s:%d", b.Replica, b.Pos)
+}
