@@ -120,3 +120,15 @@ func TestOneSweeperServesRoomsWithDifferentReducers(t *testing.T) {
 	}
 	wantText(t, run(t, 2, "", "splits", "doc/2", "--cluster", c.File), "doc/2")
 }
+
+func TestAWrongReducerIsReportedAndHidesNoSplit(t *testing.T) {
+	t.Parallel()
+	const wrong = `while read -r l; do echo '{"after":{"k":"wrong"}}'; done`
+	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1, SweeperArgs: []string{"--reducer-cmd", wrong}})
+	run(t, 0, splitRoom("r"), "record", "--complete", "--cluster", c.File)
+	eventually(t, "the split is listed", func() bool { return len(survey(t, c).Splits) == 1 })
+	eventually(t, "the reducer shows in its health", unhealthy(t, c.Sweepers[0]))
+	eventually(t, "splits names the room", func() bool { return slices.Equal(survey(t, c).WrongReducer, []string{"r"}) })
+	wantText(t, get(t, c.Sweepers[0], "/metrics"), "splitpoint_sweeper_wrong_reducer_rooms 1")
+	Equal(t, "split", survey(t, c).Splits[0].Incident, sweep.Incident{Kind: "disputed", ID: "a:5"})
+}

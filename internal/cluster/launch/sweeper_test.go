@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -109,4 +110,43 @@ func TestOnlyUpTakesTheWebhookFromTheEnvironment(t *testing.T) {
 	t.Setenv(launch.WebhookVariable, "no URL")
 	get(t, start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1}).Sweepers[0], "/healthz")
 	wantText(t, run(t, 2, "", "up", "--dir", t.TempDir()), "webhook")
+}
+
+// addTo is the pos'th event of both replicas, on a key of its own. Replica b gets count for it.
+func addTo(room string, pos, count int) string {
+	const line = `{"room":%q,"replica":%q,"pos":%d,"id":"a:%[3]d","parents":[],"time":"2020-01-01T00:00:00Z",` +
+		`"payload":{"op":"add","key":"k%[3]d","n":1},"before":{"k%[3]d":null},"after":{"k%[3]d":{"count":%d}}}` + "\n"
+	return fmt.Sprintf(line, room, "a", pos, 1) + fmt.Sprintf(line, room, "b", pos, count)
+}
+
+func TestEveryIncidentInARoomIsPostedOnceAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	url, next := receive(t)
+	c := start(t, launch.Options{Dir: t.TempDir(), Sweepers: 2, Webhook: url})
+	for pos := 1; pos <= 5; pos += 2 {
+		run(t, 0, addTo("r", pos, 99)+addTo("r", pos+1, 1), "record", "--complete", "--cluster", c.File)
+		_, body := next()
+		wantText(t, body, fmt.Sprintf(`"id":"a:%d"`, pos))
+		for _, p := range c.Sweepers {
+			p.Stop()
+			if err := p.Restart(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	eventually(t, "all three are listed", func() bool { return len(survey(t, c, "r").Splits) == 3 })
+	if table := run(t, 0, "", "splits", "r", "--cluster", c.File); !regexp.MustCompile(`(?s)a:1.*a:3.*a:5`).MatchString(table) {
+		t.Errorf("splits printed\n%s", table)
+	}
+}
+
+func TestAReplicaThatNeverGotAnEventIsListed(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1})
+	lost, _, _ := strings.Cut(addTo("r", 2, 1), "\n")
+	run(t, 0, addTo("r", 1, 1)+lost+"\n", "record", "--complete", "--cluster", c.File)
+	eventually(t, "it is listed", func() bool { return len(survey(t, c).Behind) == 1 })
+	if table := run(t, 0, "", "splits", "--cluster", c.File); !regexp.MustCompile(`\nr +b +1 +a:2 +2020-01-01T00:00:00Z`).MatchString(table) {
+		t.Errorf("splits printed\n%s", table)
+	}
 }
