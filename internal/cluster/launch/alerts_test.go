@@ -38,13 +38,17 @@ func documented(t *testing.T, language, more string) (path string) {
 	return path
 }
 
-// badDeploy splits rooms on three servers that run the build v2.
+// badDeploy splits rooms on three servers that run the build v2. A few have long payloads.
 func badDeploy(rooms int) string {
 	var lines strings.Builder
 	for i := range rooms {
+		note := ""
+		if i < 10 {
+			note = strings.Repeat("x", 5000)
+		}
 		lines.WriteString(strings.NewReplacer(
 			`"replica":"a"`, `"reducer":"v1","replica":"old"`, `"replica":"b"`, fmt.Sprintf(`"reducer":"v2","replica":"new-%d"`, i%3),
-		).Replace(splitRoom(fmt.Sprint("deploy-", i))))
+		).Replace(noted(splitRoom(fmt.Sprint("deploy-", i)), note)))
 	}
 	return lines.String()
 }
@@ -101,7 +105,7 @@ func TestABadDeployIsOneGroupInSplitsAndInAlertmanager(t *testing.T) {
 	Equal(t, "groups in Alertmanager", len(alertsByGroup), 2)
 	Equal(t, "alerts of the deploy", alertsByGroup[survey(t, c).Groups[0].Group], rooms)
 	listing := run(t, 0, "", "splits", "--cluster", c.File)
-	if !regexp.MustCompile(`\n300 +300 +misapplied +v2 against v1 +\{key,n,op:add\} +new-0 \(100\), new-1 \(100\), new-2 \(100\) +\S+ +deploy-\d+\n1 `).MatchString(listing) {
+	if !regexp.MustCompile(`\n300 +300 +misapplied +v2 against v1 +\{key,n,note,op:add\} +new-0 \(100\), new-1 \(100\), new-2 \(100\) +\S+ +deploy-\d+\n1 `).MatchString(listing) {
 		t.Errorf("splits printed\n%s", listing)
 	}
 	Equal(t, "rows with --all", strings.Count(run(t, 0, "", "splits", "--all", "--cluster", c.File), "a:5"), rooms+1)

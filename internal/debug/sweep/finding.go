@@ -81,26 +81,12 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 }
 
 func causeOf(c *verdict.Culprit) Cause {
-	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds))}
+	cause := Cause{Build: c.Evidence.Builds[c.Replica], Builds: slices.Collect(maps.Values(c.Evidence.Builds)), Payload: c.Evidence.Shape}
 	for _, outcome := range c.Outcomes {
 		cause.Builds = append(cause.Builds, outcome.Builds...)
 	}
 	slices.Sort(cause.Builds)
 	cause.Builds = slices.Compact(cause.Builds)
-	// Of two events or payloads, the one that comes first says nothing about the bug.
-	var shapes []string
-	for _, payload := range append(slices.Collect(maps.Values(c.Evidence.Payloads)), c.Evidence.WithPayload) {
-		if len(payload) > 0 {
-			shapes = append(shapes, shapeOf(payload))
-		}
-	}
-	slices.Sort(shapes)
-	for i, shape := range slices.Compact(shapes) {
-		if i > 0 {
-			cause.Payload += " and "
-		}
-		cause.Payload += shape
-	}
 	cause.Group = fmt.Sprintf("%012x", xxh3.Hash(fmt.Appendf(nil, "%q %q %q %q", c.Kind, cause.Build, cause.Builds, cause.Payload))>>16)
 	return cause
 }

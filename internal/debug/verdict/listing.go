@@ -19,8 +19,6 @@ const (
 	relistAfter = 10 * time.Second
 	// listedSplits is the most that are listed of one room: its earliest, and its newest.
 	listedSplits = 64
-	// listedPayloadBytes keeps the book small, since every query reads it.
-	listedPayloadBytes = 1024
 )
 
 // Listing is what the sweeper has to say of a room.
@@ -177,8 +175,8 @@ func (r *sweptRoom) describeBriefly(f *findings, found *finding) (c *Culprit, er
 	} else if err != nil {
 		return nil, err
 	}
-	c.Evidence.Values, c.Evidence.WithPayload, c.Proof = nil, nil, nil
-	maps.DeleteFunc(c.Evidence.Payloads, func(_ string, payload json.RawMessage) bool { return len(payload) > listedPayloadBytes })
+	// Every query reads the book, so it must stay small.
+	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: c.Evidence.Builds, Shape: c.Evidence.shape()}, nil
 	for i := range c.Outcomes {
 		c.Outcomes[i].After = nil
 	}

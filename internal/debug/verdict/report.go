@@ -172,6 +172,8 @@ type Evidence struct {
 	Payloads    map[string]json.RawMessage `json:"payloads,omitempty"`
 	Builds      map[string]string          `json:"builds,omitempty"`
 	WithPayload json.RawMessage            `json:"with_payload,omitempty"` // order
+	// Shape stands for the payloads in a sweeper's Listing.
+	Shape string `json:"shape,omitempty"`
 	// Reproduced counts the events near the culprit on which the reducer was
 	// tried and gave what the replicas recorded.
 	Reproduced int `json:"reproduced"`

@@ -1,6 +1,7 @@
-package sweep
+package verdict
 
 import (
+	"bytes"
 	"encoding/json"
 	"maps"
 	"regexp"
@@ -20,31 +21,43 @@ var (
 	word = regexp.MustCompile(`^[$@]?[A-Za-z_][A-Za-z_./:-]{0,39}[0-9]?$`)
 )
 
+// shape describes the payloads in an order of its own, since which came first says nothing of the bug.
+func (e Evidence) shape() string {
+	var shapes []string
+	for _, payload := range append(slices.Collect(maps.Values(e.Payloads)), e.WithPayload) {
+		if len(payload) > 0 {
+			shapes = append(shapes, shapeOf(payload))
+		}
+	}
+	slices.Sort(shapes)
+	return strings.Join(slices.Compact(shapes), " and ")
+}
+
 // shapeOf describes a payload by its fields and its operation, as in {key,n,op:add}.
 // It leaves out whatever is likely to differ between two events of one sort.
 func shapeOf(payload []byte) string {
 	var value any
-	if json.Unmarshal(payload, &value) != nil {
-		return "?" // it has a number that no double holds
-	}
-	shape, _ := describe(value, maxShapeDepth)
+	decoder := json.NewDecoder(bytes.NewReader(payload))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value) // it is canonical JSON
+	shape, _ := valueShape(value, maxShapeDepth)
 	return shape
 }
 
-func describe(value any, depth int) (shape string, hasOperation bool) {
+func valueShape(value any, depth int) (shape string, hasOperation bool) {
 	switch value := value.(type) {
 	case map[string]any:
-		return describeObject(value, depth)
+		return objectShape(value, depth)
 	case []any:
 		if len(value) > 0 && depth > 1 {
-			if shape, hasOperation = describe(value[0], depth-1); hasOperation {
+			if shape, hasOperation = valueShape(value[0], depth-1); hasOperation {
 				return "[" + shape + "]", true
 			}
 		}
 		return "array", false
 	case string:
 		return "string", false
-	case float64:
+	case json.Number:
 		return "number", false
 	case bool:
 		return "boolean", false
@@ -52,8 +65,8 @@ func describe(value any, depth int) (shape string, hasOperation bool) {
 	return "null", false
 }
 
-// describeObject looks inside a field only for want of an operation, since values may have any form.
-func describeObject(object map[string]any, depth int) (shape string, hasOperation bool) {
+// objectShape looks inside a field only for want of an operation, since values may have any form.
+func objectShape(object map[string]any, depth int) (shape string, hasOperation bool) {
 	details := map[string]string{}
 	for _, name := range operationFields {
 		if text, _ := object[name].(string); word.MatchString(text) {
@@ -67,7 +80,7 @@ func describeObject(object map[string]any, depth int) (shape string, hasOperatio
 			continue
 		}
 		if len(details) == 0 && depth > 1 {
-			if inner, found := describe(object[name], depth-1); found {
+			if inner, found := valueShape(object[name], depth-1); found {
 				details[name] = ":" + inner
 			}
 		}
