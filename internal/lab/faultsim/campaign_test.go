@@ -26,9 +26,8 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules runs")
-	firstSeed = flag.Uint64("first", 1, "the seed of the first of them")
-	aimed     = flag.Bool("aimed", false, "count the seeds from the first schedule that has an aimed fault")
+	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules and TestAimedSchedules each run")
+	firstSeed = flag.Uint64("first", 1, "the first of them: its seed, or its number among the aimed ones")
 	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
 	onlyShort = flag.Bool("expiring", false, "pass over the schedules in which nothing expires")
 	keepIn    = flag.String("keep", "", "a folder for the stories of the schedules that fail")
@@ -86,7 +85,10 @@ func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
 
 // TestSchedulesThatFailedOnce keeps the seeds that have found a bug. Some found it in only one run of several.
 func TestSchedulesThatFailedOnce(t *testing.T) {
-	for _, seed := range []uint64{237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 20847, 100792, 130574, 148224, 156784, 173197, 181034, 202483, 400837, 401320, 402118, 411380, 426183, 502619, 907627, 1243210, 2152947, 5004170, 100000053} {
+	for _, seed := range []uint64{
+		237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792, 130574, 148224, 156784, 173197, 181034, 202483, 400837, 401320, 402118, 411380, 426183, 502619, 907627, 1243210, 2152947, 5004170,
+		7000541, 7000871, 7002538, 100000076, 100000090, 100000142, 100000153, 100000433, 100001169, 100001653,
+	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if o := runApart(t, seed); len(o.Violations) > 0 {
@@ -96,22 +98,23 @@ func TestSchedulesThatFailedOnce(t *testing.T) {
 	}
 }
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { runSchedules(t, *firstSeed) }
+
+func TestAimedSchedules(t *testing.T) { runSchedules(t, firstAimed-1+*firstSeed) }
+
+func runSchedules(t *testing.T, first uint64) {
 	t.Parallel()
 	var mu sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	total, failed := newTally(), 0
 	named := func(k kind) bool { return strings.Contains(k.name, *onlyWith) }
-	first, known := *firstSeed, kinds
-	if *aimed && first < firstAimed {
-		first += firstAimed - 1
-	}
+	known := kinds
 	if first >= firstAimed {
 		known = slices.Concat(kinds, aimedKinds)
 	}
 	if !slices.ContainsFunc(known, named) {
-		t.Fatalf("no kind of fault is named %q", *onlyWith)
+		t.Fatalf("no kind of fault in these schedules is named %q", *onlyWith)
 	}
 	for seed, begun := first, uint64(0); begun < *schedules; seed++ {
 		if s := newSchedule(seed); !slices.ContainsFunc(s.faults, func(f fault) bool { return named(*f.kind) }) || (*onlyShort && !s.expiring()) {
