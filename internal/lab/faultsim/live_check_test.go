@@ -151,7 +151,7 @@ func (r *replica) matches(record *liveRecord, got *history.Record) bool {
 	case !r.automatic && got.Pos != record.pos:
 		return false
 	case got.Kind == history.Restore:
-		return record.event == 0 && got.Extra.State == record.state
+		return record.event == 0 && got.Extra.State == record.state && got.Time == restoreTime(record.offered, record.pos).UnixNano()
 	}
 	var stateBefore history.StateHash
 	if record.pos > 1 {
@@ -275,6 +275,10 @@ func (r *replica) checkCovered(report *verdict.Report, asked time.Time, answer s
 			room.violate(promise3, "%v misapplied event %d, but: %s", r, b.event, answer)
 		}
 	}
+	// A lost tail of any length takes one automatic position, which may have expired.
+	due = slices.DeleteFunc(due, func(record *liveRecord) bool {
+		return r.automatic && !record.run.lost.IsZero() && record.acked.IsZero() && room.tooOld(record.offered, time.Now())
+	})
 	if len(due) == 0 || room.tooOld(due[len(due)-1].offered, time.Now()) {
 		return
 	}

@@ -164,9 +164,15 @@ func acknowledge(records []*liveRecord) {
 // resume opens the log, and says what state the replica goes on from. One that gives positions needn't.
 func (r *replica) resume() bool {
 	if r.open(liveReplicas...) && r.applied > 0 && (r.automatic || r.room.random.IntN(2) == 0) {
-		r.recorded(0, r.log.Restore(&recorder.State{Pos: r.nextPos(), Cut: map[string]uint64{origin: r.applied}, Values: r.state}))
+		at := restoreTime(time.Now(), history.Pos(len(r.records)+1))
+		r.recorded(0, r.log.Restore(&recorder.State{Pos: r.nextPos(), Cut: map[string]uint64{origin: r.applied}, Values: r.state, Time: at}))
 	}
 	return r.log != nil
+}
+
+// restoreTime tells two restores of one state apart.
+func restoreTime(offered time.Time, pos history.Pos) time.Time {
+	return offered.Add(time.Duration(pos))
 }
 
 func (r *replica) nextPos() history.Pos {
