@@ -14,7 +14,7 @@ import (
 // Its epochs counted a log's openings in units of 2^40, and later ones are times.
 func RoundedIn(epoch uint64) bool { return epoch < 1<<60 }
 
-// Rounded returns a copy of the record in which every number is a double, and which has no hash of its values.
+// Rounded returns a copy of the record whose values have been through canon.Round, and which has no hash of its values.
 func (r *Record) Rounded() *Record {
 	rounded := *r
 	rounded.Payload, rounded.Changes = canon.Round(r.Payload), slices.Clone(r.Changes)

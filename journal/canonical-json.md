@@ -36,3 +36,47 @@ A fast path for values that are canonical already would gain more on our generat
 
 A name that occurs twice, and a key that is in `before` but not in `after`, are errors. Either could be
 given a meaning, but a wrong guess about a value is a false culprit.
+
+## Exact numbers
+
+The first rule made every number outside 64 signed bits a double. So two ids above 2^63 compared equal, and the reducer got other digits than
+the replica. And a whole double was written in full, so Python's `1.7987616001234568e+18` became `1798761600123456768` and Node's
+`1798761600123456800` stayed. Now only what could be a printed double is rounded, and to its shortest decimal.
+
+The spelling has to read back as itself, which ECMAScript's doesn't: `100000000000000020000000` as `1.0000000000000002e+23` would be rounded
+on the way in. So a whole number takes an exponent only if it is a double's shortest decimal, which keeps every old spelling, or if its zeros
+would let a short line grow without bound. A test holds the parser to a naive twin in `big.Rat`. `strconv.ParseFloat` stops counting an exponent at
+10,000, so it is given the number only once that is short.
+
+A lone surrogate stays an escape. Unescaped, as a key or a member's name, it is three bytes of WTF-8. `encoding/json` makes all of them U+FFFD, so a
+reducer's answer no longer goes through it.
+
+## Beside what the first release stored
+
+Its digits are gone and its chains cover the rest, so nothing can be migrated. But an upgraded server's next `before` then differs from its own last
+`after`. I recorded the start of each replica's log with the old program and the whole again with the new, in generated rooms of such numbers. Every
+resend was a conflict, and with that mended all 100 healthy rooms were called split.
+
+| Way | Why not |
+| --- | --- |
+| Keep the old rule for old logs or clusters | It keeps the fault, and only moves the seam. |
+| Flag new records that have such numbers | `0.1` may be an old rounding too, so nearly every record would change, and conflict with itself. |
+| Round everything when a room has old records | State hashes in checks and checkpoints can't be rounded. |
+| Count numbers as equal whenever they round alike | It hides the lossy replica that exact numbers are there to catch. |
+
+What was missing is a record's age, and a run's epoch has it: the old ones count openings, and the new ones are times. So a resend is compared once rounded
+only against an old record, and the judge drops a split only if it lies between an old record and a new one and rounding is all that differs. My first
+`Round` made every number a double, which would have dropped a real drift in the low digits of a 64-bit id. It leaves those alone now.
+
+| Rooms of 150 events, half with a planted fault | Without the judge's rule, of 200 | With it, of 400 |
+| --- | --- | --- |
+| Events only | 176 wrong | None wrong |
+| With checks and restores that list their state | 179 wrong | None wrong |
+| With hashes in those after the upgrade | 176 wrong | None wrong, and 72 healthy ones refused |
+
+Wrong means another answer than the same lines get when the new program records them all. The last row was 44 of 200 wrong at first: a drift that a hash
+shows is put down to a key only at that key's next use, and that is where its value has to be read.
+
+A hash alone can't be rounded, so the first one after the upgrade is refused if it differs, also where the drift is real. Two narrow cases stay wrong: a
+whole number of 64 bits that was written with a fraction or exponent and over 17 digits, such as `1234567890123456789.0`, and records that an old recorder
+left in its spool, which a new one may send under a new epoch.

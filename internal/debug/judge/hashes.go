@@ -64,6 +64,7 @@ func (c *comparison) compareHidden() {
 			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure {
 				split.Kind = Earlier
 			}
+			c.excuse(split)
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
 			if totals[side] == 0 || totals[0] == totals[1] {

@@ -161,6 +161,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		}
 	}
 	for _, split := range v.splits {
+		c.excuse(split)
 		split.Witnessed = split.Witnessed || unequal
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)

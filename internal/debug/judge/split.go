@@ -35,6 +35,7 @@ type Split struct {
 	Shared     bool // the other side has such a fault too, and nothing else explains their difference
 	Witnessed  bool // the records show a split without the reducer
 	SameInputs bool // and from the same inputs
+	Rounded    bool // Earlier: it may be only Rounding
 }
 
 // Neither is the Side of a split in which the records convict nobody.
@@ -62,6 +63,8 @@ const (
 	OwnDrift
 	// Unexplained is a difference for which replay finds no cause.
 	Unexplained
+	// Rounding is no split: only the first release's rounding of numbers has made the records differ.
+	Rounding
 )
 
 // Given is one key of a state.

@@ -346,7 +346,7 @@ func (l *lane) keep() {
 	for i := l.owned; i < len(l.Steps); i++ {
 		step := *l.Steps[i]
 		if step.Uses = slices.Clone(step.Uses); step.Entry != nil && len(l.Steps) <= keptRecords && !step.Entry.Whole() {
-			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
+			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Rounded: step.Entry.Rounded, Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
 		} else {
 			step.Entry = nil
 		}

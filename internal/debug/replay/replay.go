@@ -211,6 +211,9 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 		if after[i].Seen, err = canonical(e, keys[i].After); err != nil {
 			return nil, err
 		}
+		if e.Rounded && canon.RoundAlike(after[i].Seen, e.Changes[i].After) {
+			after[i].Seen = e.Changes[i].After
+		}
 	}
 	return after, nil
 }

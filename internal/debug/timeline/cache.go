@@ -236,6 +236,7 @@ func (c *chunk) numberEntries() {
 	for _, span := range c.spans {
 		for ; next <= min(span.Last(), c.to); next++ {
 			e := &c.entries[next-c.from]
+			e.Rounded = history.RoundedIn(span.Epoch)
 			e.Log, parents = c.log, e.number(&span.Records[next-span.First()], parents, dot)
 		}
 	}

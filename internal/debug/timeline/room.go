@@ -63,6 +63,7 @@ type Entry struct {
 	Log        *Log
 	Dot        history.Dot
 	ParentDots []history.Dot
+	Rounded    bool // as history.RoundedIn says of its run
 	// Reproduced is for package replay to note that the reducer gives this record.
 	Reproduced atomic.Bool
 }

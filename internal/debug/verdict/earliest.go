@@ -200,6 +200,8 @@ func (f *findings) refuseOlder(older []*finding) error {
 	r := &refusal{reason: source.Earlier, detail: fmt.Sprintf("replicas %q and %q already differed where the range begins", sides[0].Replica, sides[1].Replica)}
 	if found.Kind == judge.Untied {
 		r.detail = fmt.Sprintf("one of replicas %q and %q lacks events that the other applied before its records begin", sides[0].Replica, sides[1].Replica)
+	} else if at := found.Shown(); found.Rounded {
+		r.detail = fmt.Sprintf("position %d of replica %q differs from records of the first release, perhaps only in numbers which that rounded", at.Pos, at.Replica)
 	} else if len(found.Keys) > 0 {
 		r.detail += fmt.Sprintf(", on key %q", found.Keys[0])
 	}

@@ -79,7 +79,7 @@ func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts m
 		f.incidents = append(f.incidents, incident)
 		for _, split := range incident.Splits {
 			// A difference with no cause that goes away is no more than a match that wasn't one.
-			if (split.Kind == judge.Unexplained || split.Kind == judge.Earlier) && split.Shared && incident.Healed() || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
+			if split.Kind == judge.Rounding || (split.Kind == judge.Unexplained || split.Kind == judge.Earlier) && split.Shared && incident.Healed() || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
 				continue
 			}
 			if late, err := f.cameLate(split, incident); err != nil {

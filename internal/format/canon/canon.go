@@ -88,7 +88,11 @@ func Value(src []byte) ([]byte, error) {
 	return bytes.Clone(*buffer), nil
 }
 
-// Round returns a canonical value with each number rounded to a double.
+// RoundAlike reports whether two canonical values are equal once rounded.
+func RoundAlike(a, b []byte) bool { return bytes.Equal(a, b) || bytes.Equal(Round(a), Round(b)) }
+
+// Round returns a canonical value with each number as a double's shortest decimal,
+// except for whole numbers of 64 bits that no double holds.
 func Round(value []byte) []byte {
 	p := parser{src: value, round: true}
 	if !p.value(0) || p.copied == 0 {
@@ -107,7 +111,7 @@ type parser struct {
 	src, out   []byte
 	copied, at int
 	err        error
-	round      bool // every number becomes a double, if there is one near it
+	round      bool // for Round
 }
 
 // size is the length of the output so far.

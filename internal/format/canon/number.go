@@ -46,7 +46,8 @@ func (p *parser) number() bool {
 	}
 	literal, integer := p.src[start:p.at], p.at == whole
 	if p.round {
-		if double, err := strconv.ParseFloat(string(literal), 64); err == nil {
+		n, small := Int(literal)
+		if double, err := strconv.ParseFloat(string(literal), 64); err == nil && (!small || double < 1<<63 && int64(double) == n) {
 			p.drop(start)
 			p.out = jsontext.AppendFloat(p.out, cmp.Or(double, 0), 64) // never -0
 		}

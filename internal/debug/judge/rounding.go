@@ -1,0 +1,94 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
+)
+
+// excuse changes the kind of a split that lies between records of the first release
+// and later ones: to Rounding if its rounded numbers are all that differs, and to
+// Earlier if the records can't tell.
+func (c *comparison) excuse(s *Split) {
+	switch {
+	case s.Kind == Drift && len(s.Keys) == 0:
+		if shown := c.kept(s.Shown()); shown != nil && !shown.Rounded && c.followsRounded(s.Shown(), s.Since[s.Side]) {
+			s.Kind, s.Rounded = Earlier, true
+		}
+	case s.Kind == Drift:
+		if left := c.kept(s.Left); mixed(left, c.kept(s.Shown())) && left.Change(s.Keys[0]) != nil {
+			if found, known := c.foundFrom(s); !known {
+				s.Kind, s.Rounded = Earlier, true
+			} else if canon.RoundAlike(left.Change(s.Keys[0]).After, found) {
+				s.Kind = Rounding
+			}
+		}
+	case s.Kind == Content || s.Kind == Misapplied || s.Kind == Disputed:
+		x, y := c.kept(s.At[0]), c.kept(s.At[1])
+		if !mixed(x, y) || !canon.RoundAlike(x.Payload, y.Payload) {
+			return
+		}
+		alike := slices.EqualFunc(x.Changes, y.Changes, func(x, y history.Change) bool {
+			return x.Key == y.Key && canon.RoundAlike(x.Before, y.Before) && canon.RoundAlike(x.After, y.After)
+		})
+		if alike || s.Kind == Content {
+			s.Kind = Rounding
+		} else if s.Side != Neither && c.kept(s.Shown()).Rounded && !bytes.Equal(x.Payload, y.Payload) {
+			s.Kind, s.Rounded = Earlier, true // the reducer wasn't given what the replica was
+		}
+	}
+}
+
+// foundFrom returns the value that a key has drifted to. If only a hash showed it, the key's next use has it.
+func (c *comparison) foundFrom(s *Split) (value []byte, known bool) {
+	e, key := c.kept(s.Shown()), s.Keys[0]
+	if e.Kind != history.Event && !e.Extra.Listed {
+		steps := c.sides[s.Side].Steps
+		shown := slices.IndexFunc(steps, func(step *Step) bool { return step.At == s.Shown() })
+		next := slices.IndexFunc(steps[shown+1:], func(step *Step) bool { return step.At != s.Shown() && step.Use(key) != nil })
+		if next < 0 {
+			return nil, false
+		}
+		e = c.kept(steps[shown+1+next].At)
+	}
+	switch {
+	case e == nil || e.Change(key) == nil:
+		return nil, e != nil && e.Kind != history.Event && e.Extra.Listed
+	case e.Kind == history.Event:
+		return e.Change(key).Before, true
+	}
+	return e.Change(key).After, true
+}
+
+func mixed(x, y *timeline.Entry) bool { return x != nil && y != nil && x.Rounded != y.Rounded }
+
+// followsRounded reports whether a check or restore may be the first to hash values that were stored rounded.
+func (c *comparison) followsRounded(at history.Place, since history.Pos) bool {
+	life := c.forest().At(at)
+	previous := history.Place{Replica: at.Replica, Pos: since}
+	if life.Base == at.Pos && life.Source != nil {
+		if from := c.kept(life.From); from != nil && from.Kind != history.Event || life.From.Replica != at.Replica {
+			previous = life.From
+		}
+	}
+	if e := c.kept(previous); e != nil && e.Kind != history.Event {
+		return e.Rounded
+	}
+	first := c.kept(life.Root().Place(min(life.Root().Base+1, life.Root().End)))
+	return first != nil && first.Rounded
+}
+
+// kept returns nil unless there is a record at the place, and it hasn't expired.
+func (c *comparison) kept(at history.Place) *timeline.Entry {
+	f := c.forest()
+	if f == nil || at.Pos == 0 {
+		return nil
+	}
+	if log, err := f.Log(at.Replica); err != nil || len(log.Lacks(at.Pos, at.Pos)) > 0 {
+		return nil
+	}
+	return c.entry(nil, at)
+}
