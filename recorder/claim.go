@@ -1,8 +1,6 @@
 package recorder
 
 import (
-	"time"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -74,21 +72,40 @@ const maxWaits = 3
 // log would read as complete while the host is already giving it more.
 func (p *pump) announce(w *writer) {
 	w.busy, w.next.herald, p.hurry = true, w, true
-	w.next.follow(w)
+	w.next.follows = w.epoch
 	p.resume(w.next)
 }
 
-// follow keeps the runs of one recorder in their order.
-func (w *writer) follow(before *writer) {
-	if !w.based() && w.epoch <= before.epoch {
-		w.epoch = protocol.NextEpoch(before.epoch)
+// date settles the epoch that a run asks for, and reports false if the nodes have yet to tell the time.
+func (p *pump) date(w *writer) bool {
+	if w.hostTime {
+		_, correction, set := p.link.Clock.Read()
+		if !set {
+			return false
+		}
+		w.epoch, w.hostTime = protocol.EpochPlus(w.epoch, correction), false
 	}
+	if w.epoch <= w.follows {
+		w.epoch = protocol.NextEpoch(w.follows)
+	}
+	return true
+}
+
+// epochAfter returns an epoch for a run that begins now, and has to follow another whatever the clock says.
+func (p *pump) epochAfter(other uint64) uint64 {
+	if epoch := protocol.EpochAt(p.link.Clock.Now()); epoch > other {
+		return epoch
+	}
+	return protocol.NextEpoch(other)
 }
 
 // based reports whether the run has had its base, perhaps under a recorder that has died.
 func (w *writer) based() bool { return w.log.recall(wordOffset) > 0 }
 
 func (r *round) open(w *writer, n *news) bool {
+	if !w.based() && !r.date(w) {
+		return false
+	}
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Members: n.members,
 		First: n.first, Overtaken: w.overtaken, Based: w.based(),
@@ -110,10 +127,10 @@ func (r *round) sendOpenings(unvouched uint64) {
 
 func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opened) (retry bool) {
 	switch later := answer.Outcome.Later; {
-	case later != 0 && !asked.Overtaken && w.overtakenBy(later):
+	case later != 0 && !asked.Overtaken && w.overtakenBy(later, p.link.Clock):
 		w.overtaken = true
 	case later != 0:
-		w.epoch, w.overtaken = protocol.NextEpoch(later), false
+		w.epoch, w.overtaken = p.epochAfter(later), false
 	case answer.Outcome.Retry != "":
 		return true
 	case w.herald != nil:
@@ -134,11 +151,11 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 // overtakenBy reports whether another run began while this one's opening was on its
 // way. One from the future only shows a wrong clock. A host that goes on counting
 // records is the log's latest writer in any case.
-func (w *writer) overtakenBy(epoch uint64) bool {
+func (w *writer) overtakenBy(epoch uint64, clock *uplink.Clock) bool {
 	w.log.mu.Lock()
 	defer w.log.mu.Unlock()
 	counting := w.log.ending == going && (w.log.counted || w.log.last == 0)
-	return !counting && epoch < protocol.EpochAt(time.Now())
+	return !counting && epoch < protocol.EpochAt(clock.Now())
 }
 
 // begin starts the run from its tail, and reports false if the answer won't do.

@@ -29,6 +29,7 @@ const (
 const (
 	flagCounted   = 1 << iota // numbers count the run's records
 	flagComplete              // the host appends all that it applies, so a spool that is whole shows where the run ends
+	flagHostTime              // wordEpoch is by the host's clock, which had not yet been compared with the nodes'
 	flagConcludes             // as in protocol.Claim
 )
 

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // ending says whether a log takes more records, and if not, what becomes of it.
@@ -56,10 +57,12 @@ type intake struct {
 	members             []string
 }
 
-// nameRun gives the run in a queue its tag, and the epoch that it will ask for.
-func nameRun(queue *spool.Queue) {
+// nameRun gives the run in a queue its tag, its flags, and the epoch that it will ask for.
+func nameRun(queue *spool.Queue, clock *uplink.Clock, flags uint64) {
+	host, correction, set := clock.Read()
 	queue.SetWord(wordTag, rand.Uint64()|1)
-	queue.SetWord(wordEpoch, protocol.EpochAt(time.Now()))
+	queue.SetWord(wordFlags, flags|bit(!set)*flagHostTime)
+	queue.SetWord(wordEpoch, protocol.EpochAt(host.Add(correction)))
 }
 
 func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
@@ -69,6 +72,7 @@ func newLog(r *Recorder, id protocol.LogID, queue *spool.Queue) *Log {
 	}
 	l.writer.log, l.writer.partition = l, cluster.PartitionOf(id.Room)
 	l.writer.tag, l.writer.epoch = queue.Word(wordTag), queue.Word(wordEpoch)
+	l.writer.hostTime = queue.Word(wordFlags)&flagHostTime != 0
 	return l
 }
 

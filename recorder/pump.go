@@ -48,7 +48,7 @@ type pump struct {
 
 func newPump(r *Recorder) *pump {
 	p := &pump{
-		recorder: r, link: uplink.New(r.options.Destination),
+		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
 		wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
 		first: map[protocol.LogID]*writer{},
 	}
@@ -59,6 +59,13 @@ func newPump(r *Recorder) *pump {
 
 func (p *pump) start() {
 	p.running.Go(p.run)
+	p.running.Go(func() {
+		select {
+		case <-p.link.Clock.Set():
+			p.post(func() { p.hurry = true })
+		case <-p.ctx.Done():
+		}
+	})
 	p.running.Go(func() { p.link.Vouch(p.ctx, p.session, p.vouchBarrier) })
 }
 
@@ -178,7 +185,7 @@ func (p *pump) finish(w *writer) {
 	l.dirty = true
 	l.mu.Unlock()
 	if w.next != nil {
-		w.next.follow(w)
+		w.next.follows = max(w.epoch, w.follows)
 	}
 	w.phase, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)

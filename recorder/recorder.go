@@ -72,7 +72,7 @@ type Options struct {
 	// before it is appended, or the context ends. Calls may overlap.
 	CatchUp func(ctx context.Context) error
 
-	// Dial connects to a node, and Now stamps records that have no time.
+	// Dial connects to a node, and Now is the host's clock, which stamps records that have no time.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	Now  func() time.Time
 
@@ -190,8 +190,7 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	nameRun(queue)
-	queue.SetWord(wordFlags, bit(r.options.CatchUp == nil)*flagComplete)
+	nameRun(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete)
 	r.logs[id] = newLog(r, id, queue)
 	r.logs[id].dirty = true
 	r.tell(r.logs[id])

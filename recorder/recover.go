@@ -85,7 +85,7 @@ func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Remove
 // revive puts a dead recorder's run in line.
 func (p *pump) revive(q spool.Leftover) {
 	if q.Word(wordEpoch) == 0 {
-		nameRun(q.Queue)
+		nameRun(q.Queue, p.link.Clock, q.Word(wordFlags))
 	}
 	id, members := readLabel(q.Label)
 	l, flags := newLog(p.recorder, id, q.Queue), q.Word(wordFlags)

@@ -37,6 +37,8 @@ type writer struct {
 	phase    phase
 	tag      uint64
 	epoch    uint64
+	hostTime bool   // as flagHostTime
+	follows  uint64 // the epoch of this recorder's run before it
 	base     protocol.Base
 	after    history.Pos // as in protocol.Claim
 	restored history.Pos // likewise

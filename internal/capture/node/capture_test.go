@@ -25,11 +25,8 @@ func TestALogIsContinuedAndCompared(t *testing.T) {
 				r.expect("r", source.ErrNoRoom.Error())
 				r.record("r", 1, 40, "x")
 				r.record("r", 30, 50, "x")
-				jumps := r.recorder("recorder")
-				give(jumps, "r", 51, 51, "x")
-				give(jumps, "r", 60, 70, "y")
-				Check(jumps.Close(r.soon()))
-				r.expect("r", "x1-51 gap52-59 y60-70 closed")
+				r.record("r", 60, 70, "y")
+				r.expect("r", "x1-50 gap51-59 y60-70 closed")
 
 				for pos, want := range map[int]error{45: recorder.ErrConflict, 55: recorder.ErrInGap} {
 					rec := r.recorder("recorder")

@@ -31,9 +31,10 @@ import (
 // rig is a cluster of real nodes on a fake clock, network and disks.
 type rig struct {
 	*testing.T
-	admin  *cluster.Config
-	reader *client.Client
-	delay  atomic.Int64 // of all that readers send
+	admin       *cluster.Config
+	reader      *client.Client
+	wrongClocks map[string]time.Duration // by recorder
+	delay       atomic.Int64             // of all that readers send
 
 	mu      sync.Mutex
 	hosts   map[string]*host
@@ -193,8 +194,9 @@ func (r *rig) soon() context.Context {
 func (r *rig) recorder(name string) *recorder.Recorder { return r.recorderOn(name, r.TempDir()) }
 
 func (r *rig) recorderOn(name, spool string) *recorder.Recorder {
+	now := func() time.Time { return time.Now().Add(r.wrongClocks[name]) }
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
-	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: spool, CheckpointInterval: 16}))
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: spool, Now: now, CheckpointInterval: 16}))
 	r.Cleanup(func() { crash(rec) })
 	synctest.Wait() // for its first vouches, or a reader at this same moment might find its logs silent
 	return rec

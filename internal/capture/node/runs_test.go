@@ -139,8 +139,14 @@ func TestMovedRunsExpireAndKeepTheirPositions(t *testing.T) {
 }
 
 func TestTwoMovesWhileTheNodesPauseKeepTheirOrder(t *testing.T) {
-	for _, late := range []string{"old", "second", "third"} {
+	for i := range 3 * 3 * 2 {
+		late, wrong, fresh := []string{"old", "second", "third"}[i%3], time.Duration(i/3%3-1)*time.Hour, i >= 9
 		withCluster(t, 3, func(r *rig) {
+			r.wrongClocks = map[string]time.Duration{"old": -wrong / 2, "second": wrong, "third": -wrong}
+			if fresh { // they have never heard a node's time
+				r.cut("second", "*")
+				r.cut("third", "*")
+			}
 			second, third := r.recorder("second"), r.recorder("third")
 			old, log := r.strand(r.TempDir())
 			r.cut("second", "*")

@@ -166,6 +166,7 @@ func (v *vouches) await(ctx context.Context, s *session, limit time.Duration) {
 func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
 	slices.Sort(request.Behind)
 	v := n.vouches
+	received := v.wall().UnixNano()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
@@ -179,7 +180,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 		}
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
-	reply := protocol.VouchReply{Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.wear.behind.Load() && !n.standing.mayAcknowledge()}
+	reply := protocol.VouchReply{Received: received, Answered: v.wall().UnixNano(), Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.wear.behind.Load() && !n.standing.mayAcknowledge()}
 	if n.store.Saturated() {
 		reply.Backlog = v.backlog
 	}

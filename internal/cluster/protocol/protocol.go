@@ -18,7 +18,8 @@
 // # A recorder's rules
 //
 //  1. Pick a random Session when starting.
-//  2. Open each log with EpochAt(now). Any node coordinates the call: ask the
+//  2. Open each log with EpochAt(now), by the nodes' clocks if most of them prove
+//     the host's wrong. Any node coordinates the call: ask the
 //     room's first home, and the next one too if it is slow or fails. Repeating
 //     a call is harmless. If the answer is Later, try NextEpoch(Later), or ask
 //     as Overtaken if that run began while this one was on its way.

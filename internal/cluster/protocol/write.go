@@ -41,7 +41,7 @@ type LogID struct {
 	Room, Replica string
 }
 
-// An epoch is the Unix time in microseconds at which a host opened the log, and
+// An epoch is the cluster's time in Unix microseconds at which a host opened the log, and
 // then some random bits. So runs that race to the nodes still line up as their hosts did.
 const randomBits = 12
 
@@ -61,12 +61,12 @@ func EpochAt(t time.Time) uint64 {
 	}
 }
 
-// NextEpoch returns an epoch for a run that begins now, and has to follow another whatever the clock says.
-func NextEpoch(after uint64) uint64 {
-	if epoch := EpochAt(time.Now()); epoch > after {
-		return epoch
-	}
-	return after + 1 + rand.Uint64N(1<<randomBits)
+// NextEpoch returns an epoch a little above another.
+func NextEpoch(after uint64) uint64 { return after + 1 + rand.Uint64N(1<<randomBits) }
+
+// EpochPlus returns the epoch of a run that began so much later.
+func EpochPlus(epoch uint64, d time.Duration) uint64 {
+	return epoch + uint64(d.Microseconds())<<randomBits
 }
 
 // OpenRequest starts a run on each of some logs.
@@ -190,8 +190,10 @@ type VouchRequest struct {
 
 // VouchReply carries the next token.
 type VouchReply struct {
-	Token Token
-	Map   uint64 // the version of the node's map
+	// When the node got the call and answered it, in Unix nanoseconds; or zero, where it shares the recorder's clock.
+	Received, Answered int64
+	Token              Token
+	Map                uint64 // the version of the node's map
 	// Recorders is how many are connected to the node. Each paces its packs by that.
 	Recorders int
 	// Refuses says that the node takes no packs for now, which spares sending them.

@@ -78,10 +78,10 @@ func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, every
 	return opened, tail, err
 }
 
-// jumped reports whether a position is missing only because a run began beyond it. A run
-// that begins there came before that one, whatever their clocks say, and may fill the gap.
+// jumped reports whether a position is the next by number, and is missing only because a
+// run began beyond it. A run that begins there came before that one, and may fill the gap.
 func (l *Log) jumped(pos history.Pos) bool {
-	return pos > l.Expired && !l.captured.Has(pos) && slices.ContainsFunc(l.Runs, func(r *Run) bool {
+	return pos > l.Expired && !l.captured.Has(pos) && (pos == l.Expired+1 || l.captured.Has(pos-1)) && slices.ContainsFunc(l.Runs, func(r *Run) bool {
 		return !r.counts() && len(r.gaps) > 0 && r.gaps[0].From == r.Base.Pos+1 && r.gaps[:1].Has(pos)
 	})
 }

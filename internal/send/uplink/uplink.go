@@ -80,6 +80,8 @@ const (
 
 // Link is safe for concurrent use.
 type Link struct {
+	Clock *Clock
+
 	to      Destination
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -102,11 +104,11 @@ type Link struct {
 	answeredAt time.Time
 }
 
-// New returns a link, which owns the destination.
-func New(to Destination) *Link {
+// New returns a link, which owns the destination. The host's clock shows the given time.
+func New(to Destination, now time.Time) *Link {
 	ctx, stop := context.WithCancel(context.Background())
 	heard := make(chan struct{})
-	return &Link{to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
+	return &Link{Clock: newClock(now), to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
 }
 
 // Trouble returns why a call last failed, or nil if a pack was saved since.

@@ -64,14 +64,25 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 	var late sync.WaitGroup
 	defer late.Wait()
 	_, inProcess := l.to.(singleNode)
+	if inProcess { // it has the host's clock
+		l.Clock.settle()
+	}
+	repeats := 0
 	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		request.Backlog = time.Duration(l.backlog.Load())
+		sent := l.Clock.host()
 		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
+		// An answer that was held up says little of the time, and the first one costs nothing to ask for again.
+		if held := l.Clock.host().Sub(sent) > RetryDelay; held && reply.Answered != 0 && request.Echo == (protocol.Token{}) && repeats < 3 {
+			repeats++
+			continue
+		}
+		l.Clock.compare(node, sent, &reply, l.to.Map().SaveCount())
 		l.recorders.Store(int32(reply.Recorders))
 		if reply.Backlog > 0 {
 			l.usualBacklog.Store(&heardBacklog{reply.Backlog, time.Now()})
