@@ -35,6 +35,9 @@ func (s *sink) Call(ctx context.Context, method wire.Method, body []byte) ([]byt
 			return protocol.DeclareReply{Logs: make([]protocol.Outcome, len(r.Logs))}
 		})
 	}
+	if request := new(protocol.VouchRequest); protocol.Decode(body, request) == nil && request.Echo == (protocol.Token{}) {
+		return protocol.Encode(protocol.VouchReply{Token: protocol.Token{Life: 1}}), nil
+	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }

@@ -1,6 +1,8 @@
 package recorder
 
 import (
+	"time"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -155,7 +157,11 @@ func (w *writer) overtakenBy(epoch uint64, clock *uplink.Clock) bool {
 	w.log.mu.Lock()
 	defer w.log.mu.Unlock()
 	counting := w.log.ending == going && (w.log.counted || w.log.last == 0)
-	return !counting && epoch < protocol.EpochAt(clock.Now())
+	present := protocol.EpochAt(clock.Now())
+	if !w.recovered { // the clock may have been corrected meanwhile
+		present = min(present, protocol.EpochPlus(w.epoch, time.Since(w.began)+time.Microsecond))
+	}
+	return !counting && epoch < present
 }
 
 // begin starts the run from its tail, and reports false if the answer won't do.

@@ -101,8 +101,9 @@ func (c *model) Map() *cluster.Map {
 func (c *model) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
 	delay := time.Millisecond
 	if method == protocol.Vouch.Method {
-		c.vouch(node, body)
-		delay = 200 * time.Millisecond
+		if c.vouch(node, body) { // the first call returns at once, as on a node
+			delay = 200 * time.Millisecond
+		}
 	}
 	for {
 		select {
@@ -142,13 +143,14 @@ func answer[Request, Reply any](body []byte, handle func(Request) Reply) ([]byte
 	return protocol.Encode(handle(request)), err
 }
 
-func (c *model) vouch(node string, body []byte) {
+func (c *model) vouch(node string, body []byte) (echoes bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var request protocol.VouchRequest
 	if protocol.Decode(body, &request) == nil && len(request.Behind) == 0 && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
 		c.vouched[request.Session] = c.issued[request.Echo.Serial]
 	}
+	return request.Echo != protocol.Token{}
 }
 
 func (c *model) require(ok bool, format string, args ...any) {

@@ -192,7 +192,7 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	}
 	nameRun(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete)
 	r.logs[id] = newLog(r, id, queue)
-	r.logs[id].dirty = true
+	r.logs[id].dirty, r.logs[id].writer.began = true, time.Now()
 	r.tell(r.logs[id])
 	return r.logs[id], nil
 }

@@ -382,7 +382,7 @@ func TestAFlawedRecordDoesNotEndARecoveredLog(t *testing.T) {
 	})
 }
 
-func TestADeadRunNeverFencesItsSuccessor(t *testing.T) {
+func TestADeadRunNeverHoldsUpItsSuccessor(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		rec := w.start(recorder.Options{})
 		w.write(rec, "opened", 1, 3)

@@ -37,8 +37,9 @@ type writer struct {
 	phase    phase
 	tag      uint64
 	epoch    uint64
-	hostTime bool   // as flagHostTime
-	follows  uint64 // the epoch of this recorder's run before it
+	began    time.Time // when the host opened the log, unless it is recovered
+	hostTime bool      // as flagHostTime
+	follows  uint64    // the epoch of this recorder's run before it
 	base     protocol.Base
 	after    history.Pos // as in protocol.Claim
 	restored history.Pos // likewise

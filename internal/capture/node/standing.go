@@ -91,7 +91,7 @@ func (s *standing) overall() (ready, mended bool) {
 	return s.isNewcomer() || s.isReady(), max(s.leastSettled(), s.joined.Load()) >= s.node.view.Map().Lost
 }
 
-// mayAcknowledge reports whether the node knows the map, the incarnations and the fences well enough. One with
+// mayAcknowledge reports whether the node knows the map, the incarnations and the claims well enough. One with
 // no past takes two peers, lest the only other that has its map lose it and catch up without this node.
 func (s *standing) mayAcknowledge() bool {
 	w := s.node.wear

@@ -204,7 +204,7 @@ func TestImportAndDrop(t *testing.T) {
 	put(t, from, l.Run(1, 1, 5000))
 	to := openOn(t, fs)
 	put(t, to, l.Run(1, 2000, 2100))
-	Check(to.Claim([]Claim{{idOf(l, 9), []byte("fence")}}))
+	Check(to.Claim([]Claim{{idOf(l, 9), []byte("claim")}}))
 	Check(to.Import(everything(from, l, 1)))
 	wantWhole(t, to, l, 1)
 	wantWhole(t, openOn(t, fs.CrashClone(vfs.CrashCloneCfg{})), l, 1)
@@ -212,7 +212,7 @@ func TestImportAndDrop(t *testing.T) {
 	Equal(t, "dropped against advice", Must(to.Drop("r", true, func(Room) bool { return false })), false)
 	Equal(t, "dropped", Must(to.Drop("r", true, func(Room) bool { return true })), true)
 	Check(to.Flush(t.Context()))
-	Equal(t, "room", Must(to.Room("r")), Room{Logs: []Log{{"a", []Run{{Epoch: 9, Claim: []byte("fence")}}}}})
+	Equal(t, "room", Must(to.Room("r")), Room{Logs: []Log{{"a", []Run{{Epoch: 9, Claim: []byte("claim")}}}}})
 	Equal(t, "blocks", len(everything(to, l, 1)), 0)
 }
 

@@ -1,0 +1,89 @@
+# Runs without fences
+
+Opening a log used to fence the writer before it, and the new run built on whatever had been saved by then. Three scripts broke that:
+
+| Script | What the released code did |
+| --- | --- |
+| A replica calls `Log.Close` and is restored on another server at once | Dropped the old server's unsent records, and called the log whole |
+| A cut-off recorder is killed, and another only opens the log, or restores | Forgot that the first run never closed |
+| A takeover on two of five nodes | Closed a short log, and later called the hidden records `chain` |
+
+All three have one cause: the opening decided what the log is, at the one moment when least is known. `internal/capture/node/runs_test.go`
+was written first, and each of its first eight tests failed on that code. Figures are from a shared 32-core VM at a load average of about 30.
+
+## Where does a late tail go?
+
+The old run has records 101-105 in its spool, and the new one, which counts its positions, has begun. I weighed these on paper, and built only the last.
+
+| Option | Trouble |
+| --- | --- |
+| The new run waits until the old one ends | A dead server stops the room's capture until someone seals it |
+| It waits a while, and then leaves a gap for good | Safe and small, but neither the spool nor a seal ever makes the room whole |
+| It leaves 2^32 positions free | Everything above `source.Source` counts on dense positions |
+| Whoever brings the tail writes the later run again | A read of unbounded size in a recorder whose credential can't read, racing with a live writer |
+| Readers compute the chain anew | A head costs a read of the whole run |
+| **Readers move the later run** | Chains, checkpoints and a restore's `from` all hold positions |
+
+That trouble came to three small rules.
+
+- **Chains.** A span carries a `Move`: a distance, and a mask that is XORed with its hashes. The recorder's own chain can still be checked, also in an export,
+  and it joins the chain before it. The mask changes whenever the records before it do, so a sweeper's anchors fail by themselves, with no new rule.
+- **Checkpoints** of a moved run rest on other records than now precede them. A restore resets all that they hold, so they count from there on.
+  I first took the restore from the nodes' list, and a test of expiry showed a run going blind for good once that had expired. The claim now keeps its position.
+- **`from`** is stored as a run's tag and a number, and readers fill in the position. This also gave a snapshot its source before the nodes have answered.
+
+Moved runs are the slow path: blocks are encoded again for an export, and sweepers read them through `Head`. So I kept two parts of the options that lost.
+A run waits up to 0.3 s for the one before it to close, and after one that is still open it really leaves the gap of one position. A clean move and a lost spool then move nothing.
+A later run begins at the reader's positions, not the stored ones, so a move doesn't pass on to it.
+
+## What went
+
+With no fence there is nothing to contest. A dead recorder's run goes on under its own epoch, and two recorders that send it send the same bytes. That removed meek and
+resumed openings, giving way, outbidding, the session that never vouches, rivals, and a seal's own run. The local folder had its own reading of runs, and now uses
+`succession`. The code still grew, by the moves, the overlaps, and the rules under which the first release's claims read as they did.
+
+The price: a reader that hears only most of the homes can't trust a log past a run that didn't close, where a fence let it. And records that were never acknowledged
+are no longer superseded, so other content at their positions is `chain`.
+
+## A sent spool is not a close
+
+A Go recorder's whole spool shows where its run ends, so I first had the next recorder close the run. The simulation failed 7 of 1,100 schedules: the restarted server was
+applying events, its own claim had not landed, and the room got `agree` on the old end. Claiming before closing cured none of them, since a host opens a log only when
+it has an event. Now the run is *drained*: its end is known, and the recorder that sent it vouches for the log until it stops. None of 2,200 failed in that way.
+Claiming first stayed, for a log that one recorder closes and opens again.
+
+## Two live writers
+
+By number they fork the log where they differ. Counted runs never overlap, so they need evidence. "The old run's last record is later than the new one's opening" compares two
+clocks, and would call clean moves forks. Instead a node says, in its acknowledgement, that a later run has records. A record that the host gives after that is proof with no clock.
+It misses an old writer that gives just one more batch, and then closes: that log reads as one run after the other.
+
+## Whose clock?
+
+With two moves during a pause, the openings reach the nodes in any order. So an epoch is the time at which the host opened the log, and a run may take its place before a later one.
+
+| Clock | 300 schedules with clean moves, a quarter of them with servers up to a minute wrong |
+| --- | --- |
+| The host's | 11 showed runs in the wrong order or as `chain`, and one of those had a false culprit |
+| The host's, corrected by the nodes' | None |
+
+My first version read the real clock, which the simulation doesn't skew, and so passed for no good reason. The simulation makes clocks leap, which a recorder now
+ignores. Clocks that are an hour wrong from the start are in `TestTwoMovesWhileTheNodesPauseKeepTheirOrder`.
+
+Each vouch bounds a node's time from both sides, and a slow answer only widens the bounds. The recorder moves its clock by the least that the median node proves. So a right clock is
+never touched, and keeps its microseconds. A first answer that a cut has held up proves little, and is asked for again. An opening now waits for two nodes' first answers.
+
+A run by number needs no clock where it begins at the next position, in a gap that another began by jumping. That was an error, and now fills the gap.
+
+## Cost
+
+One `record` of 30,000 logs with a record each, timed once:
+
+| | New logs | Second run | Third |
+| --- | --- | --- | --- |
+| Three nodes, released | 1.6 s | 2.9 s | 3.8 s |
+| Three nodes, now | 1.8 s | 4.6 s | 4.4 s |
+| A folder, released | 0.9 s | 1.4 s | 2.0 s |
+| A folder, now | 1.0 s | 2.1 s | 3.1 s |
+
+An opening lays the log out twice, once without its own run. I have not tuned that.
