@@ -72,7 +72,10 @@ func TestRecordContinuesAndRepeats(t *testing.T) {
 
 	c.run(likes(20, 21), 0, `"saved":21}`, "record")
 	c.run("", 3, "14-19", "cat", "r", "a")
-	c.run(likes(15, 15), 2, "line 1: "+`room "r", replica "a", position 15: it lies in a gap`, "record")
+	c.run(likes(14, 19), 0, `"saved":19}`, "record") // which lies between two runs
+	c.holds("r", "a", likes(1, 21))
+	c.run(likes(22, 22)+likes(30, 30), 0, `"saved":30}`, "record")
+	c.run(likes(25, 25), 2, "line 1: "+`room "r", replica "a", position 25: it lies in a gap`, "record")
 }
 
 func TestRecordKeepsWhatCameBeforeABadLine(t *testing.T) {
