@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -30,7 +31,7 @@ func (c *comparison) compareOwns() {
 				split.Kind = Earlier
 			}
 			for side := range at {
-				split.Since[side] = c.since(c.pair.Agreed[side], at[side])
+				split.Since[side], split.Agreed[side] = c.since(c.pair.Agreed[side], at[side]), cmp.Or(c.pair.Agreed[side], c.sides[side].Root.At)
 			}
 			c.open(split, []string{ownKey}, Incident{Seen: seen})
 		}
@@ -55,6 +56,12 @@ func (c *comparison) compareHidden() {
 			}
 		}
 	}
+	// A log with no opening restore may show by a check that it began as the other's restore did.
+	if begun := c.pair.on(stateKey); len(begun) > 0 && len(begun[0].Splits) == 1 && begun[0].Residue == totals[1]-totals[0] {
+		c.pair.Incidents = slices.DeleteFunc(c.pair.Incidents, func(i *Incident) bool { return i == begun[0] })
+		return
+	}
+	c.hidden = totals
 	for side, own := range hidden {
 		for _, h := range own {
 			if slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
@@ -65,6 +72,7 @@ func (c *comparison) compareHidden() {
 				split.Kind = Earlier
 			}
 			c.excuse(split)
+			c.provisional[split] = c.sides[1-side].Lost != nil
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
 			if totals[side] == 0 || totals[0] == totals[1] {
@@ -78,13 +86,13 @@ func (c *comparison) compareHidden() {
 
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
-	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside }
+	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
 	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || c.sides[0].Lost == nil && c.sides[1].Lost == nil {
 		return
 	}
 	sums := c.moved
 	for side, s := range c.sides {
-		sums[side] += s.Sum + c.pair.Drifted[side]
+		sums[side] += s.Sum + c.pair.Drifted[side] + c.hidden[side]
 		for _, step := range s.Steps {
 			for _, use := range step.Uses {
 				sums[side] -= use.After - use.Before
@@ -92,9 +100,13 @@ func (c *comparison) compareSums() {
 		}
 	}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
+	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
+	if c.unmatched || sums[0] == sums[1] {
+		c.pair.Incidents, c.healed = slices.DeleteFunc(c.pair.Incidents, provisional), slices.DeleteFunc(c.healed, provisional)
+	}
 	if c.unmatched {
 		split.Kind = Untied
-	} else if sums[0] == sums[1] {
+	} else if sums[0] == sums[1] || slices.ContainsFunc(c.pair.Incidents, provisional) || slices.ContainsFunc(c.healed, func(i *Incident) bool { return provisional(i) && !i.Healed() }) {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})

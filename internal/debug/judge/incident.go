@@ -141,6 +141,15 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			spread = append(spread, strings.Clone(k.name))
 		}
 	}
+	// A difference with no cause went on to this stretch, whose splits now answer for it.
+	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
+		if len(v.splits) == 0 || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
+			return false
+		}
+		spread, incident.Splits, c.healed = append(spread, incident.Damage...), nil, append(c.healed, incident)
+		c.pair.damage(incident, nil)
+		return true
+	})
 	if len(spread) > 0 && len(earlier)+len(v.splits) == 0 && c.sight() != Gapped {
 		v.splits = append(v.splits, c.lastResort(s, v, spread))
 	}
@@ -174,7 +183,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 func (c *comparison) open(split *Split, damage []string, incident Incident) {
 	if len(damage) > 0 {
 		for _, other := range c.pair.on(damage[0]) {
-			if slices.Equal(other.Damage, damage) {
+			if slices.Equal(other.Damage, damage) && !c.provisional[split] {
 				other.Splits = append(other.Splits, split)
 				return
 			}
@@ -257,6 +266,10 @@ func (c *comparison) closed() []*Incident {
 	if c.final {
 		c.healed = append(c.healed, c.pair.Incidents...)
 	}
+	// A difference with no cause that goes away is no more than a match that wasn't one.
+	c.healed = slices.DeleteFunc(c.healed, func(incident *Incident) bool {
+		return incident.Healed() && !slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() })
+	})
 	for _, incident := range c.healed {
 		incident.Sides = [2]history.Place{c.sides[0].At, c.sides[1].At}
 	}

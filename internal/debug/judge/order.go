@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"sort"
+
+	"example.com/splitpoint/history"
 )
 
 // judgeOrder replays an unequal stretch in both sides' orders. If that gives
@@ -40,6 +42,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 			if use := &step.Uses[i]; step.Kind == Applied && !use.Unlisted && found(step, use).equals(start[c.keys[use.Key]]) {
 				start[c.keys[use.Key]] = found(step, use)
 			}
+		}
+	}
+	if k := s.keys[0]; k.name == history.WholeKey && k.start[1-side].equals(start[k]) { // only one side may have a snapshot of it
+		if _, known, err := c.Replayer.State(c.load(k.name, start[k])); !known && err == nil {
+			start[k] = k.start[1-side]
 		}
 	}
 	run := func(from map[*key]value, order ...*event) map[*key]value {

@@ -23,6 +23,7 @@ type Split struct {
 	Replayed int              // Order: the side whose records, and so whose builds, show it
 	Since    [2]history.Pos   // drift: the nearest position before At that touches the key
 	Left     history.Place    // Drift: the record that left the key otherwise
+	Agreed   [2]history.Place // OwnDrift: where the hashes were last equal, or else the roots
 	Keys     []string
 	// From is a state in which the split shows, where the records don't hold one.
 	From []Given
@@ -74,6 +75,8 @@ type Given struct {
 	State []byte // the whole state, if Value is its hash
 }
 
+func (s *Split) faint() bool { return s.Shared && (s.Kind == Unexplained || s.Kind == Earlier) }
+
 // Shown is the record by which a split ranks.
 func (s *Split) Shown() history.Place {
 	if s.Side != Neither {
@@ -100,7 +103,7 @@ func (s *Split) Compare(other *Split) int {
 type verdicts struct {
 	splits []*Split
 	shared []*Split // faults that count only if nothing else explains an unequal end
-	// hypothetical says that the end was constructed with builds that differ, on inputs that one of them never had.
+	// hypothetical says that the end was constructed, and differs by what a build or a skipped event would do to inputs that it never had.
 	hypothetical bool
 }
 
@@ -173,7 +176,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	for side := range e.steps {
 		if !e.applied(side) {
 			if e.steps[side] != nil && e.applied(1-side) && !s.blind {
-				c.judgeSkip(e, side, v)
+				c.judgeSkip(s, e, side, v)
 			}
 			return
 		}
@@ -330,7 +333,7 @@ func (c *comparison) contrast(e *event, kind Kind) *Split {
 	return nil
 }
 
-func (c *comparison) judgeSkip(e *event, side int, v *verdicts) {
+func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 	other := 1 - side
 	changed := differing(e.keys, e.inputs[other], e.outputs(other))
 	// It is tried on what the lineage held when it went on without it, which a later match may have moved past.
@@ -347,7 +350,9 @@ func (c *comparison) judgeSkip(e *event, side int, v *verdicts) {
 	}
 	split := c.about(e, Skip, side, keys)
 	if split.Witnessed = len(changed) > 0; len(keys) == 0 {
-		split.Keys, v.shared = changed, append(v.shared, split)
+		if v.hypothetical = v.hypothetical || s.last; !s.last {
+			split.Keys, v.shared = changed, append(v.shared, split)
+		}
 	} else {
 		split.From, v.splits = c.given(e.keys, inputs), append(v.splits, split)
 	}
@@ -456,6 +461,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}
 	// The other side may have done the same before its records begin.
+	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].Lost != nil
 	if k := d.key; s.blind || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat {

@@ -23,7 +23,10 @@ type comparison struct {
 	trailing []*key // with floats that no event follows
 	healed   []*Incident
 	moved    [2]uint64 // what the stretches added to each side's state hash
-	unsure   bool      // some end couldn't be worked out
+	// provisional has the faults that a blind side may share. Only the state hashes can tell.
+	provisional map[*Split]bool
+	hidden      [2]uint64 // what each side's checks have shown, in range
+	unsure      bool      // some end couldn't be worked out
 }
 
 // event is one id on both sides.
@@ -66,7 +69,7 @@ type stretch struct {
 }
 
 func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
-	c := &comparison{Judge: j, pair: pair, sides: sides, byDot: map[history.Dot]*event{}, keys: map[string]*key{}}
+	c := &comparison{Judge: j, pair: pair, sides: sides, byDot: map[history.Dot]*event{}, keys: map[string]*key{}, provisional: map[*Split]bool{}}
 	for side := range sides {
 		for _, step := range sides[side].Steps {
 			c.take(side, step)

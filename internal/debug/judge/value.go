@@ -61,10 +61,10 @@ func (c *comparison) begin(st *stretch, k *key) {
 		return
 	}
 	k.begun = true
-	var first [2]value
+	var firsts [2]value
 	for side, step := range k.first {
 		if step != nil && step.Kind != Seen {
-			first[side] = found(step, step.Use(k.name))
+			firsts[side] = found(step, step.Use(k.name))
 		}
 	}
 	for side, s := range c.sides {
@@ -72,8 +72,8 @@ func (c *comparison) begin(st *stretch, k *key) {
 		case ok:
 			k.now[side] = value{Value: held}
 		case c.hasLost(side, k): // it is unknown until a record shows it
-		case first[side].equals(first[1-side]) && !c.pair.Unsettled(), first[side].Known && c.hasLost(1-side, k):
-			k.now[side] = first[side]
+		case firsts[side].equals(firsts[1-side]) && !c.pair.Unsettled(), firsts[side].Known && c.hasLost(1-side, k):
+			k.now[side] = firsts[side]
 		case k.first[side] != nil:
 			k.now[side] = value{Value: c.recall(k.name, k.first[side].At)}
 		default:
@@ -87,7 +87,9 @@ func (c *comparison) begin(st *stretch, k *key) {
 	// A blind lineage that passes a key over shows nothing of it, and is taken to hold what the other does.
 	for side, first := range k.first {
 		if !k.now[side].Known && !c.hasLost(side, k) && (first == nil || !slices.Contains(st.steps[side], first)) {
-			k.now[side] = k.now[1-side]
+			if k.now[side] = k.now[1-side]; !k.now[side].Known {
+				k.now[side] = firsts[1-side]
+			}
 			k.now[side].assumed = true
 		}
 	}

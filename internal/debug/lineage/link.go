@@ -18,6 +18,8 @@ type Link struct {
 	From    history.Place // where its snapshot was taken, even if that is missing; zero if nowhere
 	Sourced bool          // From could be read
 	Size    uint64        // the events that it began with
+	// Sure says that the restore named From, or that From was picked by real states and not by running hashes.
+	Sure bool
 	// Attached says that capture began in a running room, with no cut to say where.
 	Attached bool
 	// Inferred links were worked out from the other logs, and are again when those gain a record of a cut as small as Near.
@@ -79,6 +81,28 @@ func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 		}
 	}
 	return nil
+}
+
+// Doubt works out again the links that rest on the running hash of a lineage that has drifted, since that
+// hash misses the drift. A resync which undoes one would pass for a restart. It reports whether any has changed,
+// and then the forest must be grown anew from its Links.
+func (f *Forest) Doubt(drifts []history.Place, version uint64) (changed bool, err error) {
+	doubted := slices.DeleteFunc(slices.Clone(f.Lives), func(life *Life) bool { return life.Source == nil || life.Sure || len(drifts) == 0 })
+	slices.SortStableFunc(doubted, func(x, y *Life) int { return cmp.Compare(x.Size, y.Size) })
+	for _, life := range doubted {
+		before := life.From
+		if !slices.ContainsFunc(drifts, func(at history.Place) bool { return life.Source.Through(before.Pos, at) }) {
+			continue
+		}
+		life.Sure, life.Inferred, life.Source = true, true, nil
+		if err := cmp.Or(each(f.Lives, (*Life).Measure), f.infer(life)); err != nil {
+			return false, err
+		}
+		if f.attach(life); life.From != before {
+			life.Version, changed = version, true
+		}
+	}
+	return changed, nil
 }
 
 func each(lives []*Life, do func(*Life) error) error {
@@ -146,7 +170,7 @@ func (f *Forest) readStart(life *Life) error {
 	}
 	fit, err := life.fit(donor, held)
 	if life.Inferred = !fit.state && !(named && fit.cut > claimsMore) || fit.cut == 0 || !named && fit.cut == claimsMore; !life.Inferred {
-		life.From = from
+		life.From, life.Sure = from, named
 	}
 	return err
 }
@@ -299,12 +323,14 @@ func (f *Forest) infer(life *Life) error {
 		}
 	}
 	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't.
-	for i := 0; i < len(choices) && !slices.ContainsFunc(choices, func(c choice) bool { return c.state && c.cut > claimsMore }); i++ {
+	for i := 0; i < len(choices) && (life.Sure || !slices.ContainsFunc(choices, func(c choice) bool { return c.state && c.cut > claimsMore })); i++ {
 		state, err := f.StateAt(choices[i].donor.Place(choices[i].pos))
 		if err != nil {
 			return err
 		}
-		choices[i].state = choices[i].state || state.Complete && state.Sum() == life.restore.Extra.State.Lo
+		if _, whole := state.Values[history.WholeKey]; state.Complete && !whole {
+			choices[i].state = state.Sum() == life.restore.Extra.State.Lo || choices[i].state && state.Checked
+		}
 	}
 	if len(choices) == 0 {
 		return nil

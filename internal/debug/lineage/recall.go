@@ -217,6 +217,7 @@ func (f *Forest) Between(after, through history.Place) iter.Seq2[*timeline.Entry
 type State struct {
 	Values   map[string]uint64
 	Complete bool          // or else a key that Values lacks is unknown, not absent
+	Checked  bool          // the last record gave only a hash, which may cover changes that Values lacks
 	At       history.Place // the last record taken
 }
 
@@ -243,7 +244,7 @@ func (s *State) Advance(f *Forest, through history.Place) error {
 
 // Take follows one record, and tells drifted of each key that it doesn't find as it was left.
 func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uint64)) {
-	if e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
+	if s.Checked = e.Kind != history.Event && !e.Extra.Listed; e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
 		return
 	}
 	for _, c := range e.Changes {

@@ -29,27 +29,21 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 		return nil, &refusal{reason: source.Reducer, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
 			sides[0].Replica, sides[1].Replica, found.Keys[0], found.ID)}
 	}
-	cause := found
-	if found.excused != nil {
-		cause = found.excused
-		cause.blamed = cause.Shown()
-	}
-	c, claim, err := f.describe(f.trace(cause))
+	c, claim, err := f.describe(cmp.Or(found.cause, found))
 	if err != nil {
 		return nil, err
 	}
-	c.Healed = c.Healed && f.healed(found)
 	if c.Evidence.Reproduced, err = f.tryReducer(f.extent.Room, claim, c.Witnessed); err != nil {
 		return nil, err
 	}
 	return c, f.prove(f.extent.Room, claim, c)
 }
 
-// trace takes a drift that a restore showed back to the snapshot's source, if that later found the very same change.
+// trace takes a drift that a restore showed back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
 func (f *findings) trace(found *finding) *finding {
 	life := f.extent.At(found.blamed)
 	if found.Kind != judge.Drift || life == nil || life.Begins != found.blamed || life.Source == nil {
-		return found
+		return nil
 	}
 	for _, other := range f.all {
 		same := func(s sighting) bool {
@@ -64,7 +58,7 @@ func (f *findings) trace(found *finding) *finding {
 			return other
 		}
 	}
-	return found
+	return nil
 }
 
 // describe turns a finding into a culprit, and into the claim that the checker is to prove.

@@ -26,8 +26,10 @@ type finding struct {
 	*judge.Split
 	sightings []sighting
 	blamed    history.Place // the record of the side at fault, if any is
-	excused   *finding      // the drift that is behind it
-	lasts     bool          // whatever the other lineages say
+	// cause is the drift to name in its place, and effects the findings whose cause it is.
+	cause   *finding
+	effects []*finding
+	lasts   bool // whatever the other lineages say
 }
 
 type sighting struct {
@@ -78,8 +80,7 @@ func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts m
 		}
 		f.incidents = append(f.incidents, incident)
 		for _, split := range incident.Splits {
-			// A difference with no cause that goes away is no more than a match that wasn't one.
-			if split.Kind == judge.Rounding || (split.Kind == judge.Unexplained || split.Kind == judge.Earlier) && split.Shared && incident.Healed() || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
+			if split.Kind == judge.Rounding || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
 				continue
 			}
 			if late, err := f.cameLate(split, incident); err != nil {
@@ -99,8 +100,13 @@ func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts m
 		}
 	}
 	slices.SortFunc(f.all, func(x, y *finding) int { return x.Compare(y.Split) })
-	f.excuse()
 	f.blame()
+	f.excuse()
+	for _, found := range f.all {
+		if found.cause = cmp.Or(found.cause, f.trace(found)); found.cause != nil {
+			found.cause.effects = append(found.cause.effects, found)
+		}
+	}
 	f.keepUnequalEnds()
 	return f, nil
 }
@@ -123,17 +129,17 @@ func (f *findings) excuse() {
 	for _, found := range f.all {
 		for _, s := range found.sightings {
 			if found.Kind == judge.Drift && len(s.Keys) > 0 {
-				drifts[s.Keys[0]] = append(drifts[s.Keys[0]], &finding{Split: s.Split, excused: found})
+				drifts[s.Keys[0]] = append(drifts[s.Keys[0]], &finding{Split: s.Split, cause: found})
 			}
 		}
 	}
 	for _, found := range f.all {
 		for side, keys := range found.Unlisted {
-			for i := 0; i < len(keys) && found.excused == nil; i++ {
+			for i := 0; i < len(keys) && found.cause == nil; i++ {
 				at := found.At[side]
 				for _, drift := range drifts[keys[i]] {
 					if !f.extent.expired(drift.Shown()) && !f.extent.expired(at) && f.leadsTo(at, drift.Shown()) && (drift.Left.Replica == "" || f.leadsTo(drift.Left, at)) {
-						found.excused = drift.excused
+						found.cause = drift.cause
 					}
 				}
 			}
@@ -226,13 +232,14 @@ func (f *findings) blame() {
 		kind judge.Kind
 		at   history.Place
 	}
-	against := map[vote][]history.Place{}
+	type opponent struct{ at, since history.Place }
+	against := map[vote][]opponent{}
 	for _, found := range f.all {
 		if found.Side != judge.Neither {
 			found.blamed = found.At[found.Side]
 		} else if found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift {
 			for side, at := range found.At {
-				against[vote{found.Kind, at}] = append(against[vote{found.Kind, at}], found.At[1-side])
+				against[vote{found.Kind, at}] = append(against[vote{found.Kind, at}], opponent{found.At[1-side], cmp.Or(found.Agreed[1-side], found.At[1-side])})
 			}
 		}
 	}
@@ -255,9 +262,13 @@ func (f *findings) blame() {
 	}
 	for _, found := range f.all {
 		for _, at := range found.At {
-			others, agreeing := against[vote{found.Kind, at}], 0
-			for _, other := range others {
-				if agreeing += voices(found.Kind, other); len(against[vote{found.Kind, other}]) > 1 {
+			// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
+			agreeing, heard := 0, map[history.Place]bool{}
+			for _, other := range against[vote{found.Kind, at}] {
+				if !heard[other.since] {
+					agreeing, heard[other.since] = agreeing+voices(found.Kind, other.at), true
+				}
+				if len(against[vote{found.Kind, other.at}]) > 1 {
 					agreeing = -len(f.extent.Lives)
 				}
 			}
@@ -279,6 +290,11 @@ func (found *finding) side(s sighting) int {
 // healed reports whether every lineage in use on a split's wrong side has been equal with the
 // other side since. Where no side is wrong, it is enough that no two in use still differ by it.
 func (f *findings) healed(found *finding) bool {
+	found = cmp.Or(found.cause, found)
+	return f.healedAlone(found) && !slices.ContainsFunc(found.effects, func(effect *finding) bool { return !f.healedAlone(effect) })
+}
+
+func (f *findings) healedAlone(found *finding) bool {
 	if found.lasts {
 		return false
 	}
@@ -291,11 +307,39 @@ func (f *findings) healed(found *finding) bool {
 			if f.owners(s.incident, 0).inUse && f.owners(s.incident, 1).inUse {
 				return false
 			}
-		} else if f.owners(s.incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool { return holds(e, s.incident, side) && !f.mended(e, found, s.Split, 0) }) {
+		} else if f.owners(s.incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
+			return holds(e, s.incident, side) && !f.mended(e, found, s.Split, 0) && (f.owners(s.incident, 1-side).inUse || !f.alike(e, found))
+		}) {
 			return false
 		}
 	}
 	return true
+}
+
+// alike reports whether another replica in use has come as far as a split, and is on no other side of it.
+func (f *findings) alike(wrong *end, found *finding) bool {
+	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID))
+		return e != wrong && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+			return found.side(s) != judge.Neither && holds(e, s.incident, 1-found.side(s))
+		})
+	})
+}
+
+// doubtLinks reports whether the drifts that were found have changed any lineage.
+func (f *findings) doubtLinks() (bool, error) {
+	var drifts []history.Place
+	for _, found := range f.all {
+		if found.Kind == judge.Drift && found.ID.Seq != 0 {
+			drifts = append(drifts, found.blamed)
+		}
+	}
+	f.book.Linked++
+	changed, err := f.extent.Doubt(drifts, f.book.Linked)
+	if changed {
+		f.book.Links = f.extent.Links()
+	}
+	return changed, err
 }
 
 // mended reports whether a lineage was seen to be rid of a split, past some number of records.

@@ -71,7 +71,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	}
 	began, before := time.Now(), l.Listing
 	if err := r.listAgain(stranger, behind); errors.Is(err, pass.ErrWrongGuess) {
-		r.logs = nil
+		r.logs, r.dirty, l.owed = nil, true, true
 		return false, nil // the next visit's pass goes back, with the hint
 	} else if err != nil {
 		return false, err
@@ -109,6 +109,9 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	f, err := r.gather(r.book.Head, ending.Closed, cuts)
 	if err != nil {
 		return err
+	}
+	if changed, err := f.doubtLinks(); changed || err != nil {
+		return cmp.Or(err, pass.ErrWrongGuess)
 	}
 	l, firsts := &r.listed, map[*finding]bool{}
 	current, _, err := f.sortOut()

@@ -279,6 +279,13 @@ func (in *inquiry) judge() error {
 func (in *inquiry) judgeFully() error {
 	stopScout := in.scout()
 	found, err := in.examine()
+	for again := true; again && err == nil; {
+		if again, err = found.doubtLinks(); again && err == nil {
+			if err = in.measure(in.extent.Room.Head()); err == nil {
+				found, err = in.examine()
+			}
+		}
+	}
 	if stopScout(err != nil); err != nil {
 		return err
 	}

@@ -28,9 +28,9 @@ import (
 )
 
 var (
-	showFlag    = flag.Int("show", 1, "failures to print of each class, in each family or scenario")
-	keepFlag    = flag.String("keep", "", "a folder for the history lines of the failures that are printed")
-	stuckFlag   = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
+	showFlag  = flag.Int("show", 1, "failures to print of each class, in each family or scenario")
+	keepFlag  = flag.String("keep", "", "a folder for the history lines of the failures that are printed")
+	stuckFlag = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
 )
 
 const roomName = "r"
