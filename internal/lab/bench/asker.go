@@ -50,7 +50,7 @@ func (a *asker) ask(count int) []question {
 		}
 		q := a.phrase(r)
 		switch text := strings.Join(q.args, " "); {
-		case a.asked[text]:
+		case a.asked[text] || q.want.Unsure:
 		case taken[q.group()]*20 < groupShares[q.group()]*count:
 			a.asked[text], questions = true, append(questions, q)
 			taken[q.group()]++

@@ -66,11 +66,11 @@ func (q *question) judge(report *verdict.Report) error {
 	if report.Culprit.Healed != healed {
 		return fmt.Errorf("want healed %v for %s", healed, describe(report.Culprit))
 	}
-	if report.Lasting == nil && healed && len(q.want.Lasting) > 0 {
+	if report.Lasting == nil && healed && len(q.want.FirstLasting) > 0 {
 		return fmt.Errorf("want a lasting split beside %s", describe(report.Culprit))
 	}
-	if report.Lasting != nil && !q.want.Earlier && !slices.ContainsFunc(q.want.Lasting, func(s *sim.Split) bool { return matches(report.Lasting, s) }) {
-		return fmt.Errorf("%s is not a lasting split", describe(report.Lasting))
+	if report.Lasting != nil && !slices.ContainsFunc(q.want.FirstLasting, func(s *sim.Split) bool { return matches(report.Lasting, s) }) {
+		return fmt.Errorf("%s is not the earliest lasting split", describe(report.Lasting))
 	}
 	return nil
 }

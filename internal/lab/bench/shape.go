@@ -142,8 +142,8 @@ func (p *plan) harmlessRepeat() {
 	p.Faults = []sim.Fault{{Kind: sim.Duplicate, Event: p.events / 2, Replicas: []int{0}, Key: "repeated"}}
 }
 
-// faultsOn plants, on one key, the kinds whose truth is exact there. Replicas never pass through
-// the same cut of that key, so errors are seen to cancel only if a constructed one follows.
+// faultsOn plants, on one key, the kinds whose truth is exact there. Replicas seldom match on that key,
+// and the truth doesn't know where. So the first fault is a miscount that no later ones can cancel.
 func (p *plan) faultsOn(key string) {
 	kinds := []sim.Kind{sim.Misapplied, sim.Duplicate, sim.Skipped, sim.Content, sim.Drift}
 	count := int(min(roomFaults, p.events/(2048)))
@@ -151,7 +151,7 @@ func (p *plan) faultsOn(key string) {
 		kind := kinds[i%len(kinds)]
 		p.Faults = append(p.Faults, sim.Fault{
 			Kind: kind, Event: p.depth(i, count), Replicas: []int{2 + p.random.IntN(p.Replicas-2)},
-			Key: key, Add: needsAdd(kind) || i/len(kinds)%2 == 1,
+			Key: key, Add: needsAdd(kind) || i/len(kinds)%2 == 0, Amount: 1000 * int64(i+1),
 		})
 	}
 }

@@ -64,9 +64,13 @@ func TestTruthAgreesWithTheDebugger(t *testing.T) {
 				config, _ := BigRoom{Name: "big", Shape: shape, Events: *truthEvents, Replicas: 5 - int(seed%3), Seed: seed}.config(time.Unix(1e9, 0))
 				logs, truth, _ := sim.Generate(config)
 				asker, src := newAsker(asWritten(t, truth), seed), sweptSource(t, truth, logs)
-				for range 40 {
+				for asked := 0; asked < 40; {
 					r := asker.drawRange()
 					q := asker.phrase(r)
+					if q.want.Unsure {
+						continue
+					}
+					asked++
 					report, err := verdict.Bisect(t.Context(), src, verdict.Query{Room: truth.Room, Replicas: r.Replicas, Since: boundAt(r.Since), Until: boundAt(r.Until), Reducer: kv.Reducer{}})
 					if err == nil {
 						err = q.judge(report)

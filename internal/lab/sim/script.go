@@ -128,12 +128,18 @@ func (s *script) cueFault(index int, event, count uint64) {
 
 // ordinaryTouch plants what an unplanted event does to a key, which is given by its rank if it has no name.
 func ordinaryTouch(key string, rank uint32) *plant {
-	if key != "" {
-		if _, err := fmt.Sscanf(key, "k%d", &rank); err != nil {
-			return &plant{key: key, op: "add"} // no other event touches it, so nothing must heal
-		}
+	if named, drawn := rankOf(key); drawn {
+		rank = named
+	} else if key != "" {
+		return &plant{key: key, op: "add"} // no other event touches it, so nothing must heal
 	}
 	return &plant{rank: &rank}
+}
+
+// rankOf reports whether a key is one that ordinary events draw.
+func rankOf(key string) (rank uint32, drawn bool) {
+	_, err := fmt.Sscanf(key, "k%d", &rank)
+	return rank, err == nil
 }
 
 // stage readies one firing of a fault, and returns the key that it is sure to hit.

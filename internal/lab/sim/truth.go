@@ -24,7 +24,7 @@ type Truth struct {
 
 	origins    []string
 	pointEvery history.Pos
-	counters   counters
+	harms      harms
 }
 
 // Split is one firing of a fault on one replica, in the terms of the report.
@@ -83,7 +83,12 @@ type Range struct {
 type Expected struct {
 	Earliest []*Split // any one of these is the right culprit; none means no split in the range
 	Lasting  []*Split // the splits in the range that have not healed by its end
-	Earlier  bool     // the replicas already differed at Since
+	// FirstLasting holds the right answers for a report's lasting split: the earliest of
+	// Lasting or, with none, of the splits from before the range that have not healed.
+	FirstLasting []*Split
+	Earlier      bool // the replicas already differed at Since
+	// Unsure says that the verdict depends on where the replicas matched on a key that other events write.
+	Unsure bool
 }
 
 // Expect works out the verdict on a range, for a room whose replicas all reach its end.
@@ -95,22 +100,50 @@ func (t *Truth) Expect(r Range) (want Expected) {
 	if r.Until != nil {
 		end = moment{r.Until.Cut, r.Until.Replica, r.Until.Pos}
 	}
-	healedByStart, healedByEnd := t.healedBy(start, r.Replicas), t.healedBy(end, r.Replicas)
+	if len(r.Replicas) == 0 {
+		r.Replicas = t.Replicas
+	}
+	t.harms.update(t.Splits)
+	var current, older []*Split
 	for _, s := range t.Splits {
 		switch {
 		case !t.divides(s, r.Replicas) || !end.follows(s):
 		case start.follows(s):
-			want.Earlier = want.Earlier || !healedByStart(s)
+			older = append(older, s)
 		default:
-			if !slices.ContainsFunc(want.Earliest, s.follows) {
-				want.Earliest = append(slices.DeleteFunc(want.Earliest, func(other *Split) bool { return other.follows(s) }), s)
-			}
-			if !healedByEnd(s) {
-				want.Lasting = append(want.Lasting, s)
-			}
+			current = append(current, s)
 		}
 	}
+	atEnd := func(splits []*Split, least fate) []*Split {
+		return slices.DeleteFunc(slices.Clone(splits), func(s *Split) bool { return t.fate(s, end, r.Replicas) < least })
+	}
+	want.Earlier = slices.ContainsFunc(older, func(s *Split) bool { return t.fate(s, start, r.Replicas) == lasting })
+	if len(current) == 0 {
+		// Only on a key of its own is the event that erases a split sure to be a match.
+		want.Unsure = !want.Earlier && slices.ContainsFunc(older, func(s *Split) bool { return t.fate(s, start, r.Replicas) != healed || s.onDrawnKey() })
+		return want
+	}
+	want.Earliest, want.Lasting = earliest(current), atEnd(current, undecided)
+	if want.FirstLasting = earliest(want.Lasting); len(want.FirstLasting) == 0 {
+		want.FirstLasting = earliest(atEnd(older, undecided))
+	}
+	want.Unsure = len(atEnd(want.FirstLasting, lasting)) < len(want.FirstLasting)
 	return want
+}
+
+// earliest returns the splits that follow no other.
+func earliest(splits []*Split) (first []*Split) {
+	for _, s := range splits {
+		if !slices.ContainsFunc(first, s.follows) {
+			first = append(slices.DeleteFunc(first, func(other *Split) bool { return other.follows(s) }), s)
+		}
+	}
+	return first
+}
+
+// onDrawnKey reports whether the split hit a key that ordinary events write.
+func (s *Split) onDrawnKey() bool {
+	return slices.ContainsFunc(s.Keys, func(key string) bool { _, drawn := rankOf(key); return drawn })
 }
 
 // HealedAt reports whether the split's damage is overwritten at a cut.
