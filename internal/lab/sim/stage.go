@@ -61,6 +61,12 @@ func (r *Reality) Log(replica string) (log []history.Record) {
 	return log
 }
 
+// At returns the moment of a record.
+func (r *Reality) At(place history.Place) *Moment {
+	moments := r.Moments[place.Replica]
+	return moments[slices.IndexFunc(moments, func(m *Moment) bool { return m.Record != nil && m.Record.Pos == place.Pos })]
+}
+
 // Enact has a story's replicas do their parts.
 func Enact(story Story, style Style) *Reality {
 	if style.Product == nil {

@@ -35,7 +35,14 @@ var (
 
 const roomName = "r"
 
-var bisect = verdict.Bisect
+// cores has a place for each room that is being checked, in any test.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // little stays alive, so the collector would hardly rest
+	debug.SetMemoryLimit(int64(max(4, cap(cores))) << 28)
+	m.Run()
+}
 
 // captured returns a replica's records, without those in the view's gaps.
 func captured(room *sim.Reality, replica string, view truth.View) []history.Record {
@@ -54,7 +61,7 @@ func expire(src *memory.Source, view truth.View) {
 }
 
 func query(room *sim.Reality, view truth.View) verdict.Query {
-	return verdict.Query{Room: roomName, Replicas: view.Replicas, Since: view.Since, Until: view.Until, Reducer: room.Reducer}
+	return verdict.Query{Room: roomName, Replicas: view.Replicas, Since: view.Since, Until: view.Until, States: view.States, Reducer: room.Reducer}
 }
 
 // answer is the part of a report that no circumstance may change.
@@ -107,7 +114,7 @@ func fail(room *sim.Reality, view truth.View, class, format string, args ...any)
 
 // ask puts a query to the debugger, and its report to the judge.
 func ask(ctx context.Context, src source.Source, q verdict.Query, room *sim.Reality, judge *truth.Judge, view truth.View) (*verdict.Report, *failure) {
-	report, err := bisect(ctx, src, q)
+	report, err := verdict.Bisect(ctx, src, q)
 	if err != nil {
 		return nil, fail(room, view, "an error", "%v", err)
 	}
@@ -150,7 +157,7 @@ func describeView(v truth.View) string {
 		}
 		return strings.TrimSuffix(fmt.Sprint(b.Replica, ":", b.Pos), ":0")
 	}
-	return fmt.Sprintf("replicas %v, since %q, until %q, expired %v, gaps %v", v.Replicas, bound(v.Since), bound(v.Until), v.Expired, v.Gaps)
+	return fmt.Sprintf("replicas %v, since %q, until %q, page %v, expired %v, gaps %v", v.Replicas, bound(v.Since), bound(v.Until), v.States, v.Expired, v.Gaps)
 }
 
 var unquoted = strings.NewReplacer(`"`, "")
@@ -211,7 +218,7 @@ func (f *failure) keep(name string) error {
 // tally counts a run's rooms, and its failures by class.
 type tally struct {
 	mu      sync.Mutex
-	rooms   int
+	rooms   atomic.Uint64
 	classes map[string]int
 	shown   map[[2]string]int
 }
@@ -224,7 +231,7 @@ func newTally(t *testing.T) *tally {
 		for _, class := range slices.Sorted(maps.Keys(y.classes)) {
 			text, failed = text+fmt.Sprintf("\n%9d %s", y.classes[class], class), failed+y.classes[class]
 		}
-		t.Logf("%d of %d rooms failed%s", failed, y.rooms, text)
+		t.Logf("%d of %d rooms failed%s", failed, y.rooms.Load(), text)
 	})
 	return y
 }
@@ -243,8 +250,10 @@ func (y *tally) each(t *testing.T, count uint64, number func(i uint64) uint64, f
 				repeat := func() string {
 					return fmt.Sprintf("go test ./internal/lab/truth -run '^%s$' "+flags, strings.ReplaceAll(t.Name(), "/", "$/^"), n)
 				}
+				cores <- struct{}{}
 				stuck := time.AfterFunc(*stuckFlag, func() { panic("no answer from: " + repeat()) })
 				f := recovering(func() *failure { return check(n) })
+				<-cores
 				if stuck.Stop(); f != noRoom {
 					rooms.Add(1)
 				}
@@ -261,7 +270,7 @@ func (y *tally) each(t *testing.T, count uint64, number func(i uint64) uint64, f
 		})
 	}
 	workers.Wait()
-	if y.rooms += int(rooms.Load()); failed.Load() > 0 {
+	if y.rooms.Add(rooms.Load()); failed.Load() > 0 {
 		t.Fail()
 	}
 	t.Logf("%d of %d rooms failed", failed.Load(), rooms.Load())

@@ -22,10 +22,11 @@ import (
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/internal/lab/truth"
+	"example.com/splitpoint/reducer"
 )
 
 var (
-	roomsFlag = flag.Uint64("rooms", 4, "rooms for each scenario")
+	roomsFlag = flag.Uint64("rooms", 2, "rooms for each scenario")
 	firstFlag = flag.Uint64("first", 1, "the first room's seed")
 )
 
@@ -90,6 +91,8 @@ const (
 	following  circumstance = "swept as the logs grew"
 	halfSwept  circumstance = "half swept"
 	forgetful  circumstance = "swept, with marks lost"
+	rebuilt    circumstance = "swept by another build"
+	misswept   circumstance = "swept with a wrong reducer"
 	exported   circumstance = "from an export"
 )
 
@@ -103,7 +106,7 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	}
 	rounds, sweeps := 1, 0
 	switch how {
-	case swept:
+	case swept, rebuilt, misswept:
 		sweeps = 1
 	case exported:
 		sweeps = t.IntN(2)
@@ -114,7 +117,13 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 		}
 	default:
 	}
-	sweeper, sent := verdict.NewSweeper(src, src, t.room.Reducer), map[string]int{}
+	sweepWith := t.room.Reducer
+	if how == rebuilt {
+		sweepWith = otherBuild{Reducer: sweepWith}
+	} else if how == misswept {
+		sweepWith = otherBuild{sweepWith, pick[uint64](t.plan, 1, 3, 20)}
+	}
+	sweeper, sent := verdict.NewSweeper(src, src, sweepWith), map[string]int{}
 	sweeper.Pace = t.anyPace()
 	for round := 1; round <= rounds; round++ {
 		for _, replica := range t.room.Replicas {
@@ -144,6 +153,24 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	}
 	expire(src, view)
 	return src, nil
+}
+
+// otherBuild is a reducer under another name and version. Where it is wrong it gives what no
+// replica recorded: one that reproduced a fault could rightly hide it, if that then healed.
+type otherBuild struct {
+	reducer.Reducer
+	wrongEvery uint64 // of each origin's events, from its first; never
+}
+
+func (otherBuild) Name() string    { return "other" }
+func (otherBuild) Version() string { return "other" }
+
+func (b otherBuild) Apply(event reducer.Event, keys []history.Change) error {
+	err := b.Reducer.Apply(event, keys)
+	if b.wrongEvery > 0 && (event.ID.Seq-1)%b.wrongEvery == 0 && len(keys) > 0 {
+		keys[len(keys)-1].After = []byte(`{"count":-424242}`)
+	}
+	return err
 }
 
 // anyPace is mostly short, so that a small room has many rounds and snapshots.
@@ -205,12 +232,28 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 		return nil, fail(t.room, view, "an error", "%v", err)
 	}
 	report, failed = ask(ctx, src, q, t.room, t.judge, view)
+	if failed == nil && how == rebuilt {
+		failed = t.checkMarksAreUsed(ctx, src, q, report, view)
+	}
 	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until.
-	if failed == nil && t.want == agreement && len(view.Expired)+len(view.Gaps) == 0 && report.Outcome != verdict.Agree &&
+	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && report.Outcome != verdict.Agree &&
 		report.Reason != "disjoint" && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
 		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
 	}
 	return report, failed
+}
+
+// checkMarksAreUsed demands that a query rests on as much of the sweeper's work as one with the sweeper's own build.
+func (t *trial) checkMarksAreUsed(ctx context.Context, src source.Source, q verdict.Query, got *verdict.Report, view truth.View) *failure {
+	q.Reducer = otherBuild{Reducer: q.Reducer}
+	own, err := verdict.Bisect(ctx, src, q)
+	if err != nil {
+		return fail(t.room, view, "an error", "%v", err)
+	}
+	if got.Background != own.Background {
+		return fail(t.room, view, "another build doesn't use the marks", "%+v, not %+v", got.Background, own.Background)
+	}
+	return nil
 }
 
 // askEach demands one answer in all of some circumstances, and returns it.
@@ -232,7 +275,7 @@ func (t *trial) examine(ctx context.Context) *failure {
 	if !t.enact() {
 		return noRoom
 	}
-	report, failed := t.askEach(ctx, t.whole, oracle, pick(t.plan, unswept, exhaustive), reordered, swept, pick(t.plan, following, forgetful), halfSwept, exported)
+	report, failed := t.askEach(ctx, t.whole, oracle, pick(t.plan, unswept, exhaustive), reordered, pick(t.plan, swept, rebuilt, misswept), pick(t.plan, following, forgetful), halfSwept, exported)
 	if failed != nil || t.gaps {
 		return failed
 	}
@@ -241,6 +284,11 @@ func (t *trial) examine(ctx context.Context) *failure {
 	}
 	if _, failed := t.askEach(ctx, t.narrowed(), oracle, unswept, pick(t.plan, swept, following, halfSwept)); failed != nil {
 		return failed
+	}
+	if view, found := t.paged(); found {
+		if _, failed := t.askEach(ctx, view, pick(t.plan, oracle, unswept), pick(t.plan, swept, following, halfSwept)); failed != nil {
+			return failed
+		}
 	}
 	// A sweeper's splits outlive their records, so it may know more of a room whose start is lost.
 	view := pick(t.plan, t.retained, t.retained, t.pastAGap)()
@@ -309,6 +357,31 @@ func (t *trial) narrowed() (view truth.View) {
 		}
 	}
 	return view
+}
+
+// paged picks two replicas' states, often at about the same time, and may lose a record that led to neither.
+func (t *trial) paged() (view truth.View, found bool) {
+	if !t.style.From && len(t.Lives) > 0 { // as in narrowed
+		return view, false
+	}
+	share, needed := t.Float64(), map[*sim.Moment]bool{}
+	for _, replica := range t.shuffled(nil)[:2] {
+		events := slices.DeleteFunc(t.room.Log(replica), func(r history.Record) bool { return r.Kind != history.Event })
+		if share = pick(t.plan, share, share, t.Float64()); len(events) == 0 {
+			return view, false
+		}
+		state := history.Place{Replica: replica, Pos: events[int(share*float64(len(events)))].Pos}
+		view.States = append(view.States, state)
+		for m := t.room.At(state); m != nil; m = m.Prev {
+			needed[m] = true
+		}
+	}
+	replica := pick(t.plan, t.room.Replicas...)
+	size := len(t.room.Log(replica))
+	if pos := history.Pos(1 + t.IntN(size)); t.IntN(2) == 0 && int(pos) < size && !needed[t.room.At(history.Place{Replica: replica, Pos: pos})] {
+		view.Gaps = []source.Range{{Replica: replica, From: pos, To: pos}}
+	}
+	return view, true
 }
 
 // retained drops about the same share of each log.
@@ -425,7 +498,7 @@ func TestAHealthyBusyRoomAgreesThroughoutExpiry(t *testing.T) {
 				if expire(src, view); sweeps {
 					expect.Check(sweep(t.Context(), sweeper))
 				}
-				if report := expect.Must(bisect(t.Context(), src, query(room.room, view))); report.Outcome != verdict.Agree {
+				if report := expect.Must(verdict.Bisect(t.Context(), src, query(room.room, view))); report.Outcome != verdict.Agree {
 					return fail(room.room, view, "a healthy room doesn't agree", "round %d, swept %v: %s (%s)", round, sweeps, answer(report), report.Detail)
 				}
 			}

@@ -173,7 +173,7 @@ func TestRealCausalGraphs(t *testing.T) {
 					{Replica: "any order", Acts: acts},
 				}, sim.Style{})}
 				how := pick(room.plan, unswept, swept)
-				report := expect.Must(bisect(t.Context(), expect.Must(room.capture(t.Context(), truth.View{}, how)), query(room.room, truth.View{})))
+				report := expect.Must(verdict.Bisect(t.Context(), expect.Must(room.capture(t.Context(), truth.View{}, how)), query(room.room, truth.View{})))
 				if c := report.Culprit; fault == "" && report.Outcome != verdict.Agree || fault != "" && (c == nil || c.Kind != fault || *c.ID != tr.ids[e] || c.Healed) {
 					t.Errorf("planted %q at %s, and got %s: %s", fault, tr.ids[e], how, answer(report))
 				}

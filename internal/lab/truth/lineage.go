@@ -205,8 +205,14 @@ func lastRecord(m *sim.Moment) *sim.Moment {
 
 // unstated reports whether a lineage of whole records ends in a restore that gives neither its hash nor its source.
 func (l *lineage) unstated() bool {
-	r := l.steps[len(l.steps)-1].Record
-	return r.Kind == history.Restore && r.Whole() && len(r.Changes) == 0 && r.Extra.From.Pos == 0
+	return isHashless(l.tip()) && l.tip().Record.Extra.From.Pos == 0
+}
+
+func (l *lineage) tip() *sim.Moment { return l.steps[len(l.steps)-1].Moment }
+
+// isHashless reports whether a moment is a restore of a whole state that doesn't give its hash.
+func isHashless(m *sim.Moment) bool {
+	return isRestore(m) && m.Record.Whole() && len(m.Record.Changes) == 0
 }
 
 // record returns the lineage's first record of an event, or nil.

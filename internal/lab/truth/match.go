@@ -237,7 +237,7 @@ func (p *pair) endsEqual() bool {
 // endsApart reports whether the two sides end with the same events, and with states that really differ and are shown to.
 func (p *pair) endsApart() bool {
 	a, b := p.sides[0], p.sides[1]
-	x, y := a.steps[len(a.steps)-1].Record.Extra, b.steps[len(b.steps)-1].Record.Extra
+	x, y := a.tip().Record.Extra, b.tip().Record.Extra
 	ownHashes := x != nil && y != nil && x.OwnHash != "" && y.OwnHash != "" && a.held.equal(b.held)
 	return p.level() && !a.state.Equal(b.state) && (ownHashes || !a.logged.Equal(b.logged))
 }

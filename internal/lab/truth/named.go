@@ -257,10 +257,12 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
 		{"a drift in another place", func(f *fault) bool {
 			return h.leavesOpen(f, c.Replica) || f.unsourced() || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
-				return c.Between[0] <= m.After && m.After < c.Between[1]
+				around := func(pos history.Pos) bool { return c.Between[0] <= pos && pos < c.Between[1] }
+				return around(m.After) || isHashless(m) && around(m.Record.Pos) // the next before stands for it
 			})
 		}},
-		{"no split, though drift", h.divides},
+		// Nothing says that the other side is a copy, and didn't begin otherwise. Yet they are equal since.
+		{"no split, though drift", func(f *fault) bool { return h.divides(f) || f.unsourced() && c.Healed }},
 	} {
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)

@@ -40,6 +40,7 @@ type Judge struct {
 type View struct {
 	Replicas     []string
 	Since, Until verdict.Bound
+	States       []history.Place        // a page's two, on different replicas, with nothing missing on the way to either
 	Expired      map[string]history.Pos // the last position that is gone
 	Gaps         []source.Range         // in order of replica and position, and none at a log's end
 }
@@ -87,9 +88,14 @@ type hearing struct {
 func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
 	h := &hearing{Judge: j, View: view, report: report}
 	for _, l := range j.lineages {
-		if len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica) {
+		if len(view.States) == 0 && (len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica)) {
 			h.compared = append(h.compared, l)
 		}
+	}
+	for _, state := range view.States {
+		l := j.newLineage(j.room.At(state))
+		l.inUse, l.mayBeInUse = true, true
+		h.compared, h.Gaps = append(h.compared, l), nil
 	}
 	if m := h.checkForm(); m != nil {
 		return m
@@ -105,12 +111,16 @@ func (h *hearing) seesStart() bool { return h.Since.IsZero() && len(h.Expired)+l
 func (h *hearing) seesEnd() bool   { return h.Until.IsZero() && len(h.Gaps) == 0 }
 func (h *hearing) seesAll() bool   { return h.seesStart() && h.seesEnd() }
 
+func (h *hearing) seesEveryLog() bool {
+	return len(h.States) == 0 && len(h.compared) == len(h.lineages)
+}
+
 // endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may. That end is one more match.
 func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil }
 
 // mayUse reports whether a lineage may count as in use. The restore that continues it may be out of view.
 func (h *hearing) mayUse(l *lineage) bool {
-	return l.mayBeInUse || l.continued && (len(h.compared) < len(h.lineages) || len(h.Expired) > 0)
+	return l.mayBeInUse || l.continued && (!h.seesEveryLog() || len(h.Expired) > 0)
 }
 
 // anyPair tries each two compared lineages of different replicas.

@@ -91,10 +91,12 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	twin := other.steps[other.at[f.event]].Moment
 	switch ours := f.planted.Record; f.kind {
 	case verdict.Duplicate:
-		return other.counted.covers(f.held)
+		// A copy that says nothing but its cut may as well have been taken after the repeat.
+		blank := other.unstated() && other.counted.equal(f.held) && twin.Replica != other.replica
+		return other.counted.covers(f.held) && !blank
 	case verdict.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
-		linked := len(h.compared) == len(h.lineages) || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
+		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
 		return linked && len(f.keys) > 0 && theirs.Changed() && twin.Fault == ""
 	case verdict.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
@@ -135,8 +137,7 @@ func (h *hearing) inView(m *sim.Moment) bool {
 }
 
 func (h *hearing) cutAt(b verdict.Bound) *events {
-	moments := h.room.Moments[b.Replica]
-	return h.cut(moments[slices.IndexFunc(moments, func(m *sim.Moment) bool { return m.Record != nil && m.Record.Pos == b.Pos })])
+	return h.cut(h.room.At(history.Place{Replica: b.Replica, Pos: b.Pos}))
 }
 
 func only(e int) *events {
@@ -161,7 +162,7 @@ func (h *hearing) span(f *fault) *events {
 
 // showings returns a drift as each record that was the first of a lineage to show it.
 func (h *hearing) showings(f *fault) (found []*fault) {
-	for _, l := range h.lineages {
+	for _, l := range slices.Concat(h.lineages, h.compared) {
 		for _, g := range l.faults {
 			if g.kind == verdict.Drift && g.planted == f.planted && all(found, func(other *fault) bool { return other.shown != g.shown }) {
 				found = append(found, g)
