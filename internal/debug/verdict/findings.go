@@ -316,11 +316,11 @@ func (f *findings) healedAlone(found *finding) bool {
 	return true
 }
 
-// alike reports whether another replica in use has come as far as a split, and is on no other side of it.
+// alike reports whether another replica has come as far as a split, and is on no other side of it.
 func (f *findings) alike(wrong *end, found *finding) bool {
-	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID))
-		return e != wrong && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 			return found.side(s) != judge.Neither && holds(e, s.incident, 1-found.side(s))
 		})
 	})
