@@ -20,6 +20,8 @@ Only the sweeper turns this on. In a query all requests serve one answer, so cut
 A reducer in Go can't be interrupted. I meant to wrap it, and run each call on a goroutine of its own with a deadline. That would add a handoff to a call of about a microsecond, and a wrapper hides the optional interfaces that the examiner looks for. So the visit is left behind instead.
 The old limit of 256 such visits was a stall of its own, at 800 rooms. But there must be some limit, since on an overloaded machine every visit is slow, and more of them make it worse. Now 512 may be slow at once, and after 30 s a visit counts as hung and leaves that count. In the test, 1,500 rooms hang and the next split is posted within 3 s.
 
+**A failing reducer hid the split.** At first such a room was only listed as failing. But a wrong reducer in JavaScript throws more often than it answers, and the event that breaks a reducer is a likely culprit. So a failed visit is repeated with a reducer that rejects everything, and its marks are dropped. It can't go on from one visit to the next, and sees four seconds' worth past the real marks.
+
 **Health.** One hung room now fails `/healthz`. The old threshold kept a liveness probe from restarting the sweeper over one room, at the price of saying ok. The endpoint means "needs an operator", and the docs say not to restart on it.
 
 ## Payloads in the log
@@ -41,7 +43,7 @@ A claim written before each post would cost another write, need a timeout of the
 ## Groups
 
 Grouping by server too would make a deploy to 400 servers 400 groups. So servers are counted inside a group.
-A payload's shape must tell `add` from `move`, which takes a value, and must not tell two ids apart. It keeps one word, from a field with a name such as `op` or `type`. Because that is a value, no built-in webhook body has it.
+A payload's shape must tell `add` from `move`, which takes a value, and must not tell two ids apart. It keeps one word, from a field with a name such as `op` or `type`. The examiner works it out, since at first it passed on only payloads under a kilobyte, which made two groups of one bug. Because that word is a value, no built-in webhook body has it.
 
 For Alertmanager I first planned one alert for a group, with its count. But an alert is its labels: two sweepers would overwrite each other's counts, and later splits would notify nobody. With an alert for each split and a `group` label, Alertmanager counts across posts and sweepers, and drops repeats.
 

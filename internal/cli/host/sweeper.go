@@ -3,11 +3,8 @@ package host
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"runtime"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -17,7 +14,6 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/debug/sweep"
-	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/reducer"
 )
 
@@ -32,8 +28,7 @@ const (
 type SweeperOptions struct {
 	Options
 	ClusterFile string
-	// Reducers are by a prefix of rooms' names, and the longest counts. There must be one for "".
-	Reducers map[string]reducer.Reducer
+	Reducers    map[string]reducer.Reducer // as in sweep.NewExaminer
 	// These are as in sweep.Options.
 	Post       func(context.Context, []sweep.Finding) error
 	PostGroups bool
@@ -68,9 +63,10 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	if os.Getenv("GOGC") == "" {
 		pacing.Go(func() { bulk.KeepUnder(ctx, sweeperFloor+sweeperMemory) })
 	}
-	visit, name := examineWith(nodes, options.Reducers)
+	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero is the default
+	examiner := sweep.NewExaminer(nodes, nodes, options.Reducers, memory/2)
 	sweeper := sweep.New(sweep.Options{
-		Cluster: nodes, Visit: visit, Reducer: name, Post: options.Post, PostGroups: options.PostGroups, Log: options.Log,
+		Cluster: nodes, Visit: examiner.Visit, Reducer: examiner.Name, Post: options.Post, PostGroups: options.PostGroups, Log: options.Log,
 	})
 	metrics, err := options.startMonitor(sweeper)
 	if err != nil {
@@ -81,30 +77,4 @@ func RunSweeper(ctx context.Context, options SweeperOptions) error {
 	sweeper.Run(ctx)
 	options.Log.Info("stopped")
 	return nil
-}
-
-// examineWith returns a visit that examines each room with its own reducer, and a name for all of those.
-func examineWith(nodes *client.Client, reducers map[string]reducer.Reducer) (visit func(context.Context, string) (verdict.Swept, error), name string) {
-	prefixes := slices.Sorted(maps.Keys(reducers)) // so of those that match a room, the longest is the last
-	examiners := map[string]*verdict.Sweeper{}
-	for _, prefix := range prefixes {
-		examiners[prefix] = verdict.NewSweeper(nodes, nodes, reducers[prefix])
-		if memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
-			examiners[prefix].MemoryBytes = memory / 2 / uint64(len(reducers))
-		}
-		if prefix == "" {
-			name = reducers[prefix].Name()
-		} else {
-			name += fmt.Sprintf(", %q for rooms %q", reducers[prefix].Name(), prefix)
-		}
-	}
-	return func(ctx context.Context, room string) (verdict.Swept, error) {
-		longest := ""
-		for _, prefix := range prefixes {
-			if strings.HasPrefix(room, prefix) {
-				longest = prefix
-			}
-		}
-		return examiners[longest].Sweep(ctx, room)
-	}, name
 }

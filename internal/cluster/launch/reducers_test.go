@@ -75,7 +75,7 @@ func TestRoomsInWhichTheReducerHangsStopNoOther(t *testing.T) {
 				return slices.ContainsFunc(survey(t, c).Sweepers, func(s sweep.Status) bool { return s.Waiting > 0 && s.Lag.Seconds() > 2 || s.Failing > 0 })
 			})
 			run(t, 0, splitRoom("other"), "record", "--complete", "--cluster", c.File)
-			eventually(t, "the other room is listed", func() bool { return len(survey(t, c).Splits) == 1 })
+			eventually(t, "the other room is listed", func() bool { return len(survey(t, c, "other").Splits) == 1 })
 			eventually(t, "the hangs show in its health", unhealthy(t, c.Sweepers[0]))
 			eventually(t, "splits names the rooms", func() bool { return len(survey(t, c).Failing) == 12 })
 			wantText(t, get(t, c.Sweepers[0], "/metrics"), "splitpoint_sweeper_broken_rooms 12")
@@ -97,6 +97,7 @@ func TestAFailingReducerPutsNoPayloadInTheLog(t *testing.T) {
 				t.Fatalf("the log has a payload:\n%s", log())
 			}
 			eventually(t, "splits names the rooms", func() bool { return len(survey(t, c).Failing) == 2 })
+			Equal(t, "splits that the records show", len(survey(t, c).Splits), 2)
 			_, health := fetch(t, c.Sweepers[0], "/healthz")
 			listing := run(t, 0, "", "splits", "--cluster", c.File)
 			c.Sweepers[0].Stop()

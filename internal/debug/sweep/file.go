@@ -58,20 +58,27 @@ func (s *Sweeper) publish(f *file) {
 
 func (f *file) age() time.Duration { return time.Since(time.Unix(0, f.notice.Issued)) }
 
-// fileSplits takes in the splits that a visit found. Unless they are complete, those listed so far stay.
+// fileSplits takes in the splits that a visit found. Unless they are complete, those listed so far stay as they are.
 func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdict.Culprit, complete bool) error {
 	s.mu.Lock()
 	f := s.files[room]
 	if len(culprits) > 0 {
 		f = s.open(room)
 	}
+	var found []Finding
+	if f != nil && !complete {
+		found = slices.Clone(f.Splits)
+	}
 	s.mu.Unlock()
 	if f == nil || len(culprits) == 0 && !complete {
 		return nil
 	}
-	var found []Finding
+	kept := len(found)
 	for _, c := range culprits {
-		found = append(found, findingOf(room, c))
+		split := findingOf(room, c)
+		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident) }) {
+			found = append(found, split)
+		}
 	}
 	f.lock()
 	defer f.unlock()
@@ -84,11 +91,6 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	defer s.mu.Unlock()
 	if s.status.NewSplits += uint64(len(fresh)); err != nil {
 		return err
-	}
-	for _, old := range f.Splits {
-		if !complete && !slices.ContainsFunc(found, func(split Finding) bool { return split.Incident == old.Incident }) {
-			found = append(found, old)
-		}
 	}
 	f.Splits = found
 	s.queue(f)

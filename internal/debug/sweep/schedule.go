@@ -16,7 +16,7 @@ const (
 	minPace              = 500 * time.Millisecond
 	maxPace              = 15 * time.Second // leaves as long again for a takeover, within the 30 s in which a split is listed
 	busyPace             = 2 * time.Second  // a room with this pace of its own, or a quicker, is busy
-	eventsPerVisit       = 1200             // counted once for each pair of replicas; keeps a query's unswept tail short
+	eventsPerVisit       = 400              // keeps a query's unswept tail short
 	quietVisitsPerSecond = 200
 	// hastenGap is longer than a node goes on listing a room as busy.
 	hastenGap = 4 * time.Second

@@ -41,13 +41,14 @@ type world struct {
 }
 
 type counters struct {
-	serial, events, swept uint64
-	splitsAt              []uint64
-	found                 verdict.Swept // the rest of what a visit finds
-	failure               error
-	milestone             time.Time
-	visits                map[*Sweeper]int
-	trouble               func() // runs in each visit
+	serial        uint64
+	events, swept uint64 // three to an event, as with three replicas
+	splitsAt      []uint64
+	found         verdict.Swept // the rest of what a visit finds
+	failure       error
+	milestone     time.Time
+	visits        map[*Sweeper]int
+	trouble       func() // runs in each visit
 }
 
 const slice = 12000 // events in a visit
@@ -219,7 +220,7 @@ func (w *world) visit(by *Sweeper, name string) (verdict.Swept, error) {
 	r.swept += events
 	r.visits[by]++
 	swept := r.found
-	swept.Examined, swept.Behind, swept.Splits = int64(events), r.swept < r.events, slices.Clone(swept.Splits)
+	swept.Examined, swept.Behind, swept.Splits = int64(r.swept/3-(r.swept-events)/3), r.swept < r.events, slices.Clone(swept.Splits)
 	for _, seq := range r.splitsAt {
 		if r.swept >= seq {
 			swept.Splits = append(swept.Splits, &verdict.Culprit{Kind: verdict.Misapplied, ID: &history.ID{Origin: "a", Seq: seq}, Replica: "b"})

@@ -1,0 +1,69 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer"
+)
+
+// Examiner visits each room with its own reducer.
+type Examiner struct {
+	Name string // of its reducers
+
+	src      source.Source
+	prefixes []string // sorted, so of those that match a room the longest is the last
+	sweepers map[string]*verdict.Sweeper
+}
+
+// NewExaminer takes reducers by a prefix of rooms' names. There must be one for "".
+// They share memoryBytes, as in verdict.Sweeper.
+func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[string]reducer.Reducer, memoryBytes uint64) *Examiner {
+	e := &Examiner{Name: reducers[""].Name(), src: src, prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*verdict.Sweeper{}}
+	for _, prefix := range e.prefixes {
+		e.sweepers[prefix] = verdict.NewSweeper(src, writer, reducers[prefix])
+		e.sweepers[prefix].MemoryBytes = memoryBytes / uint64(len(reducers))
+		if prefix != "" {
+			e.Name += fmt.Sprintf(", %q for rooms %q", reducers[prefix].Name(), prefix)
+		}
+	}
+	return e
+}
+
+// Visit is for Options.Visit. Where the reducer fails, it returns the splits
+// that the records alone show with the error, since the event that breaks a
+// reducer is often the one that split the room.
+func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error) {
+	var sweeper *verdict.Sweeper
+	for _, prefix := range e.prefixes {
+		if strings.HasPrefix(room, prefix) {
+			sweeper = e.sweepers[prefix]
+		}
+	}
+	swept, err := sweeper.Sweep(ctx, room)
+	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
+		unaided := verdict.NewSweeper(e.src, noMarks{}, noReducer{})
+		unaided.MemoryBytes = sweeper.MemoryBytes
+		found, _ := unaided.Sweep(ctx, room) // the room is failing already
+		swept.Splits = found.Splits
+	}
+	return swept, err
+}
+
+type noReducer struct{}
+
+func (noReducer) Name() string                                { return "none" }
+func (noReducer) Apply(reducer.Event, []history.Change) error { return reducer.ErrRejected }
+
+// noMarks drops work, which leaves it to be done again with the reducer.
+type noMarks struct{}
+
+func (noMarks) PutMarks(context.Context, string, []source.Mark) error { return nil }
