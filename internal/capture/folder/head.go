@@ -37,6 +37,8 @@ type Folder struct {
 	catalog    catalog
 	catalogEnd int64 // how far it has been read
 	damaged    bool  // the catalog or the status is, so no log's end can be proved
+	changes    int   // counts commits and damaged spans
+	looked     view  // the last, kept since resolving a room takes as long as it has logs and gaps
 }
 
 // Open opens a folder for reading.
@@ -72,7 +74,7 @@ func (f *Folder) refresh() (status, error) {
 	}
 	err = scanFile(f.path(catalogFile), f.catalogEnd, func(commit frame.Frame) error {
 		f.damaged = f.damaged || commit.Offset != f.catalogEnd
-		f.catalogEnd = commit.End()
+		f.catalogEnd, f.changes = commit.End(), f.changes+1
 		return f.catalog.apply(commit.Payload)
 	})
 	f.damaged = f.damaged || f.catalogEnd < st.Catalog
@@ -193,6 +195,7 @@ func (f *Folder) check(ctx context.Context, room string) (damaged bool, _ error)
 		for ; r.checked < len(r.spans); r.checked++ {
 			if s := r.spans[r.checked]; *verdicts[s.at] != nil {
 				r.Damaged = succession.Set(r.Damaged).Union(succession.Between(s.first, s.last))
+				f.changes++
 			}
 		}
 	}

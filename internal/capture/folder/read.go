@@ -29,9 +29,10 @@ func (f *Folder) Mark(context.Context, string, string, uint64) (source.Mark, err
 
 // view is a room as of some commit. It is a succession.Store.
 type view struct {
-	folder *Folder
-	room   string
-	logs   []*succession.Log
+	folder  *Folder
+	room    string
+	logs    []*succession.Log
+	changes int // the folder's, at the time
 }
 
 // resolve returns a room's logs, or only the named ones, as of the commits that have been read.
@@ -49,12 +50,12 @@ func (f *Folder) resolve(room string, replicas ...string) view {
 		}
 		held.Logs = append(held.Logs, protocol.Log{Replica: replica, Runs: runs})
 	}
-	return view{f, room, succession.Resolve([]succession.Answer{{Holding: held}})}
+	return view{f, room, succession.Resolve([]succession.Answer{{Holding: held}}), f.changes}
 }
 
 // look is resolve with the logs settled, having looked for new commits if they don't reach as far as the ranges.
 func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) (view, error) {
-	v := f.resolve(room)
+	v := f.settled(ctx, room)
 	if slices.ContainsFunc(ranges, func(r source.Range) bool {
 		l := succession.Find(v.logs, r.Replica)
 		return l == nil || l.Tip.Pos < r.To
@@ -62,12 +63,29 @@ func (f *Folder) look(ctx context.Context, room string, ranges ...source.Range) 
 		if _, err := f.refresh(); err != nil {
 			return v, err
 		}
-		v = f.resolve(room)
-	}
-	for _, l := range v.logs {
-		_ = l.Settle(ctx, v, room) // a failure is among its Missing
+		v = f.settled(ctx, room)
 	}
 	return v, ctx.Err()
+}
+
+func (f *Folder) settled(ctx context.Context, room string) view {
+	f.mu.Lock()
+	v, changes := f.looked, f.changes
+	f.mu.Unlock()
+	if v.folder != nil && v.room == room && v.changes == changes {
+		return v
+	}
+	var failure error // which is among a log's Missing, and may pass
+	v = f.resolve(room)
+	for _, l := range v.logs {
+		failure = cmp.Or(failure, l.Settle(ctx, v, room))
+	}
+	if failure == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.looked = v
+	}
+	return v
 }
 
 // spans returns those that hold any of a need, in order.

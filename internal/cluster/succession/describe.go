@@ -41,14 +41,19 @@ func (l *Log) Unsealed() []*Run { return slices.Concat(l.Followed, l.Open) }
 
 // Missing lists what can't be read. A hole is lost only if everyone has answered.
 func (l *Log) Missing(everyone bool) []source.Missing {
-	holes, damaged := l.Holes(), Set(nil)
+	return l.missingAmong(Between(1, history.MaxPos), everyone)
+}
+
+// missingAmong costs nothing for the gaps elsewhere, so that reading a log between its gaps is linear.
+func (l *Log) missingAmong(wanted Set, everyone bool) []source.Missing {
+	holes, damaged := wanted.Intersect(l.captured).Without(l.readable), Set(nil)
 	for _, p := range l.Pieces {
 		damaged = append(damaged, p.Stored(p.Positions()).Intersect(p.Run.damaged).plus(p.Move.By)...)
 	}
 	var missing []source.Missing
 	listed := Between(0, l.Expired)
 	list := func(set Set, reason source.Reason) {
-		for _, r := range set.Without(listed) {
+		for _, r := range wanted.Intersect(set).Without(listed) {
 			missing = append(missing, source.Missing{Range: source.Range{Replica: l.Replica, From: r.From, To: r.To}, Reason: reason})
 		}
 		listed = listed.Union(set)
@@ -59,7 +64,7 @@ func (l *Log) Missing(everyone bool) []source.Missing {
 		list(holes, source.Unavailable)
 	}
 	list(holes.Intersect(damaged), source.Chain)
-	list(Between(1, l.End).Without(l.readable), source.Gap)
+	list(wanted.Intersect(Between(1, l.End)).Without(l.readable), source.Gap)
 	slices.SortFunc(missing, func(a, b source.Missing) int { return cmp.Compare(a.From, b.From) })
 	return missing
 }

@@ -50,7 +50,7 @@ func Plan(logs []*Log, ranges []source.Range, everyone bool) ([]Need, error) {
 			continue
 		}
 		lacks(1, log.Expired, source.Expired)
-		for _, m := range log.Missing(everyone) {
+		for _, m := range log.missingAmong(wanted, everyone) {
 			lacks(m.From, m.To, m.Reason)
 		}
 		lacks(log.End+1, r.To, source.Unflushed)
