@@ -374,6 +374,19 @@ func (s *spell) readErrors() {
 	s.host = hosts[0]
 	s.locked(func() { s.victim = slices.Index(s.hosts, s.host) })
 	mend := s.confine(hosts)
+	if s.randomFor("passing read errors").IntN(3) == 0 { // on both holders, as from a storage network. That loses nothing.
+		restart := s.killTarget(true)
+		for _, h := range hosts[:2] {
+			resume := h.halt(s.chance())
+			cure := h.ail(&h.drive.badAccess)
+			resume()
+			time.Sleep(patience)
+			cure()
+			h.halt(false)()
+		}
+		s.until(mend, restart, s.ask)
+		return
+	}
 	resume := s.host.halt(s.chance())
 	for range 1 + s.random.IntN(3) {
 		s.lose(true)
