@@ -1,7 +1,6 @@
 package bench_test
 
 import (
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,24 +54,14 @@ func TestSuite(t *testing.T) {
 	runBench(t, []string{"--events", "20000", "--queries", "10"}, "10 cold queries, 0 wrong", "all as sent")
 }
 
-// newCore is set where the verdict lists who is behind, and takes a page's states.
-var newCore = flag.Bool("new-core", false, "run the tests that need the verdict to follow lineages")
-
 func TestLimits(t *testing.T) {
-	rooms := bench.HardRooms()
-	if !*newCore {
-		rooms = slices.DeleteFunc(rooms, func(name string) bool { return name == "lost" })
-	}
-	output := program(t, append([]string{"bench", "limits", "--scale", "0.005", "--max-time", "10m"}, rooms...)...)
-	if got := strings.Count(output, "bisect "); got != 2*len(rooms) {
+	output := program(t, "bench", "limits", "--scale", "0.005", "--max-time", "10m")
+	if got := strings.Count(output, "bisect "); got != 2*len(bench.HardRooms()) {
 		t.Errorf("%d verdicts in\n%s", got, output)
 	}
 }
 
 func TestWeek(t *testing.T) {
-	if !*newCore {
-		t.Skip("it needs -new-core")
-	}
 	dir := t.TempDir()
 	output := program(t, "bench", "week", "--days", "2", "--boards", "8", "--hour", "50ms", "--dir", dir, "--spools", dir)
 	if strings.Count(output, " right, 0 wrong") != 2 {
