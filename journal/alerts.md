@@ -22,6 +22,8 @@ The old limit of 256 such visits was a stall of its own, at 800 rooms. But there
 
 **A failing reducer hid the split.** At first such a room was only listed as failing. But a wrong reducer in JavaScript throws more often than it answers, and the event that breaks a reducer is a likely culprit. So a failed visit is repeated with a reducer that rejects everything, and its marks are dropped. It can't go on from one visit to the next, and sees four seconds' worth past the real marks.
 
+**A reducer that is nearly always wrong.** Junk and rejections passed their tests. A reducer that does nothing listed none of a room's five splits, on a real cluster. It is right wherever a write loses, so it blames one replica for each such race, and those filled the room's 64 places before being dropped as unwitnessed. They are now dropped first.
+
 **Health.** One hung room now fails `/healthz`. The old threshold kept a liveness probe from restarting the sweeper over one room, at the price of saying ok. The endpoint means "needs an operator", and the docs say not to restart on it.
 
 ## Payloads in the log

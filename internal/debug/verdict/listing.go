@@ -113,12 +113,23 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	if changed, err := f.doubtLinks(); changed || err != nil {
 		return cmp.Or(err, pass.ErrWrongGuess)
 	}
-	l, firsts := &r.listed, map[*finding]bool{}
 	current, _, err := f.sortOut()
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.listSplits(f, current, stranger)
 	}
-	current = slices.DeleteFunc(current, func(found *finding) bool { return found.Kind == judge.Unexplained })
+	if err == nil && !behind {
+		r.listed.Lagging, err = f.behind()
+	}
+	return err
+}
+
+// listSplits leaves out what only a wrong reducer shows before it chooses, since that would crowd out the real splits.
+func (r *sweptRoom) listSplits(f *findings, current []*finding, stranger bool) error {
+	l, firsts := &r.listed, map[*finding]bool{}
+	current = slices.DeleteFunc(current, func(found *finding) bool {
+		needsReducer := !found.SameInputs && (found.Kind == judge.Misapplied || found.Kind == judge.Order || !found.Witnessed)
+		return found.Kind == judge.Unexplained || stranger && needsReducer
+	})
 	named := map[*finding]bool{}
 	for _, found := range current {
 		named[found] = true
@@ -146,7 +157,9 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	for _, found := range chosen {
 		c := known[identify(found.Split)]
 		if c == nil || stranger {
-			if c, err = r.describeBriefly(f, found); err != nil {
+			if c, err = f.describeBriefly(found, stranger); !stranger && errors.As(err, new(*refusal)) {
+				return r.listSplits(f, current, true)
+			} else if err != nil {
 				return err
 			}
 		}
@@ -156,23 +169,16 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 			l.Splits, l.named[identify(found.Split)] = append(l.Splits, &again), c
 		}
 	}
-	if !behind {
-		l.Lagging, err = f.behind()
-	}
-	return err
+	return nil
 }
 
-// describeBriefly returns nil for a split that only a wrong reducer shows.
-func (r *sweptRoom) describeBriefly(f *findings, found *finding) (c *Culprit, err error) {
-	if !r.listed.WrongReducer {
-		c, err = f.name(found)
+// describeBriefly returns nil for a split that can't be proved.
+func (f *findings) describeBriefly(found *finding, stranger bool) (*Culprit, error) {
+	describe := f.name
+	if stranger {
+		describe = f.dispute
 	}
-	if r.listed.WrongReducer = r.listed.WrongReducer || errors.As(err, new(*refusal)); r.listed.WrongReducer {
-		if !found.SameInputs && (found.Kind == judge.Misapplied || found.Kind == judge.Order || !found.Witnessed) {
-			return nil, nil
-		}
-		c, err = f.dispute(found)
-	}
+	c, err := describe(found)
 	if errors.Is(err, errUnproved) {
 		return nil, nil // the marks are an earlier reducer's
 	} else if err != nil {

@@ -1,0 +1,51 @@
+package sweep
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer"
+)
+
+type wrongReducer func(keys []history.Change) error
+
+func (wrongReducer) Name() string                                         { return "wrong" }
+func (r wrongReducer) Apply(_ reducer.Event, keys []history.Change) error { return r(keys) }
+
+func TestUnderAnyWrongReducerItListsWhatTheRecordsShow(t *testing.T) {
+	b := []int{1}
+	logs, _, err := sim.Generate(sim.Config{Seed: 7, Events: 20_000, Rate: 100, Keys: 100, Faults: []sim.Fault{
+		{Kind: sim.Misapplied, Event: 1000, Replicas: b, Key: "x"},
+		{Kind: sim.Skipped, Event: 2000, Replicas: b, Key: "y"},
+		{Kind: sim.Duplicate, Event: 3000, Replicas: b, Key: "z", Add: true},
+	}})
+	Check(err)
+	for name, wrong := range map[string]wrongReducer{
+		// This one is right wherever a write loses, so it sees hundreds of splits.
+		"does nothing": func([]history.Change) error { return nil },
+		"writes junk":  func(keys []history.Change) error { keys[0].After = []byte("1"); return nil },
+		"rejects":      func([]history.Change) error { return reducer.ErrRejected },
+		"fails":        func([]history.Change) error { return errors.New("no") },
+	} {
+		var src memory.Source
+		for i, log := range logs {
+			Check(src.Append("r", string(rune('a'+i)), log...))
+		}
+		examiner := NewExaminer(&src, &src, map[string]reducer.Reducer{"": wrong}, 0)
+		swept, err := examiner.Visit(t.Context(), "r")
+		for swept.Behind {
+			swept, err = examiner.Visit(t.Context(), "r")
+		}
+		var listed []string
+		for _, c := range swept.Splits {
+			listed = append(listed, string(c.Kind)+" "+strings.Join(c.Keys, ","))
+		}
+		Equal(t, name, strings.Join(listed, "; "), "disputed x; skipped y; duplicate z")
+		Equal(t, name+": it says so", swept.WrongReducer || err != nil, true)
+	}
+}
