@@ -79,7 +79,7 @@ On separate machines the lag still reached 35 to 40 s around a failure, with mos
 
 **It was waiting, not working.** With 96 workers and one call under way to each node, 60,000 rooms got their turns only while a call took under about 6 ms. There are now 512, and a full call leaves without waiting for the last.
 
-**A takeover repeated minutes of every room.** A quiet room saves once in 512 events, so the heir read all of that again, for 30,000 rooms at once. Saving on each visit would have tripled the calls. Instead a sweeper leaves a few hundred bytes for each room in two nodes' memory, with the check-in that it makes anyway. Losing them costs only time.
+**A takeover repeated minutes of every room.** A quiet room saves once in 512 events, so the heir read all of that again, for 30,000 rooms at once. Saving on each visit would have tripled the calls. Instead a sweeper leaves a few hundred bytes for each room in two nodes' memory, with the check-in that it makes anyway. Losing them costs only time. (These handovers [have since gone](alerts.md#handovers-went).)
 
 **More workers, longer tails.** The busy lane had two workers for each of `GOMAXPROCS`. The test of full cores passed on every small machine, and failed 12 runs of 12 at 32: the busiest room can overtake those that wait, but not those under way. A real sweeper on a large, shared machine would do the same. With 16 workers at any size, the longest tail in 100 runs was 6,000 events, against a limit of 10,000 and 11,000 to 13,000 before.
 
