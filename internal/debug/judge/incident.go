@@ -114,9 +114,11 @@ func (p *Pair) damage(incident *Incident, keys []string) {
 func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	var seen Incident
 	for side, steps := range s.steps {
-		seen.Seen[side], seen.By[side] = c.sides[side].Matched, c.sides[side].At
-		if len(steps) > 0 {
-			seen.Seen[side], seen.By[side] = steps[len(steps)-1].N, steps[len(steps)-1].At
+		seen.Seen[side], seen.By[side] = 0, c.sides[side].At
+		for _, step := range steps {
+			if c.counts(s, step) {
+				seen.Seen[side], seen.By[side] = step.N, step.At
+			}
 		}
 	}
 	c.explainStarts(s, v)
@@ -141,12 +143,15 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			spread = append(spread, strings.Clone(k.name))
 		}
 	}
-	// A difference with no cause went on to this stretch, whose splits now answer for it.
+	// A difference with no cause went on to this stretch. Its splits now answer for that, or its events out of range may.
+	unmatched := s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events)
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
+		if len(v.splits) == 0 && !unmatched || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
 			return false
 		}
-		spread, incident.Splits, c.healed = append(spread, incident.Damage...), nil, append(c.healed, incident)
+		if incident.Splits, c.healed, c.unsure = nil, append(c.healed, incident), true; len(v.splits) > 0 {
+			spread = append(spread, incident.Damage...)
+		}
 		c.pair.damage(incident, nil)
 		return true
 	})

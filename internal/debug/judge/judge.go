@@ -146,6 +146,7 @@ type Judge struct {
 
 // Match judges two lineages' steps up to a match, and returns the incidents that healed.
 func (j *Judge) Match(pair *Pair, sides [2]Side) ([]*Incident, error) {
+	j.err = nil
 	c := newComparison(j, pair, sides)
 	c.judgeStretches()
 	c.compareOwns()
@@ -155,6 +156,7 @@ func (j *Judge) Match(pair *Pair, sides [2]Side) ([]*Incident, error) {
 // End judges what is left of two lineages, which is a match on the events that
 // both have. It returns all of the pair's incidents, healed or not.
 func (j *Judge) End(pair *Pair, sides [2]Side) ([]*Incident, error) {
+	j.err = nil
 	c := newComparison(j, pair, sides)
 	c.final = true
 	c.judgeStretches()

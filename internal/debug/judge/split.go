@@ -110,7 +110,8 @@ type verdicts struct {
 // judge finds a stretch's splits, and moves its keys to its end.
 func (c *comparison) judge(s *stretch) {
 	for _, k := range s.keys {
-		c.begin(s, k)
+		c.begin(k)
+		c.assume(s, k)
 	}
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	for side := range drifts {
@@ -125,12 +126,21 @@ func (c *comparison) judge(s *stretch) {
 	for _, e := range s.events {
 		c.judgeEvent(s, e, unequal, &v)
 	}
+	guessed := false
+	for _, k := range s.keys {
+		for side, end := range k.end {
+			shown := func(split *Split) bool { return slices.Contains(split.Keys, k.name) }
+			if guessed = guessed || k.start[side].assumed; end.assumed && len(s.events) > 0 && !slices.ContainsFunc(v.splits, shown) && len(c.pair.on(k.name)) == 0 {
+				k.end[side] = value{}
+			}
+		}
+	}
 	if c.sight() == Gapped {
 		// Any event may be a repeat there, and any difference older. Only a wrong change is sure.
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
 			return split.Kind != Misapplied || !slices.ContainsFunc(c.byDot[c.Origins.Dot(split.ID)].steps[split.Side].Uses, func(u Use) bool { return u.Before != u.After })
 		})
-	} else if c.judgeFloats(s, drifts, &v); unequal && !s.blind {
+	} else if c.judgeFloats(s, drifts, &v); unequal && !s.blind && !guessed {
 		c.judgeOrder(s, &v)
 	}
 	if unequal && len(v.splits) == 0 && !s.blind && c.sight() != Gapped {
@@ -153,7 +163,7 @@ func (c *comparison) judge(s *stretch) {
 		for side, end := range k.end {
 			if k.now[side] = end; end.Known && k.start[side].Known {
 				c.moved[side] += end.Hash - k.start[side].Hash
-			} else if k.start[side].Known {
+			} else if k.start[side].Known && !k.start[side].assumed {
 				c.unsure = true
 			}
 		}
@@ -183,7 +193,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	}
 	outputs := [2][]value{e.outputs(0), e.outputs(1)}
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
-	sameInputs := samePayload && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	sameInputs := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
 	apart := differing(e.keys, outputs[0], outputs[1])
 	switch {
 	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1): // twins are clean under every reducer
@@ -278,7 +288,7 @@ func (c *comparison) aside(side int, d drift) {
 // wrong names the keys on which the reducer is seen not to give a side's record.
 func (c *comparison) wrong(e *event, side int) []string {
 	step := e.steps[side]
-	if step.Sound && e.lists(side) {
+	if step.Sound && e.lists(side) || slices.ContainsFunc(e.inputs[side], assumed) {
 		return nil
 	}
 	expected := c.replay(step, e.keys, e.inputs[side])
@@ -463,6 +473,8 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	// The other side may have done the same before its records begin.
 	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].Lost != nil
 	if k := d.key; s.blind || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
+		split.Kind = Earlier
+	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier
 	} else if !repeat {
 		split.Change = d.found - d.left

@@ -56,7 +56,7 @@ func (s *Step) find(key string) (int, bool) {
 
 // begin finds a key's values at the last match. Where the sides were equal there,
 // the pass has forgotten the key, and two first uses that agree stand for it.
-func (c *comparison) begin(st *stretch, k *key) {
+func (c *comparison) begin(k *key) {
 	if k.begun {
 		return
 	}
@@ -84,16 +84,23 @@ func (c *comparison) begin(st *stretch, k *key) {
 			}
 		}
 	}
-	// A blind lineage that passes a key over shows nothing of it, and is taken to hold what the other does.
+}
+
+// assume has a blind lineage that passes a key over, and so shows nothing of it, hold what the other does.
+// That is enough to see a skip or other content, and convicts no record.
+func (c *comparison) assume(s *stretch, k *key) {
 	for side, first := range k.first {
-		if !k.now[side].Known && !c.hasLost(side, k) && (first == nil || !slices.Contains(st.steps[side], first)) {
-			if k.now[side] = k.now[1-side]; !k.now[side].Known {
-				k.now[side] = firsts[1-side]
-			}
-			k.now[side].assumed = true
+		if k.now[side].Known || first != nil && slices.Contains(s.steps[side], first) {
+			continue
 		}
+		if k.now[side] = k.now[1-side]; !k.now[side].Known && k.first[1-side] != nil {
+			k.now[side] = found(k.first[1-side], k.first[1-side].Use(k.name))
+		}
+		k.now[side].assumed = true
 	}
 }
+
+func assumed(v value) bool { return v.assumed }
 
 // Next returns the first of the Later steps that lists a key, or nil.
 func (s Side) Next(key string) *Step {
@@ -234,7 +241,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 	}
 	for _, step := range s.steps[side] {
 		e := c.byDot[step.Dot]
-		counts := !s.outside[step] && (step.Floats() || c.inRange(e))
+		counts := c.counts(s, step)
 		for i := range step.Uses {
 			use := &step.Uses[i]
 			if use.Unlisted {
@@ -243,6 +250,9 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			k, real := c.keys[use.Key], found(step, use)
 			switch was, end := k.real[side], k.end[side]; {
 			case !was.Known || was.assumed:
+				if step.Kind == Seen && counts { // what it drifted from has expired since
+					drifts = append(drifts, drift{k, step, real.Hash + 1, real.Hash})
+				}
 				k.start[side] = real
 				set(k, real, real)
 			case was.Hash == real.Hash && was.equals(end):
@@ -294,6 +304,11 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 		}
 	}
 	return drifts
+}
+
+// counts reports whether a step of a stretch is in range.
+func (c *comparison) counts(s *stretch, step *Step) bool {
+	return !s.last || !s.outside[step] && (step.Floats() || c.inRange(c.byDot[step.Dot]))
 }
 
 // construct replays an event on the values that it would have found without the events out of range.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,10 +15,10 @@ import (
 
 // Link says how a life began. The sweeper stores links, so that a query needn't read every restore.
 type Link struct {
-	Begins  history.Place // the life's Base
-	From    history.Place // where its snapshot was taken, even if that is missing; zero if nowhere
-	Sourced bool          // From could be read
-	Size    uint64        // the events that it began with
+	Begins history.Place // the life's Base
+	From   history.Place // where its snapshot was taken, even if that is missing; zero if nowhere
+	Awaits history.Place // what its restore names, if that couldn't be read
+	Size   uint64        // the events that it began with
 	// Sure says that the restore named From, or that From was picked by real states and not by running hashes.
 	Sure bool
 	// Attached says that capture began in a running room, with no cut to say where.
@@ -43,7 +44,7 @@ func (f *Forest) Links() []Link {
 func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 	var unknown []*Life
 	for _, life := range f.Lives {
-		if link, ok := known[life.Begins]; ok && (link.Sourced || link.From.Replica == "" || f.At(link.From) == nil) {
+		if link, ok := known[life.Begins]; ok && f.At(link.Awaits) == nil {
 			life.Link = link
 		} else {
 			life.Version, unknown = version, append(unknown, life)
@@ -117,7 +118,7 @@ func each(lives []*Life, do func(*Life) error) error {
 // attach follows a life's link, unless that leads in a circle.
 func (f *Forest) attach(life *Life) {
 	if from := f.At(life.From); life.From.Replica != "" && life.Start == timeline.Restored && from != nil && from.Root() != life {
-		life.Source, life.Sourced = from, true
+		life.Source = from
 	}
 }
 
@@ -153,6 +154,9 @@ func (f *Forest) readStart(life *Life) error {
 	}
 	// A `from` that fits settles it, and so does a plain restart.
 	from, named := life.restore.Extra.From, true
+	if f.At(from) == nil {
+		life.Awaits = history.Place{Replica: strings.Clone(from.Replica), Pos: from.Pos}
+	}
 	if _, err := f.Log(from.Replica); err != nil || from.Replica == life.Begins.Replica && from.Pos >= life.Base {
 		from, named = life.Place(life.Base-1), false
 	}

@@ -311,12 +311,15 @@ func (p *Pass) retireIdle() error {
 // awaited reports whether another lane has yet to apply, or to hear of, one of an ended lane's events.
 func (p *Pass) awaited(ended *lane) (bool, error) {
 	heard := ended.Cut.Filled()
+	if len(p.waiting) > 0 && !p.horizon[0].Contains(heard) {
+		return true, nil
+	}
 	for _, l := range p.lanes {
 		if l == ended {
 			continue
 		}
 		for dot := range p.Hints.Late {
-			if heard.Has(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot) && l.At.Pos < l.life.Stop {
+			if heard.Has(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot) {
 				return true, nil
 			}
 		}

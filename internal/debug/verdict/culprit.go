@@ -24,7 +24,9 @@ func timeOf(e *timeline.Entry) time.Time { return time.Unix(0, e.Time).UTC() }
 
 // name writes a split up, once the checker has proved it and the reducer has passed its trial.
 func (f *findings) name(found *finding) (*Culprit, error) {
-	if found.Kind == judge.Unexplained {
+	if found.Kind == judge.Unexplained && !f.extent.Intact() { // a replay may lack a snapshot that is gone
+		return nil, f.refuseOlder([]*finding{found})
+	} else if found.Kind == judge.Unexplained {
 		sides := found.sightings[0].incident.Sides
 		return nil, &refusal{reason: source.Reducer, detail: fmt.Sprintf("replicas %q and %q differ on key %q at event %q, and replay can't say why",
 			sides[0].Replica, sides[1].Replica, found.Keys[0], found.ID)}

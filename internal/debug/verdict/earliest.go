@@ -46,7 +46,7 @@ func (in *inquiry) decide(f *findings) (err error) {
 			return !differed
 		})
 		if len(older) > 0 && err == nil {
-			err = f.refuseOlder(older)
+			err = cmp.Or(f.checkPlaced(), f.refuseOlder(older))
 		}
 	}
 	if err != nil {

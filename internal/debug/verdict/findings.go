@@ -300,10 +300,14 @@ func (f *findings) healedAlone(found *finding) bool {
 	}
 	for _, s := range found.sightings {
 		side := found.side(s)
-		if s.incident.Healed() || s.Aside {
+		// A lineage that ended early may have seen only the hash of a drift whose key is known by now.
+		outdated := len(s.Keys) == 0 && s.Kind == judge.Drift && slices.ContainsFunc(found.sightings, func(other sighting) bool { return len(other.Keys) > 0 })
+		if s.incident.Healed() || s.Aside || outdated {
 			continue
 		}
-		if side == judge.Neither {
+		if f.outOfSight(s.incident) {
+			return false
+		} else if side == judge.Neither {
 			if f.owners(s.incident, 0).inUse && f.owners(s.incident, 1).inUse {
 				return false
 			}
@@ -314,6 +318,16 @@ func (f *findings) healedAlone(found *finding) bool {
 		}
 	}
 	return true
+}
+
+// outOfSight reports whether one side of an incident ran into a gap, and nothing has told since where that replica stands.
+func (f *findings) outOfSight(incident *judge.Incident) bool {
+	return slices.ContainsFunc(f.inUse, func(e *end) bool {
+		root := e.life.Root()
+		return root.FollowsGap() && slices.ContainsFunc(incident.Sides[:], func(at history.Place) bool {
+			return at.Replica == root.Begins.Replica && at.Pos < root.Base && len(root.Log.Lacks(at.Pos+1, at.Pos+1)) > 0
+		})
+	})
 }
 
 // alike reports whether another replica has come as far as a split, and is on no other side of it.
