@@ -13,6 +13,7 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	}
 	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content
 	switch {
+	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
 	case !c.Healed && !sided && h.allEndEqual():
 		return mistake("not healed, though all end equal", "%s", c.Kind)
 	case !c.Healed && sided && h.healed(s.fault):
@@ -25,7 +26,7 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 
 // lostLineage reports whether nothing can say where some snapshot came from.
 func (h *hearing) lostLineage() bool {
-	return len(h.faults((*fault).unsourced)) > 0 || slices.ContainsFunc(h.compared, (*lineage).unstated)
+	return len(h.faults(h.unsourced)) > 0 || slices.ContainsFunc(h.compared, (*lineage).unstated)
 }
 
 func (h *hearing) allEndEqual() bool {

@@ -58,7 +58,11 @@ func (j *Judge) ancestors(e int) *events {
 		x.ancestors = new(events)
 		for _, m := range x.moments {
 			for _, id := range append(slices.Clip(m.Record.Parents), history.ID{Origin: x.id.Origin, Seq: x.id.Seq - 1}) {
-				if parent, known := j.numbers[id]; known && !x.ancestors.has(parent) {
+				parent, known := j.numbers[id]
+				for ; !known && id.Seq > 1; parent, known = j.numbers[id] { // it follows its origin's earlier ones
+					id.Seq--
+				}
+				if known && !x.ancestors.has(parent) {
 					x.ancestors.join(j.ancestors(parent)).add(parent)
 				}
 			}
@@ -107,11 +111,6 @@ type fault struct {
 	shown    *sim.Moment
 	carriers []*sim.Moment // restores that took it over before any record had shown it
 	atStart  bool          // no earlier record says what the key was, so its own log can't show it
-}
-
-// unsourced reports whether a drift came in a snapshot with no "from". No log then holds that state, so none says which lineage it continues.
-func (f *fault) unsourced() bool {
-	return slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
 }
 
 // newLineage follows the real state from the empty one to a tip.

@@ -253,16 +253,16 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		keeps func(*fault) bool
 	}{
 		{"a false drift", func(*fault) bool { return true }},
-		{"wrong keys for drift", func(f *fault) bool { return len(c.Keys) == 0 || slices.Contains(c.Keys, f.keys[0]) || f.unsourced() }},
+		{"wrong keys for drift", func(f *fault) bool { return len(c.Keys) == 0 || slices.Contains(c.Keys, f.keys[0]) || h.unsourced(f) }},
 		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
 		{"a drift in another place", func(f *fault) bool {
-			return h.leavesOpen(f, c.Replica) || f.unsourced() || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
+			return h.leavesOpen(f, c.Replica) || h.unsourced(f) || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
 				around := func(pos history.Pos) bool { return c.Between[0] <= pos && pos < c.Between[1] }
 				return around(m.After) || isHashless(m) && around(m.Record.Pos) // the next before stands for it
 			})
 		}},
 		// Nothing says that the other side is a copy, and didn't begin otherwise. Yet they are equal since.
-		{"no split, though drift", func(f *fault) bool { return h.divides(f) || f.unsourced() && c.Healed }},
+		{"no split, though drift", func(f *fault) bool { return h.divides(f) || c.Healed && (h.unsourced(f) || h.copyIsLost(f)) }},
 	} {
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)
@@ -285,14 +285,14 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 // suspects returns the moments on a replica that a drift may be put down to. No log
 // can tell whether one came before or with a snapshot whose source logged no check.
 func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
-	return slices.DeleteFunc(append(slices.Clone(f.carriers), f.planted), func(m *sim.Moment) bool { return m.Replica != replica })
+	return slices.DeleteFunc(append(h.carriers(f), f.planted), func(m *sim.Moment) bool { return m.Replica != replica })
 }
 
 // leavesOpen reports whether a drift that its own log doesn't show may be given with this replica:
 // none, or the one that all the others agree against.
 func (h *hearing) leavesOpen(f *fault, replica string) bool {
 	if replica == "" {
-		return f.atStart || f.unsourced() || !h.seesStart()
+		return f.atStart || h.unsourced(f) || !h.seesStart()
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {

@@ -59,10 +59,32 @@ func mistake(class, format string, args ...any) *Mistake {
 
 // NewJudge studies a room.
 func NewJudge(room *sim.Reality) *Judge {
+	j := newJudge(room, func(*sim.Moment) bool { return true })
+	j.findLineages()
+	return j
+}
+
+// ofPage returns a judge that knows only the records which led to some states.
+func (j *Judge) ofPage(states []history.Place) *Judge {
+	led := map[*sim.Moment]bool{}
+	for _, state := range states {
+		for m := j.room.At(state); m != nil; m = m.Prev {
+			led[m] = true
+		}
+	}
+	page := newJudge(j.room, func(m *sim.Moment) bool { return led[m] })
+	for _, state := range states {
+		l := page.newLineage(j.room.At(state))
+		l.inUse, l.mayBeInUse, page.lineages = true, true, append(page.lineages, l)
+	}
+	return page
+}
+
+func newJudge(room *sim.Reality, knows func(*sim.Moment) bool) *Judge {
 	j := &Judge{room: room, numbers: map[history.ID]int{}, pairs: map[[2]*lineage]*pair{}}
 	for _, replica := range room.Replicas {
 		for _, m := range room.Moments[replica] {
-			if !isEvent(m) {
+			if !isEvent(m) || !knows(m) {
 				continue
 			}
 			if _, known := j.numbers[m.Record.ID]; !known {
@@ -72,7 +94,6 @@ func NewJudge(room *sim.Reality) *Judge {
 			e.moments = append(e.moments, m)
 		}
 	}
-	j.findLineages()
 	return j
 }
 
@@ -86,16 +107,14 @@ type hearing struct {
 
 // Check returns a report's first mistake, or nil.
 func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
+	if len(view.States) > 0 {
+		return j.ofPage(view.States).Check(report, View{})
+	}
 	h := &hearing{Judge: j, View: view, report: report}
 	for _, l := range j.lineages {
-		if len(view.States) == 0 && (len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica)) {
+		if len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica) {
 			h.compared = append(h.compared, l)
 		}
-	}
-	for _, state := range view.States {
-		l := j.newLineage(j.room.At(state))
-		l.inUse, l.mayBeInUse = true, true
-		h.compared, h.Gaps = append(h.compared, l), nil
 	}
 	if m := h.checkForm(); m != nil {
 		return m
@@ -112,7 +131,7 @@ func (h *hearing) seesEnd() bool   { return h.Until.IsZero() && len(h.Gaps) == 0
 func (h *hearing) seesAll() bool   { return h.seesStart() && h.seesEnd() }
 
 func (h *hearing) seesEveryLog() bool {
-	return len(h.States) == 0 && len(h.compared) == len(h.lineages)
+	return len(h.compared) == len(h.lineages)
 }
 
 // endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may. That end is one more match.
@@ -279,7 +298,7 @@ func (h *hearing) checkEnds() *Mistake {
 	}
 	var m *Mistake
 	h.anyPair(func(p *pair) bool {
-		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() || h.seesAll() && p.endsUnequal()) {
+		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() && !h.lossHides(p) || h.seesAll() && p.endsUnequal()) {
 			m = mistake(map[bool]string{true: "agree", false: "all healed"}[r.Culprit == nil]+", though they end unequal", "%s and %s", a.replica, b.replica)
 		}
 		return m != nil

@@ -162,7 +162,7 @@ func (h *hearing) span(f *fault) *events {
 
 // showings returns a drift as each record that was the first of a lineage to show it.
 func (h *hearing) showings(f *fault) (found []*fault) {
-	for _, l := range slices.Concat(h.lineages, h.compared) {
+	for _, l := range h.lineages {
 		for _, g := range l.faults {
 			if g.kind == verdict.Drift && g.planted == f.planted && all(found, func(other *fault) bool { return other.shown != g.shown }) {
 				found = append(found, g)

@@ -1,0 +1,75 @@
+package truth
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// kept reports whether a step has a record that has neither expired nor fallen in a gap.
+func (h *hearing) kept(s step) bool {
+	return s.Moment != nil && s.Record != nil && s.Record.Pos > h.Expired[s.Replica] && all(h.Gaps, func(gap source.Range) bool {
+		return gap.Replica != s.Replica || s.Record.Pos < gap.From || gap.To < s.Record.Pos
+	})
+}
+
+// gives reports whether a record that is kept, among some steps, gives a key's value.
+func (h *hearing) gives(steps []step, key string) bool {
+	return slices.ContainsFunc(steps, func(s step) bool {
+		return h.kept(s) && (s.Record.Change(key) != nil || s.Record.Kind != history.Event && s.Record.Extra.Listed)
+	})
+}
+
+// lostDrift reports whether only lost records showed a drift. The running hash misses it, since it adds up what events changed.
+func (h *hearing) lostDrift(f *fault) bool {
+	before := f.lineage.steps[:f.step]
+	return f.kind == verdict.Drift && isEvent(f.shown) && !h.gives(before, f.keys[0]) &&
+		slices.ContainsFunc(f.lineage.steps[:f.step+1], func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
+}
+
+// restoresAfter returns the restores that took a fault over.
+func restoresAfter(f *fault) []step {
+	return slices.DeleteFunc(slices.Clone(f.lineage.steps[f.step:]), func(s step) bool { return s.Moment == nil || !isRestore(s.Moment) })
+}
+
+// carriers returns the restores that took a drift over before any record in view had shown it.
+func (h *hearing) carriers(f *fault) []*sim.Moment {
+	carriers := slices.Clone(f.carriers)
+	for _, s := range restoresAfter(f) {
+		if h.lostDrift(f) {
+			carriers = append(carriers, s.Moment)
+		}
+	}
+	return carriers
+}
+
+// unsourced reports whether a drift came in a snapshot with no "from". No log then holds that state, so none says which lineage it continues.
+func (h *hearing) unsourced(f *fault) bool {
+	return slices.ContainsFunc(h.carriers(f), func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
+}
+
+// copyIsLost reports whether a restore that took a fault over is lost.
+func (h *hearing) copyIsLost(f *fault) bool { return !all(restoresAfter(f), h.kept) }
+
+// lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
+func (h *hearing) lossHides(p *pair) bool {
+	hidden := func(key string) bool {
+		return !(h.gives(p.sides[0].steps, key) && h.gives(p.sides[1].steps, key)) && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+			return h.lostDrift(f) && f.keys[0] == key && !h.room.OwnHash && all(f.lineage.steps[f.step:], func(s step) bool {
+				return s.Moment == nil || s.Record == nil || isEvent(s.Moment)
+			})
+		})
+	}
+	for side, l := range p.sides {
+		for key, value := range l.logged {
+			if !bytes.Equal(value, p.sides[1-side].logged[key]) && !hidden(key) {
+				return false
+			}
+		}
+	}
+	return !p.sides[0].logged.Equal(p.sides[1].logged)
+}
