@@ -111,7 +111,7 @@ func TestABadDeployIsOneGroupInSplitsAndInAlertmanager(t *testing.T) {
 	Equal(t, "rows with --all", strings.Count(run(t, 0, "", "splits", "--all", "--cluster", c.File), "a:5"), rooms+1)
 }
 
-var manySplits = flag.Bool("many-splits", false, "also split 140,000 rooms, which takes a minute")
+var manySplits = flag.Bool("many-splits", false, "also split 140,000 rooms, which takes two minutes")
 
 func TestANodeThatRestartsGetsAnyNumberOfSplitsBack(t *testing.T) {
 	if !*manySplits {
