@@ -139,6 +139,38 @@ The code is that of "internal: move the packages into the design's folders", wit
 
 The wipe between two acknowledgements had only been suspected, and the spin was new. Faults during a repair and during an expiry found nothing of their own.
 
+### What they found in the fixes
+
+The fixes were written by other models, and fresh schedules ran as each landed. The plain ones were worth running again too: they found five of these.
+
+| What was wrong | Seeds | State |
+| --- | --- | --- |
+| A draining node was no spare, so one fault stopped a cluster of three. | 7000871 | Fixed |
+| During such a drain, an emptied node voted before it had heard from anyone. | 7000541 | Fixed |
+| A killed recorder's log read as closed once its spool was sent, while the restarted server had accepted more. One aimed schedule in 100 got a verdict on the short log. | 100001653, 100001169, 7002538 | Fixed |
+| The old sweeper announced a `drift` at the restore after a gap, one schedule in 160. | 100001111 | Gone with it |
+| A visit that only follows may discard its book and keep its pass. The saved book then clears the culprit, and queries `agree` or name a later one. | 100000055, 100000200, 100000332, 7020324, 7021405 | Open |
+| A plain `misapplied` was refused as `reducer`, in one run of six. The cause is not known. | 100000325 | Open |
+| `agree` over a lasting split, where one log has expired whole and `--until` lies before its end | 100021073 | Open |
+| One passing read error makes a node build its index again. On two nodes, with the third wiped, the claims are gone and a live log is `unflushed` for good. | 7002160, 7011148 | Open |
+| Pebble spins if a node starts with a rotten table on a full disk. | 7002445 | Open |
+
+| Schedules | Failed | Code |
+| --- | --- | --- |
+| 2,000 plain (`-first 7000001`) | 2 | After the nodes' fixes |
+| 800 aimed, twice (`-first 1001`) | 17, 14 | After "succession, recorder: save every run's records, and let readers join the runs" |
+| 1,500 plain (`-first 7002001`), and 700 with a failing disk | 7, 2 | The same |
+| 3,000 aimed (`-first 10001`) | 18 | After "recorder: vouch for a dead recorder's runs until their logs can't go on here". 15 were the old sweeper's `drift`, and three the checker's mistakes. |
+| 1,000 aimed (`-first 1`), 1,500 plain (`-first 7020001`) | 4, 2 | "verdict: replace the core with lineages, one pass and a judge" |
+| 2,200 aimed (`-first 20001`), at 0.68 CPU-seconds each | 1 | The same, with a sweeper that starts again when it discards its book |
+
+The new checkers were wrong four times, and were corrected by their author:
+
+- They took a read that expiry overtook for a loss (100001077). They now read again.
+- They took one restore for an earlier, lost one of the same state (100010982, 100012611). Restores now carry their own times.
+- They counted a lost tail's records after its gap of one position had expired (100010047).
+- They demanded a refusal after a power cut that followed a stop, though the spool then knows its end (100001508). A power cut now comes without that stop in half the cases, and the demand holds for those.
+
 ### Wrong guesses
 
 - **The first takeover never got its `agree`**, in 50 schedules, though it got `chain` in nine. It asked once, within three seconds, and by then the new run had not yet closed the log beside the two homes. Asking for 15 seconds finds it in one of 13.
