@@ -36,10 +36,14 @@ The command line used to work out the whole ranges around gaps by itself, oldest
 | The same | The collector let the heap double, its untouched floor of 256 MB included | It is paced past 640 MB: 0.66 GB, in the same time |
 | The recorder's memory | 16 bytes a hole, without end | A limit of 2^21 origins and holes |
 
+A folder that resolved all the room's runs for each read made `cat` quadratic again: 7.3 s for 2,000 gaps. It now keeps the last resolution, and plans a read from the gaps in its own range: 0.08 s.
+
 Not mended: a recorder sends one run of a log at a time, and a gap ends a run, so each gap costs a round trip: 0.8 ms on a local folder, 8.8 s for 10,000 and 16 s for 20,000.
 
 ## Judging the week
 
 The judge knows only real states: each replica also applies every event to a state with no faults, and notes which event first made a key differ from that. A card gets at most one glitch. With two, the first may be overwritten and yet count as unhealed, because no match lay between them, and the judge would need the verdict's own definition to tell.
 
-At first it wanted the very replica on which the damage had arisen. But a snapshot taken before its log is open has no `from`, and two replicas of the bad build hold the same state, so either is a source by the contract. It now takes any replica that really got that event wrong.
+`bench week` with seed 1, once the verdict took the two states: of 711 pages, all got their event with stable names. With pod names 707 did, and 4 rested on a killed pod's lost records; over three runs that was 4 to 53, by the moment of the kills. A command took 0.2 s at the median. On its way the week found a cascade missed after a concurrent comment, which shows only in a replay on all the stretch's keys.
+
+At first the judge wanted the very replica on which the damage had arisen. But a snapshot taken before its log is open has no `from`, and two replicas of the bad build hold the same state, so either is a source by the contract. It now takes any replica that really got that event wrong.
