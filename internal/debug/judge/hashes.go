@@ -64,7 +64,7 @@ func (c *comparison) compareHidden() {
 	c.hidden = totals
 	for side, own := range hidden {
 		for _, h := range own {
-			if slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
+			if c.inherits(1-side, h.At) || slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
 				continue
 			}
 			split := &Split{Kind: Drift, Side: side, Change: h.Change, Witnessed: true}
@@ -87,7 +87,7 @@ func (c *comparison) compareHidden() {
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
-	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || c.sides[0].Lost == nil && c.sides[1].Lost == nil {
+	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || c.sides[0].Lost == nil && c.sides[1].Lost == nil && c.sight() == Plain {
 		return
 	}
 	sums := c.moved

@@ -146,7 +146,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	// A difference with no cause went on to this stretch. Its splits now answer for that, or its events out of range may.
 	unmatched := s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events)
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 && !unmatched || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
+		if len(v.splits) == 0 && !(unmatched && incident.Splits[0].Kind == Unexplained) || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
 			return false
 		}
 		if incident.Splits, c.healed, c.unsure = nil, append(c.healed, incident), true; len(v.splits) > 0 {
@@ -211,6 +211,8 @@ func (c *comparison) explainStarts(s *stretch, v *verdicts) {
 		}
 		roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
 		split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{k.name}, Witnessed: true}
+		// A lost event may have touched this key on one side alone, with no harm once both have the rest.
+		split.Shared = roots[0].Digest != roots[1].Digest
 		if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At {
 			split.Kind = UnequalStart
 		}
@@ -259,7 +261,7 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
 		split.Kind = Earlier
 	}
 	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.
-	split.Shared = split.Kind == Unexplained || len(s.keys) > 1
+	split.Shared = split.Kind == Earlier || len(s.keys) > 1
 	return split
 }
 

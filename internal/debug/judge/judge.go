@@ -118,6 +118,7 @@ type Hidden struct {
 	At     history.Place
 	Since  history.Pos // the previous check
 	Change uint64
+	Judged bool // against a lineage that has ended
 	Unsure bool // it may be older than the lineage's records
 }
 

@@ -13,7 +13,7 @@ import (
 // two neighbours that changes the outcome.
 func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	var orders [2][]*event
-	cleared := !s.last && c.Cleared != nil
+	cleared := !s.last && !s.novel && c.Cleared != nil
 	for side, steps := range s.steps {
 		for _, step := range steps {
 			if e := c.byDot[step.Dot]; step.Kind == Applied && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {

@@ -122,6 +122,7 @@ func (c *comparison) judge(s *stretch) {
 		}
 	}
 	unequal := slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) })
+	s.novel = slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) && len(c.pair.on(k.name)) == 0 })
 	var v verdicts
 	for _, e := range s.events {
 		c.judgeEvent(s, e, unequal, &v)
@@ -198,7 +199,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	switch {
 	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1): // twins are clean under every reducer
 		return
-	case !s.last && c.Cleared != nil && c.Cleared(e.steps[0].At) && c.Cleared(e.steps[1].At):
+	case !s.last && !s.novel && c.Cleared != nil && c.Cleared(e.steps[0].At) && c.Cleared(e.steps[1].At):
 		return
 	}
 	wrong := [2][]string{c.wrong(e, 0), c.wrong(e, 1)}
@@ -440,6 +441,10 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 					return o.left == d.left && !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
 				}
 				switch {
+				case about.repeated.Seq == 0 && !slices.ContainsFunc(others, twins) && (c.inherits(1-side, d.step.At) ||
+					slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })):
+					// The other side has it too, though none of its records in range shows it.
+					k.end[1-side], c.unsure = value{}, true
 				case slices.ContainsFunc(others, twins):
 					v.shared = append(v.shared, blame(side, d))
 				case len(own) > len(others) && !slices.ContainsFunc(others, func(o drift) bool {
@@ -453,6 +458,12 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 			}
 		}
 	}
+}
+
+// inherits reports whether a side's lineage holds a record.
+func (c *comparison) inherits(side int, at history.Place) bool {
+	f, now := c.forest(), c.sides[side].At
+	return f != nil && f.At(now).Through(now.Pos, at)
 }
 
 // startsApart reports whether two drifts are only what logs with no opening restore first found in a key.
@@ -491,6 +502,9 @@ func (c *comparison) since(earlier, later history.Place) history.Pos {
 		return earlier.Pos
 	}
 	life := f.At(later)
+	if life == nil {
+		return 0
+	}
 	for life.Source != nil && life.From.Replica == later.Replica {
 		life = life.Source
 	}

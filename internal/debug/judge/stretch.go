@@ -66,6 +66,8 @@ type stretch struct {
 	outside map[*Step]bool // the floats that are out of range
 	last    bool
 	blind   bool
+	novel   bool       // it ends unequal on a key that no incident has
+	asides  [2][]drift // shown only out of range
 }
 
 func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
@@ -145,7 +147,7 @@ func (c *comparison) tie() {
 				}
 			}
 		}
-		if c.final && s.Lost != nil {
+		if s.Lost != nil {
 			c.unmatched = c.unmatched || !c.sides[1-side].Cut.Filled().Contains(s.Lost)
 		}
 	}

@@ -115,9 +115,9 @@ func each(lives []*Life, do func(*Life) error) error {
 	return group.Wait()
 }
 
-// attach follows a life's link, unless that leads in a circle.
+// attach follows a life's link, unless that leads in a circle, or to where nothing says which events the source had.
 func (f *Forest) attach(life *Life) {
-	if from := f.At(life.From); life.From.Replica != "" && life.Start == timeline.Restored && from != nil && from.Root() != life {
+	if from := f.At(life.From); life.From.Replica != "" && life.Start == timeline.Restored && from != nil && !from.FollowsGap() && from.Root() != life {
 		life.Source = from
 	}
 }

@@ -104,6 +104,9 @@ func (x *Examiner) Apply(event reducer.Event, keys []history.Change) error {
 	return err
 }
 
+// Wants reports whether the exam has room for more calls.
+func (x *Examiner) Wants() bool { return len(x.Exam.Calls) < examCalls && x.Exam.Bytes < examBytes/2 }
+
 // Settle adds the calls since the last Settle to the exam, if they decided something.
 func (x *Examiner) Settle(decisive bool, reach uint64) {
 	for _, call := range x.recent {

@@ -1,6 +1,7 @@
 package pass
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -192,7 +193,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	})
 	l.Checked, l.values.At = l.At, l.At
 	if l.Residue += hidden.Change; e.Extra.Listed && l.Residue == 0 && hidden.Change != 0 {
-		l.forgetHidden()
+		return p.forgetHidden(l)
 	} else if hidden.Change != 0 {
 		l.Hidden = append(l.Hidden, hidden)
 	}
@@ -213,7 +214,7 @@ func (p *Pass) recollect(l *lane) (*lineage.Forest, error) {
 }
 
 // explain looks whether an event finds the keys whose change a check's hash has shown.
-func (p *Pass) explain(l *lane, e *timeline.Entry) error {
+func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 	if _, err := p.recollect(l); err != nil {
 		return err
 	}
@@ -221,19 +222,20 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) error {
 		l.Residue -= found - left
 		if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == found-left }); i >= 0 {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
+			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
 		} else if l.Residue == 0 {
-			l.forgetHidden()
+			err = cmp.Or(err, p.forgetHidden(l))
 		}
 	})
 	if l.Checked, l.values.At = l.At, l.At; l.Residue == 0 {
 		l.values = nil
 	}
-	return nil
+	return err
 }
 
 // forgetHidden drops the changes that keys have now explained, and keeps those that had undone each other.
-func (l *lane) forgetHidden() {
+func (p *Pass) forgetHidden(l *lane) error {
 	var total uint64
 	undone := 0
 	for i, h := range l.Hidden {
@@ -241,5 +243,17 @@ func (l *lane) forgetHidden() {
 			undone = i + 1
 		}
 	}
+	explained := l.Hidden[undone:]
 	l.Hidden = l.Hidden[:undone]
+	return p.revoke(explained)
+}
+
+// revoke fails if a lane that has ended was judged against changes that were still hidden then.
+func (p *Pass) revoke(explained []judge.Hidden) (err error) {
+	for _, h := range explained {
+		if h.Judged {
+			err = hint(&p.Hints.Explained, h.At)
+		}
+	}
+	return err
 }

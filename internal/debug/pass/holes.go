@@ -155,12 +155,15 @@ func (p *Pass) firstUnread(l *lane, read map[history.Dot]uint64) uint64 {
 	return first
 }
 
-// mayYetApply reports whether the lane has yet to hear of one of some events, or to fill a hole among them.
-func (l *lane) mayYetApply(events *history.Cut) bool {
-	holes := events.Without(l.Cut.Union(l.skipped))
-	if holes.Size() == 0 || l.life == nil || !l.Cut.Filled().Contains(events) {
-		return holes.Size() > 0
+// mayYetApply reports whether a lane lacks one of some events, and may yet apply it or hear of it.
+func (p *Pass) mayYetApply(l *lane, events *history.Cut) bool {
+	lacking := events.Without(l.Cut.Union(l.skipped))
+	if lacking.Size() == 0 || l.life == nil || p.Growing && !l.life.Replaced && p.Reach() < events.Size()+p.Patience {
+		return lacking.Size() > 0
 	}
-	late, err := l.life.Ahead(l.At.Pos+1, func(_, last *history.Cut) bool { return last.Intersect(holes).Size() > 0 })
-	return late || err != nil // whoever reads on meets the error again
+	unheard := lacking.Without(l.Cut.Filled())
+	coming, err := l.life.Ahead(l.At.Pos+1, func(_, last *history.Cut) bool {
+		return last.Intersect(lacking).Size()+last.Filled().Intersect(unheard).Size() > 0
+	})
+	return coming || err != nil // whoever reads on meets the error again
 }

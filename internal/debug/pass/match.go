@@ -250,7 +250,7 @@ func (p *Pass) block(t *table) {
 	}
 	for i, l := range p.lanes {
 		if l.Lost != nil && !l.Joined {
-			l.Joined = !slices.ContainsFunc(p.lanes, func(other *lane) bool { return other.mayYetApply(l.Lost) })
+			l.Joined = !slices.ContainsFunc(p.lanes, func(other *lane) bool { return p.mayYetApply(other, l.Lost) })
 		}
 		held := l.Lost != nil && !l.Joined
 		for _, id := range t.rows[i].events {

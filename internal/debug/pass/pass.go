@@ -12,8 +12,8 @@
 // can be saved after any round (state.go), and resumed under a longer or a
 // narrower range.
 //
-// Three of its steps guess that something won't come: that a hole is a skipped
-// event, that an ended lane's events won't reach another, and that an event has
+// Some of its steps guess that something won't come: that a hole is a skipped
+// event, that nothing more will bear on a lane that has ended, and that an event has
 // no keys beyond those seen so far. A wrong guess shows when it does come. The
 // pass then notes the event in its Hints, and goes back to before the guess.
 package pass
@@ -61,20 +61,25 @@ type Options struct {
 	// Oracle leaves everything to the judge, at the end, on whole logs.
 	Oracle bool
 	// Unsound, if set, is told of each record that the reducer doesn't reproduce.
-	Unsound func(history.Place)
+	Unsound func(*judge.Step) error
 }
 
 // Hints names the events about which a guess was wrong.
 type Hints struct {
 	Late  map[history.Dot]bool // they came after all
 	Tying map[history.Dot]bool // they touch other keys on other lanes
+	// Explained has the checks whose hidden change a later event puts a key to.
+	Explained map[history.Place]bool
 }
 
-func hint(set *map[history.Dot]bool, dot history.Dot) error {
+// Len counts the hints.
+func (h *Hints) Len() int { return len(h.Late) + len(h.Tying) + len(h.Explained) }
+
+func hint[K comparable](set *map[K]bool, key K) error {
 	if *set == nil {
-		*set = map[history.Dot]bool{}
+		*set = map[K]bool{}
 	}
-	(*set)[dot] = true
+	(*set)[key] = true
 	return ErrWrongGuess
 }
 
@@ -94,6 +99,16 @@ type Pass struct {
 // Bind has the pass go on in a forest whose lives have been told what is needed.
 // It fails with ErrUnfit if the state has read past that, or passed over some of it.
 func (p *Pass) Bind(f *lineage.Forest) error {
+	if err := p.bind(f); err != nil {
+		return err
+	}
+	if limit := p.Judge.Limit; limit != nil && (p.beyond(limit) || !limit.Contains(p.retired)) {
+		return ErrUnfit
+	}
+	return nil
+}
+
+func (p *Pass) bind(f *lineage.Forest) error {
 	p.forest, p.waiting, p.horizon = f, nil, nil
 	p.Forget()
 	lanes := map[*lineage.Life]*lane{}
@@ -102,15 +117,12 @@ func (p *Pass) Bind(f *lineage.Forest) error {
 		switch {
 		case life != nil && (!life.Needed || l.At.Pos > life.Stop && !life.Compared), life == nil && !slices.ContainsFunc(f.Of(l.At.Replica), needed):
 			p.drop(l)
-		case life == nil || l.At.Pos > life.Stop || l.Begun > life.Base || p.Judge.Limit != nil && !p.Judge.Limit.Contains(l.Cut):
+		case life == nil || l.At.Pos > life.Stop || l.Begun > life.Base:
 			return ErrUnfit
 		default:
 			l.bind(life)
 			lanes[life] = l
 		}
-	}
-	if p.Judge.Limit != nil && !p.Judge.Limit.Contains(p.retired) {
-		return ErrUnfit
 	}
 	for _, life := range f.Lives {
 		if life.Needed && !p.fits(life, lanes) {
@@ -174,7 +186,7 @@ func (p *Pass) Round(upTo uint64) (more bool, err error) {
 	kept := p.kept
 	p.wrongAt = max(p.wrongAt, p.Records)
 	p.State = kept[len(kept)-1]
-	err = p.Bind(p.forest)
+	err = p.bind(p.forest)
 	p.kept = kept[:len(kept)-1]
 	return true, err
 }
@@ -318,6 +330,9 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 		if l == ended {
 			continue
 		}
+		if slices.ContainsFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Explained[h.At] }) {
+			return true, nil
+		}
 		for dot := range p.Hints.Late {
 			if heard.Has(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot) {
 				return true, nil
@@ -367,6 +382,12 @@ func (p *Pass) retire(ended *lane) error {
 			incident.Ended = [2]bool{lanes[0] == ended, lanes[1] == ended}
 		}
 		p.Closed = append(p.Closed, incidents...)
+		for i := range other.Hidden {
+			other.Hidden[i].Judged = true
+		}
+	}
+	if ended.Cut.HasHoles() { // its log alone doesn't show those that only other holes lead to
+		p.Holed = append(slices.Clip(p.Holed), HoledCut{ended.At, ended.Cut.Bytes()})
 	}
 	p.retired = p.retired.Union(ended.Cut.Filled())
 	p.drop(ended)
@@ -377,6 +398,12 @@ func (p *Pass) retire(ended *lane) error {
 // events that each had applied, by its last record.
 func (p *Pass) Finish() (map[history.Place]*history.Cut, error) {
 	cuts := map[history.Place]*history.Cut{}
+	for _, holed := range p.Holed {
+		cut, err := history.ReadCut(p.Judge.Origins, holed.Cut)
+		if cuts[holed.At] = cut; err != nil {
+			return nil, err
+		}
+	}
 	for _, l := range slices.Clone(p.lanes) {
 		if l.life != nil && !l.life.Compared {
 			p.drop(l)

@@ -171,7 +171,9 @@ func (p *Pass) replay(t *table, suspects []suspect) error {
 		if p.Tried++; verdicts[i] == replay.Wrong {
 			p.Failed++
 			if t.keys[t.root(s.key)].marked = true; p.Unsound != nil {
-				p.Unsound(s.step.At)
+				if err := p.Unsound(s.step); err != nil {
+					return err
+				}
 			}
 		}
 		s.step.Sound = verdicts[i] == replay.Right

@@ -29,10 +29,17 @@ type Tally struct {
 	// Done has, for each replica, the positions of the lives that no lane reads any more, from their Base.
 	Done   map[string][]Span
 	NextID uint32
+	Holed  []HoledCut // of the ended lanes that had skipped events
 
 	Records       int64
 	Examined      int64 // events
 	Tried, Failed int64 // records that the screen replayed, and that the reducer didn't give
+}
+
+// HoledCut is the encoded cut of a lane that ended at some place.
+type HoledCut struct {
+	At  history.Place
+	Cut []byte
 }
 
 // Span is an inclusive range of positions.

@@ -35,7 +35,7 @@ func (f *findings) behind() ([]Behind, error) {
 				continue
 			}
 			asked++
-			first, err := firstOf(other, lacking)
+			first, err := earliestOf(other, placed, lacking)
 			switch {
 			case err != nil:
 				return err
@@ -52,6 +52,30 @@ func (f *findings) behind() ([]Behind, error) {
 		return nil
 	})
 	return slices.DeleteFunc(found, func(b Behind) bool { return b.Events == 0 }), err
+}
+
+// earliestOf is firstOf, but an event may have been applied before its parents, or without them.
+func earliestOf(donor *end, donors []*end, set *history.Cut) (*timeline.Entry, error) {
+	first, err := firstOf(donor, set)
+	for first != nil && err == nil {
+		parents := history.NewCut(set.Origins())
+		for _, parent := range append(slices.Clip(first.ParentDots), history.Dot{Origin: first.Dot.Origin, Seq: first.Dot.Seq - 1}) {
+			parents.AddThrough(parent)
+		}
+		lacking := set.Intersect(parents)
+		holder := slices.IndexFunc(donors, func(e *end) bool { return e.cut.Intersect(lacking).Size() > 0 })
+		if holder < 0 {
+			break
+		}
+		earlier, err := firstOf(donors[holder], lacking)
+		if earlier == nil {
+			return first, err
+		}
+		taken := history.NewCut(set.Origins()) // so that parents which name each other can't hold it up
+		taken.Add(first.Dot)
+		first, set = earlier, set.Without(taken)
+	}
+	return first, err
 }
 
 // firstOf returns a lineage's first record of any event in a set, or nil if that isn't on record.

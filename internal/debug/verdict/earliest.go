@@ -234,7 +234,10 @@ func (f *findings) checkCompared() error {
 	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
 	roots := make([]*lineage.Life, len(x.ends))
 	for i, e := range x.ends {
-		root := e.life.Root()
+		root := e.life // of those that gave it events
+		for root.Source != nil && root.Size > 0 {
+			root = root.Source
+		}
 		if other, seen := trees[root]; !seen {
 			trees[root] = e
 		} else if other != nil && (other.life.Log != e.life.Log || len(f.States) > 0) {

@@ -93,8 +93,8 @@ func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Sna
 			if err = p.Bind(in.extent.Forest); err == nil {
 				err = work(from)
 			}
-			learned := len(p.Hints.Late)+len(p.Hints.Tying) > hints
-			if hints = len(p.Hints.Late) + len(p.Hints.Tying); from == nil && !(learned && errors.Is(err, pass.ErrWrongGuess)) {
+			learned := p.Hints.Len() > hints
+			if hints = p.Hints.Len(); from == nil && !(learned && errors.Is(err, pass.ErrWrongGuess)) {
 				return nil, err
 			}
 			if !errors.Is(err, pass.ErrUnfit) && !errors.Is(err, pass.ErrWrongGuess) && !overtaken(err) {

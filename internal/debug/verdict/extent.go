@@ -320,10 +320,11 @@ func (x *extent) stopAt(replica string, cut *history.Cut) (stop history.Pos, who
 		if err != nil {
 			return 0, false, err
 		}
-		if !cut.Contains(first.Cut) { // it took a snapshot from past the range, or lost records on the way there
-			if life.Start == timeline.AfterGap {
-				return life.Base, false, nil
-			}
+		if life.Start == timeline.AfterGap && !cut.Contains(first.Cut) {
+			return life.Base, false, nil
+		}
+		// A snapshot from past the range is no part of it. One from its ragged end may still lack some of its events.
+		if !cut.Contains(first.Cut) && first.Cut.Contains(cut) {
 			return stop, true, nil
 		}
 		last, err := life.Last()
@@ -464,6 +465,8 @@ func (x *extent) checkRoot(life *lineage.Life, q Query) error {
 	at := life.From
 	if life.Start == timeline.AfterGap {
 		at = life.Begins
+	} else if source := x.At(at); source != nil && source.Start == timeline.AfterGap {
+		at = source.Begins
 	}
 	l, err := x.Log(at.Replica)
 	if at.Replica == "" || err != nil || at.Pos <= l.Expired {

@@ -228,55 +228,69 @@ func holds(e *end, incident *judge.Incident, side int) bool {
 // blame finds each split's side at fault. Where no log's own records show it,
 // that is a replica against which all the others, at least two, agree.
 func (f *findings) blame() {
-	type vote struct {
-		kind judge.Kind
-		at   history.Place
-	}
-	type opponent struct{ at, since history.Place }
-	against := map[vote][]opponent{}
+	const most = 512 // it takes their square
+	var open []*finding
 	for _, found := range f.all {
 		if found.Side != judge.Neither {
 			found.blamed = found.At[found.Side]
-		} else if found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift {
-			for side, at := range found.At {
-				against[vote{found.Kind, at}] = append(against[vote{found.Kind, at}], opponent{found.At[1-side], cmp.Or(found.Agreed[1-side], found.At[1-side])})
-			}
+		} else if (found.Kind == judge.UnequalStart || found.Kind == judge.OwnDrift) && !f.expired(found) {
+			open = append(open, found)
 		}
 	}
-	// The copies of a root's snapshot began as it did.
-	voices := func(kind judge.Kind, at history.Place) int {
-		var count func(life *lineage.Life) int
-		count = func(life *lineage.Life) int {
-			n := 1
-			for _, next := range life.Copies {
-				if next.Needed && next.From == life.Begins && next.Log != life.Log {
-					n += count(next)
+	// opponents yields the other sides of the splits that one side of a split has at the same time.
+	type party struct {
+		*finding
+		side int
+	}
+	opponents := func(p party) (found []party) {
+		for _, other := range open {
+			for side, at := range other.At {
+				mine := p.At[p.side]
+				if other.Kind == p.Kind && (at == mine || p.Kind == judge.OwnDrift && len(open) <= most &&
+					(f.leadsTo(at, mine) && f.leadsTo(p.Agreed[p.side], at) || f.leadsTo(mine, at) && f.leadsTo(other.Agreed[side], mine))) {
+					found = append(found, party{other, 1 - side})
 				}
 			}
-			return n
 		}
-		if life := f.extent.At(at); kind == judge.UnequalStart && life != nil {
-			return count(life)
-		}
-		return 1
+		return found
 	}
-	for _, found := range f.all {
-		for _, at := range found.At {
+	for i, found := range open {
+		for side := 0; side < 2 && i < most; side++ {
 			// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
-			agreeing, heard := 0, map[history.Place]bool{}
-			for _, other := range against[vote{found.Kind, at}] {
-				if !heard[other.since] {
-					agreeing, heard[other.since] = agreeing+voices(found.Kind, other.at), true
+			against, heard, voices := opponents(party{found, side}), map[history.Place]bool{}, 0
+			for _, other := range against[:min(len(against), 8)] {
+				if since := cmp.Or(other.Agreed[other.side], other.At[other.side]); !heard[since] {
+					voices, heard[since] = voices+f.voices(other.finding, other.side), true
 				}
-				if len(against[vote{found.Kind, other.at}]) > 1 {
-					agreeing = -len(f.extent.Lives)
+				if slices.ContainsFunc(opponents(other), func(third party) bool {
+					return !slices.ContainsFunc(against, func(p party) bool { return p.finding == third.finding })
+				}) {
+					voices = -len(f.extent.Lives)
 				}
 			}
-			if agreeing >= 2 && voices(found.Kind, at) == 1 {
-				found.blamed = at
+			if voices >= 2 && f.voices(found, side) == 1 {
+				found.blamed = found.At[side]
 			}
 		}
 	}
+}
+
+// voices counts the replicas for which one side of a split speaks: the copies of a root's snapshot began as it did.
+func (f *findings) voices(found *finding, side int) int {
+	var copies func(life *lineage.Life) int
+	copies = func(life *lineage.Life) int {
+		n := 1
+		for _, next := range life.Copies {
+			if next.Needed && next.From == life.Begins && next.Log != life.Log {
+				n += copies(next)
+			}
+		}
+		return n
+	}
+	if life := f.extent.At(found.At[side]); found.Kind == judge.UnequalStart && life != nil {
+		return copies(life)
+	}
+	return 1
 }
 
 // side is the one at fault in a sighting, or judge.Neither.
@@ -300,9 +314,7 @@ func (f *findings) healedAlone(found *finding) bool {
 	}
 	for _, s := range found.sightings {
 		side := found.side(s)
-		// A lineage that ended early may have seen only the hash of a drift whose key is known by now.
-		outdated := len(s.Keys) == 0 && s.Kind == judge.Drift && slices.ContainsFunc(found.sightings, func(other sighting) bool { return len(other.Keys) > 0 })
-		if s.incident.Healed() || s.Aside || outdated {
+		if s.incident.Healed() || s.Aside {
 			continue
 		}
 		if f.outOfSight(s.incident) {

@@ -152,11 +152,20 @@ func (r *sweptRoom) calls() int64 { return r.replayer.Calls() + r.Judge.Replayer
 func (r *sweptRoom) equip() {
 	r.examiner = marks.Examiner{Reducer: r.Reducer, Exam: &r.book.Exam}
 	r.Patience, r.Growing, r.Pass.Replayer = r.book.Stride, true, r.replayer
-	r.Unsound = func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }
+	suspect := func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }
+	r.Unsound = func(step *judge.Step) error {
+		suspect(step.At)
+		e, err := r.Judge.Entry(step)
+		if err == nil && r.examiner.Wants() {
+			_, _, err = r.Judge.Replayer.Check(e)
+			r.examiner.Settle(true, r.Reach())
+		}
+		return err
+	}
 	r.Judge = &judge.Judge{Origins: r.origins, Replayer: replay.New(&r.examiner), Forest: r.forest, Judged: func(suspects [2][]*judge.Step) {
 		r.examiner.Settle(len(suspects[0])+len(suspects[1]) > 0, r.Reach())
 		for _, step := range slices.Concat(suspects[:]...) {
-			r.Unsound(step.At)
+			suspect(step.At)
 		}
 	}}
 }
