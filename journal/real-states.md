@@ -71,6 +71,33 @@ An early build of the new core, run as a black box, then showed more mistakes of
 
 Padding that descends from its event would change causal depths, and so the choice among concurrent culprits. Padding that is spread freely would change which replicas hold the same events. So each filler has an origin of its own and no parents, and follows its event on every replica, even one that skipped it.
 
+## A second reading, against the new core
+
+Each class of failure was then read again, room by room, by someone who had written neither the core nor the judge. The rule: the judge changes only where it contradicts the contract, or asks what no debugger could know. Not knowing is no excuse where a refusal is open, so a duplicate whose twin has expired got no allowance.
+
+Of about 40 classes in 12,000 generated rooms and 600,000 tiny ones, these were the judge's. The first four are proved by two rooms with the same records.
+
+| The judge demanded | Why that was wrong |
+| --- | --- |
+| That a spoiled `whole` restore is placed at the restore | With no hash, the next `before` stands for it. |
+| A split for a repeat, beside a `whole` copy that gives only its cut | The copy may have been taken after the repeat. |
+| That a spoiled restore is named, and not its copy at the same cut | With no `from`, each may be the other's source. |
+| That unequal ends never agree, whatever has expired | A running hash adds up what events changed, so it misses a drift. If one side's records of the key are gone too, nothing is left. |
+| That a copy of such a drift isn't blamed | The source's hash no longer matches the snapshot. |
+| A split for an event whose other record lies past `--until` on the bound's own log | After a rollback that log applies events of the cut again. |
+| `agree` up to `--until` if no match ever differs | The range's end is a match, and may show an order that no other does. |
+| That a diverted cascade has healed if all end equal | It has a wrong side, and all may have taken it. |
+
+I also allowed a healed split for a drift that a snapshot with no `from` copied, thinking that an unequal start and a later drift could give the same records. They do, but the twin room showed that those two lie in one stretch, and so are no split either. The allowance went again.
+
+A cascade that a drift diverted looked like the judge's too, but where a later record gives the key, the design calls it a drift. It stayed. The judge also became stricter: a drift that an event of its own log showed must come with its key.
+
+A page was first judged with the whole room's causal graph. That counted an event as skipped by way of records that lie past the page, so a page now gets a judge of its own, which knows only the two lineages. The wrong reducer that sweeps gives values which no replica recorded. One that happened to reproduce a fault could rightly hide it.
+
+### The benchmarks' truth
+
+The fast generator's `Truth` healed a key's count and register apart, and the contract now wants the whole key equal at a match. It doesn't know where the matches are, and following them on a hot key would cost a look-up for each delivery. Giving each fault a key of its own would make it exact, but would take the faults off the hot keys. So it works out what holds wherever the matches lie: equal at the range's end is healed, and never equal again is lasting. A question that hangs on anything between is not asked. On the hot key that was the whole room, so its first fault is now a miscount. `lasting` must now be the earliest, also among splits from before `--since`, where any was accepted.
+
 ## Cost
 
 Making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.

@@ -29,6 +29,7 @@ import (
 
 var (
 	showFlag  = flag.Int("show", 1, "failures to print of each class, in each family or scenario")
+	fullFlag  = flag.Int("full", 40, "print every moment of a failure whose logs are at most so long")
 	keepFlag  = flag.String("keep", "", "a folder for the history lines of the failures that are printed")
 	stuckFlag = flag.Duration("stuck", 3*time.Minute, "how long one room may take")
 )
@@ -126,7 +127,6 @@ func ask(ctx context.Context, src source.Source, q verdict.Query, room *sim.Real
 
 // String shows a small room moment by moment, and only the faults and restores of a larger one.
 func (f *failure) String() string {
-	const small = 40
 	var b strings.Builder
 	fmt.Fprintln(&b, f.Error())
 	if f.room == nil {
@@ -140,7 +140,7 @@ func (f *failure) String() string {
 	for _, replica := range f.room.Replicas {
 		moments := f.room.Moments[replica]
 		for i, m := range moments {
-			if longest <= small {
+			if longest <= *fullFlag {
 				fmt.Fprintf(&b, "  %-72s %s\n", describeMoment(m), describeState(m))
 			} else if m.Fault != "" || m.Record != nil && m.Record.Kind == history.Restore || i == len(moments)-1 {
 				fmt.Fprintf(&b, "  %s\n", describeMoment(m))
@@ -206,13 +206,16 @@ func (f *failure) keep(name string) error {
 	if *keepFlag == "" || f.room == nil {
 		return nil
 	}
-	var text []byte
-	for _, replica := range f.room.Replicas {
-		for _, r := range captured(f.room, replica, f.view) {
+	return os.WriteFile(filepath.Join(*keepFlag, strings.ReplaceAll(name, "/", "-")+".jsonl"), historyLines(f.room, f.view), 0o600)
+}
+
+func historyLines(room *sim.Reality, view truth.View) (text []byte) {
+	for _, replica := range room.Replicas {
+		for _, r := range captured(room, replica, view) {
 			text = lines.Append(text, roomName, replica, &r, nil)
 		}
 	}
-	return os.WriteFile(filepath.Join(*keepFlag, strings.ReplaceAll(name, "/", "-")+".jsonl"), text, 0o600)
+	return text
 }
 
 // tally counts a run's rooms, and its failures by class.

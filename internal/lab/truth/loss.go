@@ -31,16 +31,12 @@ func (h *hearing) lostDrift(f *fault) bool {
 		slices.ContainsFunc(f.lineage.steps[:f.step+1], func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
 }
 
-// restoresAfter returns the restores that took a fault over.
-func restoresAfter(f *fault) []step {
-	return slices.DeleteFunc(slices.Clone(f.lineage.steps[f.step:]), func(s step) bool { return s.Moment == nil || !isRestore(s.Moment) })
-}
-
-// carriers returns the restores that took a drift over before any record in view had shown it.
+// carriers returns the restores that took a drift over before any record in view had shown it. With no
+// "from", a spoiled restore may itself be the copy of one that follows it at the same cut.
 func (h *hearing) carriers(f *fault) []*sim.Moment {
-	carriers := slices.Clone(f.carriers)
-	for _, s := range restoresAfter(f) {
-		if h.lostDrift(f) {
+	carriers, lost, sameCut := slices.Clone(f.carriers), h.lostDrift(f), isRestore(f.shown) && f.shown.Record.Extra.From.Pos == 0
+	for _, s := range f.lineage.steps[f.step+1:] {
+		if sameCut = sameCut && s.event == none; s.Moment != nil && isRestore(s.Moment) && (lost || sameCut && s.Record.Extra.From.Pos == 0) {
 			carriers = append(carriers, s.Moment)
 		}
 	}
@@ -51,9 +47,6 @@ func (h *hearing) carriers(f *fault) []*sim.Moment {
 func (h *hearing) unsourced(f *fault) bool {
 	return slices.ContainsFunc(h.carriers(f), func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
 }
-
-// copyIsLost reports whether a restore that took a fault over is lost.
-func (h *hearing) copyIsLost(f *fault) bool { return !all(restoresAfter(f), h.kept) }
 
 // lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
 func (h *hearing) lossHides(p *pair) bool {

@@ -253,7 +253,10 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		keeps func(*fault) bool
 	}{
 		{"a false drift", func(*fault) bool { return true }},
-		{"wrong keys for drift", func(f *fault) bool { return len(c.Keys) == 0 || slices.Contains(c.Keys, f.keys[0]) || h.unsourced(f) }},
+		{"wrong keys for drift", func(f *fault) bool {
+			keyed := isEvent(f.shown) && !f.atStart && h.seesStart() && len(f.carriers) == 0 && h.room.Whole == 0 // its own log gives the key
+			return len(c.Keys) == 0 && !keyed || slices.Contains(c.Keys, f.keys[0]) || h.unsourced(f)
+		}},
 		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
 		{"a drift in another place", func(f *fault) bool {
 			return h.leavesOpen(f, c.Replica) || h.unsourced(f) || c.Between != nil && slices.ContainsFunc(h.suspects(f, c.Replica), func(m *sim.Moment) bool {
@@ -261,8 +264,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 				return around(m.After) || isHashless(m) && around(m.Record.Pos) // the next before stands for it
 			})
 		}},
-		// Nothing says that the other side is a copy, and didn't begin otherwise. Yet they are equal since.
-		{"no split, though drift", func(f *fault) bool { return h.divides(f) || c.Healed && (h.unsourced(f) || h.copyIsLost(f)) }},
+		{"no split, though drift", h.divides},
 	} {
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)

@@ -247,7 +247,18 @@ func (h *hearing) provablySound() bool {
 		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
 	}) && !h.anyPair(func(p *pair) bool {
 		needsReplay := len(h.Expired) > 0 || slices.Contains(slices.Collect(maps.Values(p.unmatched)), true)
-		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual()
+		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual() || !h.Until.IsZero() && h.orderMatters(p)
+	})
+}
+
+// orderMatters reports whether two events that don't commute were applied in both orders. An early end may show that, though no other match does.
+func (h *hearing) orderMatters(p *pair) bool {
+	a, b := p.sides[0], p.sides[1]
+	both := a.held.without(a.held.without(b.held)).list()
+	return slices.ContainsFunc(both, func(x int) bool {
+		return slices.ContainsFunc(both, func(y int) bool {
+			return a.at[x] < a.at[y] && b.at[x] > b.at[y] && p.of[x] == p.of[y] && !h.commute(a.record(x), a.record(y))
+		})
 	})
 }
 

@@ -79,6 +79,9 @@ func TestWrongReportsAreCaught(t *testing.T) {
 	behind := func(first history.ID, events uint64) report {
 		return report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: first, Events: events, Since: time.Unix(int64(first.Seq), 0)}}}
 	}
+	page := func(a, b history.Pos) truth.View {
+		return truth.View{States: []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}}
+	}
 	flip := func(c *culprit) { c.Healed = !c.Healed }
 	for i, c := range []struct {
 		room   *sim.Reality
@@ -122,6 +125,10 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: lagging, report: agree, class: "behind leaves one out"},
 		{room: lagging, report: behind(u2.ID, 1), class: "behind miscounts"},
 		{room: lagging, report: behind(u3.ID, 2), class: "behind has another first"},
+		{room: twice, report: split(first), view: page(2, 2)},
+		{room: twice, report: split(first, last), view: page(2, 2), class: "malformed"},
+		{room: twice, report: split(first), view: page(1, 1), class: "healed, though never equal again"},
+		{room: healthy, report: agree, view: page(2, 1), class: "behind leaves one out"},
 		{room: apart, report: report{Outcome: verdict.Refused, Reason: "disjoint"}},
 		{room: apart, report: agree, class: "agree though disjoint"},
 	} {
@@ -132,6 +139,67 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		if got.Class != c.class {
 			t.Errorf("case %d: %s\nwant %q, got %s", i, answer(&c.report), c.class, (&failure{got, c.room, c.view}).String())
 		}
+	}
+}
+
+// Each allowance for what no log can decide is proved by two rooms with the same records. The
+// report is right for the first, so it must pass for the second, and the one next to it must not.
+func TestAllowancesAreForRoomsWithTheSameRecords(t *testing.T) {
+	type acts = []sim.Act
+	var (
+		x, y, z             = write(id("x", 1), "add", "k"), write(id("y", 1), "add", "k"), write(id("z", 1), "add", "j")
+		save, load          = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		saveAgain, loadThat = sim.Act{Kind: sim.Save, Snapshot: 1}, sim.Act{Kind: sim.Load, Snapshot: 1}
+		drift, spoiled      = sim.Act{Kind: sim.Mutate, Payload: z.Payload}, sim.Act{Kind: sim.Load, Payload: z.Payload}
+		z2                  = write(id("z", 2), "add", "j")
+		idle                = sim.Act{ID: *id("i", 1), Payload: []byte(`{"key":"j","n":0,"op":"add"}`)}
+	)
+	drifted := func(replica string, from, to history.Pos) verdict.Report {
+		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
+	}
+	agree := verdict.Report{Outcome: verdict.Agree}
+	repeated := verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Duplicate, ID: &x.ID, Replica: "a", Keys: []string{history.WholeKey}}}
+	for name, c := range map[string]struct {
+		style        sim.Style
+		rooms        [2][2]acts
+		view         truth.View
+		right, wrong verdict.Report
+	}{
+		"a whole state is spoiled on the way, or just after": {
+			style: sim.Style{Whole: 9, From: true}, rooms: [2][2]acts{{{load, drift, y}, {x, save, y}}, {{spoiled, y}, {x, save, y}}},
+			right: drifted("a", 1, 2), wrong: drifted("a", 2, 3),
+		},
+		"a blank copy is taken after a repeat, or before": {
+			style: sim.Style{Whole: 9}, rooms: [2][2]acts{{{load}, {x, x, save}}, {{load}, {x, save, x}}},
+			right: agree, wrong: repeated,
+		},
+		"a spoiled state is copied, either way": {
+			rooms: [2][2]acts{{{x, save, spoiled, saveAgain}, {x, loadThat}}, {{x, loadThat}, {x, save, spoiled, saveAgain}}},
+			right: drifted("a", 1, 2), wrong: agree,
+		},
+		"both drift where records have expired, or only one": {
+			rooms: [2][2]acts{{{z, z2, drift, idle, x}, {z, z2, idle, drift, x}}, {{z, z2, drift, idle, x}, {z, z2, idle, x}}},
+			view:  truth.View{Expired: map[string]history.Pos{"a": 2, "b": 3}},
+			right: agree, wrong: drifted("b", 3, 4),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var texts [2]string
+			var judge *truth.Judge
+			for i, parts := range c.rooms {
+				room := twoReplicas(c.style, parts[0], parts[1])
+				texts[i], judge = string(historyLines(room, c.view)), truth.NewJudge(room)
+				if m := judge.Check(&c.right, c.view); m != nil {
+					t.Error((&failure{*m, room, c.view}).String())
+				}
+			}
+			if texts[0] != texts[1] {
+				t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
+			}
+			if judge.Check(&c.wrong, c.view) == nil {
+				t.Errorf("the judge accepts %s", answer(&c.wrong))
+			}
+		})
 	}
 }
 

@@ -133,7 +133,9 @@ func (h *hearing) inView(m *sim.Moment) bool {
 	}
 	afterSince := h.Since.IsZero() || h.Since.Replica == "" && r.Time > h.Since.Time.UnixNano() || h.Since.Replica != "" && !h.cutAt(h.Since).has(h.numbers[r.ID])
 	beforeUntil := h.Until.IsZero() || h.Until.Replica == "" && r.Time < h.Until.Time.UnixNano() || h.Until.Replica != "" && h.cutAt(h.Until).has(h.numbers[r.ID])
-	return afterSince && beforeUntil
+	// A bound's own log may apply an event of that cut on the other side of it, after a rollback.
+	own := (h.Since.Replica != m.Replica || r.Pos >= h.Since.Pos) && (h.Until.Replica != m.Replica || r.Pos <= h.Until.Pos)
+	return afterSince && beforeUntil && own
 }
 
 func (h *hearing) cutAt(b verdict.Bound) *events {
