@@ -118,10 +118,12 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	default:
 	}
 	sweepWith := t.room.Reducer
-	if how == rebuilt {
+	switch how {
+	case rebuilt:
 		sweepWith = otherBuild{Reducer: sweepWith}
-	} else if how == misswept {
+	case misswept:
 		sweepWith = otherBuild{sweepWith, pick[uint64](t.plan, 1, 3, 20)}
+	default:
 	}
 	sweeper, sent := verdict.NewSweeper(src, src, sweepWith), map[string]int{}
 	sweeper.Pace = t.anyPace()

@@ -27,13 +27,16 @@ func (h *hearing) gives(steps []step, key string) bool {
 // lostDrift reports whether only lost records showed a drift. The running hash misses it, since it adds up what events changed.
 func (h *hearing) lostDrift(f *fault) bool {
 	before := f.lineage.steps[:f.step]
-	return f.kind == verdict.Drift && isEvent(f.shown) && !h.gives(before, f.keys[0]) &&
+	return isEvent(f.shown) && !h.gives(before, f.keys[0]) &&
 		slices.ContainsFunc(f.lineage.steps[:f.step+1], func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
 }
 
 // carriers returns the restores that took a drift over before any record in view had shown it. With no
 // "from", a spoiled restore may itself be the copy of one that follows it at the same cut.
 func (h *hearing) carriers(f *fault) []*sim.Moment {
+	if f.kind != verdict.Drift {
+		return nil
+	}
 	carriers, lost, sameCut := slices.Clone(f.carriers), h.lostDrift(f), isRestore(f.shown) && f.shown.Record.Extra.From.Pos == 0
 	for _, s := range f.lineage.steps[f.step+1:] {
 		if sameCut = sameCut && s.event == none; s.Moment != nil && isRestore(s.Moment) && (lost || sameCut && s.Record.Extra.From.Pos == 0) {
@@ -51,7 +54,8 @@ func (h *hearing) unsourced(f *fault) bool {
 // lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
 func (h *hearing) lossHides(p *pair) bool {
 	hidden := func(key string) bool {
-		return !(h.gives(p.sides[0].steps, key) && h.gives(p.sides[1].steps, key)) && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+		compared := h.gives(p.sides[0].steps, key) && h.gives(p.sides[1].steps, key)
+		return !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
 			return h.lostDrift(f) && f.keys[0] == key && !h.room.OwnHash && all(f.lineage.steps[f.step:], func(s step) bool {
 				return s.Moment == nil || s.Record == nil || isEvent(s.Moment)
 			})
