@@ -42,8 +42,10 @@ func (c *Cut) Reaches(d Dot) bool { return d.Seq <= c.Top(d.Origin) }
 
 // Has reports whether the event is in the cut.
 func (c *Cut) Has(d Dot) bool {
-	return c.Reaches(d) && (c.holed>>(d.Origin%64)&1 == 0 || !c.inHole(d))
+	return c.Reaches(d) && (!c.mayHaveHoles(d.Origin) || !c.inHole(d))
 }
+
+func (c *Cut) mayHaveHoles(origin uint32) bool { return c.holed>>(origin%64)&1 != 0 }
 
 func (c *Cut) inHole(d Dot) bool {
 	_, _, in := c.holes[d.Origin].find(d.Seq)
@@ -177,34 +179,73 @@ func (c *Cut) Without(other *Cut) *Cut {
 }
 
 // Contains reports whether every event of other is in c.
-func (c *Cut) Contains(other *Cut) bool { return other.CountOutside(c) == 0 }
+func (c *Cut) Contains(other *Cut) bool {
+	for range other.outside(c) {
+		return false
+	}
+	return true
+}
 
 // CountOutside counts the events in c that are not in other.
-func (c *Cut) CountOutside(other *Cut) uint64 { return c.Size() - c.Intersect(other).Size() }
+func (c *Cut) CountOutside(other *Cut) (count uint64) {
+	for events := range c.outside(other) {
+		count += events
+	}
+	return count
+}
 
-func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a, b bool) bool) *Cut {
-	out := &Cut{origins: c.origins, top: make([]uint64, max(len(c.top), len(other.top)))}
-	var edges []uint64 // membership can change only just after one of these
-	for i := range out.top {
-		origin := uint32(i)
-		mine, theirs := c.Top(origin), other.Top(origin)
-		out.setTop(Dot{Origin: origin, Seq: pickTop(mine, theirs)})
-		if c.holes[origin] == nil && other.holes[origin] == nil && keep(true, true) {
-			continue // a union or an intersection of two unbroken runs is one too
+// outside yields the length of each run of events that are in c and not in other.
+func (c *Cut) outside(other *Cut) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for i, top := range c.top {
+			origin := uint32(i)
+			if !c.mayHaveHoles(origin) && !other.mayHaveHoles(origin) {
+				if theirs := other.Top(origin); top > theirs && !yield(top-theirs) {
+					return
+				}
+				continue
+			}
+			for run, in := range c.runs(other, origin, top) {
+				if in[0] && !in[1] && !yield(run.to+1-run.from) {
+					return
+				}
+			}
 		}
-		edges = append(edges[:0], mine, theirs)
-		for h := range slices.Concat(c.holes[origin], other.holes[origin]).all() {
-			edges = append(edges, h.from-1, h.to)
-		}
-		slices.Sort(edges)
-		from := uint64(1)
-		for _, edge := range edges {
-			to, first := min(edge, out.top[i]), Dot{Origin: origin, Seq: from}
-			if to >= from && !keep(c.Has(first), other.Has(first)) {
-				out.appendHole(origin, hole{from, to})
+	}
+}
+
+// runs cuts an origin's numbers, through some last one, wherever either cut begins or ceases to have them.
+func (c *Cut) runs(other *Cut, origin uint32, last uint64) iter.Seq2[hole, [2]bool] {
+	return func(yield func(hole, [2]bool) bool) {
+		mine, theirs := walk{rest: c.holes[origin], top: c.Top(origin)}, walk{rest: other.holes[origin], top: other.Top(origin)}
+		for from := uint64(1); from <= last; {
+			x, xTo := mine.at(from)
+			y, yTo := theirs.at(from)
+			to := min(xTo, yTo, last)
+			if !yield(hole{from, to}, [2]bool{x, y}) {
+				return
 			}
 			from = to + 1
 		}
+	}
+}
+
+func (c *Cut) combine(other *Cut, pickTop func(a, b uint64) uint64, keep func(a, b bool) bool) *Cut {
+	out, unbroken := &Cut{origins: c.origins, top: make([]uint64, max(len(c.top), len(other.top)))}, keep(true, true)
+	for i := range out.top {
+		origin := uint32(i)
+		out.setTop(Dot{Origin: origin, Seq: pickTop(c.Top(origin), other.Top(origin))})
+		if unbroken && !c.mayHaveHoles(origin) && !other.mayHaveHoles(origin) {
+			continue // a union or an intersection of two unbroken runs is one too
+		}
+		var holes holeList
+		added := 0
+		for run, in := range c.runs(other, origin, out.top[i]) {
+			if !keep(in[0], in[1]) {
+				added += holes.append(run)
+			}
+		}
+		out.setHoles(origin, holes, added)
 	}
 	return out
 }

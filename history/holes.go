@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
 )
@@ -27,12 +28,40 @@ func (l holeList) all() iter.Seq[hole] {
 	}
 }
 
+// clone shares all pages but the last, which is the only one that is changed in place.
 func (l holeList) clone() holeList {
-	clone := make(holeList, len(l))
-	for i, page := range l {
-		clone[i] = slices.Clone(page)
+	clone := slices.Clone(l)
+	if last := len(l) - 1; last >= 0 {
+		clone[last] = slices.Clone(l[last])
 	}
 	return clone
+}
+
+// walk goes up through one origin's numbers.
+type walk struct {
+	page []hole
+	rest holeList
+	top  uint64
+}
+
+// at says whether the cut has a number, and through which number that goes on.
+func (w *walk) at(seq uint64) (has bool, through uint64) {
+	for {
+		switch {
+		case seq > w.top:
+			return false, math.MaxUint64
+		case len(w.page) == 0 && len(w.rest) == 0:
+			return true, w.top
+		case len(w.page) == 0:
+			w.page, w.rest = w.rest[0], w.rest[1:]
+		case w.page[0].to < seq:
+			w.page = w.page[1:]
+		case w.page[0].from > seq:
+			return true, w.page[0].from - 1
+		default:
+			return false, w.page[0].to
+		}
+	}
 }
 
 func (l holeList) len() (n int) {
@@ -74,10 +103,13 @@ func (l *holeList) fill(seq uint64) (added int, found bool) {
 		return 0, false
 	}
 	page := (*l)[p]
+	if p < len(*l)-1 {
+		page = slices.Clone(page)
+	}
 	halves := slices.DeleteFunc([]hole{{page[i].from, seq - 1}, {seq + 1, page[i].to}}, func(h hole) bool { return h.from > h.to })
 	switch page = slices.Replace(page, i, i+1, halves...); {
 	case len(page) == 0:
-		*l = slices.Delete(*l, p, p+1)
+		*l = slices.Delete(*l, p, p+1).clone() // its new last page may be shared
 	case len(page) > holesPerPage:
 		*l = slices.Replace(*l, p, p+1, slices.Clone(page[:len(page)/2]), slices.Clone(page[len(page)/2:]))
 	default:
