@@ -49,6 +49,33 @@ type Life struct {
 	cut     *history.Cut // the restore's
 	scanned history.Pos  // by Recall
 	uses    *useIndex
+	tree    tree
+}
+
+// tree places a life among those of its root, so that no question walks a lineage of thousands.
+// It is zero while links may change.
+type tree struct {
+	forest       *Forest
+	root         *Life
+	enter, leave int // the numbers of the life and of its last descendant, in depth-first order
+}
+
+func (f *Forest) plant() {
+	number := 0
+	var visit func(life, root *Life)
+	visit = func(life, root *Life) {
+		number++
+		life.tree = tree{forest: f, root: root, enter: number}
+		for _, next := range life.Copies {
+			visit(next, root)
+		}
+		life.tree.leave = number
+	}
+	for _, life := range f.Lives {
+		if life.Source == nil {
+			visit(life, life)
+		}
+	}
 }
 
 // Grow builds the forest. Known links, from Links, save it the reading. A link
@@ -80,6 +107,7 @@ func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
 	for _, life := range f.Lives {
 		slices.SortStableFunc(life.Copies, func(x, y *Life) int { return cmp.Compare(x.From.Pos, y.From.Pos) })
 	}
+	f.plant()
 	return f, nil
 }
 
@@ -165,6 +193,9 @@ func (life *Life) Need(through history.Pos) {
 
 // Root is the life at which this one's lineage begins.
 func (life *Life) Root() *Life {
+	if life.tree.root != nil {
+		return life.tree.root
+	}
 	for life.Source != nil {
 		life = life.Source
 	}
@@ -187,6 +218,15 @@ func (life *Life) Through(pos history.Pos, at history.Place) bool {
 		if life.Begins.Replica == at.Replica && life.Base <= at.Pos && at.Pos <= pos {
 			return true
 		}
+		if life.tree.root == nil {
+			continue
+		}
+		above := life.tree.forest.At(at)
+		if above == nil || above.tree.enter >= life.tree.enter || above.tree.leave < life.tree.enter {
+			return false
+		}
+		next := sort.Search(len(above.Copies), func(i int) bool { return above.Copies[i].tree.leave >= life.tree.enter })
+		return at.Pos <= above.Copies[next].From.Pos
 	}
 	return false
 }

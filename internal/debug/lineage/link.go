@@ -95,13 +95,21 @@ func (f *Forest) Doubt(drifts []history.Place, version uint64) (changed bool, er
 		if !slices.ContainsFunc(drifts, func(at history.Place) bool { return life.Source.Through(before.Pos, at) }) {
 			continue
 		}
-		life.Sure, life.Inferred, life.Source = true, true, nil
+		for i := 0; life.tree.root != nil && i < len(f.Lives); i++ {
+			if f.Lives[i] != life {
+				f.Lives[i].tree = tree{}
+			}
+		}
+		life.Sure, life.Inferred, life.Source, life.tree = true, true, nil, tree{}
 		if err := cmp.Or(each(f.Lives, (*Life).Measure), f.infer(life)); err != nil {
 			return false, err
 		}
 		if f.attach(life); life.From != before {
 			life.Version, changed = version, true
 		}
+	}
+	if !changed {
+		f.plant()
 	}
 	return changed, nil
 }
