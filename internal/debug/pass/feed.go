@@ -17,7 +17,6 @@ import (
 func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 	previous := l.At
 	l.N, l.At.Pos, l.fed = l.N+1, l.At.Pos+1, true
-	p.Records, p.unkept = p.Records+1, p.unkept+1
 	if e.Kind != history.Event {
 		return p.check(l, e, previous)
 	}
@@ -59,20 +58,6 @@ func (l *lane) use(c *history.Change) judge.Use {
 	use := judge.Use{Key: c.Key, Before: lineage.Hash(c.Key, c.Before), After: lineage.Hash(c.Key, c.After)}
 	l.Sum += use.After - use.Before
 	return use
-}
-
-// push adds a step at the lane's record, with room for some uses.
-func (l *lane) push(step judge.Step, uses int) *judge.Step {
-	if len(l.steps) == 0 {
-		l.steps = make([]judge.Step, min(max(len(l.Steps), 4), 1024))
-	}
-	if len(l.uses) < uses {
-		l.uses = make([]judge.Use, max(uses, len(l.steps)))
-	}
-	step.N, step.At, step.Uses, l.uses = l.N, l.At, l.uses[:uses:uses], l.uses[uses:]
-	l.steps[0], l.Steps = step, append(l.Steps, &l.steps[0])
-	l.steps = l.steps[1:]
-	return l.Steps[len(l.Steps)-1]
 }
 
 func (p *Pass) own(l *lane, e *timeline.Entry) {

@@ -3,6 +3,7 @@ package pass
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -26,8 +27,7 @@ type lane struct {
 	owned  int             // of Steps, how many share memory with nothing else
 	inside int             // of Steps, how many are known to be in range
 	fed    bool            // since the last match
-	steps  []judge.Step    // room for more
-	uses   []judge.Use
+	slabs  []*slab         // hold the steps of the events that it has applied since
 }
 
 // progress is the part of a lane that is stored as it is.
@@ -57,6 +57,42 @@ type mention struct {
 
 func (l *lane) bind(life *lineage.Life) {
 	l.life, l.cursor, l.copies = life, life.Log.Cursor(l.At.Pos+1, life.Stop), life.Copies
+}
+
+// slab is room for steps. Most are forgotten at the next match, and the rest are copied, so it is used again.
+type slab struct {
+	steps       [64]judge.Step
+	uses        [96]judge.Use
+	taken, used int
+}
+
+var slabs = sync.Pool{New: func() any { return new(slab) }}
+
+// push adds a step at the lane's record, with room for some uses.
+func (l *lane) push(step judge.Step, uses int) *judge.Step {
+	var kept *judge.Step
+	if step.Kind != judge.Applied || uses > len(slab{}.uses)/4 { // other kinds may come between a match and a Clone
+		kept, step.Uses = new(judge.Step), make([]judge.Use, uses)
+	} else {
+		if n := len(l.slabs) - 1; n < 0 || l.slabs[n].taken == len(slab{}.steps) || l.slabs[n].used+uses > len(slab{}.uses) {
+			l.slabs = append(l.slabs, slabs.Get().(*slab))
+		}
+		s := l.slabs[len(l.slabs)-1]
+		kept, step.Uses = &s.steps[s.taken], s.uses[s.used:s.used+uses:s.used+uses]
+		s.taken, s.used = s.taken+1, s.used+uses
+	}
+	step.N, step.At = l.N, l.At
+	*kept, l.Steps = step, append(l.Steps, kept)
+	return kept
+}
+
+// release gives the slabs back. No lane may have a step in them any more.
+func (l *lane) release() {
+	for _, s := range l.slabs {
+		s.taken, s.used = 0, 0
+		slabs.Put(s)
+	}
+	l.slabs = nil
 }
 
 // settled reports whether the lane has nothing left to compare.

@@ -10,8 +10,9 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// keptRecords is the most waiting steps of a lane that keep a copy of their records. More are read again if need be.
-const keptRecords = 1024
+// A lane's waiting steps keep copies of their records while they are this few. Others are read again if need be.
+// A pass over growing logs is one of thousands.
+const keptRecords, keptWhileGrowing = 1 << 16, 1 << 10
 
 // table numbers the events and keys of the lanes' steps, for one Settle.
 type table struct {
@@ -90,9 +91,13 @@ func (p *Pass) Settle() error {
 	}
 	for i, l := range p.lanes {
 		l.Matched = max(l.Matched, matched[i])
-		l.keep()
+		l.keep(p.Growing)
 	}
-	return p.hold(sides)
+	err := p.hold(sides)
+	for _, l := range p.lanes {
+		l.release()
+	}
+	return err
 }
 
 func (t *table) release() {
@@ -339,13 +344,14 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 }
 
 // keep gives the waiting steps memory of their own, so that they hold on to nothing that was read.
-func (l *lane) keep() {
-	if cap(l.Steps) > 4*len(l.Steps)+leastRound {
-		l.Steps = slices.Clone(l.Steps)
+func (l *lane) keep(growing bool) {
+	records := keptRecords
+	if growing {
+		records = keptWhileGrowing
 	}
 	for i := l.owned; i < len(l.Steps); i++ {
 		step := *l.Steps[i]
-		if step.Uses = slices.Clone(step.Uses); step.Entry != nil && len(l.Steps) <= keptRecords && !step.Entry.Whole() {
+		if step.Uses = slices.Clone(step.Uses); step.Entry != nil && len(l.Steps) <= records && !step.Entry.Whole() {
 			step.Entry = &timeline.Entry{Record: step.Entry.Clone(), Rounded: step.Entry.Rounded, Dot: step.Dot, ParentDots: slices.Clone(step.Entry.ParentDots)}
 		} else {
 			step.Entry = nil
@@ -355,5 +361,5 @@ func (l *lane) keep() {
 		}
 		l.Steps[i] = &step
 	}
-	l.owned, l.steps, l.uses = len(l.Steps), nil, nil
+	l.owned = len(l.Steps)
 }

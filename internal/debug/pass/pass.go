@@ -23,6 +23,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -33,6 +35,8 @@ import (
 const (
 	// DefaultPace is the usual Options.Pace. A round that ends with a lane still takes leastRound events.
 	DefaultPace, leastRound = 4096, 32
+	// parallelEvents is the least round in which lanes read at the same time.
+	parallelEvents = 512
 	// idleLanes is how many lanes may wait at their ends before one is judged, whatever the patience.
 	idleLanes = 8
 	// A wrong guess goes back to one of keptStates copies, which lie at least keptApart rounds apart.
@@ -214,10 +218,8 @@ func (p *Pass) round(upTo uint64) (bool, error) {
 		target = min(target, upTo)
 	}
 	target = max(target, least+carried/2)
-	for i := 0; i < len(p.lanes); i++ {
-		if err := p.read(p.lanes[i], target, 2*max(p.Pace, carried)); err != nil {
-			return false, err
-		}
+	if err := p.readAll(target, 2*max(p.Pace, carried), target-least >= parallelEvents); err != nil {
+		return false, err
 	}
 	if err := p.join(); err != nil || p.Oracle {
 		return true, err
@@ -249,25 +251,73 @@ func (p *Pass) join() error {
 	return nil
 }
 
-// read takes a lane's records until it has some number of events, or has taken a number of records.
-func (p *Pass) read(l *lane, size, records uint64) error {
-	for ; ; records-- {
-		if err := p.fork(l); err != nil || records == 0 || l.Size >= size || l.At.Pos == l.life.Stop {
-			return err
+// readAll takes each lane's records until it has some number of events, or has taken a number of records.
+func (p *Pass) readAll(size, records uint64, together bool) (err error) {
+	taken := make([]uint64, len(p.lanes))
+	if together {
+		var group errgroup.Group
+		for i, l := range p.lanes {
+			group.Go(func() (err error) {
+				taken[i], err = p.read(l, size, records, true)
+				return err
+			})
 		}
-		e, err := l.cursor.Next()
+		err = group.Wait()
+	}
+	for i := 0; i < len(p.lanes); i++ {
+		var early, late uint64
+		if i < len(taken) {
+			early = taken[i]
+		}
 		if err == nil {
-			err = p.feed(l, e)
+			late, err = p.read(p.lanes[i], size, records-early, false)
 		}
-		if err != nil {
-			return err
+		p.Records, p.unkept = p.Records+int64(early+late), p.unkept+int(early+late)
+	}
+	return err
+}
+
+// read returns how many records it took. Alone, it stops at the first that concerns more than its lane.
+func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, err error) {
+	for ; err == nil; taken++ {
+		if l.At.Pos >= l.life.End || len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos {
+			if alone {
+				break
+			} else if err := p.fork(l); err != nil {
+				return taken, err
+			}
+		}
+		if taken == records || l.Size >= size || l.At.Pos == l.life.Stop {
+			break
+		}
+		var e *timeline.Entry
+		if e, err = l.cursor.Peek(); err != nil || alone && !p.plain(l, e) {
+			break
+		}
+		l.cursor.Skip()
+		err = p.feed(l, e)
+	}
+	return taken, err
+}
+
+// plain reports whether to feed a record changes nothing but its lane, and needs no forest.
+func (p *Pass) plain(l *lane, e *timeline.Entry) bool {
+	if e.Kind != history.Event || l.Residue != 0 || l.Cut.Reaches(e.Dot) {
+		return false
+	}
+	// Only what a lane that has ended had heard of can show a guess to be wrong.
+	for _, parent := range e.ParentDots {
+		if p.retired.Top(parent.Origin) > l.Cut.Top(parent.Origin) {
+			return false
 		}
 	}
+	return p.retired.Top(e.Dot.Origin) <= l.Cut.Top(e.Dot.Origin)
 }
 
 // Take gives a lane its next record with no forest, which must not be a restore.
 // The record need only last until the next Settle.
 func (p *Pass) Take(at history.Place, e *timeline.Entry) error {
+	p.Records++
 	return p.feed(p.lanes[slices.IndexFunc(p.lanes, func(l *lane) bool { return l.At == history.Place{Replica: at.Replica, Pos: at.Pos - 1} })], e)
 }
 
@@ -285,7 +335,9 @@ func (p *Pass) Abandon() {
 func (p *Pass) Unbind() {
 	p.forest, p.waiting, p.horizon, p.kept = nil, nil, nil, nil
 	for _, l := range p.lanes {
-		l.life, l.cursor, l.copies = nil, nil, nil
+		if l.life, l.cursor, l.copies = nil, nil, nil; cap(l.Steps) > 4*len(l.Steps)+leastRound {
+			l.Steps = slices.Clone(l.Steps)
+		}
 	}
 }
 

@@ -33,6 +33,15 @@ func (l *Log) Cursor(from, to history.Pos) *Cursor {
 
 // Next returns the next entry, or nil at the end. A missing position is a *source.MissingError.
 func (c *Cursor) Next() (*Entry, error) {
+	e, err := c.Peek()
+	if e != nil {
+		c.Skip()
+	}
+	return e, err
+}
+
+// Peek is Next, but stays where it is.
+func (c *Cursor) Peek() (*Entry, error) {
 	if len(c.buffered) == 0 {
 		if c.next > c.end {
 			return nil, nil
@@ -41,10 +50,11 @@ func (c *Cursor) Next() (*Entry, error) {
 			return nil, err
 		}
 	}
-	e := &c.buffered[0]
-	c.buffered = c.buffered[1:]
-	return e, nil
+	return &c.buffered[0], nil
 }
+
+// Skip moves past the entry that Peek has returned.
+func (c *Cursor) Skip() { c.buffered = c.buffered[1:] }
 
 func (c *Cursor) refill() error {
 	if err := c.log.Room.ctx.Err(); err != nil {

@@ -78,7 +78,9 @@ func (in *inquiry) measure(head source.Head) (err error) {
 		room.ReadTogether(together)
 	}
 	in.foresee(room)
-	if x.Forest, err = in.grow(room); err != nil {
+	if in.Since.IsZero() && in.Until.IsZero() && len(in.States) == 0 && !in.sweeps && riddled(room, x.replicas) {
+		x.Forest = &lineage.Forest{Room: room} // it will be refused, whatever the lineages
+	} else if x.Forest, err = in.grow(room); err != nil {
 		return err
 	}
 	in.extent, in.report = x, &Report{Replicas: x.replicas}
@@ -89,6 +91,18 @@ func (in *inquiry) measure(head source.Head) (err error) {
 		in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
 	}
 	return x.measure(in.Query)
+}
+
+// riddled reports whether some logs have too many gaps for a refusal to seek a lead.
+// Each gap begins a lineage, whose cut has a hole for each gap before it.
+func riddled(room *timeline.Room, replicas []string) bool {
+	gaps := 0
+	for _, replica := range replicas {
+		if l, err := room.Log(replica); err == nil {
+			gaps += len(l.Missing)
+		}
+	}
+	return gaps > leadGaps
 }
 
 // foresee starts the reads at the range's ends, so that they don't wait for each other.

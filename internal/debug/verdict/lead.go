@@ -10,13 +10,13 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// leadTries is how many of the newest whole ranges are searched for a lead.
-const leadTries = 8
+// leadTries is how many of the newest whole ranges are searched for a lead, in logs with at most leadGaps gaps.
+const leadTries, leadGaps = 8, 500
 
 // seekLead looks for a split in the whole ranges between what is missing, newest first.
 // It is a service to someone who has been refused, so whatever fails only leaves them without.
 func (in *inquiry) seekLead(r *refusal) {
-	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired {
+	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired || riddled(in.extent.Room, in.extent.replicas) {
 		return
 	}
 	type obstacle struct {

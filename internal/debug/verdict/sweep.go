@@ -193,7 +193,7 @@ func (r *sweptRoom) survey(head source.Head, cacheBytes int) error {
 			}
 		}
 	}
-	r.cacheBytes = cacheBytes
+	r.cacheBytes, r.sweeps = cacheBytes, true
 	return r.measure(head)
 }
 

@@ -63,7 +63,8 @@ type inquiry struct {
 	src        source.Source
 	replayer   *replay.Replayer
 	origins    *history.Origins
-	cacheBytes int // for records
+	cacheBytes int  // for records
+	sweeps     bool // it goes on past what is missing
 
 	book   *marks.Book
 	trust  uint64 // the book's states hold under this reducer up to this many events
