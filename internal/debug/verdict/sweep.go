@@ -177,6 +177,9 @@ func (r *sweptRoom) forest() (*lineage.Forest, error) {
 		if err == nil {
 			err = r.survey(head, lightCacheBytes)
 		}
+		if err == nil && len(r.book.Anchors) == 0 { // the book was discarded, so the pass rests on other logs too
+			r.extent, err = nil, marks.ErrUnusable
+		}
 		if err != nil {
 			return nil, err
 		}
