@@ -141,7 +141,7 @@ The wipe between two acknowledgements had only been suspected, and the spin was 
 
 ### What they found in the fixes
 
-The fixes were written by other models, and fresh schedules ran as each landed. The plain ones were worth running again too: they found five of these.
+The fixes were written by other models, and fresh schedules ran as each landed. The plain ones were worth running again too: only they found four of these.
 
 | What was wrong | Seeds | State |
 | --- | --- | --- |
