@@ -163,6 +163,7 @@ The fixes were written by other models, and fresh schedules ran as each landed. 
 | 3,000 aimed (`-first 10001`) | 18 | After "recorder: vouch for a dead recorder's runs until their logs can't go on here". 15 were the old sweeper's `drift`, and three the checker's mistakes. |
 | 1,000 aimed (`-first 1`), 1,500 plain (`-first 7020001`) | 4, 2 | "verdict: replace the core with lineages, one pass and a judge" |
 | 2,200 aimed (`-first 20001`), at 0.68 CPU-seconds each | 1 | The same, with a sweeper that starts again when it discards its book |
+| 1,000 aimed (`-first 30001`) | 0 | "verdict: sweep a room afresh when its book is discarded in mid-visit" |
 
 The new checkers were wrong four times, and were corrected by their author:
 
