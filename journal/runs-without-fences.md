@@ -56,7 +56,17 @@ Claiming first stayed, for a log that one recorder closes and opens again.
 
 By number they fork the log where they differ. Counted runs never overlap, so they need evidence. "The old run's last record is later than the new one's opening" compares two
 clocks, and would call clean moves forks. Instead a node says, in its acknowledgement, that a later run has records. A record that the host gives after that is proof with no clock.
-It misses an old writer that gives just one more batch, and then closes: that log reads as one run after the other.
+
+That missed an old writer that gives just one more batch, or any number during a cut, and then closes. The log read as one run after the other, which is right if the second
+begins with a restore, and otherwise invites a false `drift`. So the node also says for how long it has had those records, and the recorder knows how long ago it was given its last.
+Two lengths of time need no common clock. It costs a reading of the monotonic clock in each counted `Append`. Comparing with the second run's epoch would have been free, but a standby opens
+its log long before it writes. Still missed: a writer that is killed before it is told, and a node that restarts in between, which counts from its start.
+
+## Following a log of several runs
+
+The sweeper's cheap call checked only that the newest run was the same, so a late tail on an older one went unseen, in all four ways that `TestFollowNoticesALateTail` tries.
+Sending every such log the slow way would have hit nearly all logs after the first deploy. Instead `Log.Epoch` digests how far each older run reaches and where it lies, and a node works out
+the same digest from its own runs. A log of one run still costs one comparison.
 
 ## Whose clock?
 

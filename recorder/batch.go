@@ -43,7 +43,7 @@ type receipt struct {
 	bytes     int         // the memory that its run takes
 	repeat    bool        // the position was only compared
 	restore   history.Pos // the first among its records, if any
-	succeeded bool        // as in uplink.Outcome
+	succeeded time.Time   // as in uplink.Outcome
 }
 
 var (

@@ -37,9 +37,10 @@ type Log struct {
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	queue     *spool.Queue // removed once the pump has finished with the log
-	passed    uint64       // as wordPassed
-	succeeded bool         // a later run is known to have records
+	queue     *spool.Queue  // removed once the pump has finished with the log
+	passed    uint64        // as wordPassed
+	given     time.Duration // when it was given its last counted record, after writer.began
+	succeeded bool          // a later run is known to have records
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -194,7 +195,7 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 		return errMixed
 	}
 	if counted {
-		number, l.rivalled = l.last+1, l.succeeded
+		number, l.rivalled, l.given = l.last+1, l.succeeded, time.Since(l.writer.began)
 	}
 	err := flaw
 	if err == nil {

@@ -227,7 +227,7 @@ func (c *model) declare(request protocol.DeclareRequest) (reply protocol.Declare
 		l := c.logs[d.Log]
 		l.claim(d.Claim)
 		run := l.runs[d.Claim.Epoch]
-		c.require(!d.Claim.Closed || len(run.spans) == 0 || d.Claim.End >= run.tip().Pos, "%v closed at %d, but goes on", d.Log, d.Claim.End)
+		c.require(!d.Claim.Closed || d.Claim.End == run.Claim.End && (len(run.spans) == 0 || d.Claim.End >= run.tip().Pos), "%v closed at %d, but goes on", d.Log, d.Claim.End)
 	}
 	return protocol.DeclareReply{Logs: make([]protocol.Outcome, len(request.Logs))}
 }

@@ -165,9 +165,9 @@ func (p *pump) land(r receipt, outcome uplink.Outcome) {
 
 func (p *pump) acknowledge(r receipt) {
 	w, l := r.writer, r.writer.log
-	if r.succeeded {
+	if !r.succeeded.IsZero() {
 		l.mu.Lock()
-		l.succeeded = true
+		l.succeeded, l.rivalled = true, l.rivalled || (l.given > 0 && r.succeeded.Sub(l.writer.began) < l.given)
 		l.mu.Unlock()
 	}
 	if w.restored == 0 && w.after > 0 { // a log's first run stays where it is

@@ -196,19 +196,28 @@ func (r *rig) leaveUnacknowledgedTail(room string, saved, sent int) {
 }
 
 func TestAnUnacknowledgedTailThatDiffersForksTheLogAndBothAreKept(t *testing.T) {
-	withCluster(t, 3, func(r *rig) {
-		r.leaveUnacknowledgedTail("r", 10, 15)
-		r.record("r", 11, 20, "y")
-		r.heal()
-		r.awaitWhole()
-		r.expect("r", "x1-10 chain11-15 y16-20 closed")
+	for last, want := range map[int]string{20: "x1-10 chain11-15 y16-20 closed", 12: "x1-10 chain11-12 x13-15 silent"} {
+		withCluster(t, 3, func(r *rig) {
+			r.leaveUnacknowledgedTail("r", 10, 15)
+			r.record("r", 11, last, "y")
+			r.heal()
+			r.awaitWhole()
+			time.Sleep(protocol.MaxLag)
+			r.expect("r", want)
 
-		for i, want := range []int{15, 10} {
-			kept := 0
-			Check(r.reader.EachRecord(r.soon(), logA, Must(r.reader.Logs(r.soon(), "r"))[0].Runs[i], func(*history.Record) error { kept++; return nil }))
-			Equal(r.T, "a run's records", kept, want)
-		}
-	})
+			var kept, sent []string
+			for i, run := range Must(r.reader.Logs(r.soon(), "r"))[0].Runs {
+				Check(r.reader.EachRecord(r.soon(), logA, run, func(record *history.Record) error {
+					kept = append(kept, fmt.Sprint(record.Pos, string(record.Payload)))
+					return nil
+				}))
+				for pos := []int{1, 11}[i]; pos <= []int{15, last}[i]; pos++ {
+					sent = append(sent, fmt.Sprint(pos, []string{`"x"`, `"y"`}[i]))
+				}
+			}
+			Equal(r.T, "the runs' records", kept, sent)
+		})
+	}
 }
 
 func TestANewRunBuildsOnlyOnRecordsThatTwoNodesHold(t *testing.T) {

@@ -59,17 +59,18 @@ func (c *copier) close() (err error) {
 }
 
 // fetch is for a log that is being opened, which waits for no turn.
-func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.None, error) {
-	defer n.wear.note()
-	parts, err := n.copier.stillLacking(request.Parts)
-	if err != nil {
-		return protocol.None{}, err
-	}
-	gone, err := n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
-	if err == nil && len(gone) > 0 {
-		err = errGone(request.From, gone)
-	}
-	return protocol.None{}, err
+func (n *Node) fetch(ctx context.Context, _ *wire.Session, request protocol.FetchRequest) (protocol.Incarnations, error) {
+	return n.acknowledge(func() error {
+		parts, err := n.copier.stillLacking(request.Parts)
+		if err != nil {
+			return err
+		}
+		gone, err := n.copier.copy(ctx, n.cluster.Wire().Peer(request.From), parts, true)
+		if err == nil && len(gone) > 0 {
+			err = errGone(request.From, gone)
+		}
+		return err
+	})
 }
 
 func errGone(peer string, gone []protocol.Part) error {

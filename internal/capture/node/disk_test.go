@@ -177,3 +177,31 @@ func TestANodeStartsOnAFullDiskAndServesWhatItHas(t *testing.T) {
 		})
 	}
 }
+
+// The index has the only copies of the claims, and the write-ahead log those of the newest records.
+func TestReadErrorsThatPassOnAllNodesLoseNothing(t *testing.T) {
+	for _, folder := range []string{"index", "wal", "blocks"} {
+		withCluster(t, 3, func(r *rig) {
+			r.recordOldAndNew()
+			r.kill(r.names()...)
+			r.heal()
+			for _, name := range r.names() {
+				over := time.Now().Add(3 * time.Second)
+				r.hosts[name].wrap = func(fs vfs.FS) vfs.FS {
+					return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+						if reads := op.Kind == errorfs.OpFileReadAt || op.Kind == errorfs.OpFileRead; reads && strings.Contains(op.Path, folder) && time.Now().Before(over) {
+							return syscall.EIO
+						}
+						return nil
+					}))
+				}
+				r.start(name)
+			}
+			for _, name := range r.names() {
+				r.reopenIfAsked(name)
+			}
+			r.awaitWhole()
+			r.expect("r", "x1-3000 y3001-3010 closed")
+		})
+	}
+}

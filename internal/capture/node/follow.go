@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -41,29 +42,30 @@ func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMem
 		return err
 	}
 	type end struct {
+		epoch uint64
 		pos   history.Pos
 		chain history.ChainHash
 	}
 	ends, wants, wanted := make([]end, 0, 8), make([]store.Want, 0, 8), make([]int, 0, 8) // wanted has each want's log
 	for i, mark := range request.Logs {
 		run := &room.Logs[i].Runs[len(room.Logs[i].Runs)-1]
-		if ends = append(ends, end{}); room.Logs[i].Replica != mark.Replica || run.Epoch != mark.Epoch {
+		if ends = append(ends, end{epoch: run.Epoch}); !n.continues(request.Room, room.Logs[i:i+1], mark) {
 			return nil
 		}
 		if len(run.Extents) == 0 {
 			continue
 		}
 		last := &run.Extents[len(run.Extents)-1]
-		if ends[i] = (end{last.To, last.Chain}); min(last.To, mark.To) < mark.From {
+		if ends[i] = (end{run.Epoch, last.To, last.Chain}); min(last.To, mark.To) < mark.From {
 			continue
 		}
 		if last.From > mark.From || mark.To-mark.From >= source.MaxSequel {
 			return nil
 		}
-		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: mark.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, i)
+		wants, wanted = append(wants, store.Want{Replica: mark.Replica, Epoch: run.Epoch, From: mark.From, To: min(last.To, mark.To)}), append(wanted, i)
 	}
 	for _, e := range ends {
-		reply.End(e.pos, e.chain)
+		reply.End(e.epoch, e.pos, e.chain)
 	}
 	if len(wants) == 0 {
 		reply.Finish()
@@ -78,4 +80,13 @@ func (n *Node) followRoom(request *protocol.FollowRequest, memory *store.RoomMem
 		}
 		reply.Finish(encoded...)
 	})
+}
+
+// continues reports whether a log has only grown since its follower last saw it.
+func (n *Node) continues(room string, log []store.Log, mark protocol.Bookmark) bool {
+	if runs := log[0].Runs; log[0].Replica != mark.Replica || len(runs) == 1 {
+		return log[0].Replica == mark.Replica && runs[0].Epoch == mark.Epoch
+	}
+	held, err := n.describeRoom(room, store.Room{Logs: log}, nil)
+	return err == nil && succession.Continues(held.Logs[0], mark.Epoch)
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 func TestFollowGivesWhatReadDoesWhicheverNodeIsFaulty(t *testing.T) {
@@ -66,4 +67,45 @@ func TestAMarkIsAbsentOnlyIfItsHomesSaySo(t *testing.T) {
 			t.Errorf("with two: %v", err)
 		}
 	})
+}
+
+func TestFollowNoticesALateTail(t *testing.T) {
+	closing := func(rec *recorder.Recorder) { Check(Must(rec.Log("r", "a")).Close()) }
+	for name, c := range map[string]struct {
+		write func(rec *recorder.Recorder, from, to int, letter string)
+		next  int // the second run's first position
+		end   func(*recorder.Recorder)
+	}{
+		"moves the next run":     {func(rec *recorder.Recorder, from, to int, letter string) { count(rec, false, to-from+1, letter) }, 12, closing},
+		"moves it and goes on":   {func(rec *recorder.Recorder, from, to int, letter string) { count(rec, false, to-from+1, letter) }, 12, func(*recorder.Recorder) {}},
+		"fills a gap":            {func(rec *recorder.Recorder, from, to int, letter string) { give(rec, "r", from, to, letter) }, 16, closing},
+		"differs from the other": {func(rec *recorder.Recorder, from, to int, letter string) { give(rec, "r", from, to, letter) }, 11, closing},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			old, next := r.recorder("old"), r.recorder("next")
+			c.write(old, 1, 10, "x")
+			r.flush(old)
+			r.cut("old", "*")
+			c.write(old, 11, 15, "x")
+			c.end(old)
+			c.write(next, c.next, 30, "y")
+			r.flush(next)
+			known := Must(r.reader.Head(r.soon(), "r")).Logs[0]
+			sequel := func() []source.Sequel {
+				return []source.Sequel{{Replica: "a", Epoch: known.Epoch, From: known.End + 1}}
+			}
+
+			c.write(next, 31, 40, "y")
+			r.flush(next)
+			grown := sequel()
+			Must(r.reader.Follow(r.soon(), "r", grown))() // the cheap way
+			Equal(t, name+": records that only follow", len(grown[0].Records), 10)
+
+			r.heal()
+			r.flush(old)
+			if _, err := source.Follow(r.soon(), r.reader, "r", sequel()); !errors.Is(err, source.ErrNotPlain) {
+				t.Errorf("a tail that %s: got %v", name, err)
+			}
+		})
+	}
 }

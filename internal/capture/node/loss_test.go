@@ -11,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/protocol"
 )
 
 // wipe brings a node back on a new machine.
@@ -197,4 +198,31 @@ func TestRetentionIsRaisedWhileANodeIsCutOff(t *testing.T) {
 			r.expect("r", "expired1-40 closed")
 		})
 	}
+}
+
+func TestTheCopyOfATailDoesNotCountAHolderThatIsWipedMeanwhile(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.leaveUnacknowledgedTail("r", 10, 15)
+		time.Sleep(20 * time.Second) // the connections that held records up are gone
+		r.cut("reader", "n2")
+		second := r.hosts["n1"]
+		second.stalled.Store(true)
+		defer second.stalled.Store(false)
+		r.mend("n0", "n1")
+		r.awaitReady("n0")
+		opened := make(chan protocol.Opened, 1)
+		go func() {
+			opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
+			opened <- Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
+		}()
+		time.Sleep(8 * time.Second) // the second has the tail in hand
+		r.kill("n0")
+		r.mend("n0", "n2")
+		r.wipe("n0")
+		r.awaitReady("n0")
+		second.stalled.Store(false)
+		if o := <-opened; o.Outcome.Done() && int(o.Tail.Pos) > max(r.holds("n0", "r"), r.holds("n2", "r")) {
+			r.Errorf("the run goes on from %d, which is on one node", o.Tail.Pos)
+		}
+	})
 }

@@ -126,7 +126,7 @@ func TestExpiredIsNotLost(t *testing.T) {
 		r.heal()
 		r.awaitWhole()
 		time.Sleep(retention * 3 / 2)
-		r.record("r", 46, 50, "y")
+		r.record("r", 41, 50, "y") // what has expired can't be compared, and is not saved again
 		r.expect("r", "expired1-45 y46-50 closed")
 		for _, name := range r.names() {
 			r.kill(name)

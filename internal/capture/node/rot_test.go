@@ -93,6 +93,7 @@ func TestALogGoesOnBeforeRotInRecordsThatWereNeverSaved(t *testing.T) {
 		Must(r.reader.Seal(r.soon(), opening.Log))
 		log := Must(r.reader.Logs(r.soon(), "r"))[0].Describe(true, nil) // from every node, since only n0 knows of the damage
 		Equal(r.T, "the log", fmt.Sprintln(log.Missing, tails[log.Tail]), "[replica \"a\" lacks positions 11-15 (chain)] sealed\n")
+		r.expectOneOf("r", "x1-10 chain11-15 sealed", "x1-10 gap11-15 sealed") // and any two of them miss the records
 	})
 	withCluster(t, 3, func(r *rig) { // saved records keep their places
 		first := r.recorder("first")

@@ -391,3 +391,26 @@ func (r *rig) healAllBut(party string) {
 	close(r.mended)
 	r.mended = make(chan struct{})
 }
+
+func TestAnOldWriterThatGivesOneMoreBatchAndClosesForksTheLog(t *testing.T) {
+	for _, idle := range []time.Duration{time.Second, 3 * time.Minute} { // the nodes have let the room out of memory by then
+		for _, cutOff := range []bool{false, true} {
+			withCluster(t, 3, func(r *rig) {
+				first, second := r.recorder("first"), r.recorder("second")
+				count(first, false, 2, "x")
+				r.flush(first)
+				count(second, false, 2, "y")
+				Check(second.Close(r.soon()))
+				if time.Sleep(idle); cutOff {
+					r.cut("first", "*")
+					time.AfterFunc(5*time.Second, r.heal)
+				}
+				count(first, false, 2, "x")
+				if err := first.Close(r.soon()); !errors.Is(err, recorder.ErrFenced) {
+					r.Errorf("the first writer was told %v", err)
+				}
+				r.expect("r", "x1-2 chain3-4 y5-6 closed")
+			})
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte
 	reply := protocol.AppendReply{Map: n.view.Map().Version, Incarnations: incarnations}
 	for _, r := range refusals {
 		if errors.Is(r.Err, store.ErrSucceeded) {
-			reply.Succeeded = append(reply.Succeeded, r.Index)
+			reply.Succeeded = append(reply.Succeeded, protocol.Succession{Span: r.Index, For: r.For})
 		} else {
 			reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Detail: r.Err.Error()})
 		}

@@ -28,6 +28,50 @@ func (r *rig) openAsTheDead() {
 	Equal(r.T, "the outcome", Must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), request)).Logs[0].Outcome, protocol.Outcome{})
 }
 
+func TestALateOpenIsRefused(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		late := protocol.OpenRequest{Session: protocol.Session{9}, Logs: []protocol.Opening{{Log: logA, Epoch: r.newestEpoch() - 1, Tag: 1}}}
+		Equal(r.T, "the outcome", Must(protocol.Open.Call(r.soon(), r.reader.Wire().Peer("n0"), late)).Logs[0].Outcome, protocol.Outcome{Later: r.newestEpoch()})
+		r.expect("r", "x1-10 closed")
+	})
+}
+
+func TestRecordsThatReachedOneNodeSurviveAClaimThatNeverWrote(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.cut("recorder", "n1", "n2")
+		give(rec, "r", 11, 15, "x")
+		time.Sleep(time.Second)
+		r.openAsTheDead()
+		r.heal()
+		r.save(rec, "r", 16, 20, "x")
+		Check(rec.Close(r.soon()))
+		r.expect("r", "x1-20 silent") // the dead one may have accepted records
+		Must(r.reader.Seal(r.soon(), logA))
+		r.expect("r", "x1-20 sealed")
+	})
+}
+
+func TestAWriterThatHasBeenTakenOverSavesAllAndHidesNothing(t *testing.T) {
+	for want, takeOver := range map[string]func(*rig, *recorder.Recorder){
+		"x1-10 gap11-12 x13-20 live":   func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 10, "y") },
+		"x1-10 gap11-12 x13-20 closed": func(r *rig, second *recorder.Recorder) { give(second, "r", 11, 10, "y"); Check(second.Close(r.soon())) },
+		"x1-10 y11-12 x13-20 silent":   func(r *rig, second *recorder.Recorder) { r.save(second, "r", 11, 12, "y"); crash(second) },
+	} {
+		withCluster(t, 3, func(r *rig) {
+			first := r.recorder("first")
+			r.save(first, "r", 1, 10, "x")
+			takeOver(r, r.recorder("second"))
+			give(first, "r", 13, 20, "x")
+			Check(first.Close(r.soon()))
+			time.Sleep(2 * protocol.MaxLag)
+			r.expect("r", want)
+		})
+	}
+}
+
 func TestAClaimThatNeverWroteCostsALiveWriterNoRecord(t *testing.T) {
 	for _, last := range []int{10, 20, 20000} { // only a close, a batch, a stream
 		withCluster(t, 3, func(r *rig) {

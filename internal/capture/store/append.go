@@ -14,6 +14,8 @@ import (
 type Refusal struct {
 	Index int
 	Err   error // ErrConflict, or the warning ErrSucceeded
+	// For is how long, at least, that warning has been true.
+	For time.Duration
 }
 
 // Append stores a pack, and returns once all its runs but the refused are
@@ -91,18 +93,18 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 		refusal, err := s.acceptInRoom(&runs[i], in.logs[i], pin, replayed)
 		if err != nil {
 			return nil, nil, err
-		} else if refusal != nil {
-			refused = append(refused, Refusal{Index: i, Err: refusal})
+		} else if refusal.Index = i; refusal.Err != nil {
+			refused = append(refused, refusal)
 		}
 	}
 	return refused, nil, nil
 }
 
 // acceptInRoom is the long way, for a run that doesn't simply continue a tip.
-func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) (refusal, err error) {
+func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) (Refusal, error) {
 	r, err := s.lock(arrived.Room)
 	if err != nil {
-		return nil, err
+		return Refusal{}, err
 	}
 	defer r.mu.Unlock()
 	last, refusal := s.take(r, arrived, pin)
@@ -111,10 +113,11 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 	} else if last == nil && replayed {
 		s.notePassed(r, arrived, log)
 	}
-	if s.checkTips(r); refusal == nil && r.succeeded(arrived.Replica, arrived.Epoch) {
-		return ErrSucceeded, nil
+	s.checkTips(r)
+	if later := r.successor(arrived.Replica, arrived.Epoch); refusal == nil && later != nil {
+		return Refusal{Err: ErrSucceeded, For: s.uptime() - later.heldBy}, nil
 	}
-	return refusal, nil
+	return Refusal{Err: refusal}, nil
 }
 
 // take adds what is new in a decoded run to a locked room, or fails with ErrConflict.
@@ -127,7 +130,9 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ err
 	if run.held.contradicts(&whole, arrived.Chains) {
 		return nil, ErrConflict
 	}
-	if held := run.held.last(); held != nil && whole.after() > held.To {
+	if held := run.held.last(); held == nil {
+		run.heldBy = s.uptime()
+	} else if whole.after() > held.To {
 		s.holes.Add(1)
 	}
 	var buffer [2]Stretch

@@ -24,7 +24,9 @@ const mostDowntime = 16
 const mostLost = 64
 
 // Now returns the time by the clock of Block.Arrived.
-func (s *Store) Now() time.Time { return s.clock.steady.Add(time.Since(s.clock.began)) }
+func (s *Store) Now() time.Time { return s.clock.steady.Add(s.uptime()) }
+
+func (s *Store) uptime() time.Duration { return time.Since(s.clock.began) }
 
 // startClock goes on from the last reading in the index: this clock's, and the wall clock's.
 func (s *Store) startClock() error {

@@ -86,6 +86,10 @@ func (s *Store) indexFailed(err error) {
 		s.condemnIndex(err)
 	}
 	_ = s.fail(err)
+	// Only the loader of tables' statistics gets this far so often. It would retry at once and for ever, and holds no lock.
+	if !errors.Is(err, ErrFailed) && s.indexFailures.Add(1) > 8 {
+		_ = indexFS{s.options.FS, s}.park()
+	}
 }
 
 // splitTables ends a table where the kind of key changes. Saving a few rooms would

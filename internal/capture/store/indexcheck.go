@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
 )
 
@@ -93,4 +95,17 @@ func (s *Store) readManifest(path string) (sound int, err error) {
 			return sound, err
 		}
 	}
+}
+
+// readIndexFiles tells a bad sector in a closed index from a failure that has passed.
+func (s *Store) readIndexFiles() error {
+	names, err := s.patient.List(s.path(indexDir))
+	for i := 0; i < len(names) && err == nil; i++ {
+		var file disk.File
+		if file, err = s.patient.Open(s.patient.PathJoin(s.path(indexDir), names[i])); err == nil {
+			_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
+			_ = file.Close() // it was only read
+		}
+	}
+	return err
 }

@@ -101,7 +101,7 @@ func (x indexFS) Open(name string, options ...vfs.OpenOption) (disk.File, error)
 	return file, nil
 }
 
-// checkRead takes what the disk can't read for rot.
+// checkRead casts doubt on an index that the disk can't read.
 func (x indexFS) checkRead(err error) error {
 	if !disk.Unreadable(err) {
 		return err

@@ -105,6 +105,9 @@ func (s *Store) enterBlock(r *room, b shelved, older *olderEntries) {
 			older.add(id) // so that it gets no note: a replay would meet it before what it contradicts
 			continue
 		}
+		if run.held.last() == nil {
+			run.heldBy = s.uptime()
+		}
 		var buffer [2]Stretch
 		for _, part := range run.filed.lacks(buffer[:0], span.First, span.Last) {
 			if e, last := entryOf(span, part, b.at), run.filed.last(); last == nil || part.From > last.To {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,8 +26,14 @@ const (
 	importEntry = 3 // the locations of imported blocks
 )
 
-// condemnedFile, while it exists, says that the index is to be built again.
-const condemnedFile = "index-is-damaged"
+const (
+	// condemnedFile, while it exists, says that the index is to be built again.
+	condemnedFile = "index-is-damaged"
+	// doubtedFile says so only if it still can't be read. Its claims may be the last copies.
+	doubtedFile = "index-is-unreadable"
+	// hiccup is how long a start waits in all for reads that fail.
+	hiccup = 8 * time.Second
+)
 
 func open(options Options) (_ *Store, err error) {
 	s := &Store{
@@ -53,6 +60,9 @@ func open(options Options) (_ *Store, err error) {
 			return nil, err
 		}
 	}
+	s.patient.FS = options.FS
+	s.patient.WaitAtMost(hiccup)
+	defer s.patient.WaitAtMost(0)
 	if err := s.discardCondemned(); err != nil {
 		return nil, err
 	}
@@ -60,7 +70,7 @@ func open(options Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.opened.Store(true)
-	if s.shelf, err = openShelf(options.FS, s.path(blockDir), s.index); err != nil {
+	if s.shelf, err = openShelf(&s.patient, s.path(blockDir), s.index); err != nil {
 		return nil, err
 	}
 	s.SetRetention(options.Retention)
@@ -85,16 +95,22 @@ func (s *Store) fatal() error {
 
 // condemnIndex fails the store, and has its next start build the index again from the blocks.
 func (s *Store) condemnIndex(cause error) {
-	_ = s.fail(fmt.Errorf("%w: %w", ErrIndex, cause))
-	if file, err := disk.Create(s.options.FS, s.path(condemnedFile)); err == nil {
+	verdict := condemnedFile
+	// Pebble may call a table corrupt for no other reason than an earlier failed read.
+	if first := s.fail(fmt.Errorf("%w: %w", ErrIndex, cause)); disk.Unreadable(cause) || disk.Unreadable(first) {
+		verdict = doubtedFile
+	}
+	if file, err := disk.Create(s.options.FS, s.path(verdict)); err == nil {
 		_ = file.Close() // if it can't be made, the damage will be found again
 	}
 }
 
 func (s *Store) discardCondemned() error {
 	fs := s.options.FS
-	if _, err := fs.Stat(s.path(condemnedFile)); err != nil {
-		return nil //nolint:nilerr // it isn't condemned, as far as can be told
+	exists := func(name string) bool { _, err := fs.Stat(s.path(name)); return err == nil }
+	if doubted := exists(doubtedFile); !exists(condemnedFile) && (!doubted || !disk.Unreadable(s.readIndexFiles())) {
+		_ = fs.RemoveAll(s.path(doubtedFile)) // or the next start reads them again
+		return nil
 	}
 	s.options.Logger.Warn("building the index again; claims must come from other nodes")
 	if err := fs.RemoveAll(s.path(indexDir)); err != nil {
@@ -103,7 +119,7 @@ func (s *Store) discardCondemned() error {
 	if err := disk.MakeDir(fs, s.path(indexDir)); err != nil {
 		return err
 	}
-	return errors.Join(fs.Remove(s.path(condemnedFile)), disk.SyncDir(fs, s.options.Dir))
+	return errors.Join(fs.RemoveAll(s.path(condemnedFile)), fs.RemoveAll(s.path(doubtedFile)), disk.SyncDir(fs, s.options.Dir))
 }
 
 // completeIndex replays the journal. An index that has no version yet is completed from whatever blocks there are.
@@ -154,7 +170,7 @@ func (s *Store) replay() error {
 	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
 	copies := sync.Pool{New: func() any { return new([]byte) }}
 	var lost uint64
-	s.wal, lost, err = wal.Open(s.options.FS, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
+	s.wal, lost, err = wal.Open(&s.patient, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
 		switch kind {
 		case packEntry:
 			packed := copies.Get().(*[]byte)

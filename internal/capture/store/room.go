@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -67,6 +68,7 @@ type run struct {
 	unsaved int     // how many of those only the journal has
 	// checkpointed is the last checkpoint in any block, which spares most searches for one.
 	checkpointed history.Pos
+	heldBy       time.Duration // an uptime by which it had records, if it has any
 }
 
 func (r *run) compare(replica string, epoch uint64) int {
@@ -119,6 +121,9 @@ func (s *Store) lock(name string) (*room, error) {
 		if r.runs, err = s.index.runs(name); err != nil {
 			r.mu.Unlock()
 			return nil, err
+		}
+		for i := range r.runs { // a room is evicted only once it has been idle
+			r.runs[i].heldBy = max(s.uptime()-evictEvery, 0)
 		}
 		r.loaded = true
 	}
@@ -173,14 +178,14 @@ func (r *room) run(replica string, epoch uint64) *run {
 	return &r.runs[i]
 }
 
-// succeeded reports whether a later run of the log has records.
-func (r *room) succeeded(replica string, epoch uint64) bool {
+// successor returns a later run of the log that has records, or nil.
+func (r *room) successor(replica string, epoch uint64) *run {
 	for i, _ := r.find(replica, epoch); i < len(r.runs) && r.runs[i].replica == replica; i++ {
 		if r.runs[i].epoch > epoch && r.runs[i].held.last() != nil {
-			return true
+			return &r.runs[i]
 		}
 	}
-	return false
+	return nil
 }
 
 // Room returns what is held of a room, at a cost that doesn't grow with its history.

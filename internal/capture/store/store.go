@@ -55,7 +55,7 @@ var (
 	ErrConflict  = errors.New("the records contradict those held")
 	ErrFull      = errors.New("the disk is full")
 	ErrFailed    = errors.New("the store takes no more writes")
-	// ErrIndex is a failure that opening the store again mends: it builds a new index from the blocks.
+	// ErrIndex is a failure that opening the store again mends: if need be it builds a new index from the blocks.
 	ErrIndex  = errors.New("the index is damaged")
 	ErrClosed = errors.New("the store is closed")
 )
@@ -73,6 +73,7 @@ const (
 type Store struct {
 	clock      clock
 	options    Options
+	patient    disk.Patient // options.FS, and patient only while the store opens
 	wal        *wal.Log
 	index      index
 	shelf      *shelf
@@ -113,7 +114,7 @@ type Store struct {
 	shut    context.CancelFunc
 	calls   sync.WaitGroup
 
-	records, holes, blocks, damagedBlocks, flushedDamage atomic.Int64
+	records, holes, blocks, damagedBlocks, flushedDamage, indexFailures atomic.Int64
 }
 
 // Open recovers a store, or creates one.
@@ -130,7 +131,8 @@ func Open(options Options) (*Store, error) {
 		options.MergeClaims = func(_, update []byte) []byte { return update }
 	}
 	s, err := open(options)
-	if errors.Is(err, ErrIndex) { // it is condemned by now, and so will be rebuilt
+	// The index is doubted or condemned by now, and so will be read through or rebuilt.
+	for tries := 0; errors.Is(err, ErrIndex) && tries < 2; tries++ {
 		s, err = open(options)
 	}
 	if err != nil {

@@ -169,10 +169,10 @@ func TestRunsAndConflicts(t *testing.T) {
 	l, other := packtest.NewLog("r", "a", 1, 100), packtest.NewLog("r", "a", 2, 100)
 	put(t, s, l.Run(1, 1, 50))
 	refused := Must(s.Append(t.Context(), packtest.Pack(other.Run(1, 51, 60), other.Run(1, 40, 60), l.Run(1, 51, 55))))
-	Equal(t, "conflicts", refused, []Refusal{{0, ErrConflict}, {1, ErrConflict}})
+	Equal(t, "conflicts", refused, []Refusal{{Index: 0, Err: ErrConflict}, {Index: 1, Err: ErrConflict}})
 	Check(s.Claim([]Claim{{idOf(l, 2), []byte("second")}}))
 	refused = Must(s.Append(t.Context(), packtest.Pack(other.Run(2, 1, 100), l.Run(1, 56, 60))))
-	Equal(t, "warnings", refused, []Refusal{{1, ErrSucceeded}})
+	Equal(t, "warnings", timeless(refused), []Refusal{{Index: 1, Err: ErrSucceeded}})
 	wantWhole(t, s, other, 2)
 	Equal(t, "the earlier run's first lack", slices.Index(readable(t, s, l, 1)[1:], false), 60)
 
@@ -194,7 +194,7 @@ func TestDeclaredGapsCannotBeFilled(t *testing.T) {
 	put(t, s, pack.FromSpan("r", &span), l.Run(1, 1, 70))
 	Equal(t, "gap", holdingOf(s, l, 1).Extents[1].Gap, uint64(30))
 	Equal(t, "checkpoint across the gap", Must(s.Checkpoint(idOf(l, 1), 105)), l.After[64])
-	Equal(t, "filling", Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{0, ErrConflict}})
+	Equal(t, "filling", Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 80, 90)))), []Refusal{{Index: 0, Err: ErrConflict}})
 	put(t, s, l.Run(1, 150, 160))
 	Equal(t, "checkpoint across a hole", Must(s.Checkpoint(idOf(l, 1), 155)), history.Checkpoint{})
 }
@@ -365,4 +365,11 @@ func TestManyRunsSurviveAReopening(t *testing.T) {
 		s = openOn(t, fs)
 		Equal(t, "room", Must(s.Room("r")), before)
 	}
+}
+
+func timeless(refused []Refusal) []Refusal {
+	for i := range refused {
+		refused[i].For = 0
+	}
+	return refused
 }

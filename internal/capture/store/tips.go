@@ -135,7 +135,7 @@ func (s *Store) checkTips(r *room) {
 // endsWith reports whether a piece holds the last record of a log's latest run.
 func (r *room) endsWith(p *piece) bool {
 	i, found := r.find(p.replica, p.epoch)
-	if r.gone || !found || r.succeeded(p.replica, p.epoch) {
+	if r.gone || !found || r.successor(p.replica, p.epoch) != nil {
 		return false
 	}
 	last := r.runs[i].held.last()

@@ -36,11 +36,11 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 	}{
 		"none":      {func(*testing.T, *Store) {}, nil, []Stretch{{1, 20}}},
 		"claim":     {func(_ *testing.T, s *Store) { Check(s.Claim([]Claim{{idOf(l, 2), []byte("x")}})) }, nil, []Stretch{{1, 20}}},
-		"successor": {func(t *testing.T, s *Store) { put(t, s, fork.Run(2, 11, 12)) }, []Refusal{{0, ErrSucceeded}}, []Stretch{{1, 20}}},
+		"successor": {func(t *testing.T, s *Store) { put(t, s, fork.Run(2, 11, 12)) }, []Refusal{{Index: 0, Err: ErrSucceeded}}, []Stretch{{1, 20}}},
 		"later run": {func(t *testing.T, s *Store) { put(t, s, l.Run(1, 31, 40)) }, nil, []Stretch{{1, 20}, {31, 40}}},
 		"import":    {func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, l.Run(1, 11, 30)))) }, nil, []Stretch{{1, 30}}},
 		"import of a fork": {
-			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{0, ErrConflict}}, []Stretch{{1, 10}, {15, 30}},
+			func(t *testing.T, s *Store) { Check(s.Import(blocksOf(t, fork.Run(1, 15, 30)))) }, []Refusal{{Index: 0, Err: ErrConflict}}, []Stretch{{1, 10}, {15, 30}},
 		},
 		"expiry": {func(_ *testing.T, s *Store) { Check(s.Expire(l.Room, Floors{idOf(l, 1): {l.After[15]}})) }, nil, []Stretch{{16, 20}}},
 		"drop":   {func(_ *testing.T, s *Store) { Must(s.Drop("r", false, func(Room) bool { return true })) }, nil, []Stretch{{11, 20}}},
@@ -57,7 +57,7 @@ func TestATipHeedsEveryChangeToItsRoom(t *testing.T) {
 					}
 					Equal(t, "has a tip", hasTip(s, l), true)
 					c.change(t, s)
-					Equal(t, "refused", Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 11, 20)))), c.refused)
+					Equal(t, "refused", timeless(Must(s.Append(t.Context(), packtest.Pack(l.Run(1, 11, 20))))), c.refused)
 					for range 2 {
 						var held []Stretch
 						for _, e := range holdingOf(s, l, 1).Extents {

@@ -23,7 +23,7 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 	needed := len(homes) - m.SaveCount() + 1
 	// The first homes are the likeliest to lack nothing. A slow one is waited for only if the others won't do.
 	queue := slices.Clip(homes)
-	answers := make([]protocol.Followed, 0, 4)
+	answers, runs := make([]protocol.Followed, 0, 4), make([]uint64, len(sequels))
 	for turn := 0; len(answers) < needed; turn++ {
 		if turn == len(queue) {
 			return nil, source.ErrNotPlain
@@ -43,14 +43,16 @@ func (c *Client) Follow(ctx context.Context, room string, sequels []source.Seque
 			continue
 		}
 		for i := range sequels {
-			sequels[i].Extend(answer.End())
+			run, end, chain := answer.End()
+			runs[i] = run
+			sequels[i].Extend(end, chain)
 		}
 		answers = append(answers, answer)
 	}
 	// Many rooms wait for nodes at once. Only those that are done waiting take memory, which so stays in the cache.
 	memory := followMemories.Get().(*followMemory)
 	for i := 0; i < len(answers) && err == nil; i++ {
-		err = memory.fill(sequels, room, &answers[i])
+		err = memory.fill(sequels, runs, room, &answers[i])
 	}
 	return memory.recycle, err
 }
@@ -81,8 +83,8 @@ func (b *followMemory) next() *history.Record {
 	return b.records[b.used-1]
 }
 
-// fill reads what follows an answer's ends.
-func (b *followMemory) fill(sequels []source.Sequel, room string, answer *protocol.Followed) error {
+// fill reads what follows an answer's ends, of the given run of each log.
+func (b *followMemory) fill(sequels []source.Sequel, runs []uint64, room string, answer *protocol.Followed) error {
 	for first := b.used; ; {
 		log, pos, twin, content, ok := answer.Loose()
 		if !ok {
@@ -108,7 +110,7 @@ func (b *followMemory) fill(sequels []source.Sequel, room string, answer *protoc
 			return err
 		}
 		for i := range sequels {
-			sequels[i].Fill(slices.DeleteFunc(slices.Clone(spans), func(s history.Span) bool { return s.Epoch != sequels[i].Epoch }))
+			sequels[i].Fill(slices.DeleteFunc(slices.Clone(spans), func(s history.Span) bool { return s.Epoch != runs[i] }))
 		}
 	}
 	if !answer.Done() {

@@ -15,7 +15,7 @@ func FuzzFollowReply(f *testing.F) {
 	var seed protocol.FollowWriter
 	seed.Reset()
 	seed.Room()
-	seed.End(6, history.ChainHash{})
+	seed.End(1, 6, history.ChainHash{})
 	seed.Loose(0, 5, 0, record.AppendContent(nil))
 	seed.Loose(0, 6, 1, nil)
 	seed.Finish()
@@ -26,8 +26,9 @@ func FuzzFollowReply(f *testing.F) {
 			return
 		}
 		sequels := []source.Sequel{{Replica: "a", From: 5}}
-		sequels[0].Extend(answers[0].End())
-		err = new(followMemory).fill(sequels, "r", &answers[0])
+		run, end, chain := answers[0].End()
+		sequels[0].Extend(end, chain)
+		err = new(followMemory).fill(sequels, []uint64{run}, "r", &answers[0])
 		if records := sequels[0].Records; len(records) > source.MaxSequel {
 			t.Fatalf("room for %d records", len(records))
 		} else if bytes.Equal(body, seed.Body) && (err != nil || records[0].ID != record.ID || records[1] != records[0]) {

@@ -93,9 +93,9 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 			}
 		case len(v.logs) == 0:
 			return nil, source.ErrNoRoom
-		case doubts < 2 && slices.ContainsFunc(v.logs, func(l *succession.Log) bool { return len(l.Holes()) > 0 }):
+		case (doubts < 2 || want < everyone) && slices.ContainsFunc(v.logs, func(l *succession.Log) bool { return len(l.Holes()) > 0 }):
 			// Nodes answer at different moments, so a hole may be a pack that was on its way.
-			if doubts++; doubts == 2 {
+			if doubts++; doubts >= 2 {
 				want = everyone
 			}
 		case doubts < 2 && (doubtful || slices.ContainsFunc(v.logs, func(l *succession.Log) bool { return l.End > l.Tip.Pos })):

@@ -43,9 +43,14 @@ func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piec
 		if len(request.Parts) == 0 {
 			continue
 		}
-		if _, err := askAny(ctx, c, c.helpers(r, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.None, error) {
+		known, err := askAny(ctx, c, c.helpers(r, held.Node), func(ctx context.Context, node *wire.Peer) (protocol.Incarnations, error) {
 			return protocol.Fetch.Call(ctx, node, request)
-		}); err != nil {
+		})
+		lost := func(a succession.Answer) bool { return a.Node == held.Node && known.Outdate(a.Node, a.Incarnations) }
+		if err == nil && slices.ContainsFunc(r.answers, lost) {
+			err = fmt.Errorf("%s has lost its own meanwhile", held.Node)
+		}
+		if err != nil {
 			return fmt.Errorf("copy the log's tail to a second node: %w", err)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 //
 //	Version
 //	for each room, until the node has sent enough:
-//	  size     4 bytes, of the rest. It is 0 if the node isn't ready, or knows of other logs or newer runs.
-//	  ends     for each log, how far the node holds it: pos chain(16)
+//	  size     4 bytes, of the rest. It is 0 if the node isn't ready, or knows of other logs or of a change in their runs.
+//	  ends     for each log, its newest run and how far the node holds that: epoch pos chain(16)
 //	  loose    records that are in no block yet, then 0: 1+log pos twin, and if twin is 0 the content as text
 //	  blocks   each as text
 //
@@ -35,7 +35,7 @@ type FollowRequest struct {
 type Bookmark struct {
 	_        struct{} `cbor:",toarray"`
 	Replica  string
-	Epoch    uint64
+	Epoch    uint64 // as in source.Log
 	From, To history.Pos
 }
 
@@ -69,8 +69,8 @@ func (w *FollowWriter) Room() {
 }
 
 // End adds how far the node holds the next log.
-func (w *FollowWriter) End(pos history.Pos, chain history.ChainHash) {
-	w.Body = append(field.Uints(w.Body, uint64(pos)), chain[:]...)
+func (w *FollowWriter) End(epoch uint64, pos history.Pos, chain history.ChainHash) {
+	w.Body = append(field.Uints(w.Body, epoch, uint64(pos)), chain[:]...)
 }
 
 // Loose adds a record that has a content or a twin.
@@ -108,7 +108,9 @@ func SplitFollowed(body []byte, rooms int) ([]Followed, error) {
 type Followed struct{ field.Reader }
 
 // End reads how far the node holds the next log.
-func (f *Followed) End() (history.Pos, history.ChainHash) { return history.Pos(f.Uint()), f.Hash() }
+func (f *Followed) End() (epoch uint64, _ history.Pos, _ history.ChainHash) {
+	return f.Uint(), history.Pos(f.Uint()), f.Hash()
+}
 
 // Loose reads the next record that is in no block, if there is one.
 func (f *Followed) Loose() (log uint64, pos history.Pos, twin uint64, content []byte, ok bool) {

@@ -17,7 +17,7 @@ const Coordinators = cluster.RoleNode | cluster.RoleAdmin
 var (
 	// PutClaims saves claims, and then says what the node holds of each one's log.
 	PutClaims = method[[]LogClaim, []Holding](40, "put claims", Coordinators|cluster.RoleOperator, maxBatchBytes)
-	Fetch     = method[FetchRequest, None](41, "fetch", Coordinators, maxBatchBytes)
+	Fetch     = method[FetchRequest, Incarnations](41, "fetch", Coordinators, maxBatchBytes)
 	Inventory = method[Cursor, InventoryReply](42, "inventory", cluster.RoleNode, 0)
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.

@@ -34,8 +34,8 @@
 //  6. An answer whose Map is newer than the one that chose the nodes counts for
 //     nothing. The new map has arrived with it: send again. Nor does one
 //     count once another answer has named a later incarnation of its node.
-//  7. A run that counts its positions, and is given a record after a node has
-//     called it Succeeded, declares that it is Rivalled. It goes on saving.
+//  7. A run that counts its positions, and was given a record after the moment
+//     from which a node calls it Succeeded, declares that it is Rivalled. It goes on saving.
 //  8. To close a log, wait until its records are saved and Declare its End.
 //     Declare an End without Closed for records that were lost at the tail.
 //  9. Keep one Vouch call open to every node. When it returns a token, wait

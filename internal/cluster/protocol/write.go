@@ -170,7 +170,13 @@ type AppendReply struct {
 	Refused      []Refusal
 	Incarnations Incarnations `cbor:",omitempty"`
 	// Succeeded lists the spans, all taken, whose logs have records of a later run.
-	Succeeded []int `cbor:",omitempty"`
+	Succeeded []Succession `cbor:",omitempty"`
+}
+
+// Succession says for how long, at least, a node has had records of a later run than a span's.
+type Succession struct {
+	Span int
+	For  time.Duration
 }
 
 // Refusal says that a node has not taken a span, which contradicts what it holds of that run.

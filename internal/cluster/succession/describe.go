@@ -3,6 +3,7 @@ package succession
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -99,16 +100,34 @@ func (p Piece) restores(after history.Pos) (restores []history.Pos) {
 	return slices.Compact(restores)
 }
 
-// epoch is source.Log.Epoch.
+// epoch is source.Log.Epoch. It digests all of the log's layout but how far its newest run goes past the others.
 func (l *Log) epoch() uint64 {
-	var last Piece
-	if len(l.Pieces) > 0 {
-		last = l.Pieces[len(l.Pieces)-1]
+	var layout []byte
+	var others history.Pos // where they end
+	newest := l.Newest()
+	for _, r := range l.Runs[:len(l.Runs)-1] {
+		if reach := r.reach(); reach > 0 {
+			others = max(others, reach+r.shift)
+			layout = strconv.AppendBool(field.Uints(layout, r.Epoch, uint64(reach), uint64(r.Last.To), uint64(r.shift)), r.Rivalled)
+		}
 	}
-	if newest := l.Newest(); !last.moved() && (len(l.Open) == 0 || l.Open[0] == newest) {
+	if newest.Last.To > 0 && !newest.counts() && newest.Base.Pos < others {
+		layout = field.Uints(layout, uint64(min(newest.Last.To, others)))
+	}
+	if n := len(l.Pieces); n > 0 && l.Pieces[n-1].moved() {
+		layout = field.Uints(append(layout, l.Pieces[n-1].Move.Mask[:]...), uint64(l.Pieces[n-1].Move.By))
+	}
+	if layout == nil {
 		return newest.Epoch
 	}
-	return xxh3.Hash(field.Uints(last.Move.Mask[:], l.Newest().Epoch, uint64(last.Move.By)))
+	return xxh3.Hash(field.Uints(layout, newest.Epoch))
+}
+
+// Continues reports whether one node's log is the one that a reader knows by a source.Log.Epoch,
+// so that whatever is new lies in its newest run, as that was written.
+func Continues(held protocol.Log, epoch uint64) bool {
+	l := Resolve([]Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}})[0]
+	return l.Newest().Epoch == held.Runs[len(held.Runs)-1].Claim.Epoch && l.Newest().shift == 0 && l.epoch() == epoch
 }
 
 // Members returns the replicas that the logs' recorders last declared.

@@ -144,7 +144,16 @@ func FuzzResolve(f *testing.F) {
 				}
 				last = p.To
 			}
-			log.Describe(true, nil)
+			unlisted := Between(log.Expired+1, log.End)
+			for _, m := range log.Describe(true, nil).Missing {
+				unlisted = unlisted.Without(Between(m.From, m.To))
+			}
+			for _, p := range log.Pieces {
+				unlisted = unlisted.Without(p.Positions())
+			}
+			if len(unlisted) > 0 {
+				t.Fatalf("%v is in none of the pieces %v, and isn't missing", unlisted, log.Pieces)
+			}
 			log.Spent()
 		}
 	})

@@ -82,8 +82,8 @@ type Head struct {
 // Log is what is saved of one replica.
 type Log struct {
 	Replica string
-	// Epoch stays the same for as long as the log only grows at its end. It is
-	// that of the newest run, if no other can add to the log and that one isn't moved.
+	// Epoch changes whenever the log does more than grow at its end, as with a new run or
+	// a late tail. It is the run's own epoch in a log of one run.
 	Epoch    uint64
 	Expired  history.Pos       // positions up to this one are past retention
 	End      history.Pos       // the last position known to exist

@@ -86,6 +86,7 @@ func runApart(t *testing.T, seed uint64, flags ...string) (o outcome) {
 // TestSchedulesThatFailedOnce keeps the seeds that have found a bug. Some found it in only one run of several.
 func TestSchedulesThatFailedOnce(t *testing.T) {
 	for _, seed := range []uint64{
+		666, 3105, 7002160, 7002445, 7011148,
 		237, 12924, 14286, 16176, 16465, 16679, 18387, 20755, 100792, 130574, 148224, 156784, 173197, 181034, 202483, 400837, 401320, 402118, 411380, 426183, 502619, 907627, 1243210, 2152947, 5004170,
 		7000541, 7000871, 7002538, 100000053, 100000076, 100000090, 100000142, 100000153, 100000433, 100000055, 100000200, 100000332, 100001169, 100001653,
 	} {

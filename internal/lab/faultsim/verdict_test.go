@@ -148,9 +148,15 @@ func (q *question) checkCulprit() {
 
 // checkFinding holds the sweeper to promise 3 too.
 func (w *world) checkFinding(_ context.Context, posted []sweep.Finding) error {
-	f := posted[0]
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for _, f := range posted {
+		w.checkPosted(f)
+	}
+	return nil
+}
+
+func (w *world) checkPosted(f sweep.Finding) {
 	for _, r := range w.liveRooms {
 		planted := r.bug != nil && fmt.Sprint(f.ID) == fmt.Sprint(history.ID{Origin: origin, Seq: r.bug.event})
 		if r.name == f.Room && !planted && !r.everUnheardOf {
@@ -162,7 +168,6 @@ func (w *world) checkFinding(_ context.Context, posted []sweep.Finding) error {
 			w.violate(promise3, "the sweeper announces a false culprit: %+v", f)
 		}
 	}
-	return nil
 }
 
 // checkWhole is the checker of promise 4 for a verdict: no recorder has turned

@@ -14,7 +14,7 @@ import (
 type Outcome struct {
 	Run       int
 	Err       error
-	Succeeded bool // a node has records of a later run of the log
+	Succeeded time.Time // unless zero, a moment by which a node had records of a later run of the log
 }
 
 // copyState is how far one run has got on one of its candidates.
@@ -44,7 +44,7 @@ type Shipment struct {
 	places []place // routes.width for each run
 	packs  []packed
 	// succeeded has the runs that a node has called so.
-	succeeded map[int32]bool
+	succeeded map[int32]time.Time
 	// incarnations has the latest of each node that an answer has named. Only their copies count.
 	incarnations protocol.Incarnations
 	// overdue says that it has waited for minHedge.
@@ -53,7 +53,7 @@ type Shipment struct {
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
-	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), succeeded: map[int32]bool{}, incarnations: protocol.Incarnations{}}
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), succeeded: map[int32]time.Time{}, incarnations: protocol.Incarnations{}}
 	s.route(l.to.Map())
 	for _, runs := range s.plan() {
 		if len(runs) > 0 {
@@ -169,9 +169,13 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 	for _, refusal := range a.reply.Refused {
 		refusals[refusal.Span] = refusal
 	}
-	for _, i := range a.reply.Succeeded {
-		if i >= 0 && i < len(a.runs) {
-			s.succeeded[a.runs[i]] = true
+	for _, later := range a.reply.Succeeded {
+		if later.Span < 0 || later.Span >= len(a.runs) {
+			continue
+		}
+		// Only lengths of time are compared, and the node's clock may run a little fast.
+		if run, by := a.runs[later.Span], time.Now().Add(-later.For+later.For/100); s.succeeded[run].IsZero() || by.Before(s.succeeded[run]) {
+			s.succeeded[run] = by
 		}
 	}
 	enough := s.routes.enough
