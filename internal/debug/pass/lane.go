@@ -118,6 +118,29 @@ func (p *Pass) add(l *lane) {
 	l.ID, l.Active, p.lanes = p.NextID, l.Size, append(p.lanes, l)
 }
 
+// lost returns the events that a root applied before its records begin. After a gap
+// those include the holes that it never fills, or it would have to begin at its log's first gap.
+func (p *Pass) lost(root *lineage.Life) (*history.Cut, error) {
+	first, err := root.First()
+	if err != nil {
+		return nil, err
+	}
+	if !root.FollowsGap() || !first.Cut.HasHoles() || len(root.Copies) > 0 {
+		return first.Cut, nil
+	}
+	last, err := root.Last()
+	if err != nil {
+		return nil, err
+	}
+	filled := last.Cut.Without(first.Cut)
+	for dot := range p.Hints.Late {
+		if first.Cut.Reaches(dot) && !first.Cut.Has(dot) {
+			filled.Add(dot)
+		}
+	}
+	return first.Cut.Filled().Without(filled), nil
+}
+
 // begin gives the first waiting root a lane.
 func (p *Pass) begin() error {
 	life := p.waiting[0]
@@ -134,7 +157,10 @@ func (p *Pass) begin() error {
 		l.Digest += top.Seq * xxh3.HashString(origins.ID(top).Origin)
 	}
 	if l.Size > 0 {
-		l.Lost = first.Cut
+		if l.Lost, err = p.lost(life); err != nil {
+			return err
+		}
+		l.skipped = l.Lost.Without(first.Cut)
 	}
 	if l.Whole, err = life.Whole(); l.Whole {
 		l.Sum = 0

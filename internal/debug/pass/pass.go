@@ -139,12 +139,12 @@ func (p *Pass) bind(f *lineage.Forest) error {
 	slices.SortStableFunc(p.waiting, func(x, y *lineage.Life) int { return cmp.Compare(x.Size, y.Size) })
 	p.horizon = make([]*history.Cut, len(p.waiting))
 	for i, life := range slices.Backward(p.waiting) {
-		first, err := life.First()
+		lost, err := p.lost(life)
 		if err != nil {
 			return err
 		}
-		if p.horizon[i] = first.Cut; i+1 < len(p.horizon) {
-			p.horizon[i] = first.Cut.Intersect(p.horizon[i+1])
+		if p.horizon[i] = lost; i+1 < len(p.horizon) && !p.horizon[i+1].Contains(lost) {
+			p.horizon[i] = lost.Intersect(p.horizon[i+1])
 		}
 	}
 	if len(p.waiting) > 0 && (p.beyond(p.horizon[0]) || !p.horizon[0].Contains(p.retired)) {

@@ -10,8 +10,8 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// recordBytes is a decoded record's cost apart from its payload.
-const recordBytes = 260
+// What a decoded record takes apart from its text, and what each of its keys and parents does.
+const recordBytes, keyBytes, parentBytes = 224, 64, 40
 
 // chunk is a range of one log that has been asked for. A log's chunks never overlap.
 type chunk struct {
@@ -179,7 +179,8 @@ func (c *chunk) take(spans []history.Span) {
 		if span := &spans[i]; span.Replica == c.log.Replica && span.First() <= next && next <= min(span.Last(), c.to) {
 			last := min(span.Last(), c.to)
 			for j := next - span.First(); j <= last-span.First(); j++ {
-				c.weight += recordBytes + 2*len(span.Records[j].Payload)
+				r := &span.Records[j]
+				c.weight += recordBytes + keyBytes*len(r.Changes) + parentBytes*len(r.Parents) + 2*len(r.Payload)
 			}
 			if c.replaced(span) {
 				c.err = c.log.Inconsistent(span.First(), span.Last())

@@ -29,6 +29,7 @@ type finding struct {
 	// cause is the drift to name in its place, and effects the findings whose cause it is.
 	cause   *finding
 	effects []*finding
+	alike   map[*end]bool
 	lasts   bool // whatever the other lineages say
 }
 
@@ -344,6 +345,16 @@ func (f *findings) outOfSight(incident *judge.Incident) bool {
 
 // alike reports whether another replica has come as far as a split, and is on no other side of it.
 func (f *findings) alike(wrong *end, found *finding) bool {
+	if _, known := found.alike[wrong]; !known {
+		if found.alike == nil {
+			found.alike = map[*end]bool{}
+		}
+		found.alike[wrong] = f.seekAlike(wrong, found)
+	}
+	return found.alike[wrong]
+}
+
+func (f *findings) seekAlike(wrong *end, found *finding) bool {
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID))
 		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
@@ -372,11 +383,11 @@ func (f *findings) doubtLinks() (bool, error) {
 func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
 	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
-		if (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && !slices.Equal(s.Keys, part.Keys) {
+		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && !slices.Equal(s.Keys, part.Keys) {
 			return false
 		}
 		for side := range 2 {
-			if wrong := found.side(s); s.incident.Healed() && (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && holds(e, s.incident, side) {
+			if wrong := found.side(s); (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && holds(e, s.incident, side) {
 				return true
 			}
 		}
