@@ -34,13 +34,26 @@ import (
 type Step struct {
 	Kind    StepKind
 	Sound   bool        // the reducer is known to reproduce the record
+	Wrong   bool        // or known not to
 	Dot     history.Dot // the event; zero for a check
 	N       uint64      // counts the lineage's records up to this one
 	At      history.Place
 	Payload uint64          // a hash
 	Uses    []Use           // in order of key; a Repeated or Seen step has one
 	Entry   *timeline.Entry // the record at At, if it is at hand
+	Thinned *Thinned
 }
+
+// Thinned marks a step that is left of a long stretch on one key, whose sound events the pass has
+// dropped up to some cut. It is in one stretch with the step before it.
+type Thinned struct {
+	_       struct{} `cbor:",toarray"`
+	Resumes bool     // steps just before it are gone
+	Settled bool     // it is in the cut, so its place in the order is known not to matter
+	Value   *Given   // the lineage's at the cut, on the last such step
+}
+
+func (s *Step) settled() bool { return s.Thinned != nil && s.Thinned.Settled }
 
 // StepKind is what a step did.
 type StepKind uint8

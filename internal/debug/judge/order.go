@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 )
 
 // judgeOrder replays an unequal stretch in both sides' orders. If that gives
@@ -16,7 +17,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	cleared := !s.last && !s.novel && c.Cleared != nil
 	for side, steps := range s.steps {
 		for _, step := range steps {
-			if e := c.byDot[step.Dot]; step.Kind == Applied && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {
+			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {
 				orders[side], cleared = append(orders[side], e), cleared && c.Cleared(step.At)
 			}
 		}
@@ -29,8 +30,12 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		return
 	}
 	// The side is picked by its events, so that the answer is the same for every pair with these two orders.
-	side := 0
-	if c.Origins.ID(orders[0][same].dot).Compare(c.Origins.ID(orders[1][same].dot)) > 0 {
+	// That and the search go from the end, so that it is also the same however much has been thinned.
+	side, last := 0, len(orders[0])-1
+	for orders[0][last] == orders[1][last] {
+		last--
+	}
+	if c.Origins.ID(orders[0][last].dot).Compare(c.Origins.ID(orders[1][last].dot)) < 0 {
 		side = 1
 	}
 	start := map[*key]value{}
@@ -42,6 +47,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 			if use := &step.Uses[i]; step.Kind == Applied && !use.Unlisted && found(step, use).equals(start[c.keys[use.Key]]) {
 				start[c.keys[use.Key]] = found(step, use)
 			}
+		}
+	}
+	for _, step := range s.steps[side] {
+		if t := step.Thinned; t != nil && t.Value != nil {
+			start[c.keys[t.Value.Key]] = value{Value: lineage.Value{Hash: lineage.Hash(t.Value.Key, t.Value.Value), Known: true}, made: new(t.Value.Load())}
 		}
 	}
 	if k := s.keys[0]; k.name == history.WholeKey && k.start[1-side].equals(start[k]) { // only one side may have a snapshot of it
@@ -72,10 +82,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	front := func(n int) []*event {
 		return append(slices.Clone(a[:n]), slices.DeleteFunc(slices.Clone(b), func(e *event) bool { return n > 0 && e.steps[side].N <= a[n-1].steps[side].N })...)
 	}
-	n := sort.Search(len(a), func(n int) bool { return reaches(front(n)) }) - 1
-	if n < 0 {
-		return // the reducer isn't deterministic
+	n, stride := last+1-same, 1
+	for n > stride && reaches(front(n-stride)) {
+		n, stride = n-stride, 2*stride
 	}
+	n -= 1 + sort.Search(stride-1, func(by int) bool { return n-by <= 1 || !reaches(front(n-1-by)) })
 	from := front(n)
 	at := slices.Index(from, a[n])
 	moved := func(by int) []*event { return slices.Insert(slices.Delete(slices.Clone(from), at, at+1), at-by, a[n]) }

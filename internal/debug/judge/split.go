@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
 )
 
 // Split is one split between two lineages. It is never changed once it has been returned.
@@ -73,6 +74,14 @@ type Given struct {
 	Key   string
 	Value []byte
 	State []byte // the whole state, if Value is its hash
+}
+
+// Load returns the value, for replay.
+func (g *Given) Load() replay.Value {
+	if g.State != nil {
+		return replay.WholeValue(g.Value, g.State)
+	}
+	return replay.Value{Seen: g.Value}
 }
 
 func (s *Split) faint() bool { return s.Shared && (s.Kind == Unexplained || s.Kind == Earlier) }
@@ -232,7 +241,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		} else {
 			v.shared = append(v.shared, c.about(e, Content, Neither, apart))
 		}
-	case unequal && c.builds(e):
+	case unequal && !e.steps[0].settled() && c.builds(e):
 		if split := c.contrast(e, Disputed); split != nil && s.last {
 			v.hypothetical = true
 		} else if split != nil {

@@ -139,7 +139,9 @@ func (c *comparison) tie() {
 			e := c.byDot[step.Dot]
 			for _, k := range e.keys {
 				if k.last[side] != nil {
-					e.needs = append(e.needs, k.last[side])
+					if e.needs = append(e.needs, k.last[side]); step.Thinned != nil {
+						k.last[side].needs = append(k.last[side].needs, e)
+					}
 				}
 				// A skip has no place of its own, so nothing waits for it.
 				if step.Kind == Applied {

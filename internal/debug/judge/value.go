@@ -249,6 +249,9 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			}
 			k, real := c.keys[use.Key], found(step, use)
 			switch was, end := k.real[side], k.end[side]; {
+			case step.Thinned != nil && step.Thinned.Resumes:
+				c.moved[side] -= real.Hash - was.Hash
+				set(k, real, real)
 			case !was.Known || was.assumed:
 				if step.Kind == Seen && counts { // what it drifted from has expired since
 					drifts = append(drifts, drift{k, step, real.Hash + 1, real.Hash})

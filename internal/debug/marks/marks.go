@@ -107,8 +107,12 @@ func New(src source.Source, room string) *Book {
 }
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
-func Load(ctx context.Context, src source.Source, room string) (*Book, error) {
+// If the stored one is the same version as a known one, it returns that.
+func Load(ctx context.Context, src source.Source, room string, known *Book) (*Book, error) {
 	mark, err := src.Mark(ctx, room, headKey, 0)
+	if err == nil && known != nil && known.Head != nil && known.Version == mark.Version {
+		return known, nil
+	}
 	book := New(src, room)
 	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Stride < 4 || book.Anchors == nil || book.Suspects == nil {
 		book = New(src, room)
@@ -120,7 +124,7 @@ func Load(ctx context.Context, src source.Source, room string) (*Book, error) {
 // Keys lists a room's entries, for copying. The first is the book itself. Copy
 // it before reading the room's head, or it may rest on records that the copy lacks.
 func Keys(ctx context.Context, src source.Source, room string) ([]Ref, error) {
-	book, err := Load(ctx, src, room)
+	book, err := Load(ctx, src, room, nil)
 	if err != nil || book.Head == nil {
 		return nil, err
 	}

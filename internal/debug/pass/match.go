@@ -44,6 +44,10 @@ type event struct {
 	untied       bool
 	blocked      bool
 	uncleared    bool
+
+	// For thinning: the lanes that have lost it, and those that have gone on past it.
+	lost, passed int32
+	cut, spared  bool
 }
 
 type key struct {
@@ -55,6 +59,7 @@ type key struct {
 	started       bool
 	marked        bool
 	group         int32
+	waiting       int32 // events that every lane has, and that no thinning has passed
 }
 
 // edge says that an event comes after another on some lane and key.
@@ -91,13 +96,20 @@ func (p *Pass) Settle() error {
 	}
 	for i, l := range p.lanes {
 		l.Matched = max(l.Matched, matched[i])
+	}
+	if err := p.hold(sides); err != nil {
+		return err
+	}
+	if err := p.thin(t); err != nil {
+		return err
+	}
+	for _, l := range p.lanes {
 		l.keep(p.Growing)
 	}
-	err := p.hold(sides)
 	for _, l := range p.lanes {
 		l.release()
 	}
-	return err
+	return nil
 }
 
 func (t *table) release() {
@@ -220,14 +232,19 @@ func (p *Pass) block(t *table) {
 			t.events[id].blocked, t.blocked = true, append(t.blocked, id)
 		}
 	}
-	follow := func(lane int, id int32, keys []int32) {
+	link := func(from, to int32) {
+		t.edges = append(t.edges, edge{to, t.events[from].next})
+		t.events[from].next = int32(len(t.edges))
+	}
+	follow := func(lane int, id int32, keys []int32, thinned bool) {
 		for _, k := range keys {
 			if k := &t.keys[k]; k.lane != int32(lane)+1 {
 				k.lane, k.last = int32(lane)+1, id
 			} else {
-				from := &t.events[k.last]
-				t.edges = append(t.edges, edge{id, from.next})
-				from.next, k.last = int32(len(t.edges)), id
+				if link(k.last, id); thinned {
+					link(id, k.last)
+				}
+				k.last = id
 			}
 		}
 	}
@@ -237,19 +254,19 @@ func (p *Pass) block(t *table) {
 			for j, other := range p.lanes {
 				t.rows[j].each(other, func(step *judge.Step, id int32, keys []int32) {
 					if id >= 0 && other != l && l.Lost.Has(step.Dot) {
-						follow(i, id, keys)
+						follow(i, id, keys, false)
 					}
 				})
 			}
 		}
-		t.rows[i].each(l, func(_ *judge.Step, id int32, keys []int32) {
+		t.rows[i].each(l, func(step *judge.Step, id int32, keys []int32) {
 			if id >= 0 {
-				follow(i, id, keys)
+				follow(i, id, keys, step.Thinned != nil)
 			}
 		})
 	}
 	for id := range t.events {
-		if e := &t.events[id]; int(e.lanes) < len(p.lanes) || p.Judge.Limit != nil && !p.Judge.Limit.Has(e.dot) {
+		if !p.common(&t.events[id]) {
 			block(int32(id))
 		}
 	}
@@ -278,11 +295,16 @@ func (p *Pass) block(t *table) {
 	}
 }
 
+// common reports whether an event is in range, and on every lane.
+func (p *Pass) common(e *event) bool {
+	return int(e.lanes) >= len(p.lanes) && (p.Judge.Limit == nil || p.Judge.Limit.Has(e.dot))
+}
+
 // lose counts a lane among those that have each event from before its root, and reports whether there are any.
 func (p *Pass) lose(t *table, l *lane) (any bool) {
 	for id := range t.events {
 		if e := &t.events[id]; l.Lost.Has(e.dot) {
-			e.lanes, any = e.lanes+1, true
+			e.lanes, e.lost, any = e.lanes+1, e.lost+1, true
 		}
 	}
 	return any
@@ -326,6 +348,9 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 		case !r.closed[j]:
 			if waiting = append(waiting, step); j < l.owned {
 				owned++
+			}
+			if i == 0 && len(step.Uses) == 1 && r.events[j] >= 0 && step.Thinned == nil && p.common(&t.events[r.events[j]]) {
+				t.keys[keys[0]].waiting++
 			}
 		case len(step.Uses) > 0 && t.keys[t.root(keys[0])].marked:
 			side.Steps = append(side.Steps, step)

@@ -42,12 +42,6 @@ func (a agreement) put(hash, value uint64) (known, differs bool) {
 	}
 }
 
-// suspect is a record to replay, and one of its keys.
-type suspect struct {
-	step *judge.Step
-	key  int32
-}
-
 // screen marks the keys of the match that may hold a split. A key is clean if it
 // begins equal, each use finds it as the last one left it, two lanes that have
 // applied the same events to it hold the same value, and the reducer gives each
@@ -63,11 +57,8 @@ func (p *Pass) screen(t *table) error {
 		}
 	}
 	t.seen.reset(entries)
-	unsettled := false
-	for _, pair := range p.pairs {
-		unsettled = unsettled || pair.Unsettled()
-	}
-	var suspects []suspect
+	unsettled := p.unsettled()
+	var suspects []*judge.Step
 	for i, l := range p.lanes {
 		r, stamp := &t.rows[i], int32(len(p.lanes)+i+1)
 		all := r.keys
@@ -101,8 +92,8 @@ func (p *Pass) screen(t *table) error {
 			}
 			if e.differs {
 				known, differs := t.seen.put(mix(inputs, 6), outputs)
-				if marked = marked || differs; !known && e.uncleared {
-					suspects = append(suspects, suspect{step, keys[0]})
+				if marked = marked || differs; !known && e.uncleared && !step.Sound {
+					suspects = append(suspects, step)
 				}
 			}
 			if marked || len(keys) > 1 {
@@ -111,7 +102,24 @@ func (p *Pass) screen(t *table) error {
 			}
 		}
 	}
-	return p.replay(t, suspects)
+	err := p.verify(suspects)
+	for _, step := range suspects {
+		if step.Wrong {
+			t.keys[t.root(t.keyIDs[step.Uses[0].Key])].marked = true
+		}
+	}
+	return err
+}
+
+func (p *Pass) unsettled() (unsettled bool) {
+	for _, pair := range p.pairs {
+		unsettled = unsettled || pair.Unsettled()
+	}
+	return unsettled
+}
+
+func (p *Pass) whole() bool {
+	return slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Whole })
 }
 
 // join puts keys in one group, and returns the key that stands for it.
@@ -133,8 +141,9 @@ func (t *table) root(id int32) int32 {
 	return id
 }
 
-func (p *Pass) replay(t *table, suspects []suspect) error {
-	if slices.ContainsFunc(suspects, func(s suspect) bool { return s.step.Entry == nil }) {
+// verify replays some steps' records, and notes in each whether it is sound or wrong.
+func (p *Pass) verify(suspects []*judge.Step) error {
+	if slices.ContainsFunc(suspects, func(step *judge.Step) bool { return step.Entry == nil }) {
 		if _, err := p.Judge.Forest(); err != nil { // before the goroutines ask for it
 			return err
 		}
@@ -144,7 +153,7 @@ func (p *Pass) replay(t *table, suspects []suspect) error {
 		replayer, merge := p.Replayer.Branch()
 		defer merge()
 		for i := from; i < to; i++ {
-			e, err := p.Judge.Entry(suspects[i].step)
+			e, err := p.Judge.Entry(suspects[i])
 			if err == nil {
 				verdicts[i], err = replayer.Verify(e)
 			}
@@ -156,7 +165,7 @@ func (p *Pass) replay(t *table, suspects []suspect) error {
 	}
 	// Each whole state is worked out from the one before.
 	share := max(len(suspects)/runtime.GOMAXPROCS(0)+1, replaysEach)
-	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Whole }) {
+	if p.whole() {
 		share = len(suspects)
 	}
 	var group errgroup.Group
@@ -167,16 +176,15 @@ func (p *Pass) replay(t *table, suspects []suspect) error {
 	if failed := group.Wait(); err != nil || failed != nil {
 		return cmp.Or(err, failed)
 	}
-	for i, s := range suspects {
+	for i, step := range suspects {
 		if p.Tried++; verdicts[i] == replay.Wrong {
-			p.Failed++
-			if t.keys[t.root(s.key)].marked = true; p.Unsound != nil {
-				if err := p.Unsound(s.step); err != nil {
+			if p.Failed++; p.Unsound != nil {
+				if err := p.Unsound(step); err != nil {
 					return err
 				}
 			}
 		}
-		s.step.Sound = verdicts[i] == replay.Right
+		step.Sound, step.Wrong = verdicts[i] == replay.Right, verdicts[i] == replay.Wrong
 	}
 	return nil
 }

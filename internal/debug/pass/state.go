@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // State is all that a pass carries from one round to the next.
@@ -202,6 +203,10 @@ type storedStep struct {
 	Pos     history.Pos
 	Payload uint64
 	Uses    []judge.Use
+	// A step that outlasts thinning is judged by every query, which shouldn't have to read or replay it.
+	Thinned *judge.Thinned
+	Sound   bool
+	Record  *history.Record
 }
 
 // Store returns the state's stored form, which shares memory with it.
@@ -218,8 +223,12 @@ func (s *State) Store() *Stored {
 		}
 		for _, step := range l.Steps {
 			lane.Steps = append(lane.Steps, storedStep{Kind: step.Kind, Seq: step.Dot.Seq, N: step.N, Replica: step.At.Replica, Pos: step.At.Pos, Payload: step.Payload, Uses: step.Uses})
+			last := &lane.Steps[len(lane.Steps)-1]
 			if step.Dot.Seq != 0 {
-				lane.Steps[len(lane.Steps)-1].Origin = origins.ID(step.Dot).Origin
+				last.Origin = origins.ID(step.Dot).Origin
+			}
+			if last.Thinned, last.Sound = step.Thinned, step.Sound && settled(step); settled(step) && step.Entry != nil && !step.Entry.Rounded {
+				last.Record = step.Entry.Record
 			}
 		}
 		stored.Lanes = append(stored.Lanes, lane)
@@ -256,7 +265,10 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 			l.heard[origins.Dot(history.ID{Origin: origin}).Origin] = mentions
 		}
 		for _, step := range from.Steps {
-			loaded := &judge.Step{Kind: step.Kind, N: step.N, At: history.Place{Replica: step.Replica, Pos: step.Pos}, Payload: step.Payload, Uses: step.Uses}
+			loaded := &judge.Step{Kind: step.Kind, N: step.N, At: history.Place{Replica: step.Replica, Pos: step.Pos}, Payload: step.Payload, Uses: step.Uses, Thinned: step.Thinned, Sound: step.Sound}
+			if step.Record != nil {
+				loaded.Entry = &timeline.Number(origins, []*history.Record{step.Record})[0]
+			}
 			if l.Steps = append(l.Steps, loaded); step.Seq != 0 {
 				loaded.Dot = origins.Dot(history.ID{Origin: step.Origin, Seq: step.Seq})
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 // leadTries is how many of the newest whole ranges are searched for a lead, in logs with at most leadGaps gaps.
-const leadTries, leadGaps = 8, 500
+const leadTries, leadGaps = 8, 100
 
 // seekLead looks for a split in the whole ranges between what is missing, newest first.
 // It is a service to someone who has been refused, so whatever fails only leaves them without.

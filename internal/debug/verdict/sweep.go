@@ -254,11 +254,13 @@ func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, e
 	deadline, known := time.Now().Add(sweepSlice), r.book
 	var head source.Head
 	var unread error
-	if r.Pass != nil && r.State != nil && r.dirty {
+	var current *marks.Book // if the state at hand is its newest
+	if r.Pass != nil && r.State != nil {
+		current = known
+	}
+	if current != nil && r.dirty {
 		head, err = r.src.Head(r.ctx, r.Room)
-	} else if head, unread, err = r.readBookAndHead(); r.Pass != nil && r.State != nil && known.Version == r.book.Version && r.book.Head != nil {
-		r.book = known
-	} else if err == nil && unread == nil {
+	} else if head, unread, err = r.readBookAndHead(current); r.book != current && err == nil && unread == nil {
 		old := r.Pass
 		if r.Pass, r.listed = r.newPass(), readListed(r.book.Listing); old != nil {
 			r.Hints = old.Hints

@@ -162,7 +162,7 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 }
 
 func (in *inquiry) run() error {
-	head, _, err := in.readBookAndHead() // a query can do without marks
+	head, _, err := in.readBookAndHead(nil) // a query can do without marks
 	if err == nil {
 		err = in.measure(head)
 	}
@@ -192,12 +192,12 @@ func (in *inquiry) run() error {
 
 // readBookAndHead returns a head that covers all that the book does, if any can.
 // If the book can't be read it says why, and leaves an empty one.
-func (in *inquiry) readBookAndHead() (head source.Head, unread, err error) {
+func (in *inquiry) readBookAndHead(known *marks.Book) (head source.Head, unread, err error) {
 	var reading sync.WaitGroup
-	reading.Go(func() { unread = in.readBook() })
+	reading.Go(func() { unread = in.readBook(known) })
 	head, err = in.src.Head(in.ctx, in.Room)
 	if reading.Wait(); err == nil && unread != nil {
-		unread = in.readBook() // the nodes may have just come back
+		unread = in.readBook(known) // the nodes may have just come back
 	}
 	if ahead := in.sweptPast(head); err == nil && len(ahead) > 0 { // the book may be the newer of the two
 		head, err = in.src.Head(in.ctx, in.Room)
@@ -213,9 +213,11 @@ func (in *inquiry) readBookAndHead() (head source.Head, unread, err error) {
 
 func isLive(log source.Log) bool { return log.Tail == source.Live }
 
-func (in *inquiry) readBook() (err error) {
+func (in *inquiry) readBook(known *marks.Book) (err error) {
 	if !in.Exhaustive && !in.Oracle && !in.Quick {
-		in.book, err = marks.Load(in.ctx, in.src, in.Room)
+		if in.book, err = marks.Load(in.ctx, in.src, in.Room, known); in.book == known {
+			return nil
+		}
 		trust, calls := in.book.Exam.Sit(in.Reducer)
 		in.trust, in.sat = trust, in.sat+calls
 	}
