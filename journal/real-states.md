@@ -92,6 +92,8 @@ I also allowed a healed split for a drift that a snapshot with no `from` copied,
 
 A cascade that a drift diverted looked like the judge's too, but where a later record gives the key, the design calls it a drift. It stayed. The judge also became stricter: a drift that an event of its own log showed must come with its key.
 
+Asking whether any two crossed events commute on every real state took one room seven minutes. Only a put or a grab can fail to, so the judge looks for those.
+
 A page was first judged with the whole room's causal graph. That counted an event as skipped by way of records that lie past the page, so a page now gets a judge of its own, which knows only the two lineages. The wrong reducer that sweeps gives values which no replica recorded. One that happened to reproduce a fault could rightly hide it.
 
 ### The benchmarks' truth

@@ -59,6 +59,11 @@ func listing(changes []history.Change, state State, keys ...string) []history.Ch
 	return changes
 }
 
+// Overwrites reports whether a payload has a put or a grab, the only operations that don't commute with all others.
+func Overwrites(payload []byte) bool {
+	return bytes.Contains(payload, []byte(`"op":"put"`)) || bytes.Contains(payload, []byte(`"op":"grab"`))
+}
+
 // KV is the stand-in reducer as a Product.
 type KV struct{ kv.Reducer }
 

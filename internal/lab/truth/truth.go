@@ -251,13 +251,19 @@ func (h *hearing) provablySound() bool {
 	})
 }
 
-// orderMatters reports whether two events that don't commute were applied in both orders. An early end may show that, though no other match does.
+// orderMatters reports whether an event that overwrites a key, and another on that key, were applied in both orders.
+// An early end may show that, though no other match does.
 func (h *hearing) orderMatters(p *pair) bool {
 	a, b := p.sides[0], p.sides[1]
 	both := a.held.without(a.held.without(b.held)).list()
+	overwrites := map[int]bool{}
+	for _, e := range both {
+		overwrites[e] = sim.Overwrites(a.record(e).Payload)
+	}
 	return slices.ContainsFunc(both, func(x int) bool {
 		return slices.ContainsFunc(both, func(y int) bool {
-			return a.at[x] < a.at[y] && b.at[x] > b.at[y] && p.of[x] == p.of[y] && !h.commute(a.record(x), a.record(y))
+			return a.at[x] < a.at[y] && b.at[x] > b.at[y] && p.of[x] == p.of[y] && (overwrites[x] || overwrites[y]) &&
+				slices.ContainsFunc(p.keys(x), func(key string) bool { return slices.Contains(p.keys(y), key) })
 		})
 	})
 }
