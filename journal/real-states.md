@@ -102,4 +102,4 @@ The fast generator's `Truth` healed a key's count and register apart, and the co
 
 ## Cost
 
-Making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.
+With pages, a room of the campaign takes about 0.2 s of a busy core, and the quick share 22 s on two. Before those: making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.
