@@ -26,8 +26,17 @@ func (b ByBuild) Name() string {
 
 // Apply implements Reducer.
 func (b ByBuild) Apply(event Event, keys []history.Change) error {
-	if r, ok := b.Builds[event.Build]; ok {
-		return r.Apply(event, keys)
+	return b.of(event.Build).Apply(event, keys)
+}
+
+// Load implements Holder.
+func (b ByBuild) Load(build string, state []byte) (Held, error) {
+	return Load(b.of(build), build, state)
+}
+
+func (b ByBuild) of(build string) Reducer {
+	if r, ok := b.Builds[build]; ok {
+		return r
 	}
-	return b.Default.Apply(event, keys)
+	return b.Default
 }

@@ -29,13 +29,5 @@ type Reducer interface {
 	Apply(event Event, keys []history.Change) error
 }
 
-// Versioned is a Reducer that says when its behaviour changes. The sweeper's
-// work on such a one is reused by any program whose reducer has the same name
-// and version. For other reducers it is reused only by the very same executable.
-type Versioned interface {
-	Reducer
-	Version() string
-}
-
 // ErrRejected says that the reducer doesn't understand an event or a value.
 var ErrRejected = errors.New("the reducer rejects the event")

@@ -39,6 +39,24 @@ func (c *countingReducer) Apply(event reducer.Event, keys []history.Change) erro
 	return c.Reducer.Apply(event, keys)
 }
 
+func (c *countingReducer) Load(build string, state []byte) (reducer.Held, error) {
+	held, err := reducer.Load(c.Reducer, build, state)
+	if held == nil {
+		return nil, err
+	}
+	return countingHeld{held, &c.calls}, err
+}
+
+type countingHeld struct {
+	reducer.Held
+	calls *atomic.Int64
+}
+
+func (c countingHeld) Apply(events ...reducer.Event) ([]byte, error) {
+	c.calls.Add(int64(len(events)))
+	return c.Held.Apply(events...)
+}
+
 func (b *bisectCall) addScene(ctx context.Context, src source.Source, v *render.Verdict) error {
 	room, err := inspect.Open(ctx, src, v.Room)
 	if err == nil {

@@ -19,7 +19,6 @@ type reducerFlags struct {
 	app     *App
 	command string
 	builds  []string // BUILD=COMMAND
-	version string
 	timeout time.Duration
 	shared  bool // as in process.Options
 }
@@ -34,7 +33,8 @@ func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 		return nil
 	})
 	flags.StringArrayVar(&r.builds, "build-cmd", nil, "as --reducer-cmd, for the events that one build applied: `BUILD=COMMAND`, repeatable")
-	flags.StringVar(&r.version, "reducer-version", "", "the `VERSION` of the commands' code: the sweeper's work on a command is used only where both give the same")
+	flags.String("reducer-version", "", "has no effect")
+	flags.Lookup("reducer-version").Hidden = true
 	flags.DurationVar(&r.timeout, "reducer-timeout", process.DefaultTimeout, "how long a reducer command may take over one event")
 	return r
 }
@@ -43,7 +43,7 @@ func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
 	var processes []*process.Reducer
 	run := func(command string) reducer.Reducer {
-		p := process.New(ctx, process.Options{Command: command, Version: r.version, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
+		p := process.New(ctx, process.Options{Command: command, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
 			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", command)
 		}})
 		processes = append(processes, p)
@@ -97,9 +97,6 @@ func (r *reducerFlags) args() (args []string) {
 	}
 	for _, build := range r.builds {
 		args = append(args, "--build-cmd", build)
-	}
-	if r.version != "" {
-		args = append(args, "--reducer-version", r.version)
 	}
 	if r.timeout != process.DefaultTimeout {
 		args = append(args, "--reducer-timeout", r.timeout.String())

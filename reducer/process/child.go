@@ -34,6 +34,7 @@ type child struct {
 	partial       []byte // the start of a line
 	stderr        tail
 	asked, spent  bool // spent: its input is closed
+	holds         bool // its last answer said that it can hold states
 }
 
 func start(ctx context.Context, options Options) (*child, error) {
@@ -64,11 +65,11 @@ func start(ctx context.Context, options Options) (*child, error) {
 	return c, nil
 }
 
-// apply has one event replayed. After any error but a rejection the command is gone.
-func (c *child) apply(event reducer.Event, keys []history.Change, patience time.Duration) error {
-	answer, err := c.ask(request(event, keys), patience)
+// apply has one request answered. After any error but a rejection the command is gone.
+func (c *child) apply(request []byte, keys []history.Change, patience time.Duration) error {
+	answer, err := c.ask(request, patience)
 	if err == nil {
-		err = readAnswer(answer, keys)
+		err = c.readAnswer(answer, keys)
 	}
 	if err != nil && !errors.Is(err, reducer.ErrRejected) {
 		return c.abort(err)
@@ -90,7 +91,7 @@ func (c *child) ask(request []byte, patience time.Duration) ([]byte, error) {
 	if _, err := c.stdin.Write(request); err != nil {
 		return nil, err
 	}
-	answer, err := c.readLine(time.Now().Add(min(patience, c.timeout/2)))
+	answer, err := c.readLine(time.Now().Add(patience))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.endInput()
 		answer, err = c.readLine(deadline)

@@ -10,18 +10,25 @@ import (
 )
 
 func request(event reducer.Event, keys []history.Change) []byte {
-	line := canon.AppendText([]byte(`{"id":`), event.ID.String())
-	line = appendValue(append(line, `,"payload":`...), event.Payload)
-	line = append(line, `,"before":{`...)
+	line := append(appendEvent(nil, event), `,"before":{`...)
 	for i, key := range keys {
 		if i > 0 {
 			line = append(line, ',')
 		}
 		line = appendValue(append(canon.AppendText(line, key.Key), ':'), key.Before)
 	}
-	line = append(line, '}')
-	if event.Build != "" && event.Build != history.DefaultBuild {
-		line = canon.AppendText(append(line, `,"build":`...), event.Build)
+	return endRequest(append(line, '}'), event.Build)
+}
+
+// appendEvent leaves the object open.
+func appendEvent(line []byte, event reducer.Event) []byte {
+	line = canon.AppendText(append(line, `{"id":`...), event.ID.String())
+	return appendValue(append(line, `,"payload":`...), event.Payload)
+}
+
+func endRequest(line []byte, build string) []byte {
+	if build != "" && build != history.DefaultBuild {
+		line = canon.AppendText(append(line, `,"build":`...), build)
 	}
 	return append(line, "}\n"...)
 }
@@ -34,11 +41,12 @@ func appendValue(line, value []byte) []byte {
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON.
-func readAnswer(line []byte, keys []history.Change) error {
+func (c *child) readAnswer(line []byte, keys []history.Change) error {
 	answer, err := canon.Append(nil, line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
 	}
+	c.holds = string(canon.Member(answer, "holds")) == "true"
 	switch after, rejected := canon.Member(answer, "after"), canon.Member(answer, "rejected"); {
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))

@@ -13,6 +13,14 @@
 // An answer must follow from its request alone: requests come in any order,
 // and are shared among several copies of the command.
 //
+// A command whose answer has "holds":true is a reducer.Holder. It then also gets
+// requests about whole states, which it keeps by handle:
+//
+//	→ {"handle":7,"load":"AQLV"}                           ← {"after":{}}
+//	→ {"handle":7,"events":[{"id":"a:4","payload":"AQ"}]}  ← {"after":{"hash":"9f2c"}}
+//	→ {"handle":7,"save":true}                             ← {"after":{"*":"AgLV"}}
+//	→ {"handle":7,"drop":true}                             ← {"after":{}}
+//
 // The text of an error is safe to log. What the command wrote, which may quote
 // a payload, is only in the error that errors.Unwrap gives.
 package process
@@ -25,6 +33,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -49,10 +58,7 @@ const (
 
 // Options configure a Reducer.
 type Options struct {
-	Command string // run by sh -c
-	// Version, if set, is the caller's word that a command with the same text and
-	// version gives the same answers. Without it, none of the sweeper's work is reused.
-	Version string
+	Command string        // run by sh -c
 	Timeout time.Duration // zero is DefaultTimeout
 	// Unflushed, if set, is called at most once: when the command seems to
 	// answer only at the end of its input, and so needs a process for each event.
@@ -67,10 +73,13 @@ type Options struct {
 type Reducer struct {
 	options Options
 	name    string
-	version string
 	ctx     context.Context // ending it kills every copy
 	kill    context.CancelCauseFunc
 	slots   chan struct{} // one is held for each request in flight
+
+	holds   atomic.Bool
+	handles atomic.Uint64
+	keepers []keeper
 
 	mu      sync.Mutex
 	idle    []*child // oldest first
@@ -88,7 +97,8 @@ func New(ctx context.Context, options Options) *Reducer {
 	if options.Unflushed != nil {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
-	r := &Reducer{options: options, name: "cmd " + options.Command, version: versionOf(options), slots: make(chan struct{}, min(runtime.NumCPU(), maxCopies))}
+	copies := min(runtime.NumCPU(), maxCopies)
+	r := &Reducer{options: options, name: "cmd " + options.Command, slots: make(chan struct{}, copies), keepers: make([]keeper, copies)}
 	r.ctx, r.kill = context.WithCancelCause(ctx)
 	return r
 }
@@ -99,14 +109,20 @@ func (r *Reducer) Name() string { return r.name }
 // Apply implements reducer.Reducer. A copy that fails is killed, and the next
 // request gets a new one.
 func (r *Reducer) Apply(event reducer.Event, keys []history.Change) error {
-	err := r.apply(event, keys)
+	if err := r.apply(event, keys); err != nil {
+		return r.failure(fmt.Sprintf("event %q", event.ID), err)
+	}
+	return nil
+}
+
+func (r *Reducer) failure(given string, err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case r.ctx.Err() != nil:
 		return context.Cause(r.ctx)
 	default:
-		return within(fmt.Sprintf("the reducer command %q, given event %q", r.options.Command, event.ID), err)
+		return within(fmt.Sprintf("the reducer command %q, given %s", r.options.Command, given), err)
 	}
 }
 
@@ -127,7 +143,7 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 		return err
 	}
 	wasCutOff := r.watch(c, leaveSlot)
-	err = c.apply(event, keys, patience)
+	err = c.apply(request(event, keys), keys, min(patience, r.options.Timeout/2))
 	if wasCutOff() {
 		return c.abort(fmt.Errorf("it was cut off as the slowest of %d slow requests", maxSlow+1))
 	}
@@ -194,6 +210,9 @@ func isPowerOfFour(n uint) bool { return bits.OnesCount(n) == 1 && bits.Trailing
 func (r *Reducer) release(c *child) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if c.holds {
+		r.holds.Store(true)
+	}
 	if r.trusted = !c.spent; r.trusted {
 		r.idle, r.tries = append(r.idle, c), 0
 		return
@@ -219,6 +238,11 @@ func (r *Reducer) Close() error {
 	idle := r.idle
 	r.idle = nil
 	r.mu.Unlock()
+	for i := range r.keepers {
+		if k := &r.keepers[i]; k.child != nil {
+			idle, k.child = append(idle, k.child), nil
+		}
+	}
 	failures := make([]error, len(idle))
 	var finished sync.WaitGroup
 	for i, c := range idle {

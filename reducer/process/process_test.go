@@ -228,11 +228,11 @@ func FuzzReadAnswer(f *testing.F) {
 	f.Add([]byte(`{"rejected":"no"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		first, second := []history.Change{{Key: "k"}}, []history.Change{{Key: "k"}}
-		if readAnswer(line, first) != nil {
+		if new(child).readAnswer(line, first) != nil {
 			return
 		}
 		again := fmt.Appendf(nil, `{"after":{"k":%s}}`, appendValue(nil, first[0].After))
-		if err := readAnswer(again, second); err != nil || string(first[0].After) != string(second[0].After) {
+		if err := new(child).readAnswer(again, second); err != nil || string(first[0].After) != string(second[0].After) {
 			t.Errorf("%s is not canonical: it becomes %s, %v", first[0].After, second[0].After, err)
 		}
 	})

@@ -3,37 +3,38 @@ import type { Readable, Writable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { fromText, toText, type Document, type Library } from "./document.js";
 
-/** What the debugger asks: a payload, and the whole state before it. */
-export interface Request {
-  payload: string;
-  before: { "*"?: string | null };
-}
+/** What the debugger asks: one event with the whole state before it, or something of a document that it has had loaded. */
+export type Request =
+  | { payload: string; before: { "*"?: string | null } }
+  | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }));
 
-export type Answer = { after: { "*": string; hash: string } } | { rejected: string };
+export type Answer = { after: { "*"?: string; hash?: string }; holds?: true } | { rejected: string };
 
 /** Replays events for the debugger. */
 export class Reducer {
   readonly #library: Library;
-  /** A replay that goes on from the last answer needn't load it again. */
-  #last: { state: string; document: Document } | undefined;
+  readonly #held = new Map<number, Document>();
 
   constructor(library: Library) {
     this.#library = library;
   }
 
-  answer({ payload, before }: Request): Answer {
-    const last = this.#last;
-    this.#last = undefined; // a failure leaves the document half changed
-    const saved = before["*"];
-    const document = last && last.state === saved ? last.document : this.#library.load(saved ? fromText(saved) : undefined);
-    try {
-      document.apply(fromText(payload), () => undefined);
-    } catch (error) {
-      return { rejected: String(error) };
+  answer(request: Request): Answer {
+    if ("before" in request) {
+      const document = this.#load(request.before["*"]);
+      return apply(document, [request]) ?? { after: { "*": toText(document.save()), hash: document.hash() }, holds: true };
     }
-    const state = toText(document.save());
-    this.#last = { state, document };
-    return { after: { "*": state, hash: document.hash() } };
+    if ("load" in request) this.#held.set(request.handle, this.#load(request.load));
+    const document = this.#held.get(request.handle);
+    if (!document) throw new Error(`no document has the handle ${request.handle}`);
+    if ("events" in request) return apply(document, request.events) ?? { after: { hash: document.hash() } };
+    if ("save" in request) return { after: { "*": toText(document.save()) } };
+    if ("drop" in request) this.#held.delete(request.handle);
+    return { after: {} };
+  }
+
+  #load(saved: string | null | undefined): Document {
+    return this.#library.load(saved ? fromText(saved) : undefined);
   }
 
   /** Speaks the `--reducer-cmd` protocol until the input ends. */
@@ -46,4 +47,14 @@ export class Reducer {
       yield JSON.stringify(this.answer(JSON.parse(line) as Request)) + "\n";
     }
   }
+}
+
+/** Returns an answer only if the library throws on an event. */
+function apply(document: Document, events: { payload: string }[]): Answer | undefined {
+  try {
+    for (const { payload } of events) document.apply(fromText(payload), () => undefined);
+  } catch (error) {
+    return { rejected: String(error) };
+  }
+  return undefined;
 }

@@ -121,3 +121,35 @@ export function typeFriendsForever(recorder: Sink, room: string, edits = Infinit
   if (edits < trace.txns.length) return;
   for (const { doc } of members) assert.equal(doc.getText("text").toJSON(), trace.endContent);
 }
+
+export const faults = ["healthy", "misapplied", "order"] as const;
+
+/**
+ * Has three replicas edit one text at once, each lacking up to `lag` of the others' events.
+ * A fault comes a tenth of the way in. Returns the ids of the events at fault.
+ */
+export function typeLargeDocument(recorder: Sink, room: string, shape: { bytes: number; edits: number; lag: number; fault: (typeof faults)[number] }): string[] {
+  const below = seeded(1);
+  const members = join(recorder, room, [1, 2, 3]);
+  const [a, b] = members as [Member, Member];
+  for (let at = 0; at < shape.bytes; at += 1000) a.doc.getText("text").insert(below(at + 1), "some words".repeat(100));
+  settle(members);
+  const planted: string[] = [];
+  const plant = ({ doc, written }: Member, value: unknown, clientID = doc.clientID) => {
+    const own = doc.clientID;
+    doc.clientID = clientID;
+    doc.getMap("map").set("title", value);
+    doc.clientID = own;
+    planted.push(`${written[0]?.origin ?? ""}:${written.length}`);
+  };
+  for (let edit = 0; edit < shape.edits; edit++) {
+    if (edit === shape.edits / 10 && shape.fault === "misapplied") plant(a, new Date(0));
+    if (edit === shape.edits / 10 && shape.fault === "order") for (const member of [a, b]) plant(member, `from ${planted.length}`, 7);
+    const text = (members[below(3)] as Member).doc.getText("text");
+    if (below(5) === 0) text.delete(below(text.length - 3), 3);
+    else text.insert(below(text.length), "word ");
+    for (const { inbox, replica } of members) for (const event of inbox.splice(0, inbox.length - below(shape.lag + 1))) replica.receive(event);
+  }
+  settle(members);
+  return planted;
+}

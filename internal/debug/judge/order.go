@@ -55,7 +55,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		}
 	}
 	if k := s.keys[0]; k.name == history.WholeKey && k.start[1-side].equals(start[k]) { // only one side may have a snapshot of it
-		if _, known, err := c.Replayer.State(c.load(k.name, start[k])); !known && err == nil {
+		if known, err := c.Replayer.Knows(c.load(k.name, start[k])); !known && err == nil {
 			start[k] = k.start[1-side]
 		}
 	}

@@ -25,7 +25,7 @@ type Exam struct {
 	Bytes int
 }
 
-// Call is one replay.
+// Call is one replay. With no event, it stands for replays of a whole state that are too large to keep, and no reducer passes it.
 type Call struct {
 	_      struct{} `cbor:",toarray"`
 	Reach  uint64   // the pass's, at the time
@@ -34,7 +34,9 @@ type Call struct {
 	Result history.StateHash
 }
 
-func (c *Call) size() int {
+func (c Call) blank() bool { return c.Event.ID.Seq == 0 }
+
+func (c Call) size() int {
 	size := len(c.Event.Payload)
 	for _, key := range c.Before {
 		size += len(key.Key) + len(key.Before)
@@ -52,6 +54,9 @@ func (x *Exam) drop(pick func(Call) bool) {
 // Sit returns the Reach of the first call that a reducer answers otherwise, and how many calls it made.
 func (x *Exam) Sit(r reducer.Reducer) (failedAt uint64, calls int64) {
 	for _, call := range x.Calls {
+		if call.blank() {
+			return call.Reach, calls
+		}
 		keys := slices.Clone(call.Before)
 		for i := range keys {
 			keys[i].After = keys[i].Before
@@ -93,6 +98,7 @@ type Examiner struct {
 	reducer.Reducer
 	Exam   *Exam
 	recent []Call
+	held   bool // its reducer holds states, so that no call tells what a replay was given
 }
 
 // Apply implements reducer.Reducer.
@@ -104,11 +110,24 @@ func (x *Examiner) Apply(event reducer.Event, keys []history.Change) error {
 	return err
 }
 
+// Load implements reducer.Holder.
+func (x *Examiner) Load(build string, state []byte) (reducer.Held, error) {
+	held, err := reducer.Load(x.Reducer, build, state)
+	x.held = x.held || held != nil
+	return held, err
+}
+
 // Wants reports whether the exam has room for more calls.
 func (x *Examiner) Wants() bool { return len(x.Exam.Calls) < examCalls && x.Exam.Bytes < examBytes/2 }
 
 // Settle adds the calls since the last Settle to the exam, if they decided something.
 func (x *Examiner) Settle(decisive bool, reach uint64) {
+	tooLarge := func(call Call) bool {
+		return len(call.Before) > 0 && call.Before[0].Key == history.WholeKey && x.Exam.Bytes+call.size() > examBytes
+	}
+	if decisive && (x.held || slices.ContainsFunc(x.recent, tooLarge)) && !slices.ContainsFunc(x.Exam.Calls, Call.blank) {
+		x.Exam.Calls = append(x.Exam.Calls, Call{Reach: reach})
+	}
 	for _, call := range x.recent {
 		repeated := func(other Call) bool { return other.Event.ID == call.Event.ID && other.Result == call.Result }
 		if !decisive || x.Exam.Bytes+call.size() > examBytes || slices.ContainsFunc(x.Exam.Calls, repeated) {

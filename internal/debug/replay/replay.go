@@ -13,6 +13,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
@@ -47,7 +48,11 @@ type Replayer struct {
 // memory is what a replayer shares with its branches.
 type memory struct {
 	reducer reducer.Reducer
-	states  stateCache
+
+	mu       sync.Mutex // for all work on whole states, since each is worked out from the one before
+	outcomes outcomeCache
+	forest   *lineage.Forest // only once a restore has named no source
+	shelf    shelf
 }
 
 // New returns a replayer.
@@ -75,7 +80,7 @@ func Before(e *timeline.Entry) []Value {
 // BeforeKey returns the value that a replica held for an event's i-th key.
 func BeforeKey(e *timeline.Entry, i int) Value {
 	if e.Whole() {
-		return Value{Seen: e.Changes[i].Before, whole: &wholeState{before: e}}
+		return Value{Seen: e.Changes[i].Before, whole: &wholeState{record: e}}
 	}
 	return Value{Seen: e.Changes[i].Before}
 }
@@ -85,10 +90,8 @@ func (r *Replayer) AfterKey(e *timeline.Entry, i int) (Value, error) {
 	switch {
 	case !e.Whole():
 		return Value{Seen: e.Changes[i].After}, nil
-	case e.Kind != history.Event && e.Extra.Snapshot != nil:
-		return WholeValue(e.Changes[i].After, e.Extra.Snapshot), nil
 	case e.Kind != history.Event:
-		return Value{Status: Unsure}, nil
+		return Value{Seen: e.Changes[i].After, whole: &wholeState{record: e}}, nil
 	}
 	verdict, after, err := r.Check(e)
 	if verdict != Right {
@@ -208,7 +211,7 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 			continue
 		}
 		var err error
-		if after[i].Seen, err = canonical(e, keys[i].After); err != nil {
+		if after[i].Seen, err = canonical(e.ID, keys[i].After); err != nil {
 			return nil, err
 		}
 		if e.Rounded && canon.RoundAlike(after[i].Seen, e.Changes[i].After) {
@@ -219,26 +222,34 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 }
 
 func (r *Replayer) call(e *timeline.Entry, keys []history.Change) (understood bool, err error) {
+	r.calls.Add(1)
+	return guard(e.ID, func() error { return r.reducer.Apply(eventOf(e), keys) })
+}
+
+func eventOf(e *timeline.Entry) reducer.Event {
+	return reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.Build()}
+}
+
+// guard runs the reducer's code for an event.
+func guard(id history.ID, run func() error) (understood bool, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			understood, err = false, private.Hide(fmt.Sprintf("the reducer panicked on event %q", e.ID), fmt.Errorf("%v", cause))
+			understood, err = false, private.Hide(fmt.Sprintf("the reducer panicked on event %q", id), fmt.Errorf("%v", cause))
 		}
 	}()
-	r.calls.Add(1)
-	err = r.reducer.Apply(reducer.Event{ID: e.ID, Payload: e.Payload, Build: e.Build()}, keys)
-	if err != nil && !errors.Is(err, reducer.ErrRejected) {
-		return false, private.Hide(fmt.Sprintf("the reducer failed on event %q", e.ID), err)
+	if err = run(); err != nil && !errors.Is(err, reducer.ErrRejected) {
+		return false, private.Hide(fmt.Sprintf("the reducer failed on event %q", id), err)
 	}
 	return err == nil, nil
 }
 
-func canonical(e *timeline.Entry, value []byte) ([]byte, error) {
+func canonical(id history.ID, value []byte) ([]byte, error) {
 	if len(value) == 0 {
 		return nil, nil
 	}
 	value, err := canon.Value(value)
 	if err != nil {
-		return nil, private.Hide(fmt.Sprintf("the reducer's answer for event %q is not JSON", e.ID), err)
+		return nil, private.Hide(fmt.Sprintf("the reducer's answer for event %q is not JSON", id), err)
 	}
 	if string(value) == "null" {
 		return nil, nil

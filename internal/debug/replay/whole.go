@@ -3,121 +3,230 @@ package replay
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/reducer"
 )
 
-// HashKey is where a reducer that can't be split by key answers with the
-// product's hash of the state that it puts under history.WholeKey.
-const HashKey = "hash"
+const outcomeCacheBytes = 256 << 20
 
-const stateCacheBytes = 256 << 20
-
-// wholeState is the state behind a recorded hash. Equal hashes may hide unequal
-// states, so a state is found by its place in a log, never by its hash.
+// wholeState is the state behind a hash, in one of three forms. Equal hashes may
+// hide unequal states, so it says how to get the very one. It never changes.
 type wholeState struct {
-	before *timeline.Entry // the state is the one before this entry,
-	state  []byte          // unless it is given
+	// The state that an event found, or that a check or a restore states,
+	record *timeline.Entry
+	// or the one that an event makes of another, where the reducer holds states,
+	from  *wholeState
+	event reducer.Event
+	// or else this one.
+	text []byte
+
+	hash  []byte
+	exact bool // it is evidence, so no other state may stand in for it
 }
 
-// WholeValue pairs a whole state with its hash.
+func (s *wholeState) value() Value { return Value{Seen: s.hash, whole: s} }
+
+// WholeValue pairs a whole state with its hash. Replays from it start from that very state.
 func WholeValue(hash, state []byte) Value {
-	return Value{Seen: hash, whole: &wholeState{state: state}}
+	return (&wholeState{hash: hash, text: state, exact: true}).value()
+}
+
+// Knows reports whether a value has a whole state behind it that can be worked out.
+func (r *Replayer) Knows(v Value) (bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, err := r.resolve(v)
+	return s != nil, err
 }
 
 // State returns the whole state behind a value, where it has one and that can be worked out.
 func (r *Replayer) State(v Value) (state []byte, known bool, err error) {
-	switch {
-	case v.whole == nil:
-		return nil, false, nil
-	case v.whole.before == nil:
-		return v.whole.state, true, nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, err := r.resolve(v)
+	if s == nil {
+		return nil, false, err
 	}
-	return r.stateBefore(v.whole.before)
+	return r.text(s)
 }
 
 func (r *Replayer) applyWhole(e *timeline.Entry, before Value) ([]Value, error) {
-	own := before.whole != nil && before.whole.before == e
-	if after, known := r.states.get(e); own && known {
-		return []Value{after}, nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := before.whole != nil && before.whole.record != nil && placeOf(before.whole.record) == placeOf(e)
+	if o, known := r.outcomes.at[placeOf(e)]; own && known {
+		return []Value{o.gave}, nil
 	}
-	state, known, err := r.State(before)
-	if !known {
-		return failed(1, Unsure), err
+	s, err := r.resolve(before)
+	switch {
+	case err != nil:
+		return nil, err
+	case own:
+		o, err := r.follow(e, s)
+		return []Value{o.gave}, err
+	case s == nil:
+		return failed(1, Unsure), nil
 	}
-	after, err := r.step(e, state)
-	if own && err == nil {
-		r.states.put(e, after)
-	}
+	after, err := r.step(e, s)
 	return []Value{after}, err
 }
 
-func (r *Replayer) step(e *timeline.Entry, state []byte) (Value, error) {
-	keys := []history.Change{{Key: history.WholeKey, Before: state, After: state}, {Key: HashKey}}
+// step applies an event to a state that has been resolved.
+func (r *Replayer) step(e *timeline.Entry, s *wholeState) (Value, error) {
+	if after, held, err := r.stepHeld(e, s); held || err != nil {
+		return after, err
+	}
+	text, known, err := r.text(s)
+	if !known {
+		return Value{Status: Unsure}, err
+	}
+	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: history.HashKey}}
 	if understood, err := r.call(e, keys); !understood {
 		return Value{Status: Rejected}, err
 	}
-	hash, err := canonical(e, keys[1].After)
-	return WholeValue(hash, keys[0].After), err
+	hash, err := canonical(e.ID, keys[1].After)
+	return (&wholeState{hash: hash, text: keys[0].After, exact: s.exact}).value(), err
 }
 
-// stateBefore replays forward from the nearest snapshot or remembered state.
-// It passes over a record that the replica ignored, such as a repeat. Past any
-// other that doesn't reproduce it is blind, until the next snapshot.
-func (r *Replayer) stateBefore(target *timeline.Entry) ([]byte, bool, error) {
-	if target.Extra.Snapshot != nil {
-		return target.Extra.Snapshot, true, nil
+// resolve returns a value's state in a form other than a record, or nil if that is unknown.
+// It replays the record's lineage forward, from the nearest snapshot or remembered state.
+func (r *Replayer) resolve(v Value) (*wholeState, error) {
+	if v.whole == nil || v.whole.record == nil {
+		return v.whole, nil
 	}
+	target := v.whole.record
+	var s *wholeState
 	var path []*timeline.Entry // backwards
-	var current Value
-	first := target.Log.Expired + 1
-	if lacking := target.Log.Lacks(first, target.Pos); len(lacking) > 0 {
-		first = lacking[len(lacking)-1].To + 1
+	// visit reports whether to look further back.
+	visit := func(e *timeline.Entry) bool {
+		if o, known := r.outcomes.at[placeOf(e)]; known && e != target {
+			s = o.left
+			return false
+		}
+		if e != target && e.Whole() && len(e.Changes) > 0 {
+			path = append(path, e)
+		}
+		if e.Whole() && e.Extra.Snapshot != nil {
+			s = &wholeState{text: e.Extra.Snapshot}
+		}
+		return s == nil
 	}
-	for e, err := range target.Log.Backward(first, target.Pos-1) {
-		if err != nil || e.Kind == history.Restore {
-			return nil, false, err
-		}
-		if !e.Whole() {
-			continue
-		}
-		if after, known := r.states.get(e); known && bytes.Equal(after.Seen, e.Changes[0].After) {
-			current = after
-			break
-		} else if known && e.Changed() {
-			return nil, false, nil
-		}
-		if path = append(path, e); e.Extra.Snapshot != nil {
-			current = WholeValue(e.Changes[0].Before, e.Extra.Snapshot)
-			break
-		}
+	if err := r.walkBack(target, visit); err != nil {
+		return nil, err
 	}
 	for _, e := range slices.Backward(path) {
-		if current.whole == nil || !bytes.Equal(current.Seen, e.Changes[0].Before) {
-			return nil, false, nil
-		}
-		after, err := r.step(e, current.whole.state)
-		if err != nil {
-			return nil, false, err
-		}
-		if r.states.put(e, after); bytes.Equal(after.Seen, e.Changes[0].After) {
-			current = after
-		} else if e.Changed() {
-			return nil, false, nil
+		o, err := r.follow(e, r.foundBy(e, s))
+		if s = o.left; err != nil {
+			return nil, err
 		}
 	}
-	if current.whole == nil || !bytes.Equal(current.Seen, target.Changes[0].Before) {
-		return nil, false, nil
-	}
-	return current.whole.state, true, nil
+	return r.foundBy(target, s), nil
 }
 
-// stateCache remembers the state after recently replayed entries.
-type stateCache struct {
-	mu     sync.Mutex
-	after  map[place]Value
+// foundBy returns a state if a record has its hash, and else nil. A snapshot takes the first hash that follows it.
+func (r *Replayer) foundBy(e *timeline.Entry, s *wholeState) *wholeState {
+	hash := e.Changes[0].After
+	if e.Kind == history.Event {
+		hash = e.Changes[0].Before
+	}
+	if s != nil && s.hash == nil && s.from == nil {
+		s = &wholeState{hash: bytes.Clone(hash), text: s.text}
+		r.shelf.remember(s.hash, s.text)
+	}
+	if s == nil || !bytes.Equal(s.hash, hash) {
+		return nil
+	}
+	return s
+}
+
+// follow replays a record from the state that it found, which is nil if unknown.
+// It passes over an event that the replica ignored, such as a repeat. Past any
+// other that doesn't reproduce, the state is unknown until the next snapshot.
+func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err error) {
+	if o = (outcome{gave: Value{Status: Unsure}, left: s}); s != nil && e.Kind == history.Event {
+		if o.gave, err = r.step(e, s); err != nil {
+			return outcome{}, err
+		}
+		if o.gave.Status == Sure && bytes.Equal(o.gave.Seen, e.Changes[0].After) {
+			o.left = o.gave.whole
+		} else if e.Changed() {
+			o.left = nil
+		}
+	}
+	r.outcomes.put(placeOf(e), o)
+	return o, nil
+}
+
+// walkBack visits a record and then those of its lineage, until visit returns false or one is missing.
+func (r *Replayer) walkBack(e *timeline.Entry, visit func(*timeline.Entry) bool) (err error) {
+	var restores []place // which may name each other
+	for more := visit(e); more && !slices.Contains(restores, placeOf(e)); {
+		log, last := e.Log, e.Pos-1
+		if e.Kind == history.Restore {
+			restores = append(restores, placeOf(e))
+			if log, last, err = r.source(e); log == nil || last > log.End {
+				return err
+			}
+		}
+		first := log.Expired + 1
+		if lacking := log.Lacks(first, last); len(lacking) > 0 {
+			if first = lacking[len(lacking)-1].To + 1; first == 1 {
+				return nil
+			}
+		}
+		if _, known := r.outcomes.at[place{log, last}]; known {
+			first = max(first, last) // as most often, so it is read alone
+		}
+		more = false
+		for e, err = range log.Backward(first, last) {
+			if err != nil || !visit(e) {
+				return err
+			} else if more = e.Kind == history.Restore; more {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// source returns where a restore's snapshot was taken, or no log.
+func (r *Replayer) source(restore *timeline.Entry) (_ *timeline.Log, _ history.Pos, err error) {
+	room, from := restore.Log.Room, restore.Extra.From
+	if from.Pos == 0 {
+		if r.forest == nil || r.forest.Room != room {
+			if r.forest, err = lineage.Grow(room, nil, 0); err != nil {
+				return nil, 0, err
+			}
+		}
+		if life := r.forest.At(history.Place{Replica: restore.Log.Replica, Pos: restore.Pos}); life != nil && life.Base == restore.Pos {
+			from = life.From
+		} else {
+			return restore.Log, restore.Pos - 1, nil // it only restarts
+		}
+	}
+	log, _ := room.Log(from.Replica) // one that was never captured is no error
+	return log, from.Pos, nil
+}
+
+// outcome is what replaying a record came to.
+type outcome struct {
+	gave Value       // from the state that the record found
+	left *wholeState // the replica's state after it, or nil if that is unknown
+}
+
+func (o outcome) weight() int {
+	if s := o.gave.whole; s != nil {
+		return 512 + len(s.text) + len(s.event.Payload)
+	}
+	return 256
+}
+
+// outcomeCache remembers recently replayed records.
+type outcomeCache struct {
+	at     map[place]outcome
 	oldest []place
 	bytes  int
 }
@@ -127,27 +236,16 @@ type place struct {
 	pos history.Pos
 }
 
-func (c *stateCache) get(e *timeline.Entry) (Value, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	value, known := c.after[place{e.Log, e.Pos}]
-	return value, known
-}
+func placeOf(e *timeline.Entry) place { return place{e.Log, e.Pos} }
 
-func (c *stateCache) put(e *timeline.Entry, after Value) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	at := place{e.Log, e.Pos}
-	if _, known := c.after[at]; known || after.whole == nil {
-		return
+func (c *outcomeCache) put(at place, o outcome) {
+	if c.at == nil {
+		c.at = map[place]outcome{}
 	}
-	if c.after == nil {
-		c.after = map[place]Value{}
-	}
-	c.after[at], c.oldest, c.bytes = after, append(c.oldest, at), c.bytes+len(after.whole.state)+256
-	for c.bytes > stateCacheBytes && len(c.oldest) > 8 {
-		c.bytes -= len(c.after[c.oldest[0]].whole.state) + 256
-		delete(c.after, c.oldest[0])
+	c.at[at], c.oldest, c.bytes = o, append(c.oldest, at), c.bytes+o.weight()
+	for c.bytes > outcomeCacheBytes && len(c.oldest) > 8 {
+		c.bytes -= c.at[c.oldest[0]].weight()
+		delete(c.at, c.oldest[0])
 		c.oldest = c.oldest[1:]
 	}
 }

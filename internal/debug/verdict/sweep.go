@@ -100,6 +100,7 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 		r = &sweptRoom{inquiry: newInquiry(ctx, s.src, Query{Room: name, Reducer: s.reducer, Pace: s.Pace}), opened: time.Now()}
 	}
 	r.ctx, r.replayer = ctx, replay.New(s.reducer)
+	defer r.replayer.Close()
 	if swept, err = s.visit(r); overtaken(err) || errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) {
 		// What waited for a match has expired, or what the book names is lost.
 		r.book.Discard()
@@ -115,6 +116,7 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 var errUnopened = errors.New("can't open it")
 
 func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
+	defer r.release()
 	var before pass.Tally
 	grew, followed := false, false
 	if r.Pass != nil && r.State != nil {
@@ -148,8 +150,16 @@ func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
 
 func (r *sweptRoom) calls() int64 { return r.replayer.Calls() + r.Judge.Replayer.Calls() }
 
+// release frees the states that the reducer holds for the judge.
+func (r *sweptRoom) release() {
+	if r.Pass != nil {
+		r.Judge.Replayer.Close()
+	}
+}
+
 // equip ties the pass to this visit, and has it note in the book what other reducers and queries need.
 func (r *sweptRoom) equip() {
+	r.release()
 	r.examiner = marks.Examiner{Reducer: r.Reducer, Exam: &r.book.Exam}
 	r.Patience, r.Growing, r.Pass.Replayer = r.book.Stride, true, r.replayer
 	suspect := func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }

@@ -127,6 +127,7 @@ func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
 
 // conclude runs an inquiry, and turns whatever is missing into a refusal.
 func (in *inquiry) conclude(run func() error) (*Report, error) {
+	defer in.replayer.Close()
 	bytesBefore := in.src.BytesRead()
 	err := run()
 	var lacking *source.MissingError
