@@ -57,6 +57,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | [The generator](generator.md) | How is the truth known for 400 million events? |
 | [The oracle](oracle.md) | What did 100,000 rooms catch, and what still fails? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |
+| [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |

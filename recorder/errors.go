@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -26,6 +27,8 @@ var (
 	ErrConflict = errors.New("it is already saved with other content, which stays")
 	// ErrInGap says that a position was given after a later one had made it a gap.
 	ErrInGap = errors.New("it lies in a gap that is already recorded, and can't be filled afterwards")
+	// ErrErased says that the cluster has erased the room. Its records are dropped, and no later run can save any.
+	ErrErased = source.ErrErased
 )
 
 // Error is a failure that was found after Append had returned.

@@ -216,6 +216,19 @@ func (p *pump) fail(w *writer, err *Error) {
 	p.resume(w)
 }
 
+// dropErased ends a run of which no node will hear any more.
+func (p *pump) dropErased(w *writer) {
+	switch {
+	case w.herald != nil: // the run before it goes first
+		p.resume(w.herald)
+		w.herald, w.busy = nil, true
+	case w.failed:
+		p.finish(w)
+	default:
+		p.fail(w, w.errorAt(0, 0, ErrErased))
+	}
+}
+
 func (p *pump) report(err *Error) {
 	p.mu.Lock()
 	if p.err == nil && !err.Recovered {

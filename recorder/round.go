@@ -52,6 +52,9 @@ func (r *round) step(w *writer) bool {
 	case w.sentByAnother():
 		r.finish(w)
 		return true
+	case r.link.Erased(w.log.id.Room):
+		r.dropErased(w)
+		return true
 	case w.phase == unopened:
 		return r.open(w, &n)
 	case w.owes(&n):

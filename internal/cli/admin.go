@@ -20,7 +20,7 @@ import (
 func newAdmin(app *App) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "admin",
-		Short: "Change a running cluster's nodes, settings and credentials",
+		Short: "Change a running cluster's nodes, settings and credentials, or erase rooms",
 		Long: `These commands take the cluster's admin.json as --cluster, and need a majority of
 the nodes. Recorders, debuggers and sweepers learn of a change by themselves.
 
@@ -30,7 +30,7 @@ A change that moves rooms first waits until the last one is finished.`,
   splitpoint admin remove a`,
 	}
 	cmd.AddCommand(newAdminAdd(app), newAdminDrain(app), newAdminActivate(app), newAdminRemove(app), newAdminReplace(app),
-		newAdminSet(app), newAdminIssue(app), newAdminCredentials(app), newAdminRevoke(app))
+		newAdminSet(app), newAdminErase(app), newAdminIssue(app), newAdminCredentials(app), newAdminRevoke(app))
 	return cmd
 }
 
@@ -40,6 +40,7 @@ type admin struct {
 	ctx    context.Context
 	dir    string // of admin.json
 	nodes  *wire.Client
+	reader *client.Client
 	config *cluster.Config
 }
 
@@ -52,7 +53,7 @@ func adminCommand(app *App, cmd *cobra.Command, run func(a *admin, args []string
 			return err
 		}
 		defer c.Close()
-		a := &admin{App: app, ctx: cmd.Context(), dir: filepath.Dir(from.cluster), nodes: c.Wire(), config: c.Wire().View().Config()}
+		a := &admin{App: app, ctx: cmd.Context(), dir: filepath.Dir(from.cluster), nodes: c.Wire(), reader: c, config: c.Wire().View().Config()}
 		if a.config.Authority == nil {
 			return fmt.Errorf("%w, not %s", membership.ErrNotAdmin, from.cluster)
 		}

@@ -23,7 +23,8 @@ func newRooms(app *App) *cobra.Command {
 		Long: `Rooms lists the captured rooms, or those whose names start with PREFIX. RECORDS
 is the length of the longest log. LIVE and SILENT count the open logs, by whether
 their recorders have been heard within 10 seconds. HISTORY is "whole", or else the
-reasons for which bisect would refuse; replicas has the ranges.`,
+reasons for which bisect would refuse; replicas has the ranges. An erased room is
+listed only if PREFIX is its whole name.`,
 		Example: `  splitpoint rooms doc-
   splitpoint rooms --json | jq -r 'select(.whole | not) | .room'`,
 		Args: cobra.MaximumNArgs(1),
@@ -74,6 +75,12 @@ func listRooms(ctx context.Context, src source.Source, prefix string, bar *progr
 			rooms = append(rooms, roomRow{Room: name, Replicas: []string{}})
 		}
 	}
+	// Of an erased room only a digest of the name is kept, so it is listed only when it is named in full.
+	if prefix != "" && (len(rooms) == 0 || rooms[0].Room != prefix) {
+		if _, err := src.Head(ctx, prefix); errors.Is(err, source.ErrErased) {
+			rooms = slices.Insert(rooms, 0, roomRow{Room: prefix, Replicas: []string{}})
+		}
+	}
 	heads, ctx := errgroup.WithContext(ctx)
 	heads.SetLimit(64)
 	for i := range rooms {
@@ -88,6 +95,8 @@ func (r *roomRow) fill(ctx context.Context, src source.Source) error {
 	switch {
 	case errors.Is(err, source.ErrUnavailable):
 		r.Reasons = []string{string(source.Unavailable)}
+	case errors.Is(err, source.ErrErased):
+		r.Reasons = []string{string(source.Erased)}
 	case errors.Is(err, source.ErrNoRoom): // it has just passed out of retention
 		r.Reasons = []string{string(source.Expired)}
 	case err != nil:

@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer"
 )
 
@@ -72,7 +73,8 @@ func (app *App) Run(ctx context.Context, args []string) int {
 }
 
 func isRefusal(err error) bool {
-	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable)
+	erased := errors.Is(err, source.ErrErased) && !errors.As(err, new(*recorder.Error)) // to record it is an error
+	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) || erased
 }
 
 func newRoot(app *App) *cobra.Command {

@@ -124,6 +124,9 @@ func printHealth(w io.Writer, health clusterStatus) error {
 		if node.Status != nil {
 			printDamage(w, node.Status.Damage)
 		}
+		if node.Status != nil && node.Status.Erasing {
+			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))
+		}
 	}
 	verdict := "whole"
 	if !health.Whole {

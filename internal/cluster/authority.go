@@ -116,7 +116,7 @@ func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
 //
 // The version stands in front so that a map already known costs no verifying.
 // Certificates, which the same key signs, start with 0x30, which no format may be.
-// Format 1 has no Credentials, and no node that is Leaving.
+// Format 1 has no Credentials, nothing Erased, and no node that is Leaving.
 const (
 	mapFormat    = 2
 	mapHeaderLen = 9

@@ -58,7 +58,8 @@ type Map struct {
 	Credentials []Credential `json:"credentials,omitempty"`
 	// Lost is the last version that dropped a node without its copies. What was
 	// saved before it may have been left on one node only.
-	Lost uint64 `json:"lost,omitempty"`
+	Lost   uint64     `json:"lost,omitempty"`
+	Erased Tombstones `json:"erased,omitempty"`
 
 	signed []byte
 	orders [Partitions]atomic.Pointer[[]Node] // filled on demand: a cold debugger needs only one
@@ -67,7 +68,7 @@ type Map struct {
 // Next returns an unsigned copy with the next version, to be edited.
 func (m *Map) Next() *Map {
 	return &Map{
-		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost,
+		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost, Erased: m.Erased,
 		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked), Credentials: slices.Clone(m.Credentials),
 	}
 }

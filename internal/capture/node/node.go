@@ -18,6 +18,7 @@
 //	handoff.go          letting go of rooms that belong elsewhere
 //	damage.go           finding rotten blocks
 //	upkeep.go           surveying the store for both
+//	erase.go            taking erased rooms off the disk
 package node
 
 import (
@@ -74,6 +75,7 @@ type Node struct {
 
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince atomic.Int64
+	purged      atomic.Int64 // as under purgedKey
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -109,6 +111,7 @@ func Open(options Options) (*Node, error) {
 	n.workers.Go(func() { n.standing.run(ctx) })
 	n.workers.Go(func() { n.survey(ctx) })
 	n.workers.Go(func() { n.scrub(ctx) })
+	n.workers.Go(func() { n.keepPurged(ctx) })
 	n.workers.Go(func() { n.watchSilence(ctx) })
 	return n, nil
 }
@@ -116,7 +119,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) openStore(options Options) (err error) {
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
-		Retention: n.view.Map().Retention, Horizon: n.horizon, MergeClaims: mergeClaims, ClaimBase: claimBase,
+		Retention: n.view.Map().Retention, Horizon: n.horizon, MergeClaims: mergeClaims, ClaimBase: claimBase, Erased: n.isErased,
 	})
 	if err != nil {
 		return err
@@ -182,6 +185,7 @@ func (n *Node) Status() protocol.NodeStatus {
 	n.standing.report(&status)
 	n.vouches.report(&status)
 	n.silence.report(&status)
+	status.Erasing = n.purged.Load() < int64(n.view.Map().Erased.Len())
 	if n.upkeep.surveyedMap.Load() != status.Map {
 		status.Strays = -1
 	}

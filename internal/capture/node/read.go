@@ -49,6 +49,9 @@ func (n *Node) read(ctx context.Context, _ *wire.Session, parts []protocol.Part)
 	}
 	budget := replyBytes
 	for room, wants := range wantsByRoom(parts) {
+		if n.isErased(room) {
+			continue
+		}
 		blocks, err := n.store.Read(room, wants, budget)
 		if err != nil {
 			return reply, err

@@ -8,12 +8,13 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Refusal says that one run of a pack was not taken, or else warns its sender.
 type Refusal struct {
 	Index int
-	Err   error // ErrConflict, or the warning ErrSucceeded
+	Err   error // ErrConflict, source.ErrErased, or the warning ErrSucceeded
 	// For is how long, at least, that warning has been true.
 	For time.Duration
 }
@@ -102,6 +103,9 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 
 // acceptInRoom is the long way, for a run that doesn't simply continue a tip.
 func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) (Refusal, error) {
+	if s.options.Erased(arrived.Room) {
+		return Refusal{Err: source.ErrErased}, nil
+	}
 	r, err := s.lock(arrived.Room)
 	if err != nil {
 		return Refusal{}, err

@@ -25,7 +25,12 @@ func (s *Store) Claim(claims []Claim) error {
 	defer s.leave()
 	var entry []byte
 	for _, c := range claims {
-		entry = field.Text(field.Uints(field.Text(field.Text(entry, c.Room), c.Replica), c.Epoch), c.Value)
+		if !s.options.Erased(c.Room) {
+			entry = field.Text(field.Uints(field.Text(field.Text(entry, c.Room), c.Replica), c.Epoch), c.Value)
+		}
+	}
+	if entry == nil {
+		return nil
 	}
 	return s.logged(claimEntry, entry, func(uint64) error { return s.applyClaims(entry) })
 }

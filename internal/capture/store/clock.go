@@ -53,7 +53,7 @@ func (s *Store) resumeFromBlocks() error {
 	for _, f := range slices.Backward(s.shelf.list()) {
 		info, err := s.options.FS.Stat(s.shelf.path(f.id))
 		if err == nil {
-			err = s.shelf.scan(f.id, 0, info.Size(), func(_ location, b Block) error {
+			_, err = s.shelf.scan(f.id, 0, info.Size(), func(_ location, b Block) error {
 				s.clock.steady = b.Arrived
 				return found
 			})

@@ -81,6 +81,9 @@ func (s *Store) Import(blocks []Block) (err error) {
 
 // needs reports whether a block holds anything that is lacking here.
 func (s *Store) needs(b *block.Block) (bool, error) {
+	if s.options.Erased(b.Room) {
+		return false, nil
+	}
 	r, err := s.lock(b.Room)
 	if err != nil {
 		return false, err

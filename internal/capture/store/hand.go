@@ -29,7 +29,7 @@ func (h *hand) space(size int) []byte {
 	return (*h.memory)[start : start+size : start+size]
 }
 
-// get reads a block. A missing, short or unreadable file is frame.ErrDamaged too. The hand may be nil.
+// get reads a block. A missing, short or unreadable file, or a blank, is frame.ErrDamaged too. The hand may be nil.
 func (sh *shelf) get(h *hand, at location) (Block, error) {
 	if h == nil {
 		h = new(hand)
@@ -39,6 +39,9 @@ func (sh *shelf) get(h *hand, at location) (Block, error) {
 		return Block{}, err
 	}
 	found, err := frame.ReadInto(h.space(frame.HeadSize+at.size), &disk.Salvage{File: h.file}, at.offset)
+	if err == nil && isBlank(found.Payload) {
+		err = frame.ErrDamaged
+	}
 	return blockIn(found), err
 }
 

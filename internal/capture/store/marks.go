@@ -23,7 +23,7 @@ func (s *Store) Mark(room, key string) (source.Mark, error) {
 	}
 	defer s.leave()
 	encoded, err := s.index.get(markKey(room, key))
-	if encoded == nil {
+	if encoded == nil || s.options.Erased(room) {
 		return source.Mark{}, err
 	}
 	return readMark(key, encoded), nil
@@ -58,6 +58,9 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 		if held == nil || readMark(mark.Key, held).Version < mark.Version {
 			newer = append(newer, mark)
 		}
+	}
+	if s.options.Erased(room) {
+		return nil
 	}
 	defer s.unflushed.Store(true)
 	return s.index.write(func(batch *pebble.Batch) {

@@ -38,9 +38,7 @@ func (s *Store) rewrite(f blockFile) error {
 			s.shelf.filed(m.to)
 		}
 	}()
-	unread := f.durable
-	err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
-		unread -= frame.HeadSize + int64(at.size)
+	unread, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 		m, err := s.users(at, b.Data)
 		if err != nil || len(m.entries) == 0 {
 			return err

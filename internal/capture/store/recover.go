@@ -147,7 +147,7 @@ func (s *Store) adoptUnknown() error {
 	for _, f := range s.shelf.list() {
 		size, err := s.shelf.syncFound(f)
 		if err == nil {
-			err = s.shelf.scan(f.id, f.durable, size, s.adopt)
+			_, err = s.shelf.scan(f.id, f.durable, size, s.adopt)
 		}
 		if err != nil {
 			return err

@@ -204,6 +204,9 @@ func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
 		return Room{}, err
 	}
 	defer s.leave()
+	if s.options.Erased(name) {
+		return Room{}, nil
+	}
 	return s.summaryIn(m, name)
 }
 

@@ -28,9 +28,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	pace := pacer(ctx, bytesPerSecond)
 	suspects := map[fileID]int64{}
 	for _, f := range s.shelf.list() {
-		bad := f.durable
-		err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
-			bad -= int64(frame.HeadSize + at.size)
+		bad, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 			result.Blocks, result.Bytes = result.Blocks+1, result.Bytes+int64(at.size)
 			if f.bad > 0 {
 				return errors.Join(s.mendFrom(at, b), pace(at.size))

@@ -174,7 +174,7 @@ func (sh *shelf) finish(id fileID) bool {
 	if sh.writing[id.period] == f {
 		delete(sh.writing, id.period)
 	}
-	return f.unfiled == 0
+	return f == nil || f.unfiled == 0
 }
 
 // retire stops writes to a file, and reports whether it was open. It needs mu.
@@ -220,24 +220,24 @@ func isLost(err error) bool { return errors.Is(err, os.ErrNotExist) || disk.Unre
 
 func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
 
-// scan visits the sound blocks in a part of a file.
-func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) error {
+// scan visits the sound blocks in a part of a file, and counts the bytes that are neither those nor blank.
+func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) (bad int64, _ error) {
 	file, err := sh.fs.Open(sh.path(id))
-	if isLost(err) {
-		return nil
+	if bad = end - from; isLost(err) {
+		return bad, nil
 	} else if err != nil {
-		return err
+		return bad, err
 	}
 	defer file.Close()
 	for found, err := range frame.Scan(&disk.Salvage{File: file}, from, end) {
-		if err == nil {
+		if err == nil && !isBlank(found.Payload) {
 			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, blockIn(found))
 		}
-		if err != nil {
-			return err
+		if bad -= found.End() - found.Offset; err != nil {
+			return bad, err
 		}
 	}
-	return nil
+	return bad, nil
 }
 
 // remove deletes a file, unless it has grown since it was listed.

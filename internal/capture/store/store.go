@@ -47,6 +47,8 @@ type Options struct {
 	// ClaimBase says after which record of which run a claim's own run begins.
 	// Retention keeps a checkpoint there.
 	ClaimBase func(claim []byte) (epoch uint64, pos history.Pos)
+	// Erased says which rooms are gone for good (erase.go).
+	Erased func(room string) bool
 }
 
 // Errors of a store.
@@ -129,6 +131,9 @@ func Open(options Options) (*Store, error) {
 	}
 	if options.MergeClaims == nil {
 		options.MergeClaims = func(_, update []byte) []byte { return update }
+	}
+	if options.Erased == nil {
+		options.Erased = func(string) bool { return false }
 	}
 	s, err := open(options)
 	// The index is doubted or condemned by now, and so will be read through or rebuilt.

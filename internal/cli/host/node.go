@@ -84,7 +84,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 		options.Log.Info("stopped")
 	}()
 
-	running := &runningNode{dir: options.Dir, node: n, view: view, board: sweep.NewBoard(), server: wire.NewServer(view, options.Log)}
+	running := &runningNode{dir: options.Dir, node: n, view: view, board: sweep.NewBoard(view), server: wire.NewServer(view, options.Log)}
 	n.Register(running.server)
 	voter.Register(running.server)
 	running.board.Register(running.server, n)

@@ -61,6 +61,9 @@ func (c *Client) Wire() *wire.Client { return c.wire }
 // Map returns the newest map that the client has seen.
 func (c *Client) Map() *cluster.Map { return c.wire.View().Map() }
 
+// Erased reports whether that map has erased a room.
+func (c *Client) Erased(room string) bool { return c.Map().Erased.Has(room) }
+
 // BytesRead implements source.Source.
 func (c *Client) BytesRead() int64 { return c.wire.BytesReceived() }
 

@@ -83,6 +83,8 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 		switch {
 		case err != nil:
 			return nil, err
+		case c.Erased(room): // the answers have brought the nodes' map
+			return nil, source.ErrErased
 		case v.level < majority:
 			catchingUp := slices.ContainsFunc(t.answers, func(a succession.Answer) bool { return !a.Standing.Ready })
 			if !catchingUp || time.Since(began) > catchUpWait {

@@ -70,6 +70,9 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	results, err := c.putClaims(ctx, claims, stored, stored)
 	var reply protocol.DeclareReply
 	for _, r := range results {
+		if c.Erased(r.view.room) {
+			r.Retry = "" // nobody needs to hear it any more
+		}
 		reply.Logs = append(reply.Logs, r.Outcome)
 	}
 	return reply, err

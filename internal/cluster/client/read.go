@@ -41,7 +41,7 @@ func (c *Client) Read(ctx context.Context, room string, ranges []source.Range) (
 
 // withView tries the remembered view and then, if that lacks anything, a new one.
 func (c *Client) withView(ctx context.Context, room string, try func(*view) error) error {
-	if v, remembered := c.views.Get(room); remembered {
+	if v, remembered := c.views.Get(room); remembered && !c.Erased(room) {
 		if err := try(v); err == nil || ctx.Err() != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (c *Client) Rooms(ctx context.Context) iter.Seq2[string, error] {
 				return
 			}
 			for _, room := range rooms {
-				if from = room + "\x00"; !yield(room, nil) {
+				if from = room + "\x00"; !c.Erased(room) && !yield(room, nil) {
 					return
 				}
 			}

@@ -99,3 +99,13 @@ func Revoke(credential string) Edit {
 		return nil
 	}
 }
+
+// Erase gives rooms their tombstones.
+func Erase(rooms ...string) Edit {
+	return func(m *cluster.Map) (err error) {
+		for i := 0; i < len(rooms) && err == nil; i++ {
+			m.Erased, err = m.Erased.With(rooms[i])
+		}
+		return err
+	}
+}

@@ -54,10 +54,37 @@ func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reas
 // Settle returns the newest map once every room lies where that map puts it, and
 // draining nodes hold none. It calls waiting whenever the reasons for the wait change.
 func Settle(ctx context.Context, client *wire.Client, waiting func(reasons []string)) (*cluster.Map, error) {
+	return await(ctx, client, waiting, func(node cluster.Node, status *protocol.NodeStatus) string {
+		switch {
+		case !status.Ready || !status.Settled:
+			return "fetching its rooms"
+		case status.Strays != 0 && node.State != cluster.Active: // elsewhere strays come and go, as recorders spill past slow homes
+			return "handing rooms off"
+		}
+		return ""
+	})
+}
+
+// AwaitPurge returns once the erased rooms are off every node's disk. It calls waiting as Settle does.
+func AwaitPurge(ctx context.Context, client *wire.Client, waiting func(reasons []string)) error {
+	_, err := await(ctx, client, waiting, func(_ cluster.Node, status *protocol.NodeStatus) string {
+		if status.Erasing {
+			return "erasing"
+		}
+		return ""
+	})
+	return err
+}
+
+// chore says what a node is still doing, if anything.
+type chore func(cluster.Node, *protocol.NodeStatus) string
+
+// await returns the newest map once every node has it, and is done with a chore.
+func await(ctx context.Context, client *wire.Client, waiting func(reasons []string), doing chore) (*cluster.Map, error) {
 	var told []string
 	for {
 		m := client.View().Map()
-		reasons := unsettled(ctx, client, m)
+		reasons := unsettled(ctx, client, m, doing)
 		if len(reasons) == 0 {
 			return m, nil
 		}
@@ -79,7 +106,7 @@ func Answers(ctx context.Context, client *wire.Client, name string) bool {
 	return err == nil
 }
 
-func unsettled(ctx context.Context, client *wire.Client, m *cluster.Map) (reasons []string) {
+func unsettled(ctx context.Context, client *wire.Client, m *cluster.Map, doing chore) (reasons []string) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	answers := askAll(ctx, client, m.Nodes, protocol.Status.Method, protocol.Encode(protocol.None{}))
@@ -90,15 +117,13 @@ func unsettled(ctx context.Context, client *wire.Client, m *cluster.Map) (reason
 			a.err = protocol.Decode(a.body, &status)
 		}
 		node, _ := m.Node(a.node)
-		switch draining := node.State != cluster.Active; {
+		switch still := doing(node, &status); {
 		case a.err != nil:
 			reasons = append(reasons, a.err.Error())
 		case status.Map != m.Version:
 			reasons = append(reasons, fmt.Sprintf("node %s has map %d, not %d", a.node, status.Map, m.Version))
-		case !status.Ready || !status.Settled:
-			reasons = append(reasons, fmt.Sprintf("node %s is still fetching its rooms", a.node))
-		case status.Strays != 0 && draining: // elsewhere strays come and go, as recorders spill past slow homes
-			reasons = append(reasons, fmt.Sprintf("node %s is still handing rooms off", a.node))
+		case still != "":
+			reasons = append(reasons, fmt.Sprintf("node %s is still %s", a.node, still))
 		}
 	}
 	slices.Sort(reasons)

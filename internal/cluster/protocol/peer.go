@@ -122,6 +122,7 @@ type NodeStatus struct {
 	Settled bool   `json:"settled"`
 	Behind  bool   `json:"behind"`            // it came back with an old or empty disk, and has yet to catch up
 	Failure string `json:"failure,omitempty"` // why its disk takes no writes
+	Erasing bool   `json:"erasing"`           // its disk may still hold some of an erased room
 
 	// Lag is the age of the oldest moment up to which it is known to hold all that
 	// one of its peers had for it, and Lags is that age for each peer.

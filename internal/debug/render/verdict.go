@@ -136,6 +136,7 @@ var reasons = map[source.Reason]string{
 	source.Expired:     "What is needed lies before the start of retention.",
 	source.Earlier:     "The replicas already differed at --since, and no later culprit was found.",
 	source.Reducer:     "This reducer is not the replicas': it fails to reproduce them even where they agree.",
+	source.Erased:      "An admin has erased it for good, and nothing of it is kept.",
 	source.Disjoint:    "There is nothing to compare. Check that they are replicas of one room, and give an event the same id.",
 }
 
@@ -148,6 +149,8 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 		headline, lead = Lacks(report.Missing[0]), nil
 	case len(lead) > 1:
 		headline, lead = Count(len(lead), "range")+" are missing", fold(lead, "more range")
+	case report.Reason == source.Erased:
+		headline = "the room has been erased"
 	case report.Reason == source.Disjoint:
 		headline = "some replicas share no event"
 	case report.Reason == source.Reducer:

@@ -16,11 +16,13 @@ import (
 // Board is where sweepers meet, on a node.
 type Board struct {
 	life uint64
+	view *cluster.View
 
 	mu       sync.Mutex
 	sweepers map[string]heard[Status]
 	notices  [cluster.Partitions]map[string]heard[notice] // by room
 	tidied   time.Time
+	erased   int // the tombstones that it has obeyed
 }
 
 type heard[T any] struct {
@@ -29,8 +31,8 @@ type heard[T any] struct {
 }
 
 // NewBoard returns an empty Board.
-func NewBoard() *Board {
-	return &Board{life: rand.Uint64(), sweepers: map[string]heard[Status]{}}
+func NewBoard(view *cluster.View) *Board {
+	return &Board{view: view, life: rand.Uint64(), sweepers: map[string]heard[Status]{}}
 }
 
 // Feed is a node's news of its rooms.
@@ -59,7 +61,11 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 	if c.Leaving {
 		delete(b.sweepers, c.Status.Name)
 	}
+	erased := b.forgetErased()
 	for _, n := range c.Notices {
+		if erased.Has(n.Room) {
+			continue
+		}
 		part := cluster.PartitionOf(n.Room)
 		if b.notices[part] == nil {
 			b.notices[part] = map[string]heard[notice]{}
@@ -74,6 +80,18 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 		}
 	}
 	return roster{b.life, slices.Collect(maps.Keys(b.live()))}, nil
+}
+
+// forgetErased needs b.mu.
+func (b *Board) forgetErased() cluster.Tombstones {
+	erased := b.view.Map().Erased
+	if erased.Len() != b.erased {
+		b.erased = erased.Len()
+		for _, notices := range &b.notices {
+			maps.DeleteFunc(notices, func(room string, _ heard[notice]) bool { return erased.Has(room) })
+		}
+	}
+	return erased
 }
 
 // live needs b.mu.
@@ -92,6 +110,7 @@ func (b *Board) Sweepers() int {
 func (b *Board) survey(_ context.Context, _ *wire.Session, request surveyRequest) (p page, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.forgetErased()
 	for _, sweeper := range b.live() {
 		p.Sweepers = append(p.Sweepers, sweeper.value)
 	}

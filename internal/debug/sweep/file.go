@@ -175,7 +175,7 @@ func (s *Sweeper) noticesSince(serial uint64, m *cluster.Map, node string) (news
 	return news, s.serial
 }
 
-// countFiles updates the gauges that come from files, and drops those that have long been empty. It needs s.mu.
+// countFiles updates the gauges that come from files, and drops those that are erased or have long been empty. It needs s.mu.
 func (s *Sweeper) countFiles(now time.Time) {
 	status := &s.status
 	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0
@@ -184,7 +184,12 @@ func (s *Sweeper) countFiles(now time.Time) {
 			*rooms++
 		}
 	}
+	erased := s.options.Cluster.Map().Erased
 	for room, f := range s.files {
+		if erased.Has(room) { // with its postings
+			delete(s.files, room)
+			continue
+		}
 		count(&status.Splits, len(f.Splits) > 0)
 		count(&status.Behind, len(f.Behind) > 0)
 		count(&status.WrongReducer, f.WrongReducer)

@@ -44,6 +44,10 @@ func Survey(ctx context.Context, client *wire.Client, room string) (Summary, err
 		} else if err != nil {
 			return Summary{}, err
 		}
+		if room != "" && m.Erased.Has(room) {
+			return Summary{}, source.ErrErased
+		}
+		maps.DeleteFunc(notices, func(room string, _ notice) bool { return m.Erased.Has(room) }) // a node may lack the map
 		return summarize(notices, sweepers, room == "")
 	}
 }

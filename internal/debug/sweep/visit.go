@@ -145,7 +145,7 @@ func (s *Sweeper) sweep(ctx context.Context, room string) (swept verdict.Swept, 
 		}
 	}()
 	swept, err = s.options.Visit(ctx, room)
-	if errors.Is(err, source.ErrNoRoom) {
+	if errors.Is(err, source.ErrNoRoom) || errors.Is(err, source.ErrErased) {
 		swept, err = verdict.Swept{}, nil
 	}
 	// With work left, a split may just not have been found again yet.

@@ -73,7 +73,8 @@ func withWorld(t *testing.T, test func(*world)) {
 }
 
 func (w *world) startNode(i int) {
-	server, board := wire.NewServer(cluster.NewView(w.nodes[i]), nil), NewBoard()
+	view := cluster.NewView(w.nodes[i])
+	server, board := wire.NewServer(view, nil), NewBoard(view)
 	board.Register(server, feed{w, board.life})
 	w.stop[i] = w.network.Serve(w.t, w.admin.Map.Nodes[i].Addr, server.Serve)
 }

@@ -138,6 +138,8 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 		if refused = refuse(lacking.Missing); err != error(lacking) { //nolint:errorlint // a wrapper has more to say
 			refused.detail = err.Error()
 		}
+	case errors.Is(err, source.ErrErased):
+		refused = &refusal{reason: source.Erased}
 	case errors.Is(err, source.ErrUnavailable):
 		refused = &refusal{reason: source.Unavailable, detail: err.Error()}
 		for _, replica := range in.report.Replicas {

@@ -22,8 +22,8 @@ type Source interface {
 
 	// Head says what is saved of a room, at a cost that doesn't grow with its
 	// history. It covers every record acknowledged before the call. It fails
-	// with ErrNoRoom for a room that is known not to exist, and with
-	// ErrUnavailable where too few nodes answer to tell.
+	// with ErrNoRoom for a room that is known not to exist, with ErrErased for one
+	// that was erased, and with ErrUnavailable where too few nodes answer to tell.
 	Head(ctx context.Context, room string) (Head, error)
 
 	// FreshHead is Head, once capture has passed the moment of the call for
@@ -70,6 +70,7 @@ type Mark struct {
 // Errors of Source.Head.
 var (
 	ErrNoRoom      = errors.New("no such room")
+	ErrErased      = errors.New("the room has been erased")
 	ErrUnavailable = errors.New("too few of the room's nodes can be reached")
 )
 
@@ -132,6 +133,7 @@ const (
 	Earlier     Reason = "earlier"
 	Reducer     Reason = "reducer"
 	Disjoint    Reason = "disjoint"
+	Erased      Reason = "erased"
 )
 
 // Missing is a range that can't be read. To is zero where the end is unknown.

@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 40, "how many schedules TestSchedules and TestAimedSchedules each run")
+	schedules = flag.Uint64("schedules", 40, "how many schedules each test of schedules runs")
 	firstSeed = flag.Uint64("first", 1, "the first of them: its seed, or its number among the aimed ones")
 	onlyWith  = flag.String("with", "", "pass over the schedules that have no fault whose name holds this")
 	onlyShort = flag.Bool("expiring", false, "pass over the schedules in which nothing expires")
@@ -102,6 +102,8 @@ func TestSchedulesThatFailedOnce(t *testing.T) {
 func TestSchedules(t *testing.T) { runSchedules(t, *firstSeed) }
 
 func TestAimedSchedules(t *testing.T) { runSchedules(t, firstAimed-1+*firstSeed) }
+
+func TestErasingSchedules(t *testing.T) { runSchedules(t, firstErasing-1+*firstSeed) }
 
 func runSchedules(t *testing.T, first uint64) {
 	t.Parallel()

@@ -17,6 +17,8 @@ const (
 	shortRetention = 20 * time.Second
 	// firstAimed is the first seed whose schedule is built around an aimed fault.
 	firstAimed = 100_000_001
+	// firstErasing is the first whose schedule also erases a room.
+	firstErasing = 200_000_001
 )
 
 // schedule is all that a seed decides in advance.
@@ -46,7 +48,9 @@ type fault struct {
 }
 
 func newSchedule(seed uint64) *schedule {
-	if seed >= firstAimed {
+	if seed >= firstErasing {
+		return newErasingSchedule(seed)
+	} else if seed >= firstAimed {
 		return newAimedSchedule(seed)
 	}
 	s := &schedule{seed: seed, retention: cluster.DefaultRetention, serverNames: []string{"s0", "s1"}, generatedRooms: 2}

@@ -97,7 +97,7 @@ func (s *server) failed(err error) {
 		// A power cut may take a record and spare a later one, which makes it a gap before it can be sent again.
 		return w.contested || (errors.Is(err, recorder.ErrInGap) && w.at(failure.Pos).torn && unacked(w.at(failure.Pos)))
 	})
-	if !expected && (!failure.Recovered || !s.torn) {
+	if !expected && (failure.Room != erasedRoom || !errors.Is(err, recorder.ErrErased)) && (!failure.Recovered || !s.torn) {
 		s.violate(liveness, "%s fails a log that has no other writer: %v", s.name, err)
 	}
 }

@@ -50,6 +50,7 @@ type world struct {
 	lostAt             time.Time       // when the victim last lost data
 	raised             time.Time       // when the retention became longer than any schedule
 	rotten, everRotten bool
+	erased             bool // is erasedRoom
 	// spareless says that only two nodes are left, the victim among them. Saving then needs both.
 	spareless bool
 	burst     chan struct{} // closed by the next burst of records
@@ -94,6 +95,9 @@ func play(s *schedule, broken sabotage, spools string, told *story) tally {
 
 	if w.recover() {
 		w.checkEveryRoom("after recovery")
+		if w.erased {
+			w.checkErased()
+		}
 		last := oneOf(s.randomFor("last loss"), w.members()...)
 		w.note("%s is lost", last.name)
 		last.powerOff(0)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Outcome is the end of one run of a shipment: saved, unless Err is set.
@@ -85,6 +86,9 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 			s.route(m)
 			send = true
 		}
+		if send && s.endErased(report) {
+			continue
+		}
 		if send {
 			for node, runs := range s.plan() {
 				if len(runs) > 0 {
@@ -112,6 +116,20 @@ func (s *Shipment) Save(ctx context.Context, report func([]Outcome)) error {
 		}
 	}
 	return nil
+}
+
+// endErased fails the runs of erased rooms, and reports whether there were any.
+func (s *Shipment) endErased(report func([]Outcome)) bool {
+	var outcomes []Outcome
+	for i := range s.runs {
+		if !s.done[i] && s.routes.m.Erased.Has(s.runs[i].Room) {
+			s.done[i], s.left, outcomes = true, s.left-1, append(outcomes, Outcome{Run: i, Err: source.ErrErased})
+		}
+	}
+	if outcomes != nil {
+		report(outcomes)
+	}
+	return outcomes != nil
 }
 
 func (l *Link) noteSaved(took time.Duration) {

@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Open asks once for each log. A call that fails is a Retry for all of them.
@@ -23,12 +24,15 @@ func (l *Link) Declare(ctx context.Context, request protocol.DeclareRequest) []p
 	return answersFor(l, len(request.Logs), reply.Logs, err, func(o *protocol.Outcome) *protocol.Outcome { return o })
 }
 
-// Compare asks until it has an answer or the context ends.
+// Compare asks until it has an answer, the room is erased or the context ends.
 func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
 	for {
 		reply, err := coordinate(ctx, l, protocol.Compare, request.Log.Room, len(request.Digests)/64, request)
 		if err == nil && reply.Same >= 0 && reply.Same <= len(request.Digests) {
 			return reply, nil
+		}
+		if l.Erased(request.Log.Room) {
+			return reply, source.ErrErased
 		}
 		if wait.For(ctx, RetryDelay) != nil {
 			return reply, ctx.Err()

@@ -152,6 +152,9 @@ func (l *Link) Interval() time.Duration {
 	return min(minInterval+perFurther*time.Duration(max(l.recorders.Load()-few, 0)), maxInterval)
 }
 
+// Erased reports whether the cluster is known to have erased a room.
+func (l *Link) Erased(room string) bool { return l.to.Map().Erased.Has(room) }
+
 // Lap is history.Lap for the destination's retention.
 func (l *Link) Lap() time.Duration {
 	if retention := l.to.Map().Retention; retention > 0 {

@@ -101,6 +101,7 @@ func (l *Log) Trim(before uint64) error {
 			return err
 		}
 	}
+	size := l.Size()
 	for oldest, ok := l.takeSpent(before); ok; oldest, ok = l.takeSpent(before) {
 		if err := l.retire(oldest); err != nil {
 			return err
@@ -114,6 +115,9 @@ func (l *Log) Trim(before uint64) error {
 		if err := l.fs.Remove(spare); err != nil {
 			return err
 		}
+	}
+	if quiet && size > 0 { // no new file may follow, and a power cut must not bring erased records back
+		return disk.SyncDir(l.fs, l.dir)
 	}
 	return nil
 }

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+const (
+	// purgedKey holds how many tombstones the disk is known to be clear of. An old disk has an older count.
+	purgedKey           = "purged"
+	purgeBytesPerSecond = 200 << 20
+)
+
+func (n *Node) isErased(room string) bool { return n.view.Map().Erased.Has(room) }
+
+// keepPurged takes the rooms that the map has erased off the disk.
+func (n *Node) keepPurged(ctx context.Context) {
+	count, _ := loadMeta[int64](n.store, purgedKey) // without it, the disk is read once more
+	n.purged.Store(count)
+	for pause := time.Duration(0); wait.For(ctx, pause) == nil; {
+		began, err := time.Now(), n.purge(ctx)
+		n.warnUnlessStopping(ctx, "can't take the erased rooms off the disk, and will try again", err)
+		if pause = surveyInterval; err != nil {
+			pause += 4 * time.Since(began)
+		}
+	}
+}
+
+func (n *Node) purge(ctx context.Context) error {
+	erased := int64(n.view.Map().Erased.Len())
+	if n.purged.Load() >= erased && (erased == 0 || !n.store.HoldsErased()) {
+		return nil
+	}
+	n.purged.Store(0)
+	if err := n.store.NoteMeta(purgedKey, protocol.Encode(0)); err != nil {
+		return err
+	}
+	if err := n.store.Purge(ctx, purgeBytesPerSecond); err != nil {
+		return err
+	}
+	if err := saveMeta(n.store, purgedKey, erased); err != nil {
+		return err
+	}
+	n.purged.Store(erased)
+	n.log.Info("the erased rooms are off the disk", "rooms", erased)
+	return nil
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/field"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// An erased room (Options.Erased) is neither shown nor written to, and Purge takes it off the disk.
+// That doesn't go by the index alone, which knows nothing of the blocks of a room that was handed
+// off, nor of those that a crash left unfiled. It reads every file, and writes over blocks in place.
+
+// isBlank reports whether a frame's payload is a block that has been erased. Those are all zeros, and no block has version 0.
+func isBlank(payload []byte) bool { return len(payload) == 0 || payload[0] == 0 }
+
+// HoldsErased reports whether a write that was under way has put an erased room in the index.
+func (s *Store) HoldsErased() bool {
+	if s.enter() != nil {
+		return false
+	}
+	defer s.leave()
+	s.feed.mu.Lock()
+	rooms := slices.Clone(s.feed.rooms)
+	s.feed.mu.Unlock()
+	return slices.ContainsFunc(rooms, func(r *room) bool {
+		if !s.options.Erased(r.name) {
+			return false
+		}
+		listed, _ := s.index.get(namedKey(roomKeys, r.name)) // a later call will tell
+		return listed != nil
+	})
+}
+
+// Purge removes from the disk all that it has of the erased rooms. It reads at most bytesPerSecond, unless that is zero.
+func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+	defer context.AfterFunc(s.failed, cancel)()
+	var files []blockFile
+	// A busy write-ahead log lets go of its current file only at the second flush.
+	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {
+		err := s.flush(ctx)
+		if err == nil {
+			files, err = s.finishFiles(ctx)
+		}
+		if err == nil {
+			dropped, err = s.dropErased()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var unread error
+	pace := pacer(ctx, bytesPerSecond)
+	for _, f := range files {
+		if err := s.blankFile(f.id, pace); ctx.Err() != nil {
+			return errors.Join(s.Err(), ctx.Err())
+		} else if unread == nil {
+			unread = err // the other files are still done
+		}
+	}
+	return errors.Join(unread, s.compactIndex(ctx))
+}
+
+// finishFiles lists the block files, once none of them takes more and the index has heard of all their blocks.
+func (s *Store) finishFiles(ctx context.Context) ([]blockFile, error) {
+	files := s.shelf.list()
+	for _, f := range files {
+		for !s.shelf.finish(f.id) {
+			if err := wait.For(ctx, regroupEvery); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return files, s.fail(s.shelf.sync())
+}
+
+// dropErased reports whether the index had any.
+func (s *Store) dropErased() (bool, error) {
+	erased := map[string]bool{}
+	for _, kind := range []byte{roomKeys, markKeys} { // marks may come before any record
+		err := s.list(walk{prefix: []byte{kind}}, func(key, _ []byte) bool {
+			if in := field.NewReader(key); kind == markKeys {
+				key = in.Bytes()
+			}
+			if s.options.Erased(string(key)) {
+				erased[string(key)] = true
+			}
+			return true
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	for room := range erased {
+		if _, err := s.Drop(room, false, func(Room) bool { return true }); err != nil {
+			return false, err
+		}
+	}
+	return len(erased) > 0, nil
+}
+
+// blankFile writes zeros over the erased rooms' blocks, and over torn and rotten ones, which may be anyone's.
+// It writes blanks again too, since after a failed sync they read back and yet aren't on the disk.
+func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
+	file, err := s.shelf.openToChange(id)
+	if file == nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	var gaps []location
+	content, next := disk.Salvage{File: file}, int64(0)
+	reach := func(offset int64) {
+		if next < offset {
+			gaps = append(gaps, location{file: id, offset: next, size: int(offset - next)})
+		}
+	}
+	for found, err := range frame.Scan(&content, 0, info.Size()) {
+		if err == nil && (isBlank(found.Payload) || s.options.Erased(block.RoomOf(found.Payload[1:]))) {
+			blank := make([]byte, frame.HeadSize+len(found.Payload))
+			frame.Seal(blank, found.Offset, found.Tag)
+			_, err = file.WriteAt(blank, found.Offset)
+		}
+		if err = errors.Join(err, pace(len(found.Payload))); err != nil {
+			return err
+		}
+		reach(found.Offset)
+		next = found.End()
+	}
+	if reach(info.Size()); content.Lost && len(gaps) > 0 {
+		err = s.checkUnneeded(gaps, pace)
+	}
+	for _, gap := range gaps {
+		// Whole sectors at a time, since writing part of a bad one would have to read it.
+		for at, end := gap.offset, gap.offset+int64(gap.size); at < end && err == nil; at += writeBytes - at%writeBytes {
+			_, err = file.WriteAt(make([]byte, min(end-at, writeBytes-at%writeBytes)), at)
+		}
+	}
+	return errors.Join(err, file.SyncData())
+}
+
+// checkUnneeded is for the gaps of a file that can't be read, perhaps only for now. It has
+// repair replace their blocks, and fails for as long as the store may depend on them.
+func (s *Store) checkUnneeded(gaps []location, pace func(int) error) error {
+	id, needed := gaps[0].file, false
+	if _, err := s.checkEntries(map[fileID]int64{id: 0}, pace); err != nil {
+		return err
+	}
+	err := s.listRows(nil, func(_ RunID, row []entry) bool {
+		needed = slices.ContainsFunc(row, func(e entry) bool {
+			return e.at.file == id && slices.ContainsFunc(gaps, func(gap location) bool { return gap.offset <= e.at.offset && e.at.offset < gap.offset+int64(gap.size) })
+		})
+		return !needed
+	})
+	err = errors.Join(err, s.list(walk{prefix: []byte{roomKeys}}, func(name, _ []byte) bool {
+		runs, unread := s.index.runs(string(name))
+		needed = needed || unread != nil || slices.ContainsFunc(runs, func(r run) bool { return len(r.held.Damaged) > 0 })
+		return !needed
+	}))
+	if err == nil && needed {
+		err = fmt.Errorf("part of %s can't be read, and repair has yet to replace it", s.shelf.path(id))
+	}
+	return err
+}
+
+// openToChange returns nil if the file has gone.
+func (sh *shelf) openToChange(id fileID) (disk.File, error) {
+	defer sh.syncing.take()() // or it might be made anew
+	if _, err := sh.fs.Stat(sh.path(id)); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return sh.fs.OpenReadWrite(sh.path(id), vfs.WriteCategoryUnspecified)
+}
+
+// compactIndex returns once no table holds a value that has been deleted, and all deletions of files are durable.
+func (s *Store) compactIndex(ctx context.Context) error {
+	if err := s.index.db.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil {
+		return err
+	}
+	for old, err := s.options.FS.List(s.path(indexDir)); err != nil || len(old) > 0; err = wait.For(ctx, 50*time.Millisecond) {
+		levels, unlisted := s.index.db.SSTables()
+		if err = errors.Join(err, unlisted); err != nil {
+			return err
+		}
+		tables := slices.Concat(levels...)
+		old = slices.DeleteFunc(old, func(name string) bool {
+			_, err := s.options.FS.Stat(s.options.FS.PathJoin(s.path(indexDir), name))
+			return !strings.HasSuffix(name, ".sst") || errors.Is(err, os.ErrNotExist) ||
+				slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum.String()+".sst" == name })
+		})
+	}
+	var err error
+	for _, dir := range []string{indexDir, walDir, blockDir} {
+		err = errors.Join(err, disk.SyncDir(s.options.FS, s.path(dir)))
+	}
+	return err
+}
