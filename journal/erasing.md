@@ -38,3 +38,5 @@ My tests of single faults passed at once. Of the first 100 schedules with an era
 - In one, a bad sector kept a node from ever finishing. I had refused to zero what can't be read, since a read may fail only for now, on all nodes at once, and the bytes be another room's.
   Now such a stretch is reported as damage, and zeroed once repair has replaced whatever the index had there.
 
+Syncing that folder then broke an old test, in which the deleted log had been coming back to hide a real fault: an index whose manifest had lost all of its trims took the
+log's first remaining commit for the first there ever was, and showed no records. It now counts the rest as lost, and files the blocks again.

@@ -130,6 +130,9 @@ func (s *Store) completeIndex() error {
 	} else if version != nil && !bytes.Equal(version, []byte{indexVersion}) {
 		return fmt.Errorf("its index has version %v, and this program reads only version %d", version, indexVersion)
 	}
+	if version != nil {
+		s.trimmed = 1 // unless it says more. So one that has lost its first trim misses the commits that went.
+	}
 	if err := s.replayJournal(); err != nil || version != nil {
 		return err
 	}
@@ -165,7 +168,9 @@ func (s *Store) replay() error {
 	if err != nil {
 		return err
 	}
-	s.trimmed, _ = binary.Uvarint(encoded)
+	if encoded != nil {
+		s.trimmed, _ = binary.Uvarint(encoded)
+	}
 	var packs errgroup.Group
 	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
 	copies := sync.Pool{New: func() any { return new([]byte) }}
