@@ -78,6 +78,7 @@ func (s *Step) Floats() bool { return s.Kind >= Repeated }
 type Use struct {
 	_             struct{} `cbor:",toarray"`
 	Key           string
+	Name          [2]uint64 `cbor:"-"` // a hash of Key, if the pass has needed one
 	Before, After uint64
 	// Unlisted says that only another lineage's record has the key. The judge works that out for itself.
 	Unlisted bool

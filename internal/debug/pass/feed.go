@@ -55,7 +55,7 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 }
 
 func (l *lane) use(c *history.Change) judge.Use {
-	use := judge.Use{Key: c.Key, Before: lineage.Hash(c.Key, c.Before), After: lineage.Hash(c.Key, c.After)}
+	use := judge.Use{Key: c.Key, Name: nameOf(c.Key), Before: lineage.Hash(c.Key, c.Before), After: lineage.Hash(c.Key, c.After)}
 	l.Sum += use.After - use.Before
 	return use
 }

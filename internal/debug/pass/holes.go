@@ -19,8 +19,10 @@ func (p *Pass) decideHoles(ended func(*lane) bool) error {
 			clear(l.heard)
 			continue
 		}
-		if err := p.decideSkips(l, ended(l)); err != nil {
-			return err
+		if !l.decided() {
+			if err := p.decideSkips(l, ended(l)); err != nil {
+				return err
+			}
 		}
 		for origin, mentions := range l.heard {
 			if l.heard[origin] = slices.DeleteFunc(mentions[max(len(mentions)-keptMentions, 0):], func(m mention) bool { return l.accounts(origin, m) }); len(l.heard[origin]) == 0 {
@@ -29,6 +31,16 @@ func (p *Pass) decideHoles(ended func(*lane) bool) error {
 		}
 	}
 	return nil
+}
+
+// decided reports whether all the lane's holes are known to be skipped events.
+func (l *lane) decided() bool {
+	for first, last := range l.Cut.Holes() {
+		if !l.skipped.Has(first) || last > first.Seq && !l.accounts(first.Origin, mention{From: first.Seq, Through: last}) {
+			return false
+		}
+	}
+	return true
 }
 
 // accounts reports whether the lane has applied or skipped all that a mention showed.
@@ -60,9 +72,12 @@ func (p *Pass) decideSkips(l *lane, ended bool) error {
 	for again := true; again; {
 		again = false
 		for _, other := range p.lanes {
+			if other == l {
+				continue
+			}
 			// Backwards, since a skipped event shows that its own ancestors are.
 			for _, step := range slices.Backward(other.Steps) {
-				if other == l || step.Kind != judge.Applied || !l.Cut.Reaches(step.Dot) || l.Cut.Has(step.Dot) || l.skipped.Has(step.Dot) {
+				if step.Kind != judge.Applied || !l.Cut.Reaches(step.Dot) || l.Cut.Has(step.Dot) || l.skipped.Has(step.Dot) {
 					continue
 				}
 				witness := l.witness(step.Dot)

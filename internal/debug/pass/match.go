@@ -16,8 +16,8 @@ const keptRecords, keptWhileGrowing = 1 << 16, 1 << 10
 
 // table numbers the events and keys of the lanes' steps, for one Settle.
 type table struct {
-	eventIDs map[history.Dot]int32
-	keyIDs   map[string]int32
+	eventIDs index
+	keyIDs   index
 	events   []event
 	keys     []key
 	rows     []row // one for each lane
@@ -65,11 +65,11 @@ type key struct {
 // edge says that an event comes after another on some lane and key.
 type edge struct{ to, next int32 }
 
-var tables = sync.Pool{New: func() any { return &table{eventIDs: map[history.Dot]int32{}, keyIDs: map[string]int32{}} }}
+var tables = sync.Pool{New: func() any { return new(table) }}
 
 // Settle judges and forgets the greatest set of events on which all lanes match.
 func (p *Pass) Settle() error {
-	if err := p.decideHoles(func(*lane) bool { return false }); err != nil {
+	if err := p.decideHoles(func(*lane) bool { return false }); err != nil || len(p.lanes) == 0 {
 		return err
 	}
 	t := tables.Get().(*table)
@@ -113,22 +113,29 @@ func (p *Pass) Settle() error {
 }
 
 func (t *table) release() {
-	clear(t.keyIDs)
-	clear(t.keys)
-	// Clearing a map costs as much as it has ever held.
-	if len(t.events) <= 8*DefaultPace && (len(t.events) > cap(t.events)/64 || cap(t.events) < 1024) {
+	if clear(t.keys); cap(t.events)+cap(t.keys) <= 64*DefaultPace {
 		tables.Put(t)
 	}
 }
 
-func mix(h, x uint64) uint64 {
-	h = (h ^ x) * 0x9e3779b97f4a7c15
-	return h ^ h>>32
+func (t *table) eventID(dot history.Dot) int32 {
+	return t.eventIDs.number(uint64(dot.Origin), dot.Seq)
+}
+
+func (t *table) keyID(use *judge.Use) int32 {
+	if use.Name == [2]uint64{} {
+		use.Name = nameOf(use.Key)
+	}
+	id := t.keyIDs.number(use.Name[0], use.Name[1])
+	if int(id) == len(t.keys) {
+		t.keys = append(t.keys, key{name: use.Key, group: id})
+	}
+	return id
 }
 
 func (t *table) number(lanes []*lane) {
-	clear(t.eventIDs)
-	clear(t.keyIDs)
+	t.eventIDs.reset(len(lanes[0].Steps))
+	t.keyIDs.reset(len(lanes[0].Steps))
 	t.events, t.keys, t.rows = t.events[:0], t.keys[:0], slices.Grow(t.rows[:0], len(lanes))[:len(lanes)]
 	for i, l := range lanes {
 		r := &t.rows[i]
@@ -137,21 +144,16 @@ func (t *table) number(lanes []*lane) {
 			record, keys := step.Payload, uint64(0)
 			for j := range step.Uses {
 				use := &step.Uses[j]
-				id, known := t.keyIDs[use.Key]
-				if !known {
-					id = int32(len(t.keys))
-					t.keyIDs[use.Key], t.keys = id, append(t.keys, key{name: use.Key, group: id})
-				}
+				id := t.keyID(use)
 				r.keys, keys, record = append(r.keys, id), mix(keys, uint64(id)+1), mix(mix(record, use.Before), use.After)
 			}
 			if step.Floats() {
 				r.events = append(r.events, -1)
 				continue
 			}
-			id, known := t.eventIDs[step.Dot]
-			if !known {
-				id = int32(len(t.events))
-				t.eventIDs[step.Dot], t.events = id, append(t.events, event{dot: step.Dot, record: record, keys: keys, payload: step.Payload})
+			id := t.eventID(step.Dot)
+			if int(id) == len(t.events) {
+				t.events = append(t.events, event{dot: step.Dot, record: record, keys: keys, payload: step.Payload})
 			}
 			e := &t.events[id]
 			e.untied = e.untied || e.keys != keys

@@ -2,7 +2,6 @@ package pass
 
 import (
 	"cmp"
-	"math/bits"
 	"runtime"
 	"slices"
 	"strings"
@@ -21,27 +20,6 @@ const (
 	sampleEvery = 1024
 )
 
-// agreement is a hash table that says whether a hash has come with two values.
-type agreement [][2]uint64
-
-func (a *agreement) reset(entries int) {
-	size := 1 << bits.Len(uint(2*entries))
-	*a = slices.Grow((*a)[:0], size)[:size]
-	clear(*a)
-}
-
-func (a agreement) put(hash, value uint64) (known, differs bool) {
-	hash |= 1
-	for i := hash >> 1; ; i++ {
-		if slot := &a[i&uint64(len(a)-1)]; slot[0] == 0 {
-			*slot = [2]uint64{hash, value}
-			return false, false
-		} else if slot[0] == hash {
-			return true, slot[1] != value
-		}
-	}
-}
-
 // screen marks the keys of the match that may hold a split. A key is clean if it
 // begins equal, each use finds it as the last one left it, two lanes that have
 // applied the same events to it hold the same value, and the reducer gives each
@@ -49,14 +27,16 @@ func (a agreement) put(hash, value uint64) (known, differs bool) {
 func (p *Pass) screen(t *table) error {
 	entries := 0
 	for i, l := range p.lanes {
-		entries += len(t.rows[i].keys) + 2*len(l.Steps)
 		for j, id := range t.rows[i].events {
-			if id >= 0 && (p.Judge.Cleared == nil || t.events[id].differs && !p.Judge.Cleared(l.Steps[j].At)) {
+			if !t.rows[i].closed[j] {
+				continue
+			}
+			if entries += len(l.Steps[j].Uses) + 1; id >= 0 && (p.Judge.Cleared == nil || t.events[id].differs && !p.Judge.Cleared(l.Steps[j].At)) {
 				t.events[id].uncleared = true
 			}
 		}
 	}
-	t.seen.reset(entries)
+	t.seen = cleared(t.seen, entries)
 	unsettled := p.unsettled()
 	var suspects []*judge.Step
 	for i, l := range p.lanes {
@@ -105,7 +85,7 @@ func (p *Pass) screen(t *table) error {
 	err := p.verify(suspects)
 	for _, step := range suspects {
 		if step.Wrong {
-			t.keys[t.root(t.keyIDs[step.Uses[0].Key])].marked = true
+			t.keys[t.root(t.keyID(&step.Uses[0]))].marked = true
 		}
 	}
 	return err

@@ -47,7 +47,7 @@ func (p *Pass) thin(t *table) error {
 		for _, step := range p.lanes[i].Steps {
 			var e *event
 			if !step.Floats() {
-				if e = &t.events[t.eventIDs[step.Dot]]; p.Hints.Tying[e.dot] && int(e.lanes) < len(p.lanes) {
+				if e = &t.events[t.eventID(step.Dot)]; p.Hints.Tying[e.dot] && int(e.lanes) < len(p.lanes) {
 					return nil // it may yet turn out to touch any key
 				}
 			}
