@@ -9,19 +9,19 @@ import (
 
 // Incident is one or more splits between two lineages that left the same keys different, and so heal together.
 type Incident struct {
-	Splits []*Split
-	Damage []string // the keys that still differ, in order; none once it has healed
+	Splits []*Split `cbor:"1,keyasint,omitzero"`
+	Damage []string `cbor:"2,keyasint,omitzero"` // the keys that still differ, in order; none once it has healed
 	// Seen is each side's N at the last match that showed it, or that healed it.
-	Seen [2]uint64
+	Seen [2]uint64 `cbor:"3,keyasint,omitzero"`
 	// By is each side's last record in the match that healed it.
-	By [2]history.Place
+	By [2]history.Place `cbor:"4,keyasint,omitzero"`
 	// Residue is what no key has yet explained of the difference between two roots' state hashes.
-	Residue uint64
+	Residue uint64 `cbor:"5,keyasint,omitzero"`
 
 	// Sides is how far each lineage had been read when the incident healed, or one of them
 	// ended. It holds for every lineage that passes through there.
-	Sides [2]history.Place
-	Ended [2]bool // that lineage ended there, so it holds for no other
+	Sides [2]history.Place `cbor:"6,keyasint,omitzero"`
+	Ended [2]bool          `cbor:"7,keyasint,omitzero"` // that lineage ended there, so it holds for no other
 }
 
 // Keys that stand for what no real key shows. Real ones are valid UTF-8.

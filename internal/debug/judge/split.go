@@ -11,33 +11,33 @@ import (
 
 // Split is one split between two lineages. It is never changed once it has been returned.
 type Split struct {
-	Kind Kind
+	Kind Kind `cbor:"1,keyasint,omitzero"`
 	// Side is the one at fault, or Neither.
-	Side int
+	Side int `cbor:"2,keyasint,omitzero"`
 	// ID is the event. For a drift it is the one that showed it, if any did.
-	ID history.ID
+	ID history.ID `cbor:"3,keyasint,omitzero"`
 	// At is each side's record of the event. On the side at fault it is a skipped
 	// event's first descendant, the repeat of a duplicate, or what showed a drift.
-	At       [2]history.Place
-	With     history.ID       // Order: the other event
-	WithAt   [2]history.Place // Order
-	Replayed int              // Order: the side whose records, and so whose builds, show it
-	Since    [2]history.Pos   // drift: the nearest position before At that touches the key
-	Left     history.Place    // Drift: the record that left the key otherwise
-	Agreed   [2]history.Place // OwnDrift: where the hashes were last equal, or else the roots
-	Keys     []string
+	At       [2]history.Place `cbor:"4,keyasint,omitzero"`
+	With     history.ID       `cbor:"5,keyasint,omitzero"`  // Order: the other event
+	WithAt   [2]history.Place `cbor:"6,keyasint,omitzero"`  // Order
+	Replayed int              `cbor:"7,keyasint,omitzero"`  // Order: the side whose records, and so whose builds, show it
+	Since    [2]history.Pos   `cbor:"8,keyasint,omitzero"`  // drift: the nearest position before At that touches the key
+	Left     history.Place    `cbor:"9,keyasint,omitzero"`  // Drift: the record that left the key otherwise
+	Agreed   [2]history.Place `cbor:"10,keyasint,omitzero"` // OwnDrift: where the hashes were last equal, or else the roots
+	Keys     []string         `cbor:"11,keyasint,omitzero"`
 	// From is a state in which the split shows, where the records don't hold one.
-	From []Given
+	From []Given `cbor:"12,keyasint,omitzero"`
 
 	// Unlisted has the keys that each side's record of the event lacks. If one is next found changed, it had drifted, and the event is innocent.
-	Unlisted [2][]string
-	Aside    bool   // see aside
-	Change   uint64 // Drift: what it added to the state hash
+	Unlisted [2][]string `cbor:"13,keyasint,omitzero"`
+	Aside    bool        `cbor:"14,keyasint,omitzero"` // see aside
+	Change   uint64      `cbor:"15,keyasint,omitzero"` // Drift: what it added to the state hash
 
-	Shared     bool // the other side has such a fault too, and nothing else explains their difference
-	Witnessed  bool // the records show a split without the reducer
-	SameInputs bool // and from the same inputs
-	Rounded    bool // Earlier: it may be only Rounding
+	Shared     bool `cbor:"16,keyasint,omitzero"` // the other side has such a fault too, and nothing else explains their difference
+	Witnessed  bool `cbor:"17,keyasint,omitzero"` // the records show a split without the reducer
+	SameInputs bool `cbor:"18,keyasint,omitzero"` // and from the same inputs
+	Rounded    bool `cbor:"19,keyasint,omitzero"` // Earlier: it may be only Rounding
 }
 
 // Neither is the Side of a split in which the records convict nobody.

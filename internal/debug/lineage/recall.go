@@ -11,10 +11,10 @@ import (
 
 // Value is what a lineage's records last left in a key.
 type Value struct {
-	Hash  uint64        // from Hash; zero for an absent key
-	At    history.Place // the record; zero if there is none
-	Known bool          // false where a blind lineage has no record of the key
-	Found bool          // it is what the record at At found, and not what it left
+	Hash  uint64        `cbor:"1,keyasint,omitzero"` // from Hash; zero for an absent key
+	At    history.Place `cbor:"2,keyasint,omitzero"` // the record; zero if there is none
+	Known bool          `cbor:"3,keyasint,omitzero"` // false where a blind lineage has no record of the key
+	Found bool          `cbor:"4,keyasint,omitzero"` // it is what the record at At found, and not what it left
 }
 
 // Hash stands for a key's value. It is the low half of the key's term in the state hash, so these add up too.

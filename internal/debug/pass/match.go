@@ -45,6 +45,8 @@ type event struct {
 	blocked      bool
 	uncleared    bool
 
+	sound *judge.Step // the first that the reducer is known to give
+
 	// For thinning: the lanes that have lost it, and those that have gone on past it.
 	lost, passed int32
 	cut, spared  bool
@@ -113,6 +115,7 @@ func (p *Pass) Settle() error {
 }
 
 func (t *table) release() {
+	clear(t.events)
 	if clear(t.keys); cap(t.events)+cap(t.keys) <= 64*DefaultPace {
 		tables.Put(t)
 	}
@@ -355,7 +358,9 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 				t.keys[keys[0]].waiting++
 			}
 		case len(step.Uses) > 0 && t.keys[t.root(keys[0])].marked:
-			side.Steps = append(side.Steps, step)
+			if side.Steps = append(side.Steps, step); step.Kind == judge.Applied {
+				t.events[r.events[j]].vouch(step)
+			}
 			fallthrough
 		default:
 			if step.Kind == judge.Applied {
@@ -368,6 +373,15 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 	l.Steps, l.owned, l.inside = waiting, owned, 0
 	side.Later, side.Lineage = waiting, l.Lineage
 	return side, matched
+}
+
+// vouch spares the judge the replay of a record that is the same as a sound one.
+func (e *event) vouch(step *judge.Step) {
+	if twin := e.sound; twin == nil && step.Sound {
+		e.sound = step
+	} else if twin != nil && !e.odd && twin.Entry != nil && step.Entry != nil && twin.Entry.Build() == step.Entry.Build() && !step.Entry.Whole() {
+		step.Sound = step.Sound || slices.EqualFunc(twin.Uses, step.Uses, func(x, y judge.Use) bool { return x.Before == y.Before && x.After == y.After })
+	}
 }
 
 // keep gives the waiting steps memory of their own, so that they hold on to nothing that was read.

@@ -67,14 +67,14 @@ func (s *State) Clone() *State {
 	return clone
 }
 
-// Add returns a sorted list of spans with one more. It changes no span of the list.
+// Add returns a sorted list of spans with one more, and may change the list.
 func Add(spans []Span, span Span) []Span {
 	from := sort.Search(len(spans), func(i int) bool { return spans[i].To+1 >= span.From })
 	to := sort.Search(len(spans), func(i int) bool { return spans[i].From > span.To+1 })
 	if from < to {
 		span.From, span.To = min(span.From, spans[from].From), max(span.To, spans[to-1].To)
 	}
-	return slices.Concat(spans[:from], []Span{span}, spans[to:])
+	return slices.Replace(spans, from, to, span)
 }
 
 // Find returns the span of a sorted list that holds a position.
@@ -86,7 +86,7 @@ func Find(spans []Span, pos history.Pos) (Span, bool) {
 }
 
 func (s *State) finish(l *lane) {
-	s.Done[l.At.Replica] = Add(s.Done[l.At.Replica], Span{From: l.Begun, To: l.At.Pos})
+	s.Done[l.At.Replica] = Add(slices.Clone(s.Done[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
 }
 
 // finished says whether a life was read, and through where in its log.
@@ -99,7 +99,7 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 func (s *State) Compared() func(history.Place) bool {
 	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
 	for _, l := range s.lanes {
-		read[l.At.Replica] = Add(read[l.At.Replica], Span{From: l.Begun, To: l.At.Pos})
+		read[l.At.Replica] = Add(slices.Clone(read[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
 		for _, step := range l.Steps {
 			waiting[step.At] = true
 		}
