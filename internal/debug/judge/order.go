@@ -63,6 +63,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		state := maps.Clone(from)
 		for _, e := range order {
 			keys := s.replayKeys(e)
+			// A sound record answers for the input that it had.
+			if step := e.steps[side]; step.Sound && len(s.keys) == 1 && keys[0].name != history.WholeKey && e.lists(side) && state[keys[0]].equals(found(step, &step.Uses[0])) {
+				state[keys[0]] = left(step, &step.Uses[0])
+				continue
+			}
 			for i, after := range c.replay(e.steps[side], keys, pick(state, keys)) {
 				state[keys[i]] = after
 			}

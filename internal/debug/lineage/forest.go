@@ -16,19 +16,21 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// Forest is a room's lives. It is for one goroutine.
+// Forest is a room's lives. Once it has been told what is needed, judges may read it at the same time.
 type Forest struct {
 	Room  *timeline.Room
 	Lives []*Life // in order of replica and position
 	// Recalled remembers by key the answers of Left that were costly, and may be given those of an earlier forest.
 	Recalled map[string][]Recollection
 
-	logs map[string][]*Life
+	logs      map[string][]*Life
+	recalling sync.Mutex
 }
 
 // Life is a whole part of one log, in which the cut only grows.

@@ -42,6 +42,8 @@ func (f *Forest) Recall(key string, before history.Place) (Value, error) {
 
 // Left finds a key's value in the lineage of a record, just after it.
 func (f *Forest) Left(key string, at history.Place) (value Value, err error) {
+	f.recalling.Lock()
+	defer f.recalling.Unlock()
 	var distance history.Pos
 	for life, through := f.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
 		from, known := life.first(), false

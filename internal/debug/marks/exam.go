@@ -117,6 +117,17 @@ func (x *Examiner) Load(build string, state []byte) (reducer.Held, error) {
 	return held, err
 }
 
+// Branch returns an examiner for another goroutine. Merge adds what that one has settled.
+func (x *Examiner) Branch() (branch *Examiner, merge func(reach uint64)) {
+	known := len(x.Exam.Calls)
+	branch = &Examiner{Reducer: x.Reducer, Exam: &Exam{Calls: slices.Clip(x.Exam.Calls), Bytes: x.Exam.Bytes}}
+	return branch, func(reach uint64) {
+		x.recent = branch.Exam.Calls[known:]
+		x.recent = x.recent[:min(len(x.recent), max(examCalls-len(x.Exam.Calls), 0))]
+		x.Settle(true, reach)
+	}
+}
+
 // Wants reports whether the exam has room for more calls.
 func (x *Examiner) Wants() bool { return len(x.Exam.Calls) < examCalls && x.Exam.Bytes < examBytes/2 }
 

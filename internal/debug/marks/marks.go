@@ -11,6 +11,7 @@
 package marks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ const (
 	headKey = "head"
 	// pageIncidents is how many closed incidents make a page.
 	pageIncidents = 256
+	// mostWaiting is the most waiting steps of a state that is stored. Their records take fewer bytes
+	// than they do, and every query reads the newest state. So a long partition is passed over again.
+	mostWaiting = 1 << 17
 )
 
 // ErrUnusable says that the marks can't be relied on.
@@ -61,6 +65,7 @@ type Book struct {
 	room    string
 	src     source.Source
 	pending []source.Mark
+	lagging bool // the last state was too large to take, so the last snapshot stands for it
 }
 
 // Anchor ties the book to a log's contents, as far as any lane may have read it.
@@ -162,6 +167,10 @@ func (b *Book) put(key string, value any) (err error) {
 // Take makes a state the book's newest. It moves the state's closed incidents to
 // a page if they are many, and shelves a snapshot if one is due.
 func (b *Book) Take(state *pass.State) error {
+	if b.lagging = state.Pending() > mostWaiting; b.lagging {
+		b.Head = cmp.Or(b.Head, &Snapshot{})
+		return nil
+	}
 	head := &Snapshot{Reach: state.Reach()}
 	if b.Head != nil {
 		head.Pages = b.Head.Pages
@@ -195,7 +204,8 @@ func (b *Book) Due(state *pass.State) bool {
 	if n := len(b.Shelf); n > 0 {
 		last = b.Shelf[n-1].To
 	}
-	return state.Reach()/b.Stride > last+uint64(state.Weight())/pass.DefaultPace
+	number := state.Reach() / b.Stride
+	return number > last && state.Pending() <= mostWaiting && number > last+uint64(state.Weight())/pass.DefaultPace
 }
 
 // Before returns the last snapshot whose number is at most some, or nil.
@@ -265,7 +275,14 @@ func (b *Book) Suspect(replica string, span pass.Span) {
 // Save stores the book together with every entry added since the last Save.
 func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 	b.Version = b.next()
-	head, err := encode(b)
+	stored := *b
+	if b.lagging {
+		var err error
+		if stored.Head, err = b.Before(ctx, ^uint64(0)); err != nil {
+			return err
+		}
+	}
+	head, err := encode(&stored)
 	if err != nil {
 		return err
 	}

@@ -282,6 +282,10 @@ type pairing struct {
 
 func pairOf(x, y *lane) [2]uint32 { return [2]uint32{min(x.ID, y.ID), max(x.ID, y.ID)} }
 
+func (pair *pairing) id() [2]uint32 {
+	return [2]uint32{min(pair.Lanes[0], pair.Lanes[1]), max(pair.Lanes[0], pair.Lanes[1])}
+}
+
 func (pair *pairing) arrange(x, y *lane) [2]*lane {
 	if x.ID == pair.Lanes[0] {
 		return [2]*lane{x, y}

@@ -66,6 +66,8 @@ type Options struct {
 	Oracle bool
 	// Unsound, if set, is told of each record that the reducer doesn't reproduce.
 	Unsound func(*judge.Step) error
+	// Branch, if set, fits a copy of Judge to work beside others. Merge is called once they have all finished.
+	Branch func(*judge.Judge) (merge func())
 }
 
 // Hints names the events about which a guess was wrong.

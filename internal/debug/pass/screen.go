@@ -16,6 +16,8 @@ import (
 const (
 	// replaysEach is a goroutine's least share of a round's replays.
 	replaysEach = 128
+	// parallelPairs is the most pairs that are judged at once. Five replicas make ten.
+	parallelPairs = 16
 	// One event in sampleEvery is replayed even if its records are the same, to tell whether the reducer is the replicas'.
 	sampleEvery = 1024
 )
@@ -190,6 +192,12 @@ func (p *Pass) judgePairs(sides []judge.Side) error {
 			}
 		}
 	}
+	type trial struct {
+		pair   *pairing
+		sides  [2]judge.Side
+		healed []*judge.Incident
+	}
+	var trials []trial
 	for i := 0; i < len(sides) && busy; i++ {
 		for j := i + 1; j < len(sides); j++ {
 			id := pairOf(p.lanes[i], p.lanes[j])
@@ -203,16 +211,45 @@ func (p *Pass) judgePairs(sides []judge.Side) error {
 			if pair.Lanes[0] != p.lanes[i].ID {
 				both = [2]judge.Side{sides[j], sides[i]}
 			}
-			healed, err := p.Judge.Match(&pair.Pair, both)
-			if p.Closed = append(p.Closed, healed...); err != nil {
-				return err
-			}
-			if p.pairs[id] = pair; pair.Empty() {
-				delete(p.pairs, id)
-			}
+			trials = append(trials, trial{pair: pair, sides: both})
 		}
 	}
-	return nil
+	err := p.judgeEach(len(trials), len(sides[0].Steps), func(j *judge.Judge, i int) (err error) {
+		trials[i].healed, err = j.Match(&trials[i].pair.Pair, trials[i].sides)
+		return err
+	})
+	for _, t := range trials {
+		if p.Closed, p.pairs[t.pair.id()] = append(p.Closed, t.healed...), t.pair; t.pair.Empty() {
+			delete(p.pairs, t.pair.id())
+		}
+	}
+	return err
+}
+
+// judgeEach judges some pairs, each with about so many steps. If that is much work, it has a judge for each.
+func (p *Pass) judgeEach(pairs, steps int, do func(j *judge.Judge, pair int) error) error {
+	if steps < replaysEach || pairs > parallelPairs || p.forest == nil || p.whole() {
+		for i := range pairs {
+			if err := do(p.Judge, i); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var group errgroup.Group
+	var merges []func()
+	for i := range pairs {
+		j := *p.Judge
+		if p.Branch != nil {
+			merges = append(merges, p.Branch(&j))
+		}
+		group.Go(func() error { return do(&j, i) })
+	}
+	err := group.Wait()
+	for _, merge := range merges {
+		merge()
+	}
+	return err
 }
 
 // hold has every lane remember the keys that the match left different on some.

@@ -254,7 +254,7 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 		s.Done = map[string][]Span{}
 	}
 	for _, pair := range stored.Pairs {
-		s.pairs[[2]uint32{min(pair.Lanes[0], pair.Lanes[1]), max(pair.Lanes[0], pair.Lanes[1])}] = pair
+		s.pairs[pair.id()] = pair
 	}
 	for _, from := range stored.Lanes {
 		l := &lane{Side: judge.Side{Owns: from.Owns, Lineage: from.Lineage}, progress: from.Progress, skipped: read(from.Skipped), heard: map[uint32][]mention{}, owned: len(from.Steps)}

@@ -80,6 +80,7 @@ type sweptRoom struct {
 	*inquiry
 	*pass.Pass
 	examiner marks.Examiner
+	branched int64           // replays by the judge's branches
 	logs     []source.Sequel // where each log goes on, if the pass has read all of them
 	listed   listed
 
@@ -148,7 +149,7 @@ func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
 	return swept, err
 }
 
-func (r *sweptRoom) calls() int64 { return r.replayer.Calls() + r.Judge.Replayer.Calls() }
+func (r *sweptRoom) calls() int64 { return r.replayer.Calls() + r.Judge.Replayer.Calls() + r.branched }
 
 // release frees the states that the reducer holds for the judge.
 func (r *sweptRoom) release() {
@@ -172,12 +173,28 @@ func (r *sweptRoom) equip() {
 		}
 		return err
 	}
-	r.Judge = &judge.Judge{Origins: r.origins, Replayer: replay.New(&r.examiner), Forest: r.forest, Judged: func(suspects [2][]*judge.Step) {
-		r.examiner.Settle(len(suspects[0])+len(suspects[1]) > 0, r.Reach())
-		for _, step := range slices.Concat(suspects[:]...) {
-			suspect(step.At)
+	examine := func(j *judge.Judge, examiner *marks.Examiner, suspect func(history.Place)) {
+		j.Replayer, j.Judged = replay.New(examiner), func(suspects [2][]*judge.Step) {
+			examiner.Settle(len(suspects[0])+len(suspects[1]) > 0, r.Reach())
+			for _, step := range slices.Concat(suspects[:]...) {
+				suspect(step.At)
+			}
 		}
-	}}
+	}
+	r.Judge, r.branched = &judge.Judge{Origins: r.origins, Forest: r.forest}, 0
+	examine(r.Judge, &r.examiner, suspect)
+	r.Branch = func(j *judge.Judge) func() {
+		var suspects []history.Place
+		examiner, merge := r.examiner.Branch()
+		examine(j, examiner, func(at history.Place) { suspects = append(suspects, at) })
+		return func() {
+			merge(r.Reach())
+			for _, at := range suspects {
+				suspect(at)
+			}
+			r.branched += j.Replayer.Calls()
+		}
+	}
 }
 
 // forest opens the room, if this visit has yet to.
