@@ -105,7 +105,10 @@ func ComparePlaces(x, y history.Place) int {
 
 // Compare is a fixed order of splits that follows each log's own.
 func (s *Split) Compare(other *Split) int {
-	return cmp.Or(ComparePlaces(s.Shown(), other.Shown()), cmp.Compare(s.Kind, other.Kind), s.ID.Compare(other.ID), s.With.Compare(other.With), slices.Compare(s.Keys, other.Keys))
+	if order := ComparePlaces(s.Shown(), other.Shown()); order != 0 {
+		return order // a million may be sorted
+	}
+	return cmp.Or(cmp.Compare(s.Kind, other.Kind), s.ID.Compare(other.ID), s.With.Compare(other.With), slices.Compare(s.Keys, other.Keys))
 }
 
 // verdicts collects what one stretch shows.

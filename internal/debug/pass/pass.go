@@ -168,7 +168,7 @@ func (p *Pass) fits(life *lineage.Life, lanes map[*lineage.Life]*lane) bool {
 	case done:
 		// An heir that isn't needed has taken over the lane that should have ended here.
 		unended := slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Restarts() && !next.Needed })
-		return min(through, life.End) == life.Stop && !(unended && life.Compared && through > life.End) || through > life.Stop && !life.Compared
+		return min(through, life.End) == life.Stop && (!unended || !life.Compared || through <= life.End) || through > life.Stop && !life.Compared
 	case life.Source == nil:
 		p.waiting = append(p.waiting, life)
 		return true

@@ -19,8 +19,7 @@ type Projection struct {
 // Projected is one key of a Projection.
 type Projected struct {
 	Value
-	Since    history.Pos // the first entry whose recorded value is not the cut's
-	recorded []byte      // after the last entry fed
+	recorded []byte // after the last entry fed
 	drifted  bool
 }
 
@@ -35,16 +34,6 @@ func (p *Projection) LeaveOut(e *timeline.Entry) {
 	for i := range e.Changes {
 		if p.follow(&e.Changes[i]) == nil {
 			p.depart(e, i, BeforeKey(e, i))
-		}
-	}
-}
-
-// Obscure feeds a repeat that changed its keys. Nothing says on which side of the cut it belongs.
-func (p *Projection) Obscure(e *timeline.Entry) {
-	p.LeaveOut(e)
-	for _, c := range e.Changes {
-		if !bytes.Equal(c.Before, c.After) {
-			p.Keys[c.Key].Status = Unsure
 		}
 	}
 }
@@ -122,5 +111,5 @@ func (p *Projection) depart(e *timeline.Entry, i int, value Value) {
 	if p.Keys == nil {
 		p.Keys = map[string]*Projected{}
 	}
-	p.Keys[e.Changes[i].Key] = &Projected{Value: value, Since: e.Pos, recorded: e.Changes[i].After}
+	p.Keys[e.Changes[i].Key] = &Projected{Value: value, recorded: e.Changes[i].After}
 }

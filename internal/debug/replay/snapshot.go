@@ -41,51 +41,6 @@ func (r *Replayer) base(life *timeline.Life, heirs []*timeline.Life) (AtCut, err
 	return at, err
 }
 
-// Faithful reports whether a restore brought just the state that some life in the room had reached by its own events.
-func (r *Replayer) Faithful(life *timeline.Life) (bool, error) {
-	first, err := life.First()
-	if err != nil {
-		return false, err
-	}
-	for _, log := range life.Log.Room.Logs {
-		for _, other := range log.Lives(log.End) {
-			// One that begins at that cut is this one, or may be a copy of it.
-			if base, err := other.First(); err != nil {
-				return false, err
-			} else if other.Start == timeline.Restored && base.Cut.Contains(first.Cut) {
-				continue
-			}
-			if had, err := r.Had(other, first); had || err != nil {
-				return had, err
-			}
-		}
-	}
-	past, err := r.pastThatHeld(life, life.Previous, []*timeline.Life{life})
-	return past != nil, err
-}
-
-// RolledBackInto returns the replica's own earlier life that had the state which a life began with, or nil.
-func (r *Replayer) RolledBackInto(life *timeline.Life) (*timeline.Life, error) {
-	if life.Start != timeline.Restored {
-		return nil, nil
-	}
-	if past, err := r.PastThatHad(life, life.Previous); past != nil || err != nil {
-		return past, err
-	}
-	return r.pastThatHeld(life, life.Previous, []*timeline.Life{life})
-}
-
-// PastThatHad returns a life, or one before it, whose hash at another's first cut is the one that it began with.
-func (r *Replayer) PastThatHad(life, past *timeline.Life) (*timeline.Life, error) {
-	first, err := life.First()
-	for ; past != nil && err == nil; past = past.Previous {
-		if had, err := r.Had(past, first); had || err != nil {
-			return past, err
-		}
-	}
-	return nil, err
-}
-
 // donor finds a life whose hash at another's first cut is the one that it began with.
 func (r *Replayer) donor(life *timeline.Life, heirs []*timeline.Life) (*timeline.Life, error) {
 	first, err := life.First()

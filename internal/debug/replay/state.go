@@ -2,7 +2,6 @@ package replay
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 
@@ -26,32 +25,13 @@ type AtCut struct {
 	// Drift is what the running hash has missed since the last check, because events found keys changed.
 	Drift history.StateHash
 	// Hidden is what checks have shown to have changed, in keys that no record has named since.
-	Hidden   history.StateHash
-	HiddenBy *timeline.Entry // the first of those checks
-	// Drifted is the first event to find a key changed, if any did.
-	Drifted *timeline.Entry
-}
-
-// Veiled reports whether a drift or a misapplied event next to the cut hides some key's value at it.
-func (at *AtCut) Veiled() bool {
-	for _, p := range at.Keys {
-		if p.Status != Sure || p.drifted {
-			return true
-		}
-	}
-	return false
+	Hidden history.StateHash
 }
 
 // Value returns a key's value, if that is known. No log states the hash of a whole state that is still empty.
 func (at *AtCut) Value(key string) (value []byte, known bool) {
 	value, known = at.State[key]
 	return value, known || at.Complete && key != history.WholeKey
-}
-
-// Knows reports whether a key's value at the cut is known, and beyond doubt.
-func (at *AtCut) Knows(key string) bool {
-	_, known := at.Value(key)
-	return known && !at.Doubtful[key]
 }
 
 // Held is the hash of what the life really held. The running hash goes by the
@@ -74,11 +54,6 @@ func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Po
 	if err != nil {
 		return AtCut{}, err
 	}
-	return r.HashFrom(life, from, cut)
-}
-
-// HashFrom is HashAt, from a progress that lies inside the cut.
-func (r *Replayer) HashFrom(life *timeline.Life, from *history.Progress, cut *history.Cut) (AtCut, error) {
 	return r.construct(life, from, cut, AtCut{})
 }
 
@@ -97,25 +72,6 @@ func (r *Replayer) stateAt(life *timeline.Life, cut *history.Cut, heirs []*timel
 		return AtCut{}, err
 	}
 	return r.construct(life, from, cut, at)
-}
-
-// StateThrough returns the values that a life's records up to pos left.
-func (r *Replayer) StateThrough(life *timeline.Life, pos history.Pos) (AtCut, error) {
-	first, err := life.First()
-	if err != nil {
-		return AtCut{}, err
-	}
-	at, err := r.base(life, nil)
-	if at.Pos, at.Hash = pos, first.State; err != nil {
-		return AtCut{}, err
-	}
-	for e, err := range life.Log.Scan(life.Base+1, pos) {
-		if err != nil {
-			return AtCut{}, err
-		}
-		at.absorb(e)
-	}
-	return at, nil
 }
 
 func (r *Replayer) construct(life *timeline.Life, from *history.Progress, cut *history.Cut, at AtCut) (AtCut, error) {
@@ -188,11 +144,7 @@ func (at *AtCut) doubt(e *timeline.Entry) {
 // absorb copies what it keeps, so that the state doesn't pin the blocks it was read from.
 func (at *AtCut) absorb(e *timeline.Entry) {
 	if at.State != nil && e.Kind != history.Event {
-		unexplained := e.Extra.State.Sub(at.Held())
-		if at.Hidden == (history.StateHash{}) && unexplained != at.Hidden {
-			at.HiddenBy = e
-		}
-		at.Hidden, at.Drift = at.Hidden.Add(unexplained), history.StateHash{}
+		at.Hidden, at.Drift = at.Hidden.Add(e.Extra.State.Sub(at.Held())), history.StateHash{}
 		if e.Extra.Listed {
 			clear(at.State)
 			at.Complete, at.Hidden = true, history.StateHash{}
@@ -203,7 +155,7 @@ func (at *AtCut) absorb(e *timeline.Entry) {
 		c := &e.Changes[i]
 		value, known := at.Value(c.Key)
 		if known && e.Kind == history.Event && !bytes.Equal(value, c.Before) {
-			at.find(e, history.StateHash{}.Replace(c.Key, value, c.Before))
+			at.find(history.StateHash{}.Replace(c.Key, value, c.Before))
 		}
 		if !known || !bytes.Equal(value, c.After) {
 			at.State[strings.Clone(c.Key)] = append(value[:0], c.After...)
@@ -212,10 +164,10 @@ func (at *AtCut) absorb(e *timeline.Entry) {
 }
 
 // find notes that an event found a key changed, unless a check has put just that into the running hash.
-func (at *AtCut) find(by *timeline.Entry, change history.StateHash) {
+func (at *AtCut) find(change history.StateHash) {
 	if change == at.Hidden {
 		at.Hidden = history.StateHash{}
 	} else {
-		at.Drift, at.Drifted = at.Drift.Add(change), cmp.Or(at.Drifted, by)
+		at.Drift = at.Drift.Add(change)
 	}
 }

@@ -71,28 +71,6 @@ func (l *Log) prefetch(from, to history.Pos, together bool) {
 	}
 }
 
-// Reach estimates how many positions of the logs that are read together fill half the cache.
-func (r *Room) Reach() history.Pos {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return history.Pos(r.CacheBytes / 2 / max(len(r.together), 2) / max(r.weight/max(r.records, 1), recordBytes))
-}
-
-// Preload starts one read of what follows a position on each of some logs.
-func (r *Room) Preload(after map[*Log]history.Pos) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var claimed []*chunk
-	for _, l := range r.Logs {
-		if pos, wanted := after[l]; wanted {
-			claimed = append(claimed, l.claim(pos+1, pos+scanRead)...)
-		}
-	}
-	if len(claimed) > 0 {
-		go r.load(claimed)
-	}
-}
-
 func (l *Log) search(pos history.Pos) int {
 	return sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].to >= pos })
 }
@@ -161,13 +139,13 @@ func (r *Room) load(claimed []*chunk) {
 		if c.err != nil {
 			c.drop()
 		} else {
-			r.loaded, r.weight, r.records = append(r.loaded, c), r.weight+c.weight, r.records+c.len()
+			r.loaded, r.weight = append(r.loaded, c), r.weight+c.weight
 		}
 		close(c.ready)
 	}
 	for r.weight > r.CacheBytes && len(r.loaded) > len(claimed) {
 		r.loaded[0].drop()
-		r.weight, r.records = r.weight-r.loaded[0].weight, r.records-r.loaded[0].len()
+		r.weight -= r.loaded[0].weight
 		r.loaded[0], r.loaded = nil, r.loaded[1:]
 	}
 }

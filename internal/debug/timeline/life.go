@@ -3,9 +3,6 @@ package timeline
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
@@ -21,8 +18,6 @@ type Life struct {
 	Replaced  bool  // a restore follows, so End is final
 
 	base, final func() (*history.Progress, error)
-	near        atomic.Pointer[history.Progress]
-	places      wait.Memo[sought, located]
 }
 
 // Start is how a life began.
@@ -36,34 +31,6 @@ const (
 	AfterExpiry              // where retention begins
 )
 
-// FindRestarts fills in Restarts, reading the log only for restores that known doesn't cover.
-func (l *Log) FindRestarts(known map[history.Pos]bool) error {
-	same := make([]bool, len(l.Restores))
-	var group errgroup.Group
-	group.SetLimit(16)
-	for i, pos := range l.Restores {
-		var given bool
-		if same[i], given = known[pos]; given || len(l.Lacks(pos, pos)) > 0 {
-			continue
-		}
-		group.Go(func() error {
-			before, err := l.ProgressAt(pos - 1)
-			if err != nil {
-				return err
-			}
-			after, err := l.Advance(before, pos)
-			same[i] = err == nil && !before.Blind && before.State == after.State && before.Cut.Contains(after.Cut) && after.Cut.Contains(before.Cut)
-			return err
-		})
-	}
-	err := group.Wait()
-	l.Restarts = make(map[history.Pos]bool, len(same))
-	for i, pos := range l.Restores {
-		l.Restarts[pos] = same[i]
-	}
-	return err
-}
-
 // Lives splits the log, as far as end, into lives.
 func (l *Log) Lives(end history.Pos) []*Life {
 	type edge struct {
@@ -75,9 +42,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 		edges = append(edges, edge{m.From, cmp.Or(m.To, l.End), AfterGap})
 	}
 	for _, pos := range l.Restores {
-		if !l.Restarts[pos] {
-			edges = append(edges, edge{pos, pos, Restored})
-		}
+		edges = append(edges, edge{pos, pos, Restored})
 	}
 	slices.SortFunc(edges, func(x, y edge) int { return cmp.Compare(x.from, y.from) })
 
@@ -104,7 +69,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 			life.Previous = lives[i-1]
 		}
 		life.base = wait.Once(life.findBase)
-		life.final = wait.Once(life.findFinal)
+		life.final = wait.Once(func() (*history.Progress, error) { return l.ProgressAt(life.End) })
 	}
 	return lives
 }
@@ -125,9 +90,6 @@ func (life *Life) Spans(cut *history.Cut) (bool, error) {
 	return err == nil && last.Cut.Contains(cut), err
 }
 
-// Expect offers a progress in this life, from which Last may be cheaper than from a checkpoint.
-func (life *Life) Expect(near *history.Progress) { life.near.CompareAndSwap(nil, near) }
-
 // FollowsGap reports whether the life may have begun with events that its cut doesn't
 // show. A gap goes on hiding them after it has expired. An error is left to First's other callers.
 func (life *Life) FollowsGap() bool {
@@ -136,26 +98,6 @@ func (life *Life) FollowsGap() bool {
 	}
 	first, err := life.First()
 	return err == nil && first.Gapped
-}
-
-// Unseen counts the log's missing positions before this life, or those that may have been.
-func (life *Life) Unseen() (count uint64) {
-	if life.Start == AfterExpiry {
-		return uint64(life.Base)
-	}
-	for _, m := range life.Log.Missing {
-		if m.To != 0 && m.To <= life.Base {
-			count += uint64(m.To + 1 - m.From)
-		}
-	}
-	return count
-}
-
-func (life *Life) findFinal() (*history.Progress, error) {
-	if near := life.near.Load(); near != nil {
-		return life.Log.Advance(near, life.End)
-	}
-	return life.Log.ProgressAt(life.End)
 }
 
 // findBase takes care after a range that was captured and then lost: its

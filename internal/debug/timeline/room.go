@@ -40,16 +40,12 @@ type Room struct {
 	together []*Log
 	loaded   []*chunk // oldest first
 	weight   int
-	records  int
 }
 
 // Log is one replica's log.
 type Log struct {
 	source.Log
 	Room *Room
-	// Restarts says of each restore whether it left the cut and the state as they
-	// were. Such a one begins no new life.
-	Restarts map[history.Pos]bool
 
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu

@@ -132,9 +132,6 @@ func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 	return entries, nil
 }
 
-// ReadAhead starts reading a range that is about to be scanned.
-func (l *Log) ReadAhead(from, to history.Pos) { l.readAhead(from, to, scanRead) }
-
 // readAhead ends its reads where blocks do, so that scans which share logs share reads, and no block is decoded twice.
 func (l *Log) readAhead(from, to, step history.Pos) {
 	for from <= to {

@@ -162,7 +162,7 @@ func (r *sweptRoom) release() {
 func (r *sweptRoom) equip() {
 	r.release()
 	r.examiner = marks.Examiner{Reducer: r.Reducer, Exam: &r.book.Exam}
-	r.Patience, r.Growing, r.Pass.Replayer = r.book.Stride, true, r.replayer
+	r.Patience, r.Growing, r.Replayer = r.book.Stride, true, r.replayer
 	suspect := func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }
 	r.Unsound = func(step *judge.Step) error {
 		suspect(step.At)
