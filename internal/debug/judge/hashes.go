@@ -87,27 +87,30 @@ func (c *comparison) compareHidden() {
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
-	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || c.sides[0].Lost == nil && c.sides[1].Lost == nil && c.sight() == Plain {
+	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || !c.blind() {
 		return
 	}
 	sums := c.moved
 	for side, s := range c.sides {
-		sums[side] += s.Sum + c.pair.Drifted[side] + c.hidden[side]
-		for _, step := range s.Steps {
-			for _, use := range step.Uses {
-				sums[side] -= use.After - use.Before
-			}
-		}
+		sums[side] += s.Sum + c.pair.Drifted[side] + c.hidden[side] - change(s.Steps)
 	}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
 	if c.unmatched || sums[0] == sums[1] {
 		c.pair.Incidents, c.healed = slices.DeleteFunc(c.pair.Incidents, provisional), slices.DeleteFunc(c.healed, provisional)
 	}
-	if c.unmatched {
-		split.Kind = Untied
-	} else if sums[0] == sums[1] || slices.ContainsFunc(c.pair.Incidents, provisional) || slices.ContainsFunc(c.healed, func(i *Incident) bool { return provisional(i) && !i.Healed() }) {
+	if c.unmatched || sums[0] == sums[1] || slices.ContainsFunc(c.pair.Incidents, provisional) || slices.ContainsFunc(c.healed, func(i *Incident) bool { return provisional(i) && !i.Healed() }) {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}
+
+// change is what some steps add to the running hash.
+func change(steps []*Step) (sum uint64) {
+	for _, step := range steps {
+		for _, use := range step.Uses {
+			sum += use.After - use.Before
+		}
+	}
+	return sum
 }

@@ -112,14 +112,33 @@ func (p *Pair) damage(incident *Incident, keys []string) {
 
 // follow turns a stretch's splits into incidents, and follows the damage of those before it.
 func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
-	var seen Incident
+	var all Incident
 	for side, steps := range s.steps {
-		seen.Seen[side], seen.By[side] = 0, c.sides[side].At
+		all.By[side] = c.sides[side].At
 		for _, step := range steps {
 			if c.counts(s, step) {
-				seen.Seen[side], seen.By[side] = step.N, step.At
+				all.Seen[side], all.By[side] = step.N, step.At
+				for _, use := range step.Uses {
+					if k := c.keys[use.Key]; k != nil && s.last {
+						k.counted[side] = step
+					}
+				}
 			}
 		}
+	}
+	// Events out of range tie the last stretches together, and how many there are depends on how far the others were read.
+	seenOn := func(keys []string, seen Incident) Incident {
+		if !s.last {
+			return all
+		}
+		for _, name := range keys {
+			for side := 0; side < 2 && c.keys[name] != nil; side++ {
+				if step := c.keys[name].counted[side]; step != nil && step.N >= seen.Seen[side] {
+					seen.Seen[side], seen.By[side] = step.N, step.At
+				}
+			}
+		}
+		return seen
 	}
 	c.explainStarts(s, v)
 	var earlier []*Incident
@@ -155,21 +174,20 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		c.pair.damage(incident, nil)
 		return true
 	})
-	if len(spread) > 0 && len(earlier)+len(v.splits) == 0 && c.sight() != Gapped {
+	if len(spread) > 0 && len(earlier)+len(v.splits) == 0 && c.sight() != Gapped && !c.unmatched {
 		v.splits = append(v.splits, c.lastResort(s, v, spread))
 	}
 	remaining := func(keys []string) []string {
 		keys = slices.DeleteFunc(slices.Concat(keys, spread), func(name string) bool {
 			k := c.keys[name]
-			return k != nil && k.stretch == s && k.end[0].equals(k.end[1])
+			return k != nil && k.stretch == s && k.end[0].equals(k.end[1]) && !k.end[0].assumed && !k.end[1].assumed
 		})
 		slices.Sort(keys)
 		return slices.Compact(keys)
 	}
 	for _, incident := range earlier {
-		if len(s.events) > 0 || !s.last {
-			incident.Seen, incident.By = seen.Seen, seen.By
-		}
+		seen := seenOn(incident.Damage, *incident)
+		incident.Seen, incident.By = seen.Seen, seen.By
 		if c.pair.damage(incident, remaining(incident.Damage)); incident.Healed() {
 			c.healed = append(c.healed, incident)
 		}
@@ -180,7 +198,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)
 		}
-		c.open(split, remaining(split.Keys), seen)
+		c.open(split, remaining(split.Keys), seenOn(split.Keys, Incident{By: [2]history.Place{c.sides[0].At, c.sides[1].At}}))
 	}
 }
 
@@ -206,14 +224,14 @@ func (c *comparison) open(split *Split, damage []string, incident Incident) {
 func (c *comparison) explainStarts(s *stretch, v *verdicts) {
 	for _, k := range s.keys {
 		lost := func(e *event) bool { return (e.lost[0] || e.lost[1]) && slices.Contains(e.keys, k) }
-		if !k.start[0].differs(k.start[1]) || len(c.pair.on(k.name)) > 0 || c.sight() == Gapped || s.blind && slices.ContainsFunc(s.events, lost) {
+		if !k.start[0].differs(k.start[1]) || len(c.pair.on(k.name)) > 0 || c.sight() == Gapped || c.unmatched || s.blind && slices.ContainsFunc(s.events, lost) {
 			continue
 		}
 		roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
 		split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{k.name}, Witnessed: true}
 		// A lost event may have touched this key on one side alone, with no harm once both have the rest.
 		split.Shared = roots[0].Digest != roots[1].Digest
-		if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At {
+		if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At && c.rooted(0) && c.rooted(1) {
 			split.Kind = UnequalStart
 		}
 		if len(c.pair.on(stateKey)) > 0 && split.Kind == UnequalStart {
@@ -222,6 +240,12 @@ func (c *comparison) explainStarts(s *stretch, v *verdicts) {
 			v.splits = append(v.splits, split)
 		}
 	}
+}
+
+// rooted reports whether a side's records still go back to its root.
+func (c *comparison) rooted(side int) bool {
+	f := c.forest()
+	return f != nil && f.At(c.sides[side].At) != nil && f.At(c.sides[side].At).Root().Begins == c.sides[side].Root.At
 }
 
 // explainRoots puts some of the difference between two roots' hashes down to a key's
@@ -257,7 +281,7 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
 	if len(s.events) > 0 {
 		split = c.about(s.events[0], Unexplained, Neither, keys)
 	}
-	if s.blind || c.sight() == Attached {
+	if c.blind() {
 		split.Kind = Earlier
 	}
 	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.

@@ -50,8 +50,6 @@ type Kind uint8
 const (
 	// Earlier is a difference whose cause may lie before a blind root.
 	Earlier Kind = iota
-	// Untied says that two blind lineages can't be compared, since one lacks events that the other has lost.
-	Untied
 	// UnequalStart is two roots with the same cut and different states.
 	UnequalStart
 	Skip
@@ -122,13 +120,28 @@ type verdicts struct {
 // judge finds a stretch's splits, and moves its keys to its end.
 func (c *comparison) judge(s *stretch) {
 	for _, k := range s.keys {
-		c.begin(k)
+		c.begin(s, k)
 		c.assume(s, k)
 	}
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	for side := range drifts {
+		// Where a blind side's first record of a key finds the same, they begin alike, whatever led to that.
+		drifts[side] = slices.DeleteFunc(drifts[side], func(d drift) bool {
+			k, theirs := d.key, d.key.now[1-side]
+			if s.blind || theirs.Known && !theirs.assumed || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash {
+				return false
+			}
+			k.start[side] = found(d.step, d.step.Use(k.name))
+			return true
+		})
 		for _, d := range drifts[side] {
-			if !c.final {
+			// The pass may have gone by one that a lost event shows before the other lane began, so those never count.
+			switch lost := c.sides[1-side].Lost; {
+			case lost != nil && lost.Has(d.step.Dot) && d.step.Kind == Applied:
+				if s.last {
+					c.moved[side] -= d.found - d.left
+				}
+			case !s.last:
 				c.pair.Drifted[side] += d.found - d.left
 			}
 		}
@@ -156,6 +169,10 @@ func (c *comparison) judge(s *stretch) {
 	} else if c.judgeFloats(s, drifts, &v); unequal && !s.blind && !guessed {
 		c.judgeOrder(s, &v)
 	}
+	// What may have come before the other side's records counts only by the difference that it is seen to leave.
+	for _, splits := range []*[]*Split{&v.splits, &v.shared} {
+		*splits = slices.DeleteFunc(*splits, func(split *Split) bool { return split.Kind == Earlier && c.blind() })
+	}
 	if unequal && len(v.splits) == 0 && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
 	}
@@ -165,6 +182,9 @@ func (c *comparison) judge(s *stretch) {
 		}
 	}
 	c.follow(s, &v, unequal)
+	for side := 0; side < 2 && !s.last; side++ {
+		c.moved[side] += change(s.steps[side])
+	}
 	if c.Judged != nil {
 		var suspects [2][]*Step
 		if len(v.splits)+len(v.shared) > 0 {
@@ -174,7 +194,9 @@ func (c *comparison) judge(s *stretch) {
 	}
 	for _, k := range s.keys {
 		for side, end := range k.end {
-			if k.now[side] = end; end.Known && k.start[side].Known {
+			if k.now[side] = end; !s.last {
+				continue
+			} else if end.Known && k.start[side].Known {
 				c.moved[side] += end.Hash - k.start[side].Hash
 			} else if k.start[side].Known && !k.start[side].assumed {
 				c.unsure = true
@@ -184,6 +206,10 @@ func (c *comparison) judge(s *stretch) {
 }
 
 func (c *comparison) sight() Sight { return max(c.sides[0].Root.Sight, c.sides[1].Root.Sight) }
+
+func (c *comparison) blind() bool {
+	return c.sight() > Plain || c.sides[0].Lost != nil || c.sides[1].Lost != nil
+}
 
 func (c *comparison) about(e *event, kind Kind, side int, keys []string) *Split {
 	split := &Split{Kind: kind, Side: side, ID: c.Origins.ID(e.dot), Keys: keys}
@@ -301,14 +327,23 @@ func (c *comparison) aside(side int, d drift) {
 // wrong names the keys on which the reducer is seen not to give a side's record.
 func (c *comparison) wrong(e *event, side int) []string {
 	step := e.steps[side]
-	if step.Sound && e.lists(side) || slices.ContainsFunc(e.inputs[side], assumed) {
+	keys, inputs, outputs := e.keys, e.inputs[side], e.outputs(side)
+	if slices.ContainsFunc(inputs, func(v value) bool { return v.assumed || !v.Known }) { // then the record must speak for itself
+		keys, inputs, outputs = nil, nil, nil
+		for _, k := range e.keys {
+			if use := step.Use(k.name); use != nil {
+				keys, inputs, outputs = append(keys, k), append(inputs, found(step, use)), append(outputs, left(step, use))
+			}
+		}
+	}
+	if len(keys) == 0 || step.Sound && (len(keys) < len(e.keys) || e.lists(side)) {
 		return nil
 	}
-	expected := c.replay(step, e.keys, e.inputs[side])
+	expected := c.replay(step, keys, inputs)
 	if rejected(expected) {
-		return names(e.keys)
+		return names(keys)
 	}
-	return differing(e.keys, expected, e.outputs(side))
+	return differing(keys, expected, outputs)
 }
 
 func names(keys []*key) []string {

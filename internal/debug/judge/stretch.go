@@ -55,6 +55,7 @@ type key struct {
 	now        [2]value // at the last match
 	start, end [2]value // of the stretch at hand
 	real       [2]value // as the records have it, during that
+	counted    [2]*Step // the last of a last stretch that is in range
 	stretch    *stretch
 }
 
@@ -227,6 +228,11 @@ func (s *stretch) add(k *key) {
 	}
 }
 
+func (s *stretch) has(side int, step *Step) bool {
+	i, found := slices.BinarySearchFunc(s.steps[side], step, CompareSteps)
+	return found && slices.Contains(s.steps[side][i:], step)
+}
+
 // CompareSteps orders one lineage's steps. A skip comes before the record that shows it.
 func CompareSteps(x, y *Step) int {
 	rank := [...]int{Lost: 0, Skipped: 0, Seen: 1, Repeated: 2, Applied: 2}
@@ -271,6 +277,7 @@ func (c *comparison) judgeLast(open []*event) {
 		}
 	}
 	reach := c.reach()
+	c.unsure = false
 	for _, g := range groups {
 		s := c.gather(&g.stretch, g.members)
 		floats := false

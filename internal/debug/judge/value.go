@@ -56,14 +56,14 @@ func (s *Step) find(key string) (int, bool) {
 
 // begin finds a key's values at the last match. Where the sides were equal there,
 // the pass has forgotten the key, and two first uses that agree stand for it.
-func (c *comparison) begin(k *key) {
+func (c *comparison) begin(s *stretch, k *key) {
 	if k.begun {
 		return
 	}
 	k.begun = true
 	var firsts [2]value
 	for side, step := range k.first {
-		if step != nil && step.Kind != Seen {
+		if step != nil && step.Kind != Seen && s.has(side, step) {
 			firsts[side] = found(step, step.Use(k.name))
 		}
 	}
@@ -90,7 +90,7 @@ func (c *comparison) begin(k *key) {
 // That is enough to see a skip or other content, and convicts no record.
 func (c *comparison) assume(s *stretch, k *key) {
 	for side, first := range k.first {
-		if k.now[side].Known || first != nil && slices.Contains(s.steps[side], first) {
+		if k.now[side].Known || first != nil && s.has(side, first) {
 			continue
 		}
 		if k.now[side] = k.now[1-side]; !k.now[side].Known && k.first[1-side] != nil {
@@ -250,7 +250,9 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			k, real := c.keys[use.Key], found(step, use)
 			switch was, end := k.real[side], k.end[side]; {
 			case step.Thinned != nil && step.Thinned.Resumes:
-				c.moved[side] -= real.Hash - was.Hash
+				if s.last {
+					c.moved[side] -= real.Hash - was.Hash
+				}
 				set(k, real, real)
 			case !was.Known || was.assumed:
 				if step.Kind == Seen && counts { // what it drifted from has expired since

@@ -156,7 +156,8 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	}
 	skew := e.Extra.State.Lo - l.Sum
 	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Unsure: !l.Calibrated}
-	l.Skew, l.LastCheck, l.Calibrated = skew, e.Pos, true
+	shown := l.Found
+	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
 		return nil
@@ -179,7 +180,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	l.Checked, l.values.At = l.At, l.At
 	if l.Residue += hidden.Change; e.Extra.Listed && l.Residue == 0 && hidden.Change != 0 {
 		return p.forgetHidden(l)
-	} else if hidden.Change != 0 {
+	} else if hidden.Change != 0 && hidden.Change != shown {
 		l.Hidden = append(l.Hidden, hidden)
 	}
 	return nil
@@ -209,7 +210,10 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
-		} else if l.Residue == 0 {
+		} else {
+			l.Found += found - left
+		}
+		if l.Residue == 0 {
 			err = cmp.Or(err, p.forgetHidden(l))
 		}
 	})
@@ -229,7 +233,7 @@ func (p *Pass) forgetHidden(l *lane) error {
 		}
 	}
 	explained := l.Hidden[undone:]
-	l.Hidden = l.Hidden[:undone]
+	l.Hidden, l.Found = l.Hidden[:undone], 0
 	return p.revoke(explained)
 }
 

@@ -43,6 +43,7 @@ type progress struct {
 	// Skew is what its last check stated beyond the running hash, and Residue
 	// the part of that which no key has explained through Checked.
 	Skew, Residue uint64
+	Found         uint64 // the drifts since that check, while there was a residue: they may be part of it, or new
 	Checked       history.Place
 	LastCheck     history.Pos
 	Calibrated    bool // its real state hash has been known at some point
@@ -97,7 +98,7 @@ func (l *lane) release() {
 
 // settled reports whether the lane has nothing left to compare.
 func (l *lane) settled() bool {
-	return len(l.Steps)+len(l.Owns)+len(l.Hidden) == 0 && l.Lost == nil
+	return len(l.Steps)+len(l.Owns)+len(l.Hidden) == 0 && l.Lost == nil && l.Root.Sight != judge.Partial
 }
 
 func (l *lane) clone() *lane {
@@ -160,7 +161,7 @@ func (p *Pass) begin() error {
 		if l.Lost, err = p.lost(life); err != nil {
 			return err
 		}
-		l.skipped = l.Lost.Without(first.Cut)
+		l.skipped, p.Blind = l.Lost.Without(first.Cut), append(slices.Clip(p.Blind), at)
 	}
 	if l.Whole, err = life.Whole(); l.Whole {
 		l.Sum = 0

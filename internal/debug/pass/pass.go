@@ -329,7 +329,7 @@ func (p *Pass) Forget() { p.kept, p.unkept = nil, 0 }
 // Abandon drops all that waits for a match, so that Finish judges nothing new.
 func (p *Pass) Abandon() {
 	for _, l := range p.lanes {
-		l.Steps, l.Owns, l.Hidden, l.Lost, l.owned = nil, nil, nil, nil, 0
+		l.Steps, l.Owns, l.Hidden, l.Lost, l.owned, l.Root.Sight = nil, nil, nil, nil, 0, judge.Plain
 	}
 }
 
@@ -433,7 +433,9 @@ func (p *Pass) retire(ended *lane) error {
 			return err
 		}
 		for _, incident := range incidents {
-			incident.Ended = [2]bool{lanes[0] == ended, lanes[1] == ended}
+			for side, l := range lanes { // the copies of one that has no more records have lanes of their own
+				incident.Ended[side] = l == ended || !p.Growing && l.life != nil && l.At.Pos == l.life.Stop
+			}
 		}
 		p.Closed = append(p.Closed, incidents...)
 		for i := range other.Hidden {

@@ -30,7 +30,8 @@ type Tally struct {
 	// Done has, for each replica, the positions of the lives that no lane reads any more, from their Base.
 	Done   map[string][]Span
 	NextID uint32
-	Holed  []HoledCut // of the ended lanes that had skipped events
+	Blind  []history.Place // the roots that had lost events when their lanes began
+	Holed  []HoledCut      // of the ended lanes that had skipped events
 
 	Records       int64
 	Examined      int64 // events

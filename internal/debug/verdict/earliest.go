@@ -89,7 +89,7 @@ func (f *findings) sortOut() (current, older []*finding, err error) {
 
 // blind reports whether the records that would show a split's cause are gone, or never were.
 func (f *findings) blind(found *finding) bool {
-	return found.Kind == judge.Earlier || found.Kind == judge.Untied || f.expired(found)
+	return found.Kind == judge.Earlier || f.expired(found)
 }
 
 // expired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.
@@ -198,13 +198,16 @@ func (f *findings) refuseOlder(older []*finding) error {
 	found := older[0]
 	sides := found.sightings[0].incident.Sides
 	r := &refusal{reason: source.Earlier, detail: fmt.Sprintf("replicas %q and %q already differed where the range begins", sides[0].Replica, sides[1].Replica)}
-	if found.Kind == judge.Untied {
-		r.detail = fmt.Sprintf("one of replicas %q and %q lacks events that the other applied before its records begin", sides[0].Replica, sides[1].Replica)
-	} else if at := found.Shown(); found.Rounded {
+	if at := found.Shown(); found.Rounded {
 		r.detail = fmt.Sprintf("position %d of replica %q differs from records of the first release, perhaps only in numbers which that rounded", at.Pos, at.Replica)
 	} else if len(found.Keys) > 0 {
 		r.detail += fmt.Sprintf(", on key %q", found.Keys[0])
 	}
+	return f.blameRetention(r)
+}
+
+// blameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
+func (f *findings) blameRetention(r *refusal) error {
 	for _, l := range f.extent.logs {
 		if l.Expired > 0 && f.Since.IsZero() {
 			r.missing = append(r.missing, l.Lacks(1, 1)[0])
@@ -225,7 +228,43 @@ func (f *findings) checkPlaced() error {
 				"after a gap nothing says which events replica %q has, until a restore or a check with a cut", root.Begins.Replica)}
 		}
 	}
-	return nil
+	return f.checkTied()
+}
+
+// checkTied refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
+func (f *findings) checkTied() error {
+	lost := map[*end]*history.Cut{}
+	for _, e := range f.inUse {
+		if root := e.life.Root(); slices.Contains(f.blindRoots, root.Begins) {
+			first, err := root.First()
+			if err != nil {
+				return err
+			}
+			lost[e] = first.Cut
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+		return err
+	}
+	reaches := func(x, y *end) bool { return lost[y] == nil || x.cut.Filled().Contains(lost[y]) }
+	tied, rest := slices.Clone(f.inUse[:1]), slices.Clone(f.inUse[1:])
+	for i := 0; i < len(tied); i++ {
+		rest = slices.DeleteFunc(rest, func(e *end) bool {
+			matched := reaches(e, tied[i]) && reaches(tied[i], e)
+			if matched {
+				tied = append(tied, e)
+			}
+			return matched
+		})
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
+		"one of replicas %q and %q lacks events that the other applied before its records begin", tied[0].life.Begins.Replica, rest[0].life.Begins.Replica)})
 }
 
 // checkCompared refuses to agree where a replica wasn't really compared.

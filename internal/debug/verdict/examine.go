@@ -44,7 +44,7 @@ func (in *inquiry) examine() (*findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.gather(from, p.Closed, cuts)
+	return in.gather(from, p.Tally, cuts)
 }
 
 func (in *inquiry) newPass() *pass.Pass {

@@ -339,6 +339,9 @@ func (x *extent) stopAt(replica string, cut *history.Cut) (stop history.Pos, who
 		}
 		// A snapshot from past the range is no part of it. One from its ragged end may still lack some of its events.
 		if !cut.Contains(first.Cut) && first.Cut.Contains(cut) {
+			if life.Start == timeline.AfterExpiry {
+				return 0, true, &source.MissingError{Missing: life.Log.Lacks(1, 1)}
+			}
 			return stop, true, nil
 		}
 		last, err := life.Last()

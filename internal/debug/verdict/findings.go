@@ -8,17 +8,19 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/pass"
 )
 
 // findings is what the pass found between the compared lineages.
 type findings struct {
 	*inquiry
-	all       []*finding // in the order of judge.Split.Compare
-	incidents []*judge.Incident
-	bySplit   map[*judge.Split]*finding
-	inUse     []*end
-	endsOf    map[*lineage.Life][]*end
-	below     map[*lineage.Life]owners
+	all        []*finding // in the order of judge.Split.Compare
+	incidents  []*judge.Incident
+	bySplit    map[*judge.Split]*finding
+	inUse      []*end
+	blindRoots []history.Place
+	endsOf     map[*lineage.Life][]*end
+	below      map[*lineage.Life]owners
 }
 
 // finding is one split of the room, which any number of pairs of lineages may have seen.
@@ -60,14 +62,15 @@ func identify(s *judge.Split) identity {
 }
 
 // gather adds the incidents that a snapshot keeps in pages, and keeps those between compared lineages.
-func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts map[history.Place]*history.Cut) (*findings, error) {
+func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[history.Place]*history.Cut) (*findings, error) {
+	closed := tally.Closed
 	if from != nil {
 		paged, err := in.book.Incidents(in.ctx, from.Pages)
 		if closed = append(paged, closed...); err != nil {
 			return nil, err
 		}
 	}
-	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
+	f := &findings{inquiry: in, blindRoots: tally.Blind, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
 	for _, e := range in.extent.ends {
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(e.cut, cuts[e.place()]); e.inUse {
 			f.inUse = append(f.inUse, e)
@@ -81,7 +84,7 @@ func (in *inquiry) gather(from *marks.Snapshot, closed []*judge.Incident, cuts m
 		}
 		f.incidents = append(f.incidents, incident)
 		for _, split := range incident.Splits {
-			if split.Kind == judge.Rounding || split.Kind == judge.Untied && !(x.inUse && y.inUse) {
+			if split.Kind == judge.Rounding {
 				continue
 			}
 			if late, err := f.cameLate(split, incident); err != nil {
@@ -318,7 +321,7 @@ func (f *findings) healedAlone(found *finding) bool {
 		if s.incident.Healed() || s.Aside {
 			continue
 		}
-		if f.outOfSight(s.incident) {
+		if f.outOfSight(s) {
 			return false
 		} else if side == judge.Neither {
 			if f.owners(s.incident, 0).inUse && f.owners(s.incident, 1).inUse {
@@ -334,12 +337,15 @@ func (f *findings) healedAlone(found *finding) bool {
 }
 
 // outOfSight reports whether one side of an incident ran into a gap, and nothing has told since where that replica stands.
-func (f *findings) outOfSight(incident *judge.Incident) bool {
+func (f *findings) outOfSight(s sighting) bool {
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
 		root := e.life.Root()
-		return root.FollowsGap() && slices.ContainsFunc(incident.Sides[:], func(at history.Place) bool {
+		cutOff := func(at history.Place) bool {
 			return at.Replica == root.Begins.Replica && at.Pos < root.Base && len(root.Log.Lacks(at.Pos+1, at.Pos+1)) > 0
-		})
+		}
+		// A cut doesn't say what its events descend from, so a skipped event may pass for one that is yet to come.
+		lacks := s.Kind == judge.Skip && root.Blind() && cutOff(s.incident.Sides[s.Side]) && e.cut != nil && !e.cut.Reaches(f.origins.Dot(s.ID))
+		return lacks || root.FollowsGap() && slices.ContainsFunc(s.incident.Sides[:], cutOff)
 	})
 }
 

@@ -106,7 +106,7 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	if err != nil {
 		return err
 	}
-	f, err := r.gather(r.book.Head, ending.Closed, cuts)
+	f, err := r.gather(r.book.Head, ending.Tally, cuts)
 	if err != nil {
 		return err
 	}

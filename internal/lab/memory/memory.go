@@ -110,11 +110,14 @@ func (s *Source) Lose(room string, lost source.Range, reason source.Reason) {
 }
 
 // Expire drops a log's records through its last checkpoint at or before pos,
-// and returns that checkpoint's position.
+// and returns that checkpoint's position. A closed log can expire whole.
 func (s *Source) Expire(room, replica string, pos history.Pos) history.Pos {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.log(room, replica)
+	if end := l.progress.Pos; pos >= end && l.tail == source.Closed && l.checkpoint(end).Pos < end {
+		l.checkpoints = append(l.checkpoints, l.progress.Checkpoint(l.chainBefore(len(l.records))))
+	}
 	l.expired = max(l.expired, l.checkpoint(pos).Pos)
 	return l.expired
 }
