@@ -58,6 +58,11 @@ func (s *Step) find(key string) (int, bool) {
 // the pass has forgotten the key, and two first uses that agree stand for it.
 func (c *comparison) begin(s *stretch, k *key) {
 	if k.begun {
+		for side, step := range k.first {
+			if now := k.now[side]; (!now.Known || now.assumed) && step != nil && s.has(side, step) { // a check may have listed it since
+				k.now[side] = value{Value: c.recall(k.name, step.At)}
+			}
+		}
 		return
 	}
 	k.begun = true
