@@ -4,10 +4,21 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
-Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](earliest-split.md).
+Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
+
+That core replaced the first one, which compared pairs of replicas in windows. These entries tell of the first:
+
+| Entry | Superseded | What still holds |
+| --- | --- | --- |
+| [The earliest split](earliest-split.md) | Pairs, windows and their rules | Why every event needs one look, and what bisection is kept for |
+| [A cold query](query-cost.md) | Its figures, and ranges that end in a partition | Seeks, read-ahead and round trips |
+| [A verdict with nothing swept](unswept-scan.md) | Its figures, and the parallel scan of windows | Why a scan can't stop early |
+| [What sweeping costs](sweeper-cost.md) | The skim, by the pass; the reducer's identity, by the exam | Why a healthy room's visit must be cheap |
+| [The oracle](oracle.md) | The oracle and its failing rooms, by [real states](real-states.md) | Its scenarios, and the kinds of mistake that they catch |
 
 | Finding the culprit | The question |
 | --- | --- |
+| [The verdict's core](verdict-core.md) | What replaced windows and look-backs, and which rules failed on the way? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
 | [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |
@@ -55,7 +66,7 @@ Start with [Why this is a cluster](why-a-cluster.md) and [The earliest split](ea
 | Checking and measuring | The question |
 | --- | --- |
 | [The generator](generator.md) | How is the truth known for 400 million events? |
-| [The oracle](oracle.md) | What did 100,000 rooms catch, and what still fails? |
+| [The oracle](oracle.md) | What did 100,000 rooms catch in the first core? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
