@@ -165,7 +165,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	// A difference with no cause went on to this stretch. Its splits now answer for that, or its events out of range may.
 	unmatched := s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events)
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 && !(unmatched && incident.Splits[0].Kind == Unexplained) || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
+		if len(v.splits) == 0 && (!unmatched || incident.Splits[0].Kind != Unexplained) || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
 			return false
 		}
 		if incident.Splits, c.healed, c.unsure = nil, append(c.healed, incident), true; len(v.splits) > 0 {

@@ -181,7 +181,7 @@ func (f *Forest) readStart(life *Life) error {
 		return err
 	}
 	fit, err := life.fit(donor, held)
-	if life.Inferred = !fit.state && !(named && fit.cut > claimsMore) || fit.cut == 0 || !named && fit.cut == claimsMore; !life.Inferred {
+	if life.Inferred = !fit.state && (!named || fit.cut <= claimsMore) || fit.cut == 0 || !named && fit.cut == claimsMore; !life.Inferred {
 		life.From, life.Sure = from, named
 	}
 	return err

@@ -94,7 +94,7 @@ func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Sna
 				err = work(from)
 			}
 			learned := p.Hints.Len() > hints
-			if hints = p.Hints.Len(); from == nil && !(learned && errors.Is(err, pass.ErrWrongGuess)) {
+			if hints = p.Hints.Len(); from == nil && (!learned || !errors.Is(err, pass.ErrWrongGuess)) {
 				return nil, err
 			}
 			if !errors.Is(err, pass.ErrUnfit) && !errors.Is(err, pass.ErrWrongGuess) && !overtaken(err) {
