@@ -327,17 +327,15 @@ func (c *comparison) aside(side int, d drift) {
 // wrong names the keys on which the reducer is seen not to give a side's record.
 func (c *comparison) wrong(e *event, side int) []string {
 	step := e.steps[side]
-	keys, inputs, outputs := e.keys, e.inputs[side], e.outputs(side)
-	if slices.ContainsFunc(inputs, func(v value) bool { return v.assumed || !v.Known }) { // then the record must speak for itself
-		keys, inputs, outputs = nil, nil, nil
-		for _, k := range e.keys {
-			if use := step.Use(k.name); use != nil {
-				keys, inputs, outputs = append(keys, k), append(inputs, found(step, use)), append(outputs, left(step, use))
-			}
-		}
-	}
-	if len(keys) == 0 || step.Sound && (len(keys) < len(e.keys) || e.lists(side)) {
+	if step.Sound && e.lists(side) {
 		return nil
+	}
+	var keys []*key
+	var inputs, outputs []value
+	for i, output := range e.outputs(side) {
+		if input := e.inputs[side][i]; input.Known && !input.assumed { // a blind lineage may not show one that its record doesn't list
+			keys, inputs, outputs = append(keys, e.keys[i]), append(inputs, input), append(outputs, output)
+		}
 	}
 	expected := c.replay(step, keys, inputs)
 	if rejected(expected) {

@@ -50,7 +50,7 @@ func (p *Pass) screen(t *table) error {
 				continue
 			}
 			id := r.events[j]
-			if id < 0 || t.events[id].odd {
+			if id < 0 || t.events[id].odd || t.events[id].lost > 0 {
 				t.join(keys).marked = true
 				continue
 			}

@@ -403,9 +403,15 @@ func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64
 
 // unequal reports whether an incident leaves two lineages in use different, for all that any later match has shown.
 func (f *findings) unequal(incident *judge.Incident, found *finding) bool {
+	// To be equal later with a third says nothing if that is wrong there too.
+	rivalled := slices.ContainsFunc(f.incidents, func(other *judge.Incident) bool {
+		split := other.Splits[0]
+		return !other.Healed() && !split.Aside && split.Side != judge.Neither && f.bySplit[split] != found && slices.Equal(other.Damage, incident.Damage) &&
+			f.owners(other, split.Side).inUse && slices.Contains(incident.Sides[:], other.Sides[1-split.Side]) && !slices.Contains(incident.Sides[:], other.Sides[split.Side])
+	})
 	for side := range 2 {
 		differs := func(e *end) bool {
-			return holds(e, incident, side) && !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1)
+			return holds(e, incident, side) && (rivalled || !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
 		}
 		if !f.owners(incident, side).inUse || !slices.ContainsFunc(f.inUse, differs) {
 			return false
