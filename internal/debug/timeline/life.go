@@ -14,8 +14,7 @@ type Life struct {
 	Log       *Log
 	Base, End history.Pos // its records are those after Base, through End
 	Start     Start
-	Previous  *Life // nil for the first
-	Replaced  bool  // a restore follows, so End is final
+	Replaced  bool // a restore follows, so End is final
 
 	base, final func() (*history.Progress, error)
 }
@@ -64,10 +63,7 @@ func (l *Log) Lives(end history.Pos) []*Life {
 	if life.End = end; life.Base <= end {
 		lives = append(lives, life)
 	}
-	for i, life := range lives {
-		if i > 0 {
-			life.Previous = lives[i-1]
-		}
+	for _, life := range lives {
 		life.base = wait.Once(life.findBase)
 		life.final = wait.Once(func() (*history.Progress, error) { return l.ProgressAt(life.End) })
 	}
@@ -79,16 +75,6 @@ func (life *Life) First() (*history.Progress, error) { return life.base() }
 
 // Last returns the progress at End. The caller must not change it.
 func (life *Life) Last() (*history.Progress, error) { return life.final() }
-
-// Spans reports whether the life's state at a cut can be constructed: it began inside the cut, and came to have all of it.
-func (life *Life) Spans(cut *history.Cut) (bool, error) {
-	first, err := life.First()
-	if err != nil || !cut.Contains(first.Cut) {
-		return false, err
-	}
-	last, err := life.Last()
-	return err == nil && last.Cut.Contains(cut), err
-}
 
 // FollowsGap reports whether the life may have begun with events that its cut doesn't
 // show. A gap goes on hiding them after it has expired. An error is left to First's other callers.

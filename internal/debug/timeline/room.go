@@ -82,9 +82,6 @@ func At(ctx context.Context, src source.Source, name string, head source.Head) *
 	return room
 }
 
-// Context is the context that the room was opened with.
-func (r *Room) Context() context.Context { return r.ctx }
-
 // Log finds a replica's log.
 func (r *Room) Log(replica string) (*Log, error) {
 	if i, found := slices.BinarySearchFunc(r.Logs, replica, func(l *Log, name string) int { return strings.Compare(l.Replica, name) }); found {
