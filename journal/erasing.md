@@ -36,7 +36,12 @@ My tests of single faults passed at once. Of the first 100 schedules with an era
 
 - In six, late packs were in a file of the write-ahead log that had been deleted, but whose folder was never synced. A power cut brought it back.
 - In one, a bad sector kept a node from ever finishing. I had refused to zero what can't be read, since a read may fail only for now, on all nodes at once, and the bytes be another room's.
-  Now such a stretch is reported as damage, and zeroed once repair has replaced whatever the index had there.
+  Now such a stretch is reported as damage, and zeroed once repair has replaced whatever the index had there. A later schedule showed that sound blocks may share its sector, so those are spared.
 
 Syncing that folder then broke an old test, in which the deleted log had been coming back to hide a real fault: an index whose manifest had lost all of its trims took the
 log's first remaining commit for the first there ever was, and showed no records. It now counts the rest as lost, and files the blocks again.
+
+## Tried on a cluster
+
+Three nodes of two threads each on a busy shared VM, with 110 MB of blocks and 580 MB of write-ahead log each, and 45,000 records a second coming in. Erasing two rooms of 300, the busiest among them, took 2.3 s.
+The other 598 rooms stayed whole. One of the two names was left, as a table's bound in Pebble's manifest; no other file had either. I have not timed a full disk: the 80 minutes a terabyte are the pace that the code keeps to.

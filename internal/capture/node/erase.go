@@ -23,8 +23,10 @@ func (n *Node) keepPurged(ctx context.Context) {
 	for pause := time.Duration(0); wait.For(ctx, pause) == nil; {
 		began, err := time.Now(), n.purge(ctx)
 		n.warnUnlessStopping(ctx, "can't take the erased rooms off the disk, and will try again", err)
-		if pause = surveyInterval; err != nil {
-			pause += 4 * time.Since(began)
+		if err != nil {
+			pause = max(min(2*pause, time.Minute), 4*time.Since(began), surveyInterval)
+		} else {
+			pause = surveyInterval
 		}
 	}
 }

@@ -118,6 +118,9 @@ func (s *Store) dropErased() (bool, error) {
 	return len(erased) > 0, nil
 }
 
+// gap is bytes of a file in which a scan has found no sound frame.
+type gap struct{ from, end int64 }
+
 // blankFile writes zeros over the erased rooms' blocks, and over torn and rotten ones, which may be anyone's.
 // It writes blanks again too, since after a failed sync they read back and yet aren't on the disk.
 func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
@@ -130,11 +133,11 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 	if err != nil {
 		return err
 	}
-	var gaps []location
+	var gaps []gap
 	content, next := disk.Salvage{File: file}, int64(0)
 	reach := func(offset int64) {
 		if next < offset {
-			gaps = append(gaps, location{file: id, offset: next, size: int(offset - next)})
+			gaps = append(gaps, gap{next, offset})
 		}
 	}
 	for found, err := range frame.Scan(&content, 0, info.Size()) {
@@ -149,40 +152,46 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 		reach(found.Offset)
 		next = found.End()
 	}
-	if reach(info.Size()); content.Lost && len(gaps) > 0 {
-		err = s.checkUnneeded(gaps, pace)
+	if reach(info.Size()); content.Lost {
+		gaps, err = s.spareNeeded(id, gaps, pace)
 	}
-	for _, gap := range gaps {
+	for _, g := range gaps {
 		// Whole sectors at a time, since writing part of a bad one would have to read it.
-		for at, end := gap.offset, gap.offset+int64(gap.size); at < end && err == nil; at += writeBytes - at%writeBytes {
-			_, err = file.WriteAt(make([]byte, min(end-at, writeBytes-at%writeBytes)), at)
+		for at := g.from; at < g.end && err == nil; at += writeBytes - at%writeBytes {
+			_, err = file.WriteAt(make([]byte, min(g.end-at, writeBytes-at%writeBytes)), at)
 		}
 	}
 	return errors.Join(err, file.SyncData())
 }
 
-// checkUnneeded is for the gaps of a file that can't be read, perhaps only for now. It has
-// repair replace their blocks, and fails for as long as the store may depend on them.
-func (s *Store) checkUnneeded(gaps []location, pace func(int) error) error {
-	id, needed := gaps[0].file, false
+// spareNeeded is for a file that can't be read, perhaps only for now. It has repair replace the
+// blocks that fail again, and once that is done returns the gaps less the blocks that don't.
+func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap, error) {
 	if _, err := s.checkEntries(map[fileID]int64{id: 0}, pace); err != nil {
-		return err
+		return nil, err
 	}
-	err := s.listRows(nil, func(_ RunID, row []entry) bool {
-		needed = slices.ContainsFunc(row, func(e entry) bool {
-			return e.at.file == id && slices.ContainsFunc(gaps, func(gap location) bool { return gap.offset <= e.at.offset && e.at.offset < gap.offset+int64(gap.size) })
-		})
-		return !needed
+	damaged := false
+	err := s.list(walk{prefix: []byte{roomKeys}}, func(name, _ []byte) bool {
+		runs, err := s.index.runs(string(name))
+		damaged = err != nil || slices.ContainsFunc(runs, func(r run) bool { return len(r.held.Damaged) > 0 })
+		return !damaged
 	})
-	err = errors.Join(err, s.list(walk{prefix: []byte{roomKeys}}, func(name, _ []byte) bool {
-		runs, unread := s.index.runs(string(name))
-		needed = needed || unread != nil || slices.ContainsFunc(runs, func(r run) bool { return len(r.held.Damaged) > 0 })
-		return !needed
-	}))
-	if err == nil && needed {
+	if damaged {
 		err = fmt.Errorf("part of %s can't be read, and repair has yet to replace it", s.shelf.path(id))
 	}
-	return err
+	if err = errors.Join(err, s.saveRooms()); err != nil {
+		return nil, err
+	}
+	err = s.listRows(nil, func(_ RunID, row []entry) bool {
+		for _, e := range row {
+			from, end := e.at.offset, e.at.offset+frame.HeadSize+int64(e.at.size)
+			if i := slices.IndexFunc(gaps, func(g gap) bool { return e.at.file == id && g.from <= from && from < g.end }); i >= 0 {
+				gaps = slices.Replace(gaps, i, i+1, gap{gaps[i].from, from}, gap{end, gaps[i].end})
+			}
+		}
+		return true
+	})
+	return gaps, err
 }
 
 // openToChange returns nil if the file has gone.
