@@ -271,9 +271,10 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 			v.shared = append(v.shared, c.about(e, Content, Neither, apart))
 		}
 	case unequal && !e.steps[0].settled() && c.builds(e):
-		if split := c.contrast(e, Disputed); split != nil && s.last {
+		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
+		if s.last {
 			v.hypothetical = true
-		} else if split != nil {
+		} else if split := c.contrast(e, Disputed); split != nil && len(c.apart(e, e.inputs[0])) > 0 && len(c.apart(e, e.inputs[1])) > 0 {
 			v.shared = append(v.shared, split)
 		}
 	}
@@ -375,18 +376,23 @@ func (c *comparison) contrast(e *event, kind Kind) *Split {
 		first = 1
 	}
 	for _, inputs := range [][]value{e.inputs[first], e.inputs[1-first]} {
-		x, y := c.replay(e.steps[0], e.keys, inputs), c.replay(e.steps[1], e.keys, inputs)
-		keys := differing(e.keys, x, y)
-		if rejected(x) != rejected(y) || len(keys) == 0 && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals) && !slices.ContainsFunc(x, func(v value) bool { return v.Known }) {
-			keys = differing(e.keys, e.outputs(0), e.outputs(1))
-		}
-		if len(keys) > 0 {
+		if keys := c.apart(e, inputs); len(keys) > 0 {
 			split := c.about(e, kind, Neither, keys)
 			split.From, split.Witnessed = c.given(e.keys, inputs), true
 			return split
 		}
 	}
 	return nil
+}
+
+// apart names the keys on which the two records of an event have different effects, from some inputs.
+func (c *comparison) apart(e *event, inputs []value) []string {
+	x, y := c.replay(e.steps[0], e.keys, inputs), c.replay(e.steps[1], e.keys, inputs)
+	keys := differing(e.keys, x, y)
+	if rejected(x) != rejected(y) || len(keys) == 0 && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals) && !slices.ContainsFunc(x, func(v value) bool { return v.Known }) {
+		return differing(e.keys, e.outputs(0), e.outputs(1))
+	}
+	return keys
 }
 
 func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {

@@ -23,6 +23,7 @@ type Link struct {
 	Sure bool
 	// Attached says that capture began in a running room, with no cut to say where.
 	Attached bool
+	Unheld   history.ID // then, an earlier event that no log holds. Any may yet apply it, however long it is.
 	// Inferred links were worked out from the other logs, and are again when those gain a record of a cut as small as Near.
 	Inferred bool
 	Near     uint64
@@ -54,13 +55,20 @@ func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 		return err
 	}
 	frontier := ^uint64(0) // no record is new below this size
+	var grown []*Life
 	for _, life := range f.Lives {
 		if f.attach(life); life.ReachedAt != life.End || life.Version == version {
-			frontier = min(frontier, max(life.Reach, life.Size))
+			frontier, grown = min(frontier, max(life.Reach, life.Size)), append(grown, life)
 		}
 	}
+	found := func(id history.ID) bool {
+		return id.Seq != 0 && slices.ContainsFunc(grown, func(life *Life) bool {
+			last, err := life.Last()
+			return err != nil || last.Cut.Has(f.Room.Origins.Dot(id)) // infer meets the error again
+		})
+	}
 	open := slices.DeleteFunc(slices.Clone(f.Lives), func(life *Life) bool {
-		return !life.Inferred || life.Start != timeline.Restored && life.Start != timeline.Born || life.Near < frontier
+		return !life.Inferred || life.Start != timeline.Restored && life.Start != timeline.Born || life.Near < frontier && !found(life.Unheld)
 	})
 	if len(open) == 0 {
 		return nil
@@ -303,7 +311,7 @@ func (f *Forest) infer(life *Life) error {
 	if err := life.readRestore(); err != nil {
 		return err
 	}
-	life.From, life.Attached = history.Place{}, false
+	life.From, life.Attached, life.Unheld = history.Place{}, false, history.ID{}
 	if life.cut.Size() == 0 {
 		attached, err := f.beganLate(life)
 		if life.Attached = attached; err != nil || attached || life.restore == nil {
@@ -447,7 +455,10 @@ func (f *Forest) beganLate(life *Life) (bool, error) {
 			}
 		}
 	}
-	return !held.Contains(before.Filled()), nil
+	for dot := range before.Filled().Without(held).Firsts() {
+		life.Unheld = f.Room.Origins.ID(dot)
+	}
+	return life.Unheld.Seq != 0, nil
 }
 
 // Blind reports whether a root began from a state that no record explains.

@@ -82,11 +82,11 @@ func (l *lane) within(cut *history.Cut) bool {
 
 // mention notes that an event exists, with all its origin's earlier ones.
 func (p *Pass) mention(l *lane, dot history.Dot, n uint64, at history.Place) error {
-	if l.Cut.Reaches(dot) && (n == l.N || l.Cut.Has(dot)) {
+	if l.Cut.Reaches(dot) {
 		return nil
 	}
-	first := history.Dot{Origin: dot.Origin, Seq: min(l.Cut.Top(dot.Origin)+1, dot.Seq)}
-	if !l.Cut.Reaches(first) && p.retired.Has(first) {
+	first := history.Dot{Origin: dot.Origin, Seq: l.Cut.Top(dot.Origin) + 1}
+	if p.retired.Has(first) {
 		return hint(&p.Hints.Late, first)
 	}
 	l.Cut.Mention(dot)

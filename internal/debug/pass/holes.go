@@ -1,7 +1,9 @@
 package pass
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -14,117 +16,284 @@ const keptMentions = 4096
 // decideHoles gives a lane a step for each event that another has applied, and
 // that it has heard of and won't apply. An ended lane won't apply any.
 func (p *Pass) decideHoles(ended func(*lane) bool) error {
+	if err := p.checkUnrecorded(); err != nil {
+		return err
+	}
 	for _, l := range p.lanes {
-		if !l.Cut.HasHoles() {
+		if !l.Cut.HasHoles() || !l.Cut.Union(l.skipped).HasHoles() {
 			clear(l.heard)
 			continue
 		}
-		if !l.decided() {
-			if err := p.decideSkips(l, ended(l)); err != nil {
-				return err
-			}
+		if err := p.decideSkips(l, ended(l)); err != nil {
+			return err
 		}
 		for origin, mentions := range l.heard {
-			if l.heard[origin] = slices.DeleteFunc(mentions[max(len(mentions)-keptMentions, 0):], func(m mention) bool { return l.accounts(origin, m) }); len(l.heard[origin]) == 0 {
-				delete(l.heard, origin)
-			}
+			l.heard[origin] = mentions[max(len(mentions)-keptMentions, 0):]
 		}
 	}
 	return nil
 }
 
-// decided reports whether all the lane's holes are known to be skipped events.
-func (l *lane) decided() bool {
-	for first, last := range l.Cut.Holes() {
-		if !l.skipped.Has(first) || last > first.Seq && !l.accounts(first.Origin, mention{From: first.Seq, Through: last}) {
-			return false
+// checkUnrecorded fails if a lane has read an event that no log was thought to hold.
+func (p *Pass) checkUnrecorded() error {
+	if p.Unrecorded == nil {
+		return nil
+	}
+	unrecorded, err := history.ReadCut(p.Judge.Origins, p.Unrecorded)
+	for i := 0; i < len(p.lanes) && err == nil; i++ {
+		for dot := range unrecorded.Intersect(p.lanes[i].Cut).Firsts() {
+			if p.lanes[i].Lost == nil || !p.lanes[i].Lost.Has(dot) {
+				err = hint(&p.Hints.Recorded, dot)
+			}
 		}
 	}
-	return true
+	return err
 }
 
-// accounts reports whether the lane has applied or skipped all that a mention showed.
-func (l *lane) accounts(origin uint32, m mention) bool {
-	for dot := (history.Dot{Origin: origin, Seq: m.Through}); dot.Seq >= m.From; dot.Seq-- {
-		if !l.Cut.Has(dot) && !l.skipped.Has(dot) {
-			return false
-		}
-	}
-	return true
-}
-
-// witness returns the first record by which the lane had heard of an event.
+// witness returns the first record by which the lane had heard of an event. An origin's mentions rise in both N and Through.
 func (l *lane) witness(dot history.Dot) mention {
-	witness := mention{At: l.Root.At}
-	for _, m := range l.heard[dot.Origin] {
-		if m.Through >= dot.Seq && (witness.Through == 0 || m.N < witness.N) && (l.Lost == nil || !l.Lost.Reaches(dot)) {
-			witness = m
-		}
+	mentions := l.heard[dot.Origin]
+	i := sort.Search(len(mentions), func(i int) bool { return mentions[i].Through >= dot.Seq })
+	if i == len(mentions) || l.Lost != nil && l.Lost.Reaches(dot) {
+		return mention{From: dot.Seq, Through: dot.Seq, At: l.Root.At}
 	}
-	return witness
+	return mentions[i]
 }
 
 // decideSkips puts each skipped event before its first descendant. That may be one only through
-// other skipped events, so it waits until the other lanes have read those that came to light sooner.
+// other events that the lane lacked then, so it waits until some lane has read all that came to light sooner.
 func (p *Pass) decideSkips(l *lane, ended bool) error {
-	var skips []*timeline.Entry
-	seen, until := map[history.Dot]uint64{}, ^uint64(0)
-	for again := true; again; {
-		again = false
-		for _, other := range p.lanes {
-			if other == l {
-				continue
+	var lacking []*judge.Step
+	read := history.NewCut(p.Judge.Origins)
+	for _, other := range p.lanes {
+		for _, step := range other.Steps {
+			if other != l && step.Kind == judge.Applied && !l.Cut.Has(step.Dot) && !l.skipped.Has(step.Dot) {
+				lacking = append(lacking, step)
+				read.Add(step.Dot)
 			}
-			// Backwards, since a skipped event shows that its own ancestors are.
-			for _, step := range slices.Backward(other.Steps) {
-				if step.Kind != judge.Applied || !l.Cut.Reaches(step.Dot) || l.Cut.Has(step.Dot) || l.skipped.Has(step.Dot) {
-					continue
-				}
-				witness := l.witness(step.Dot)
-				n, known := seen[step.Dot]
-				if seen[step.Dot] = witness.N; known && n == witness.N {
-					continue
-				}
-				if skipped, sure, err := p.skips(l, step.Dot, witness, ended); err != nil {
-					return err
-				} else if !skipped {
-					if !sure {
-						until = min(until, witness.N)
-					}
-					continue
-				}
-				e, err := p.Judge.Entry(step)
-				if again = true; err != nil {
-					return err
-				}
-				for _, parent := range parents(e) {
-					if err := p.mention(l, parent, witness.N, witness.At); err != nil {
+		}
+	}
+	skips, _, err := p.due(l, lacking, read, ended)
+	if len(skips) == 0 || err != nil {
+		return err
+	}
+	if err := p.trace(l, lacking, read); err != nil {
+		return err
+	}
+	skips, unread, err := p.due(l, lacking, read, ended)
+	if err != nil {
+		return err
+	}
+	var last uint64
+	for _, skip := range skips {
+		if l.skipped.Has(skip.Dot) {
+			continue
+		}
+		e, err := p.Judge.Entry(skip)
+		if err != nil {
+			return err
+		}
+		step, witness := l.push(judge.Step{Kind: judge.Skipped, Dot: e.Dot}, 0), l.witness(e.Dot)
+		// In a log that began late, what follows none of its own records came before them.
+		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Root.Sight == judge.Attached && !slices.ContainsFunc(parents(e), l.Cut.Has) {
+			step.Kind = judge.Lost
+		}
+		l.skipped.Add(e.Dot)
+		last = max(last, witness.N)
+	}
+	l.sort()
+	l.forgetFilled()
+	return p.noteUnrecorded(l, unread, last)
+}
+
+// due returns the other lanes' steps of the events that a lane can be said to have skipped, and its holes that none has read.
+func (p *Pass) due(l *lane, lacking []*judge.Step, read *history.Cut, ended bool) (skips []*judge.Step, unread *history.Cut, err error) {
+	for _, step := range lacking {
+		if !l.Cut.Reaches(step.Dot) {
+			continue
+		}
+		if skipped, err := p.skips(l, step.Dot, ended); err != nil {
+			return nil, nil, err
+		} else if skipped {
+			skips = append(skips, step)
+		}
+	}
+	if len(skips) == 0 {
+		return nil, nil, nil
+	}
+	unread = l.Cut.Filled().Without(l.Cut.Union(l.skipped).Union(read))
+	until := ^uint64(0)
+	await := func(first, last *history.Cut) bool {
+		for dot := range unread.Intersect(last).Without(first).Firsts() {
+			until = min(until, l.witness(dot).N)
+		}
+		return false
+	}
+	for i := 0; i < len(p.lanes) && !ended && unread.Size() > 0; i++ {
+		if _, err := p.lanes[i].life.Ahead(p.lanes[i].At.Pos+1, await); err != nil {
+			return nil, nil, err
+		}
+	}
+	for dot := range p.Hints.Recorded {
+		if unread.Has(dot) && !ended {
+			until = min(until, l.witness(dot).N)
+		}
+	}
+	return slices.DeleteFunc(skips, func(step *judge.Step) bool { return l.witness(step.Dot).N > until }), unread, nil
+}
+
+// skips reports whether a lane is known not to fill a hole.
+func (p *Pass) skips(l *lane, dot history.Dot, ended bool) (bool, error) {
+	if ended || l.life == nil || p.Hints.Late[dot] || p.Growing && !l.life.Replaced && p.Reach() < l.Size+p.Patience && l.N < l.witness(dot).N+p.Patience {
+		return ended, nil
+	}
+	late, err := l.life.Ahead(l.At.Pos+1, func(first, last *history.Cut) bool { return last.Has(dot) && !first.Has(dot) })
+	return !late, err
+}
+
+// noteUnrecorded remembers the guess that no log will hold the unread events which a lane heard of before some N.
+func (p *Pass) noteUnrecorded(l *lane, unread *history.Cut, before uint64) error {
+	if !p.Growing || unread == nil {
+		return nil
+	}
+	guessed := history.NewCut(p.Judge.Origins)
+	for origin, mentions := range l.heard {
+		for _, m := range mentions {
+			if m.N < before {
+				guessed.AddThrough(history.Dot{Origin: origin, Seq: m.Through})
+			}
+		}
+	}
+	if guessed = guessed.Intersect(unread); guessed.Size() == 0 {
+		return nil
+	}
+	for dot := range p.Hints.Recorded { // only a lane that has ended goes on without these
+		if guessed.Has(dot) {
+			return nil
+		}
+	}
+	earlier, err := history.ReadCut(p.Judge.Origins, p.Unrecorded)
+	if err == nil {
+		p.Unrecorded = guessed.Union(earlier).Bytes()
+	}
+	return err
+}
+
+// descent is one record's word on an event's parents.
+type descent struct {
+	seq     uint64
+	step    *judge.Step // another lane's, or nil for the lane's own
+	parents []history.Dot
+}
+
+// trace has each record that showed a lane an event show it that event's ancestors too.
+// It goes through the mentions in their order, and so takes each event once.
+func (p *Pass) trace(l *lane, lacking []*judge.Step, read *history.Cut) error {
+	type clue struct {
+		origin uint32
+		mention
+	}
+	var clues []clue
+	for origin, mentions := range l.heard {
+		for _, m := range mentions {
+			clues = append(clues, clue{origin, m})
+		}
+	}
+	descents := map[uint32][]descent{}
+	for _, step := range lacking {
+		descents[step.Dot.Origin] = append(descents[step.Dot.Origin], descent{seq: step.Dot.Seq, step: step})
+		if m := l.witness(step.Dot); m.N == 0 && l.Cut.Reaches(step.Dot) {
+			clues = append(clues, clue{step.Dot.Origin, m})
+		}
+	}
+	slices.SortFunc(clues, func(x, y clue) int { return cmp.Or(cmp.Compare(x.N, y.N), cmp.Compare(x.Through, y.Through)) })
+	// What the lane has applied since may be an ancestor too, unless no record of the mentioned events is known.
+	unknown := holesOf(l.Cut.Union(read))
+	if first := slices.IndexFunc(clues, func(c clue) bool {
+		parts := c.within(unknown[c.origin])
+		return len(parts) != 1 || parts[0] != c.mention
+	}); first >= 0 {
+		f, err := p.Judge.Forest()
+		if err != nil {
+			return err
+		}
+		for e, err := range f.Between(clues[first].At, l.At) {
+			if err != nil {
+				return err
+			} else if e.Kind == history.Event {
+				descents[e.Dot.Origin] = append(descents[e.Dot.Origin], descent{seq: e.Dot.Seq, parents: slices.Clone(e.ParentDots)})
+			}
+		}
+	}
+	for _, list := range descents {
+		slices.SortFunc(list, func(x, y descent) int { return cmp.Compare(x.seq, y.seq) })
+	}
+	clear(l.heard)
+	for _, c := range clues {
+		for work := []history.Dot{{Origin: c.origin, Seq: c.Through}}; len(work) > 0; {
+			dot := work[len(work)-1]
+			work = work[:len(work)-1]
+			if err := p.hear(l, dot, c.N, c.At); err != nil {
+				return err
+			}
+			list := descents[dot.Origin]
+			for ; len(list) > 0 && list[0].seq <= dot.Seq; list = list[1:] {
+				if work = append(work, list[0].parents...); list[0].step != nil {
+					e, err := p.Judge.Entry(list[0].step)
+					if err != nil {
 						return err
 					}
-				}
-				if !known {
-					skips = append(skips, e)
+					work = append(work, e.ParentDots...)
 				}
 			}
+			descents[dot.Origin] = list
 		}
-	}
-	if len(skips) > 0 && !ended {
-		until = min(until, p.firstUnread(l, seen))
-	}
-	for _, e := range skips {
-		if witness := l.witness(e.Dot); witness.N <= until {
-			step := l.push(judge.Step{Kind: judge.Skipped, Dot: e.Dot}, 0)
-			// In a log that began late, what follows none of its own records came before them.
-			if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Root.Sight == judge.Attached && !slices.ContainsFunc(parents(e), l.Cut.Has) {
-				step.Kind = judge.Lost
-			}
-			l.skipped.Add(e.Dot)
-		}
-	}
-	if len(skips) > 0 {
-		l.sort()
 	}
 	return nil
+}
+
+// hear is mention for an event that the lane may have heard of by a later record.
+func (p *Pass) hear(l *lane, dot history.Dot, n uint64, at history.Place) error {
+	mentions, from := l.heard[dot.Origin], uint64(1)
+	if len(mentions) > 0 {
+		from = mentions[len(mentions)-1].Through + 1
+	}
+	if dot.Seq < from {
+		return nil
+	}
+	err := p.mention(l, dot, n, at)
+	l.heard[dot.Origin] = append(mentions, mention{from, dot.Seq, n, at})
+	return err
+}
+
+// forgetFilled narrows the lane's mentions to the holes that are still undecided.
+func (l *lane) forgetFilled() {
+	open := holesOf(l.Cut.Union(l.skipped))
+	for origin, mentions := range l.heard {
+		delete(l.heard, origin)
+		for _, m := range mentions {
+			if parts := m.within(open[origin]); len(parts) > 0 {
+				l.heard[origin] = append(l.heard[origin], parts...)
+			}
+		}
+	}
+}
+
+// holesOf returns each origin's holes in a cut, from first to last number and in order.
+func holesOf(cut *history.Cut) map[uint32][][2]uint64 {
+	holes := map[uint32][][2]uint64{}
+	for first, last := range cut.Holes() {
+		holes[first.Origin] = append(holes[first.Origin], [2]uint64{first.Seq, last})
+	}
+	return holes
+}
+
+// within returns the parts of a mention that lie in some holes.
+func (m mention) within(holes [][2]uint64) (parts []mention) {
+	for i := sort.Search(len(holes), func(i int) bool { return holes[i][1] >= m.From }); i < len(holes) && holes[i][0] <= m.Through; i++ {
+		parts = append(parts, mention{max(m.From, holes[i][0]), min(m.Through, holes[i][1]), m.N, m.At})
+	}
+	return parts
 }
 
 func parents(e *timeline.Entry) []history.Dot {
@@ -132,42 +301,6 @@ func parents(e *timeline.Entry) []history.Dot {
 		return e.ParentDots
 	}
 	return append(slices.Clip(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
-}
-
-// skips reports whether a lane won't fill a hole, and whether that can be told yet.
-func (p *Pass) skips(l *lane, dot history.Dot, witness mention, ended bool) (skipped, sure bool, err error) {
-	if ended {
-		return true, true, nil
-	}
-	if l.life == nil || p.Hints.Late[dot] || p.Growing && !l.life.Replaced && p.Reach() < l.Size+p.Patience && l.N < witness.N+p.Patience {
-		return false, p.Hints.Late[dot], nil
-	}
-	late, err := l.life.Ahead(l.At.Pos+1, applies(dot))
-	return !late, true, err
-}
-
-func applies(dot history.Dot) func(first, last *history.Cut) bool {
-	return func(first, last *history.Cut) bool { return last.Has(dot) && !first.Has(dot) }
-}
-
-// firstUnread returns the N at which a lane first heard of an event that another lane has yet to read.
-func (p *Pass) firstUnread(l *lane, read map[history.Dot]uint64) uint64 {
-	first := ^uint64(0)
-	for origin, mentions := range l.heard {
-		for _, m := range mentions {
-			dot := history.Dot{Origin: origin, Seq: m.Through}
-			if _, known := read[dot]; known || m.N >= first || l.Cut.Has(dot) || l.skipped.Has(dot) {
-				continue
-			}
-			if slices.ContainsFunc(p.lanes, func(other *lane) bool {
-				coming, err := other.life.Ahead(other.At.Pos+1, applies(dot))
-				return other != l && (coming || err != nil) // whoever reads on meets the error again
-			}) {
-				first = m.N
-			}
-		}
-	}
-	return first
 }
 
 // mayYetApply reports whether a lane lacks one of some events, and may yet apply it or hear of it.

@@ -74,12 +74,14 @@ type Options struct {
 type Hints struct {
 	Late  map[history.Dot]bool // they came after all
 	Tying map[history.Dot]bool // they touch other keys on other lanes
+	// Recorded has the events that a log came to hold after all, and whose parents may move a skipped one.
+	Recorded map[history.Dot]bool
 	// Explained has the checks whose hidden change a later event puts a key to.
 	Explained map[history.Place]bool
 }
 
 // Len counts the hints.
-func (h *Hints) Len() int { return len(h.Late) + len(h.Tying) + len(h.Explained) }
+func (h *Hints) Len() int { return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) }
 
 func hint[K comparable](set *map[K]bool, key K) error {
 	if *set == nil {

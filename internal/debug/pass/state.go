@@ -32,6 +32,8 @@ type Tally struct {
 	NextID uint32
 	Blind  []history.Place // the roots that had lost events when their lanes began
 	Holed  []HoledCut      // of the ended lanes that had skipped events
+	// Unrecorded is the encoded cut of the events that skips were placed without, as no log held them.
+	Unrecorded []byte
 
 	Records       int64
 	Examined      int64 // events

@@ -171,18 +171,24 @@ func (p *Pass) spare(strands []strand) (faultless bool) {
 // hidesMatch reports whether two lanes match inside the cut, where the judge must know of it.
 func (p *Pass) hidesMatch(strands []strand, faultless bool) bool {
 	term := func(e *event) uint64 { return mix(mix(mix(7, uint64(e.dot.Origin)), e.dot.Seq), 8) }
-	held := map[uint64]uint64{}
+	type match struct {
+		value  uint64
+		inside bool // on some lane. Another may be past the cut by then.
+	}
+	held := map[uint64]match{}
 	for _, s := range strands {
 		var digest uint64
-		for i, step := range s.steps[:s.last+1] {
+		for i, step := range s.steps {
 			if e := s.events[i]; e != nil && e.lost == 0 {
 				digest += term(e)
 			}
 			if i+1 >= s.fresh && s.events[i] != nil {
-				if other, matched := held[digest]; matched && (!faultless || other != step.Uses[0].After) {
+				other, matched := held[digest]
+				inside := other.inside || i <= s.last
+				if matched && inside && (!faultless || other.value != step.Uses[0].After) {
 					return true
 				}
-				held[digest] = step.Uses[0].After
+				held[digest] = match{step.Uses[0].After, inside}
 			}
 		}
 	}

@@ -103,7 +103,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			}
 		}
 	}
-	slices.SortFunc(f.all, func(x, y *finding) int { return x.Compare(y.Split) })
+	slices.SortFunc(f.all, func(x, y *finding) int { return cmp.Or(x.Compare(y.Split), compareSightings(x.Split, y.Split)) })
 	f.blame()
 	f.excuse()
 	for _, found := range f.all {

@@ -239,7 +239,7 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	}
 	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until.
 	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && report.Outcome != verdict.Agree &&
-		report.Reason != "disjoint" && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
+		report.Reason != "disjoint" && (report.Reason != "earlier" || view.Until.IsZero()) && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
 		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
 	}
 	return report, failed
@@ -428,6 +428,27 @@ func TestCampaign(t *testing.T) {
 	all := newTally(t)
 	for _, s := range scenarios {
 		all.eachSeed(t, s.testName(), func(seed uint64) *failure { return newTrial(s, seed).anyStyle().examine(t.Context()) })
+	}
+}
+
+// These rooms of the campaign once failed.
+func TestPinnedSeeds(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"a_merge_bug_on_a_board":           {20016},
+		"a_run_of_skipped_events":          {100, 249, 1072},
+		"healthy_in_any_order_at_all":      {110, 148, 177, 187, 209, 245},
+		"merge_bug_here_and_there":         {20006},
+		"state_that_only_own_hashes_cover": {1064, 20008},
+		"two_builds":                       {256, 1010, 20012},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				if failed := newTrial(scenarioNamed(name), seed).anyStyle().examine(t.Context()); failed != nil && failed != noRoom {
+					t.Fatal(failed.String())
+				}
+			})
+		}
 	}
 }
 

@@ -80,7 +80,7 @@ func (h *hearing) lasts(f *fault) bool {
 				}
 				p := h.pair(f.lineage, other)
 				later := slices.DeleteFunc(slices.Clone(p.cells[key]), func(c *cell) bool { return c.step[0] < f.step })
-				if p.unmatched[key] || !all(later, (*cell).differs) {
+				if p.unmatched[key] || !all(later, (*cell).differs) || h.equalBetweenSkips(p, f, key) {
 					return false
 				}
 				apart := p.level() && !bytes.Equal(f.lineage.logged[key], other.logged[key]) && !bytes.Equal(f.lineage.state[key], other.state[key])
@@ -92,4 +92,23 @@ func (h *hearing) lasts(f *fault) bool {
 			return witnessed
 		})
 	})
+}
+
+// equalBetweenSkips reports whether a key was equal after a fault, at a match that a later skipped event may or may not be in.
+// No record says where an event was dropped: before its first descendant, or where the other side applied it.
+func (h *hearing) equalBetweenSkips(p *pair, f *fault, key string) bool {
+	skipped := func(g *fault) bool {
+		return g.kind == verdict.Skipped && g != f && slices.Contains(p.keys(g.event), key)
+	}
+	if !slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), skipped) {
+		return false
+	}
+	p = h.newPair(p.sides, false)
+	first := slices.IndexFunc(p.cells[key], func(c *cell) bool {
+		if f.kind == verdict.Skipped {
+			return p.of[f.event] != nil && slices.Contains(p.of[f.event].cells, c)
+		}
+		return c.step[0] >= f.step
+	})
+	return first >= 0 && !all(p.cells[key][first:], (*cell).differs)
 }

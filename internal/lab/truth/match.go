@@ -58,16 +58,21 @@ func all[T any](list []T, test func(T) bool) bool {
 func (j *Judge) pair(a, b *lineage) *pair {
 	sides := [2]*lineage{a, b}
 	if j.pairs[sides] == nil {
-		p := &pair{sides: sides, of: map[int]*stretch{}, cells: map[string][]*cell{}, unmatched: map[string]bool{}}
-		p.findStretches(len(j.events))
-		p.readValues(0)
-		p.readValues(1)
-		if j.room.Product == (sim.Board{}) {
-			p.markPassing()
-		}
-		j.pairs[sides] = p
+		j.pairs[sides] = j.newPair(sides, true)
 	}
 	return j.pairs[sides]
+}
+
+// newPair finds more matches if events needn't wait for the skipped ones before them.
+func (j *Judge) newPair(sides [2]*lineage, skipsHoldUp bool) *pair {
+	p := &pair{sides: sides, of: map[int]*stretch{}, cells: map[string][]*cell{}, unmatched: map[string]bool{}}
+	p.findStretches(len(j.events), skipsHoldUp)
+	p.readValues(0)
+	p.readValues(1)
+	if j.room.Product == (sim.Board{}) {
+		p.markPassing()
+	}
+	return p
 }
 
 // keys returns those that either side recorded for an event.
@@ -85,7 +90,7 @@ func (p *pair) keys(e int) (keys []string) {
 }
 
 // findStretches is Tarjan's search for strongly connected components.
-func (p *pair) findStretches(count int) {
+func (p *pair) findStretches(count int, skipsHoldUp bool) {
 	needs, keys := make([][]int, count), make([][]string, count)
 	for _, l := range p.sides {
 		last := map[string]int{}
@@ -98,7 +103,9 @@ func (p *pair) findStretches(count int) {
 				if before, used := last[key]; used {
 					needs[s.event] = append(needs[s.event], before)
 				}
-				last[key], p.cells[key] = s.event, []*cell{{key: key, step: [2]int{none, none}}}
+				if p.cells[key] = []*cell{{key: key, step: [2]int{none, none}}}; s.Moment != nil || skipsHoldUp {
+					last[key] = s.event
+				}
 			}
 		}
 	}
@@ -154,7 +161,7 @@ func (p *pair) addStretch(members []int, needs [][]int, keys [][]string) {
 				s.cells, p.cells[key] = append(s.cells, c), append(p.cells[key], c)
 			}
 			for side, l := range p.sides {
-				c.step[side] = max(c.step[side], l.at[e])
+				c.step[side] = max(c.step[side], c.prev.step[side], l.at[e])
 			}
 			p.of[e] = s
 		}
