@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Writes one room in each stored format to a new folder, for internal/lab/acceptance/testdata.
+# Writes a few rooms in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v2    # with splitpoint on the PATH
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v3    # with splitpoint on the PATH
 set -euo pipefail
 mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)
@@ -18,8 +18,20 @@ up() {
 
 splitpoint sim --room doc --replicas 2 --events 1200 --keys 10 --origins 5 --check-every 400 \
 	--plant restart@300,on=a --plant misapplied@700,on=b,key=title > lines
+cat >> lines << 'EOF'
+{"room":"moved","replica":"a","pos":1,"id":"u:1","parents":[],"payload":{"op":"add","key":"k","n":1,"long":123456789012345678901234567890},"before":{"k":null},"after":{"k":{"count":1}}}
+{"room":"moved","replica":"a","pos":2,"check":{"cut":{"u":1},"state":{"k":{"count":1}}}}
+{"room":"moved","replica":"b","pos":1,"restore":{"cut":{"u":1},"state":{"k":{"count":1}},"from":{"replica":"a","pos":2}}}
+EOF
 splitpoint record --local "$out/folder" < lines > /dev/null
 rmdir "$out/folder/spool"
+
+# Each kind's proof has fields of its own.
+mkdir "$out/cases"
+for kind in order content duplicate skipped drift; do
+	splitpoint sim --local "$kind" --room doc --replicas 2 --events 40 --keys 5 --plant "$kind@20,key=k4"
+	splitpoint bisect doc --local "$kind" --case "$out/cases/$kind.case" || [ $? = 1 ]
+done
 
 # A clean stop leaves blocks, an index and marks.
 up
