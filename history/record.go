@@ -83,9 +83,6 @@ const (
 // are the product's own state hashes, as JSON strings.
 const WholeKey = "*"
 
-// HashKey is where such a reducer answers with the product's hash of the state that it puts under WholeKey.
-const HashKey = "hash"
-
 // Record is one entry of a log. Records that a reader returns share memory
 // with each other and must not be changed.
 type Record struct {

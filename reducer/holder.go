@@ -17,8 +17,8 @@ type Holder interface {
 
 // Held is a loaded state. It is used by one goroutine at a time, and after an error is only closed.
 type Held interface {
-	// Apply applies events in order, and returns the product's hash of the state, as JSON.
-	Apply(events ...Event) (hash []byte, err error)
+	// Apply applies events in order, and returns the product's hash of the state after each, as JSON.
+	Apply(events ...Event) (hashes [][]byte, err error)
 	// Save returns the state as Load takes it.
 	Save() ([]byte, error)
 	Close()

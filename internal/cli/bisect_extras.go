@@ -52,7 +52,7 @@ type countingHeld struct {
 	calls *atomic.Int64
 }
 
-func (c countingHeld) Apply(events ...reducer.Event) ([]byte, error) {
+func (c countingHeld) Apply(events ...reducer.Event) ([][]byte, error) {
 	c.calls.Add(int64(len(events)))
 	return c.Held.Apply(events...)
 }

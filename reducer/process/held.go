@@ -1,6 +1,7 @@
 package process
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,7 +60,7 @@ func (r *Reducer) Load(build string, state []byte) (reducer.Held, error) {
 	return h, nil
 }
 
-func (h *held) Apply(events ...reducer.Event) (hash []byte, err error) {
+func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 	for some := range slices.Chunk(events, eventsPerRequest) {
 		list := []byte(`"events":[`)
 		for _, event := range some {
@@ -70,11 +71,19 @@ func (h *held) Apply(events ...reducer.Event) (hash []byte, err error) {
 		if len(some) > 1 {
 			given += fmt.Sprintf(" and the next %d", len(some)-1)
 		}
-		if hash, err = h.ask(given, list, history.HashKey); err != nil {
+		answer, err := h.ask(given, list, "hashes")
+		if err != nil {
 			return nil, err
 		}
+		var each []json.RawMessage
+		if json.Unmarshal(answer, &each) != nil || len(each) != len(some) {
+			return nil, h.reducer.failure(given, errors.New(`its answer has another form: want {"after":{"hashes":[...]}}, with one for each event`))
+		}
+		for _, hash := range each {
+			hashes = append(hashes, hash)
+		}
 	}
-	return hash, nil
+	return hashes, nil
 }
 
 func (h *held) Save() ([]byte, error) {
@@ -85,21 +94,18 @@ func (h *held) Close() {
 	_, _ = h.ask("", []byte(`"drop":true`), "") // a copy that fails is gone, and the state with it
 }
 
-// ask sends a request with one more member, and returns one key of the answer.
+// ask sends a request with one more member, and returns the one key that its answer may have.
 func (h *held) ask(given string, member []byte, key string) ([]byte, error) {
 	h.keeper.Lock()
 	defer h.keeper.Unlock()
 	if h.keeper.child != h.child {
 		return nil, reducer.ErrUnloaded
 	}
-	keys := []history.Change{{Key: history.WholeKey}, {Key: history.HashKey}}
+	keys := []history.Change{{Key: key}}
 	request := endRequest(append(fmt.Appendf(nil, `{"handle":%d,`, h.handle), member...), h.build)
 	err := h.child.apply(request, keys, h.child.timeout)
 	if h.child.spent || err != nil && !errors.Is(err, reducer.ErrRejected) {
 		h.keeper.child = nil
 	}
-	if key == history.WholeKey {
-		return keys[0].After, h.reducer.failure(given, err)
-	}
-	return keys[1].After, h.reducer.failure(given, err)
+	return keys[0].After, h.reducer.failure(given, err)
 }

@@ -17,7 +17,7 @@
 // requests about whole states, which it keeps by handle:
 //
 //	→ {"handle":7,"load":"AQLV"}                           ← {"after":{}}
-//	→ {"handle":7,"events":[{"id":"a:4","payload":"AQ"}]}  ← {"after":{"hash":"9f2c"}}
+//	→ {"handle":7,"events":[{"id":"a:4","payload":"AQ"}]}  ← {"after":{"hashes":["9f2c"]}}
 //	→ {"handle":7,"save":true}                             ← {"after":{"*":"AgLV"}}
 //	→ {"handle":7,"drop":true}                             ← {"after":{}}
 //

@@ -8,7 +8,7 @@ export type Request =
   | { payload: string; before: { "*"?: string | null } }
   | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }));
 
-export type Answer = { after: { "*"?: string; hash?: string }; holds?: true } | { rejected: string };
+export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[] }; holds?: true } | { rejected: string };
 
 /** Replays events for the debugger. */
 export class Reducer {
@@ -22,12 +22,13 @@ export class Reducer {
   answer(request: Request): Answer {
     if ("before" in request) {
       const document = this.#load(request.before["*"]);
-      return apply(document, [request]) ?? { after: { "*": toText(document.save()), hash: document.hash() }, holds: true };
+      const answer = apply(document, [request]);
+      return "after" in answer ? { after: { "*": toText(document.save()), hash: document.hash() }, holds: true } : answer;
     }
     if ("load" in request) this.#held.set(request.handle, this.#load(request.load));
     const document = this.#held.get(request.handle);
     if (!document) throw new Error(`no document has the handle ${request.handle}`);
-    if ("events" in request) return apply(document, request.events) ?? { after: { hash: document.hash() } };
+    if ("events" in request) return apply(document, request.events);
     if ("save" in request) return { after: { "*": toText(document.save()) } };
     if ("drop" in request) this.#held.delete(request.handle);
     return { after: {} };
@@ -49,12 +50,15 @@ export class Reducer {
   }
 }
 
-/** Returns an answer only if the library throws on an event. */
-function apply(document: Document, events: { payload: string }[]): Answer | undefined {
-  try {
-    for (const { payload } of events) document.apply(fromText(payload), () => undefined);
-  } catch (error) {
-    return { rejected: String(error) };
+function apply(document: Document, events: { payload: string }[]): Answer {
+  const hashes: string[] = [];
+  for (const { payload } of events) {
+    try {
+      document.apply(fromText(payload), () => undefined);
+    } catch (error) {
+      return { rejected: String(error) };
+    }
+    hashes.push(document.hash());
   }
-  return undefined;
+  return { after: { hashes } };
 }

@@ -43,7 +43,7 @@ function assertReplays(log: Line[]): void {
     assert.equal(whole.before, hash, `before ${id}`);
     const answer = new Reducer(yjs).answer({ payload, before: { "*": whole.state ?? state } });
     assert.ok("after" in answer);
-    ({ "*": state, hash } = answer.after);
+    ({ "*": state = "", hash = "" } = answer.after);
     assert.equal(hash, whole.after, `after ${id}`);
   }
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // judgeOrder replays an unequal stretch in both sides' orders. If that gives
@@ -60,6 +61,9 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		}
 	}
 	run := func(from map[*key]value, order ...*event) map[*key]value {
+		if k := s.keys[0]; k.name == history.WholeKey && len(s.keys) == 1 && len(order) > 0 {
+			return map[*key]value{k: c.replayWhole(from[k], order, side)}
+		}
 		state := maps.Clone(from)
 		for _, e := range order {
 			keys := s.replayKeys(e)
@@ -108,6 +112,19 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	with := c.about(y, Order, Neither, nil)
 	split.With, split.WithAt, split.From, split.Witnessed = with.ID, with.At, c.given(keys, pick(state, keys)), true
 	split.Replayed, v.splits = side, append(v.splits, split)
+}
+
+// replayWhole gives the reducer all of an order at once, which spares it a call for each event.
+func (c *comparison) replayWhole(from value, order []*event, side int) value {
+	entries := make([]*timeline.Entry, len(order))
+	for i, e := range order {
+		if entries[i] = c.entry(e.steps[side], e.steps[side].At); entries[i] == nil {
+			return value{}
+		}
+	}
+	after, err := c.Replayer.ApplyWhole(c.load(history.WholeKey, from), entries...)
+	c.fail(err)
+	return made(history.WholeKey, &after)
 }
 
 func pick(state map[*key]value, keys []*key) []value {

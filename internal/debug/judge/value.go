@@ -169,9 +169,13 @@ func (c *comparison) replay(step *Step, keys []*key, before []value) []value {
 	outputs, err := c.Replayer.Apply(replay.Rekey(e, names(keys)), inputs)
 	c.fail(err)
 	for i := range outputs {
-		after[i] = value{Value: lineage.Value{Hash: lineage.Hash(keys[i].name, outputs[i].Seen), Known: outputs[i].Status == replay.Sure}, made: &outputs[i]}
+		after[i] = made(keys[i].name, &outputs[i])
 	}
 	return after
+}
+
+func made(key string, v *replay.Value) value {
+	return value{Value: lineage.Value{Hash: lineage.Hash(key, v.Seen), Known: v.Status == replay.Sure}, made: v}
 }
 
 // rejected reports whether a replay failed because the reducer doesn't understand the event.

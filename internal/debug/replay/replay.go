@@ -177,7 +177,8 @@ func (r *Replayer) Apply(e *timeline.Entry, before []Value) ([]Value, error) {
 	if e.Whole() && len(before) != 1 {
 		return failed(len(before), Unsure), nil
 	} else if e.Whole() {
-		return r.applyWhole(e, before[0])
+		after, err := r.ApplyWhole(before[0], e)
+		return []Value{after}, err
 	}
 	return r.applyKeyed(e, before)
 }

@@ -2,11 +2,14 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/reducer"
 )
@@ -17,6 +20,9 @@ const (
 	shelfMoves, shelfTextBytes = 1 << 20, 64 << 20
 	// A state that took this many events to reach is saved, so that a bisection's next probe starts near it.
 	saveAfter = 1024
+	// A call to a command costs as much as several events, so a state is sent those that are likely
+	// to follow too: as many as it has had, within these.
+	leastAhead, mostAhead = 15, 255
 )
 
 // shelf has the states that a reducer.Holder holds for a replayer.
@@ -33,9 +39,11 @@ type shelf struct {
 
 type loaded struct {
 	reducer.Held
-	build string
-	at    *wholeState
-	exact bool // it is that very state, and not a stand-in
+	build  string
+	at     *wholeState
+	lacks  []reducer.Event // to be at that state; none on the shelf
+	events int             // that it has had
+	exact  bool            // it is that very state, and not a stand-in
 }
 
 var (
@@ -54,32 +62,23 @@ func (r *Replayer) Close() {
 }
 
 // stepHeld is step, unless the reducer holds no states.
-func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState) (after Value, held bool, err error) {
-	event := eventOf(e)
-	if s.from != nil && s.event.Build != event.Build { // each build holds its own
+func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most int) []*timeline.Entry) (after Value, held bool, err error) {
+	if s.from != nil && s.event.Build != e.Build() { // each build holds its own
 		text, known, err := r.text(s)
 		if !known {
 			return Value{Status: Unsure}, true, err
 		}
 		s = &wholeState{hash: s.hash, text: text, exact: s.exact}
 	}
-	move := xxh3.Hash128(slices.Concat(s.hash, []byte("\x00"+event.Build+"\x00"+event.ID.String()+"\x00"), event.Payload))
-	event.Payload = bytes.Clone(event.Payload) // or the state would pin its block
-	next := &wholeState{from: s, event: event, exact: s.exact}
-	try := func(exact bool) error {
-		return r.with(s, event.Build, exact, func(l *loaded) (err error) {
-			next.hash, err = r.advance(l, []reducer.Event{event})
-			l.at = next
-			return err
-		})
-	}
+	next := s.then(e)
+	move := next.move()
 	understood, err := guard(e.ID, func() (err error) {
-		if next.hash = r.shelf.moves[move]; next.hash == nil || s.exact {
-			err = try(s.exact)
+		if next.hash = r.shelf.moves[move]; next.hash == nil && !s.exact {
+			err = r.with(s, e.Build(), false, func(l *loaded) error { return r.advance(l, next, ahead(min(max(l.events, leastAhead), mostAhead))) })
 		}
 		convicts := bytes.Equal(s.hash, e.Changes[0].Before) && !bytes.Equal(next.hash, e.Changes[0].After)
-		if !s.exact && (convicts && err == nil || errors.Is(err, errAstray) || errors.Is(err, reducer.ErrRejected)) {
-			err = try(true)
+		if errors.Is(err, errAstray) || errors.Is(err, reducer.ErrRejected) || err == nil && (convicts || s.exact) {
+			err = r.with(s, e.Build(), true, func(l *loaded) error { return r.advance(l, next, nil) })
 		}
 		if held = !errors.Is(err, errNotHeld); !held || errors.Is(err, errAstray) {
 			next.hash = nil
@@ -92,11 +91,20 @@ func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState) (after Value, held
 		return Value{Status: Rejected}, true, err
 	case next.hash == nil:
 		return Value{Status: Unsure}, held, nil
-	case r.shelf.moves == nil || len(r.shelf.moves) >= shelfMoves:
-		r.shelf.moves = map[xxh3.Uint128][]byte{}
 	}
-	r.shelf.moves[move] = next.hash
 	return next.value(), true, nil
+}
+
+// then returns the state that an event makes of another, as yet with no hash.
+func (s *wholeState) then(e *timeline.Entry) *wholeState {
+	event := eventOf(e)
+	event.Payload = bytes.Clone(event.Payload) // or the state would pin its block
+	return &wholeState{from: s, event: event, exact: s.exact}
+}
+
+// move is a digest of the event that made a state, and of the hash before it.
+func (s *wholeState) move() xxh3.Uint128 {
+	return xxh3.Hash128(slices.Concat(s.from.hash, []byte("\x00"+s.event.Build+"\x00"+s.event.ID.String()+"\x00"), s.event.Payload))
 }
 
 // text returns a state that has been resolved, as the reducer is given it.
@@ -106,7 +114,9 @@ func (r *Replayer) text(s *wholeState) (text []byte, known bool, err error) {
 	}
 	_, err = guard(s.event.ID, func() error {
 		err := r.with(s, s.event.Build, true, func(l *loaded) (err error) {
-			text, err = l.Save()
+			if _, err = r.send(l); err == nil {
+				text, err = l.Save()
+			}
 			return err
 		})
 		if known = err == nil; errors.Is(err, errAstray) {
@@ -137,50 +147,78 @@ func (r *Replayer) with(s *wholeState, build string, exact bool, work func(*load
 	}
 }
 
-// hold brings the nearest earlier state that is held or saved up to s.
+// hold takes the nearest earlier state that is held or saved, and notes the events that it lacks.
 func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err error) {
-	var events []reducer.Event
+	var lacks []reducer.Event
 	for from := s; l == nil; from = from.from {
 		text, saved := r.shelf.texts[string(from.hash)]
 		if saved = saved && !exact; from.from == nil {
 			text, saved = from.text, true
 		}
 		if l = r.shelf.take(from, build, exact); l == nil && !saved {
-			events = append(events, from.event)
+			lacks = append(lacks, from.event)
 		} else if l == nil {
 			held, err := reducer.Load(r.reducer, build, text)
-			if err != nil {
-				return nil, err
-			} else if held == nil {
-				return nil, errNotHeld
+			if held == nil {
+				return nil, cmp.Or(err, errNotHeld)
 			}
 			l = &loaded{Held: held, build: build, exact: from.from == nil}
 		}
 	}
-	if l.at = s; len(events) == 0 {
+	slices.Reverse(lacks)
+	if l.at, l.lacks = s, lacks; len(lacks) < saveAfter {
 		return l, nil
 	}
-	slices.Reverse(events)
-	hash, err := r.advance(l, events)
-	switch {
-	case errors.Is(err, reducer.ErrRejected), err == nil && !bytes.Equal(hash, s.hash):
-		return l, errAstray
-	case err == nil && len(events) >= saveAfter:
-		var text []byte
-		if text, err = l.Save(); err == nil {
-			r.shelf.remember(hash, text)
-		}
+	if _, err := r.send(l); err != nil {
+		return l, err
+	}
+	text, err := l.Save()
+	if err == nil {
+		r.shelf.remember(s.hash, text)
 	}
 	return l, err
 }
 
-func (r *Replayer) advance(l *loaded, events []reducer.Event) ([]byte, error) {
+// advance finds the hash of the state that follows a held one, and of those that some more events make of it.
+func (r *Replayer) advance(l *loaded, next *wholeState, ahead []*timeline.Entry) error {
+	states, events := []*wholeState{next}, []reducer.Event{next.event}
+	for _, e := range ahead {
+		if e.Kind == history.Restore || e.Kind == history.Event && e.Build() != l.build {
+			break
+		} else if e.Kind == history.Event {
+			states, events = append(states, states[len(states)-1].then(e)), append(events, eventOf(e))
+		}
+	}
+	hashes, err := r.send(l, events...)
+	if r.shelf.moves == nil || len(r.shelf.moves) >= shelfMoves {
+		r.shelf.moves = map[xxh3.Uint128][]byte{}
+	}
+	for i, hash := range hashes {
+		states[i].hash, r.shelf.moves[states[i].move()], l.at = hash, hash, states[i]
+	}
+	return err
+}
+
+// send gives a held state the events that it lacks, and then some more, whose hashes it returns.
+func (r *Replayer) send(l *loaded, more ...reducer.Event) ([][]byte, error) {
+	lacked, events := len(l.lacks), append(l.lacks, more...) //nolint:gocritic // lacks is used up
+	if l.lacks, l.events = nil, l.events+len(events); len(events) == 0 {
+		return nil, nil
+	}
 	r.calls.Add(int64(len(events)))
-	hash, err := l.Apply(events...)
+	hashes, err := l.Apply(events...)
+	if err == nil && len(hashes) != len(events) {
+		err = fmt.Errorf("it gave %d hashes for %d events", len(hashes), len(events))
+	}
+	for i := 0; i < len(hashes) && err == nil; i++ {
+		hashes[i], err = canonical(events[i].ID, hashes[i])
+	}
 	if err != nil {
 		return nil, err
+	} else if lacked > 0 && !bytes.Equal(hashes[lacked-1], l.at.hash) {
+		return nil, errAstray
 	}
-	return canonical(events[len(events)-1].ID, hash)
+	return hashes[lacked:], nil
 }
 
 // take removes a state from the shelf, or one that may stand in for it. It returns nil if there is none.

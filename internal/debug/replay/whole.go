@@ -10,6 +10,10 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
+// HashKey is where a reducer that can't be split by key answers with the
+// product's hash of the state that it puts under history.WholeKey.
+const HashKey = "hash"
+
 const outcomeCacheBytes = 256 << 20
 
 // wholeState is the state behind a hash, in one of three forms. Equal hashes may
@@ -53,37 +57,45 @@ func (r *Replayer) State(v Value) (state []byte, known bool, err error) {
 	return r.text(s)
 }
 
-func (r *Replayer) applyWhole(e *timeline.Entry, before Value) ([]Value, error) {
+// ApplyWhole replays events in order on a whole state.
+func (r *Replayer) ApplyWhole(v Value, events ...*timeline.Entry) (_ Value, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for i := 0; i < len(events) && err == nil; i++ {
+		if v.Status != Sure || !events[i].Whole() {
+			return Value{Status: Unsure}, nil
+		}
+		v, err = r.applyWhole(events[i], v, events[i+1:])
+	}
+	return v, err
+}
+
+func (r *Replayer) applyWhole(e *timeline.Entry, before Value, next []*timeline.Entry) (Value, error) {
 	own := before.whole != nil && before.whole.record != nil && placeOf(before.whole.record) == placeOf(e)
 	if o, known := r.outcomes.at[placeOf(e)]; own && known {
-		return []Value{o.gave}, nil
+		return o.gave, nil
 	}
 	s, err := r.resolve(before)
 	switch {
-	case err != nil:
-		return nil, err
-	case own:
+	case own && err == nil:
 		o, err := r.follow(e, s)
-		return []Value{o.gave}, err
+		return o.gave, err
 	case s == nil:
-		return failed(1, Unsure), nil
+		return Value{Status: Unsure}, err
 	}
-	after, err := r.step(e, s)
-	return []Value{after}, err
+	return r.step(e, s, func(most int) []*timeline.Entry { return next[:min(most, len(next))] })
 }
 
-// step applies an event to a state that has been resolved.
-func (r *Replayer) step(e *timeline.Entry, s *wholeState) (Value, error) {
-	if after, held, err := r.stepHeld(e, s); held || err != nil {
+// step applies an event to a state that has been resolved. Next gives the events that are likely to follow.
+func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []*timeline.Entry) (Value, error) {
+	if after, held, err := r.stepHeld(e, s, next); held || err != nil {
 		return after, err
 	}
 	text, known, err := r.text(s)
 	if !known {
 		return Value{Status: Unsure}, err
 	}
-	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: history.HashKey}}
+	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: HashKey}}
 	if understood, err := r.call(e, keys); !understood {
 		return Value{Status: Rejected}, err
 	}
@@ -147,7 +159,7 @@ func (r *Replayer) foundBy(e *timeline.Entry, s *wholeState) *wholeState {
 // other that doesn't reproduce, the state is unknown until the next snapshot.
 func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err error) {
 	if o = (outcome{gave: Value{Status: Unsure}, left: s}); s != nil && e.Kind == history.Event {
-		if o.gave, err = r.step(e, s); err != nil {
+		if o.gave, err = r.step(e, s, func(most int) []*timeline.Entry { return following(e, most) }); err != nil {
 			return outcome{}, err
 		}
 		if o.gave.Status == Sure && bytes.Equal(o.gave.Seen, e.Changes[0].After) {
@@ -158,6 +170,12 @@ func (r *Replayer) follow(e *timeline.Entry, s *wholeState) (o outcome, err erro
 	}
 	r.outcomes.put(placeOf(e), o)
 	return o, nil
+}
+
+// following returns some of the records after one, or none if they can't be read.
+func following(e *timeline.Entry, most int) []*timeline.Entry {
+	entries, _ := e.Log.Range(e.Pos+1, min(e.Pos+history.Pos(most), e.Log.End))
+	return entries
 }
 
 // walkBack visits a record and then those of its lineage, until visit returns false or one is missing.
