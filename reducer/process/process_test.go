@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/base/private"
 	"example.com/splitpoint/reducer"
 )
@@ -257,4 +258,32 @@ func BenchmarkApply(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAHeldStateIsLostWithItsCopyOfTheCommand(t *testing.T) {
+	r := New(t.Context(), Options{Command: `while read -r l; do case $l in
+		*'"crash"'*) exit 1;;
+		*'"events"'*) echo '{"after":{"hashes":["h"]}}';;
+		*) echo '{"after":{},"holds":true}';;
+	esac; done`})
+	load := func() reducer.Held { return expect.Must(r.Load("", []byte("1"))) }
+	if load() != nil {
+		t.Fatal("a command was sent a handle before it said that it holds states")
+	}
+	expect.Must(apply(r, "1"))
+	first, second, event := load(), load(), reducer.Event{Payload: []byte("1")}
+	if _, err := first.Apply(reducer.Event{Payload: []byte(`"crash"`)}); err == nil || errors.Is(err, reducer.ErrUnloaded) {
+		t.Errorf("a crash gave %v", err)
+	}
+	third := load()
+	if _, err := second.Apply(event); !errors.Is(err, reducer.ErrUnloaded) {
+		t.Errorf("another state of that copy gave %v", err)
+	}
+	if hashes, err := third.Apply(event); err != nil || string(hashes[0]) != `"h"` {
+		t.Errorf("a new state gave %q, %v", hashes, err)
+	}
+	if _, err := third.Apply(event, event); err == nil {
+		t.Error("one hash passed for two events'")
+	}
+	expect.Check(r.Close())
 }

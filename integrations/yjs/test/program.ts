@@ -11,6 +11,7 @@ import { Recorder } from "../src/index.js";
 export interface Report {
   outcome: string;
   reason?: string;
+  replayed: number;
   culprit?: { id: string | null; kind: string; replica?: string | null; with?: string };
 }
 

@@ -7,7 +7,7 @@ import { readSyncMessage, writeSyncStep1 } from "y-protocols/sync";
 import * as Y from "yjs";
 import { Recorder, recordYjs, type Sink, type Snapshot } from "../src/index.js";
 import { bisect, brief, local, program, verdictOn } from "./program.js";
-import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
+import { editConcurrently, faults, join, settle, shareClientID, skipTrace, typeFriendsForever, typeLargeDocument, type Member } from "./rooms.js";
 
 test("concurrent maps and rich text agree", async () => {
   for (const [seed, flags] of [[], ["--exhaustive"]].entries()) {
@@ -20,12 +20,21 @@ test("concurrent maps and rich text agree", async () => {
   }
 });
 
-// Nearly half of the trace is concurrent, and so is replayed: all of it takes minutes on a few cores.
 test("friendsforever agrees", { skip: skipTrace }, async () => {
   const report = await verdictOn("friends", (recorder) => {
-    typeFriendsForever(recorder, "friends", process.env.WHOLE_TRACE ? Infinity : 2000);
+    typeFriendsForever(recorder, "friends");
   });
   assert.equal(report.outcome, "agree", JSON.stringify(report));
+});
+
+test("a large document that is edited concurrently costs a few replays an event", async () => {
+  for (const fault of faults) {
+    let planted: string[] = [];
+    const { culprit, outcome, replayed } = await verdictOn(fault, (recorder) => (planted = typeLargeDocument(recorder, fault, { bytes: 100_000, edits: 1500, lag: 5, fault })));
+    assert.equal(culprit?.kind ?? outcome, fault === "healthy" ? "agree" : fault);
+    assert.deepEqual([culprit?.id, culprit?.with].filter(Boolean).sort(), planted);
+    assert.ok(replayed < 15 * 1500, `${replayed} replays`);
+  }
 });
 
 test("two writers that share a client id give their two events", async () => {

@@ -13,6 +13,7 @@ import (
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -124,33 +125,35 @@ func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.R
 				continue
 			}
 			for _, pos := range positions {
-				from, err := lastSnapshot(log, max(pos-min(pos, reach), log.Expired+1), pos)
+				basis, err := basis(log, max(pos-min(pos, reach), log.Expired+1), pos)
 				if err != nil {
 					return nil, err
 				}
-				ranges = append(ranges, source.Range{Replica: log.Replica, From: from, To: min(pos+reach/2, log.End)})
+				basis[0].To = min(pos+reach/2, log.End)
+				ranges = append(ranges, basis...)
 			}
 		}
 	}
 	return ranges, nil
 }
 
-// lastSnapshot moves from back to where replay can start, if the reducer can't be split by key.
-func lastSnapshot(log *timeline.Log, from, pos history.Pos) (history.Pos, error) {
-	saved := inspect.Saved(log, 1, pos)
-	if len(saved) == 0 {
-		return from, nil
+// basis is a range from one position to another, and all that replay needs before it if the reducer can't be split by key.
+func basis(log *timeline.Log, from, pos history.Pos) ([]source.Range, error) {
+	kept := []source.Range{{Replica: log.Replica, From: from, To: pos}}
+	saved := inspect.Saved(log, from, pos)
+	if len(saved) == 0 || saved[len(saved)-1].To < pos {
+		return kept, nil
 	}
-	first := saved[len(saved)-1].From
-	for e, err := range log.Backward(first, max(from, first)) {
-		if err != nil {
-			return 0, err
-		}
-		if e.Kind == history.Restore || e.Kind == history.Event && (!e.Whole() || e.Extra.Snapshot != nil) {
-			return e.Pos, nil
-		}
+	kept[0].From = saved[len(saved)-1].From
+	e, err := log.At(pos)
+	if err != nil || !e.Whole() {
+		return kept, err
 	}
-	return first, nil
+	if e, err = log.At(kept[0].From); err != nil {
+		return nil, err
+	}
+	earlier, err := replay.Basis(e)
+	return append(kept, earlier...), err
 }
 
 // exactSource has a checkpoint at every position. Real ones can lie megabytes before a range.

@@ -355,8 +355,14 @@ func names(keys []*key) []string {
 
 // steady reports whether the reducer gives a side's record time after time, so that it didn't by chance.
 func (c *comparison) steady(e *event, side int) bool {
+	inputs := e.inputs[side]
+	if len(e.keys) == 1 && e.keys[0].name == history.WholeKey { // only the other side may have a snapshot of it
+		if known, err := c.Replayer.Knows(c.load(history.WholeKey, inputs[0])); !known && err == nil {
+			inputs = e.inputs[1-side]
+		}
+	}
 	for range 2 {
-		if !slices.EqualFunc(c.replay(e.steps[side], e.keys, e.inputs[side]), e.outputs(side), value.equals) {
+		if !slices.EqualFunc(c.replay(e.steps[side], e.keys, inputs), e.outputs(side), value.equals) {
 			return false
 		}
 	}

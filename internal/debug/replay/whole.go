@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
 )
 
@@ -178,6 +179,19 @@ func following(e *timeline.Entry, most int) []*timeline.Entry {
 	return entries
 }
 
+// Basis lists the records from which the whole state at one is worked out: its lineage's, back to a snapshot.
+func Basis(e *timeline.Entry) (ranges []source.Range, err error) {
+	err = New(nil).walkBack(e, func(e *timeline.Entry) bool {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Replica == e.Log.Replica && ranges[last].From == e.Pos+1 {
+			ranges[last].From = e.Pos
+		} else {
+			ranges = append(ranges, source.Range{Replica: e.Log.Replica, From: e.Pos, To: e.Pos})
+		}
+		return !e.Whole() || e.Extra.Snapshot == nil
+	})
+	return ranges, err
+}
+
 // walkBack visits a record and then those of its lineage, until visit returns false or one is missing.
 func (r *Replayer) walkBack(e *timeline.Entry, visit func(*timeline.Entry) bool) (err error) {
 	var restores []place // which may name each other
@@ -185,7 +199,7 @@ func (r *Replayer) walkBack(e *timeline.Entry, visit func(*timeline.Entry) bool)
 		log, last := e.Log, e.Pos-1
 		if e.Kind == history.Restore {
 			restores = append(restores, placeOf(e))
-			if log, last, err = r.source(e); log == nil || last > log.End {
+			if log, last, err = r.sourceOf(e); log == nil || last > log.End {
 				return err
 			}
 		}
@@ -210,8 +224,8 @@ func (r *Replayer) walkBack(e *timeline.Entry, visit func(*timeline.Entry) bool)
 	return nil
 }
 
-// source returns where a restore's snapshot was taken, or no log.
-func (r *Replayer) source(restore *timeline.Entry) (_ *timeline.Log, _ history.Pos, err error) {
+// sourceOf returns where a restore's snapshot was taken, or no log.
+func (r *Replayer) sourceOf(restore *timeline.Entry) (_ *timeline.Log, _ history.Pos, err error) {
 	room, from := restore.Log.Room, restore.Extra.From
 	if from.Pos == 0 {
 		if r.forest == nil || r.forest.Room != room {

@@ -24,6 +24,7 @@ func TestDocuments(t *testing.T) {
 		"runbook.md":     {"bash", "python3"},
 		"../README.md":   {"bash"},
 		"commands.md":    {"bash"},
+		"recipes.md":     {"bash", "python3"},
 		"integration.md": {"bash", "python3", "go"},
 	} {
 		t.Run(filepath.Base(name), func(t *testing.T) {

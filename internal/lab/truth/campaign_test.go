@@ -164,8 +164,7 @@ type otherBuild struct {
 	wrongEvery uint64 // of each origin's events, from its first; never
 }
 
-func (otherBuild) Name() string    { return "other" }
-func (otherBuild) Version() string { return "other" }
+func (otherBuild) Name() string { return "other" }
 
 func (b otherBuild) Apply(event reducer.Event, keys []history.Change) error {
 	err := b.Reducer.Apply(event, keys)
