@@ -98,12 +98,12 @@ interface Trace {
 }
 
 /** Has two replicas type the friendsforever trace, each edit on exactly the text that its author saw. */
-export function typeFriendsForever(recorder: Sink, room: string, edits = Infinity): void {
+export function typeFriendsForever(recorder: Sink, room: string): void {
   const trace = JSON.parse(gunzipSync(readFileSync(tracePath)).toString()) as Trace;
   const members = join(recorder, room, [1, 2]);
   const seen: number[][] = []; // for each edit, how many of each agent's edits it includes
   const delivered = [0, 0];
-  for (const { agent, parents, patches } of trace.txns.slice(0, edits)) {
+  for (const { agent, parents, patches } of trace.txns) {
     const { doc, inbox, replica } = members[agent] as Member;
     const counts = [0, 1].map((of) => Math.max(0, ...parents.map((p) => seen[p]?.[of] ?? 0)) + Number(of === agent));
     seen.push(counts);
@@ -118,7 +118,6 @@ export function typeFriendsForever(recorder: Sink, room: string, edits = Infinit
     });
   }
   settle(members);
-  if (edits < trace.txns.length) return;
   for (const { doc } of members) assert.equal(doc.getText("text").toJSON(), trace.endContent);
 }
 
