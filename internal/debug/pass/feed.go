@@ -26,6 +26,7 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 		}
 	}
 	if l.Cut.Has(e.Dot) {
+		defer p.own(l, e)
 		return p.repeat(l, e)
 	}
 	if l.skipped.Has(e.Dot) || p.retired.Has(e.Dot) {
@@ -60,12 +61,18 @@ func (l *lane) use(c *history.Change) judge.Use {
 	return use
 }
 
+// own notes the product's own hash. Of those at one cut the last counts, since it may have drifted there.
 func (p *Pass) own(l *lane, e *timeline.Entry) {
-	if e.Extra.OwnHash == "" || l.OwnSize == l.Size+1 || l.Cut.HasHoles() && !l.Cut.Union(l.skipped).Contains(l.Cut.Filled()) {
+	if e.Extra == nil || e.Extra.OwnHash == "" || l.Cut.HasHoles() && !l.Cut.Union(l.skipped).Contains(l.Cut.Filled()) {
 		return
 	}
-	if l.OwnSize = l.Size + 1; p.Judge.Limit == nil || l.within(p.Judge.Limit) {
-		l.Owns = append(l.Owns, judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At})
+	own := judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}
+	if last := len(l.Owns) - 1; last >= 0 && l.Owns[last].Size == l.Size {
+		if l.Owns[last].Hash != own.Hash && l.Owns[last].Sum == own.Sum {
+			l.Owns = append(l.Owns[:last:last], own)
+		}
+	} else if l.OwnSize = l.Size + 1; p.Judge.Limit == nil || l.within(p.Judge.Limit) {
+		l.Owns = append(l.Owns, own)
 	}
 }
 

@@ -160,10 +160,12 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 	}
 	for i, step := range suspects {
 		if p.Tried++; verdicts[i] == replay.Wrong {
-			if p.Failed++; p.Unsound != nil {
-				if err := p.Unsound(step); err != nil {
-					return err
-				}
+			p.Failed++
+		}
+		// A wrong reducer can't work out a whole state, and then has no opinion of what follows.
+		if verdicts[i] != replay.Right && p.Unsound != nil {
+			if err := p.Unsound(step); err != nil {
+				return err
 			}
 		}
 		step.Sound, step.Wrong = verdicts[i] == replay.Right, verdicts[i] == replay.Wrong

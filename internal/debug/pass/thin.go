@@ -88,16 +88,8 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	if faultless := p.spare(strands); p.hidesMatch(strands, faultless && !p.differing[key] && !p.unsettled()) {
 		return nil
 	}
-	// An earlier pass has seen to the order of what it dropped or cleared.
-	proved := !slices.ContainsFunc(strands, func(s strand) bool {
-		for i, step := range s.steps[:s.last+1] {
-			if e := s.events[i]; e != nil && e.cut && !e.spared && !p.cleared(step) {
-				return true
-			}
-		}
-		return p.Judge.Cleared == nil
-	})
-	ends, err := p.commute(strands, proved)
+	// An earlier pass that cleared these steps proves nothing here: its range ended elsewhere.
+	ends, err := p.commute(strands)
 	for i := 0; i < len(ends) && err == nil; i++ {
 		err = p.cutOut(p.lanes[i], strands[i], key, ends[i])
 	}
@@ -197,7 +189,7 @@ func (p *Pass) hidesMatch(strands []strand, faultless bool) bool {
 
 // commute constructs each lane's value at the cut. It returns none if it matters in
 // what order the cut's events came, among themselves or with those that overtook them.
-func (p *Pass) commute(strands []strand, proved bool) ([]replay.Value, error) {
+func (p *Pass) commute(strands []strand) ([]replay.Value, error) {
 	starts, ends := make([]replay.Value, len(strands)), make([]replay.Value, len(strands))
 	inCut := func(e *event) bool { return e.cut }
 	for i, s := range strands {
@@ -219,15 +211,13 @@ func (p *Pass) commute(strands []strand, proved bool) ([]replay.Value, error) {
 		if err != nil || ends[i].Status != replay.Sure {
 			return nil, err
 		}
-		if !proved {
-			real, err := p.run(from, s.pick(first, func(*event) bool { return true }))
-			moved, failed := p.run(ends[i], s.pick(first, func(e *event) bool { return !e.cut }))
-			if err != nil || failed != nil || !same(real, moved) {
-				return nil, cmp.Or(err, failed)
-			}
+		real, err := p.run(from, s.pick(first, func(*event) bool { return true }))
+		moved, failed := p.run(ends[i], s.pick(first, func(e *event) bool { return !e.cut }))
+		if err != nil || failed != nil || !same(real, moved) {
+			return nil, cmp.Or(err, failed)
 		}
 	}
-	if proved || !slices.ContainsFunc(ends, func(v replay.Value) bool { return !same(v, ends[0]) }) {
+	if !slices.ContainsFunc(ends, func(v replay.Value) bool { return !same(v, ends[0]) }) {
 		return ends, nil
 	}
 	if alike, err := p.replayAlike(strands, starts); !alike {

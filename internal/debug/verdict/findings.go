@@ -72,7 +72,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	}
 	f := &findings{inquiry: in, blindRoots: tally.Blind, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
 	for _, e := range in.extent.ends {
-		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(e.cut, cuts[e.place()]); e.inUse {
+		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)
 		}
 	}
