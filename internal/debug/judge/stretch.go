@@ -51,6 +51,9 @@ type key struct {
 	floats [2][]*Step // that no event follows yet
 	group  *key       // for joining the last stretches
 
+	// idle says that only events out of range touch it. So one side's use stands for both, though the last may lie days back.
+	idle bool
+
 	begun      bool
 	now        [2]value // at the last match
 	start, end [2]value // of the stretch at hand
@@ -289,8 +292,30 @@ func (c *comparison) judgeLast(open []*event) {
 				}
 			}
 		}
+		c.findIdle(s)
 		if floats || len(s.events) > 0 || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
+		}
+	}
+}
+
+func (c *comparison) findIdle(s *stretch) {
+	if c.sides[0].Lost != nil || c.sides[1].Lost != nil || c.pair.Unsettled() {
+		return
+	}
+	for _, k := range s.keys {
+		k.idle = len(c.pair.on(k.name)) == 0
+	}
+	for _, e := range s.events {
+		for _, k := range e.keys {
+			k.idle = false
+		}
+	}
+	for _, steps := range s.steps {
+		for _, step := range steps {
+			if step.Floats() {
+				c.keys[step.Uses[0].Key].idle = false
+			}
 		}
 	}
 }

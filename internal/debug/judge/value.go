@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -79,6 +80,8 @@ func (c *comparison) begin(s *stretch, k *key) {
 		case c.hasLost(side, k): // it is unknown until a record shows it
 		case firsts[side].equals(firsts[1-side]) && !c.pair.Unsettled(), firsts[side].Known && c.hasLost(1-side, k):
 			k.now[side] = firsts[side]
+		case k.idle && firsts[0].Known != firsts[1].Known && (k.first[0] == nil || k.first[1] == nil):
+			k.now[side] = cmp.Or(firsts[0], firsts[1])
 		case k.first[side] != nil:
 			k.now[side] = value{Value: c.recall(k.name, k.first[side].At)}
 		default:
