@@ -99,7 +99,7 @@ type Lineage struct {
 	Sum     uint64        // the running state hash at At, which drifts and checks don't move
 	Whole   bool          // its reducer can't be split by key
 	Root    Root
-	// Held has its values, as of the last match, for keys on which lineages differed there.
+	// Held has its values, as of the last match, for keys on which lineages differed there, and some that are costly to recall.
 	Held   map[string]lineage.Value
 	Hidden []Hidden
 

@@ -102,6 +102,9 @@ func (p *Pass) Settle() error {
 	if err := p.hold(sides); err != nil {
 		return err
 	}
+	if err := p.holdIdle(); err != nil {
+		return err
+	}
 	if err := p.thin(t); err != nil {
 		return err
 	}

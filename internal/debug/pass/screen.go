@@ -300,12 +300,43 @@ func (p *Pass) hold(sides []judge.Side) error {
 		for i, l := range p.lanes {
 			if !differs || !values[i].Known {
 				delete(l.Held, key)
-			} else if l.Held == nil {
-				l.Held = map[string]lineage.Value{key: values[i]}
 			} else {
-				l.Held[key] = values[i]
+				l.hold(key, values[i])
 			}
 		}
 	}
 	return nil
+}
+
+// holdIdle has every lane remember the key of a repeat or a check that no event has followed for a round.
+// None may for days, and each query would search all those for the other lanes' values.
+func (p *Pass) holdIdle() error {
+	for _, l := range p.lanes {
+		for _, step := range l.Steps {
+			if !step.Floats() || step.N+p.Pace > l.N || p.differing[step.Uses[0].Key] {
+				continue
+			}
+			f, err := p.Judge.Forest()
+			if err != nil {
+				return err
+			}
+			key := strings.Clone(step.Uses[0].Key)
+			p.differing[key] = true
+			for _, other := range p.lanes {
+				if value, err := (judge.Side{Later: other.Steps, Lineage: other.Lineage}).Unused(f, key); err != nil {
+					return err
+				} else if value.Known && other.Lost == nil {
+					other.hold(key, value)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (l *lane) hold(key string, value lineage.Value) {
+	if l.Held == nil {
+		l.Held = map[string]lineage.Value{}
+	}
+	l.Held[key] = value
 }

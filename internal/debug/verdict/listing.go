@@ -89,7 +89,7 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 		return err
 	}
 	ending := &pass.Pass{State: r.Clone(), Options: pass.Options{
-		Judge: &judge.Judge{Origins: r.origins, Replayer: r.replayer, Forest: r.forest}, Hints: r.Hints, Replayer: r.replayer,
+		Judge: &judge.Judge{Origins: r.origins, Replayer: r.replayer, Forest: r.forest}, Hints: r.Hints, Replayer: r.replayer, Pace: r.Pass.Pace,
 	}}
 	// The logs may have grown since, and the lineages end where the lanes do.
 	for _, at := range ending.Lanes() {
