@@ -38,9 +38,9 @@ The counts are of rooms that the judge by real states rejected, or in which two 
 | Stage | Tiny rooms | Campaign |
 | --- | --- | --- |
 | First complete core (59 of 60 cases) | 500 of 26,521 | |
-| Healing by every sighting, and not by one pair | 182 of 66,295 | |
-| Skips, restores that copy a drift | 20 of 129,518 | 97 of 11,904 |
-| Ranges read through restarts | 2 of 65,005 | 26 of 11,904 |
+| After the first fixes | 182 of 66,295 | |
+| After more fixes, mostly of healing and links | 20 of 129,518 | 97 of 11,904 |
+| After those of skips and ranges | 2 of 65,005 | 26 of 11,904 |
 
 The judge grew stricter meanwhile (pages, wrong reducers), so later counts are of harder questions.
 
@@ -48,13 +48,13 @@ The judge grew stricter meanwhile (pages, wrong reducers), so later counts are o
 
 **Blind starts were judged on what only one side had recorded.** The design refuses at any drift or duplicate in a blind stretch. But the pass may go by such a stretch before the blind lane begins, so the oracle refused where the pass agreed, in 14 of 26 failures. Making all lanes begin at once didn't look promising: a lone witness's drift is still forgotten between rounds. The rule that holds in any round is that such a fault counts only by the difference that it is seen to leave, in a key's first use or in the state hashes. For the same reason a blind difference that heals is dropped, unless the roots had one cut: a lost cascade may have touched a key on one side alone.
 
-**"Can't be compared" was a finding of a pair.** A replica that had moved away a week ago lacks events that the others have lost, and so every deploy refused its room for a moment as it passed the edge of retention: 16 of 192 healthy rooms. It is now a property of the room: matches must lead from each lineage in use to each other.
+**"Can't be compared" was a finding of a pair.** A replica that had moved away a week ago lacks events that the others have lost, and so every deploy refused its room for a moment as it passed the edge of retention: 57 of 192 healthy rooms, with the next fault. It is now a property of the room: matches must lead from each lineage in use to each other.
 
 **An ended lane spoke for its copies.** What two ragged ends showed was taken to hold for every lineage through there, though the copies had lanes of their own.
 
 **The screen compared digests that lost events had shifted.** Two lanes with equal starts and different roots then never met, and an order split between them went unmarked.
 
-**A thinned stretch was trusted across ranges.** The sweeper's proof that some events' order doesn't matter holds for its own cut. A query that ends elsewhere must prove it again: trusting it gave false `reducer` refusals in 4 of 24,800 rooms.
+**A thinned stretch was trusted across ranges.** The sweeper's proof that some events' order doesn't matter holds for its own cut. A query that ends elsewhere must prove it again: trusting it gave false `reducer` refusals in four rooms of one run, and other answers in two.
 
 **The first own hash at a cut stood for the cut.** A drift after it, shown only by a repeated event, gave `agree`.
 
