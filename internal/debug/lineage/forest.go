@@ -45,6 +45,8 @@ type Life struct {
 	Needed bool
 	// Compared says that the query asks about the state at Stop, and not only about copies.
 	Compared bool
+	// Paged says that it does so even if the replica goes on from there.
+	Paged bool
 
 	reached *history.Progress
 	restore *timeline.Entry
@@ -268,7 +270,7 @@ func (life *Life) Reached() (_ *history.Progress, err error) {
 // Heir returns the needed life that only goes on from this one's last record, or nil.
 func (life *Life) Heir() *Life {
 	for _, next := range slices.Backward(life.Copies) {
-		if next.From.Pos < life.End {
+		if next.From.Pos < life.End || life.Paged {
 			break
 		} else if next.Needed && next.Restarts() {
 			return next

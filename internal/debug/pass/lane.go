@@ -198,7 +198,7 @@ func (p *Pass) fork(l *lane) error {
 	for len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos {
 		life := l.copies[0]
 		l.copies = l.copies[1:]
-		if life.Needed && !life.Restarts() && !p.begun(life) {
+		if life.Needed && life != l.life.Heir() && !p.begun(life) {
 			copied := l.clone()
 			p.add(copied)
 			for _, other := range p.lanes {

@@ -244,15 +244,16 @@ func (p *Pass) block(t *table) {
 		t.edges = append(t.edges, edge{to, t.events[from].next})
 		t.events[from].next = int32(len(t.edges))
 	}
-	follow := func(lane int, id int32, keys []int32, thinned bool) {
-		for _, k := range keys {
-			if k := &t.keys[k]; k.lane != int32(lane)+1 {
-				k.lane, k.last = int32(lane)+1, id
-			} else {
+	follow := func(lane int, id int32, keys []int32, thinned, skipped bool) {
+		for _, key := range keys {
+			k := &t.keys[key]
+			if k.lane == int32(lane)+1 {
 				if link(k.last, id); thinned {
 					link(id, k.last)
 				}
-				k.last = id
+			}
+			if !skipped { // as for the judge, nothing waits for a skip
+				k.lane, k.last = int32(lane)+1, id
 			}
 		}
 	}
@@ -262,14 +263,14 @@ func (p *Pass) block(t *table) {
 			for j, other := range p.lanes {
 				t.rows[j].each(other, func(step *judge.Step, id int32, keys []int32) {
 					if id >= 0 && other != l && l.Lost.Has(step.Dot) {
-						follow(i, id, keys, false)
+						follow(i, id, keys, false, false)
 					}
 				})
 			}
 		}
 		t.rows[i].each(l, func(step *judge.Step, id int32, keys []int32) {
 			if id >= 0 {
-				follow(i, id, keys, step.Thinned != nil)
+				follow(i, id, keys, step.Thinned != nil, step.Kind == judge.Skipped)
 			}
 		})
 	}

@@ -168,8 +168,8 @@ func (p *Pass) fits(life *lineage.Life, lanes map[*lineage.Life]*lane) bool {
 	case lanes[life] != nil:
 		return true
 	case done:
-		// An heir that isn't needed has taken over the lane that should have ended here.
-		unended := slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Restarts() && !next.Needed })
+		// An heir that this query doesn't have has taken over the lane that should have ended here.
+		unended := life.Heir() == nil && slices.ContainsFunc(life.Copies, (*lineage.Life).Restarts)
 		return min(through, life.End) == life.Stop && (!unended || !life.Compared || through <= life.End) || through > life.Stop && !life.Compared
 	case life.Source == nil:
 		p.waiting = append(p.waiting, life)
@@ -387,6 +387,10 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 			continue
 		}
 		if slices.ContainsFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Explained[h.At] }) {
+			return true, nil
+		}
+		// Until it applies an event that the ended lane hasn't heard of, its repeats and checks are in their range.
+		if l.At.Pos < l.life.Stop && heard.Contains(l.Cut) {
 			return true, nil
 		}
 		for dot := range p.Hints.Late {

@@ -413,7 +413,46 @@ func (x *extent) endAtStops() error {
 			}
 		}
 	}
-	return err
+	return cmp.Or(err, x.endAtSources())
+}
+
+// endAtSources compares the lineages of the snapshots that were restored past --until, as far as they lie before it.
+// That adds only those from replicas which aren't compared themselves.
+func (x *extent) endAtSources() error {
+	for i := 0; i < len(x.logs) && x.until != nil && len(x.logs) < len(x.Room.Logs); i++ {
+		for _, life := range x.Of(x.logs[i].Replica) {
+			if !life.Compared {
+				if err := x.endAtSource(life); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (x *extent) endAtSource(life *lineage.Life) error {
+	for through := life.From.Pos; life.Source != nil; through = life.From.Pos {
+		if life = life.Source; life.Compared || slices.Contains(x.replicas, life.Begins.Replica) {
+			return nil
+		}
+		first, err := life.First()
+		if err != nil {
+			return err
+		}
+		if !x.until.Contains(first.Cut) && first.Cut.Contains(x.until) {
+			continue
+		}
+		last, err := life.Log.ProgressAt(through)
+		if err != nil {
+			return err
+		}
+		pos, _, err := life.LastInside(last.Cut.Intersect(x.until), through)
+		life.Need(min(pos, through))
+		life.Compared, x.ends = true, append(x.ends, &end{life: life, pos: life.Stop})
+		return err
+	}
+	return nil
 }
 
 // members returns a test of whether the other replicas' latest members lines list one, and of whether they say.
@@ -470,7 +509,7 @@ func (x *extent) endAt(states []history.Place) error {
 		if err != nil {
 			return err
 		}
-		life.Compared = true
+		life.Compared, life.Paged = true, true
 		life.Need(at.Pos)
 		x.ends = append(x.ends, &end{life: life, pos: at.Pos, inUse: true, cut: progress.Cut})
 	}

@@ -433,12 +433,19 @@ func TestCampaign(t *testing.T) {
 // These rooms of the campaign once failed.
 func TestPinnedSeeds(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
-		"a_merge_bug_on_a_board":           {20016},
-		"a_run_of_skipped_events":          {100, 249, 1072},
-		"healthy_in_any_order_at_all":      {110, 148, 177, 187, 209, 245},
-		"merge_bug_here_and_there":         {20006},
-		"state_that_only_own_hashes_cover": {1064, 20008},
-		"two_builds":                       {256, 1010, 20012},
+		"a_fault_in_a_whole_board":              {2092},
+		"a_fault_in_a_whole_state":              {2083, 2192},
+		"a_fault_on_a_board":                    {2017, 2114},
+		"a_fleet_that_deploys":                  {2083, 2298},
+		"a_shared_fault_and_another_on_its_key": {2173, 2239},
+		"a_snapshot_that_is_spoiled_on_the_way": {2164},
+		"all_wrong_alike_then_a_split":          {1087},
+		"a_merge_bug_on_a_board":                {20016},
+		"a_run_of_skipped_events":               {100, 249, 1072, 30038},
+		"healthy_in_any_order_at_all":           {110, 148, 177, 187, 209, 245},
+		"merge_bug_here_and_there":              {2102, 2254, 20006},
+		"state_that_only_own_hashes_cover":      {1064, 2175, 20008},
+		"two_builds":                            {256, 1010, 20012, 40164},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {

@@ -106,6 +106,8 @@ type fault struct {
 	keys    []string
 	planted *sim.Moment // for a skip, its first descendant
 	held    *events     // by then
+	// moot is a skip that matters only after a drift which nothing has shown yet. Had that come later, the records would be the same.
+	moot bool
 
 	// The rest is for drifts.
 	shown    *sim.Moment
@@ -184,6 +186,7 @@ func (j *Judge) noteSkips(l *lineage, e int, descendant *sim.Moment) {
 		if f.keys = sim.Differences(l.state, sim.Effect(j.room.Product, r.ID, r.Payload, l.state), nil); len(f.keys) > 0 && j.room.Whole > 0 {
 			f.keys = []string{history.WholeKey}
 		}
+		f.moot = len(sim.Differences(l.logged, sim.Effect(j.room.Product, r.ID, r.Payload, l.logged), nil)) == 0 && j.room.Whole == 0
 		l.faults = append(l.faults, f)
 	}
 }

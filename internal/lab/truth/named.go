@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -116,7 +117,7 @@ func (h *hearing) isKind(f *fault, kind verdict.Kind) bool {
 	}
 	lacksState := h.room.Whole > 0 && !h.seesStart()
 	unlisted := !all(f.keys, func(key string) bool { return f.planted.Record.Change(key) != nil })
-	return h.room.TwoBuilds || lacksState || unlisted || h.beliesReducer(f)
+	return h.room.TwoBuilds || h.report.Reason == source.Reducer || lacksState || unlisted || h.beliesReducer(f)
 }
 
 // divides reports whether a fault sets its lineage apart from another: that has no like fault, or they aren't wrong alike.

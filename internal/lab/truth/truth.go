@@ -247,7 +247,7 @@ func (h *hearing) provablySound() bool {
 		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" }) && !h.awaitsParent(l)
 	}) && !h.anyPair(func(p *pair) bool {
 		needsReplay := len(h.Expired) > 0 || slices.Contains(slices.Collect(maps.Values(p.unmatched)), true)
-		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual() || !h.Until.IsZero() && h.orderMatters(p)
+		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual() || (!h.Until.IsZero() || !all(p.stretches, (*stretch).alike)) && h.orderMatters(p)
 	})
 }
 
@@ -271,7 +271,7 @@ func (h *hearing) awaitsParent(l *lineage) bool {
 }
 
 // orderMatters reports whether an event that overwrites a key, and another on that key, were applied in both orders.
-// An early end may show that, though no other match does.
+// An early end may show that, though no other match does, and so may one whose difference could be a passing one.
 func (h *hearing) orderMatters(p *pair) bool {
 	a, b := p.sides[0], p.sides[1]
 	both := a.held.without(a.held.without(b.held)).list()

@@ -97,7 +97,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
 		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
-		return linked && len(f.keys) > 0 && theirs.Changed() && twin.Fault == ""
+		return linked && len(f.keys) > 0 && !f.moot && theirs.Changed() && twin.Fault == ""
 	case verdict.Content:
 		return len(f.keys) > 0 && !bytes.Equal(ours.Payload, theirs.Payload)
 	default:
