@@ -14,6 +14,30 @@ type AtCut struct {
 	Keys map[string]*Projected
 }
 
+// Rebase makes the hash of a whole state depend on the product's alone. A log's running
+// hash lacks its first state's until a check or a restore, so two logs' can't be compared.
+func (at *AtCut) Rebase(life *timeline.Life) error {
+	pos := min(max(at.Pos, life.Base+1), life.End)
+	if !at.Sure || pos == 0 || len(life.Log.Lacks(pos, pos)) > 0 {
+		return nil
+	}
+	e, err := life.Log.At(pos)
+	if err != nil || !e.Whole() {
+		return err
+	}
+	switch projected := at.Keys[history.WholeKey]; {
+	case projected != nil:
+		at.Hash = history.KeyHash(history.WholeKey, projected.Seen)
+	case len(e.Changes) == 0:
+		at.Sure = false
+	case pos > at.Pos && e.Kind == history.Event:
+		at.Hash = history.KeyHash(history.WholeKey, e.Changes[0].Before)
+	default:
+		at.Hash = history.KeyHash(history.WholeKey, e.Changes[0].After)
+	}
+	return nil
+}
+
 // HashAt constructs a life's state hash at a cut, from the nearest checkpoint.
 // The hint is a position near the cut. Events that the life lacks are left out.
 func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Pos) (AtCut, error) {

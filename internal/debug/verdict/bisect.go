@@ -62,7 +62,9 @@ func (in *inquiry) probe(pair [2]*end, events uint64) (p probe, err error) {
 	}
 	err = each([]int{0, 1}, func(side int) (err error) {
 		if !p.lives[side].Root().FollowsGap() && !p.lives[side].Root().Attached {
-			p.at[side], err = in.replayer.HashAt(p.lives[side].Life, p.cut, hints[side])
+			if p.at[side], err = in.replayer.HashAt(p.lives[side].Life, p.cut, hints[side]); err == nil {
+				err = p.at[side].Rebase(p.lives[side].Life)
+			}
 		}
 		return err
 	})
@@ -74,16 +76,13 @@ func (in *inquiry) probe(pair [2]*end, events uint64) (p probe, err error) {
 	return p, err
 }
 
-// probed lists the pairs whose hashes can be compared. Those of whole states are the product's, and aren't sums.
-func (x *extent) probed() (pairs [][2]*end, err error) {
+// probed lists the pairs whose hashes are compared.
+func (x *extent) probed() (pairs [][2]*end) {
 	inUse := slices.DeleteFunc(slices.Clone(x.ends), func(e *end) bool { return !e.inUse })
 	for _, e := range inUse[min(1, len(inUse)):min(len(inUse), probedReplicas)] {
-		if last, err := e.life.Log.Range(max(e.pos, e.life.Base+1), e.pos); err != nil || len(last) > 0 && last[0].Whole() && len(x.Lives) > len(x.logs) {
-			return nil, err
-		}
 		pairs = append(pairs, [2]*end{inUse[0], e})
 	}
-	return pairs, nil
+	return pairs
 }
 
 // bisect looks for a split that lasts, and reports whether it found one. If name is set, it puts it in the report.
@@ -91,11 +90,7 @@ func (x *extent) probed() (pairs [][2]*end, err error) {
 // The hashes are equal at low, and differ at high. A difference that comes and goes
 // isn't monotone, so this finds a split that lasts for a time, and not always the earliest.
 func (in *inquiry) bisect(name bool) (bool, error) {
-	pairs, err := in.extent.probed()
-	if err != nil {
-		return false, err
-	}
-	for _, pair := range pairs {
+	for _, pair := range in.extent.probed() {
 		unequal, err := in.probe(pair, ^uint64(0)>>2)
 		if err != nil {
 			return false, err
@@ -206,8 +201,7 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 	if in.report.Background.Examined == 0 || len(f.incidents) > 0 {
 		return nil
 	}
-	pairs, err := in.extent.probed()
-	for _, pair := range pairs {
+	for _, pair := range in.extent.probed() {
 		p, err := in.probe(pair, ^uint64(0)>>2)
 		if err != nil {
 			return err
@@ -216,5 +210,5 @@ func (in *inquiry) confirmAgreement(f *findings) error {
 			return fmt.Errorf("%w: they show no split, but the state hashes differ", marks.ErrUnusable)
 		}
 	}
-	return err
+	return nil
 }
