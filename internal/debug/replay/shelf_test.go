@@ -149,3 +149,12 @@ func TestOrdersThatComeToOneHashCostNoLoadEach(t *testing.T) {
 		t.Errorf("%d loads and %d events for 1,000 stretches of four", a.loads, r.Calls())
 	}
 }
+
+func TestARebasedHashGoesByTheWholeStateAlone(t *testing.T) {
+	log := record(t, &adder{}, []int{1, 2, 3}, 1, -1)[0].Log
+	life := log.Lives(log.End)[0]
+	at := Must(New(&adder{}).HashAt(life, Must(life.Last()).Cut, log.End))
+	if Check(at.Rebase(life)); !at.Sure || at.Hash != history.KeyHash(history.WholeKey, []byte(`"6"`)) {
+		t.Errorf("got %+v, which is not the hash of a restore of that state", at)
+	}
+}

@@ -2,13 +2,18 @@ package verdict
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // donors is how many of the replicas that have what another lacks are asked what that is.
 const donors = 4
+
+// inFlight is how long an event may take to reach a replica, with room for clocks that differ.
+const inFlight = time.Minute
 
 // behind lists the replicas in use that lack events which another has.
 func (f *findings) behind() ([]Behind, error) {
@@ -52,6 +57,27 @@ func (f *findings) behind() ([]Behind, error) {
 		return nil
 	})
 	return slices.DeleteFunc(found, func(b Behind) bool { return b.Events == 0 }), err
+}
+
+// lagging is behind, without the replicas that have unloaded the room: each checked
+// its state and closed its log before it had lacked an event for long.
+func (f *findings) lagging() (lagging []Behind, err error) {
+	behind, err := f.behind()
+	for _, b := range behind {
+		log, err := f.extent.Log(b.Replica)
+		if err != nil {
+			return nil, err
+		}
+		if log.Tail == source.Closed && log.End > log.Expired {
+			if last, err := log.At(log.End); err != nil {
+				return nil, err
+			} else if last.Kind == history.Check && timeOf(last).Before(b.Since.Add(inFlight)) {
+				continue
+			}
+		}
+		lagging = append(lagging, b)
+	}
+	return lagging, err
 }
 
 // earliestOf is firstOf, but an event may have been applied before its parents, or without them.

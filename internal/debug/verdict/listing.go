@@ -118,7 +118,7 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 		err = r.listSplits(f, current, stranger)
 	}
 	if err == nil && !behind {
-		r.listed.Lagging, err = f.behind()
+		r.listed.Lagging, err = f.lagging()
 	}
 	return err
 }

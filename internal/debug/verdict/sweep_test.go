@@ -154,3 +154,17 @@ func FuzzBook(f *testing.F) {
 		}
 	})
 }
+
+func TestAReplicaThatHasLeftIsNotListedAsLagging(t *testing.T) {
+	w := newWorld(`
+		a: p:1 x+1, p:2 x+1
+		left: p:1 x+1, check
+		stuck: p:1 x+1, check
+		unchecked: p:1 x+1`)
+	w.SetTail(room, "stuck", source.Live)
+	var lagging []string
+	for _, b := range sweep(t, w.sweeper(w)).Lagging {
+		lagging = append(lagging, b.Replica)
+	}
+	Equal(t, "the replicas listed", strings.Join(lagging, " "), "stuck unchecked")
+}
