@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // compareOwns compares the product's own hashes wherever both sides held the same events.
@@ -72,7 +73,7 @@ func (c *comparison) compareHidden() {
 				split.Kind = Earlier
 			}
 			c.excuse(split)
-			c.provisional[split] = c.sides[1-side].Lost != nil
+			c.provisional[split] = c.sides[1-side].blind()
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
 			if totals[side] == 0 || totals[0] == totals[1] {
@@ -92,7 +93,7 @@ func (c *comparison) compareSums() {
 	}
 	sums := c.moved
 	for side, s := range c.sides {
-		sums[side] += s.Sum + c.pair.Drifted[side] + c.hidden[side] - change(s.Steps)
+		sums[side] += s.Sum + c.pair.Drifted[side] + c.earlyDrifts(side) + c.hidden[side] - change(s.Steps)
 	}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
@@ -103,6 +104,36 @@ func (c *comparison) compareSums() {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}
+
+// earlyDrifts adds up the drifts that a side showed at events which have expired on the other.
+// That reads only as much as the two logs' retention differs by.
+func (c *comparison) earlyDrifts(side int) (sum uint64) {
+	f, at, other := c.forest(), c.sides[side].At, c.sides[1-side]
+	if f == nil || other.Lost == nil || f.At(other.Root.At) == nil || f.At(other.Root.At).Start != timeline.AfterExpiry || f.At(at) == nil {
+		return 0
+	}
+	ahead := other.Lost.Intersect(c.sides[side].Cut)
+	if lost := c.sides[side].Lost; lost != nil {
+		ahead = ahead.Without(lost)
+	}
+	state, taken, left := f.Beginning(at), history.NewCut(c.Origins), ahead.Size()
+	for e, err := range f.Between(history.Place{}, at) {
+		if c.fail(err); err != nil || left == 0 {
+			break
+		}
+		early := e.Kind == history.Event && ahead.Has(e.Dot) && !taken.Has(e.Dot)
+		state.Take(e, func(_ string, was, found uint64) {
+			if early {
+				sum += found - was
+			}
+		})
+		if early {
+			taken.Add(e.Dot)
+			left--
+		}
+	}
+	return sum
 }
 
 // change is what some steps add to the running hash.

@@ -107,6 +107,8 @@ type Lineage struct {
 	Lost *history.Cut `cbor:"-"` // those from before a blind root, or nil
 }
 
+func (l *Lineage) blind() bool { return l.Root.Sight > Plain || l.Lost != nil }
+
 // Root is how a lineage began.
 type Root struct {
 	At     history.Place

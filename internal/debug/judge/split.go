@@ -135,7 +135,7 @@ func (c *comparison) judge(s *stretch) {
 			return true
 		})
 		for _, d := range drifts[side] {
-			// The pass may have gone by one that a lost event shows before the other lane began, so those never count.
+			// The pass may have gone by one that a lost event shows before the other lane began, so see earlyDrifts.
 			switch lost := c.sides[1-side].Lost; {
 			case lost != nil && lost.Has(d.step.Dot) && d.step.Kind == Applied:
 				if s.last {
@@ -208,7 +208,7 @@ func (c *comparison) judge(s *stretch) {
 func (c *comparison) sight() Sight { return max(c.sides[0].Root.Sight, c.sides[1].Root.Sight) }
 
 func (c *comparison) blind() bool {
-	return c.sight() > Plain || c.sides[0].Lost != nil || c.sides[1].Lost != nil
+	return c.sides[0].blind() || c.sides[1].blind()
 }
 
 func (c *comparison) about(e *event, kind Kind, side int, keys []string) *Split {
@@ -539,7 +539,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}
 	// The other side may have done the same before its records begin.
-	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].Lost != nil
+	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].blind()
 	if k := d.key; s.blind || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {

@@ -427,7 +427,7 @@ func (f *Forest) mayHide(life *Life) (bool, error) {
 			continue
 		}
 		last, err := other.Last()
-		if err != nil || life.cut.Contains(last.Cut) && !last.Cut.Contains(life.cut) {
+		if err != nil || life.cut.Contains(last.Cut) && (other.End < other.Log.End || !last.Cut.Contains(life.cut)) {
 			return true, err
 		}
 	}

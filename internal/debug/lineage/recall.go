@@ -225,11 +225,14 @@ type State struct {
 
 // StateAt reads a lineage from its root through a place.
 func (f *Forest) StateAt(through history.Place) (*State, error) {
-	s := &State{Values: map[string]uint64{}}
-	if life := f.At(through); life != nil {
-		s.Complete = life.Root().beginsEmpty()
-	}
+	s := f.Beginning(through)
 	return s, s.Advance(f, through)
+}
+
+// Beginning returns the state before the first record of a place's lineage.
+func (f *Forest) Beginning(of history.Place) *State {
+	life := f.At(of)
+	return &State{Values: map[string]uint64{}, Complete: life != nil && life.Root().beginsEmpty()}
 }
 
 // Advance takes the records through a later place in the same lineage.
