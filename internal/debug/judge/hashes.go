@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -106,11 +107,12 @@ func (c *comparison) compareSums() {
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
 }
 
-// earlyDrifts adds up the drifts that a side showed at events which have expired on the other.
-// That reads only as much as the two logs' retention differs by.
+// earlyDrifts adds up a side's drifts that came before events which the other has lost. That reads as much
+// as two logs' retention differs by. Any other root may begin very late, and by then a third has seen them.
 func (c *comparison) earlyDrifts(side int) (sum uint64) {
+	const late = 1 << 16
 	f, at, other := c.forest(), c.sides[side].At, c.sides[1-side]
-	if f == nil || other.Lost == nil || f.At(other.Root.At) == nil || f.At(other.Root.At).Start != timeline.AfterExpiry || f.At(at) == nil {
+	if f == nil || other.Lost == nil || f.At(other.Root.At) == nil || f.At(at) == nil {
 		return 0
 	}
 	ahead := other.Lost.Intersect(c.sides[side].Cut)
@@ -118,19 +120,26 @@ func (c *comparison) earlyDrifts(side int) (sum uint64) {
 		ahead = ahead.Without(lost)
 	}
 	state, taken, left := f.Beginning(at), history.NewCut(c.Origins), ahead.Size()
+	if left > late && f.At(other.Root.At).Start != timeline.AfterExpiry {
+		return 0
+	}
+	shown := map[string]uint64{} // since each key's last event
 	for e, err := range f.Between(history.Place{}, at) {
 		if c.fail(err); err != nil || left == 0 {
 			break
 		}
-		early := e.Kind == history.Event && ahead.Has(e.Dot) && !taken.Has(e.Dot)
-		state.Take(e, func(_ string, was, found uint64) {
-			if early {
-				sum += found - was
-			}
-		})
-		if early {
-			taken.Add(e.Dot)
+		state.Take(e, func(key string, was, found uint64) { shown[strings.Clone(key)] += found - was })
+		if e.Kind != history.Event || taken.Has(e.Dot) || c.sides[side].Lost != nil && c.sides[side].Lost.Has(e.Dot) {
+			continue
+		}
+		if taken.Add(e.Dot); ahead.Has(e.Dot) {
 			left--
+		}
+		for _, change := range e.Changes {
+			if ahead.Has(e.Dot) {
+				sum += shown[change.Key]
+			}
+			delete(shown, change.Key)
 		}
 	}
 	return sum

@@ -223,8 +223,7 @@ func (c *comparison) open(split *Split, damage []string, incident Incident) {
 // explainStarts accounts for keys that differ where a stretch begins, with no split behind them.
 func (c *comparison) explainStarts(s *stretch, v *verdicts) {
 	for _, k := range s.keys {
-		lost := func(e *event) bool { return (e.lost[0] || e.lost[1]) && slices.Contains(e.keys, k) }
-		if !k.start[0].differs(k.start[1]) || len(c.pair.on(k.name)) > 0 || c.sight() == Gapped || c.unmatched || s.blind && slices.ContainsFunc(s.events, lost) {
+		if !k.start[0].differs(k.start[1]) || len(c.pair.on(k.name)) > 0 || c.sight() == Gapped || c.unmatched || s.loses(k) {
 			continue
 		}
 		roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
@@ -281,7 +280,7 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
 	if len(s.events) > 0 {
 		split = c.about(s.events[0], Unexplained, Neither, keys)
 	}
-	if c.blind() {
+	if s.blind || c.sight() == Attached {
 		split.Kind = Earlier
 	}
 	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.
@@ -303,6 +302,10 @@ func (c *comparison) closed() []*Incident {
 	})
 	for _, incident := range c.healed {
 		incident.Sides = [2]history.Place{c.sides[0].At, c.sides[1].At}
+		if len(incident.Splits) > 0 && incident.Splits[0].Kind == Unexplained && c.blind() { // replay may have lacked a value
+			split := *incident.Splits[0]
+			split.Kind, incident.Splits = Earlier, append([]*Split{&split}, incident.Splits[1:]...)
+		}
 	}
 	return c.healed
 }

@@ -137,7 +137,7 @@ func (c *comparison) judge(s *stretch) {
 		for _, d := range drifts[side] {
 			// The pass may have gone by one that a lost event shows before the other lane began, so see earlyDrifts.
 			switch lost := c.sides[1-side].Lost; {
-			case lost != nil && lost.Has(d.step.Dot) && d.step.Kind == Applied:
+			case lost != nil && (lost.Has(d.step.Dot) && d.step.Kind == Applied || slices.ContainsFunc(s.events, func(e *event) bool { return e.lost[1-side] && slices.Contains(e.floats[side], d.step) })):
 				if s.last {
 					c.moved[side] -= d.found - d.left
 				}
@@ -540,7 +540,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	}
 	// The other side may have done the same before its records begin.
 	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].blind()
-	if k := d.key; s.blind || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
+	if k := d.key; s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier

@@ -231,6 +231,11 @@ func (s *stretch) add(k *key) {
 	}
 }
 
+// loses reports whether one side has lost an event of the stretch on a key.
+func (s *stretch) loses(k *key) bool {
+	return s.blind && slices.ContainsFunc(s.events, func(e *event) bool { return (e.lost[0] || e.lost[1]) && slices.Contains(e.keys, k) })
+}
+
 func (s *stretch) has(side int, step *Step) bool {
 	i, found := slices.BinarySearchFunc(s.steps[side], step, CompareSteps)
 	return found && slices.Contains(s.steps[side][i:], step)
