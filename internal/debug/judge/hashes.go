@@ -3,7 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
-"strings"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -90,6 +90,11 @@ func (c *comparison) compareHidden() {
 func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
 	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || !c.blind() {
+		for split, provisional := range c.provisional {
+			if provisional && len(split.Keys) > 0 {
+				split.Kind = Earlier
+			}
+		}
 		return
 	}
 	sums := c.moved

@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -217,105 +216,6 @@ func (f *findings) blameRetention(r *refusal) error {
 		r.reason = source.Expired
 	}
 	return r
-}
-
-// checkPlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
-func (f *findings) checkPlaced() error {
-	for _, e := range f.inUse {
-		if root := e.life.Root(); root.FollowsGap() {
-			lacking := root.Log.Lacks(root.Base, root.Base)
-			return &refusal{reason: source.Gravest(lacking).Reason, missing: lacking, detail: fmt.Sprintf(
-				"after a gap nothing says which events replica %q has, until a restore or a check with a cut", root.Begins.Replica)}
-		}
-	}
-	return f.checkTied()
-}
-
-// checkTied refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
-func (f *findings) checkTied() error {
-	lost := map[*end]*history.Cut{}
-	for _, e := range f.inUse {
-		if root := e.life.Root(); slices.Contains(f.blindRoots, root.Begins) {
-			first, err := root.First()
-			if err != nil {
-				return err
-			}
-			lost[e] = first.Cut
-		}
-	}
-	if len(lost) == 0 {
-		return nil
-	}
-	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
-		return err
-	}
-	reaches := func(x, y *end) bool { return lost[y] == nil || x.cut.Filled().Contains(lost[y]) }
-	tied, rest := slices.Clone(f.inUse[:1]), slices.Clone(f.inUse[1:])
-	for i := 0; i < len(tied); i++ {
-		rest = slices.DeleteFunc(rest, func(e *end) bool {
-			matched := reaches(e, tied[i]) && reaches(tied[i], e)
-			if matched {
-				tied = append(tied, e)
-			}
-			return matched
-		})
-	}
-	if len(rest) == 0 {
-		return nil
-	}
-	return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
-		"one of replicas %q and %q lacks events that the other applied before its records begin", tied[0].life.Begins.Replica, rest[0].life.Begins.Replica)})
-}
-
-// checkCompared refuses to agree where a replica wasn't really compared.
-func (f *findings) checkCompared() error {
-	x := f.extent
-	if len(f.States) == 0 && len(x.ends) > 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
-		return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)}
-	}
-	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
-	roots := make([]*lineage.Life, len(x.ends))
-	for i, e := range x.ends {
-		root := e.life // of those that gave it events
-		for root.Source != nil && root.Size > 0 {
-			root = root.Source
-		}
-		if other, seen := trees[root]; !seen {
-			trees[root] = e
-		} else if other != nil && (other.life.Log != e.life.Log || len(f.States) > 0) {
-			trees[root] = nil
-		}
-		roots[i] = root
-	}
-	tied := map[string]bool{}
-	for i, e := range x.ends {
-		tied[e.life.Begins.Replica] = tied[e.life.Begins.Replica] || trees[roots[i]] == nil
-	}
-	var once, twice *history.Cut // the events that one replica has, and that two have
-	cuts := map[string]*history.Cut{}
-	for _, e := range x.ends {
-		if !slices.ContainsFunc(x.replicas, func(replica string) bool { return !tied[replica] }) {
-			return nil
-		}
-		cut, err := f.cutOf(e)
-		if err != nil {
-			return err
-		}
-		if own := cuts[e.life.Begins.Replica]; own != nil {
-			cut = cut.Union(own)
-		}
-		cuts[e.life.Begins.Replica] = cut
-	}
-	once, twice = history.NewCut(f.origins), history.NewCut(f.origins)
-	for _, cut := range cuts {
-		once, twice = once.Union(cut), twice.Union(once.Intersect(cut))
-	}
-	for _, replica := range x.replicas {
-		if cut := cuts[replica]; cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 && !cut.Contains(once) {
-			return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("replica %q shares no event with another, so it was never compared", replica)}
-		}
-	}
-	return nil
 }
 
 // cutOf returns the events that a lineage has applied.

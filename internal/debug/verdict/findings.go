@@ -340,12 +340,9 @@ func (f *findings) healedAlone(found *finding) bool {
 func (f *findings) outOfSight(s sighting) bool {
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
 		root := e.life.Root()
-		cutOff := func(at history.Place) bool {
+		return root.FollowsGap() && slices.ContainsFunc(s.incident.Sides[:], func(at history.Place) bool {
 			return at.Replica == root.Begins.Replica && at.Pos < root.Base && len(root.Log.Lacks(at.Pos+1, at.Pos+1)) > 0
-		}
-		// A cut doesn't say what its events descend from, so a skipped event may pass for one that is yet to come.
-		lacks := s.Kind == judge.Skip && root.Blind() && cutOff(s.incident.Sides[s.Side]) && e.cut != nil && !e.cut.Reaches(f.origins.Dot(s.ID))
-		return lacks || root.FollowsGap() && slices.ContainsFunc(s.incident.Sides[:], cutOff)
+		})
 	})
 }
 
