@@ -78,7 +78,9 @@ func (in *inquiry) measure(head source.Head) (err error) {
 		room.ReadTogether(together)
 	}
 	in.foresee(room)
-	if in.Since.IsZero() && in.Until.IsZero() && len(in.States) == 0 && !in.sweeps && riddled(room, x.replicas) {
+	if gaps := countGaps(x.logs); in.sweeps && gaps > sweptGaps {
+		return fmt.Errorf("its logs have %d gaps, and a room is swept only up to %d", gaps, sweptGaps)
+	} else if !in.sweeps && gaps > leadGaps && in.Since.IsZero() && in.Until.IsZero() && len(in.States) == 0 {
 		x.Forest = &lineage.Forest{Room: room} // it will be refused, whatever the lineages
 	} else if x.Forest, err = in.grow(room); err != nil {
 		return err
@@ -93,16 +95,12 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	return x.measure(in.Query)
 }
 
-// riddled reports whether some logs have too many gaps for a refusal to seek a lead.
-// Each gap begins a lineage, whose cut has a hole for each gap before it.
-func riddled(room *timeline.Room, replicas []string) bool {
-	gaps := 0
-	for _, replica := range replicas {
-		if l, err := room.Log(replica); err == nil {
-			gaps += len(l.Missing)
-		}
+// countGaps matters since each gap begins a lineage, whose cut has a hole for each gap before it.
+func countGaps(logs []*log) (gaps int) {
+	for _, l := range logs {
+		gaps += len(l.Missing)
 	}
-	return gaps > leadGaps
+	return gaps
 }
 
 // foresee starts the reads at the range's ends, so that they don't wait for each other.

@@ -16,7 +16,7 @@ const leadTries, leadGaps = 8, 100
 // seekLead looks for a split in the whole ranges between what is missing, newest first.
 // It is a service to someone who has been refused, so whatever fails only leaves them without.
 func (in *inquiry) seekLead(r *refusal) {
-	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired || riddled(in.extent.Room, in.extent.replicas) {
+	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired || countGaps(in.extent.logs) > leadGaps {
 		return
 	}
 	type obstacle struct {

@@ -29,6 +29,8 @@ const (
 	sweepSlice = 4 * time.Second
 	// unsavedEvents and unsavedReplays bound what a query repeats because the sweeper has yet to save it.
 	unsavedEvents, unsavedReplays = 512, 256
+	// sweptGaps bounds the gaps in a room's retained logs, since the work grows with their square.
+	sweptGaps = 1000
 	// A room leaves memory once it is idle, and is opened anew now and then for the sake of retention.
 	roomIdle, roomLife = 5 * time.Minute, time.Hour
 
