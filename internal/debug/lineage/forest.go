@@ -45,8 +45,8 @@ type Life struct {
 	Needed bool
 	// Compared says that the query asks about the state at Stop, and not only about copies.
 	Compared bool
-	// Paged says that it does so even if the replica goes on from there.
-	Paged bool
+	// Page is the life as far as a state that is compared, though another's lineage goes on from there.
+	Page *Life
 
 	reached *history.Progress
 	restore *timeline.Entry
@@ -195,6 +195,17 @@ func (life *Life) Need(through history.Pos) {
 	}
 }
 
+// Compare has a query compare the state at a needed position, once it has said all that it needs.
+func (life *Life) Compare(pos history.Pos) {
+	if pos == life.Stop && life.Heir() == nil {
+		life.Compared = true
+		return
+	}
+	page := *life
+	page.Stop, page.Compared, page.Copies, page.Page = pos, true, nil, nil
+	life.Page = &page
+}
+
 // Root is the life at which this one's lineage begins.
 func (life *Life) Root() *Life {
 	if life.tree.root != nil {
@@ -270,7 +281,7 @@ func (life *Life) Reached() (_ *history.Progress, err error) {
 // Heir returns the needed life that only goes on from this one's last record, or nil.
 func (life *Life) Heir() *Life {
 	for _, next := range slices.Backward(life.Copies) {
-		if next.From.Pos < life.End || life.Paged {
+		if next.From.Pos < life.End {
 			break
 		} else if next.Needed && next.Restarts() {
 			return next

@@ -195,23 +195,16 @@ func (p *Pass) begin() error {
 
 // fork begins the lives whose snapshots were taken where a lane stands.
 func (p *Pass) fork(l *lane) error {
+	if p.atPage(l) {
+		page := p.copy(l)
+		page.bind(l.life.Page)
+		p.pageLane = page.ID
+	}
 	for len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos {
 		life := l.copies[0]
 		l.copies = l.copies[1:]
-		if life.Needed && life != l.life.Heir() && !p.begun(life) {
-			copied := l.clone()
-			p.add(copied)
-			for _, other := range p.lanes {
-				if pair := p.pairs[pairOf(l, other)]; pair != nil {
-					inherited := &pairing{Pair: *pair.Clone(), Lanes: pair.Lanes}
-					inherited.Lanes[slices.Index(pair.Lanes[:], l.ID)] = copied.ID
-					p.pairs[pairOf(copied, other)] = inherited
-				}
-			}
-			if len(l.Owns) > 0 || l.OwnSize > 0 {
-				p.pairs[pairOf(l, copied)] = &pairing{Pair: judge.Pair{Agreed: [2]history.Place{l.At, l.At}}, Lanes: pairOf(l, copied)}
-			}
-			if err := p.restore(copied, life); err != nil {
+		if life.Needed && !life.Restarts() && !p.begun(life) {
+			if err := p.restore(p.copy(l), life); err != nil {
 				return err
 			}
 		}
@@ -228,6 +221,27 @@ func (p *Pass) fork(l *lane) error {
 		return err
 	}
 	return p.fork(l)
+}
+
+func (p *Pass) atPage(l *lane) bool {
+	return l.life.Page != nil && l.life.Page.Stop == l.At.Pos && p.pageLane == 0
+}
+
+// copy adds a lane that has all that another has, its incidents included.
+func (p *Pass) copy(l *lane) *lane {
+	copied := l.clone()
+	p.add(copied)
+	for _, other := range p.lanes {
+		if pair := p.pairs[pairOf(l, other)]; pair != nil {
+			inherited := &pairing{Pair: *pair.Clone(), Lanes: pair.Lanes}
+			inherited.Lanes[slices.Index(pair.Lanes[:], l.ID)] = copied.ID
+			p.pairs[pairOf(copied, other)] = inherited
+		}
+	}
+	if len(l.Owns) > 0 || l.OwnSize > 0 {
+		p.pairs[pairOf(l, copied)] = &pairing{Pair: judge.Pair{Agreed: [2]history.Place{l.At, l.At}}, Lanes: pairOf(l, copied)}
+	}
+	return copied
 }
 
 func (p *Pass) begun(life *lineage.Life) bool {

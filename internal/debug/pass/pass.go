@@ -123,6 +123,8 @@ func (p *Pass) bind(f *lineage.Forest) error {
 	for _, l := range slices.Clone(p.lanes) {
 		life := f.At(l.At)
 		switch {
+		case l.ID == p.pageLane:
+			l.bind(life.Page)
 		case life != nil && (!life.Needed || l.At.Pos > life.Stop && !life.Compared), life == nil && !slices.ContainsFunc(f.Of(l.At.Replica), needed):
 			p.drop(l)
 		case life == nil || l.At.Pos > life.Stop || l.Begun > life.Base:
@@ -163,13 +165,15 @@ func needed(life *lineage.Life) bool { return life.Needed }
 func (p *Pass) fits(life *lineage.Life, lanes map[*lineage.Life]*lane) bool {
 	through, done := p.finished(life)
 	switch linked := life.Start == timeline.Born || life.Start == timeline.Restored; {
+	case life.Page != nil && p.pageLane == 0 && (done || lanes[life] != nil && lanes[life].At.Pos > life.Page.Stop):
+		return false
 	case (done || lanes[life] != nil) && linked && life.Version > p.Version:
 		return false
 	case lanes[life] != nil:
 		return true
 	case done:
-		// An heir that this query doesn't have has taken over the lane that should have ended here.
-		unended := life.Heir() == nil && slices.ContainsFunc(life.Copies, (*lineage.Life).Restarts)
+		// An heir that isn't needed has taken over the lane that should have ended here.
+		unended := slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Restarts() && !next.Needed })
 		return min(through, life.End) == life.Stop && (!unended || !life.Compared || through <= life.End) || through > life.Stop && !life.Compared
 	case life.Source == nil:
 		p.waiting = append(p.waiting, life)
@@ -284,7 +288,7 @@ func (p *Pass) readAll(size, records uint64, together bool) (err error) {
 // read returns how many records it took. Alone, it stops at the first that concerns more than its lane.
 func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, err error) {
 	for ; err == nil; taken++ {
-		if l.At.Pos >= l.life.End || len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos {
+		if l.At.Pos >= l.life.End || len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos || p.atPage(l) {
 			if alone {
 				break
 			} else if err := p.fork(l); err != nil {

@@ -19,6 +19,7 @@ type State struct {
 	pairs     map[[2]uint32]*pairing
 	retired   *history.Cut    // the events that ended lanes had heard of
 	differing map[string]bool // the keys that some lane holds
+	pageLane  uint32          // the ID of the lane that stayed at a life's Page. Only a query has one, so it isn't stored.
 }
 
 // Tally is the part of a state that is stored as it is.
@@ -59,7 +60,7 @@ func NewState(origins *history.Origins) *State {
 
 // Clone returns an independent copy, which must be bound before it reads on.
 func (s *State) Clone() *State {
-	clone := &State{Tally: s.Tally, pairs: map[[2]uint32]*pairing{}, retired: s.retired, differing: maps.Clone(s.differing)}
+	clone := &State{Tally: s.Tally, pairs: map[[2]uint32]*pairing{}, retired: s.retired, pageLane: s.pageLane, differing: maps.Clone(s.differing)}
 	clone.Closed, clone.Done = slices.Clip(s.Closed), maps.Clone(s.Done)
 	for _, l := range s.lanes {
 		clone.lanes = append(clone.lanes, l.clone())

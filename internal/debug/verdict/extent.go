@@ -507,9 +507,11 @@ func (x *extent) endAt(states []history.Place) error {
 		if err != nil {
 			return err
 		}
-		life.Compared, life.Paged = true, true
 		life.Need(at.Pos)
 		x.ends = append(x.ends, &end{life: life, pos: at.Pos, inUse: true, cut: progress.Cut})
+	}
+	for _, e := range x.ends {
+		e.life.Compare(e.pos)
 	}
 	return nil
 }

@@ -204,7 +204,7 @@ func (f *findings) owners(incident *judge.Incident, side int) owners {
 
 func (f *findings) ownersFrom(life *lineage.Life, pos history.Pos, copies bool) (o owners) {
 	for _, e := range f.endsOf[life] {
-		if e.pos >= pos || len(f.States) > 0 && pos == life.Stop {
+		if e.pos >= pos {
 			o.add(owners{1, life.Begins.Replica, e.inUse})
 		}
 	}
@@ -221,12 +221,15 @@ func (f *findings) ownersFrom(life *lineage.Life, pos history.Pos, copies bool) 
 
 // holds reports whether what an incident says of one of its sides is true of a lineage.
 func holds(e *end, incident *judge.Incident, side int) bool {
-	at := incident.Sides[side]
+	at, stop := incident.Sides[side], e.life.Stop
+	if e.life.Page != nil {
+		stop = e.pos
+	}
 	if incident.Ended[side] {
-		return e.life.Place(e.life.Stop) == at
+		return e.life.Place(stop) == at
 	}
 	root := e.life.Root
-	return e.life.Through(e.life.Stop, at) || at.Pos < root().Base && at.Replica == root().Begins.Replica
+	return e.life.Through(stop, at) || at.Pos < root().Base && at.Replica == root().Begins.Replica
 }
 
 // blame finds each split's side at fault. Where no log's own records show it,
