@@ -176,6 +176,9 @@ func (c *comparison) judge(s *stretch) {
 	if unequal && len(v.splits) == 0 && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
 	}
+	if c.sight() != Gapped {
+		c.setAside(drifts, &v)
+	}
 	if v.hypothetical && len(v.splits) == 0 {
 		for _, k := range s.keys {
 			k.end[0].Known = k.end[0].equals(k.end[1])
@@ -311,6 +314,21 @@ func (c *comparison) unlisted(split *Split, e *event, inputs int) {
 	}
 	if len(split.Unlisted[0])+len(split.Unlisted[1]) > 0 {
 		split.From = c.given(e.keys, e.inputs[inputs])
+	}
+}
+
+// setAside notes the drifts that are no splits, since both sides have one, on keys that a split's event left alone.
+func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
+	for side := range drifts {
+		for _, d := range drifts[side] {
+			unlisted := func(split *Split) bool { return slices.Contains(split.Unlisted[side], d.key.name) }
+			named := func(split *Split) bool { return split.Kind == Drift && split.At[side] == d.step.At }
+			suspected := slices.ContainsFunc(v.splits, unlisted) ||
+				slices.ContainsFunc(c.pair.on(d.key.name), func(i *Incident) bool { return slices.ContainsFunc(i.Splits, unlisted) })
+			if suspected && !slices.ContainsFunc(v.splits, named) {
+				c.aside(side, d)
+			}
+		}
 	}
 }
 
