@@ -180,7 +180,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	remaining := func(keys []string) []string {
 		keys = slices.DeleteFunc(slices.Concat(keys, spread), func(name string) bool {
 			k := c.keys[name]
-			return k != nil && k.stretch == s && k.end[0].equals(k.end[1]) && !k.end[0].assumed && !k.end[1].assumed
+			return k != nil && k.stretch == s && c.sight() != Gapped && k.end[0].equals(k.end[1]) && !k.end[0].assumed && !k.end[1].assumed
 		})
 		slices.Sort(keys)
 		return slices.Compact(keys)

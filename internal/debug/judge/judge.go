@@ -134,8 +134,9 @@ type Hidden struct {
 	At     history.Place
 	Since  history.Pos // the previous check
 	Change uint64
-	Judged bool // against a lineage that has ended
-	Unsure bool // it may be older than the lineage's records
+	Found  uint64 // what events since the previous check found changed, which may be part of it
+	Judged bool   // against a lineage that has ended
+	Unsure bool   // it may be older than the lineage's records
 }
 
 // Own is the product's own state hash after a record.

@@ -162,8 +162,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		return err
 	}
 	skew := e.Extra.State.Lo - l.Sum
-	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Unsure: !l.Calibrated}
-	shown := l.Found
+	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Found: l.Found, Unsure: !l.Calibrated}
 	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
@@ -185,10 +184,11 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		l.see(key, found, l.N, l.At)
 	})
 	l.Checked, l.values.At = l.At, l.At
-	if l.Residue += hidden.Change; e.Extra.Listed && l.Residue == 0 && hidden.Change != 0 {
-		return p.forgetHidden(l)
-	} else if hidden.Change != 0 && hidden.Change != shown {
+	if l.Residue += hidden.Change; hidden.Change != 0 && hidden.Change != hidden.Found && (!e.Extra.Listed || l.Residue != 0) {
 		l.Hidden = append(l.Hidden, hidden)
+	}
+	if l.Residue == 0 {
+		return p.forgetHidden(l)
 	}
 	return nil
 }
@@ -208,12 +208,18 @@ func (p *Pass) recollect(l *lane) (*lineage.Forest, error) {
 
 // explain looks whether an event finds the keys whose change a check's hash has shown.
 func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
-	if _, err := p.recollect(l); err != nil {
+	f, err := p.recollect(l)
+	if err != nil {
 		return err
 	}
 	l.values.Take(e, func(key string, left, found uint64) {
+		last, failed := f.Recall(key, l.At)
+		if err = cmp.Or(err, failed); last.At.Replica == l.At.Replica && last.At.Pos > l.LastCheck {
+			l.Skew += found - left // it is newer than any check
+			return
+		}
 		l.Residue -= found - left
-		if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == found-left }); i >= 0 {
+		if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == found-left || h.Change-h.Found == found-left }); i >= 0 {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)

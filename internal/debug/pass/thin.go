@@ -74,10 +74,18 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	if !p.pickCut(strands) {
 		return nil
 	}
+	// A record that was cleared may have had nobody to be compared with.
+	for _, s := range strands {
+		for i, step := range s.steps[:s.last+1] {
+			if e := s.events[i]; e != nil && (p.Judge.Cleared == nil || !p.Judge.Cleared(step.At)) {
+				e.uncleared = true
+			}
+		}
+	}
 	var unverified []*judge.Step
 	for _, s := range strands {
 		for i, step := range s.steps[:s.last+1] {
-			if e := s.events[i]; e != nil && e.cut && step.Kind == judge.Applied && !settled(step) && !step.Sound && !step.Wrong && !p.cleared(step) {
+			if e := s.events[i]; e != nil && e.cut && step.Kind == judge.Applied && !settled(step) && !step.Sound && !step.Wrong && e.uncleared {
 				unverified = append(unverified, step)
 			}
 		}
@@ -94,10 +102,6 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 		err = p.cutOut(p.lanes[i], strands[i], key, ends[i])
 	}
 	return err
-}
-
-func (p *Pass) cleared(step *judge.Step) bool {
-	return p.Judge.Cleared != nil && p.Judge.Cleared(step.At)
 }
 
 func settled(step *judge.Step) bool { return step.Thinned != nil && step.Thinned.Settled }
@@ -147,7 +151,7 @@ func (p *Pass) spare(strands []strand) (faultless bool) {
 			if e != nil && e.cut {
 				inputs := [2]uint64{mix(uint64(e.dot.Origin), e.dot.Seq), use.Before}
 				other, known := outcomes[inputs]
-				odd, outcomes[inputs] = odd || known && other != use.After || !step.Sound && !p.cleared(step), use.After
+				odd, outcomes[inputs] = odd || known && other != use.After || !step.Sound && e.uncleared, use.After
 			}
 			if faultless = faultless && !odd; e != nil {
 				e.spared = e.spared || odd || previous == nil
