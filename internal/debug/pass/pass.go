@@ -113,6 +113,9 @@ func (p *Pass) Bind(f *lineage.Forest) error {
 	if limit := p.Judge.Limit; limit != nil && (p.beyond(limit) || !limit.Contains(p.retired)) {
 		return ErrUnfit
 	}
+	for i := 0; i < min(len(p.lanes), idleLanes) && !p.Growing; i++ {
+		p.lanes[i].life.Log.Expect(p.lanes[i].At.Pos+1, p.lanes[i].life.Stop)
+	}
 	return nil
 }
 

@@ -132,6 +132,13 @@ func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 	return entries, nil
 }
 
+// Expect starts reading all of a range that is about to be scanned, if it is short. A cursor would take several round trips.
+func (l *Log) Expect(from, to history.Pos) {
+	if to-from < 2*longRead {
+		l.readAhead(from, to, blockRead)
+	}
+}
+
 // readAhead ends its reads where blocks do, so that scans which share logs share reads, and no block is decoded twice.
 func (l *Log) readAhead(from, to, step history.Pos) {
 	for from <= to {

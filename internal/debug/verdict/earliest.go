@@ -154,21 +154,34 @@ func (f *findings) before(in history.Place, pos history.Pos) (bool, error) {
 		return pos < first, err
 	case life == nil:
 		return true, nil
+	case pos <= life.Stop && f.past[life] != 0 && pos >= f.past[life]:
+		return false, nil
 	default:
 		// On another replica it does if an event from before the range follows it, or it is the last such.
-		at, err := l.ProgressAt(pos)
+		last, err := life.Reached()
 		if err != nil {
 			return false, err
 		}
-		last, err := life.Reached()
-		if err != nil || !at.Cut.Contains(last.Cut.Intersect(x.since)) {
+		// Counting settles it for most, which would otherwise each take a read.
+		older := last.Cut.Intersect(x.since)
+		if pos <= life.End && life.Size+uint64(pos-life.Base) < older.Size() {
+			return true, nil
+		}
+		at, err := l.ProgressAt(pos)
+		if err != nil || !at.Cut.Contains(older) {
 			return err == nil, err
 		}
 		if pos == 0 {
 			return true, nil
 		}
 		earlier, err := l.ProgressAt(pos - 1)
-		return err == nil && !earlier.Cut.Contains(at.Cut.Intersect(x.since)), err
+		if err != nil || !earlier.Cut.Contains(at.Cut.Intersect(x.since)) {
+			return err == nil, err
+		}
+		if pos <= life.Stop {
+			f.past[life] = pos
+		}
+		return false, nil
 	}
 }
 

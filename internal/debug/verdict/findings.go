@@ -20,6 +20,7 @@ type findings struct {
 	inUse      []*end
 	blindRoots []history.Place
 	endsOf     map[*lineage.Life][]*end
+	past       map[*lineage.Life]history.Pos // a position that is known not to lie before --since
 	below      map[*lineage.Life]owners
 }
 
@@ -70,7 +71,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			return nil, err
 		}
 	}
-	f := &findings{inquiry: in, blindRoots: tally.Blind, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
+	f := &findings{inquiry: in, blindRoots: tally.Blind, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}, past: map[*lineage.Life]history.Pos{}}
 	for _, e := range in.extent.ends {
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)
