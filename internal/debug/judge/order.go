@@ -101,6 +101,9 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	moved := func(by int) []*event { return slices.Insert(slices.Delete(slices.Clone(from), at, at+1), at-by, a[n]) }
 	at -= sort.Search(at-n, func(by int) bool { return reaches(moved(by)) })
 	x, y, state := a[n], from[at], run(start, from[:at]...)
+	if c.Origins.ID(x.dot).Compare(c.Origins.ID(y.dot)) > 0 { // the search may come upon them either way round
+		x, y = y, x
+	}
 	keys := s.keys
 	if len(keys) > widest {
 		keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return !slices.Contains(x.keys, k) && !slices.Contains(y.keys, k) })
