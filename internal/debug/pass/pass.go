@@ -21,6 +21,7 @@ package pass
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -100,8 +101,15 @@ type Pass struct {
 	waiting []*lineage.Life // roots that no lane has come near, in order of size
 	horizon []*history.Cut  // what each of those and all after it began with
 	kept    []*State
-	unkept  int   // steps since the last was kept
-	wrongAt int64 // records read at the last wrong guess; none is kept short of that, or it might hold the guess
+	// foreknown has the tying events that were hinted at before the first record. To go back helps with those no more.
+	foreknown map[history.Dot]bool
+	unkept    int   // steps since the last was kept
+	wrongAt   int64 // records read at the last wrong guess; none is kept short of that, or it might hold the guess
+}
+
+// Restart puts the pass before any record.
+func (p *Pass) Restart() {
+	p.State, p.foreknown = NewState(p.Judge.Origins), maps.Clone(p.Hints.Tying)
 }
 
 // Bind has the pass go on in a forest whose lives have been told what is needed.

@@ -146,7 +146,7 @@ func (f *findings) checkCompared() error {
 		once, twice = once.Union(cut), twice.Union(once.Intersect(cut))
 	}
 	for _, replica := range x.replicas {
-		if cut := cuts[replica]; cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 && !cut.Contains(once) {
+		if cut := cuts[replica]; cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 {
 			return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("replica %q shares no event with another, so it was never compared", replica)}
 		}
 	}

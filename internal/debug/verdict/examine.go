@@ -87,7 +87,7 @@ func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Sna
 	}
 	for back, hints := uint64(1), 0; ; back *= 2 {
 		if from == nil {
-			p.State = pass.NewState(in.origins)
+			p.Restart()
 		}
 		if from == nil || from.Reach < in.trust {
 			if err = p.Bind(in.extent.Forest); err == nil {

@@ -107,7 +107,8 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 	if swept, err = s.visit(r); overtaken(err) || errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) {
 		// What waited for a match has expired, or what the book names is lost.
 		r.book.Discard()
-		r.Pass, r.logs = r.newPass(), nil
+		r.Pass, r.logs, r.dirty = r.newPass(), nil, true
+		r.Restart() // or the visit would load the same book again
 		swept, err = s.visit(r)
 	}
 	if r.extent = nil; err == nil || errors.Is(err, errUnopened) && r.Pass != nil {
