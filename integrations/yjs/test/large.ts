@@ -15,7 +15,7 @@ for (const bytes of [100_000, 1_000_000]) {
       const planted = typeLargeDocument(recorder, room, { bytes, edits: Number(edits), lag, fault });
       await recorder.close();
       const began = performance.now();
-      const run = spawnSync(program, ["bisect", room, "--cluster", cluster, "--json", "--reducer-cmd", reducer], { encoding: "utf8" });
+      const run = spawnSync(program, ["bisect", room, "--cluster", cluster, "--json", "--reducer-cmd", reducer], { encoding: "utf8", maxBuffer: Infinity });
       const seconds = ((performance.now() - began) / 1000).toFixed(1);
       const { outcome, culprit, replayed } = JSON.parse(run.stdout || "{}") as { outcome: string; culprit?: Record<string, string>; replayed: number };
       console.log(room, `${bytes} bytes, lag ${lag}, ${fault}`, ...planted, `→ ${seconds} s, ${replayed} replayed:`, outcome, culprit?.kind ?? "", culprit?.id ?? "", culprit?.with ?? "", run.stderr);
