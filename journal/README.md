@@ -30,6 +30,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [From a page to its event](pages.md) | How are two hashes found, and how is a week of pages judged? |
 | [Reducers as commands](reducer-commands.md) | What if the command doesn't flush, or answers twice? |
 | [Yjs](yjs.md) | How is a document with no content hash hashed after every event, and what of changes that no event holds? |
+| [Keeping a whole state loaded](whole-states.md) | How does a replay branch without copying the document? |
 
 | Capture | The question |
 | --- | --- |
