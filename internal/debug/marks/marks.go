@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,6 +67,9 @@ type Book struct {
 	src     source.Source
 	pending []source.Mark
 	lagging bool // the last state was too large to take, so the last snapshot stands for it
+
+	expected Ref // what fetch gives
+	fetch    func() (source.Mark, error)
 }
 
 // Anchor ties the book to a log's contents, as far as any lane may have read it.
@@ -210,13 +214,30 @@ func (b *Book) Due(state *pass.State) bool {
 
 // Before returns the last snapshot whose number is at most some, or nil.
 func (b *Book) Before(ctx context.Context, number uint64) (*Snapshot, error) {
+	ref, shelved := b.before(number)
+	if !shelved {
+		return nil, nil
+	}
+	snapshot := new(Snapshot)
+	return snapshot, b.get(ctx, ref, snapshot, false)
+}
+
+func (b *Book) before(number uint64) (Ref, bool) {
 	for _, run := range slices.Backward(b.Shelf) {
 		if run.From <= number {
-			snapshot := new(Snapshot)
-			return snapshot, b.get(ctx, Ref{snapshotKey(min(number, run.To)), run.Version}, snapshot, false)
+			return Ref{snapshotKey(min(number, run.To)), run.Version}, true
 		}
 	}
-	return nil, nil
+	return Ref{}, false
+}
+
+// Expect starts to fetch what Before is about to be asked for.
+func (b *Book) Expect(ctx context.Context, number uint64) {
+	if ref, shelved := b.before(number); shelved && ref != b.expected {
+		src, room := b.src, b.room
+		b.expected, b.fetch = ref, sync.OnceValues(func() (source.Mark, error) { return src.Mark(ctx, room, ref.Key, ref.Version) })
+		go b.fetch() //nolint:errcheck // Before reports it
+	}
 }
 
 // Rewind goes back to a snapshot, or with nil to the room's beginning.
@@ -306,7 +327,11 @@ func (b *Book) Save(ctx context.Context, w source.MarkWriter) error {
 }
 
 func (b *Book) get(ctx context.Context, ref Ref, into any, exact bool) error {
-	mark, err := b.src.Mark(ctx, b.room, ref.Key, ref.Version)
+	fetch := func() (source.Mark, error) { return b.src.Mark(ctx, b.room, ref.Key, ref.Version) }
+	if ref == b.expected {
+		fetch = b.fetch
+	}
+	mark, err := fetch()
 	if i := slices.IndexFunc(b.pending, func(m source.Mark) bool { return m.Key == ref.Key }); i >= 0 {
 		mark, err = b.pending[i], nil
 	}

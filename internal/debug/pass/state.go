@@ -240,9 +240,13 @@ func (s *State) Store() *Stored {
 	return stored
 }
 
-// Stirred reports whether the state holds any incident.
-func (stored *Stored) Stirred() bool {
-	return len(stored.Closed) > 0 || slices.ContainsFunc(stored.Pairs, func(pair *pairing) bool { return len(pair.Incidents) > 0 })
+// Incidents lists the closed incidents, and then the open ones.
+func (stored *Stored) Incidents() []*judge.Incident {
+	incidents := slices.Clip(stored.Closed)
+	for _, pair := range stored.Pairs {
+		incidents = append(incidents, pair.Incidents...)
+	}
+	return incidents
 }
 
 // Load is the inverse of Store, and shares memory with the stored form.

@@ -49,6 +49,17 @@ func (r *Room) Approach(pos history.Pos) {
 	}
 }
 
+// Approach starts to fetch this log's cut at a position, and the records near it.
+func (l *Log) Approach(pos history.Pos) {
+	l.approach(pos-min(pos, 1), pos)
+	l.ReadAround(pos, pos)
+}
+
+// ReadAround starts to read a short range, and as much on either side as the other logs may be off by.
+func (l *Log) ReadAround(from, to history.Pos) {
+	l.readAhead((from-min(from, nearby))/blockRead*blockRead+1, (to+nearby+blockRead-1)/blockRead*blockRead, blockRead)
+}
+
 // approach starts to fetch what ProgressAt takes at any of a few positions.
 func (l *Log) approach(from, to history.Pos) {
 	if from, to = max(from, l.Expired), min(to, l.End); from > to {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -151,10 +152,18 @@ func (f *findings) place(found *finding, c *Culprit) {
 		return
 	}
 	// No split names the others' records of a duplicate's event.
-	for _, e := range f.inUse[:min(len(f.inUse), 8)] {
-		if pos, has, err := e.life.Locate(found.ID, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
-			note(found.ID, e.life.Place(pos))
-		}
+	var located [sideBySide]history.Place
+	var searches sync.WaitGroup
+	for i, e := range f.inUse[:min(len(f.inUse), sideBySide)] {
+		searches.Go(func() {
+			if pos, has, err := e.life.Locate(found.ID, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
+				located[i] = e.life.Place(pos)
+			}
+		})
+	}
+	searches.Wait()
+	for _, at := range located {
+		note(found.ID, at)
 	}
 }
 

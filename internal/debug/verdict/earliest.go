@@ -254,11 +254,6 @@ func (f *findings) earliest(candidates []*finding) (*finding, error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	for i, found := range candidates {
-		if i < 1<<10 && len(candidates) > 1 && (i == 0 || found.Shown().Replica != candidates[i-1].Shown().Replica) && len(f.extent.logs) <= 8 {
-			f.extent.Room.Approach(found.Shown().Pos)
-		}
-	}
 	chosen, rest := candidates[0], slices.Clone(candidates[1:])
 	for len(rest) > 0 {
 		before, err := f.ancestry(chosen)

@@ -69,6 +69,10 @@ func (in *inquiry) lastSnapshot() uint64 {
 	if x.until != nil {
 		events = min(events, x.until.Size())
 	}
+	return in.snapshotBefore(events)
+}
+
+func (in *inquiry) snapshotBefore(events uint64) uint64 {
 	return (events - min(events, in.book.Stride/32)) / in.book.Stride
 }
 

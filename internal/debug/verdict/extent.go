@@ -18,6 +18,9 @@ import (
 // cacheBytes bounds the records that a query keeps. It goes over most of them once.
 const cacheBytes = 192 << 20
 
+// sideBySide is the most logs that are read together. More are not side by side, but one after another.
+const sideBySide = 8
+
 // extent is a query's range as it falls on each lineage, and what is missing from it.
 type extent struct {
 	*lineage.Forest
@@ -74,10 +77,10 @@ func (in *inquiry) measure(head source.Head) (err error) {
 			return err
 		}
 	}
-	if len(together) <= 8 { // more are not side by side, but one after another
+	if len(together) <= sideBySide {
 		room.ReadTogether(together)
 	}
-	in.foresee(room)
+	in.foresee(room, together)
 	if gaps := countGaps(x.logs); in.sweeps && gaps > sweptGaps {
 		return fmt.Errorf("its logs have %d gaps, and a room is swept only up to %d", gaps, sweptGaps)
 	} else if !in.sweeps && gaps > leadGaps && in.Since.IsZero() && in.Until.IsZero() && len(in.States) == 0 {
@@ -101,15 +104,6 @@ func countGaps(logs []*log) (gaps int) {
 		gaps += len(l.Missing)
 	}
 	return gaps
-}
-
-// foresee starts the reads at the range's ends, so that they don't wait for each other.
-func (in *inquiry) foresee(room *timeline.Room) {
-	for _, bound := range []Bound{in.Since, in.Until} {
-		if bound.Replica != "" {
-			room.Approach(bound.Pos)
-		}
-	}
 }
 
 // grow builds the forest with the book's help, or drops the book if the logs aren't those that it read.

@@ -256,7 +256,7 @@ func (in *inquiry) judgeFresh(replicas []string) error {
 // promising reports whether the book holds any incident.
 func (in *inquiry) promising() bool {
 	head := in.book.Head
-	return head != nil && (len(head.Pages) > 0 || head.State.Stirred())
+	return head != nil && (len(head.Pages) > 0 || len(head.State.Incidents()) > 0)
 }
 
 // judge gives the verdict on the measured range, without the marks if they fail it.

@@ -1,0 +1,133 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// A query's time is the round trips that it makes one after another. So it first guesses, from
+// the book alone, where it will read, and fetches all that at once. It only fills caches, and
+// takes one log's positions for all the others'. A wrong guess costs bytes and nothing else.
+
+const (
+	// foreseenSplits is how many of the book's splits are worth looking through for a guess.
+	foreseenSplits = 1 << 12
+	// waitingReach is how far back a busy key's last match usually lies, at most.
+	waitingReach = 1024
+)
+
+// foresee starts the reads at the range's ends, and at the splits that are likely to be named.
+func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
+	if in.sweeps || len(logs) == 0 {
+		return
+	}
+	head := in.book.Head
+	if head != nil && len(head.State.Lanes) > 0 {
+		if cut, err := history.ReadCut(in.origins, head.State.Lanes[0].Cut); err == nil {
+			room.NoteSpacing(&history.Progress{Cut: cut})
+		}
+	}
+	if l, err := room.Log(in.Since.Replica); err == nil {
+		l.Approach(in.Since.Pos)
+	}
+	if in.Until.Replica != "" {
+		room.Approach(in.Until.Pos)
+	}
+	if head == nil || len(in.States) > 0 || len(logs) > sideBySide {
+		return
+	}
+	since, until := in.Since.Pos, history.Pos(history.MaxPos)
+	if in.Until.Replica != "" {
+		until = in.Until.Pos
+		in.foreseeTail(room, in.Until.Replica, until)
+	}
+	for _, l := range logs {
+		// A log's end says which of a range's events it ever gets, or else who is behind.
+		if in.Until.Time.IsZero() && l.Replica != in.Until.Replica {
+			l.Approach(l.End)
+		}
+		// The steps that wait in the book lie just before its end.
+		if swept := in.book.Anchors[l.Replica].Pos; in.Until.IsZero() && l.End-min(swept, l.End) <= history.Pos(in.book.Stride) {
+			l.ReadAround(swept-min(swept, waitingReach), l.End)
+		}
+	}
+	times := []Bound{{Time: in.Since.Time}, {Time: in.Until.Time}}
+	for _, l := range logs {
+		go l.Extent(times[0], Bound{}) //nolint:errcheck // the query asks again
+		go l.Extent(Bound{}, times[1]) //nolint:errcheck // the same
+	}
+	from, to, err := logs[0].Extent(times[0], times[1])
+	if err != nil {
+		return
+	}
+	if since = max(since, from); !times[1].IsZero() {
+		until = to
+		room.Approach(until)
+		in.foreseeTail(room, logs[0].Replica, until)
+	}
+	foreseeSplits(logs, head.State.Incidents(), since, until)
+}
+
+// foreseeTail fetches the last snapshot before a position, and the records from there on.
+func (in *inquiry) foreseeTail(room *timeline.Room, replica string, pos history.Pos) {
+	l, err := room.Log(replica)
+	if err != nil || pos >= in.book.Anchors[replica].Pos {
+		return
+	}
+	events := uint64(pos)
+	for _, link := range in.book.Links {
+		if link.Begins.Replica == replica && link.Begins.Pos <= pos {
+			events = link.Size + uint64(pos-link.Begins.Pos)
+		}
+	}
+	number := in.snapshotBefore(events)
+	in.book.Expect(in.ctx, number)
+	l.ReadAround(pos-min(pos, history.Pos(events-number*in.book.Stride)), pos)
+}
+
+// foreseeSplits approaches the splits from which earliest would start: each log's first in a
+// range, and unless the very first of those lasts, each log's first that does.
+func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) {
+	absent := func(at history.Place) bool {
+		return at.Replica != "" && !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Replica == at.Replica })
+	}
+	firsts, lasting := map[string]history.Pos{}, map[string]history.Pos{}
+	note := func(into map[string]history.Pos, at history.Place) {
+		if known, ok := into[at.Replica]; !ok || at.Pos < known {
+			into[at.Replica] = at.Pos
+		}
+	}
+	earliest, earliestLasting, seen := history.Pos(history.MaxPos), history.Pos(history.MaxPos), 0
+	for _, incident := range incidents {
+		if seen += len(incident.Splits); seen > foreseenSplits {
+			return
+		}
+		for _, split := range incident.Splits {
+			at := split.Shown()
+			if at.Pos < since || at.Pos > until || slices.ContainsFunc(split.At[:], absent) || slices.ContainsFunc(incident.Sides[:], absent) {
+				continue
+			}
+			note(firsts, at)
+			if earliest = min(earliest, at.Pos); !incident.Healed() || incident.By[0].Pos > until {
+				note(lasting, at)
+				earliestLasting = min(earliestLasting, at.Pos)
+			}
+		}
+	}
+	if earliestLasting == earliest {
+		clear(lasting)
+	}
+	for _, places := range []map[string]history.Pos{firsts, lasting} {
+		// The search moves only to earlier splits, and starts from the first log by name.
+		bound := history.Pos(history.MaxPos)
+		for _, l := range logs {
+			if pos, ok := places[l.Replica]; ok && pos < bound {
+				bound = pos
+				l.Approach(pos)
+			}
+		}
+	}
+}
