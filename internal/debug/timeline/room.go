@@ -34,7 +34,8 @@ type Room struct {
 
 	ctx     context.Context
 	src     source.Source
-	spacing atomic.Uint64 // of checkpoints, if known
+	spacing atomic.Uint64              // of checkpoints, if known
+	skips   wait.Memo[string, []named] // by segment and keys
 
 	mu       sync.Mutex
 	together []*Log
@@ -50,7 +51,6 @@ type Log struct {
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu
 	seeks       wait.Memo[time.Time, history.Pos]
-	skips       wait.Memo[string, []source.Range] // by segment and keys
 }
 
 // Entry is a record with its ids numbered.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +30,7 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 			var parts []source.Range
 			var err error
 			if keys, floor := sought(); begun && stored && len(keys) <= skipKeys && to > max(floor, from) {
-				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers)))
+				floor = max(floor, from, to-min(to, skipSegment*history.Pos(workers-1)+(to-1)%skipSegment+1))
 				parts, err = l.naming(blocks, slices.Sorted(slices.Values(keys)), floor+1, to)
 				to, step, workers = floor, firstRead*4, min(2*workers, skipWorkers)
 			} else {
@@ -53,14 +54,21 @@ func (l *Log) BackwardFor(from, to history.Pos, sought func() (keys []string, fl
 
 // naming lists, in order, the parts of a range outside which no record names one of the keys.
 func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (parts []source.Range, err error) {
-	found := make([][]source.Range, (to-from)/skipSegment+1)
+	first := (from - 1) / skipSegment
+	found := make([][]source.Range, (to-1)/skipSegment-first+1)
 	var group errgroup.Group
 	for i := range found {
-		first := from + history.Pos(i)*skipSegment
-		segment := source.Range{Replica: l.Replica, From: first, To: min(first+skipSegment-1, to)}
+		before := (first + history.Pos(i)) * skipSegment
+		segment := source.Range{Replica: l.Replica, From: max(before+1, from), To: min(before+skipSegment, to)}
 		group.Go(func() (err error) {
-			search := fmt.Sprintf("%d %d %q", segment.From, segment.To, keys) // every pair that the log is in makes the same
-			found[i], err = l.skips.Get(search, func() ([]source.Range, error) { return l.namingIn(blocks, keys, segment) })
+			// A key that is sought on one log soon is on the others, and a block holds them all.
+			search := func() ([]named, error) { return l.namingIn(blocks, keys, segment) }
+			extents, err := l.Room.skips.Get(fmt.Sprintf("%d %d %q", segment.From, segment.To, keys), search)
+			var next history.Pos
+			if found[i], next = partsOf(extents, segment); err != nil || next <= segment.To {
+				extents, err = search()
+				found[i], _ = partsOf(extents, segment)
+			}
 			return err
 		})
 	}
@@ -77,13 +85,33 @@ func (l *Log) naming(blocks block.Source, keys []string, from, to history.Pos) (
 	return parts, err
 }
 
-func (l *Log) namingIn(blocks block.Source, keys []string, r source.Range) (parts []source.Range, err error) {
+// named is some records of a block, and whether that may name a key.
+type named struct {
+	source.Range
+	names bool
+}
+
+// partsOf returns the parts of a range that may name a key, and the first position of which some extents say nothing.
+func partsOf(extents []named, r source.Range) (parts []source.Range, next history.Pos) {
+	next = r.From
+	for _, e := range extents {
+		if e.Replica != r.Replica || e.From > min(next, r.To) || e.To < r.From {
+			continue
+		}
+		if next = max(next, e.To+1); e.names {
+			parts = append(parts, source.Range{From: max(e.From, r.From), To: min(e.To, r.To)})
+		}
+	}
+	return parts, next
+}
+
+// namingIn returns every extent of the blocks that hold a range, in order of position.
+func (l *Log) namingIn(blocks block.Source, keys []string, r source.Range) (extents []named, err error) {
 	for r.From <= r.To {
 		encoded, err := blocks.Blocks(l.Room.ctx, l.Room.Name, r)
 		if err != nil {
 			return nil, err
 		}
-		var extents []block.Extent
 		for _, raw := range encoded {
 			b, err := block.Open(raw)
 			if err != nil {
@@ -91,24 +119,15 @@ func (l *Log) namingIn(blocks block.Source, keys []string, r source.Range) (part
 			}
 			names := b.MayName(keys)
 			for _, e := range b.Extents {
-				if e.Replica != l.Replica || e.First > r.To || e.Last < r.From {
-					continue
-				}
-				if extents = append(extents, e); names {
-					parts = append(parts, source.Range{From: max(e.First, r.From), To: min(e.Last, r.To)})
-				}
+				extents = append(extents, named{source.Range{Replica: strings.Clone(e.Replica), From: e.First, To: e.Last}, names})
 			}
 		}
-		slices.SortFunc(extents, func(x, y block.Extent) int { return int(x.First) - int(y.First) })
-		from := r.From
-		for _, e := range extents {
-			if e.First <= r.From {
-				r.From = max(r.From, e.Last+1)
-			}
-		}
-		if r.From == from {
+		slices.SortFunc(extents, func(x, y named) int { return cmp.Compare(x.From, y.From) })
+		_, next := partsOf(extents, r)
+		if next == r.From {
 			return nil, l.lost(r.From, r.To)
 		}
+		r.From = next
 	}
-	return parts, nil
+	return extents, nil
 }
