@@ -69,6 +69,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The generator](generator.md) | How is the truth known for 400 million events? |
 | [The oracle](oracle.md) | What did 100,000 rooms catch in the first core? |
 | [Judging by real states](real-states.md) | What checks the definition itself, and what checked that? |
+| [Skips, ranges and ranking](skips-and-ranking.md) | Why did rooms with nothing lost still get wrong answers? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |

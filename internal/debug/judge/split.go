@@ -422,10 +422,10 @@ func (c *comparison) apart(e *event, inputs []value) []string {
 func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 	other := 1 - side
 	changed := differing(e.keys, e.inputs[other], e.outputs(other))
-	// It is tried on what the lineage held when it went on without it, which a later match may have moved past.
+	// It is tried on what the lineage held when it went on without it, which a later match or a thinning may have moved past.
 	inputs, keys := slices.Clone(e.inputs[side]), changed
 	for i, k := range e.keys {
-		if at := e.steps[side].At; at != c.sides[side].Root.At && (inputs[i].step == nil || inputs[i].step.N >= e.steps[side].N) {
+		if at := e.steps[side].At; at != c.sides[side].Root.At && (inputs[i].step == nil || inputs[i].step.Thinned != nil || inputs[i].step.N >= e.steps[side].N) {
 			if left := (value{Value: c.recall(k.name, at)}); left.Known && !left.equals(inputs[i]) {
 				inputs[i] = left
 			}

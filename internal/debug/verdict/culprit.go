@@ -212,7 +212,8 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 	}
 	var shown []*judge.Split // one for each key
 	for _, s := range found.sightings {
-		if c.Between[0] = max(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !slices.ContainsFunc(shown, func(o *judge.Split) bool { return o.Keys[0] == s.Keys[0] }) {
+		// One check can show many keys to have changed, each at any time since its last use.
+		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !slices.ContainsFunc(shown, func(o *judge.Split) bool { return o.Keys[0] == s.Keys[0] }) {
 			shown = append(shown, s.Split)
 		}
 	}

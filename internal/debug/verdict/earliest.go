@@ -281,7 +281,8 @@ func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (boo
 	if found.ID.Seq != 0 {
 		same := func(id history.ID) bool { return id.Seq != 0 && (id == chosen.ID || id == chosen.With) }
 		if (same(found.ID) || same(found.With)) && found.Kind != chosen.Kind {
-			return found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift, nil
+			// A drift ranks just before the event that showed it.
+			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
 		}
 		return before.Has(f.origins.Dot(found.ID)) || found.With.Seq != 0 && before.Has(f.origins.Dot(found.With)), nil
 	}

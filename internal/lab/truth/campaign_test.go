@@ -441,12 +441,14 @@ func TestPinnedSeeds(t *testing.T) {
 		"a_snapshot_that_is_spoiled_on_the_way": {2164},
 		"all_wrong_alike_then_a_split":          {1087},
 		"a_merge_bug_on_a_board":                {3572, 20016},
-		"a_run_of_skipped_events":               {100, 249, 1072, 30038},
+		"a_run_of_skipped_events":               {100, 249, 1072, 30038, 43193},
 		"bad_restore":                           {41049},
 		"healthy_in_any_order_at_all":           {110, 148, 177, 187, 209, 245},
 		"merge_bug_here_and_there":              {2102, 2254, 20006},
 		"state_that_only_own_hashes_cover":      {1064, 2175, 20008},
 		"very_hot_key_ragged":                   {3337, 42006},
+		"one_bug_many_times":                    {43066},
+		"three_faults_on_one_key":               {43122},
 		"two_builds":                            {256, 1010, 20012, 40164},
 	} {
 		for _, seed := range seeds {
