@@ -44,6 +44,7 @@ type claim struct {
 	Own      bool `json:",omitzero"` // a drift in the product's own hash
 	Unstated bool `json:",omitzero"` // From has only keys
 	Recorded bool `json:",omitzero"` // the reducer is not to be asked
+	Restored bool `json:",omitzero"` // a side of an order split may hold an event in a restore, as in version 1
 }
 
 type witness struct {
@@ -315,6 +316,13 @@ func (k *checker) content() ([]Value, error) {
 }
 
 func (k *checker) order() ([]Value, error) {
+	for _, pair := range []*[2]*timeline.Entry{&k.at, &k.with} {
+		for side, e := range pair {
+			if k.Restored && e != nil && e.Kind == history.Restore {
+				pair[side] = pair[1-side]
+			}
+		}
+	}
 	if err := cmp.Or(is(k.ID, k.at[:]...), is(k.With, k.with[:]...)); err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func readProof(c *Culprit) (*claim, error) {
 	if c.Kind == Order || c.Kind == Content {
 		f.Side = 1
 	}
-	k = claim{Version: proofVersion, Kind: c.Kind, ID: f.ID, With: f.With, From: f.Witness}
+	k = claim{Version: proofVersion, Kind: c.Kind, ID: f.ID, With: f.With, From: f.Witness, Restored: c.Kind == Order}
 	for i, side := range []int{1 - f.Side, f.Side} {
 		k.At[i], k.WithAt[i] = history.Place{Replica: old.Replicas[side], Pos: f.At[side]}, history.Place{Replica: old.Replicas[side], Pos: f.WithAt[side]}
 	}
@@ -45,8 +45,12 @@ func readProof(c *Culprit) (*claim, error) {
 	case Skipped:
 		k.At[1].Pos = 0
 	case Drift:
-		if k.At[0] = (history.Place{}); len(k.From) == 0 && c.Cause == "" && len(f.Keys) == 1 {
-			k.From, k.Left, k.Unstated = []witness{{Key: f.Keys[0]}}, []history.Place{earlier}, true
+		if k.At[0] = (history.Place{}); c.Cause == "" && len(f.Keys) == 1 {
+			// The witness, if there is one, is the value that was left and then the one that was found.
+			k.From, k.Left, k.Unstated = []witness{{Key: f.Keys[0]}}, []history.Place{earlier}, len(f.Witness) == 0
+			if !k.Unstated {
+				k.From, k.Left = f.Witness[:1], nil
+			}
 		}
 	}
 	c.Witnessed = true
