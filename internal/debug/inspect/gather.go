@@ -17,17 +17,19 @@ import (
 // so it can stop as soon as those that it has add up to it.
 type gatherer struct {
 	point    *Point
+	life     *timeline.Life  // the point's, and then those that its snapshot came from
 	wanted   map[string]bool // nil for all keys
 	values   map[string][]byte
 	sum      history.StateHash
 	next     history.Pos // the newest position still to read
 	stride   history.Pos
-	whole    *timeline.Entry // the last event, where the reducer can't be split by key
-	complete bool            // a wanted key that is not in values is absent
+	followed map[history.Place]bool // so that restores which name each other can't hold it up
+	whole    *timeline.Entry        // the last event, where the reducer can't be split by key
+	complete bool                   // a wanted key that is not in values is absent
 }
 
 func newGatherer(p *Point, keys []string) *gatherer {
-	g := &gatherer{point: p, values: map[string][]byte{}, next: p.Pos, stride: 256}
+	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, followed: map[history.Place]bool{}, next: p.Pos, stride: 256}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -54,7 +56,7 @@ func (g *gatherer) unsure(key string) bool {
 }
 
 func (g *gatherer) judge() {
-	life := g.point.life
+	life := g.life
 	g.complete = g.complete || g.next == 0 && life.Start == timeline.Born ||
 		g.wanted != nil && len(g.values) == len(g.wanted) ||
 		g.wanted == nil && g.point.Sure && g.sum == g.point.Hash
@@ -62,7 +64,7 @@ func (g *gatherer) judge() {
 
 // first is the oldest position that can tell anything about the state.
 func (g *gatherer) first() history.Pos {
-	life := g.point.life
+	life := g.life
 	if life.Start == timeline.Restored {
 		return life.Base
 	}
@@ -76,7 +78,7 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		return nil
 	}
 	from := g.next + 1 - min(g.stride, g.next+1-g.first())
-	entries, err := g.point.life.Log.Range(from, g.next)
+	entries, err := g.life.Log.Range(from, g.next)
 	if err != nil {
 		return err
 	}
@@ -93,10 +95,26 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 	}
 	g.next, g.stride = from-1, nextStride(g.stride, entries)
 	g.judge()
-	if progress != nil {
+	if progress != nil && g.life == g.point.life {
 		progress(int64(g.point.Pos-g.next), int64(g.point.Pos+1-g.first()))
 	}
+	if !g.complete && g.next < g.first() && g.life.Start == timeline.Restored {
+		g.follow(entries[0])
+	}
 	return nil
+}
+
+// follow goes on at the record that a restore names as its source, if that held the same state.
+func (g *gatherer) follow(restore *timeline.Entry) {
+	from := restore.Extra.From
+	log, err := g.life.Log.Room.Log(from.Replica)
+	if err != nil || from.Pos == 0 || from.Pos > log.End || len(log.Lacks(from.Pos, from.Pos)) > 0 || g.followed[from] {
+		return
+	}
+	if held, err := log.ProgressAt(from.Pos); err == nil && held.State == restore.Extra.State {
+		lives := log.Lives(from.Pos)
+		g.life, g.next, g.followed[from] = lives[len(lives)-1], from.Pos, true
+	}
 }
 
 // nextStride lengthens the reads for as long as the records are small.
@@ -142,7 +160,7 @@ func (g *gatherer) shortfall() error {
 	if g.complete {
 		return nil
 	}
-	if life.Start == timeline.Restored {
+	if life = g.life; life.Start == timeline.Restored {
 		return fmt.Errorf("replica %q was restored at position %d from a snapshot that wasn't captured, so the keys that no event has touched since are unknown",
 			life.Log.Replica, life.Base)
 	}

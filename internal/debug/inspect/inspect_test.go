@@ -137,6 +137,22 @@ func TestStateSaysWhenKeysAreUnknown(t *testing.T) {
 	}
 }
 
+func TestStateFollowsARestoreToItsSource(t *testing.T) {
+	f := simulate(t, sim.Config{})
+	held := Must(f.logs()[0].ProgressAt(2000))
+	Check(f.src.Append("room", "moved", history.Record{Kind: history.Restore, Extra: &history.Extra{
+		Cut: held.Cut.Bytes(), State: held.State, From: history.Place{Replica: "a", Pos: 2000},
+	}}))
+	room := Must(Open(t.Context(), f.src, "room"))
+	stateAt := func(replica string, pos history.Pos) string {
+		point := Must(Match([]*timeline.Log{Must(room.Log(replica))}, timeline.Bound{Replica: replica, Pos: pos}, replayer()))[0]
+		return fmt.Sprint(Must(State(point, StateQuery{})))
+	}
+	if got, want := stateAt("moved", 1), stateAt("a", 2000); got != want || len(want) < 1000 {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 // lasting is a fault halfway through the room that no later event heals.
 func lasting(kind sim.Kind) sim.Fault {
 	if kind == sim.Order {

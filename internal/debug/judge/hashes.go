@@ -45,7 +45,7 @@ func (c *comparison) compareOwns() {
 
 // compareHidden names the changes that only one side's checks have shown, and that no key explains.
 func (c *comparison) compareHidden() {
-	if len(c.sides[0].Hidden)+len(c.sides[1].Hidden) == 0 || c.sight() == Gapped {
+	if len(c.sides[0].Hidden)+len(c.sides[1].Hidden) == 0 || c.sight() == Gapped || c.unmatched {
 		return
 	}
 	var hidden [2][]Hidden

@@ -119,7 +119,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			if c.counts(s, step) {
 				all.Seen[side], all.By[side] = step.N, step.At
 				for _, use := range step.Uses {
-					if k := c.keys[use.Key]; k != nil && s.last {
+					if k := c.keys[use.Key]; k != nil && s.last && !use.Unlisted {
 						k.counted[side] = step
 					}
 				}
@@ -174,8 +174,20 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		c.pair.damage(incident, nil)
 		return true
 	})
-	if len(spread) > 0 && len(earlier)+len(v.splits) == 0 && c.sight() != Gapped && !c.unmatched {
-		v.splits = append(v.splits, c.lastResort(s, v, spread))
+	var resort *Split
+	var unexplained []string
+	switch {
+	case len(spread) == 0 || c.sight() == Gapped || c.unmatched:
+	case len(earlier)+len(v.splits) == 0:
+		unexplained, spread = spread, nil
+	case len(v.shared) > 0 && !s.blind:
+		reached := c.reached(s, v.splits)
+		unexplained = slices.DeleteFunc(slices.Clone(spread), func(key string) bool { return reached[key] })
+		spread = slices.DeleteFunc(spread, func(key string) bool { return !reached[key] })
+	}
+	if len(unexplained) > 0 {
+		resort = c.lastResort(s, v, unexplained)
+		v.splits = append(v.splits, resort)
 	}
 	remaining := func(keys []string) []string {
 		keys = slices.DeleteFunc(slices.Concat(keys, spread), func(name string) bool {
@@ -187,7 +199,11 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	}
 	for _, incident := range earlier {
 		seen := seenOn(incident.Damage, *incident)
-		incident.Seen, incident.By = seen.Seen, seen.By
+		for side, n := range seen.Seen { // stretches on different keys come in any order
+			if n >= incident.Seen[side] {
+				incident.Seen[side], incident.By[side] = n, seen.By[side]
+			}
+		}
 		if c.pair.damage(incident, remaining(incident.Damage)); incident.Healed() {
 			c.healed = append(c.healed, incident)
 		}
@@ -198,8 +214,42 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)
 		}
-		c.open(split, remaining(split.Keys), seenOn(split.Keys, Incident{By: [2]history.Place{c.sides[0].At, c.sides[1].At}}))
+		damage := split.Keys
+		if split == resort {
+			damage = slices.Concat(damage, unexplained)
+		}
+		c.open(split, remaining(damage), seenOn(split.Keys, Incident{By: [2]history.Place{c.sides[0].At, c.sides[1].At}}))
 	}
+}
+
+// reached returns the keys to which a stretch's splits, and the differences that it began with, can have spread.
+func (c *comparison) reached(s *stretch, splits []*Split) map[string]bool {
+	reached := map[string]bool{}
+	for side, steps := range s.steps {
+		tainted, begins := map[string]bool{}, map[history.Place][]string{}
+		for _, k := range s.keys {
+			tainted[k.name] = len(c.pair.on(k.name)) > 0
+		}
+		for _, split := range splits {
+			for _, at := range []history.Place{split.At[side], split.WithAt[side]} {
+				begins[at] = append(begins[at], split.Keys...)
+			}
+			for _, key := range split.Keys {
+				tainted[key], reached[key] = tainted[key] || split.ID.Seq == 0, true
+			}
+		}
+		for _, step := range steps {
+			for _, key := range begins[step.At] {
+				tainted[key] = true
+			}
+			if e := c.byDot[step.Dot]; e != nil && slices.ContainsFunc(e.keys, func(k *key) bool { return tainted[k.name] }) {
+				for _, k := range e.keys {
+					tainted[k.name], reached[k.name] = true, true
+				}
+			}
+		}
+	}
+	return reached
 }
 
 // open adds a split to the incident that has the same damage, or to a new one.

@@ -173,7 +173,7 @@ func (c *comparison) judge(s *stretch) {
 	for _, splits := range []*[]*Split{&v.splits, &v.shared} {
 		*splits = slices.DeleteFunc(*splits, func(split *Split) bool { return split.Kind == Earlier && c.blind() })
 	}
-	if unequal && len(v.splits) == 0 && !s.blind && c.sight() != Gapped {
+	if unequal && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
 	}
 	if c.sight() != Gapped {
@@ -286,6 +286,10 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 // judgeUnlisted looks for an event that should have touched a key which has come to differ, though neither side's record of it lists that key.
 func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
 	unexplained := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !k.end[0].differs(k.end[1]) || len(c.pair.on(k.name)) > 0 })
+	if len(v.splits) > 0 && len(unexplained) > 0 {
+		reached := c.reached(s, v.splits)
+		unexplained = slices.DeleteFunc(unexplained, func(k *key) bool { return reached[k.name] })
+	}
 	for _, e := range s.events {
 		narrow := len(e.keys)
 		for _, k := range unexplained[:min(len(unexplained), widest)] {

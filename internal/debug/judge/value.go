@@ -59,9 +59,11 @@ func (s *Step) find(key string) (int, bool) {
 // the pass has forgotten the key, and two first uses that agree stand for it.
 func (c *comparison) begin(s *stretch, k *key) {
 	if k.begun {
-		for side, step := range k.first {
-			if now := k.now[side]; (!now.Known || now.assumed) && step != nil && s.has(side, step) { // a check may have listed it since
-				k.now[side] = value{Value: c.recall(k.name, step.At)}
+		for side, now := range k.now {
+			if (!now.Known || now.assumed) && !s.loses(k) { // a check may have listed it since
+				if recalled := c.before(side, k); recalled.Known {
+					k.now[side] = recalled
+				}
 			}
 		}
 		return
@@ -82,16 +84,24 @@ func (c *comparison) begin(s *stretch, k *key) {
 			k.now[side] = firsts[side]
 		case k.idle && firsts[0].Known != firsts[1].Known && (k.first[0] == nil || k.first[1] == nil):
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
-		case k.first[side] != nil:
-			k.now[side] = value{Value: c.recall(k.name, k.first[side].At)}
 		default:
-			if f := c.forest(); f != nil {
-				left, err := s.Unused(f, k.name)
-				k.now[side] = value{Value: left}
-				c.fail(err)
-			}
+			k.now[side] = c.before(side, k)
 		}
 	}
+}
+
+// before finds a key's value before any of a side's steps.
+func (c *comparison) before(side int, k *key) value {
+	if k.first[side] != nil {
+		return value{Value: c.recall(k.name, k.first[side].At)}
+	}
+	f := c.forest()
+	if f == nil {
+		return value{}
+	}
+	left, err := c.sides[side].Unused(f, k.name)
+	c.fail(err)
+	return value{Value: left}
 }
 
 // assume has a blind lineage that passes a key over, and so shows nothing of it, hold what the other does.

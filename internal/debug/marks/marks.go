@@ -123,7 +123,7 @@ func Load(ctx context.Context, src source.Source, room string, known *Book) (*Bo
 		return known, nil
 	}
 	book := New(src, room)
-	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Stride < 4 || book.Anchors == nil || book.Suspects == nil {
+	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Head.State == nil || book.Stride < 4 || book.Anchors == nil || book.Suspects == nil {
 		book = New(src, room)
 	}
 	book.Version = mark.Version

@@ -244,13 +244,18 @@ func (s *State) Store() *Stored {
 func (stored *Stored) Incidents() []*judge.Incident {
 	incidents := slices.Clip(stored.Closed)
 	for _, pair := range stored.Pairs {
-		incidents = append(incidents, pair.Incidents...)
+		if pair != nil {
+			incidents = append(incidents, pair.Incidents...)
+		}
 	}
 	return incidents
 }
 
 // Load is the inverse of Store, and shares memory with the stored form.
 func (stored *Stored) Load(origins *history.Origins) (*State, error) {
+	if stored == nil || slices.Contains(stored.Pairs, nil) || slices.ContainsFunc(stored.Lanes, func(l storedLane) bool { return l.Lineage == nil }) {
+		return nil, errors.New("a part of the state is missing")
+	}
 	s := NewState(origins)
 	var failed error
 	read := func(encoded []byte) *history.Cut {

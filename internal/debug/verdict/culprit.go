@@ -174,7 +174,7 @@ func (f *findings) compareOutcomes(found *finding, c *Culprit, claim *claim) err
 		grown = false
 		for _, other := range f.all {
 			for i := 0; i < len(other.sightings) && other.ID == found.ID; i++ {
-				if s := other.sightings[i]; (s.SameInputs || s.Split == found.Split) && places[s.At[0]] != places[s.At[1]] {
+				if s := other.sightings[i]; (s.SameInputs || s.Split == found.Split && c.Kind == Disputed) && places[s.At[0]] != places[s.At[1]] {
 					places[s.At[0]], places[s.At[1]], grown = true, true, true
 				}
 			}

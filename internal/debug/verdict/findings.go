@@ -28,6 +28,7 @@ type findings struct {
 type finding struct {
 	*judge.Split
 	sightings []sighting
+	mendings  []sighting    // that show only its healing
 	blamed    history.Place // the record of the side at fault, if any is
 	// cause is the drift to name in its place, and effects the findings whose cause it is.
 	cause   *finding
@@ -78,9 +79,13 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		}
 	}
 	known := map[identity]*finding{}
+	var own []*judge.Incident // between two lives of one replica
 	for _, incident := range closed {
 		x, y := f.owners(incident, 0), f.owners(incident, 1)
-		if x.count == 0 || y.count == 0 || x.count+y.count == 2 && x.replica == y.replica && len(in.States) == 0 {
+		if x.count == 0 || y.count == 0 {
+			continue
+		} else if x.count+y.count == 2 && x.replica == y.replica && len(in.States) == 0 {
+			own = append(own, incident)
 			continue
 		}
 		f.incidents = append(f.incidents, incident)
@@ -105,6 +110,13 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		}
 	}
 	slices.SortFunc(f.all, func(x, y *finding) int { return cmp.Or(x.Compare(y.Split), compareSightings(x.Split, y.Split)) })
+	for _, incident := range own {
+		for _, split := range incident.Splits {
+			if found := known[identify(split)]; found != nil {
+				found.mendings = append(found.mendings, sighting{split, incident})
+			}
+		}
+	}
 	f.blame()
 	f.excuse()
 	for _, found := range f.all {
@@ -270,7 +282,7 @@ func (f *findings) blame() {
 				if since := cmp.Or(other.Agreed[other.side], other.At[other.side]); !heard[since] {
 					voices, heard[since] = voices+f.voices(other.finding, other.side), true
 				}
-				if slices.ContainsFunc(opponents(other), func(third party) bool {
+				if f.extent.expired(other.Agreed[other.side]) || slices.ContainsFunc(opponents(other), func(third party) bool {
 					return !slices.ContainsFunc(against, func(p party) bool { return p.finding == third.finding })
 				}) {
 					voices = -len(f.extent.Lives)
@@ -278,6 +290,14 @@ func (f *findings) blame() {
 			}
 			if voices >= 2 && f.voices(found, side) == 1 {
 				found.blamed = found.At[side]
+			}
+		}
+	}
+	// Each pair shows an own hash's drift at records of its own, but it heals once.
+	for _, found := range open[:min(len(open), most)] {
+		for _, other := range open[:min(len(open), most)] {
+			if other != found && other.blamed == found.blamed && found.blamed.Replica != "" && found.Kind == judge.OwnDrift {
+				found.mendings = append(found.mendings, other.sightings...)
 			}
 		}
 	}
@@ -388,7 +408,7 @@ func (f *findings) doubtLinks() (bool, error) {
 
 // mended reports whether a lineage was seen to be rid of a split, past some number of records.
 func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
-	return slices.ContainsFunc(found.sightings, func(s sighting) bool {
+	mends := func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
 		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && !slices.Equal(s.Keys, part.Keys) {
 			return false
@@ -399,7 +419,8 @@ func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64
 			}
 		}
 		return false
-	})
+	}
+	return slices.ContainsFunc(found.sightings, mends) || slices.ContainsFunc(found.mendings, mends)
 }
 
 // unequal reports whether an incident leaves two lineages in use different, for all that any later match has shown.
@@ -428,7 +449,7 @@ func (f *findings) keepUnequalEnds() {
 		var first *finding
 		for _, split := range incident.Splits {
 			found := f.bySplit[split]
-			if incident.Healed() || found == nil || split.Aside || !slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.incident.Healed() }) || !f.healed(found) {
+			if incident.Healed() || found == nil || split.Aside || len(found.mendings) == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.incident.Healed() }) || !f.healed(found) {
 				first = nil
 				break
 			}

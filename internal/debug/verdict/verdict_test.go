@@ -93,7 +93,7 @@ func TestAnswers(t *testing.T) {
 		{name: "only the reducer shows it", script: `
 			a: p:1 x+1, q:1 x=5
 			b: q:1 x=5, p:1 x+1 as x+0`,
-			want: "misapplied p:1 on b [x] at [a:1 b:2] a/kv{x:1} b/kv{x:5} healed unwitnessed"},
+			want: "misapplied p:1 on b [x] at [a:1 b:2] b/kv{x:5} healed unwitnessed"},
 
 		{name: "a fault is named where it arose", script: `
 			a: p:1 x+1, p:2 y+1
