@@ -63,7 +63,7 @@ func (l *lane) use(c *history.Change) judge.Use {
 
 // own notes the product's own hash. Of those at one cut the last counts, since it may have drifted there.
 func (p *Pass) own(l *lane, e *timeline.Entry) {
-	if e.Extra == nil || e.Extra.OwnHash == "" || l.Cut.HasHoles() && !l.Cut.Union(l.skipped).Contains(l.Cut.Filled()) {
+	if e.Extra == nil || e.Extra.OwnHash == "" || !l.decided() {
 		return
 	}
 	own := judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}

@@ -20,7 +20,7 @@ func (p *Pass) decideHoles(ended func(*lane) bool) error {
 		return err
 	}
 	for _, l := range p.lanes {
-		if !l.Cut.HasHoles() || !l.Cut.Union(l.skipped).HasHoles() {
+		if l.decided() {
 			clear(l.heard)
 			continue
 		}
@@ -32,6 +32,16 @@ func (p *Pass) decideHoles(ended func(*lane) bool) error {
 		}
 	}
 	return nil
+}
+
+// decided reports whether each of the lane's holes is known to be skipped. It is quick to say no, as it may have a million.
+func (l *lane) decided() bool {
+	for first := range l.Cut.Holes() {
+		if !l.skipped.Has(first) {
+			return false
+		}
+	}
+	return !l.Cut.HasHoles() || !l.Cut.Union(l.skipped).HasHoles()
 }
 
 // checkUnrecorded fails if a lane has read an event that no log was thought to hold.
