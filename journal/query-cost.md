@@ -1,5 +1,7 @@
 # What a cold query spends its time on
 
+This tells of the first verdict core. [What the verdict's core costs](verdict-cost.md) supersedes its figures.
+
 All figures are from a 32-core VM that was shared with other work, at a load average of 60 to 110. Times are inflated; replays and bytes are not. The room is `bench room --events 4000000`, still growing, with 54 faults and six partitions, and the queries are `bench verdicts`.
 
 | Step | Split p50 / p99, ms | Replays, p99 | MB read, p50 / p99 |

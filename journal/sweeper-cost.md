@@ -1,5 +1,7 @@
 # What sweeping costs
 
+This tells of the first verdict core. [What the verdict's core costs](verdict-cost.md) supersedes its figures.
+
 The sweeper should cost under a third of the nodes' CPU, and little on the nodes themselves. [At first](sweeping-service.md) it cost about half of theirs, and would have needed some ten cores at today's peak.
 
 All figures are from a shared 32-core VM at a load average of 70 to 150, which inflates CPU times. Trust the ratios. Unless a table says otherwise, they are 40 s of a cluster of three nodes and one sweeper, with `GOMAXPROCS=8`, from the processes' own metrics, under

@@ -1,5 +1,7 @@
 # A verdict with nothing swept
 
+This tells of the first verdict core. [What the verdict's core costs](verdict-cost.md) supersedes its figures.
+
 The target is two minutes for 400 million events on 32 cores. It [took 191 s](query-cost.md), at 9.5 µs of CPU an event, and read 21 GB of a 9.6 GB file.
 
 All figures are from a shared 32-core VM at a load average of 20 to 65. One binary's CPU time moved by a third between runs, and **no run got more than about 13 cores**. So the CPU and the bytes below are measured, and the time on 32 free cores is not.
