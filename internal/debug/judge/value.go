@@ -217,15 +217,25 @@ func differing(keys []*key, x, y []value) (names []string) {
 
 // lists reports whether a side's record of an event has all its keys.
 func (e *event) lists(side int) bool {
-	return !slices.ContainsFunc(e.keys, func(k *key) bool { return e.steps[side].Use(k.name) == nil })
+	listed := 0
+	for i := range e.steps[side].Uses {
+		if !e.steps[side].Uses[i].Unlisted {
+			listed++
+		}
+	}
+	return listed == len(e.keys)
 }
 
 // outputs returns what a side recorded for an event's keys. One that it didn't list is unchanged.
 func (e *event) outputs(side int) []value {
 	after := slices.Clone(e.inputs[side])
+	uses := e.steps[side].Uses
 	for i, k := range e.keys {
-		if use := e.steps[side].Use(k.name); use != nil {
-			after[i] = left(e.steps[side], use)
+		for len(uses) > 0 && uses[0].Unlisted {
+			uses = uses[1:]
+		}
+		if len(uses) > 0 && uses[0].Key == k.name {
+			after[i], uses = left(e.steps[side], &uses[0]), uses[1:]
 		}
 	}
 	return after
