@@ -318,41 +318,21 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 	case found.Kind == judge.Order && e.ID == found.With:
 		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
 	}
-	// A lineage that applies an event after its descendants, or before its ancestors, is the last resort.
-	var best *history.Cut
-	flaws := 3
+	// A cut with no holes has its events' ancestors. Only where no lineage has one are those looked up.
+	places = slices.DeleteFunc(places, func(at history.Place) bool { return at.Replica == "" || f.extent.expired(at) })
 	for _, at := range places {
-		if at.Replica == "" || flaws == 0 || f.extent.expired(at) {
-			continue
-		}
 		e, err := f.extent.Entry(at)
 		if err != nil {
 			return nil, err
 		}
-		progress, err := e.Log.ProgressAt(at.Pos - 1)
-		if err != nil {
-			return nil, err
-		}
-		cut := progress.Cut
-		late := cut.Reaches(e.Dot) && !cut.Has(e.Dot)
-		cut.Mention(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
-		for _, parent := range e.ParentDots {
-			cut.Mention(parent)
-		}
-		if flawed := 2*count(late) + count(!late && cut.HasHoles()); flawed < flaws {
-			best, flaws = cut.Filled(), flawed
+		if cut, err := cutBefore(e, at.Pos-1); err != nil || !cut.HasHoles() {
+			return cut, err
 		}
 	}
-	return best, nil
+	return f.gatherAncestors(places[0])
 }
 
 // original finds the first application of a duplicate's event, or nothing if that isn't on record.
 func (f *findings) original(found *finding) (history.Place, error) {
-	for life, hint := f.extent.At(found.Shown()), found.Shown().Pos; life != nil; life, hint = life.Source, life.From.Pos {
-		pos, has, err := life.Locate(found.ID, hint, false)
-		if err != nil || has && (pos > life.Base || life.Start == timeline.Born) {
-			return life.Place(pos), err
-		}
-	}
-	return history.Place{}, nil
+	return locate(f.extent.At(found.Shown()), found.ID, found.Shown().Pos)
 }

@@ -462,6 +462,28 @@ func TestPinnedSeeds(t *testing.T) {
 	}
 }
 
+// Where no replica applies events in causal order, no log's order ranks the splits.
+func TestRankingWithNoOrderlyReplica(t *testing.T) {
+	s := scenario{"every replica skips or jumbles", anything, func(p *plan) {
+		p.small()
+		p.Repeats, p.CheckEvery = 0, 0
+		p.edit = func(story sim.Story) {
+			for i := range story {
+				story[i].Acts = pick(p, p.skipRun, p.jumble)(story[i].Acts)
+			}
+		}
+	}}
+	y := newTally(t)
+	y.each(t, 20**roomsFlag, func(i uint64) uint64 { return *firstFlag + i }, "-rooms 1 -first %d", func(seed uint64) *failure {
+		room := newTrial(s, seed).anyStyle()
+		if !room.enact() {
+			return noRoom
+		}
+		_, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following)
+		return failed
+	})
+}
+
 // These rooms turned up only in long runs. Each is recorded in every way that a restore can be.
 func TestPinnedRooms(t *testing.T) {
 	for name, seeds := range map[string][]uint64{

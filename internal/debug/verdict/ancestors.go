@@ -1,0 +1,132 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// cutBefore returns a log's cut at a position, once it has heard of an event's parents.
+func cutBefore(e *timeline.Entry, pos history.Pos) (*history.Cut, error) {
+	progress, err := e.Log.ProgressAt(pos)
+	if err != nil {
+		return nil, err
+	}
+	mentionParents(progress.Cut, e)
+	return progress.Cut, nil
+}
+
+func mentionParents(cut *history.Cut, e *timeline.Entry) {
+	cut.Mention(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
+	for _, parent := range e.ParentDots {
+		cut.Mention(parent)
+	}
+}
+
+// locate finds a lineage's first record of an event, or nothing if that isn't on record.
+func locate(life *lineage.Life, id history.ID, hint history.Pos) (history.Place, error) {
+	for ; life != nil; life, hint = life.Source, life.From.Pos {
+		pos, has, err := life.Locate(id, hint, false)
+		if err != nil || has && (pos > life.Base || life.Start == timeline.Born) {
+			return life.Place(pos), err
+		}
+	}
+	return history.Place{}, nil
+}
+
+// genealogy is the compared lineages, in a fixed order, as a source of events' parents.
+type genealogy struct {
+	*findings
+	ends []*end
+	held *history.Cut // by any of them
+	near history.Pos
+}
+
+// gatherAncestors returns a cut that holds all the ancestors of each of its events and of the one at a place, and not that one.
+func (f *findings) gatherAncestors(at history.Place) (*history.Cut, error) {
+	e, err := f.extent.Entry(at)
+	if err != nil {
+		return nil, err
+	}
+	g := genealogy{findings: f, held: history.NewCut(f.origins), near: at.Pos}
+	g.ends = slices.SortedFunc(slices.Values(f.extent.ends), func(x, y *end) int { return judge.ComparePlaces(x.place(), y.place()) })
+	for _, end := range g.ends {
+		cut, err := f.cutOf(end)
+		if err != nil {
+			return nil, err
+		}
+		g.held = g.held.Union(cut)
+	}
+	cut, err := cutBefore(e, at.Pos-1)
+	if err == nil {
+		cut, err = g.fill(cut, true)
+	}
+	if err != nil || !cut.Reaches(e.Dot) {
+		return cut, err
+	}
+	// It came after a descendant. So go back to before that, and add its ancestors one by one.
+	life, cut := f.extent.At(at), history.NewCut(f.origins)
+	sort.Search(int(at.Pos-life.Base), func(i int) bool {
+		progress, failed := e.Log.ProgressAt(life.Base + history.Pos(i))
+		var filled *history.Cut
+		if failed == nil {
+			filled, failed = g.fill(progress.Cut, true)
+		}
+		if err = cmp.Or(err, failed); err != nil || filled.Reaches(e.Dot) {
+			return true
+		}
+		cut = filled
+		return false
+	})
+	if mentionParents(cut, e); err != nil {
+		return nil, err
+	}
+	return g.fill(cut, false)
+}
+
+// fill adds a cut's holes to it, and their ancestors. In bulk, it adds with each all that its donor had applied before.
+func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
+	for {
+		var lacking []history.ID
+		cut = cut.Union(cut.Filled().Without(g.held))
+		for first, last := range cut.Holes() {
+			lacking = append(lacking, g.origins.ID(history.Dot{Origin: first.Origin, Seq: last}))
+		}
+		if len(lacking) == 0 {
+			return cut, nil
+		}
+		slices.SortFunc(lacking, history.ID.Compare)
+		for _, id := range lacking {
+			dot := g.origins.Dot(id)
+			if cut.Has(dot) {
+				continue
+			}
+			donor := g.ends[slices.IndexFunc(g.ends, func(e *end) bool { return e.cut.Has(dot) })]
+			at, err := locate(donor.life, id, g.near)
+			if err != nil {
+				return nil, err
+			} else if at.Replica == "" {
+				cut.AddThrough(dot)
+				continue
+			}
+			e, err := g.extent.Entry(at)
+			if err != nil {
+				return nil, err
+			}
+			cut.Add(dot)
+			if mentionParents(cut, e); bulk {
+				more, err := cutBefore(e, at.Pos)
+				if err != nil {
+					return nil, err
+				}
+				cut = cut.Union(more)
+			}
+			g.near = at.Pos
+		}
+	}
+}
