@@ -122,6 +122,15 @@ func (f *findings) precedes(found *finding) (bool, error) {
 	switch {
 	case x.since == nil && found.Kind == judge.Order:
 		return f.before(found.Shown(), max(found.Shown().Pos, placeOn(found.Shown().Replica, found.At, found.WithAt)))
+	case x.since == nil && (found.Kind == judge.Disputed || found.Kind == judge.Content): // either record may be the wrong one
+		for _, s := range found.sightings {
+			for _, at := range s.At {
+				if before, err := f.before(at, at.Pos); !before || err != nil {
+					return false, err
+				}
+			}
+		}
+		return true, nil
 	case x.since != nil && (!has(found.ID) || !has(found.With)):
 		return false, nil
 	case x.since != nil && found.ID.Seq != 0 && found.Kind != judge.Duplicate:

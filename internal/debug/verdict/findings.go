@@ -445,7 +445,11 @@ func (f *findings) unequal(incident *judge.Incident, found *finding) bool {
 // keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.
 // Each of their splits may have, towards a third that came to be wrong alike.
 func (f *findings) keepUnequalEnds() {
+	unplaced := func(at history.Place) bool { life := f.extent.At(at); return life != nil && life.Root().FollowsGap() }
 	for _, incident := range f.incidents {
+		if slices.ContainsFunc(incident.Sides[:], unplaced) { // they have no sure match
+			continue
+		}
 		var first *finding
 		for _, split := range incident.Splits {
 			found := f.bySplit[split]
