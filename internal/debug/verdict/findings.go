@@ -129,12 +129,22 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 }
 
 // cameLate reports whether a skipped event was applied after all, by the replica that took over from the one that lacked it.
+// It also may have been if that one's log runs into a gap, and the range goes on past it.
 func (f *findings) cameLate(split *judge.Split, incident *judge.Incident) (bool, error) {
-	if split.Kind != judge.Skip || !incident.Ended[split.Side] {
+	if split.Kind != judge.Skip {
 		return false, nil
 	}
 	life, dot := f.extent.At(incident.Sides[split.Side]), f.origins.Dot(split.ID)
-	if !slices.ContainsFunc(f.endsOf[life], func(e *end) bool { return e.continued && !e.inUse }) {
+	last := life
+	for last != nil && last.Heir() != nil {
+		last = last.Heir()
+	}
+	if last != nil && len(last.Log.Lacks(last.End+1, last.End+1)) > 0 && slices.ContainsFunc(f.extent.Of(last.Log.Replica), func(next *lineage.Life) bool {
+		return next.Compared && next.Base > last.End
+	}) {
+		return true, nil
+	}
+	if !incident.Ended[split.Side] || !slices.ContainsFunc(f.endsOf[life], func(e *end) bool { return e.continued && !e.inUse }) {
 		return false, nil
 	}
 	return life.Ahead(life.End, func(first, last *history.Cut) bool { return last.Has(dot) && !first.Has(dot) })

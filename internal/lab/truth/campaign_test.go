@@ -443,7 +443,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"a_merge_bug_on_a_board":                {3572, 20016},
 		"a_run_of_skipped_events":               {100, 249, 1072, 30038, 43193},
 		"bad_restore":                           {41049},
-		"healthy_in_any_order_at_all":           {110, 148, 177, 187, 209, 245},
+		"healthy_in_any_order_at_all":           {110, 148, 177, 187, 209, 245, 40131},
 		"merge_bug_here_and_there":              {2102, 2254, 20006},
 		"state_that_only_own_hashes_cover":      {1064, 2175, 20008},
 		"very_hot_key_ragged":                   {3337, 42006},
