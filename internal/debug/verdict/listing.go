@@ -62,7 +62,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	unsettled := suspense && stuck || len(l.Lagging) > 0 || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return !c.Healed })
 	l.oldest, l.owed = oldest, stir != l.Stir || stranger && !l.WrongReducer || unsettled && r.Read() != l.Read || suspense && grew
 	switch since := time.Since(l.at); {
-	case stir == l.Stir && !(stranger && !l.WrongReducer) && (!unsettled || r.Read() == l.Read):
+	case stir == l.Stir && (!stranger || l.WrongReducer) && (!unsettled || r.Read() == l.Read):
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
