@@ -48,13 +48,17 @@ type stateFlags struct {
 	app      *App
 	from     *sourceFlags
 	reducers *reducerFlags
-	at       timeline.Bound
+	at       []timeline.Bound
 	query    inspect.StateQuery
 }
 
 func addStateFlags(cmd *cobra.Command, app *App) *stateFlags {
 	s := &stateFlags{app: app, from: addSourceFlags(cmd), reducers: addReducerFlags(cmd, app)}
-	cmd.Flags().Var((*boundFlag)(&s.at), "at", "take only the events up to `P`, an RFC 3339 time or REPLICA:POS")
+	cmd.Flags().Func("at", "take only the events up to `P`, an RFC 3339 time or REPLICA:POS; repeatable", func(text string) error {
+		bound, err := parseBound(text)
+		s.at = append(s.at, bound)
+		return err
+	})
 	cmd.Flags().StringArrayVar(&s.query.Keys, "key", nil, "look only at this `KEY`, which is much quicker; repeatable")
 	return s
 }
@@ -67,7 +71,7 @@ func (s *stateFlags) withPoints(cmd *cobra.Command, args []string, work func([]*
 			return err
 		}
 		return s.reducers.replaying(cmd.Context(), func(r *replay.Replayer) error {
-			points, err := inspect.Match(logs, s.at, r)
+			points, err := inspect.Match(logs, r, s.at...)
 			if err != nil {
 				return err
 			}

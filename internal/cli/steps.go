@@ -61,17 +61,15 @@ func (b *bisectCall) stepsAfter(v *render.Verdict) (steps []render.Step) {
 		steps = append(steps, b.showStep("the event on every replica", *c.ID))
 	}
 	if c := cmp.Or(v.Lasting, v.Culprit); c != nil && !c.Healed && v.Case == nil {
-		pair, at := c.Evidence.Pair, b.asked().Until
-		if v.Alert != nil {
-			x, y := v.Alert.Hashes[0], v.Alert.Hashes[1]
-			if x.Replica == c.Replica { // the faulty one may have been mended since
-				x, y = y, x
-			}
-			pair, at = [2]string{x.Replica, y.Replica}, (&boundFlag{Replica: y.Replica, Pos: y.Pos}).String()
-		}
+		pair := c.Evidence.Pair
 		var flags []string
-		if at != "" {
-			flags = []string{"--at", at}
+		if v.Alert != nil {
+			for i, state := range v.Alert.Hashes { // either may have been resynced since
+				pair[i] = state.Replica
+				flags = append(flags, "--at", (&boundFlag{Replica: state.Replica, Pos: state.Pos}).String())
+			}
+		} else if until := b.asked().Until; until != "" {
+			flags = []string{"--at", until}
 		}
 		if pair[0] != pair[1] {
 			steps = append(steps, b.step("the keys that still differ", "diff", []string{v.Room, pair[0], pair[1]}, flags...))

@@ -19,9 +19,10 @@ type Point struct {
 	replayer *replay.Replayer
 }
 
-// Match brings logs to the largest cut that they all hold and that lies within a bound.
+// Match brings logs to the largest cut that they all hold and that lies within every bound.
+// A log is read no further than a bound that names it, so a later restore has no part.
 // An event that one has skipped is in the cut if its descendants are, or the skip wouldn't show.
-func Match(logs []*timeline.Log, within timeline.Bound, r *replay.Replayer) ([]*Point, error) {
+func Match(logs []*timeline.Log, r *replay.Replayer, within ...timeline.Bound) ([]*Point, error) {
 	var cut *history.Cut
 	narrow := func(log *timeline.Log, pos history.Pos) error {
 		progress, err := log.ProgressAt(pos)
@@ -34,13 +35,16 @@ func Match(logs []*timeline.Log, within timeline.Bound, r *replay.Replayer) ([]*
 		cut = cut.Intersect(progress.Cut.Filled())
 		return nil
 	}
-	if within.Replica != "" {
-		owner, err := logs[0].Room.Log(within.Replica)
+	for _, bound := range within {
+		if bound.Replica == "" {
+			continue
+		}
+		owner, err := logs[0].Room.Log(bound.Replica)
 		if err == nil {
-			err = CheckPos(owner, within.Pos)
+			err = CheckPos(owner, bound.Pos)
 		}
 		if err == nil {
-			err = narrow(owner, within.Pos)
+			err = narrow(owner, bound.Pos)
 		}
 		if err != nil {
 			return nil, err
@@ -48,14 +52,17 @@ func Match(logs []*timeline.Log, within timeline.Bound, r *replay.Replayer) ([]*
 	}
 	ends := make([]history.Pos, len(logs))
 	for i, log := range logs {
-		if ends[i] = log.End; log.Replica == within.Replica {
-			ends[i] = within.Pos
-		} else if !within.Time.IsZero() {
-			after, err := log.SeekTime(within.Time.Add(time.Nanosecond))
-			if err != nil {
-				return nil, err
+		ends[i] = log.End
+		for _, bound := range within {
+			if log.Replica == bound.Replica {
+				ends[i] = min(ends[i], bound.Pos)
+			} else if !bound.Time.IsZero() {
+				after, err := log.SeekTime(bound.Time.Add(time.Nanosecond))
+				if err != nil {
+					return nil, err
+				}
+				ends[i] = min(ends[i], after-1)
 			}
-			ends[i] = after - 1
 		}
 		if err := narrow(log, ends[i]); err != nil {
 			return nil, err
