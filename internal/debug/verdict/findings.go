@@ -179,14 +179,12 @@ func (f *findings) excuse() {
 
 // compareSightings puts first the one that shows the most, and then by names.
 func compareSightings(x, y *judge.Split) int {
-	other := func(s *judge.Split) history.Place {
-		if s.At[0] == s.Shown() {
-			return s.At[1]
-		}
-		return s.At[0]
-	}
+	places := func(s *judge.Split) []history.Place { return slices.SortedFunc(slices.Values(s.At[:]), judge.ComparePlaces) }
 	rank := func(s *judge.Split) int { return count(!s.SameInputs) + count(s.Shared) + count(s.Aside) }
-	return cmp.Or(judge.ComparePlaces(x.Shown(), y.Shown()), rank(x)-rank(y), x.Compare(y), judge.ComparePlaces(other(x), other(y)))
+	if order := cmp.Or(judge.ComparePlaces(x.Shown(), y.Shown()), rank(x)-rank(y), x.Compare(y)); order != 0 {
+		return order
+	}
+	return slices.CompareFunc(places(x), places(y), judge.ComparePlaces)
 }
 
 func count(b bool) int {

@@ -434,7 +434,7 @@ func TestCampaign(t *testing.T) {
 func TestPinnedSeeds(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"a_fault_in_a_whole_board":              {2092},
-		"a_fault_in_a_whole_state":              {2083, 2192},
+		"a_fault_in_a_whole_state":              {2083, 2192, 50183},
 		"a_fault_on_a_board":                    {2017, 2114},
 		"a_fleet_that_deploys":                  {2083, 2298},
 		"a_shared_fault_and_another_on_its_key": {2173, 2239},
@@ -444,8 +444,9 @@ func TestPinnedSeeds(t *testing.T) {
 		"a_run_of_skipped_events":               {100, 249, 1072, 30038, 43193},
 		"bad_restore":                           {41049},
 		"healthy_in_any_order_at_all":           {110, 148, 177, 187, 209, 245, 40131},
+		"many_faults":                           {50174},
 		"merge_bug_here_and_there":              {2102, 2254, 20006},
-		"state_that_only_own_hashes_cover":      {1064, 2175, 20008},
+		"state_that_only_own_hashes_cover":      {1064, 2175, 20008, 50037},
 		"very_hot_key_ragged":                   {3337, 42006},
 		"one_bug_many_times":                    {43066},
 		"three_faults_on_one_key":               {43122},

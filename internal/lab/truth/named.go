@@ -245,7 +245,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if c.ID != nil {
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
-	if h.room.OwnHash && len(c.Keys) == 0 && h.ownHashShowsDrift(c.Replica) {
+	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c.Replica) || h.outvoted(c.Replica)) {
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })
@@ -312,4 +312,11 @@ func (h *hearing) ownHashShowsDrift(replica string) bool {
 		at := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
 		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool { return isEvent(s.Moment) && (replica == "" || s.Replica == replica) })
 	})
+}
+
+// outvoted reports whether all the other replicas, at least two, have a drift that only own hashes show. With no
+// "from", nothing says that one had it from another, and the records are those of a room in which this one drifted.
+func (h *hearing) outvoted(replica string) bool {
+	others := slices.DeleteFunc(slices.Clone(h.compared), func(l *lineage) bool { return l.replica == replica || !l.mayBeInUse })
+	return !h.room.From && len(others) >= 2 && all(others, func(l *lineage) bool { return l.hidesDrift })
 }
