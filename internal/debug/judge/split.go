@@ -171,7 +171,7 @@ func (c *comparison) judge(s *stretch) {
 	}
 	// What may have come before the other side's records counts only by the difference that it is seen to leave.
 	for _, splits := range []*[]*Split{&v.splits, &v.shared} {
-		*splits = slices.DeleteFunc(*splits, func(split *Split) bool { return split.Kind == Earlier && c.blind() })
+		*splits = slices.DeleteFunc(*splits, func(split *Split) bool { return split.Kind == Earlier && split.Change == 0 && c.blind() })
 	}
 	if unequal && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
@@ -564,7 +564,9 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	}
 	// The other side may have done the same before its records begin.
 	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].blind()
-	if k := d.key; s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
+	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
+		split.Kind, split.Change = Earlier, d.found-d.left
+	} else if s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier

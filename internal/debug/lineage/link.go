@@ -338,7 +338,7 @@ func (f *Forest) infer(life *Life) error {
 			return err
 		}
 		// Two restores at one cut may differ without either being the other's source.
-		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base {
+		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base && life.restore.Extra.State != (history.StateHash{}) {
 			choices = append(choices, choice{donor, pos, fit})
 		}
 	}

@@ -42,10 +42,14 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 	return c, f.prove(f.extent.Room, claim, c)
 }
 
-// trace takes a drift that a restore showed back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
+// trace takes a drift that a snapshot may have held back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
 func (f *findings) trace(found *finding) *finding {
 	life := f.extent.At(found.blamed)
-	if found.Kind != judge.Drift || life == nil || life.Begins != found.blamed || life.Source == nil {
+	if found.Kind != judge.Drift || life == nil || life.Source == nil {
+		return nil
+	}
+	restored := life.Begins == found.blamed
+	if !restored && (len(found.Keys) == 0 || life.Restarts() || found.Left.Replica != "" && !life.Source.Through(life.From.Pos, found.Left)) {
 		return nil
 	}
 	for _, other := range f.all {
@@ -53,7 +57,7 @@ func (f *findings) trace(found *finding) *finding {
 			return slices.ContainsFunc(found.sightings, func(mine sighting) bool { return mine.Change == s.Change })
 		}
 		at := other.blamed
-		if other == found || other.Kind != judge.Drift || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
+		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
 			continue
 		}
 		// The source must have found it at its first look after the snapshot.

@@ -88,7 +88,9 @@ func (f *findings) sortOut() (current, older []*finding, err error) {
 
 // blind reports whether the records that would show a split's cause are gone, or never were.
 func (f *findings) blind(found *finding) bool {
-	return found.Kind == judge.Earlier || f.expired(found)
+	life := f.extent.At(found.Shown())
+	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !f.extent.Intact()
+	return found.Kind == judge.Earlier || inherited || f.expired(found)
 }
 
 // expired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.

@@ -119,11 +119,17 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	}
 	f.blame()
 	f.excuse()
+	aside := func(found *finding) bool {
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.Aside })
+	}
 	for _, found := range f.all {
-		if found.cause = cmp.Or(found.cause, f.trace(found)); found.cause != nil {
+		if aside(found) {
+			continue
+		} else if found.cause = cmp.Or(found.cause, f.trace(found)); found.cause != nil {
 			found.cause.effects = append(found.cause.effects, found)
 		}
 	}
+	f.all = slices.DeleteFunc(f.all, aside)
 	f.keepUnequalEnds()
 	return f, nil
 }
@@ -172,9 +178,6 @@ func (f *findings) excuse() {
 			}
 		}
 	}
-	f.all = slices.DeleteFunc(f.all, func(found *finding) bool {
-		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.Aside })
-	})
 }
 
 // compareSightings puts first the one that shows the most, and then by names.
@@ -290,7 +293,7 @@ func (f *findings) blame() {
 				if since := cmp.Or(other.Agreed[other.side], other.At[other.side]); !heard[since] {
 					voices, heard[since] = voices+f.voices(other.finding, other.side), true
 				}
-				if f.extent.expired(other.Agreed[other.side]) || slices.ContainsFunc(opponents(other), func(third party) bool {
+				if !f.traced(other.Agreed[other.side], other.At[other.side]) || slices.ContainsFunc(opponents(other), func(third party) bool {
 					return !slices.ContainsFunc(against, func(p party) bool { return p.finding == third.finding })
 				}) {
 					voices = -len(f.extent.Lives)
@@ -309,6 +312,16 @@ func (f *findings) blame() {
 			}
 		}
 	}
+}
+
+// traced reports whether the records say how a lineage came from one place to another. If not, it may be another's copy.
+func (f *findings) traced(from, to history.Place) bool {
+	for life := f.extent.At(to); from.Replica != "" && life != f.extent.At(from); life = life.Source {
+		if life == nil || !life.Sure {
+			return false
+		}
+	}
+	return !f.extent.expired(from)
 }
 
 // voices counts the replicas for which one side of a split speaks: the copies of a root's snapshot began as it did.
