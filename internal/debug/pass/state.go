@@ -280,7 +280,7 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 		for _, step := range from.Steps {
 			loaded := &judge.Step{Kind: step.Kind, N: step.N, At: history.Place{Replica: step.Replica, Pos: step.Pos}, Payload: step.Payload, Uses: step.Uses, Thinned: step.Thinned, Sound: step.Sound}
 			if step.Record != nil {
-				loaded.Entry = &timeline.Number(origins, []*history.Record{step.Record})[0]
+				loaded.Entry = new(timeline.Numberer).Number(origins, step.Record)
 			}
 			if l.Steps = append(l.Steps, loaded); step.Seq != 0 {
 				loaded.Dot = origins.Dot(history.ID{Origin: step.Origin, Seq: step.Seq})

@@ -167,13 +167,24 @@ func (r *Room) Head() source.Head {
 	return head
 }
 
-// Number makes entries of records that were read without a room, and so have no Log.
-func Number(origins *history.Origins, records []*history.Record) []Entry {
-	entries, parents := make([]Entry, len(records)), make([]history.Dot, 0, 2*len(records))
-	for i, record := range records {
-		parents = entries[i].number(record, parents, origins.Dot)
-	}
-	return entries
+// Numberer makes entries of records that were read without a room, and so have no Log. The zero value is ready.
+type Numberer struct {
+	entries []Entry
+	parents []history.Dot
+}
+
+// Number returns an entry that lasts until Reset.
+func (n *Numberer) Number(origins *history.Origins, record *history.Record) *Entry {
+	n.entries = append(n.entries, Entry{})
+	e := &n.entries[len(n.entries)-1]
+	n.parents = e.number(record, n.parents, origins.Dot)
+	return e
+}
+
+// Reset lets the entries' memory be used again.
+func (n *Numberer) Reset() {
+	clear(n.entries)
+	n.entries, n.parents = n.entries[:0], n.parents[:0]
 }
 
 // number fills in an entry, and appends its parents to a shared list.

@@ -230,6 +230,8 @@ func (r *sweptRoom) survey(head source.Head, cacheBytes int) error {
 	return r.measure(head)
 }
 
+var numberers = sync.Pool{New: func() any { return new(timeline.Numberer) }}
+
 // follow takes the newest records of logs that have simply grown, which needs no head and no checkpoint.
 // It reports whether that was all there was to do.
 func (r *sweptRoom) follow() (grew, followed bool, err error) {
@@ -260,12 +262,14 @@ func (r *sweptRoom) follow() (grew, followed bool, err error) {
 		r.dirty = true
 		return true, true, nil
 	}
+	numberer := numberers.Get().(*timeline.Numberer)
+	defer numberers.Put(numberer)
+	defer numberer.Reset()
 	for i, s := range sequels {
-		entries := timeline.Number(r.origins, s.Records)
-		for j := 0; j < len(entries) && err == nil; j++ {
-			err = r.Take(history.Place{Replica: s.Replica, Pos: s.From + history.Pos(j)}, &entries[j])
+		for j := 0; j < len(s.Records) && err == nil; j++ {
+			err = r.Take(history.Place{Replica: s.Replica, Pos: s.From + history.Pos(j)}, numberer.Number(r.origins, s.Records[j]))
 		}
-		if r.logs[i].From = s.Next(); len(entries) > 0 {
+		if r.logs[i].From = s.Next(); len(s.Records) > 0 {
 			r.book.Anchors[s.Replica] = marks.Anchor{Pos: s.Next() - 1, Chain: s.Chain, Epoch: s.Epoch}
 		}
 	}
