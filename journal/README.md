@@ -11,7 +11,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | Entry | Superseded | What still holds |
 | --- | --- | --- |
 | [The earliest split](earliest-split.md) | Pairs, windows and their rules | Why every event needs one look, and what bisection is kept for |
-| [A cold query](query-cost.md) | Its figures, and ranges that end in a partition | Seeks, read-ahead and round trips |
+| [A cold query](query-cost.md) | Its figures, by [the new costs](verdict-cost.md), and ranges that end in a partition | Seeks, read-ahead and round trips |
 | [A verdict with nothing swept](unswept-scan.md) | Its figures, and the parallel scan of windows | Why a scan can't stop early |
 | [What sweeping costs](sweeper-cost.md) | The skim, by the pass; the reducer's identity, by the exam | Why a healthy room's visit must be cheap |
 | [The oracle](oracle.md) | The oracle and its failing rooms, by [real states](real-states.md) | Its scenarios, and the kinds of mistake that they catch |
