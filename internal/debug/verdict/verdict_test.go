@@ -1,6 +1,9 @@
 package verdict_test
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
@@ -193,5 +196,45 @@ func TestRangesAndRefusals(t *testing.T) {
 				Equal(t, how, answer(ask(t, w, c.query)), c.want)
 			}
 		})
+	}
+}
+
+// expiring moves retention on just before one of a query's reads.
+type expiring struct {
+	*world
+	readsLeft atomic.Int64
+}
+
+func (e *expiring) tick() {
+	if e.readsLeft.Add(-1) == 0 {
+		e.Expire(room, "a", 96)
+		e.Expire(room, "b", 112)
+	}
+}
+
+func (e *expiring) Read(ctx context.Context, room string, ranges []source.Range) ([]history.Span, error) {
+	e.tick()
+	return e.world.Read(ctx, room, ranges)
+}
+
+func (e *expiring) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
+	e.tick()
+	return e.world.Checkpoint(ctx, room, replica, pos)
+}
+
+func TestAQueryThatExpiryOvertakesGivesItsAnswer(t *testing.T) {
+	for wrong, want := range map[int]string{0: "agree", 150: "misapplied p:150 on b [k] at [a:150 b:150] a/kv{k:30} b/kv{k:31}"} {
+		for _, swept := range []bool{false, true} {
+			for read, reached := int64(1), true; reached; read++ {
+				src := &expiring{world: newWorld("").count(1, 200, only(wrong))}
+				src.Expire(room, "a", 32)
+				if src.Expire(room, "b", 16); swept {
+					sweep(t, src.sweeper(src.world))
+				}
+				src.readsLeft.Store(read)
+				Equal(t, fmt.Sprint("the answer with expiry at read ", read, ", swept ", swept), answer(ask(t, src, verdict.Query{})), want)
+				reached = src.readsLeft.Load() <= 0
+			}
+		}
 	}
 }
