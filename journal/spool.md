@@ -145,6 +145,9 @@ Catching faults can't be kept off the caller: whichever goroutine touches the ma
 No way has everything. To outlive its container an entry must be in the page cache before `Append` returns, so `Append` must wait for the file system.
 We gave that up, since the loss ends in a refusal and a stall is someone's outage. `Leftover.Whole` tells the recorder when it may have happened.
 
+`Close` still waited for a frozen disk, whatever its context said. It now leaves the file to a goroutine, a second after the context ends: with no such wait
+an ended context would return with the spool still locked, and a recorder opened next would pass it over. `Open` does wait for the thaw, since the file's name is all that leads a successor to the segment.
+
 ### Which shared memory
 
 | | For | Against |

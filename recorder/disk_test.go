@@ -2,6 +2,7 @@ package recorder_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"os"
 	"os/exec"
@@ -59,7 +60,7 @@ func mountBtrfs(t *testing.T) string {
 	command(t, "truncate", "--size", "128M", image)
 	command(t, "mkfs.btrfs", image)
 	command(t, "mount", "-o", "loop", image, dir)
-	t.Cleanup(func() { command(t, "umount", dir) })
+	t.Cleanup(func() { command(t, "umount", "--lazy", dir) })
 	return dir
 }
 
@@ -73,16 +74,40 @@ func TestTheHostOutlivesAFullDisk(t *testing.T) {
 	recordThrough(t, dir, func() {}) // a server that starts now
 }
 
+// freeze stops a file system for 5 s. The function that it returns waits for the thaw, and must be called before that.
+func freeze(t *testing.T, dir string) (thaw func()) {
+	// Another process thaws it, since this one may be stuck whole.
+	thawer := exec.Command("sh", "-c", `sleep 5; fsfreeze --unfreeze "$0"`, dir)
+	command(t, "fsfreeze", "--freeze", dir)
+	frozen := time.Now()
+	Check(thawer.Start())
+	return func() {
+		early := time.Since(frozen) < 5*time.Second
+		Check(thawer.Wait())
+		Equal(t, "it was done before the thaw", early, true)
+	}
+}
+
 func TestTheHostDoesNotWaitForAFrozenDisk(t *testing.T) {
 	dir := mountBtrfs(t)
-	// Another process thaws it, since this one may be stuck whole.
-	thaw := exec.Command("sh", "-c", `sleep 5; fsfreeze --unfreeze "$0"`, dir)
-	var frozen time.Time
-	recordThrough(t, dir, func() {
-		command(t, "fsfreeze", "--freeze", dir)
-		frozen = time.Now()
-		Check(thaw.Start())
-	})
-	Equal(t, "it was done before the thaw", time.Since(frozen) < 5*time.Second, true)
-	Check(thaw.Wait())
+	var thaw func()
+	recordThrough(t, dir, func() { thaw = freeze(t, dir) })
+	thaw()
+}
+
+func TestTheHostClosesItsRecorderOnAFrozenDisk(t *testing.T) {
+	dir := mountBtrfs(t)
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single("sink", new(sink)), Spool: dir}))
+	log := Must(rec.Log("r", "a"))
+	thaw := freeze(t, dir)
+	Check(log.Append(event(1)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	err := rec.Close(ctx)
+	thaw()
+	Equal(t, "it tells of the deadline", errors.Is(err, context.DeadlineExceeded), true)
+	Equal(t, "saved", int(log.Saved()), 1)
+	for len(Must(filepath.Glob(dir+"/*.spool"))) > 0 { // it is deleted after the thaw
+		time.Sleep(10 * time.Millisecond)
+	}
 }

@@ -281,7 +281,27 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 			r.pump.closeInherited(ctx)
 			r.pump.link.Linger(ctx)
 		}
-		err = errors.Join(err, r.pump.close(), r.spool.Close())
+		err = errors.Join(err, r.release(ctx))
 	})
 	return err
+}
+
+// diskGrace is how long the spool's disk is waited for once the caller's context has ended.
+const diskGrace = time.Second
+
+// release frees the pump and the spool. On a frozen disk that ends in the background.
+func (r *Recorder) release(ctx context.Context) error {
+	released := make(chan error, 1)
+	go func() { released <- errors.Join(r.pump.close(), r.spool.Close()) }()
+	select {
+	case err := <-released:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-released:
+		return err
+	case <-time.After(diskGrace):
+		return fmt.Errorf("the spool's disk doesn't answer: %w", ctx.Err())
+	}
 }
