@@ -39,14 +39,20 @@ func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reas
 		if err != nil {
 			return nil, err
 		}
-		_, err = Change(ctx, client, func(next *cluster.Map) error {
+		m, err = Change(ctx, client, func(next *cluster.Map) error {
 			if next.Version != settled.Version+1 {
 				return errMoved
 			}
 			return edit(next)
 		})
-		if err != nil && !errors.Is(err, errMoved) {
+		if errors.Is(err, errMoved) {
+			continue
+		} else if err != nil {
 			return nil, err
+		}
+		// Another round would need a majority of the new map, and a new node can't start until this returns.
+		if trial := m.Next(); edit(trial) == nil && same(trial, m.Next()) {
+			return m, nil
 		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -235,8 +234,14 @@ func (b *Book) before(number uint64) (Ref, bool) {
 func (b *Book) Expect(ctx context.Context, number uint64) {
 	if ref, shelved := b.before(number); shelved && ref != b.expected {
 		src, room := b.src, b.room
-		b.expected, b.fetch = ref, sync.OnceValues(func() (source.Mark, error) { return src.Mark(ctx, room, ref.Key, ref.Version) })
-		go b.fetch() //nolint:errcheck // Before reports it
+		var mark source.Mark
+		var err error
+		fetched := make(chan struct{}) // a mutex would stop a simulation's clock
+		b.expected, b.fetch = ref, func() (source.Mark, error) { <-fetched; return mark, err }
+		go func() {
+			defer close(fetched)
+			mark, err = src.Mark(ctx, room, ref.Key, ref.Version)
+		}()
 	}
 }
 

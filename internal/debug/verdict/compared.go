@@ -106,7 +106,7 @@ func (f *findings) checkOrphans(e *end, lost *history.Cut, donor *end) error {
 func (f *findings) checkCompared() error {
 	x := f.extent
 	if len(f.States) == 0 && len(x.ends) > 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
-		return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)}
+		return f.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})
 	}
 	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil
 	roots := make([]*lineage.Life, len(x.ends))

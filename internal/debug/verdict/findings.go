@@ -182,7 +182,9 @@ func (f *findings) excuse() {
 
 // compareSightings puts first the one that shows the most, and then by names.
 func compareSightings(x, y *judge.Split) int {
-	places := func(s *judge.Split) []history.Place { return slices.SortedFunc(slices.Values(s.At[:]), judge.ComparePlaces) }
+	places := func(s *judge.Split) []history.Place {
+		return slices.SortedFunc(slices.Values(s.At[:]), judge.ComparePlaces)
+	}
 	rank := func(s *judge.Split) int { return count(!s.SameInputs) + count(s.Shared) + count(s.Aside) }
 	if order := cmp.Or(judge.ComparePlaces(x.Shown(), y.Shown()), rank(x)-rank(y), x.Compare(y)); order != 0 {
 		return order

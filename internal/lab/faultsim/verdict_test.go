@@ -185,6 +185,17 @@ func (q *question) checkWhole(l *ledger, log verdict.Log) {
 	}
 }
 
+// alone reports whether a log has events, and shares none with the rest of the report's.
+func (q *question) alone(log verdict.Log) bool {
+	ledgerOf := func(log verdict.Log) *ledger { return q.room.logs[slices.Index(q.room.replicas, log.Replica)] }
+	return log.To > 0 && !slices.ContainsFunc(ledgerOf(log).entries[:log.To], func(e entry) bool {
+		return slices.ContainsFunc(q.report.Logs, func(other verdict.Log) bool {
+			pos := ledgerOf(other).places[e.record.ID]
+			return other.Replica != log.Replica && 0 < pos && pos <= other.To
+		})
+	})
+}
+
 // checkRefusal is the checker of promise 4 for a refusal: it names ranges, and they are true.
 func (q *question) checkRefusal() {
 	r := q.report
@@ -194,6 +205,10 @@ func (q *question) checkRefusal() {
 			q.violate(promise4, "a refusal names no range: %v", q)
 		}
 	case source.Unavailable:
+	case source.Disjoint:
+		if !slices.ContainsFunc(r.Logs, q.alone) {
+			q.violate(promise4, "every replica shares an event: %v", q)
+		}
 	case source.Expired:
 		if !q.expiring() {
 			q.violate(promise4, "nothing can have expired: %v", q)
