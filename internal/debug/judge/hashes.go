@@ -91,7 +91,7 @@ func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
 	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || !c.blind() {
 		for split, provisional := range c.provisional {
-			if provisional && len(split.Keys) > 0 {
+			if provisional && (len(split.Keys) > 0 || split.Since[split.Side] <= c.sides[split.Side].Root.At.Pos) {
 				split.Kind = Earlier
 			}
 		}

@@ -366,7 +366,7 @@ func (f *Forest) infer(life *Life) error {
 		}
 	}
 	// A restore can be held against its source only if no missing record could be the true one.
-	if hidden, err := f.mayHide(life); err != nil || hidden && !best.state {
+	if hidden, err := f.mayHide(life); err != nil || !best.state && (hidden || len(choices) > 1 && best.donor.Root().Blind()) {
 		return err
 	}
 	life.From = best.donor.Place(best.pos)
