@@ -68,8 +68,8 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		for _, e := range order {
 			keys := s.replayKeys(e)
 			// A sound record answers for the input that it had.
-			if step := e.steps[side]; step.Sound && len(s.keys) == 1 && keys[0].name != history.WholeKey && e.lists(side) && state[keys[0]].equals(found(step, &step.Uses[0])) {
-				state[keys[0]] = left(step, &step.Uses[0])
+			if step := e.steps[side]; step.Sound && len(s.keys) == 1 && keys[0].name != history.WholeKey && e.lists(side) && state[keys[0]].equals(found(step, step.Use(keys[0].name))) {
+				state[keys[0]] = left(step, step.Use(keys[0].name))
 				continue
 			}
 			for i, after := range c.replay(e.steps[side], keys, pick(state, keys)) {
