@@ -64,7 +64,7 @@ Now the holes are filled from the other lineages' records, a donor's whole cut a
 
 ## Counts
 
-Failures with nothing lost, each run on fresh seeds after the fixes of the one before.
+Failures with nothing lost, on fresh seeds, in the order of the runs and with fixes between them.
 
 | Run | Rooms | Failed |
 | --- | --- | --- |
@@ -72,6 +72,7 @@ Failures with nothing lost, each run on fresh seeds after the fixes of the one b
 | Every scenario | 9,299 | 1 |
 | Every scenario | 12,399 | 3 |
 | Every scenario | 24,799 | 6 |
+| Every scenario | 9,298 | 0 |
 | Tiny rooms | 968,077 | 5 |
 
 ## Still wrong
