@@ -220,7 +220,7 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 	}
 	step, waiting := l.Steps[index], judge.Side{Later: l.Steps[index+1:]}.Next(key)
 	for e, err := range f.Between(step.At, l.At) {
-		if err != nil || waiting != nil && waiting.At == (history.Place{Replica: e.Log.Replica, Pos: e.Pos}) {
+		if err != nil || waiting != nil && waiting.Thinned == nil && waiting.At == (history.Place{Replica: e.Log.Replica, Pos: e.Pos}) {
 			return err
 		}
 		repeat := e.Kind != history.Event || !e.Changed() && e.Dot == step.Dot
