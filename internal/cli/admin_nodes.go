@@ -12,8 +12,16 @@ import (
 	"example.com/splitpoint/internal/cluster/membership"
 )
 
-func addNodeDirFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("out", "", "write the node's folder to `DIR` (default NAME, beside admin.json)")
+// newNodeCommand is an admin command that is given a new node, and where to write its folder.
+func newNodeCommand(app *App, cmd *cobra.Command, run func(a *admin, node cluster.Node, dir string) error) *cobra.Command {
+	dir := cmd.Flags().String("out", "", "write the node's folder to `DIR` (default NAME, beside admin.json)")
+	return adminCommand(app, cmd, func(a *admin, args []string) error {
+		node, err := parseNode(args[0])
+		if err != nil {
+			return err
+		}
+		return run(a, node, *dir)
+	})
 }
 
 func newAdminAdd(app *App) *cobra.Command {
@@ -24,16 +32,11 @@ func newAdminAdd(app *App) *cobra.Command {
 		Example: "  splitpoint admin add d=d.example:7400@south --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	out := addNodeDirFlag(cmd)
-	return adminCommand(app, cmd, func(a *admin, args []string) error {
-		node, err := parseNode(args[0])
-		if err != nil {
-			return err
-		}
+	return newNodeCommand(app, cmd, func(a *admin, node cluster.Node, dir string) error {
 		if _, taken := a.newest().Node(node.Name); taken {
 			return fmt.Errorf("the cluster already has a node %q", node.Name)
 		}
-		return a.enrol(node, *out, func(credential string) error {
+		return a.enrol(node, dir, func(credential string) error {
 			node.Credential = credential
 			return a.move(membership.Add(node))
 		})
@@ -50,12 +53,7 @@ other room moves. To retire a node that works, add another and remove it.`,
 		Example: "  splitpoint admin replace b=b2.example:7400 --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	out := addNodeDirFlag(cmd)
-	return adminCommand(app, cmd, func(a *admin, args []string) error {
-		node, err := parseNode(args[0])
-		if err != nil {
-			return err
-		}
+	return newNodeCommand(app, cmd, func(a *admin, node cluster.Node, dir string) error {
 		old, err := a.lostNode(node.Name)
 		if err != nil {
 			return err
@@ -63,7 +61,7 @@ other room moves. To retire a node that works, add another and remove it.`,
 		if node.Zone != "" && node.Zone != old.Zone {
 			return fmt.Errorf("a replacement stays in its zone, %q: remove the node and add another instead", old.Zone)
 		}
-		return a.enrol(node, *out, func(credential string) error {
+		return a.enrol(node, dir, func(credential string) error {
 			return a.change(membership.Replace(old, node.Addr, credential))
 		})
 	})
