@@ -151,9 +151,9 @@ The fixes were written by other models, and fresh schedules ran as each landed. 
 | The old sweeper announced a `drift` at the restore after a gap, one schedule in 160. | 100001111 | Gone with it |
 | A visit that only follows may discard its book and keep its pass. The saved book then clears the culprit, and queries `agree` or name a later one. | 100000055, 100000200, 100000332, 7020324, 7021405 | Fixed |
 | A plain `misapplied` was refused as `reducer`, in one run of six. The cause is not known. | 100000325 | Not seen in 16 runs since the fix above |
-| `agree` over a lasting split, where one log has expired whole and `--until` lies before its end | 100021073 | Open |
-| One passing read error makes a node build its index again. On two nodes, with the third wiped, the claims are gone and a live log is `unflushed` for good. | 7002160, 7011148 | Open |
-| Pebble spins if a node starts with a rotten table on a full disk. | 7002445 | Open |
+| `agree` over a lasting split, where one log has expired whole and `--until` lies before its end | 100021073 | Not seen in 20 runs since a verdict must compare two replicas or refuse |
+| One passing read error makes a node build its index again. On two nodes, with the third wiped, the claims are gone and a live log is `unflushed` for good. | 7002160, 7011148 | Fixed |
+| Pebble spins if a node starts with a rotten table on a full disk. | 7002445 | Fixed |
 
 | Schedules | Failed | Code |
 | --- | --- | --- |
