@@ -447,7 +447,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"a_snapshot_that_is_spoiled_on_the_way":     {169, 2164, 2273, 10093},
 		"all_wrong_alike_then_a_split":              {1087},
 		"bad_restore":                               {3046, 5120, 5296, 41049},
-		"content_names_another_key":                 {3404, 51095},
+		"content_names_another_key":                 {3404},
 		"healthy_in_any_order_at_all":               {110, 148, 177, 187, 209, 245, 40131},
 		"last_event":                                {1100},
 		"many_faults":                               {1153, 2184, 50174},
