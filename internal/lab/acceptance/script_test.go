@@ -35,12 +35,14 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// The credential in this file is of a cluster that was deleted as soon as the fixtures were written.
-func TestAClusterFileOfVersion1(t *testing.T) {
-	config := Must(cluster.Load("testdata/v1/reader.json"))
-	Equal(t, "role", config.Role, cluster.RoleReader)
-	Equal(t, "node", config.Map.Nodes[0].Name, "node-1")
-	Equal(t, "retention", config.Map.Retention, 7*24*time.Hour)
+// The credentials in these files are of clusters that were deleted as soon as the fixtures were written.
+func TestAClusterFileOfEachVersion(t *testing.T) {
+	for _, version := range []string{"v1", "v2"} {
+		config := Must(cluster.Load("testdata/" + version + "/reader.json"))
+		Equal(t, "role", config.Role, cluster.RoleReader)
+		Equal(t, "node", config.Map.Nodes[0].Name, "node-1")
+		Equal(t, "retention", config.Map.Retention, 7*24*time.Hour)
+	}
 }
 
 // exits runs a program and wants an exact exit code: exits CODE PROGRAM ARGS...
