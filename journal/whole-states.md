@@ -46,6 +46,21 @@ A held replay has no state to put in the sweeper's exam, and a large one didn't 
 
 Following the guide found two faults that no generated room had. A log's running hash lacks its first state's until a check or a restore, so a healthy room with a restored replica seemed to belie its marks, and was examined afresh at each query. And each unloaded document was listed as behind for good.
 
+## A wrong reducer blamed healthy replicas
+
+A sweeper that had been left on the built-in reducer listed 18 `misapplied` splits in a healthy Yjs room, and `bisect` named one, saying that the reducer reproduced 48 events nearby. With keys, a wrong reducer fails on both sides, and that is a shared fault. With a whole state, its first failure after a snapshot makes every later record unknown. Replicas take snapshots at different places, so the failure shows on one side only. The trial then counted each unknown replay as a success.
+
+The test was 34 healthy generated rooms of 1,000 events, under reducers that are wrong on one payload in 20, 100 and 400.
+
+| The trial | False culprits |
+| --- | --- |
+| As it was | 69 of 102 |
+| Counts only real successes, and wants one nearby | Cures a reducer that is wrong throughout, but 6 of 6 at one in 100: it reproduces the events since the suspect's snapshot. |
+| Refuses whenever the other side's record is unknown | Not built. It would refuse every split that follows a real fault on the other side. |
+| Finds the event at which the other side's state was lost, and wants it reproduced on the suspect (chosen) | 0 of 102. The 69 are refused as `reducer`. |
+
+The price is a refusal where two real faults, neither witnessed, each hide the other side's record. The records are the same as under a reducer that is wrong on both events.
+
 ## Not done
 
 The sweeper drops its states after each visit, so a visit to a busy document pays a load and the events since its last snapshot.
