@@ -99,6 +99,8 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 		}
 		if len(lacking) == 0 {
 			return cut, nil
+		} else if g.surrounds(cut) {
+			return cut.Filled(), nil
 		}
 		slices.SortFunc(lacking, history.ID.Compare)
 		for _, id := range lacking {
@@ -129,4 +131,25 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 			g.near = at.Pos
 		}
 	}
+}
+
+// surrounds reports whether each hole's donor had applied it while all that it had heard of lay within the filled
+// cut. To look the holes up would then add nothing else, and an event that was skipped days ago takes a long search.
+func (g *genealogy) surrounds(cut *history.Cut) bool {
+	const lead = 512 // by how many events a donor is usually ahead, at most
+	filled := cut.Filled()
+	holes := filled.Without(cut)
+	for _, donor := range g.ends {
+		given := holes.Intersect(donor.cut)
+		if given.Size() == 0 {
+			continue
+		}
+		life, pos := donor.near(cut.Size() - min(cut.Size(), lead))
+		earlier, err := life.Log.ProgressAt(pos)
+		if err != nil || !earlier.Cut.Contains(given) || !filled.Contains(earlier.Cut.Filled()) {
+			return false // the search meets the error again, if it matters
+		}
+		holes = holes.Without(given)
+	}
+	return true
 }

@@ -168,3 +168,25 @@ func TestAReplicaThatHasLeftIsNotListedAsLagging(t *testing.T) {
 	}
 	Equal(t, "the replicas listed", strings.Join(lagging, " "), "stuck unchecked")
 }
+
+// walled is a source that fails if it is asked for a checkpoint before some position.
+type walled struct {
+	source.Source
+	from history.Pos
+}
+
+func (w walled) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
+	if pos < w.from {
+		return history.Checkpoint{}, fmt.Errorf("it went back to %s:%d", replica, pos)
+	}
+	return w.Source.Checkpoint(ctx, room, replica, pos)
+}
+
+func TestRankingDoesNotSearchForAnEventThatWasSkippedLongAgo(t *testing.T) {
+	never := only(0)
+	w := newWorld("a: p:1 z+1").count(2, 5000, never)
+	w.play("b", "secretly l=0")
+	w.count(5001, 5100, never).play("b", "secretly m=0")
+	sweep(t, w.count(5101, 5200, never).sweeper(w))
+	Equal(t, "answer", answer(ask(t, walled{w, 1024}, verdict.Query{Since: at("a:4900")})), "drift on b [l] between [4995 5000]")
+}
