@@ -417,6 +417,9 @@ func (life *Life) bestIn(donor *Life) (best history.Pos, bestFit fit, err error)
 
 // mayHide reports whether a missing record could have held a restore's cut.
 func (f *Forest) mayHide(life *Life) (bool, error) {
+	if x := life.restore.Extra; x.Taken.Run != 0 && x.From.Pos == 0 { // it was taken in a run that no node knows
+		return true, nil
+	}
 	size := life.cut.Size()
 	for _, other := range f.Lives {
 		if other.Start == timeline.AfterExpiry && other.Size >= size || other.FollowsGap() && other.Size <= size || other.End == other.Log.End && len(other.Log.Missing) > 0 && other.Log.Missing[0].From == other.Log.Expired+1 {

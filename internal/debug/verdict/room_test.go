@@ -82,7 +82,7 @@ func newWorld(script string) *world {
 //	secretly x+1   changes the state with no record
 //	check          logs the state
 //	from a:3       restores what a held at position 3; may go on with "as OP", which spoils it
-//	copy a:3       the same, without saying whence
+//	copy a:3       the same, without saying whence; "in-run x" names a run that no node knows
 func (w *world) play(replica, step string) {
 	words, options := strings.Fields(step), map[string]string{}
 	for i := 2; i+1 < len(words); i += 2 {
@@ -134,7 +134,11 @@ func (w *world) play(replica, step string) {
 	m.pos++
 	w.past[fmt.Sprint(replica, ":", m.pos)] = moment{m.pos, maps.Clone(m.state), maps.Clone(m.cut)}
 	if options["lost"] == "" {
-		Check(w.Append(room, replica, Must(new(lines.Parser).Parse(Must(json.Marshal(line)))).Record))
+		record := Must(new(lines.Parser).Parse(Must(json.Marshal(line)))).Record
+		if options["in-run"] != "" {
+			record.Extra.Taken = history.Counted{Replica: replica, Run: 7, Number: 1}
+		}
+		Check(w.Append(room, replica, record))
 	}
 }
 

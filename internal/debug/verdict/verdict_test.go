@@ -112,6 +112,14 @@ func TestAnswers(t *testing.T) {
 			a: p:1 x+1, check, p:2 x+1
 			b: p:1 x+1 as x+2, from a:2, p:2 x+1`,
 			want: "misapplied p:1 on b [x] at [a:1 b:1] a/kv{x:1} b/kv{x:2} healed"},
+		{name: "a snapshot of a run that has yet to arrive is nobody's drift", script: `
+			a: p:1 x+1, p:2 y+1
+			b: copy a:1 as x=9 in-run x, p:2 y+1`,
+			want: "earlier"},
+		{name: "and does no harm if it is sound", script: `
+			a: p:1 x+1, p:2 y+1
+			b: copy a:1 in-run x, p:2 y+1`,
+			want: "agree"},
 		{name: "a spoiled snapshot", script: `
 			a: p:1 x+1, check, p:2 y+1
 			b: from a:2 as x=9, p:2 y+1`,
