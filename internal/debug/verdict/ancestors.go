@@ -99,8 +99,6 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 		}
 		if len(lacking) == 0 {
 			return cut, nil
-		} else if g.surrounds(cut) {
-			return cut.Filled(), nil
 		}
 		slices.SortFunc(lacking, history.ID.Compare)
 		for _, id := range lacking {
@@ -109,6 +107,10 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 				continue
 			}
 			donor := g.ends[slices.IndexFunc(g.ends, func(e *end) bool { return e.cut.Has(dot) })]
+			if earlier := donor.within(cut, dot); earlier != nil {
+				cut = cut.Union(earlier)
+				continue
+			}
 			at, err := locate(donor.life, id, g.near)
 			if err != nil {
 				return nil, err
@@ -133,23 +135,21 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 	}
 }
 
-// surrounds reports whether each hole's donor had applied it while all that it had heard of lay within the filled
-// cut. To look the holes up would then add nothing else, and an event that was skipped days ago takes a long search.
-func (g *genealogy) surrounds(cut *history.Cut) bool {
-	const lead = 512 // by how many events a donor is usually ahead, at most
-	filled := cut.Filled()
-	holes := filled.Without(cut)
-	for _, donor := range g.ends {
-		given := holes.Intersect(donor.cut)
-		if given.Size() == 0 {
-			continue
+// within returns a lineage's cut at some checkpoint that has an event, and has heard of no more than another cut, or nil.
+// Its ancestors are then that one's events or holes, so it fills old holes at once. To locate one from days ago takes long.
+func (e *end) within(cut *history.Cut, dot history.Dot) *history.Cut {
+	for back := uint64(history.DefaultInterval); back < cut.Size(); back *= 16 {
+		life, pos := e.near(cut.Size() - back)
+		checkpoint, err := life.Log.Checkpoint(pos)
+		if err != nil || checkpoint.Pos <= life.Base {
+			return nil // the search meets any error again
 		}
-		life, pos := donor.near(cut.Size() - min(cut.Size(), lead))
-		earlier, err := life.Log.ProgressAt(pos)
-		if err != nil || !earlier.Cut.Contains(given) || !filled.Contains(earlier.Cut.Filled()) {
-			return false // the search meets the error again, if it matters
+		earlier, err := history.ReadCut(cut.Origins(), checkpoint.Cut)
+		if err != nil || !earlier.Has(dot) {
+			return nil
+		} else if cut.Filled().Contains(earlier.Filled()) {
+			return earlier
 		}
-		holes = holes.Without(given)
 	}
-	return true
+	return nil
 }
