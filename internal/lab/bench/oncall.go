@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -42,7 +43,7 @@ type page struct {
 
 	report  verdict.Report
 	failed  error
-	unknown bool // it failed on a name, as where a pod died before it could open its log
+	unknown bool // it failed on a name or a hash, as where a pod died before it could open or reopen its log
 	elapsed time.Duration
 }
 
@@ -96,7 +97,7 @@ func (o *onCall) compare(b *board) (paged bool) {
 		stdout, err := cmd.Output() // a split and a refusal exit with 1 and 3
 		if p.elapsed = time.Since(start); json.Unmarshal(stdout, &p.report) != nil {
 			p.failed = fmt.Errorf("no report (%w): %s", err, bytes.TrimSpace(stderr.Bytes()))
-			p.unknown = strings.Contains(stderr.String(), "no such")
+			p.unknown = strings.Contains(stderr.String(), "no such") || strings.Contains(stderr.String(), "is nowhere in")
 		}
 		return nil
 	})
@@ -168,7 +169,7 @@ func (o *onCall) report(out Output) (err error) {
 		}
 		out.figure("MISS", "%s: %v; the causes: %s", strings.Join(p.args, " "), miss, strings.Join(slices.Compact(causes), ", "))
 		if o.ExportMissedTo != "" {
-			err = errors.Join(err, o.command("export", p.args[1], "--out", filepath.Join(o.ExportMissedTo, p.args[1]+".split")).Run())
+			err = errors.Join(err, os.MkdirAll(o.ExportMissedTo, 0o700), o.command("export", p.args[1], "--out", filepath.Join(o.ExportMissedTo, p.args[1]+".split")).Run())
 		}
 	}
 	out.figure("pages", "%d: %d right, %d wrong, %d refused with all records saved, %d refused with records lost", len(o.pages), right, wrong, refused, lost)
