@@ -318,6 +318,9 @@ func (f *Forest) infer(life *Life) error {
 			return err
 		}
 	}
+	if life.restore.Kind == history.Check { // it says where a replica stands after a gap, and is nobody's copy
+		return nil
+	}
 	type choice struct {
 		donor *Life
 		pos   history.Pos

@@ -94,6 +94,9 @@ func (in *inquiry) tryOnWholeState(logs [2]*timeline.Log, claim *claim, near []*
 		return err
 	}
 	detail := "it reproduces no record around the suspect"
+	if expired := logs[0].Lacks(1, 1); lost == nil && logs[0].Expired > 0 { // the sweeper had a snapshot that is gone
+		return refuse(expired)
+	}
 	if lost != nil { // that is the other side's own fault only if the suspect's side got it right
 		detail = fmt.Sprintf("it reproduces event %q on neither %q nor %q", lost.ID, lost.Log.Replica, claim.At[1].Replica)
 		if near, err = recordsOf(logs[1], claim.At[1].Pos, lost.ID); err != nil {
