@@ -164,6 +164,8 @@ The fixes were written by other models, and fresh schedules ran as each landed. 
 | 1,000 aimed (`-first 1`), 1,500 plain (`-first 7020001`) | 4, 2 | "verdict: replace the core with lineages, one pass and a judge" |
 | 2,200 aimed (`-first 20001`), at 0.68 CPU-seconds each | 1 | The same, with a sweeper that starts again when it discards its book |
 | 1,000 aimed (`-first 30001`) | 0 | "verdict: sweep a room afresh when its book is discarded in mid-visit" |
+| 10,000 aimed (`-first 40001`), and part of 5,000 plain | 53, 2 | 51 hung on a mutex in a prefetch, which stops the simulated clock. Three were `disjoint`: two true, which the checker didn't know of, and one that should have been `expired`. In 8003864 `admin add` waited for a majority of the new map before it wrote the new node's folder, so with one node down the new one could not be started, and its rooms refused. |
+| 10,000 aimed (`-first 60001`), 5,000 plain (`-first 8100001`) | 0, 1 | "membership: hand out a new node's folder once it is in the map". The one was a true `disjoint`, which the checker of liveness now allows. |
 
 The new checkers were wrong four times, and were corrected by their author:
 

@@ -41,6 +41,9 @@ The counts are of rooms that the judge by real states rejected, or in which two 
 | After the first fixes | 182 of 66,295 | |
 | After more fixes, mostly of healing and links | 20 of 129,518 | 97 of 11,904 |
 | After those of skips and ranges | 2 of 65,005 | 26 of 11,904 |
+| After those of blind starts | 15 of 645,457 | 20 of 49,592 |
+| After thinning was added, and mended | 0 of 387,733 | 20 of 63,300 |
+| The long run | 0 of 21 million, in two whole families | 55 of 302,522, and 42 after two more fixes |
 
 The judge grew stricter meanwhile (pages, wrong reducers), so later counts are of harder questions.
 
@@ -59,6 +62,27 @@ The judge grew stricter meanwhile (pages, wrong reducers), so later counts are o
 **The first own hash at a cut stood for the cut.** A drift after it, shown only by a repeated event, gave `agree`.
 
 **A discarded book went on.** When the logs no longer fitted the marks in the middle of a visit, the book was dropped and the pass in memory was saved into the new one, with no record of its suspects. Only the fault simulation found that, as `agree` over a split that the query before had named.
+
+**Every split of a stretch answered for all its damage.** A spoiled title that the next event erased was given as the cause of an orphaned comment, in one of a week's 706 pages. A split now explains only the keys that later events carried it to.
+
+**A check after a gap was linked like a restore**, to another replica with the same running hash, and then showed that one's drift as its own.
+
+**A restore from a run that no node knew** was held against another replica's log, and called a drift. With a provenance it is now a blind root. To refuse outright would have refused a healthy room for good, if the run never came.
+
+## What still fails
+
+I expected the count to fall to nothing once the definition was in one place. It fell from 1 in 120 to 1 in 7,000, and then each room had a cause of its own. The definition of two whole lineages has held. What fails is around it: healing among three or more lineages, one hash-only check that hides several drifts, constructed ends, and restores with no `from`. Some of these are probably undecidable, and want a twin room and an allowance rather than a fix. None has been shown to be.
+
+| Failure | Rooms | Scenarios and seeds |
+| --- | --- | --- |
+| A needless refusal, or a wrong count under `behind` | 2 | `healthy_in_any_order_at_all` 1003334; `two_builds` 1004094 |
+| A wrong `healed` | 6 | `a_bug_that_comes_back_after_restores` 1002581, 1003734, 1004106; `a_fault_with_own_hashes` 1001465; `a_shared_fault_and_another_on_its_key` 1003003; `one_bug_many_times` 1001194 |
+| A wrong replica, or no such split | 8 | `a_bug_that_comes_back_after_restores` 1002256, 1003574; `a_fault_among_lives_in_a_small_room` 1002266; `a_snapshot_that_is_spoiled_on_the_way` 1002064; `gaps_among_lives` 1004488; `merge_bug_here_and_there` 1002742; `one_key_drifts_on_most_replicas` 1002590; `three_faults_on_one_key` 1000755 |
+| Not the earliest | 3 | `a_fleet_that_deploys` 1000118, 1000298; `many_faults` 1000219 |
+| Two ways of asking differ, and the judge accepts both | 20 | `a_cascade_that_stops_short` 1000804, 1001122; `a_fault_among_lives` 1002417; `a_fault_among_lives_in_a_small_room` 1003013; `a_fault_with_own_hashes` 1001773, 1003667; `a_fleet_that_deploys` 1001256; `a_merge_bug_among_lives` 1000046, 1000657, 1001738; `content_names_another_key` 1000443, 1001790; `gaps_among_lives` 1002844, 1003234; `merge_bug_here_and_there` 1001077, 1001896; `state_that_only_own_hashes_cover` 1000423, 1003327; `three_faults_on_one_key` 1000426; `two_builds` 1002011 |
+| `agree` over a fault | 3 | `a_fleet_that_deploys` 1004047; `a_snapshot_that_is_spoiled_on_the_way` 1002853; `two_builds` 1001181 |
+
+Among tiny rooms, the families `restore` (10,661,760) and `three_replicas` (10,369,536) passed whole. Samples of `four_events` (6.2 million), `move` and `one_origin` (2.3 million each) passed. Samples of the restores with three replicas or four events had 25 failures in 3.4 million, those that I read being with no `from`, and `cascade_restore` had 5 false `misapplied` in 2.4 million. All ran before the last few fixes.
 
 ## Rules of the design and the contract that changed
 
