@@ -43,7 +43,7 @@ The counts are of rooms that the judge by real states rejected, or in which two 
 | After those of skips and ranges | 2 of 65,005 | 26 of 11,904 |
 | After those of blind starts | 15 of 645,457 | 20 of 49,592 |
 | After thinning was added, and mended | 0 of 387,733 | 20 of 63,300 |
-| The long run | 0 of 21 million, in two whole families | 55 of 302,522, and 42 after two more fixes |
+| The long run | 0 of 21 million, in two whole families | 55 of 302,522, and 41 after three more fixes |
 
 The judge grew stricter meanwhile (pages, wrong reducers), so later counts are of harder questions.
 
@@ -76,7 +76,7 @@ I expected the count to fall to nothing once the definition was in one place. It
 | Failure | Rooms | Scenarios and seeds |
 | --- | --- | --- |
 | A needless refusal, or a wrong count under `behind` | 2 | `healthy_in_any_order_at_all` 1003334; `two_builds` 1004094 |
-| A wrong `healed` | 6 | `a_bug_that_comes_back_after_restores` 1002581, 1003734, 1004106; `a_fault_with_own_hashes` 1001465; `a_shared_fault_and_another_on_its_key` 1003003; `one_bug_many_times` 1001194 |
+| A wrong `healed` | 5 | `a_bug_that_comes_back_after_restores` 1002581, 1003734, 1004106; `a_fault_with_own_hashes` 1001465; `a_shared_fault_and_another_on_its_key` 1003003 |
 | A wrong replica, or no such split | 8 | `a_bug_that_comes_back_after_restores` 1002256, 1003574; `a_fault_among_lives_in_a_small_room` 1002266; `a_snapshot_that_is_spoiled_on_the_way` 1002064; `gaps_among_lives` 1004488; `merge_bug_here_and_there` 1002742; `one_key_drifts_on_most_replicas` 1002590; `three_faults_on_one_key` 1000755 |
 | Not the earliest | 3 | `a_fleet_that_deploys` 1000118, 1000298; `many_faults` 1000219 |
 | Two ways of asking differ, and the judge accepts both | 20 | `a_cascade_that_stops_short` 1000804, 1001122; `a_fault_among_lives` 1002417; `a_fault_among_lives_in_a_small_room` 1003013; `a_fault_with_own_hashes` 1001773, 1003667; `a_fleet_that_deploys` 1001256; `a_merge_bug_among_lives` 1000046, 1000657, 1001738; `content_names_another_key` 1000443, 1001790; `gaps_among_lives` 1002844, 1003234; `merge_bug_here_and_there` 1001077, 1001896; `state_that_only_own_hashes_cover` 1000423, 1003327; `three_faults_on_one_key` 1000426; `two_builds` 1002011 |

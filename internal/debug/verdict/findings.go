@@ -433,7 +433,7 @@ func (f *findings) doubtLinks() (bool, error) {
 func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
 	mends := func(s sighting) bool {
 		// One record can show drifts or a repeat on many keys, and each heals by itself.
-		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate) && !slices.Equal(s.Keys, part.Keys) {
+		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier) && !slices.Equal(s.Keys, part.Keys) {
 			return false
 		}
 		for side := range 2 {

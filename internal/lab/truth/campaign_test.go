@@ -452,7 +452,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"last_event":                                {1100},
 		"many_faults":                               {1153, 2184, 50174},
 		"merge_bug_here_and_there":                  {2102, 2254, 20006},
-		"one_bug_many_times":                        {3437, 11152, 43066},
+		"one_bug_many_times":                        {3437, 11152, 43066, 1001194},
 		"one_key_drifts_on_most_replicas":           {185, 201},
 		"state_that_only_own_hashes_cover":          {1064, 2175, 20008, 50037},
 		"three_faults_on_one_key":                   {43122},
