@@ -60,7 +60,24 @@ clocks, and would call clean moves forks. Instead a node says, in its acknowledg
 That missed an old writer that gives just one more batch, or any number during a cut, and then closes. The log read as one run after the other, which is right if the second
 begins with a restore, and otherwise invites a false `drift`. So the node also says for how long it has had those records, and the recorder knows how long ago it was given its last.
 Two lengths of time need no common clock. It costs a reading of the monotonic clock in each counted `Append`. Comparing with the second run's epoch would have been free, but a standby opens
-its log long before it writes. Still missed: a writer that is killed before it is told, and a node that restarts in between, which counts from its start.
+its log long before it writes.
+
+That needs one node to hear both writers in time, and the first to live until it is told. `TestTwoLiveWritersThatNoNodeHearsTogetherForkTheLog` has four scripts in which that fails: the second is cut off,
+it also began first, the first is killed, or the nodes restart. Each read as one whole log. So a claim now says when its host opened the log and how long after that it gave the last record, and the spool
+keeps that for a killed one. Readers fork the log where a run lasted into the next. That does compare clocks, so it has two limits.
+
+- **Only if the next run begins with no restore.** With one, the log tells of two real lineages, each with its own records, and no verdict on them is false. That is also how a standby takes over. So a wrong clock can't fork the log of a host that follows the manual.
+- **Only by more than a second.** Some limit there must be. Let each writer's calls take d to arrive: an overlap of less than d, and a handover between hosts whose clocks differ by d, leave the same on every node.
+
+| Also weighed, on paper | Trouble |
+| --- | --- |
+| Fork wherever another recorder's run begins with no restore | No clock, but a replica with durable state that just goes on is refused for good |
+| The same, if its first event is a repeat or has no ancestors | Redelivery after a restart, and a new client's first event, look the same |
+| Compare with the next run's epoch | A run that was cut off and goes on writing is given a later one |
+
+Still missed: a first writer that is never told and never says how long it lasted, since its spool is lost. Its room refuses until it is sealed, and a seal then joins the two.
+
+The script of two writers that don't overlap found another fault. A recorder that sent a dead one's spool didn't wait for the nodes' time. With a slow clock it took the next run for one from the future, and put the dead run after it.
 
 ## Following a log of several runs
 

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -80,14 +81,13 @@ func (p *pump) announce(w *writer) {
 
 // date settles the epoch that a run asks for, and reports false if the nodes have yet to tell the time.
 func (p *pump) date(w *writer) bool {
-	if w.hostTime {
-		_, correction, set := p.link.Clock.Read()
-		if !set {
-			return false
-		}
+	_, correction, set := p.link.Clock.Read()
+	if !set { // a recovered run has its epoch, but overtakenBy needs the present too
+		return false
+	} else if w.hostTime {
 		w.epoch, w.hostTime = protocol.EpochPlus(w.epoch, correction), false
 	}
-	if w.epoch <= w.follows {
+	if w.opening = cmp.Or(w.opening, w.epoch); w.epoch <= w.follows {
 		w.epoch = protocol.NextEpoch(w.follows)
 	}
 	return true
@@ -109,7 +109,7 @@ func (r *round) open(w *writer, n *news) bool {
 		return false
 	}
 	opening := protocol.Opening{
-		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Members: n.members,
+		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members,
 		First: n.first, Overtaken: w.overtaken, Based: w.based(),
 	}
 	w.told.roster = n.roster
@@ -186,9 +186,8 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if opened.Tail.Pos > opened.Base.Pos {
 		w.resumed, w.end, w.wrote = opened.Tail.Pos, opened.Tail.Pos, true
 	}
-	w.log.remember(wordEpoch, w.epoch)
 	if w.phase = writing; w.told.based {
-		w.log.remember(wordOffset, uint64(w.after)+1)
+		w.rememberBase()
 	}
 	return true
 }
@@ -203,7 +202,7 @@ type declaration struct {
 func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	t := w.telling(n)
 	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
-	c.Numbered, c.Rivalled = t.numbered, t.rivalled
+	c.Numbered, c.Rivalled, c.Lasted = t.numbered, t.rivalled, n.given
 	if t.roster > w.told.roster {
 		c.Members = n.members
 	}
@@ -233,7 +232,7 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 		p.recovery.inherited = append(p.recovery.inherited, protocol.LogClaim{Log: w.log.id, Claim: protocol.Claim{Epoch: w.epoch, End: asked.Claim.End, Closed: true}})
 		p.mu.Unlock()
 	}
-	w.log.remember(wordOffset, uint64(w.after)+1)
+	w.rememberBase()
 	if w.told, w.end = asked.told, max(w.end, asked.Claim.End); asked.Claim.Closed || asked.Claim.Abandoned || asked.Claim.Drained {
 		p.finish(w)
 	} else {

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"encoding/binary"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -19,9 +20,9 @@ import (
 // milliseconds, and its content is as history.Record.AppendContent writes it.
 const (
 	wordPassed = iota // the highest number whose entry is not in the queue: saved, or not kept
-	wordFlags         // as below
+	wordFlags         // as below, and from givenShift up about intake.given, in units of givenGrain
 	wordOffset        // 1 plus the offset of counted numbers, or 0 until the run has its base
-	wordEpoch         // the epoch that was granted, or until then the first to ask for; in version 1, 0 until then
+	wordEpoch         // the epoch that was granted, or until the run has its base the first to ask for; in version 1, 0 until it is granted
 	wordClosed        // 1 plus the last number if the host closed the log: a power cut may keep this and lose entries
 	wordTag           // as in protocol.Claim; 0 in a spool of version 1
 )
@@ -32,6 +33,9 @@ const (
 	flagHostTime              // wordEpoch is by the host's clock, which had not yet been compared with the nodes'
 	flagConcludes             // as in protocol.Claim
 )
+
+// Most appends leave the queue's head alone, which is seldom in the cache.
+const givenShift, givenGrain = 8, 100 * time.Millisecond
 
 const entryCanonical = 1 // a flag: the content needs no canonicalising
 

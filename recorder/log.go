@@ -37,10 +37,9 @@ type Log struct {
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
-	queue     *spool.Queue  // removed once the pump has finished with the log
-	passed    uint64        // as wordPassed
-	given     time.Duration // when it was given its last counted record, after writer.began
-	succeeded bool          // a later run is known to have records
+	queue     *spool.Queue // removed once the pump has finished with the log
+	passed    uint64       // as wordPassed
+	succeeded bool         // a later run is known to have records
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -49,9 +48,10 @@ type Log struct {
 
 // intake is what the host has given a log.
 type intake struct {
-	first               history.Pos // the position of the first record, if the host gave one
-	last                uint64      // the highest number accepted, whether its record was kept or lost
-	counted             bool        // numbers count this run's records; otherwise they are positions
+	first               history.Pos   // the position of the first record, if the host gave one
+	last                uint64        // the highest number accepted, whether its record was kept or lost
+	given               time.Duration // when it was given its last counted record, after writer.began
+	counted             bool          // numbers count this run's records; otherwise they are positions
 	ending              ending
 	concludes, rivalled bool   // as in protocol.Claim
 	roster              uint32 // counts the lists of members that were given
@@ -195,7 +195,11 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 		return errMixed
 	}
 	if counted {
-		number, l.rivalled, l.given = l.last+1, l.succeeded, time.Since(l.writer.began)
+		given := time.Since(l.writer.began)
+		if grains := given / givenGrain; grains > l.given/givenGrain {
+			l.queue.SetWord(wordFlags, l.queue.Word(wordFlags)%(1<<givenShift)|uint64(grains)<<givenShift)
+		}
+		number, l.rivalled, l.given = l.last+1, l.succeeded, given
 	}
 	err := flaw
 	if err == nil {

@@ -92,7 +92,7 @@ func (p *pump) revive(q spool.Leftover) {
 	l.passed = q.Word(wordPassed)
 	l.intake = intake{
 		last: l.passed, counted: flags&flagCounted != 0, concludes: flags&flagConcludes != 0,
-		members: members, roster: uint32(bit(len(members) > 0)), ending: left,
+		members: members, roster: uint32(bit(len(members) > 0)), ending: left, given: time.Duration(flags>>givenShift) * givenGrain,
 	}
 	if q.Newest != nil {
 		l.last = max(l.last, readEntry(q.Newest).number)

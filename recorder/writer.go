@@ -38,6 +38,7 @@ type writer struct {
 	tag      uint64
 	epoch    uint64
 	began    time.Time // when the host opened the log, unless it is recovered
+	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
 	hostTime bool      // as flagHostTime
 	follows  uint64    // the epoch of this recorder's run before it
 	base     protocol.Base
@@ -140,6 +141,12 @@ func (l *Log) recall(word int) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.queue.Word(word)
+}
+
+// rememberBase has the next recorder go on with the run as it is, should this one die.
+func (w *writer) rememberBase() {
+	w.log.remember(wordEpoch, w.epoch)
+	w.log.remember(wordOffset, uint64(w.after)+1)
 }
 
 // offset is a position less its entry's number.

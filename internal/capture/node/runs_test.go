@@ -414,3 +414,78 @@ func TestAnOldWriterThatGivesOneMoreBatchAndClosesForksTheLog(t *testing.T) {
 		}
 	}
 }
+
+// No node can tell the first writer of the second in these, so only the times at which they wrote show it.
+func TestTwoLiveWritersThatNoNodeHearsTogetherForkTheLog(t *testing.T) {
+	overlap := func(first, second *recorder.Recorder) {
+		count(second, false, 2, "y")
+		time.Sleep(3 * time.Second)
+		count(first, false, 2, "x")
+		time.Sleep(time.Second)
+	}
+	for name, c := range map[string]struct {
+		play func(r *rig, first, second *recorder.Recorder, spool string)
+		want string
+	}{
+		"the second is cut off": {func(r *rig, first, second *recorder.Recorder, _ string) {
+			count(first, false, 2, "x")
+			r.flush(first)
+			r.cut("second", "*")
+			overlap(first, second)
+			Check(first.Close(r.soon()))
+			r.heal()
+		}, "x1-3 chain4-4 y5-6 closed"},
+		"the second began earlier, and goes on": {func(r *rig, first, second *recorder.Recorder, _ string) {
+			r.cut("second", "*")
+			overlap(first, second)
+			Check(first.Close(r.soon()))
+			r.heal()
+			r.flush(second)
+		}, "x1-1 chain2-2 y3-4 closed"},
+		"the first is killed before it is told": {func(r *rig, first, second *recorder.Recorder, spool string) {
+			count(first, false, 2, "x")
+			r.flush(first)
+			r.cut("first", "*")
+			overlap(first, second)
+			crash(first)
+			r.heal()
+			Check(r.recorderOn("heir", spool).Close(r.soon()))
+		}, "x1-2 chain3-4 y5-6 closed"},
+		"the nodes restart": {func(r *rig, first, second *recorder.Recorder, _ string) {
+			count(first, false, 2, "x")
+			r.flush(first)
+			r.cut("first", "*")
+			overlap(first, second)
+			r.kill(r.names()...)
+			time.Sleep(time.Second)
+			r.start(r.names()...)
+			r.awaitReady(r.names()...)
+			r.heal()
+			Check(first.Close(r.soon()))
+		}, "x1-2 chain3-4 y5-6 closed"},
+		"but not one after the other": {func(r *rig, first, second *recorder.Recorder, spool string) {
+			r.cut("first", "*")
+			count(first, false, 2, "x")
+			time.Sleep(3 * time.Second)
+			count(first, false, 2, "x")
+			crash(first)
+			count(second, false, 2, "y")
+			time.Sleep(3 * time.Second)
+			r.heal()
+			Check(r.recorderOn("heir", spool).Close(r.soon()))
+		}, "x1-4 y5-6 closed"},
+	} {
+		for _, wrong := range []time.Duration{0, time.Hour, -time.Hour} {
+			t.Run(fmt.Sprint(name, " ", wrong), func(t *testing.T) {
+				withCluster(t, 3, func(r *rig) {
+					r.wrongClocks = map[string]time.Duration{"first": wrong, "heir": wrong, "second": -wrong}
+					spool := r.TempDir()
+					first, second := r.recorderOn("first", spool), r.recorder("second")
+					c.play(r, first, second, spool)
+					Check(second.Close(r.soon()))
+					r.expect("r", c.want)
+				})
+			})
+		}
+	}
+}

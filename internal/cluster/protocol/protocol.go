@@ -36,7 +36,7 @@
 //     count once another answer has named a later incarnation of its node.
 //  7. A run that counts its positions, and was given a record after the moment
 //     from which a node calls it Succeeded, declares that it is Rivalled. It goes on saving.
-//  8. To close a log, wait until its records are saved and Declare its End.
+//  8. To close a log, wait until its records are saved and Declare its End and how long it Lasted.
 //     Declare an End without Closed for records that were lost at the tail.
 //  9. Keep one Vouch call open to every node. When it returns a token, wait
 //     until all that was accepted before that moment is saved or declared lost,

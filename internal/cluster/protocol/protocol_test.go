@@ -98,3 +98,21 @@ func BenchmarkHeadReply(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(Encode(reply))), "bytes")
 }
+
+// These bytes must never be written again.
+func TestAClaimOfEachVersion(t *testing.T) {
+	const fields = "\x05\x50\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x81\x61a\xf6\x18\x28\xf5\xf4\xf4\x83\x00\x00\x00"
+	const since2 = "\xf4\x07\x02\xf4\xf4\xf4\xf5\x03\xf4"
+	for stored, want := range map[string]Claim{
+		"\x01\x89" + fields:                       {Fencing: true},
+		"\x02\x92" + fields + since2:              {Tag: 7, After: 2, Rivalled: true, Restored: 3},
+		"\x03\x94" + fields + since2 + "\x04\x09": {Tag: 7, After: 2, Rivalled: true, Restored: 3, Began: 4, Lasted: 9},
+	} {
+		want.Epoch, want.Session, want.Members, want.End, want.Closed = 5, Session{1}, []string{"a"}, 40, true
+		for _, stored := range [][]byte{[]byte(stored), EncodeClaim(want)} {
+			if got, err := DecodeClaim(stored); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%x reads as %+v, %v", stored, got, err)
+			}
+		}
+	}
+}

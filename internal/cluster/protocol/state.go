@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"example.com/splitpoint/history"
 )
@@ -40,10 +43,16 @@ type Claim struct {
 	// Drained says that its recorder died, and that another has sent all of its spool, so it
 	// ends at End. The replica may go on there, so Session is now that one's, until it closes the run.
 	Drained bool
+	// Began is the epoch of the moment when its host opened the log, which Epoch may have been raised above.
+	// Lasted is how long after that it was given its last record, unless it is Numbered. Zero is unknown.
+	Began  uint64
+	Lasted time.Duration
 }
 
-// claimVersion leads a stored claim. Version 1 ends before Fencing.
-const claimVersion = 2
+// claimVersion leads a stored claim. Version 1 ends before Fencing, and version 2 before Began.
+const claimVersion = 3
+
+var claimFields = [...]int{1: 9, 2: 18, 3: 20}
 
 // EncodeClaim returns a claim as it is stored.
 func EncodeClaim(c Claim) []byte {
@@ -54,28 +63,19 @@ func EncodeClaim(c Claim) []byte {
 
 // DecodeClaim reads a stored claim of any version.
 func DecodeClaim(stored []byte) (c Claim, err error) {
-	switch {
-	case len(stored) > 0 && stored[0] == claimVersion:
-		err = decoder.Unmarshal(stored[1:], &c)
-	case len(stored) > 0 && stored[0] == 1:
-		var old struct {
-			_                        struct{} `cbor:",toarray"`
-			Epoch                    uint64
-			Session                  Session
-			Members                  []string
-			Base                     Base
-			End                      history.Pos
-			Closed, Sealed, Unfenced bool
-			Spent                    Spent
-		}
-		err = decoder.Unmarshal(stored[1:], &old)
-		c = Claim{
-			Epoch: old.Epoch, Session: old.Session, Members: old.Members, Base: old.Base, End: old.End,
-			Closed: old.Closed, Sealed: old.Sealed, Unfenced: old.Unfenced, Spent: old.Spent, Fencing: true,
-		}
-	default:
-		err = ErrMalformed
+	if len(stored) == 0 || stored[0] < 1 || stored[0] > claimVersion {
+		return c, ErrMalformed
 	}
+	version, body := stored[0], stored[1:]
+	if version < claimVersion { // the fields that it lacks are null
+		var fields []cbor.RawMessage
+		if err := decoder.Unmarshal(body, &fields); err != nil || len(fields) != claimFields[version] {
+			return c, ErrMalformed
+		}
+		body = Encode(append(fields, make([]cbor.RawMessage, claimFields[claimVersion]-len(fields))...))[1:]
+	}
+	err = decoder.Unmarshal(body, &c)
+	c.Fencing = c.Fencing || version == 1
 	return c, err
 }
 
@@ -120,6 +120,7 @@ func (c Claim) Merge(other Claim) Claim {
 	}
 	c.End, c.Spent = max(c.End, other.End), c.Spent.merge(other.Spent)
 	c.Tag, c.After, c.Restored = max(c.Tag, other.Tag), max(c.After, other.After), max(c.Restored, other.Restored)
+	c.Began, c.Lasted = min(cmp.Or(c.Began, other.Began), cmp.Or(other.Began, c.Began)), max(c.Lasted, other.Lasted)
 	c.Closed, c.Sealed, c.Concludes = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Concludes || other.Concludes
 	c.Fencing, c.Unfenced = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced
 	c.Numbered, c.Abandoned, c.Rivalled = c.Numbered || other.Numbered, c.Abandoned || other.Abandoned, c.Rivalled || other.Rivalled

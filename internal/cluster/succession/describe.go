@@ -108,7 +108,7 @@ func (l *Log) epoch() uint64 {
 	for _, r := range l.Runs[:len(l.Runs)-1] {
 		if reach := r.reach(); reach > 0 {
 			others = max(others, reach+r.shift)
-			layout = strconv.AppendBool(field.Uints(layout, r.Epoch, uint64(reach), uint64(r.Last.To), uint64(r.shift)), r.Rivalled)
+			layout = strconv.AppendBool(field.Uints(layout, r.Epoch, uint64(reach), uint64(r.Last.To), uint64(r.shift)), r.rivalled)
 		}
 	}
 	if newest.Last.To > 0 && !newest.counts() && newest.Base.Pos < others {

@@ -3,6 +3,7 @@ package succession
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -30,6 +31,7 @@ type layout struct {
 	shift    history.Pos // the log's positions less its own, modulo 2^64
 	gapAfter history.Pos // the log's position that stands for its unknown end, if it is Followed
 	supplies Set         // in the log's positions
+	rivalled bool        // its host wrote on after the next run's had begun
 }
 
 // Copy is the part of a run that one node can serve.
@@ -75,6 +77,22 @@ func (r *Run) Ended() bool { return r.Closed || (r.Sealed && r.Last.To <= r.End)
 
 // counts reports whether the run's positions are automatic. One with no Tag is from before runs could move.
 func (r *Run) counts() bool { return r.Tag != 0 && !r.Numbered }
+
+// clockSlack is well above the error of a clock that the nodes have corrected.
+const clockSlack = time.Second
+
+// outlasts reports whether a run was given records after the next one was opened, though that
+// begins with no restore, and so claims to go on from this one's last state.
+func (r *Run) outlasts(next *Run) bool {
+	first := next.start() + 1
+	if !r.counts() || !next.counts() || r.Began == 0 || !next.Held.Has(first) || slices.Contains(next.restores, first) {
+		return false
+	}
+	began := protocol.EpochPlus(cmp.Or(next.Began, next.Epoch), clockSlack)
+	// It lies right behind a run whose time it found to be in the future, and then their clocks prove nothing.
+	pushed := began < r.Epoch && next.Epoch < protocol.EpochPlus(r.Epoch, time.Millisecond)
+	return !pushed && protocol.EpochPlus(r.Began, r.Lasted) > began
+}
 
 // start is the position after which the run's records may lie.
 func (r *Run) start() history.Pos {

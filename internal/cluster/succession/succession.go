@@ -281,13 +281,17 @@ func (l *Log) cut() {
 
 // findRivals forks the log where a counted run was given records after its successor was.
 func (l *Log) findRivals() {
-	for i, r := range l.Runs {
-		if !r.Rivalled || r.reach() == 0 {
+	var next *Run
+	for i, r := range slices.Backward(l.Runs) {
+		if r.reach() == 0 {
+			continue
+		}
+		if r.rivalled, next = r.Rivalled || next != nil && r.outlasts(next), r; !r.rivalled {
 			continue
 		}
 		from := r.start()
-		if next := slices.IndexFunc(l.Runs[i:], func(later *Run) bool { return later.Base.Epoch == r.Epoch }); next > 0 {
-			from = min(l.Runs[i+next].Base.Pos, r.reach()-1)
+		if heir := slices.IndexFunc(l.Runs[i:], func(later *Run) bool { return later.Base.Epoch == r.Epoch }); heir > 0 {
+			from = min(l.Runs[i+heir].Base.Pos, r.reach()-1)
 		}
 		l.broken = l.broken.Union(Between(from+1, r.reach()).plus(r.shift))
 	}
