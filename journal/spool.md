@@ -146,7 +146,33 @@ No way has everything. To outlive its container an entry must be in the page cac
 We gave that up, since the loss ends in a refusal and a stall is someone's outage. `Leftover.Whole` tells the recorder when it may have happened.
 
 `Close` still waited for a frozen disk, whatever its context said. It now leaves the file to a goroutine, a second after the context ends: with no such wait
-an ended context would return with the spool still locked, and a recorder opened next would pass it over. `Open` does wait for the thaw, since the file's name is all that leads a successor to the segment.
+an ended context would return with the spool still locked, and a recorder opened next would pass it over.
+
+### Starting on a frozen disk
+
+`Open` still waited for the thaw, since the file's name was all that led a successor to the segment. But Linux lists segments, and each has its file's path in its label.
+So after a second `Open` goes on, and a successor makes the empty file that a dead owner never got. From there recovery is as on a full disk.
+
+| Trouble | Way out |
+| --- | --- |
+| Reading labels means attaching, and 400 recorders that start would each attach to all the others | A segment with no file has the permission to execute, which System V ignores and lists |
+| A process that waits on a frozen disk can't die, so its segment is in use until the thaw | The successor looks only once its own file is made, and then waits half a second for the owner to let go |
+| The file's serial comes from the folder | Until the disk answers, the time stands in |
+| Sending before the thaw could jump over records in a spool that can't be adopted yet | The pump waits. Its full queue then held `Flush` past its context, which is mended. |
+
+`TestTheHostStartsAndIsKilledOnAFrozenDisk` starts a server on a frozen btrfs, kills it after 20,000 records, and starts the next before the thaw. All are saved.
+macOS can't list its segments, so there `Open` waits as before.
+
+### Is a new container a kill?
+
+No: it also destroys the memory, as a power cut does. Take an `Append` that returns while the volume is frozen. The record is then nowhere but in the container's memory, and if that goes, the volume and the nodes
+are just as if it had never been given. So "never waits for the disk" and "outlives the container" can't both hold, and waiting only while the disk is quick costs 9,800 ns an append (above).
+What can hold is that the loss is never hidden. A spool without its segment that its owner didn't close is not `Whole`, so its logs stay `unflushed`.
+
+### macOS
+
+It has still never run. It passes `go vet` for arm64, and I read it again against what I know of `shm_open(2)`, without the manual at hand: the name has 28 of at most 31 bytes, the size is set only once and is a whole number of 16 KiB pages,
+and the descriptor is closed once it is mapped. It traps into the kernel directly, which Apple doesn't promise to keep working. If that fails, the spool uses its own memory and says so.
 
 ### Which shared memory
 

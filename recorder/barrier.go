@@ -36,7 +36,11 @@ func (p *pump) newBarrier(ctx context.Context, flush bool) *barrier {
 			}
 		})
 	} else {
-		p.post(raise)
+		select { // not post, since a pump that waits for a frozen disk takes nothing
+		case p.results <- raise:
+		case <-ctx.Done():
+		case <-p.ctx.Done():
+		}
 	}
 	return b
 }

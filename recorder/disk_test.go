@@ -111,3 +111,35 @@ func TestTheHostClosesItsRecorderOnAFrozenDisk(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// The server is this test again, in a process of its own.
+func TestTheHostStartsAndIsKilledOnAFrozenDisk(t *testing.T) {
+	const variable = "SPLITPOINT_TEST_SPOOL"
+	if dir := os.Getenv(variable); dir != "" {
+		log := Must(Must(recorder.Open(recorder.Options{Destination: newModel(3), Spool: dir})).Log("r", "a"))
+		for n := 1; n <= 20_000; n++ {
+			Check(log.Append(event(n)))
+		}
+		os.Stdout.WriteString("\n")
+		time.Sleep(time.Minute)
+	}
+	dir := mountBtrfs(t)
+	thaw := freeze(t, dir)
+	server := exec.Command(os.Args[0], "-test.run", t.Name())
+	server.Env = append(os.Environ(), variable+"="+dir+"/spool")
+	appended := Must(server.StdoutPipe())
+	Check(server.Start())
+	Must(appended.Read(make([]byte, 1)))
+	Check(server.Process.Kill())
+	nodes := newModel(3)
+	rec := Must(recorder.Open(recorder.Options{Destination: nodes, Spool: dir + "/spool"}))
+	for range 100 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		Equal(t, "a flush tells of its deadline", errors.Is(rec.Flush(ctx), context.DeadlineExceeded), true)
+		cancel()
+	}
+	thaw()
+	Check(rec.Close(t.Context()))
+	_ = server.Wait()
+	(&world{T: t, model: nodes}).expect("r", "1-20000 closed")
+}

@@ -95,7 +95,7 @@ type Recorder struct {
 	finish sync.Once
 }
 
-// Open starts a recorder. It doesn't wait for the network.
+// Open starts a recorder. It doesn't wait for the network, and on Linux at most a second for the spool's disk.
 func Open(options Options) (_ *Recorder, err error) {
 	if options.SpoolBytes < 0 || options.FlushInterval < 0 {
 		return nil, errors.New("recorder: SpoolBytes and FlushInterval can't be negative")
@@ -149,9 +149,8 @@ func (r *Recorder) createSpool() (err error) {
 			}
 		}
 		o.Spool = filepath.Join(os.TempDir(), fmt.Sprintf("splitpoint-spool-%d-%s", os.Getuid(), id))
-		if err := spool.MakePrivate(o.Spool); err != nil {
-			return err
-		}
+		r.spool, err = spool.CreatePrivate(o.Spool, id, o.SpoolBytes)
+		return err
 	}
 	r.spool, err = spool.Create(o.Spool, id, o.SpoolBytes)
 	return err

@@ -35,6 +35,7 @@ type recovery struct {
 // recover runs before anything else, so that recovered runs are first in line.
 func (p *pump) recover() {
 	options, r := &p.recorder.options, &p.recovery
+	<-p.recorder.spool.Named()
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
 		if r.turn, ours = spool.TryTurn(options.Spool); ours || wait.For(p.ctx, 2*time.Millisecond) != nil {

@@ -218,3 +218,37 @@ func TestASegmentEndsWithItsFile(t *testing.T) {
 	Check(os.Remove(s.path))
 	Equal(t, "it survives without", survives(), false)
 }
+
+// A successor sends what an owner had taken while the disk didn't answer, whether or not that lived to see it answer.
+func TestASpoolTakesEntriesBeforeItsDiskAnswers(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux lists segments")
+	}
+	for name, answer := range map[string]error{"a kill": nil, "a failure": syscall.EIO, "a thaw": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, thaw := t.TempDir(), make(chan struct{})
+			s := Must(createIn(dir, func(string) error { <-thaw; return answer }, "here", 1<<30))
+			Equal(t, "it tells of trouble", s.Trouble() != nil, true)
+			q := Must(s.NewQueue([]byte("label")))
+			for n := range 5000 {
+				Check(q.Append(numbered(n)))
+			}
+			if name == "a kill" {
+				kill(s)
+			} else {
+				close(thaw)
+				Check(s.Close())
+			}
+			Check(Must(Create(t.TempDir(), "here", 1<<20)).Close()) // another folder's leaves it alone
+			removeAbandoned(0)
+			successor := Must(Create(dir, "here", 1<<20))
+			orphan := Must(Adopt(dir, "here"))[0]
+			Equal(t, "entries", len(numbers(t, orphan.Queues[0].Queue)), 5000)
+			Equal(t, "whole, and the older", orphan.Queues[0].Whole && orphan.path < successor.path, true)
+			orphan.Queues[0].Remove()
+			Check(errors.Join(orphan.Close(), successor.Close()))
+			Equal(t, "its segment is gone", findSegment(orphan.path) == nil, true)
+		})
+	}
+}

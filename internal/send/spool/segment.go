@@ -44,7 +44,6 @@ type segment struct {
 // newSegment makes do with the process's own memory where the system shares none.
 // A kill then loses what the file hasn't got yet.
 func newSegment() (*segment, error) {
-	removeAbandoned(abandonedAfter)
 	g, err := new(segment), fs.ErrExist
 	for errors.Is(err, fs.ErrExist) {
 		rand.Read(g.token[:])
@@ -80,7 +79,7 @@ func findSegment(path string) *segment {
 	if err != nil {
 		return nil
 	}
-	if len(whole) != segmentBytes || !bytes.HasPrefix(whole, []byte(magic+string(t[:]))) {
+	if !bytes.HasPrefix(whole, []byte(magic+string(t[:]))) {
 		_ = detachShared(whole) // another's, by the same name
 		return nil
 	}
@@ -95,6 +94,11 @@ func (g *segment) used() page {
 }
 
 func (g *segment) use(pages page) { binary.LittleEndian.PutUint32(g.whole[usedAt:], uint32(pages)) }
+
+// markNameless says whether the segment has no file, so that nameOrphans must find it. It reports false if that couldn't.
+func (g *segment) markNameless(nameless bool) bool {
+	return g.unshared == nil && markShared(g.token, nameless)
+}
 
 // remove lets the segment end once no process has it.
 func (g *segment) remove() {

@@ -11,7 +11,8 @@ import (
 )
 
 // Segments are POSIX's, since macOS allows System V's a few megabytes in all.
-// It can't list them, so one whose spool file was deleted stays until a reboot.
+// It can't list them, so one whose spool file was deleted stays until a reboot,
+// and one can't do without its file.
 
 // shm calls shm_open or shm_unlink, for which Go has no wrappers. A name has at most 31 bytes.
 func shm(call uintptr, t token, flags int) (int, error) {
@@ -51,4 +52,6 @@ func detachShared(whole []byte) error { return unix.Munmap(whole) }
 
 func removeShared(t token) { _, _ = shm(syscall.SYS_SHM_UNLINK, t, 0) }
 
+func markShared(token, bool) bool   { return false }
+func nameOrphans(string, token)     {}
 func removeAbandoned(time.Duration) {}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -37,8 +38,7 @@ func attachShared(t token) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var about unix.SysvShmDesc
-	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &about); err != nil || int(about.Perm.Cuid) != os.Geteuid() {
+	if _, ours := describe(id); !ours {
 		return nil, fs.ErrPermission
 	}
 	return unix.SysvShmAttach(id, 0, 0)
@@ -52,29 +52,102 @@ func removeShared(t token) {
 	}
 }
 
-// removeAbandoned frees the segments of killed processes whose spool files were deleted.
-func removeAbandoned(unusedFor time.Duration) {
-	table, _ := os.ReadFile("/proc/sysvipc/shm")
+const segmentTable = "/proc/sysvipc/shm"
+
+// namelessMode is the permission to execute, which means nothing to System V. Unlike a label, it is read without attaching.
+const namelessMode = 0o100
+
+func markShared(t token, nameless bool) bool {
+	id, err := unix.SysvShmGet(t.key(), 0, 0)
+	return err == nil && unix.Access(segmentTable, unix.R_OK) == nil && setNameless(id, nameless)
+}
+
+func setNameless(id int, nameless bool) bool {
+	about, ours := describe(id)
+	if about.Perm.Mode &^= namelessMode; nameless {
+		about.Perm.Mode |= namelessMode
+	}
+	if !ours {
+		return false
+	}
+	_, err := unix.SysvShmCtl(id, unix.IPC_SET, &about)
+	return err == nil
+}
+
+// describe also reports whether a segment may be a spool of this user's.
+func describe(id int) (about unix.SysvShmDesc, ours bool) {
+	_, err := unix.SysvShmCtl(id, unix.IPC_STAT, &about)
+	return about, err == nil && about.Segsz == segmentBytes && int(about.Perm.Cuid) == os.Geteuid()
+}
+
+func isNameless(about unix.SysvShmDesc) bool { return about.Perm.Mode&namelessMode != 0 }
+
+// listShared describes this user's segments, by id.
+func listShared() map[int]unix.SysvShmDesc {
+	table, _ := os.ReadFile(segmentTable)
+	segments := map[int]unix.SysvShmDesc{}
 	for line := range strings.Lines(string(table)) {
 		var key, id int
-		var about unix.SysvShmDesc
 		if _, err := fmt.Sscan(line, &key, &id); err != nil {
 			continue
+		} else if about, ours := describe(id); ours {
+			segments[id] = about
 		}
-		_, err := unix.SysvShmCtl(id, unix.IPC_STAT, &about)
-		if err != nil || about.Segsz != segmentBytes || about.Nattch > 0 || int(about.Perm.Cuid) != os.Geteuid() || time.Since(time.Unix(about.Dtime, 0)) < unusedFor {
+	}
+	return segments
+}
+
+// missingFile returns the path in a segment's label, if the spool has no file there.
+func missingFile(id int) (path string, missing bool) {
+	whole, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
+	if err != nil {
+		return "", false
+	}
+	label, _, _ := bytes.Cut(whole[pathAt:labelBytes], []byte{0})
+	path, missing = string(label), bytes.HasPrefix(whole, []byte(magic))
+	_ = detachShared(whole)
+	return path, missing && isGone(path) && isGone(orphanName(path))
+}
+
+// nameOrphans gives an empty file to each of a folder's segments whose owner died without one.
+// An owner that was killed while it waited for the disk lets go only after the disk has answered.
+func nameOrphans(dir string, own token) {
+	ownID, _ := unix.SysvShmGet(own.key(), 0, 0)
+	deadline := time.Now().Add(dyingTime)
+	for id, about := range listShared() {
+		if id == ownID || !isNameless(about) {
+			continue
+		} else if path, _ := missingFile(id); filepath.Dir(path) != dir {
 			continue
 		}
-		whole, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
-		if err != nil {
-			continue
+		for ; isNameless(about) && about.Nattch > 0 && time.Now().Before(deadline); about, _ = describe(id) {
+			time.Sleep(time.Millisecond)
 		}
-		path, _, _ := bytes.Cut(whole[pathAt:labelBytes], []byte{0})
-		if bytes.HasPrefix(whole, []byte(magic)) && isGone(string(path)) && isGone(orphanName(string(path))) {
+		if !isNameless(about) || about.Nattch > 0 {
+			continue
+		} else if path, missing := missingFile(id); !missing || touch(path) == nil {
+			setNameless(id, false)
+		}
+	}
+}
+
+// removeAbandoned frees the segments of killed processes whose spool files were deleted.
+func removeAbandoned(unusedFor time.Duration) {
+	for id, about := range listShared() {
+		if about.Nattch > 0 || isNameless(about) || time.Since(time.Unix(about.Dtime, 0)) < unusedFor {
+			continue
+		} else if _, missing := missingFile(id); missing {
 			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
 		}
-		_ = detachShared(whole)
 	}
+}
+
+func touch(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func isGone(path string) bool {

@@ -11,4 +11,6 @@ func createShared(token) ([]byte, error) { return nil, errors.ErrUnsupported }
 func attachShared(token) ([]byte, error) { return nil, errors.ErrUnsupported }
 func detachShared([]byte) error          { return nil }
 func removeShared(token)                 {}
+func markShared(token, bool) bool        { return false }
+func nameOrphans(string, token)          {}
 func removeAbandoned(time.Duration)      {}

@@ -91,6 +91,9 @@ func (sp *spiller) stop() error {
 	for _, q := range sp.queues {
 		q.store(closedAt, 1+q.End())
 	}
+	if sp.file == nil {
+		return sp.Trouble()
+	}
 	_, err := sp.mirror()
 	return err
 }

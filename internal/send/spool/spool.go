@@ -36,6 +36,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -87,7 +88,8 @@ type storage interface {
 // Spool is one file, locked by the process that has it open, and its segment.
 type Spool struct {
 	path    string
-	file    storage
+	file    storage // nil until the disk has made it
+	named   chan struct{}
 	segment *segment // nil if an orphan's is lost
 	spiller *spiller // nil in an orphan
 	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
@@ -106,51 +108,116 @@ type Spool struct {
 	lastID     uint64
 }
 
+// namingPatience is how long Create waits for a disk that may be frozen.
+const namingPatience = time.Second
+
 // Create makes a new spool in dir. Only Adopt with the same destination sees it.
+// If the disk doesn't answer, the spool takes entries before it has a file: see Named.
 func Create(dir, destination string, limitBytes int64) (*Spool, error) {
-	s, err := create(dir, destination, limitBytes)
-	if err == nil {
-		go s.spiller.run()
-	}
-	return s, err
+	return createIn(dir, makeFolder, destination, limitBytes)
 }
 
-func create(dir, destination string, limitBytes int64) (*Spool, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+// CreatePrivate is Create for a folder in a place that other users share.
+func CreatePrivate(dir, destination string, limitBytes int64) (*Spool, error) {
+	return createIn(dir, makePrivate, destination, limitBytes)
+}
+
+func createIn(dir string, makeDir func(string) error, destination string, limitBytes int64) (*Spool, error) {
+	s, err := newSpool(dir, destination, limitBytes)
+	if err != nil {
 		return nil, err
 	}
+	named := make(chan error, 1)
+	go func() { named <- s.name(makeDir) }()
+	select {
+	case err = <-named:
+	case <-time.After(namingPatience):
+		if s.segment.markNameless(true) {
+			s.note(errors.New("it doesn't answer"))
+			go s.runOnceNamed(named, makeDir)
+			return s, nil
+		}
+		err = <-named // only its file could lead another process to the segment
+	}
+	if err != nil {
+		s.segment.remove()
+		return nil, errors.Join(err, s.segment.detach())
+	}
+	close(s.named)
+	go s.spiller.run()
+	return s, nil
+}
+
+func (s *Spool) runOnceNamed(named <-chan error, makeDir func(string) error) {
+	err := <-named
+	for close(s.named); err != nil; err = s.name(makeDir) {
+		s.note(err)
+		select {
+		case <-time.After(retryEvery):
+		case <-s.spiller.stopping:
+			close(s.spiller.stopped)
+			return
+		}
+	}
+	s.segment.markNameless(false)
+	s.spiller.run()
+}
+
+// Named is closed once the disk has answered. By then Adopt also sees the spools whose owners died before it did.
+func (s *Spool) Named() <-chan struct{} { return s.named }
+
+// newSpool touches no disk.
+func newSpool(dir, destination string, limitBytes int64) (*Spool, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
-	// It gets its real name only once it is locked, or it would pass for an orphan.
-	file, err := os.CreateTemp(dir, unbornPrefix)
-	if err != nil {
+	s := &Spool{named: make(chan struct{}), limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
+	if s.segment, err = newSegment(); err != nil {
 		return nil, err
 	}
-	s := &Spool{path: file.Name(), file: file, limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
-	if s.segment, err = newSegment(); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	// The name has the token because a full disk may take a name, and no bytes.
-	path := filepath.Join(dir, fmt.Sprintf("%016x-%x%s", nextSerial(dir), s.segment.token, suffix))
-	s.segment.label(path)
+	s.choosePath(dir, uint64(time.Now().UnixNano())) // should it die without a file, the time is all that tells its turn
 	copy(s.segment.page(0), header(version, destination))
-	if err = tryLock(file); err == nil {
-		err = os.Rename(s.path, path)
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	s.path, s.spiller = path, newSpiller(s)
+	s.spiller = newSpiller(s)
 	s.spiller.changed(0)
 	return s, nil
 }
 
-// MakePrivate makes a folder in a place that other users share. It refuses one
-// that they made first, since they could delete the spools in it.
-func MakePrivate(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+// choosePath puts the token in the name, because a full disk may take a name, and no bytes.
+func (s *Spool) choosePath(dir string, serial uint64) {
+	s.path = filepath.Join(dir, fmt.Sprintf("%016x-%x%s", serial, s.segment.token, suffix))
+	s.segment.label(s.path)
+}
+
+// name makes the spool's file.
+func (s *Spool) name(makeDir func(string) error) error {
+	dir := filepath.Dir(s.path)
+	if err := makeDir(dir); err != nil {
+		return err
+	}
+	// It gets its real name only once it is locked, or it would pass for an orphan.
+	file, err := os.CreateTemp(dir, unbornPrefix)
+	if err != nil {
+		return err
+	}
+	nameOrphans(dir, s.segment.token)
+	removeAbandoned(abandonedAfter)
+	s.choosePath(dir, nextSerial(dir))
+	if err = tryLock(file); err == nil {
+		err = os.Rename(file.Name(), s.path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()), file.Close())
+	}
+	s.file = file
+	return nil
+}
+
+func makeFolder(dir string) error { return os.MkdirAll(dir, 0o700) }
+
+// makePrivate refuses a folder that other users made first, since they could delete the spools in it.
+func makePrivate(dir string) error {
+	if err := makeFolder(dir); err != nil {
 		return err
 	}
 	info, err := os.Lstat(dir)
@@ -188,20 +255,22 @@ func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_
 func (s *Spool) Close() error {
 	var err error
 	needless := len(s.queues) == 0 && !s.borrowed
-	if needless {
+	mirrored := s.spiller != nil && s.spiller.stop() == nil // if the disk fails, the segment stays, and nothing is lost
+	if needless && s.file != nil {
 		err = os.Remove(s.path)
 	}
-	if s.spiller != nil {
-		// If the disk fails, the segment stays, and nothing is lost.
-		needless = s.spiller.stop() == nil || needless
-	}
-	if needless {
+	if needless || mirrored {
 		s.segment.remove()
 	}
 	return errors.Join(err, s.release())
 }
 
-func (s *Spool) release() error { return errors.Join(s.segment.detach(), s.file.Close()) }
+func (s *Spool) release() error {
+	if s.file == nil {
+		return s.segment.detach()
+	}
+	return errors.Join(s.segment.detach(), s.file.Close())
+}
 
 // Bytes is how much of the spool entries take.
 func (s *Spool) Bytes() int64 {

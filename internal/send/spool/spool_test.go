@@ -30,6 +30,12 @@ func contents(q *Queue) (entries [][]byte, ends []uint64) {
 	return entries, ends
 }
 
+// create returns a spool whose spiller isn't running.
+func create(dir, destination string, limitBytes int64) (*Spool, error) {
+	s := Must(newSpool(dir, destination, limitBytes))
+	return s, s.name(makeFolder)
+}
+
 // kill leaves what a kill would, of a spool whose spiller isn't running.
 func kill(s *Spool) { Check(s.release()) }
 
@@ -217,10 +223,10 @@ func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
 
 func TestAFolderThatOthersCanChangeIsRefused(t *testing.T) {
 	dir, link := filepath.Join(t.TempDir(), "spools"), filepath.Join(t.TempDir(), "link")
-	Check(errors.Join(MakePrivate(dir), MakePrivate(dir), os.Symlink(dir, link)))
-	Equal(t, "a link is refused", MakePrivate(link) != nil, true)
+	Check(errors.Join(makePrivate(dir), makePrivate(dir), os.Symlink(dir, link)))
+	Equal(t, "a link is refused", makePrivate(link) != nil, true)
 	Check(os.Chmod(dir, 0o777))
-	Equal(t, "an open folder is refused", MakePrivate(dir) != nil, true)
+	Equal(t, "an open folder is refused", makePrivate(dir) != nil, true)
 }
 
 // TestASpoolOfVersion2 pins the format: the file must never be written again.
