@@ -14,6 +14,9 @@ import (
 // Its epochs counted a log's openings in units of 2^40, and later ones are times.
 func RoundedIn(epoch uint64) bool { return epoch < 1<<60 }
 
+// RoundedEpoch maps a later epoch, in order, to one between the first release's and all later ones.
+func RoundedEpoch(epoch uint64) uint64 { return epoch >> 4 }
+
 // Rounded returns a copy of the record whose values have been through canon.Round, and which has no hash of its values.
 func (r *Record) Rounded() *Record {
 	rounded := *r

@@ -77,6 +77,19 @@ only against an old record, and the judge drops a split only if it lies between 
 Wrong means another answer than the same lines get when the new program records them all. The last row was 44 of 200 wrong at first: a drift that a hash
 shows is put down to a key only at that key's next use, and that is where its value has to be read.
 
-A hash alone can't be rounded, so the first one after the upgrade is refused if it differs, also where the drift is real. Two narrow cases stay wrong: a
-whole number of 64 bits that was written with a fraction or exponent and over 17 digits, such as `1234567890123456789.0`, and records that an old recorder
-left in its spool, which a new one may send under a new epoch.
+A hash alone can't be rounded, so the first one after the upgrade is refused if it differs, also where the drift is real.
+
+### Records in an old spool
+
+They were given before the upgrade and sent after it, so the epoch told the wrong age, in both directions. What the old `record` had rounded went under a new epoch if its log had never been opened.
+And what `Log.Append` had spooled was still raw JSON, which kept its digits under an old epoch. `TestLongNumbersInTheFirstReleasesSpoolAreNoSplit` has a spool that the released code wrote, with both kinds.
+
+Now such a record is stored as the first release would have stored it. A run that was never opened takes an epoch between the old ones and the new, which is also its true place in the log.
+Raw JSON under an old epoch is rounded by the old rule. That loses digits which we still had, but the old recorder may have sent that very record to a node, and two chains of one run must be equal.
+Keeping the digits would have taken an age on each record, in every format.
+
+One way is left. If later runs have already declared that stretch of the log [spent](../docs/capture.md#runs), a run that was never opened has to go last, under a new epoch.
+
+### A whole number with a fraction
+
+`1234567890123456789.0` was stored as `1234567890123456768`, and is now `1234567890123456789`. Two lines that really held those two whole numbers leave the same records, and they are a split.

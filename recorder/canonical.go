@@ -35,10 +35,14 @@ func validID(id history.ID) bool {
 type canonicaliser struct {
 	values []byte // what the last record's JSON points into
 	err    error
+	append func(dst, src []byte) ([]byte, error)
 }
 
-func (c *canonicaliser) rewrite(r *history.Record) error {
-	c.values, c.err = c.values[:0], nil
+// rewrite rounds numbers in a run of the first release, which may have sent the same record already.
+func (c *canonicaliser) rewrite(r *history.Record, epoch uint64) error {
+	if c.values, c.err, c.append = c.values[:0], nil, canon.Append; history.RoundedIn(epoch) {
+		c.append = canon.AppendRounded
+	}
 	slices.SortFunc(r.Parents, history.ID.Compare)
 	r.Parents = slices.Compact(r.Parents)
 	if r.Kind == history.Event {
@@ -88,7 +92,7 @@ var null = []byte("null")
 func (c *canonicaliser) value(name string, src []byte) []byte {
 	start := len(c.values)
 	var err error
-	if c.values, err = appendValue(c.values, src); err != nil {
+	if c.values, err = appendValue(c.values, src, c.append); err != nil {
 		c.err = invalid("the JSON of %.80q: %v", name, err)
 	}
 	if len(c.values) == start {
@@ -97,12 +101,12 @@ func (c *canonicaliser) value(name string, src []byte) []byte {
 	return c.values[start:]
 }
 
-// appendValue is canon.Append, except that null and nothing both add nothing.
-func appendValue(dst, src []byte) ([]byte, error) {
+// appendValue adds nothing for null, or for nothing.
+func appendValue(dst, src []byte, appendCanonical func(dst, src []byte) ([]byte, error)) ([]byte, error) {
 	if len(src) == 0 {
 		return dst, nil
 	}
-	out, err := canon.Append(dst, src)
+	out, err := appendCanonical(dst, src)
 	if canon.IsNull(out[len(dst):]) {
 		return out[:len(dst)], err
 	}

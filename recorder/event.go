@@ -61,7 +61,7 @@ type WholeState struct {
 func HashState(values iter.Seq2[string, []byte]) (hash history.StateHash, err error) {
 	var canonical []byte
 	for key, value := range values {
-		if canonical, err = appendValue(canonical[:0], value); err != nil {
+		if canonical, err = appendValue(canonical[:0], value, canon.Append); err != nil {
 			return hash, invalid("the value of %.80q: %v", key, err)
 		}
 		hash = hash.Add(history.KeyHash(key, canonical))

@@ -58,10 +58,12 @@ type intake struct {
 	members             []string
 }
 
+func newTag() uint64 { return rand.Uint64() | 1 }
+
 // nameRun gives the run in a queue its tag, its flags, and the epoch that it will ask for.
 func nameRun(queue *spool.Queue, clock *uplink.Clock, flags uint64) {
 	host, correction, set := clock.Read()
-	queue.SetWord(wordTag, rand.Uint64()|1)
+	queue.SetWord(wordTag, newTag())
 	queue.SetWord(wordFlags, flags|bit(!set)*flagHostTime)
 	queue.SetWord(wordEpoch, protocol.EpochAt(host.Add(correction)))
 }

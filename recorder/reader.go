@@ -63,7 +63,7 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 // decode leaves an entry's record in r.record, and returns its content, which
 // is valid as long as the entry is. It notes a flawed one, and returns nil.
 func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
-	content, err := r.canonical(pos, e)
+	content, err := r.canonical(pos, e, w.epoch)
 	if err == nil && r.record.Kind == history.Event && pos > w.progress.Pos {
 		if full := w.progress.Cut.CheckLimits(); full != nil {
 			err = invalid("%v", full)
@@ -76,7 +76,7 @@ func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 	return content
 }
 
-func (r *reader) canonical(pos history.Pos, e *entry) (content []byte, err error) {
+func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []byte, err error) {
 	record := &r.record
 	record.Pos, record.Time = pos, e.stamp*int64(time.Millisecond)
 	if record.ReadContent(e.content) != nil {
@@ -90,7 +90,7 @@ func (r *reader) canonical(pos history.Pos, e *entry) (content []byte, err error
 	if e.canonical {
 		return e.content, nil
 	}
-	if err := r.canon.rewrite(record); err != nil {
+	if err := r.canon.rewrite(record, epoch); err != nil {
 		return nil, err
 	}
 	r.content = record.AppendContent(r.content[:0])

@@ -85,8 +85,9 @@ func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Remove
 
 // revive puts a dead recorder's run in line.
 func (p *pump) revive(q spool.Leftover) {
-	if q.Word(wordEpoch) == 0 {
-		nameRun(q.Queue, p.link.Clock, q.Word(wordFlags))
+	if q.Word(wordEpoch) == 0 { // the first release never opened it
+		q.SetWord(wordTag, newTag())
+		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.link.Clock.Now())))
 	}
 	id, members := readLabel(q.Label)
 	l, flags := newLog(p.recorder, id, q.Queue), q.Word(wordFlags)

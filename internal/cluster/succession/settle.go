@@ -90,19 +90,25 @@ func (l *Log) sameUpTo(ctx context.Context, store Store, o overlap, r protocol.I
 	// Chains differ also where the runs only came another way, as over a gap.
 	const page = 1 << 12
 	var content []byte
+	digest := func(r *history.Record) protocol.Digest {
+		if history.RoundedIn(o.earlier.Epoch) != history.RoundedIn(o.later.Epoch) {
+			r = r.Rounded()
+		}
+		content = r.AppendContent(content[:0])
+		return protocol.DigestOf(content)
+	}
 	for same = r.From - 1; same < r.To && err == nil; {
 		var digests []protocol.Digest
 		positions := Between(same+1, min(same+page, r.To))
 		err = l.eachRecord(ctx, store, o.earlier, positions, func(r *history.Record) error {
-			content = r.AppendContent(content[:0])
-			digests = append(digests, protocol.DigestOf(content))
+			digests = append(digests, digest(r))
 			return nil
 		})
 		if err != nil {
 			break
 		}
 		err = l.eachRecord(ctx, store, o.later, positions, func(r *history.Record) error {
-			if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != digests[r.Pos-positions[0].From] {
+			if digest(r) != digests[r.Pos-positions[0].From] {
 				return errDiffers
 			}
 			same = r.Pos

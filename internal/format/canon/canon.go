@@ -31,8 +31,10 @@ func (e *Error) Error() string { return fmt.Sprintf("%s at byte %d", e.Cause, e.
 
 // Append appends the canonical form of the JSON value in src, which must not
 // overlap dst's spare room. On an error it returns dst as it was.
-func Append(dst, src []byte) ([]byte, error) {
-	p := parser{src: src, out: dst}
+func Append(dst, src []byte) ([]byte, error) { return appendRespelt(dst, src, nil) }
+
+func appendRespelt(dst, src []byte, respell func(out, number []byte) []byte) ([]byte, error) {
+	p := parser{src: src, out: dst, respell: respell}
 	if !p.value(0) || !p.end() {
 		return dst, p.err
 	}
@@ -88,20 +90,6 @@ func Value(src []byte) ([]byte, error) {
 	return bytes.Clone(*buffer), nil
 }
 
-// RoundAlike reports whether two canonical values are equal once rounded.
-func RoundAlike(a, b []byte) bool { return bytes.Equal(a, b) || bytes.Equal(Round(a), Round(b)) }
-
-// Round returns a canonical value with each number as a double's shortest decimal,
-// except for whole numbers of 64 bits that no double holds.
-func Round(value []byte) []byte {
-	p := parser{src: value, round: true}
-	if !p.value(0) || p.copied == 0 {
-		return value
-	}
-	p.flush()
-	return p.out
-}
-
 // parser rewrites src into out in one pass. Its methods report success, and
 // leave the cause of a failure in err.
 //
@@ -111,7 +99,7 @@ type parser struct {
 	src, out   []byte
 	copied, at int
 	err        error
-	round      bool // for Round
+	respell    func(out, number []byte) []byte // if set, it appends each number that a double can hold
 }
 
 // size is the length of the output so far.

@@ -45,13 +45,12 @@ func (p *parser) number() bool {
 		}
 	}
 	literal, integer := p.src[start:p.at], p.at == whole
-	if p.round {
-		n, small := Int(literal)
-		if double, err := strconv.ParseFloat(string(literal), 64); err == nil && (!small || double < 1<<63 && int64(double) == n) {
+	if p.respell != nil {
+		if _, err := strconv.ParseFloat(string(literal), 64); err == nil {
 			p.drop(start)
-			p.out = jsontext.AppendFloat(p.out, cmp.Or(double, 0), 64) // never -0
+			p.out = p.respell(p.out, literal)
+			return true
 		}
-		return true
 	}
 	if integer && (!zero || len(literal) == 1) && len(literal) <= plainDigits {
 		return true
