@@ -74,6 +74,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [Skips, ranges and ranking](skips-and-ranking.md) | Why did rooms with nothing lost still get wrong answers? |
 | [Erasing a room](erasing.md) | How does a room leave every disk, and stay away? |
 | [Fault simulation](fault-simulation.md) | What did seeded faults under the real code find? |
+| [Capture's faults on the released code](against-the-release.md) | Does each test fail without its fix? |
 | [The independent check](independent-check.md) | Do the promises hold when seen from outside? |
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |

@@ -79,6 +79,19 @@ Still missed: a first writer that is never told and never says how long it laste
 
 The script of two writers that don't overlap found another fault. A recorder that sent a dead one's spool didn't wait for the nodes' time. With a slow clock it took the next run for one from the future, and put the dead run after it.
 
+## A run that no node knows
+
+A server opens a log while it is cut off. Take any moment before it is heard, and a second world in which that server never ran: every node holds the same bytes in both. So no reader can tell them apart, and two pairs of such worlds want different answers.
+
+| The nodes hold | With the unknown run | Without it |
+| --- | --- | --- |
+| A closed log | The replica has gone on, perhaps to a split | It is over, and `agree` is right |
+| A closed run, and then one with automatic positions that restores a later cut, to a state that no log held there | The unknown run misapplied an event | A peer's snapshot was spoiled on the way, which is a `drift` |
+
+To refuse in the first is to refuse every closed log for ever. So `agree` stands: it is true of the range that it names, which ends at the close. The second must be refused, since a `drift` would be a false culprit in one of its worlds.
+
+`Log.Close` could wait until its opening is saved. But then a cut in capture stalls the product's handover, and a killed server never calls it. A host that wants that calls `Recorder.Flush` before it hands over.
+
 ## Following a log of several runs
 
 The sweeper's cheap call checked only that the newest run was the same, so a late tail on an older one went unseen, in all four ways that `TestFollowNoticesALateTail` tries.
