@@ -50,10 +50,9 @@ func (c *comparison) compareHidden() {
 	}
 	var hidden [2][]Hidden
 	var totals [2]uint64
-	reach := c.reach()
 	for side, s := range c.sides {
 		for _, h := range s.Hidden {
-			if h.N < reach[side] {
+			if h.N < c.ends[side] {
 				hidden[side], totals[side] = append(hidden[side], h), totals[side]+h.Change
 			}
 		}

@@ -22,6 +22,8 @@ type Incident struct {
 	// ended. It holds for every lineage that passes through there.
 	Sides [2]history.Place `cbor:"6,keyasint,omitzero"`
 	Ended [2]bool          `cbor:"7,keyasint,omitzero"` // that lineage ended there, so it holds for no other
+	// Forked is the newest lineage.Link.Version when one ended. The copies known by then were judged for themselves.
+	Forked uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Keys that stand for what no real key shows. Real ones are valid UTF-8.

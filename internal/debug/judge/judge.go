@@ -97,6 +97,7 @@ type Lineage struct {
 	At      history.Place // the last record that has been read
 	Matched uint64        // the greatest N that an earlier match took
 	Sum     uint64        // the running state hash at At, which drifts and checks don't move
+	Stated  uint64        // the N just after its first check, which says how it began; zero before that
 	Whole   bool          // its reducer can't be split by key
 	Root    Root
 	// Held has its values, as of the last match, for keys on which lineages differed there, and some that are costly to recall.

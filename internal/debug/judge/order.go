@@ -114,6 +114,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	}
 	with := c.about(y, Order, Neither, nil)
 	split.With, split.WithAt, split.From, split.Witnessed = with.ID, with.At, c.given(keys, pick(state, keys)), true
+	for side, steps := range s.steps {
+		split.Lacking[1-side] = slices.ContainsFunc(steps, func(step *Step) bool {
+			return step.Kind == Applied && step.N < c.ends[side] && !c.byDot[step.Dot].has(1-side)
+		})
+	}
 	split.Replayed, v.splits = side, append(v.splits, split)
 }
 

@@ -38,6 +38,10 @@ type Split struct {
 	Witnessed  bool `cbor:"17,keyasint,omitzero"` // the records show a split without the reducer
 	SameInputs bool `cbor:"18,keyasint,omitzero"` // and from the same inputs
 	Rounded    bool `cbor:"19,keyasint,omitzero"` // Earlier: it may be only Rounding
+	// Descendant is the event at which a Skip is placed, if its record is of one.
+	Descendant history.ID `cbor:"21,keyasint,omitzero"`
+	// Lacking says, of an Order that only the end shows, that a side had yet to get what the other had applied in between.
+	Lacking [2]bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Neither is the Side of a split in which the records convict nobody.
@@ -238,7 +242,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	sameInputs := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
 	apart := differing(e.keys, outputs[0], outputs[1])
 	switch {
-	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1): // twins are clean under every reducer
+	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
 		return
 	case !s.last && !s.novel && c.Cleared != nil && c.Cleared(e.steps[0].At) && c.Cleared(e.steps[1].At):
 		return
@@ -439,6 +443,11 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 		keys = differing(e.keys, inputs, c.replay(e.steps[other], e.keys, inputs))
 	}
 	split := c.about(e, Skip, side, keys)
+	if at := split.At[side]; at != c.sides[side].Root.At && c.forest() != nil && c.forest().At(at) != nil && c.forest().At(at).Begins != at {
+		if descendant := c.entry(nil, at); descendant != nil {
+			split.Descendant = c.Origins.ID(descendant.Dot)
+		}
+	}
 	if split.Witnessed = len(changed) > 0; len(keys) == 0 {
 		if v.hypothetical = v.hypothetical || s.last; !s.last {
 			split.Keys, v.shared = changed, append(v.shared, split)
@@ -553,7 +562,8 @@ func (c *comparison) startsApart(x, y drift) bool {
 }
 
 func (c *comparison) begins(side int, d drift) bool {
-	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At
+	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At &&
+		(c.sides[side].Stated == 0 || d.step.N < c.sides[side].Stated)
 }
 
 // blame makes a split of a drift or a repeat.
@@ -566,7 +576,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].blind()
 	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
 		split.Kind, split.Change = Earlier, d.found-d.left
-	} else if s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.sight() > Plain || !k.start[1-side].Known {
+	} else if s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier

@@ -14,6 +14,7 @@ type comparison struct {
 	pair  *Pair
 	sides [2]Side
 	final bool
+	ends  [2]uint64 // if so, what reach returns
 	// unmatched says that one side has lost an event which the other lacks, so that no match is sure.
 	unmatched bool
 
@@ -249,7 +250,9 @@ func CompareSteps(x, y *Step) int {
 
 // judgeLast ends one stretch for each group of keys that the remaining events tie together.
 func (c *comparison) judgeLast(open []*event) {
+	c.ends = c.reach()
 	for _, e := range open {
+		c.untie(e)
 		for _, k := range e.keys {
 			if root, first := k.root(), e.keys[0].root(); root != first {
 				root.group = first
@@ -284,7 +287,6 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 	}
-	reach := c.reach()
 	c.unsure = false
 	for _, g := range groups {
 		s := c.gather(&g.stretch, g.members)
@@ -292,7 +294,7 @@ func (c *comparison) judgeLast(open []*event) {
 		for side, steps := range s.steps {
 			for _, step := range steps {
 				if step.Floats() {
-					s.outside[step] = s.outside[step] || !c.holds(side, step, reach)
+					s.outside[step] = s.outside[step] || !c.holds(side, step)
 					floats = floats || !s.outside[step]
 				}
 			}
@@ -301,6 +303,30 @@ func (c *comparison) judgeLast(open []*event) {
 		if floats || len(s.events) > 0 || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
 		}
+	}
+}
+
+// untie parts a step that follows all of its side's range into one for each key. How many
+// of those have been read depends on the pass, so they must not tie the last stretches together.
+func (c *comparison) untie(e *event) {
+	for side, step := range e.steps {
+		if !e.applied(side) || step.N < c.ends[side] || c.inRange(e) {
+			continue
+		}
+		parts := e.floats[side]
+		for i, use := range step.Uses {
+			if part := *step; !use.Unlisted {
+				if part.Uses, parts = step.Uses[i:i+1], append(parts, &part); c.keys[use.Key].first[side] == step {
+					c.keys[use.Key].first[side] = &part
+				}
+			}
+		}
+		for _, part := range parts {
+			k := c.keys[part.Uses[0].Key]
+			k.floats[side], c.trailing = append(k.floats[side], part), append(c.trailing, k)
+		}
+		e.steps[side], e.floats[side] = nil, nil
+		e.keys = slices.DeleteFunc(e.keys, func(k *key) bool { return e.steps[1-side] == nil || e.steps[1-side].Use(k.name) == nil })
 	}
 }
 
@@ -353,10 +379,10 @@ func (c *comparison) reach() (reach [2]uint64) {
 	return reach
 }
 
-func (c *comparison) holds(side int, float *Step, reach [2]uint64) bool {
+func (c *comparison) holds(side int, float *Step) bool {
 	known := float.Kind == Seen || c.sides[1-side].Cut.Reaches(float.Dot) && (c.Limit == nil || c.Limit.Has(float.Dot))
 	if e := c.byDot[float.Dot]; float.Kind == Repeated && e != nil {
 		known = c.inRange(e)
 	}
-	return known && float.N < reach[side]
+	return known && float.N < c.ends[side]
 }

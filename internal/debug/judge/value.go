@@ -63,18 +63,15 @@ func (c *comparison) begin(s *stretch, k *key) {
 			if (!now.Known || now.assumed) && !s.loses(k) { // a check may have listed it since
 				if recalled := c.before(side, k); recalled.Known {
 					k.now[side] = recalled
+				} else if first := s.first(side, k); first.equals(s.first(1-side, k)) && !first.differs(k.now[1-side]) {
+					k.now[side] = first
 				}
 			}
 		}
 		return
 	}
 	k.begun = true
-	var firsts [2]value
-	for side, step := range k.first {
-		if step != nil && step.Kind != Seen && s.has(side, step) {
-			firsts[side] = found(step, step.Use(k.name))
-		}
-	}
+	firsts := [2]value{s.first(0, k), s.first(1, k)}
 	for side, s := range c.sides {
 		switch held, ok := s.Held[k.name]; {
 		case ok:
@@ -88,6 +85,18 @@ func (c *comparison) begin(s *stretch, k *key) {
 			k.now[side] = c.before(side, k)
 		}
 	}
+}
+
+// first returns what a side's first record of a key finds, if that is an event of the stretch.
+func (s *stretch) first(side int, k *key) value {
+	step := k.first[side]
+	if step != nil && !s.has(side, step) && k.now[side].Known {
+		step = Side{Later: s.steps[side]}.Next(k.name)
+	}
+	if step == nil || step.Kind == Seen || !s.has(side, step) {
+		return value{}
+	}
+	return found(step, step.Use(k.name))
 }
 
 // before finds a key's value before any of a side's steps.

@@ -162,7 +162,7 @@ func (f *Forest) readStart(life *Life) error {
 	if err := life.readRestore(); err != nil {
 		return err
 	}
-	if life.Size, life.Near = life.cut.Size(), life.cut.Size(); life.Size == 0 {
+	if life.Size, life.Near = life.cut.Size(), life.cut.Filled().Size(); life.Size == 0 {
 		before, err := life.firstAncestors()
 		if life.Inferred = before.HasHoles() || life.End == life.Base; err != nil || life.restore == nil || life.Inferred && life.restore.Extra.From.Pos == 0 {
 			return err
@@ -325,6 +325,7 @@ func (f *Forest) infer(life *Life) error {
 		donor *Life
 		pos   history.Pos
 		fit
+		running bool // its log's running hash is the restore's, so it has no drift
 	}
 	var choices []choice
 	size := life.cut.Size()
@@ -342,7 +343,7 @@ func (f *Forest) infer(life *Life) error {
 		}
 		// Two restores at one cut may differ without either being the other's source.
 		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base && life.restore.Extra.State != (history.StateHash{}) {
-			choices = append(choices, choice{donor, pos, fit})
+			choices = append(choices, choice{donor, pos, fit, fit.state})
 		}
 	}
 	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't.
@@ -360,7 +361,7 @@ func (f *Forest) infer(life *Life) error {
 	}
 	merits := func(c choice) []int {
 		loose := c.cut == claimsMore
-		return []int{count(c.state && !loose), count(c.state), count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.pos > c.donor.Base)}
+		return []int{count(c.state && !loose), count(c.state), count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.running), count(c.pos > c.donor.Base)}
 	}
 	best := choices[0]
 	for _, c := range choices[1:] {
@@ -369,7 +370,10 @@ func (f *Forest) infer(life *Life) error {
 		}
 	}
 	// A restore can be held against its source only if no missing record could be the true one.
-	if hidden, err := f.mayHide(life); err != nil || !best.state && (hidden || len(choices) > 1 && best.donor.Root().Blind()) {
+	hidden, err := f.mayHide(life)
+	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() })
+	empty := size == 0 && life.restore.Extra.State == history.StateHash{} && !life.restore.Extra.Whole // anyone can begin so
+	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind || empty) {
 		return err
 	}
 	life.From = best.donor.Place(best.pos)

@@ -20,6 +20,11 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 	if e.Kind != history.Event {
 		return p.check(l, e, previous)
 	}
+	for i := 0; i < len(e.Changes) && len(l.Watched) > 0; i++ {
+		if err := p.find(l, e.Changes[i].Key, lineage.Hash(e.Changes[i].Key, e.Changes[i].Before)); err != nil {
+			return err
+		}
+	}
 	if l.Residue != 0 {
 		if err := p.explain(l, e); err != nil {
 			return err
@@ -150,6 +155,7 @@ func (l *lane) sort() {
 // there is no more to do. If not, the lineage is read again to see which keys moved.
 func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	defer p.own(l, e)
+	l.Stated = cmp.Or(l.Stated, l.N+1)
 	if l.Whole || e.Whole() {
 		if !e.Whole() || len(e.Changes) == 0 {
 			return nil
@@ -163,7 +169,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	}
 	skew := e.Extra.State.Lo - l.Sum
 	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Found: l.Found, Unsure: !l.Calibrated}
-	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
+	l.Skew, l.Found, l.Finds, l.LastCheck, l.Calibrated = skew, 0, nil, e.Pos, true
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
 		return nil
@@ -182,7 +188,11 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	l.values.Take(e, func(key string, left, found uint64) {
 		hidden.Change -= found - left
 		l.see(key, found, l.N, l.At)
+		err = cmp.Or(err, p.find(l, key, found))
 	})
+	if err != nil {
+		return err
+	}
 	l.Checked, l.values.At = l.At, l.At
 	if l.Residue += hidden.Change; hidden.Change != 0 && hidden.Change != hidden.Found && (!e.Extra.Listed || l.Residue != 0) {
 		l.Hidden = append(l.Hidden, hidden)
@@ -223,12 +233,19 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
-		} else {
-			l.Found += found - left
+		} else if l.Found += found - left; len(l.Hidden) > 0 && p.Hints.Explained[l.At] {
+			last := l.Hidden[len(l.Hidden)-1]
+			l.see(key, found, last.N, last.At)
+		} else if len(l.Hidden) > 0 {
+			l.Finds = append(slices.Clip(l.Finds), l.At)
 		}
-		if l.Residue == 0 {
-			err = cmp.Or(err, p.forgetHidden(l))
+		if l.Residue != 0 {
+			return
 		}
+		for _, at := range l.Finds {
+			err = cmp.Or(err, hint(&p.Hints.Explained, at))
+		}
+		err = cmp.Or(err, p.forgetHidden(l))
 	})
 	if l.Checked, l.values.At = l.At, l.At; l.Residue == 0 {
 		l.values = nil
@@ -246,7 +263,7 @@ func (p *Pass) forgetHidden(l *lane) error {
 		}
 	}
 	explained := l.Hidden[undone:]
-	l.Hidden, l.Found = l.Hidden[:undone], 0
+	l.Hidden, l.Found, l.Finds = l.Hidden[:undone], 0, nil
 	return p.revoke(explained)
 }
 

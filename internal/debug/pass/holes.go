@@ -239,27 +239,51 @@ func (p *Pass) trace(l *lane, lacking []*judge.Step, read *history.Cut) error {
 		slices.SortFunc(list, func(x, y descent) int { return cmp.Compare(x.seq, y.seq) })
 	}
 	clear(l.heard)
+	type ancestor struct {
+		history.Dot
+		through *judge.Step // the last of another lane's on the way to it
+	}
 	for _, c := range clues {
-		for work := []history.Dot{{Origin: c.origin, Seq: c.Through}}; len(work) > 0; {
+		for work := []ancestor{{Dot: history.Dot{Origin: c.origin, Seq: c.Through}}}; len(work) > 0; {
 			dot := work[len(work)-1]
-			work = work[:len(work)-1]
-			if err := p.hear(l, dot, c.N, c.At); err != nil {
+			if work = work[:len(work)-1]; dot.through != nil && !l.Cut.Has(dot.Dot) {
+				p.borrow(l, dot.through.Dot)
+			}
+			if err := p.hear(l, dot.Dot, c.N, c.At); err != nil {
 				return err
 			}
 			list := descents[dot.Origin]
 			for ; len(list) > 0 && list[0].seq <= dot.Seq; list = list[1:] {
-				if work = append(work, list[0].parents...); list[0].step != nil {
-					e, err := p.Judge.Entry(list[0].step)
+				d := list[0]
+				if d.step != nil {
+					e, err := p.Judge.Entry(d.step)
 					if err != nil {
 						return err
 					}
-					work = append(work, e.ParentDots...)
+					d.parents = e.ParentDots
+				}
+				for _, parent := range d.parents {
+					work = append(work, ancestor{parent, cmp.Or(d.step, dot.through)})
 				}
 			}
 			descents[dot.Origin] = list
 		}
 	}
 	return nil
+}
+
+// borrow notes that a lane has learned of a hole from an event that only some of the others have.
+func (p *Pass) borrow(l *lane, dot history.Dot) {
+	loan := []history.Place{l.At}
+	for _, other := range p.lanes {
+		if other.Cut.Has(dot) {
+			loan = append(loan, other.At)
+		}
+	}
+	same := func(x, y history.Place) bool { return x.Replica == y.Replica }
+	if len(loan) < len(p.lanes) && !slices.ContainsFunc(p.Loans, func(known []history.Place) bool { return slices.EqualFunc(known, loan, same) }) {
+		p.Loans = append(slices.Clip(p.Loans), loan)
+	}
 }
 
 // hear is mention for an event that the lane may have heard of by a later record.

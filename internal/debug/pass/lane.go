@@ -38,12 +38,15 @@ type progress struct {
 	Size, Digest uint64      // of its cut
 	Active       uint64      // the pass's reach when it last took a record
 	OwnSize      uint64      // one more than the size of its last own hash
+	ThinnedTo    uint64      // the N of its last thinned step
 	Joined       bool        // every lane has the events that it has lost
 
 	// Skew is what its last check stated beyond the running hash, and Residue
 	// the part of that which no key has explained through Checked.
 	Skew, Residue uint64
 	Found         uint64 // the drifts since that check, while there was a residue: they may be part of it, or new
+	Watched       map[string]watched
+	Finds         []history.Place // the records that showed those
 	Checked       history.Place
 	LastCheck     history.Pos
 	Calibrated    bool // its real state hash has been known at some point
@@ -108,6 +111,7 @@ func (l *lane) clone() *lane {
 		Side:     judge.Side{Steps: slices.Clone(l.Steps), Owns: slices.Clone(l.Owns), Lineage: &shared},
 		progress: l.progress, skipped: l.skipped.Clone(), heard: map[uint32][]mention{}, owned: l.owned,
 	}
+	clone.Watched = maps.Clone(l.Watched)
 	for origin, mentions := range l.heard {
 		clone.heard[origin] = slices.Clone(mentions)
 	}
@@ -177,6 +181,9 @@ func (p *Pass) begin() error {
 		l.Root.Sight = judge.Attached
 	case life.Start == timeline.AfterExpiry, life.Blind() && !p.forest.Intact():
 		l.Root.Sight = judge.Partial
+	}
+	if life.Start == timeline.Restored {
+		l.Stated = 1
 	}
 	l.Calibrated = life.Start == timeline.Restored || !life.Blind()
 	l.bind(life)

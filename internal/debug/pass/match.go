@@ -200,7 +200,7 @@ func (p *Pass) tie(t *table) (bool, error) {
 			for k, name := range all {
 				if len(uses) > 0 && uses[0].Key == name {
 					tied.Uses[k], uses = uses[0], uses[1:]
-				} else if tied.Uses[k] = (judge.Use{Key: strings.Clone(name), Unlisted: true}); step.Kind == judge.Applied && l.Matched > step.N {
+				} else if tied.Uses[k] = (judge.Use{Key: strings.Clone(name), Unlisted: true}); step.Kind == judge.Applied && max(l.Matched, l.ThinnedTo) > step.N {
 					if err := p.checkUnmatched(l, j, name); err != nil {
 						return false, err
 					}

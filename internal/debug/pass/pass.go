@@ -77,12 +77,16 @@ type Hints struct {
 	Tying map[history.Dot]bool // they touch other keys on other lanes
 	// Recorded has the events that a log came to hold after all, and whose parents may move a skipped one.
 	Recorded map[history.Dot]bool
-	// Explained has the checks whose hidden change a later event puts a key to.
+	// Explained has the checks whose hidden change later events put keys to, and those events where it takes several.
 	Explained map[history.Place]bool
+	// Telling has the last records of lanes that ended with a split, each with another's later record that bears on it.
+	Telling map[[2]history.Place]bool
 }
 
 // Len counts the hints.
-func (h *Hints) Len() int { return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) }
+func (h *Hints) Len() int {
+	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling)
+}
 
 func hint[K comparable](set *map[K]bool, key K) error {
 	if *set == nil {
@@ -103,6 +107,7 @@ type Pass struct {
 	kept    []*State
 	// foreknown has the tying events that were hinted at before the first record. To go back helps with those no more.
 	foreknown map[history.Dot]bool
+	ending    bool  // no lane reads on
 	unkept    int   // steps since the last was kept
 	wrongAt   int64 // records read at the last wrong guess; none is kept short of that, or it might hold the guess
 }
@@ -149,6 +154,13 @@ func (p *Pass) bind(f *lineage.Forest) error {
 		if life.Needed && !p.fits(life, lanes) {
 			return ErrUnfit
 		}
+	}
+	read := func(at history.Place) bool {
+		life := f.At(at)
+		return life == nil || life.Needed && at.Pos <= life.Stop
+	}
+	if slices.ContainsFunc(p.Loans, func(loan []history.Place) bool { return read(loan[0]) && !slices.ContainsFunc(loan[1:], read) }) {
+		return ErrUnfit
 	}
 	for _, life := range f.Lives {
 		p.Version = max(p.Version, life.Version)
@@ -321,7 +333,7 @@ func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, er
 
 // plain reports whether to feed a record changes nothing but its lane, and needs no forest.
 func (p *Pass) plain(l *lane, e *timeline.Entry) bool {
-	if e.Kind != history.Event || l.Residue != 0 || l.Cut.Reaches(e.Dot) {
+	if e.Kind != history.Event || l.Residue != 0 || l.Cut.Reaches(e.Dot) || l.watches(e) {
 		return false
 	}
 	// Only what a lane that has ended had heard of can show a guess to be wrong.
@@ -404,6 +416,11 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 		if slices.ContainsFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Explained[h.At] }) {
 			return true, nil
 		}
+		for at := range p.Hints.Telling {
+			if at[0] == ended.At && at[1] != l.At && p.forest.At(at[1]).Through(at[1].Pos, l.At) {
+				return true, nil
+			}
+		}
 		// Until it applies an event that the ended lane hasn't heard of, its repeats and checks are in their range.
 		if l.At.Pos < l.life.Stop && heard.Contains(l.Cut) {
 			return true, nil
@@ -454,8 +471,9 @@ func (p *Pass) retire(ended *lane) error {
 			return err
 		}
 		for _, incident := range incidents {
-			for side, l := range lanes { // the copies of one that has no more records have lanes of their own
-				incident.Ended[side] = l == ended || !p.Growing && l.life != nil && l.At.Pos == l.life.Stop
+			incident.Ended, incident.Forked = [2]bool{lanes[0] == ended, lanes[1] == ended}, p.Version
+			if err := p.watch(other, ended.At, incident, slices.Index(lanes[:], other)); err != nil {
+				return err
 			}
 		}
 		p.Closed = append(p.Closed, incidents...)
@@ -474,6 +492,8 @@ func (p *Pass) retire(ended *lane) error {
 // Finish ends every lane, so that Closed has every incident. It returns the
 // events that each had applied, by its last record.
 func (p *Pass) Finish() (map[history.Place]*history.Cut, error) {
+	p.ending = true
+	defer func() { p.ending = false }()
 	cuts := map[history.Place]*history.Cut{}
 	for _, holed := range p.Holed {
 		cut, err := history.ReadCut(p.Judge.Origins, holed.Cut)

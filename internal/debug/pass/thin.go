@@ -168,8 +168,9 @@ func (p *Pass) spare(strands []strand) (faultless bool) {
 func (p *Pass) hidesMatch(strands []strand, faultless bool) bool {
 	term := func(e *event) uint64 { return mix(mix(mix(7, uint64(e.dot.Origin)), e.dot.Seq), 8) }
 	type match struct {
-		value  uint64
-		inside bool // on some lane. Another may be past the cut by then.
+		value   uint64
+		unequal bool
+		inside  bool // on some lane. Another may be past the cut by then.
 	}
 	held := map[uint64]match{}
 	for _, s := range strands {
@@ -180,11 +181,10 @@ func (p *Pass) hidesMatch(strands []strand, faultless bool) bool {
 			}
 			if i+1 >= s.fresh && s.events[i] != nil {
 				other, matched := held[digest]
-				inside := other.inside || i <= s.last
-				if matched && inside && (!faultless || other.value != step.Uses[0].After) {
+				m := match{step.Uses[0].After, other.unequal || matched && other.value != step.Uses[0].After, other.inside || i <= s.last}
+				if held[digest] = m; matched && m.inside && (!faultless || m.unequal) {
 					return true
 				}
-				held[digest] = match{step.Uses[0].After, inside}
 			}
 		}
 	}
@@ -351,6 +351,7 @@ func (p *Pass) cutOut(l *lane, s strand, key string, end replay.Value) error {
 		}
 		changed[step] = &kept
 	}
+	l.ThinnedTo = max(l.ThinnedTo, s.steps[through].N)
 	steps, owned := l.Steps[:0], 0
 	for i, step := range l.Steps {
 		if kept, ok := changed[step]; ok && kept == nil {

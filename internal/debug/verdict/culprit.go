@@ -71,8 +71,10 @@ func (f *findings) trace(found *finding) *finding {
 // describe turns a finding into a culprit, and into the claim that the checker is to prove.
 func (f *findings) describe(found *finding) (*Culprit, *claim, error) {
 	c := &Culprit{Kind: kinds[found.Kind], Replica: found.blamed.Replica, Keys: []string{}, Positions: map[string]history.Pos{}, Healed: f.healed(found)}
-	actual := found.side(sighting{Split: found.Split})
-	if actual == judge.Neither {
+	actual := slices.Index(found.At[:], found.blamed)
+	if found.Side != judge.Neither {
+		actual = found.Side
+	} else if found.blamed.Replica == "" {
 		actual = count(judge.ComparePlaces(found.At[0], found.At[1]) < 0)
 	}
 	claim := &claim{
@@ -85,8 +87,8 @@ func (f *findings) describe(found *finding) (*Culprit, *claim, error) {
 	others := []string{}
 	for _, s := range found.sightings {
 		c.Keys, c.Witnessed = append(c.Keys, s.Keys...), c.Witnessed || s.Witnessed
-		if side := found.side(s); side != judge.Neither {
-			others = append(others, s.incident.Sides[1-side].Replica)
+		if s.side != judge.Neither {
+			others = append(others, s.incident.Sides[1-s.side].Replica)
 		}
 	}
 	slices.Sort(c.Keys)

@@ -271,31 +271,40 @@ func (f *findings) earliest(candidates []*finding) (*finding, error) {
 		if err != nil {
 			return nil, err
 		}
+		var next *finding
 		rest = slices.DeleteFunc(rest, func(found *finding) bool {
 			var precedes bool
 			if err == nil {
 				precedes, err = f.ranksBefore(found, chosen, before)
 			}
-			return !precedes
+			if precedes && next == nil {
+				next = found
+				return true
+			}
+			return !precedes && !shareEvent(found, chosen) // that one may yet precede the next
 		})
-		if err != nil {
-			return nil, err
+		if next == nil || err != nil {
+			return chosen, err
 		}
-		if len(rest) > 0 {
-			chosen, rest = rest[0], rest[1:]
-		}
+		chosen = next
 	}
 	return chosen, nil
 }
 
+func shareEvent(x, y *finding) bool {
+	same := func(id history.ID) bool { return id.Seq != 0 && (id == y.ID || id == y.With) }
+	return same(x.ID) || same(x.With)
+}
+
 func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
 	if found.ID.Seq != 0 {
-		same := func(id history.ID) bool { return id.Seq != 0 && (id == chosen.ID || id == chosen.With) }
-		if (same(found.ID) || same(found.With)) && found.Kind != chosen.Kind {
+		if shareEvent(found, chosen) && found.Kind != chosen.Kind {
 			// A drift ranks just before the event that showed it.
 			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
 		}
-		return before.Has(f.origins.Dot(found.ID)) || found.With.Seq != 0 && before.Has(f.origins.Dot(found.With)), nil
+		// A snapshot's cut may say nothing of a skipped event, but it has the descendant that showed the skip.
+		has := func(id history.ID) bool { return id.Seq != 0 && before.Has(f.origins.Dot(id)) }
+		return has(found.ID) || has(found.With) || has(found.Descendant), nil
 	}
 	// One that no event showed ranks just after its cut.
 	at := found.Shown()

@@ -59,6 +59,14 @@ type end struct {
 
 func (e *end) place() history.Place { return e.life.Place(e.pos) }
 
+// stop is where its lane ends. That is past the range if a copy rests on later records.
+func (e *end) stop() history.Pos {
+	if e.life.Page != nil {
+		return e.pos
+	}
+	return e.life.Stop
+}
+
 func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
 	room.Origins, room.CacheBytes = in.origins, in.cacheBytes
@@ -184,7 +192,7 @@ func (x *extent) measure(q Query) (err error) {
 	if len(q.States) > 0 {
 		err = x.endAt(q.States)
 	} else {
-		err = x.endAtStops()
+		err = x.endAtStops(q.Until)
 	}
 	for _, life := range x.Lives {
 		if life.Needed && life.Source == nil && err == nil {
@@ -375,7 +383,7 @@ func (x *extent) precedesRange(l *timeline.Log, m source.Missing, since Bound) (
 }
 
 // endAtStops compares each life of the compared logs that begins in the range.
-func (x *extent) endAtStops() error {
+func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
 		if x.missing = append(x.missing, l.missing...); l.live {
 			x.live = append(x.live, l.Replica)
@@ -405,16 +413,16 @@ func (x *extent) endAtStops() error {
 			}
 		}
 	}
-	return cmp.Or(err, x.endAtSources())
+	return cmp.Or(err, x.endAtSources(until))
 }
 
 // endAtSources compares the lineages of the snapshots that were restored past --until, as far as they lie before it.
 // That adds only those from replicas which aren't compared themselves.
-func (x *extent) endAtSources() error {
-	for i := 0; i < len(x.logs) && x.until != nil && len(x.logs) < len(x.Room.Logs); i++ {
+func (x *extent) endAtSources(until Bound) error {
+	for i := 0; i < len(x.logs) && !until.IsZero() && len(x.logs) < len(x.Room.Logs); i++ {
 		for _, life := range x.Of(x.logs[i].Replica) {
 			if !life.Compared {
-				if err := x.endAtSource(life); err != nil {
+				if err := x.endAtSource(life, until); err != nil {
 					return err
 				}
 			}
@@ -423,28 +431,39 @@ func (x *extent) endAtSources() error {
 	return nil
 }
 
-func (x *extent) endAtSource(life *lineage.Life) error {
+func (x *extent) endAtSource(life *lineage.Life, until Bound) error {
 	for through := life.From.Pos; life.Source != nil; through = life.From.Pos {
 		if life = life.Source; life.Compared || slices.Contains(x.replicas, life.Begins.Replica) {
 			return nil
 		}
-		first, err := life.First()
-		if err != nil {
+		pos, inside, err := x.lastInside(life, through, until)
+		if inside {
+			life.Need(min(pos, through))
+			life.Compared, x.ends = true, append(x.ends, &end{life: life, pos: life.Stop})
+		}
+		if inside || err != nil {
 			return err
 		}
-		if !x.until.Contains(first.Cut) && first.Cut.Contains(x.until) {
-			continue
-		}
-		last, err := life.Log.ProgressAt(through)
-		if err != nil {
-			return err
-		}
-		pos, _, err := life.LastInside(last.Cut.Intersect(x.until), through)
-		life.Need(min(pos, through))
-		life.Compared, x.ends = true, append(x.ends, &end{life: life, pos: life.Stop})
-		return err
 	}
 	return nil
+}
+
+// lastInside finds where the range ends in a life, as far as some position, and reports whether the life begins inside it.
+func (x *extent) lastInside(life *lineage.Life, through history.Pos, until Bound) (history.Pos, bool, error) {
+	if x.until == nil {
+		_, pos, err := life.Log.Extent(Bound{}, until)
+		return pos, err == nil && pos >= life.Base, err
+	}
+	first, err := life.First()
+	if err != nil || !x.until.Contains(first.Cut) && first.Cut.Contains(x.until) {
+		return 0, false, err
+	}
+	last, err := life.Log.ProgressAt(through)
+	if err != nil {
+		return 0, false, err
+	}
+	pos, _, err := life.LastInside(last.Cut.Intersect(x.until), through)
+	return pos, err == nil, err
 }
 
 // members returns a test of whether the other replicas' latest members lines list one, and of whether they say.

@@ -22,15 +22,15 @@ type Part struct {
 
 // Act is one thing that a replica does.
 type Act struct {
-	Kind    ActKind
-	ID      history.ID
-	Parents []history.ID
-	Payload []byte
+	Kind    ActKind      `json:",omitzero"`
+	ID      history.ID   `json:",omitzero"`
+	Parents []history.ID `json:",omitempty"`
+	Payload []byte       `json:",omitempty"`
 	Time    int64
 
-	Slip     Slip
-	Other    []byte // Mistaken: the payload that is really applied; Corrupt: the event's true one
-	Snapshot int    // joins each Load to its Save
+	Slip     Slip   `json:",omitzero"`
+	Other    []byte `json:",omitempty"` // Mistaken: the payload that is really applied; Corrupt: the event's true one
+	Snapshot int    `json:",omitzero"`  // joins each Load to its Save
 }
 
 // ActKind is what an act does.

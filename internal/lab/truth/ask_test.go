@@ -107,10 +107,11 @@ type failure struct {
 	truth.Mistake
 	room *sim.Reality
 	view truth.View
+	ways []circumstance // in which it was asked
 }
 
 func fail(room *sim.Reality, view truth.View, class, format string, args ...any) *failure {
-	return &failure{truth.Mistake{Class: class, Detail: fmt.Sprintf(format, args...)}, room, view}
+	return &failure{truth.Mistake{Class: class, Detail: fmt.Sprintf(format, args...)}, room, view, nil}
 }
 
 // ask puts a query to the debugger, and its report to the judge.

@@ -94,6 +94,7 @@ const (
 	rebuilt    circumstance = "swept by another build"
 	misswept   circumstance = "swept with a wrong reducer"
 	exported   circumstance = "from an export"
+	padded     circumstance = "with padding"
 )
 
 // capture puts the logs in a source, and sweeps them on the way.
@@ -211,7 +212,7 @@ func export(ctx context.Context, src source.Source) (*archive.File, error) {
 func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (report *verdict.Report, failed *failure) {
 	defer func() {
 		if failed != nil {
-			failed.Detail += "\nasked: " + string(how)
+			failed.Detail, failed.ways = failed.Detail+"\nasked: "+string(how), []circumstance{how}
 		}
 	}()
 	view.Expired = maps.Clone(view.Expired)
@@ -265,7 +266,9 @@ func (t *trial) askEach(ctx context.Context, view truth.View, ways ...circumstan
 			return nil, failed
 		}
 		if first = cmp.Or(first, report); answer(report) != answer(first) {
-			return nil, fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", ways[0], answer(first), how, answer(report))
+			failed = fail(t.room, view, "another answer "+string(how), "\n%s: %s\n%s: %s", ways[0], answer(first), how, answer(report))
+			failed.ways = []circumstance{ways[0], how}
+			return nil, failed
 		}
 	}
 	return first, nil
@@ -302,18 +305,23 @@ func (t *trial) examine(ctx context.Context) *failure {
 
 // examinePadded spreads the room out with events that do nothing. That moves only positions,
 // the events that a replica is behind by, and those that the reducer is tried on.
-func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) *failure {
+func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed *failure) {
 	if t.style.Whole > 0 || t.Events > 1000 { // with one key, no event is without a use of it
 		return nil
 	}
-	padded := *t
+	defer func() {
+		if failed != nil {
+			failed.ways = []circumstance{oracle, padded}
+		}
+	}()
+	spread := *t
 	style := t.style
 	if style.Pad = 1; t.Events < 100 && len(t.Lives) < 3 && t.IntN(16) == 0 {
 		style.Pad = 40
 	}
-	padded.room = sim.Enact(t.story, style)
-	padded.judge = truth.NewJudge(padded.room)
-	got, failed := padded.ask(ctx, t.whole, pick(t.plan, unswept, following))
+	spread.room = sim.Enact(t.story, style)
+	spread.judge = truth.NewJudge(spread.room)
+	got, failed := spread.ask(ctx, t.whole, pick(t.plan, unswept, following))
 	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" {
 		return failed
 	}
@@ -426,7 +434,10 @@ func (y *tally) eachSeed(t *testing.T, name string, check func(seed uint64) *fai
 func TestCampaign(t *testing.T) {
 	all := newTally(t)
 	for _, s := range scenarios {
-		all.eachSeed(t, s.testName(), func(seed uint64) *failure { return newTrial(s, seed).anyStyle().examine(t.Context()) })
+		all.eachSeed(t, s.testName(), func(seed uint64) *failure {
+			room := newTrial(s, seed).anyStyle()
+			return room.shrink(t.Context(), fmt.Sprint(s.testName(), "-", seed), room.examine(t.Context()))
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/sim"
 )
 
 func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
@@ -16,12 +17,24 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
 	case !c.Healed && !sided && h.allEndEqual():
 		return mistake("not healed, though all end equal", "%s", c.Kind)
-	case !c.Healed && sided && h.healed(s.fault):
+	case !c.Healed && sided && h.healed(s.fault) && !s.fault.unnamed():
 		return mistake("not healed, though equal again", "%s", h.describe(s))
 	case c.Healed && s.fault != nil && h.lasts(s.fault):
 		return mistake("healed, though never equal again", "%s", h.describe(s))
 	}
 	return nil
+}
+
+// unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. Until
+// the next hash, those are the records of a lineage in which some other key has drifted for good.
+func (f *fault) unnamed() bool {
+	if f.kind != verdict.Drift || isEvent(f.shown) || f.shown.Record.Extra.Listed {
+		return false
+	}
+	later := f.lineage.steps[f.step+1:]
+	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
+	return use >= 0 && slices.ContainsFunc(later[:use], func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }) &&
+		all(later[use:], func(s step) bool { return s.Moment == nil || s.Record == nil || isEvent(s.Moment) })
 }
 
 // lostLineage reports whether nothing can say where some snapshot came from.

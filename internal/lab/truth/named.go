@@ -43,7 +43,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	case c.Kind == verdict.Disputed && c.Replica != "":
 		return nil, mistake("malformed", "a disputed event has no replica")
 	case sided || c.Replica != "":
-		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return f.planted.Replica != c.Replica }); len(faults) == 0 {
+		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return f.planted.Replica != c.Replica && !h.inheritsSkip(f, c.Replica) }); len(faults) == 0 {
 			return nil, mistake("an innocent replica for "+string(c.Kind), "%q", c.Replica)
 		}
 	}
@@ -61,6 +61,16 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return nil, mistake("wrong keys for "+string(c.Kind), "%v went wrong", faults[0].keys)
 	}
 	return meant, nil
+}
+
+// inheritsSkip reports whether a replica went on without an event from a snapshot whose lineage has lost records. Nothing
+// then says that the snapshot had a descendant already, and the replica has applied descendants but not the event.
+func (h *hearing) inheritsSkip(f *fault, replica string) bool {
+	steps := f.lineage.steps
+	return f.kind == verdict.Skipped && slices.ContainsFunc(steps[f.step:], func(s step) bool {
+		return h.kept(s) && s.Replica == replica && s.event != none && h.ancestors(s.event).has(f.event) &&
+			slices.ContainsFunc(steps[:f.lineage.at[s.event]], func(lost step) bool { return lost.Moment != nil && lost.Record != nil && !h.kept(lost) })
+	})
 }
 
 // cameLate reports whether a replica applied an event after a descendant. Until it came, it was skipped.
@@ -228,7 +238,7 @@ func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) 
 			if x == nil || y == nil || !a.held.has(with) || !b.held.has(e) || a.at[e] > a.at[with] || b.at[e] < b.at[with] {
 				continue
 			}
-			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && !h.endsEarly() {
+			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && !h.endsEarly() && !h.mayMatchSooner(h.pair(a, b), e, with) {
 				m = mistake("an order that no match shows", "%s and %s", c.ID, c.With)
 			} else if h.commute(x, y) && h.commute(b.record(e), a.record(with)) {
 				m = mistake("an order of events that commute", "%s and %s", c.ID, c.With)
@@ -239,6 +249,30 @@ func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) 
 		}
 	}
 	return nil, m
+}
+
+// mayMatchSooner reports whether two lineages really differed once they had applied the same events to a key, two of which
+// are given, and whether that may be a match: what ties those events to later ones is a skip, which has no known place, or a lost record.
+func (h *hearing) mayMatchSooner(p *pair, x, y int) bool {
+	if !slices.ContainsFunc(p.of[x].events.list(), func(e int) bool {
+		return slices.ContainsFunc(p.sides[:], func(l *lineage) bool { return !h.kept(l.steps[l.at[e]]) })
+	}) {
+		return false
+	}
+	return slices.ContainsFunc(p.keys(x), func(key string) bool {
+		var uses [2][]step
+		for side, l := range p.sides {
+			uses[side] = slices.DeleteFunc(slices.Clone(l.steps), func(s step) bool { return s.Moment == nil || s.event == none || s.Record.Change(key) == nil })
+		}
+		var held [2]events
+		for i := range min(len(uses[0]), len(uses[1])) {
+			held[0].add(uses[0][i].event)
+			if held[1].add(uses[1][i].event); held[0].equal(&held[1]) && held[0].has(x) && held[0].has(y) {
+				return !bytes.Equal(uses[0][i].Record.Change(key).After, uses[1][i].Record.Change(key).After)
+			}
+		}
+		return false
+	})
 }
 
 func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake) {
@@ -303,7 +337,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			others[l.replica] = others[l.replica] || l.hasLike(f)
 		}
 	}
-	return (f.atStart || !h.seesStart()) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+	return (f.atStart || !h.seesStart() || h.unsourced(f) && f.held.empty()) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.

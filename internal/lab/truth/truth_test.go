@@ -137,7 +137,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 			got = *m
 		}
 		if got.Class != c.class {
-			t.Errorf("case %d: %s\nwant %q, got %s", i, answer(&c.report), c.class, (&failure{got, c.room, c.view}).String())
+			t.Errorf("case %d: %s\nwant %q, got %s", i, answer(&c.report), c.class, (&failure{got, c.room, c.view, nil}).String())
 		}
 	}
 }
@@ -190,7 +190,7 @@ func TestAllowancesAreForRoomsWithTheSameRecords(t *testing.T) {
 				room := twoReplicas(c.style, parts[0], parts[1])
 				texts[i], judge = string(historyLines(room, c.view)), truth.NewJudge(room)
 				if m := judge.Check(&c.right, c.view); m != nil {
-					t.Error((&failure{*m, room, c.view}).String())
+					t.Error((&failure{*m, room, c.view, nil}).String())
 				}
 			}
 			if texts[0] != texts[1] {

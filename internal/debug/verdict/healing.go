@@ -1,0 +1,98 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+)
+
+// healed reports whether every lineage in use on a split's wrong side has been equal with the
+// other side since. Where no side is wrong, it is enough that no two in use still differ by it.
+func (f *findings) healed(found *finding) bool {
+	found = cmp.Or(found.cause, found)
+	return !f.lasts(found) && !slices.ContainsFunc(found.effects, f.lasts)
+}
+
+func (f *findings) lasts(found *finding) bool {
+	return found.lasts || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
+		switch {
+		case s.incident.Healed() || s.Aside:
+			return false
+		case s.side == judge.Neither:
+			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1)
+		}
+		return f.outOfSight(s.incident.Sides[s.side]) || f.owners(s.incident, s.side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
+			return f.holds(e, s.incident, s.side) && !f.mended(e, found, s.Split, 0) && (f.inSight(s.incident, 1-s.side) || !f.alike(e, found))
+		})
+	})
+}
+
+// inSight reports whether one side of an incident is a lineage in use, or may be for all that is known.
+func (f *findings) inSight(incident *judge.Incident, side int) bool {
+	return f.owners(incident, side).inUse || f.outOfSight(incident.Sides[side])
+}
+
+// outOfSight reports whether a lineage runs into a gap, and nothing has told since where that replica stands.
+func (f *findings) outOfSight(at history.Place) bool {
+	return slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().FollowsGap() && e.life.Root().Begins.Replica == at.Replica }) && f.cutShort(at)
+}
+
+// alike reports whether another replica has come as far as a split, and is on no other side of it.
+func (f *findings) alike(wrong *end, found *finding) bool {
+	if _, known := found.alike[wrong]; !known {
+		if found.alike == nil {
+			found.alike = map[*end]bool{}
+		}
+		found.alike[wrong] = f.seekAlike(wrong, found)
+	}
+	return found.alike[wrong]
+}
+
+func (f *findings) seekAlike(wrong *end, found *finding) bool {
+	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID))
+		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+			return s.side != judge.Neither && f.holds(e, s.incident, 1-s.side)
+		})
+	})
+}
+
+// mended reports whether a lineage was seen to be rid of a split, past some number of records.
+func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64) bool {
+	mends := func(s sighting) bool {
+		// One record can show drifts or a repeat on many keys, and each heals by itself.
+		if !s.incident.Healed() || (s.Kind == judge.Drift || s.Kind == judge.Duplicate || s.Kind == judge.Earlier) && !slices.Equal(s.Keys, part.Keys) {
+			return false
+		}
+		for side := range 2 {
+			if wrong := s.side; (wrong == side || wrong == judge.Neither) && s.incident.Seen[side] >= past && f.holds(e, s.incident, side) {
+				return true
+			}
+		}
+		return false
+	}
+	return slices.ContainsFunc(found.sightings, mends) || slices.ContainsFunc(found.private, mends)
+}
+
+// keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.
+// Each of their splits may have, towards a third that came to be wrong alike.
+func (f *findings) keepUnequalEnds() {
+	if slices.ContainsFunc(f.all, func(found *finding) bool { return !f.healed(found) }) {
+		return
+	}
+	for _, incident := range f.incidents {
+		found := f.bySplit[incident.Splits[0]]
+		// To be equal with a third at a later match shows that a side has moved on.
+		differs := func(side int) bool {
+			life := f.extent.At(incident.Sides[side])
+			return (life == nil || !life.Root().FollowsGap()) && f.owners(incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
+				return f.holds(e, incident, side) && !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1)
+			})
+		}
+		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && differs(0) && differs(1) {
+			found.lasts = true
+		}
+	}
+}
