@@ -61,7 +61,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 	if k.begun {
 		for side, now := range k.now {
 			if (!now.Known || now.assumed) && !s.loses(k) { // a check may have listed it since
-				if recalled := c.before(side, k); recalled.Known {
+				if recalled := c.before(s, side, k); recalled.Known {
 					k.now[side] = recalled
 				} else if first := s.first(side, k); first.equals(s.first(1-side, k)) && !first.differs(k.now[1-side]) {
 					k.now[side] = first
@@ -72,8 +72,8 @@ func (c *comparison) begin(s *stretch, k *key) {
 	}
 	k.begun = true
 	firsts := [2]value{s.first(0, k), s.first(1, k)}
-	for side, s := range c.sides {
-		switch held, ok := s.Held[k.name]; {
+	for side := range c.sides {
+		switch held, ok := c.sides[side].Held[k.name]; {
 		case ok:
 			k.now[side] = value{Value: held}
 		case c.hasLost(side, k): // it is unknown until a record shows it
@@ -82,7 +82,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 		case k.idle && firsts[0].Known != firsts[1].Known && (k.first[0] == nil || k.first[1] == nil):
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
 		default:
-			k.now[side] = c.before(side, k)
+			k.now[side] = c.before(s, side, k)
 		}
 	}
 }
@@ -100,7 +100,11 @@ func (s *stretch) first(side int, k *key) value {
 }
 
 // before finds a key's value before any of a side's steps.
-func (c *comparison) before(side int, k *key) value {
+func (c *comparison) before(s *stretch, side int, k *key) value {
+	// A later check may list it, if the pass happens to have read that.
+	if steps := s.steps[side]; c.sides[side].blind() && len(steps) > 0 && (k.first[side] == nil || !s.has(side, k.first[side])) && !c.recall(k.name, steps[0].At).Known {
+		return value{}
+	}
 	if k.first[side] != nil {
 		return value{Value: c.recall(k.name, k.first[side].At)}
 	}
@@ -113,15 +117,19 @@ func (c *comparison) before(side int, k *key) value {
 	return value{Value: left}
 }
 
-// assume has a blind lineage that passes a key over, and so shows nothing of it, hold what the other does.
+// assume has a blind lineage hold what it next finds in a key or, if it passes that over, what the other does.
 // That is enough to see a skip or other content, and convicts no record.
 func (c *comparison) assume(s *stretch, k *key) {
 	for side, first := range k.first {
-		if k.now[side].Known || first != nil && s.has(side, first) {
+		switch other := k.first[1-side]; {
+		case k.now[side].Known && !k.now[side].assumed:
 			continue
-		}
-		if k.now[side] = k.now[1-side]; !k.now[side].Known && k.first[1-side] != nil {
-			k.now[side] = found(k.first[1-side], k.first[1-side].Use(k.name))
+		case first != nil && s.has(side, first):
+			k.now[side] = found(first, first.Use(k.name))
+		case k.now[1-side].Known && !k.now[1-side].assumed || other == nil:
+			k.now[side] = k.now[1-side]
+		default:
+			k.now[side] = found(other, other.Use(k.name))
 		}
 		k.now[side].assumed = true
 	}

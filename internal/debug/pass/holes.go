@@ -337,6 +337,17 @@ func parents(e *timeline.Entry) []history.Dot {
 	return append(slices.Clip(e.ParentDots), history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1})
 }
 
+// settleLost joins a blind lane to the others once each has the events that it has lost, or is guessed never to get them.
+func (p *Pass) settleLost(blind *lane) {
+	if blind.Joined = !slices.ContainsFunc(p.lanes, func(l *lane) bool { return p.mayYetApply(l, blind.Lost) }); blind.Joined {
+		for _, l := range p.lanes {
+			if unheard := blind.Lost.Without(l.Cut.Filled()); unheard.Size() > 0 {
+				p.retired = p.retired.Union(unheard)
+			}
+		}
+	}
+}
+
 // mayYetApply reports whether a lane lacks one of some events, and may yet apply it or hear of it.
 func (p *Pass) mayYetApply(l *lane, events *history.Cut) bool {
 	lacking := events.Without(l.Cut.Union(l.skipped))
@@ -344,6 +355,11 @@ func (p *Pass) mayYetApply(l *lane, events *history.Cut) bool {
 		return lacking.Size() > 0
 	}
 	unheard := lacking.Without(l.Cut.Filled())
+	for dot := range p.Hints.Late {
+		if unheard.Has(dot) {
+			return true
+		}
+	}
 	coming, err := l.life.Ahead(l.At.Pos+1, func(_, last *history.Cut) bool {
 		return last.Intersect(lacking).Size()+last.Filled().Intersect(unheard).Size() > 0
 	})

@@ -281,7 +281,7 @@ func (p *Pass) block(t *table) {
 	}
 	for i, l := range p.lanes {
 		if l.Lost != nil && !l.Joined {
-			l.Joined = !slices.ContainsFunc(p.lanes, func(other *lane) bool { return p.mayYetApply(other, l.Lost) })
+			p.settleLost(l)
 		}
 		held := l.Lost != nil && !l.Joined
 		for _, id := range t.rows[i].events {

@@ -17,7 +17,7 @@ type State struct {
 	Tally
 	lanes     []*lane
 	pairs     map[[2]uint32]*pairing
-	retired   *history.Cut    // the events that ended lanes had heard of
+	retired   *history.Cut    // the events that no lane is expected to get any more: those that ended lanes had heard of, or blind ones have lost
 	differing map[string]bool // the keys that some lane holds
 	pageLane  uint32          // the ID of the lane that stayed at a life's Page. Only a query has one, so it isn't stored.
 }
@@ -101,11 +101,19 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 	return span.To, done
 }
 
-// Compared returns a test for the records that have been compared with every other lane's.
-func (s *State) Compared() func(history.Place) bool {
-	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
+// taken returns the positions that have been read, by replica.
+func (s *State) taken() map[string][]Span {
+	read := maps.Clone(s.Done)
 	for _, l := range s.lanes {
 		read[l.At.Replica] = Add(slices.Clone(read[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
+	}
+	return read
+}
+
+// Compared returns a test for the records that have been compared with every other lane's.
+func (s *State) Compared() func(history.Place) bool {
+	read, waiting := s.taken(), map[history.Place]bool{}
+	for _, l := range s.lanes {
 		for _, step := range l.Steps {
 			waiting[step.At] = true
 		}
@@ -294,4 +302,24 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 		s.lanes = append(s.lanes, l)
 	}
 	return s, failed
+}
+
+// End is how far a lane has read.
+type End struct {
+	At  history.Place
+	Cut *history.Cut
+}
+
+// Haste has the pass take for cleared all that it has yet to read, and says where that begins. It still follows what differs,
+// and judges each new difference. But it misses splits that only a replay shows, and those on keys that differ already.
+func (p *Pass) Haste() (ends []End) {
+	for _, l := range p.lanes {
+		ends = append(ends, End{l.At, l.Cut.Clone()})
+	}
+	cleared, done := p.Judge.Cleared, p.taken()
+	p.Judge.Cleared = func(at history.Place) bool {
+		_, found := Find(done[at.Replica], at.Pos)
+		return !found || cleared(at)
+	}
+	return ends
 }

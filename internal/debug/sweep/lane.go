@@ -15,6 +15,8 @@ const (
 	busyWorkers = 16
 	// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
 	quietWorkers = 512
+	// overdueWorkers is how many of those go on while busy rooms wait, as when a new sweeper opens every room.
+	overdueWorkers = 32
 	// backlogWorkers are few, since each of their visits uses every core.
 	backlogWorkers = 4
 	// brokenWorkers retry the rooms that fail by themselves, so that those can tie up only a few copies of the reducer.
@@ -23,9 +25,9 @@ const (
 
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
 type lane struct {
-	workers int
-	queue   []*room
-	ready   chan struct{}
+	workers, underWay int
+	queue             []*room
+	ready             chan struct{}
 }
 
 func newLane(workers int) lane { return lane{workers: workers, ready: make(chan struct{}, 1)} }
@@ -48,6 +50,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 		}
 		if r.inLane = s.owned[r.partition]; r.inLane {
 			r.began = now
+			l.underWay++
 			return r, r.unswept
 		}
 	}
@@ -57,7 +60,7 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 // mayTake holds quiet rooms back while busy ones wait. All visits under way share
 // the cores equally, so the only way to put some first is not to start the others.
 func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	return len(l.queue) > 0 && (l != &s.quiet || len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay)
+	return len(l.queue) > 0 && (l != &s.quiet || len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay && l.underWay < overdueWorkers)
 }
 
 // takeMostBehind takes the room with the most unswept events, which is what a

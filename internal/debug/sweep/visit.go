@@ -43,7 +43,11 @@ func (s *Sweeper) work(ctx context.Context, l *lane) {
 			defer returned()
 			s.visit(ctx, r, since)
 		}()
-		if wait.For(underWay, slowAfter) != nil {
+		quick := wait.For(underWay, slowAfter) != nil
+		s.mu.Lock()
+		l.underWay--
+		s.mu.Unlock()
+		if quick {
 			continue
 		}
 		slow := s.slow
@@ -131,7 +135,7 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		s.schedule(r, &s.quiet, now.Add(revisit))
 	}
 	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) { // the rate so far is mostly that of its quiet time
-		s.schedule(r, &s.quiet, r.turnAfter(now, minPace))
+		s.schedule(r, &s.busy, r.turnAfter(now, minPace))
 	}
 }
 

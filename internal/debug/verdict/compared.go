@@ -23,34 +23,23 @@ func (f *findings) checkPlaced() error {
 
 // checkTied refuses unless matches lead from each lineage in use to each other. Two have none while one lacks events that the other has lost.
 func (f *findings) checkTied() error {
-	lost := map[*end]*history.Cut{}
-	for _, e := range f.inUse {
-		if root := e.life.Root(); slices.Contains(f.blindRoots, root.Begins) {
-			first, err := root.First()
-			if err != nil {
-				return err
-			}
-			lost[e] = first.Cut
-		}
-	}
-	if len(lost) == 0 {
+	if !slices.ContainsFunc(f.inUse, func(e *end) bool { return e.lost != nil }) {
 		return nil
 	}
 	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
 		return err
 	}
 	for _, e := range f.inUse {
-		for i := 0; i < min(len(f.inUse), donors) && lost[e] != nil; i++ {
-			if err := f.checkOrphans(e, lost[e], f.inUse[i]); err != nil {
+		for i := 0; i < min(len(f.inUse), donors) && e.lost != nil; i++ {
+			if err := f.checkOrphans(e, f.inUse[i]); err != nil {
 				return err
 			}
 		}
 	}
-	reaches := func(x, y *end) bool { return lost[y] == nil || x.cut.Filled().Contains(lost[y]) }
 	tied, rest := slices.Clone(f.inUse[:1]), slices.Clone(f.inUse[1:])
 	for i := 0; i < len(tied); i++ {
 		rest = slices.DeleteFunc(rest, func(e *end) bool {
-			matched := reaches(e, tied[i]) && reaches(tied[i], e)
+			matched := e.matches(tied[i])
 			if matched {
 				tied = append(tied, e)
 			}
@@ -64,9 +53,15 @@ func (f *findings) checkTied() error {
 		"one of replicas %q and %q lacks events that the other applied before its records begin", tied[0].life.Begins.Replica, rest[0].life.Begins.Replica)})
 }
 
+// matches reports whether each of two lineages has the events that the other has lost.
+func (e *end) matches(other *end) bool {
+	reaches := func(x, y *end) bool { return y.lost == nil || x.cut != nil && x.cut.Filled().Contains(y.lost) }
+	return reaches(e, other) && reaches(other, e)
+}
+
 // checkOrphans refuses if a donor's records show that a lineage lacks a parent of an event which it has lost.
 // A cut doesn't say what its events descend from, so that skip would pass for being behind.
-func (f *findings) checkOrphans(e *end, lost *history.Cut, donor *end) error {
+func (f *findings) checkOrphans(e, donor *end) error {
 	lacking := donor.cut.Without(e.cut.Filled())
 	if lacking.Size() == 0 {
 		return nil
@@ -83,7 +78,7 @@ func (f *findings) checkOrphans(e *end, lost *history.Cut, donor *end) error {
 	if err != nil {
 		return err
 	}
-	ahead := lost.Intersect(donor.cut).Without(applied)
+	ahead := e.lost.Intersect(donor.cut).Without(applied)
 	left := ahead.Size()
 	for record, err := range f.extent.Between(from, donor.place()) {
 		if err != nil || left == 0 {

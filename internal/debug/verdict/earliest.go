@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -265,40 +266,28 @@ func (f *findings) earliest(candidates []*finding) (*finding, error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	chosen, rest := candidates[0], slices.Clone(candidates[1:])
-	for len(rest) > 0 {
-		before, err := f.ancestry(chosen)
-		if err != nil {
-			return nil, err
+	for chosen, passed := candidates[0], map[*finding]bool{}; ; {
+		if passed[chosen] = true; len(passed) == len(candidates) {
+			return chosen, nil
 		}
-		var next *finding
-		rest = slices.DeleteFunc(rest, func(found *finding) bool {
-			var precedes bool
-			if err == nil {
+		before, err := f.ancestry(chosen)
+		next := slices.IndexFunc(candidates, func(found *finding) (precedes bool) {
+			if err == nil && !passed[found] {
 				precedes, err = f.ranksBefore(found, chosen, before)
 			}
-			if precedes && next == nil {
-				next = found
-				return true
-			}
-			return !precedes && !shareEvent(found, chosen) // that one may yet precede the next
+			return precedes || err != nil
 		})
-		if next == nil || err != nil {
+		if next < 0 || err != nil {
 			return chosen, err
 		}
-		chosen = next
+		chosen = candidates[next]
 	}
-	return chosen, nil
-}
-
-func shareEvent(x, y *finding) bool {
-	same := func(id history.ID) bool { return id.Seq != 0 && (id == y.ID || id == y.With) }
-	return same(x.ID) || same(x.With)
 }
 
 func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
 	if found.ID.Seq != 0 {
-		if shareEvent(found, chosen) && found.Kind != chosen.Kind {
+		same := func(id history.ID) bool { return id.Seq != 0 && (id == chosen.ID || id == chosen.With) }
+		if (same(found.ID) || same(found.With)) && found.Kind != chosen.Kind {
 			// A drift ranks just before the event that showed it.
 			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
 		}
@@ -355,4 +344,32 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 // original finds the first application of a duplicate's event, or nothing if that isn't on record.
 func (f *findings) original(found *finding) (history.Place, error) {
 	return locate(f.extent.At(found.Shown()), found.ID, found.Shown().Pos)
+}
+
+// settled reports whether the answer stands, whatever the pass has missed in its haste. That is so if a split that
+// hasn't healed was known to every lane before then, and none lies in between: all that it missed then follows those.
+func (f *findings) settled() (bool, error) {
+	if f.hastyFrom == nil {
+		return true, nil
+	}
+	current, _, err := f.sortOut()
+	settled := false
+	for _, found := range current {
+		known, unseen := true, true
+		for _, end := range f.hastyFrom {
+			has := func(id history.ID) bool { return id.Seq == 0 || end.Cut.Reaches(f.origins.Dot(id)) }
+			known = known && has(found.ID) && has(found.With)
+			unseen = unseen && !f.leadsTo(found.Shown(), end.At) && found.Shown() != end.At
+		}
+		if !unseen && found.ID.Seq == 0 && err == nil {
+			var cut *history.Cut
+			cut, err = f.ancestry(found)
+			known = err == nil && !slices.ContainsFunc(f.hastyFrom, func(end pass.End) bool { return !end.Cut.Filled().Contains(cut) || cut.Contains(end.Cut) })
+		}
+		if known == unseen {
+			return false, err
+		}
+		settled = settled || known && !f.healed(found)
+	}
+	return settled, err
 }

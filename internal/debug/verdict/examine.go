@@ -25,7 +25,11 @@ func (in *inquiry) examine() (*findings, error) {
 		}
 	}
 	var cuts map[history.Place]*history.Cut
-	from, err := in.resume(p, in.lastSnapshot(), func(*marks.Snapshot) (err error) {
+	var ends []pass.End
+	from, err := in.resume(p, in.lastSnapshot(), func(from *marks.Snapshot) (err error) {
+		if ends = nil; in.hasty && from != nil && from == in.book.Head {
+			ends = p.Haste()
+		}
 		swept := p.Examined
 		if in.report.Background = (Background{}); swept > 0 {
 			in.report.Background = Background{Examined: swept, Replayed: in.book.Replayed}
@@ -44,7 +48,11 @@ func (in *inquiry) examine() (*findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.gather(from, p.Tally, cuts)
+	f, err := in.gather(from, p.Tally, cuts)
+	if err == nil {
+		f.hastyFrom = ends
+	}
+	return f, err
 }
 
 func (in *inquiry) newPass() *pass.Pass {
@@ -89,8 +97,8 @@ func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Sna
 		}
 		p.State, p.Judge.Cleared = state.Clone(), in.book.Cleared(state)
 	}
-	for back, hints := uint64(1), 0; ; back *= 2 {
-		if from == nil {
+	for back, hints, cleared := uint64(1), 0, p.Judge.Cleared; ; back *= 2 {
+		if p.Judge.Cleared = cleared; from == nil {
 			p.Restart()
 		}
 		if from == nil || from.Reach < in.trust {

@@ -14,14 +14,14 @@ import (
 // findings is what the pass found between the compared lineages.
 type findings struct {
 	*inquiry
-	all        []*finding // in the order of judge.Split.Compare
-	incidents  []*judge.Incident
-	bySplit    map[*judge.Split]*finding
-	inUse      []*end
-	blindRoots []history.Place
-	endsOf     map[*lineage.Life][]*end
-	past       map[*lineage.Life]history.Pos // a position that is known not to lie before --since
-	below      map[*lineage.Life]owners
+	all       []*finding // in the order of judge.Split.Compare
+	incidents []*judge.Incident
+	bySplit   map[*judge.Split]*finding
+	inUse     []*end
+	hastyFrom []pass.End // where the pass began to make haste, if it did
+	endsOf    map[*lineage.Life][]*end
+	past      map[*lineage.Life]history.Pos // a position that is known not to lie before --since
+	below     map[*lineage.Life]owners
 }
 
 // finding is one split of the room, which any number of pairs of lineages may have seen.
@@ -73,10 +73,17 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			return nil, err
 		}
 	}
-	f := &findings{inquiry: in, blindRoots: tally.Blind, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}, past: map[*lineage.Life]history.Pos{}}
+	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}, past: map[*lineage.Life]history.Pos{}}
 	for _, e := range in.extent.ends {
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)
+		}
+		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) {
+			first, err := root.First()
+			if err != nil {
+				return nil, err
+			}
+			e.lost = first.Cut
 		}
 	}
 	known := map[identity]*finding{}
@@ -263,10 +270,10 @@ func (f *findings) holds(e *end, incident *judge.Incident, side int) bool {
 	switch life := f.extent.At(at); {
 	case incident.Ended[side]:
 		return e.life.Place(e.stop()) == at
-	case !e.life.Through(e.stop(), at):
+	case life == nil: // it has expired
 		return at.Pos < root.Base && at.Replica == root.Begins.Replica
 	default:
-		return life == nil || !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
+		return e.life.Through(e.stop(), at) && !slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool {
 			return judgedApart(next, incident, side) && e.life.Through(e.stop(), next.Begins)
 		})
 	}

@@ -68,7 +68,7 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 		room.Approach(until)
 		in.foreseeTail(room, logs[0].Replica, until)
 	}
-	foreseeSplits(logs, head.State.Incidents(), since, until)
+	in.hasty = foreseeSplits(logs, head.State.Incidents(), since, until) && in.Until.IsZero()
 }
 
 // foreseeTail fetches the last snapshot before a position, and the records from there on.
@@ -89,8 +89,8 @@ func (in *inquiry) foreseeTail(room *timeline.Room, replica string, pos history.
 }
 
 // foreseeSplits approaches the splits from which earliest would start: each log's first in a
-// range, and unless the very first of those lasts, each log's first that does.
-func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) {
+// range, and unless the very first of those lasts, each log's first that does. It reports whether any does.
+func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) bool {
 	absent := func(at history.Place) bool {
 		return at.Replica != "" && !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Replica == at.Replica })
 	}
@@ -103,7 +103,7 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	earliest, earliestLasting, seen := history.Pos(history.MaxPos), history.Pos(history.MaxPos), 0
 	for _, incident := range incidents {
 		if seen += len(incident.Splits); seen > foreseenSplits {
-			return
+			return false
 		}
 		for _, split := range incident.Splits {
 			at := split.Shown()
@@ -130,4 +130,5 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 			}
 		}
 	}
+	return earliestLasting != history.MaxPos
 }

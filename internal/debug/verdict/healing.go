@@ -52,7 +52,8 @@ func (f *findings) alike(wrong *end, found *finding) bool {
 
 func (f *findings) seekAlike(wrong *end, found *finding) bool {
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
-		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID))
+		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID)) &&
+			e.matches(wrong) && !e.life.Root().FollowsGap() && (e.lost == nil || !e.lost.Has(f.origins.Dot(found.ID)))
 		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 			return s.side != judge.Neither && f.holds(e, s.incident, 1-s.side)
 		})

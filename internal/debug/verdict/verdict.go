@@ -68,6 +68,7 @@ type inquiry struct {
 
 	book   *marks.Book
 	trust  uint64 // the book's states hold under this reducer up to this many events
+	hasty  bool   // the book is likely to hold the answer, so the records past it are only compared
 	sat    int64  // calls of the reducer that it took to tell
 	extent *extent
 	report *Report
@@ -294,6 +295,12 @@ func (in *inquiry) judgeFully() error {
 	}
 	if stopScout(err != nil); err != nil {
 		return err
+	}
+	if settled, err := found.settled(); err != nil {
+		return err
+	} else if !settled {
+		in.hasty = false
+		return in.judgeFully()
 	}
 	if err := in.decide(found); err != nil {
 		return err
