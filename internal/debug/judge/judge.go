@@ -157,6 +157,8 @@ type Judge struct {
 
 	// Cleared, if set, reports whether an earlier judge had a record in a stretch with no fault and no split.
 	Cleared func(history.Place) bool
+	// Hasty has it replay only for a new difference at a match, or to follow the damage of known splits. So it may miss others.
+	Hasty bool
 	// Judged, if set, is called after each stretch, with its steps if it had a fault or a split.
 	Judged func(suspects [2][]*Step)
 
@@ -184,6 +186,9 @@ func (j *Judge) End(pair *Pair, sides [2]Side) ([]*Incident, error) {
 	c.compareSums()
 	return c.closed(), j.err
 }
+
+// Clears reports whether a record that leads to no new difference needs no replay.
+func (j *Judge) Clears(at history.Place) bool { return j.Hasty || j.Cleared != nil && j.Cleared(at) }
 
 func (j *Judge) fail(err error) {
 	if j.err == nil {

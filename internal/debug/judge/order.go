@@ -15,11 +15,11 @@ import (
 // two neighbours that changes the outcome.
 func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	var orders [2][]*event
-	cleared := !s.last && !s.novel && c.Cleared != nil
+	cleared := (!s.last || c.Hasty) && !s.novel
 	for side, steps := range s.steps {
 		for _, step := range steps {
 			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {
-				orders[side], cleared = append(orders[side], e), cleared && c.Cleared(step.At)
+				orders[side], cleared = append(orders[side], e), cleared && c.Clears(step.At)
 			}
 		}
 	}

@@ -244,7 +244,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	switch {
 	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
 		return
-	case !s.last && !s.novel && c.Cleared != nil && c.Cleared(e.steps[0].At) && c.Cleared(e.steps[1].At):
+	case (!s.last || c.Hasty) && !s.novel && c.Clears(e.steps[0].At) && c.Clears(e.steps[1].At):
 		return
 	}
 	wrong := [2][]string{c.wrong(e, 0), c.wrong(e, 1)}

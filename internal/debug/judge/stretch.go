@@ -287,7 +287,7 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 	}
-	c.unsure = false
+	c.unsure = c.Hasty
 	for _, g := range groups {
 		s := c.gather(&g.stretch, g.members)
 		floats := false
@@ -300,7 +300,7 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 		c.findIdle(s)
-		if floats || len(s.events) > 0 || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
+		if floats || len(s.events) > 0 && !c.Hasty || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
 		}
 	}

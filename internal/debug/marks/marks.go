@@ -111,7 +111,7 @@ func (p Page) ref() Ref { return Ref{fmt.Sprint("p/", p.Number), p.Version} }
 
 // New returns an empty book.
 func New(src source.Source, room string) *Book {
-	return &Book{Stride: 4 * pass.DefaultPace, Anchors: map[string]Anchor{}, Suspects: map[string][]pass.Span{}, room: room, src: src}
+	return &Book{Stride: 2 * pass.DefaultPace, Anchors: map[string]Anchor{}, Suspects: map[string][]pass.Span{}, room: room, src: src}
 }
 
 // Load reads a room's book. Where there is no usable one, it returns an empty one.
@@ -122,7 +122,7 @@ func Load(ctx context.Context, src source.Source, room string, known *Book) (*Bo
 		return known, nil
 	}
 	book := New(src, room)
-	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Head.State == nil || book.Stride < 4 || book.Anchors == nil || book.Suspects == nil {
+	if err != nil || decode(mark.Value, book) != nil || book.Head == nil || book.Head.State == nil || book.Stride < 2 || book.Anchors == nil || book.Suspects == nil {
 		book = New(src, room)
 	}
 	book.Version = mark.Version

@@ -33,7 +33,7 @@ func (p *Pass) screen(t *table) error {
 			if !t.rows[i].closed[j] {
 				continue
 			}
-			if entries += len(l.Steps[j].Uses) + 1; id >= 0 && (p.Judge.Cleared == nil || t.events[id].differs && !p.Judge.Cleared(l.Steps[j].At)) {
+			if entries += len(l.Steps[j].Uses) + 1; id >= 0 && (p.Judge.Cleared == nil || t.events[id].differs && !p.Judge.Clears(l.Steps[j].At)) {
 				t.events[id].uncleared = true
 			}
 		}

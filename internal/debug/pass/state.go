@@ -101,19 +101,11 @@ func (s *State) finished(life *lineage.Life) (history.Pos, bool) {
 	return span.To, done
 }
 
-// taken returns the positions that have been read, by replica.
-func (s *State) taken() map[string][]Span {
-	read := maps.Clone(s.Done)
-	for _, l := range s.lanes {
-		read[l.At.Replica] = Add(slices.Clone(read[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
-	}
-	return read
-}
-
 // Compared returns a test for the records that have been compared with every other lane's.
 func (s *State) Compared() func(history.Place) bool {
-	read, waiting := s.taken(), map[history.Place]bool{}
+	read, waiting := maps.Clone(s.Done), map[history.Place]bool{}
 	for _, l := range s.lanes {
+		read[l.At.Replica] = Add(slices.Clone(read[l.At.Replica]), Span{From: l.Begun, To: l.At.Pos})
 		for _, step := range l.Steps {
 			waiting[step.At] = true
 		}
@@ -304,22 +296,13 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 	return s, failed
 }
 
-// End is how far a lane has read.
-type End struct {
-	At  history.Place
-	Cut *history.Cut
-}
-
-// Haste has the pass take for cleared all that it has yet to read, and says where that begins. It still follows what differs,
-// and judges each new difference. But it misses splits that only a replay shows, and those on keys that differ already.
-func (p *Pass) Haste() (ends []End) {
-	for _, l := range p.lanes {
-		ends = append(ends, End{l.At, l.Cut.Clone()})
+// Frontier lists, for each lane, the last record before the first event that waits for a match.
+func (s *State) Frontier() []history.Place {
+	places := s.Lanes()
+	for i, l := range s.lanes {
+		if j := slices.IndexFunc(l.Steps, func(step *judge.Step) bool { return !step.Floats() }); j >= 0 {
+			places[i] = history.Place{Replica: l.Steps[j].At.Replica, Pos: max(l.Steps[j].At.Pos, 1) - 1}
+		}
 	}
-	cleared, done := p.Judge.Cleared, p.taken()
-	p.Judge.Cleared = func(at history.Place) bool {
-		_, found := Find(done[at.Replica], at.Pos)
-		return !found || cleared(at)
-	}
-	return ends
+	return places
 }

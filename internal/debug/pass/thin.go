@@ -77,7 +77,7 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	// A record that was cleared may have had nobody to be compared with.
 	for _, s := range strands {
 		for i, step := range s.steps[:s.last+1] {
-			if e := s.events[i]; e != nil && (p.Judge.Cleared == nil || !p.Judge.Cleared(step.At)) {
+			if e := s.events[i]; e != nil && !p.Judge.Clears(step.At) {
 				e.uncleared = true
 			}
 		}

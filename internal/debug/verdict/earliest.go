@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
-	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -344,32 +343,4 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 // original finds the first application of a duplicate's event, or nothing if that isn't on record.
 func (f *findings) original(found *finding) (history.Place, error) {
 	return locate(f.extent.At(found.Shown()), found.ID, found.Shown().Pos)
-}
-
-// settled reports whether the answer stands, whatever the pass has missed in its haste. That is so if a split that
-// hasn't healed was known to every lane before then, and none lies in between: all that it missed then follows those.
-func (f *findings) settled() (bool, error) {
-	if f.hastyFrom == nil {
-		return true, nil
-	}
-	current, _, err := f.sortOut()
-	settled := false
-	for _, found := range current {
-		known, unseen := true, true
-		for _, end := range f.hastyFrom {
-			has := func(id history.ID) bool { return id.Seq == 0 || end.Cut.Reaches(f.origins.Dot(id)) }
-			known = known && has(found.ID) && has(found.With)
-			unseen = unseen && !f.leadsTo(found.Shown(), end.At) && found.Shown() != end.At
-		}
-		if !unseen && found.ID.Seq == 0 && err == nil {
-			var cut *history.Cut
-			cut, err = f.ancestry(found)
-			known = err == nil && !slices.ContainsFunc(f.hastyFrom, func(end pass.End) bool { return !end.Cut.Filled().Contains(cut) || cut.Contains(end.Cut) })
-		}
-		if known == unseen {
-			return false, err
-		}
-		settled = settled || known && !f.healed(found)
-	}
-	return settled, err
 }

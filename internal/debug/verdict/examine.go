@@ -25,11 +25,9 @@ func (in *inquiry) examine() (*findings, error) {
 		}
 	}
 	var cuts map[history.Place]*history.Cut
-	var ends []pass.End
-	from, err := in.resume(p, in.lastSnapshot(), func(from *marks.Snapshot) (err error) {
-		if ends = nil; in.hasty && from != nil && from == in.book.Head {
-			ends = p.Haste()
-		}
+	var hasty *frontier
+	from, err := in.resume(p, in.lastSnapshot(), func(*marks.Snapshot) (err error) {
+		hasty = in.hasten(p)
 		swept := p.Examined
 		if in.report.Background = (Background{}); swept > 0 {
 			in.report.Background = Background{Examined: swept, Replayed: in.book.Replayed}
@@ -50,7 +48,7 @@ func (in *inquiry) examine() (*findings, error) {
 	}
 	f, err := in.gather(from, p.Tally, cuts)
 	if err == nil {
-		f.hastyFrom = ends
+		f.frontier = hasty
 	}
 	return f, err
 }
@@ -97,8 +95,8 @@ func (in *inquiry) resume(p *pass.Pass, number uint64, work func(from *marks.Sna
 		}
 		p.State, p.Judge.Cleared = state.Clone(), in.book.Cleared(state)
 	}
-	for back, hints, cleared := uint64(1), 0, p.Judge.Cleared; ; back *= 2 {
-		if p.Judge.Cleared = cleared; from == nil {
+	for back, hints := uint64(1), 0; ; back *= 2 {
+		if from == nil {
 			p.Restart()
 		}
 		if from == nil || from.Reach < in.trust {

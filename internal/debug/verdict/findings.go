@@ -18,7 +18,7 @@ type findings struct {
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
 	inUse     []*end
-	hastyFrom []pass.End // where the pass began to make haste, if it did
+	frontier  *frontier // nil unless the judge made haste
 	endsOf    map[*lineage.Life][]*end
 	past      map[*lineage.Life]history.Pos // a position that is known not to lie before --since
 	below     map[*lineage.Life]owners

@@ -21,7 +21,7 @@ const (
 
 // foresee starts the reads at the range's ends, and at the splits that are likely to be named.
 func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
-	if in.sweeps || len(logs) == 0 {
+	if in.lasting = 0; in.sweeps || len(logs) == 0 {
 		return
 	}
 	head := in.book.Head
@@ -68,7 +68,7 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 		room.Approach(until)
 		in.foreseeTail(room, logs[0].Replica, until)
 	}
-	in.hasty = foreseeSplits(logs, head.State.Incidents(), since, until) && in.Until.IsZero()
+	in.lasting = foreseeSplits(logs, head.State.Incidents(), since, until)
 }
 
 // foreseeTail fetches the last snapshot before a position, and the records from there on.
@@ -89,8 +89,8 @@ func (in *inquiry) foreseeTail(room *timeline.Room, replica string, pos history.
 }
 
 // foreseeSplits approaches the splits from which earliest would start: each log's first in a
-// range, and unless the very first of those lasts, each log's first that does. It reports whether any does.
-func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) bool {
+// range, and unless the very first of those lasts, each log's first that does. It returns the first of those, or zero.
+func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) history.Pos {
 	absent := func(at history.Place) bool {
 		return at.Replica != "" && !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Replica == at.Replica })
 	}
@@ -103,7 +103,7 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	earliest, earliestLasting, seen := history.Pos(history.MaxPos), history.Pos(history.MaxPos), 0
 	for _, incident := range incidents {
 		if seen += len(incident.Splits); seen > foreseenSplits {
-			return false
+			return 0
 		}
 		for _, split := range incident.Splits {
 			at := split.Shown()
@@ -130,5 +130,5 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 			}
 		}
 	}
-	return earliestLasting != history.MaxPos
+	return earliestLasting % history.MaxPos
 }

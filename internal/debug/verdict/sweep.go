@@ -165,7 +165,7 @@ func (r *sweptRoom) release() {
 func (r *sweptRoom) equip() {
 	r.release()
 	r.examiner = marks.Examiner{Reducer: r.Reducer, Exam: &r.book.Exam}
-	r.Patience, r.Growing, r.Replayer = r.book.Stride, true, r.replayer
+	r.Patience, r.Growing, r.Replayer = 2*r.book.Stride, true, r.replayer
 	suspect := func(at history.Place) { r.book.Suspect(at.Replica, pass.Span{From: at.Pos, To: at.Pos}) }
 	r.Unsound = func(step *judge.Step) error {
 		suspect(step.At)
@@ -317,7 +317,7 @@ func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, e
 		return before, false, false, err
 	}
 	if r.logs = nil; r.book.Head == nil {
-		r.book.Stride = 4 * r.Pass.Pace
+		r.book.Stride = 2 * r.Pass.Pace
 	}
 	for _, l := range head.Logs {
 		r.book.Anchors[l.Replica] = marks.Anchor{Pos: l.End, Chain: l.Chain, Epoch: l.Epoch}

@@ -66,12 +66,12 @@ type inquiry struct {
 	cacheBytes int  // for records
 	sweeps     bool // it goes on past what is missing
 
-	book   *marks.Book
-	trust  uint64 // the book's states hold under this reducer up to this many events
-	hasty  bool   // the book is likely to hold the answer, so the records past it are only compared
-	sat    int64  // calls of the reducer that it took to tell
-	extent *extent
-	report *Report
+	book    *marks.Book
+	trust   uint64      // the book's states hold under this reducer up to this many events
+	lasting history.Pos // about where the book has a split in range that lasts, or zero
+	sat     int64       // calls of the reducer that it took to tell
+	extent  *extent
+	report  *Report
 }
 
 // refusal is an error that ends in a report.
@@ -299,7 +299,7 @@ func (in *inquiry) judgeFully() error {
 	if settled, err := found.settled(); err != nil {
 		return err
 	} else if !settled {
-		in.hasty = false
+		in.lasting = 0
 		return in.judgeFully()
 	}
 	if err := in.decide(found); err != nil {

@@ -1,0 +1,73 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/pass"
+)
+
+// Nearly all of a query's replays look for splits past the sweeper's last state. But if the book has a split that
+// lasts, and every lane had its event by then, a later one is neither the culprit nor the first that lasts.
+// So such a query has the judge make haste, and goes over the tail again only if that turns out not to be so.
+
+// frontier is where each lane's first event waited for a match when the judge began to make haste.
+type frontier struct {
+	places []history.Place
+	common func() (*history.Cut, error) // the events that all had by then
+}
+
+// hasten has a pass make haste, if the book is likely to hold the answer.
+func (in *inquiry) hasten(p *pass.Pass) *frontier {
+	x, places := in.extent, p.Frontier()
+	early := func(at history.Place) bool { return at.Pos < in.lasting || x.At(at) == nil }
+	if p.Judge.Hasty = in.lasting > 0 && len(places) > 0 && !slices.ContainsFunc(places, early); !p.Judge.Hasty {
+		return nil
+	}
+	for _, at := range places {
+		x.At(at).Log.Approach(at.Pos)
+	}
+	return &frontier{places, sync.OnceValues(func() (common *history.Cut, _ error) {
+		for _, at := range places {
+			cut, err := x.cutAt(at.Replica, at.Pos)
+			if err != nil {
+				return nil, err
+			}
+			common = cut.Intersect(cmp.Or(common, cut))
+		}
+		return common, nil
+	})}
+}
+
+// settled reports whether the answer stands, whatever the judge has missed in its haste.
+func (f *findings) settled() (settled bool, _ error) {
+	if f.frontier == nil {
+		return true, nil
+	}
+	current, _, err := f.sortOut()
+	if err != nil {
+		return false, err
+	}
+	for _, found := range current {
+		shown := found.Shown()
+		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
+			continue
+		}
+		needs := history.NewCut(f.origins)
+		if found.ID.Seq == 0 {
+			needs, err = f.extent.cutAt(shown.Replica, shown.Pos)
+		}
+		for _, id := range []history.ID{found.ID, found.With} {
+			if id.Seq != 0 {
+				needs.Add(f.origins.Dot(id))
+			}
+		}
+		if common, failed := f.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
+			return false, cmp.Or(err, failed)
+		}
+		settled = settled || !f.healed(found)
+	}
+	return settled, nil
+}
