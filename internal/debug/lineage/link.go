@@ -318,7 +318,8 @@ func (f *Forest) infer(life *Life) error {
 			return err
 		}
 	}
-	if life.restore.Kind == history.Check { // it says where a replica stands after a gap, and is nobody's copy
+	// A check says where a replica stands after a gap, and anyone can begin empty. Neither is a copy.
+	if x := life.restore.Extra; life.restore.Kind == history.Check || life.cut.Size() == 0 && !x.Whole && x.State == (history.StateHash{}) {
 		return nil
 	}
 	type choice struct {
@@ -372,8 +373,7 @@ func (f *Forest) infer(life *Life) error {
 	// A restore can be held against its source only if no missing record could be the true one.
 	hidden, err := f.mayHide(life)
 	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() })
-	empty := size == 0 && life.restore.Extra.State == history.StateHash{} && !life.restore.Extra.Whole // anyone can begin so
-	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind || empty) {
+	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind) {
 		return err
 	}
 	life.From = best.donor.Place(best.pos)

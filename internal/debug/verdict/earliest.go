@@ -70,8 +70,18 @@ func (in *inquiry) decide(f *findings) (err error) {
 
 // sortOut parts the splits in the range from the differences that are older.
 func (f *findings) sortOut() (current, older []*finding, err error) {
+	var hidden []*finding // the older drifts that only a hash showed
 	for _, found := range f.all {
-		past := f.blind(found)
+		if found.Kind == judge.Drift && len(found.Keys) == 0 && !f.blind(found) {
+			if past, err := f.precedes(found); err != nil {
+				return nil, nil, err
+			} else if past {
+				hidden = append(hidden, found)
+			}
+		}
+	}
+	for _, found := range f.all {
+		past := f.blind(found) || slices.ContainsFunc(hidden, func(check *finding) bool { return f.mayBePart(found, check) })
 		if !past {
 			if past, err = f.precedes(found); err != nil {
 				return nil, nil, err
@@ -84,6 +94,11 @@ func (f *findings) sortOut() (current, older []*finding, err error) {
 		}
 	}
 	return current, older, nil
+}
+
+// mayBePart reports whether a drift may be part of what an earlier check's hash showed.
+func (f *findings) mayBePart(drift, check *finding) bool {
+	return drift.Kind == judge.Drift && len(drift.Keys) > 0 && f.leadsTo(check.blamed, drift.blamed) && (drift.Left.Replica == "" || f.leadsTo(drift.Left, check.blamed))
 }
 
 // blind reports whether the records that would show a split's cause are gone, or never were.
@@ -265,28 +280,37 @@ func (f *findings) earliest(candidates []*finding) (*finding, error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
-	for chosen, passed := candidates[0], map[*finding]bool{}; ; {
-		if passed[chosen] = true; len(passed) == len(candidates) {
-			return chosen, nil
-		}
+	chosen, rest := candidates[0], slices.Clone(candidates[1:])
+	for len(rest) > 0 {
 		before, err := f.ancestry(chosen)
-		next := slices.IndexFunc(candidates, func(found *finding) (precedes bool) {
-			if err == nil && !passed[found] {
+		rest = slices.DeleteFunc(rest, func(found *finding) bool {
+			var precedes bool
+			if err == nil {
 				precedes, err = f.ranksBefore(found, chosen, before)
 			}
-			return precedes || err != nil
+			return !precedes
 		})
-		if next < 0 || err != nil {
-			return chosen, err
+		if err != nil {
+			return nil, err
 		}
-		chosen = candidates[next]
+		if len(rest) > 0 {
+			chosen, rest = rest[0], rest[1:]
+		}
 	}
+	return chosen, nil
+}
+
+// pivot is the event whose ancestors a split's are. Of two that came in different orders, it is the first on one side.
+func (found *finding) pivot() history.ID {
+	if found.Kind == judge.Order && slices.Contains(found.WithAt[:], found.Shown()) {
+		return found.With
+	}
+	return found.ID
 }
 
 func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
 	if found.ID.Seq != 0 {
-		same := func(id history.ID) bool { return id.Seq != 0 && (id == chosen.ID || id == chosen.With) }
-		if (same(found.ID) || same(found.With)) && found.Kind != chosen.Kind {
+		if id := chosen.pivot(); id.Seq != 0 && (found.ID == id || found.With == id) && found.Kind != chosen.Kind {
 			// A drift ranks just before the event that showed it.
 			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
 		}
@@ -313,9 +337,7 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 		return f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
 	}
 	places := []history.Place{found.Shown(), found.At[0], found.At[1]}
-	switch e, err := f.extent.Entry(found.Shown()); {
-	case err != nil:
-		return nil, err
+	switch {
 	case found.Kind == judge.Skip:
 		places = []history.Place{found.At[1-found.Side]}
 	case found.Kind == judge.Duplicate:
@@ -323,7 +345,7 @@ func (f *findings) ancestry(found *finding) (*history.Cut, error) {
 		if places = []history.Place{original, found.Shown()}; err != nil {
 			return nil, err
 		}
-	case found.Kind == judge.Order && e.ID == found.With:
+	case found.pivot() != found.ID:
 		places = []history.Place{found.Shown(), found.WithAt[0], found.WithAt[1]}
 	}
 	// A cut with no holes has its events' ancestors. Only where no lineage has one are those looked up.

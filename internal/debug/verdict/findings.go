@@ -126,7 +126,9 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		}
 	}
 	f.blame()
-	f.excuse()
+	if err := f.excuse(); err != nil {
+return nil, err
+}
 	aside := func(found *finding) bool {
 		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.Aside })
 	}
@@ -171,7 +173,7 @@ func (f *findings) cutShort(at history.Place) bool {
 }
 
 // excuse turns the split of an event that left a key alone into the drift of that key, if it was next found changed.
-func (f *findings) excuse() {
+func (f *findings) excuse() error {
 	drifts := map[string][]*finding{}
 	for _, found := range f.all {
 		for _, s := range found.sightings {
@@ -185,13 +187,20 @@ func (f *findings) excuse() {
 			for i := 0; i < len(keys) && found.cause == nil; i++ {
 				at := found.At[side]
 				for _, drift := range drifts[keys[i]] {
-					if !f.extent.expired(drift.Shown()) && !f.extent.expired(at) && f.leadsTo(at, drift.Shown()) && (drift.Left.Replica == "" || f.leadsTo(drift.Left, at)) {
+					shown := drift.Shown()
+					if f.extent.expired(shown) || f.extent.expired(at) || !f.leadsTo(at, shown) && (drift.ID.Seq != 0 || !f.leadsTo(shown, at)) {
+						continue
+					}
+					if last, err := f.extent.Recall(keys[i], at); err != nil {
+						return err
+					} else if last.At == drift.Left || last.At == shown {
 						found.cause = drift.cause
 					}
 				}
 			}
 		}
 	}
+	return nil
 }
 
 // compareSightings puts first the one that shows the most, and then by names.

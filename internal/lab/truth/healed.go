@@ -58,7 +58,11 @@ func (h *hearing) healed(f *fault) bool {
 		}
 	}
 	return all(wrong, func(l *lineage) bool {
-		return len(right) > 0 && all(right, func(other *lineage) bool {
+		// Two that went wrong in their own ways, and still differ at their last match, must have a split that lasts.
+		apart := slices.ContainsFunc(wrong, func(other *lineage) bool {
+			return other != l && slices.ContainsFunc(f.keys, func(key string) bool { c := h.pair(l, other).last(key); return c != nil && c.differs() })
+		})
+		return !apart && len(right) > 0 && all(right, func(other *lineage) bool {
 			p := h.pair(l, other)
 			return p.endsEqual() || l.find(f) != nil && !other.hidesDrift && p.mends(l.find(f))
 		})
