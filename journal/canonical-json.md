@@ -93,3 +93,4 @@ One way is left. If later runs have already declared that stretch of the log [sp
 ### A whole number with a fraction
 
 `1234567890123456789.0` was stored as `1234567890123456768`, and is now `1234567890123456789`. Two lines that really held those two whole numbers leave the same records, and they are a split.
+So it is neither named nor dropped, but refused. Only where the old number is just the new one's nearest double: any other change in the low digits of an id is still named. Sending such a line again is a conflict, for the same reason.

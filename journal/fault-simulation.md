@@ -181,11 +181,7 @@ The new checkers were wrong four times, and were corrected by their author:
 
 ### One excuse
 
-A run with automatic positions that has not reached the cluster can't be known of. If a later run has, its restore looks like a `drift`, and no log can say otherwise. The checker allows a `drift` only while an earlier run of an automatic log has no acknowledgement, and allows the sweeper any finding in a room where that has once been so. It counts the queries: 8 of about 11,000 in the released code.
-
-With `Log.Snapshot` a log could say otherwise, and doesn't yet. On three real nodes, a replica moved twice, and its middle server misapplied an event while cut off since before its opening.
-`bisect` and `splits` named a `drift`, with and without a provenance, and the misapplied event once that server was back. The provenance names the unknown run's tag, but so does one from
-another cluster, and tags are random. Refusing on the tag alone would stop such a room for good, with no run for a seal to end. The later run's claim would have to name the run that it follows.
+A run with automatic positions that has not reached the cluster can't be known of. If a later run has, its restore looks like a `drift`, and no log can say otherwise. The checker first allowed a `drift` there, and counted 8 in about 11,000 queries of the released code. Now it allows none, to a query or a sweeper: see [A run that no node knows](runs-without-fences.md#a-run-that-no-node-knows).
 
 ## The race detector
 

@@ -90,6 +90,12 @@ A server opens a log while it is cut off. Take any moment before it is heard, an
 
 To refuse in the first is to refuse every closed log for ever. So `agree` stands: it is true of the range that it names, which ends at the close. The second must be refused, since a `drift` would be a false culprit in one of its worlds.
 
+So a log's head lists the restores that begin counted runs. If one has no provenance and no log held its state, it is held against its own log only, and otherwise refused as `earlier`. A bad load after a plain restart is still named.
+The price is a spoiled snapshot from a peer, which now takes `Log.Snapshot` to be named. A run by number needs none of this, since it jumps what is missing.
+I first had the recorder mark the record itself. That made it other content than the line that `cat` prints for it, which a test caught.
+
+Two such pairs are still named as a `drift`, as a restore with no `from` has to be. The unknown run applied no new event, so the state did change at that cut, if perhaps by a repeat. Or it is a peer's, and the restore is by number or in the middle of a run.
+
 `Log.Close` could wait until its opening is saved. But then a cut in capture stalls the product's handover, and a killed server never calls it. A host that wants that calls `Recorder.Flush` before it hands over.
 
 ## Following a log of several runs

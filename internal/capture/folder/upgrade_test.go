@@ -72,3 +72,17 @@ func TestLongNumbersInTheFirstReleasesSpoolAreNoSplit(t *testing.T) {
 		}
 	}
 }
+
+// The first release stored 1234567890123456789.0 just as it did 1234567890123456768, from which the others are splits.
+func TestAWholeNumberThatMayHaveBeenRoundedIsNoVerdict(t *testing.T) {
+	for number, want := range map[string]string{"1234567890123456789.0": "refusedearlier", "1234567890123456768": "agree", "1234567890123457789": "split"} {
+		dir := firstRelease(t)
+		recordIn(t, dir, t.TempDir(), func(rec *recorder.Recorder) {
+			setNumbers(Must(rec.Log("fraction", "a")), number, 3, 3)
+			setNumbers(Must(rec.Log("fraction", "b")), number, 1, 3)
+			setNumbers(Must(rec.Log("fraction beside", "b")), number, 1, 2)
+		})
+		Equal(t, "in a log that goes on, "+number, verdictOn(t, dir, "fraction"), want)
+		Equal(t, "in one that does not, "+number, verdictOn(t, dir, "fraction beside"), want)
+	}
+}

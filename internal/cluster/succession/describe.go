@@ -75,6 +75,9 @@ func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log
 	log := source.Log{Replica: l.Replica, Epoch: l.epoch(), Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone), Members: l.members()}
 	for _, p := range l.Pieces {
 		log.Time, log.Restores = time.Unix(0, p.Run.Last.Time), append(log.Restores, p.restores(l.Expired)...)
+		if p.Run.counts() && p.From > l.Expired && slices.Contains(p.Run.restores, p.Run.start()+1) && p.From == p.Run.start()+1+p.Move.By {
+			log.Resumes = append(log.Resumes, p.From)
+		}
 	}
 	switch {
 	case slices.ContainsFunc(l.Open, func(r *Run) bool { return r.Abandoned || !live[r.Session] }):

@@ -35,6 +35,7 @@ type logEntry struct {
 	Tail     string            `json:"tail"`
 	Missing  []hole            `json:"missing,omitempty"`
 	Restores []history.Pos     `json:"restores,omitempty"`
+	Resumes  []history.Pos     `json:"resumes,omitempty"`
 	Members  []string          `json:"members,omitempty"`
 	Bases    [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
 	Pages    []indexPage       `json:"pages,omitempty"`
@@ -65,7 +66,7 @@ func (l *logEntry) log() source.Log {
 	for _, h := range l.Missing {
 		log.Missing = append(log.Missing, l.missing(h.From, h.To, h.Reason))
 	}
-	log.Restores = append(log.Restores, l.Restores...)
+	log.Restores, log.Resumes = append(log.Restores, l.Restores...), append(log.Resumes, l.Resumes...)
 	return log
 }
 

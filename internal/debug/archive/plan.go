@@ -94,7 +94,9 @@ func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log
 	}
 	for _, pos := range log.Restores {
 		if kept.Has(pos) {
-			l.Restores = append(l.Restores, pos)
+			if l.Restores = append(l.Restores, pos); slices.Contains(log.Resumes, pos) {
+				l.Resumes = append(l.Resumes, pos)
+			}
 		}
 	}
 	return l, nil

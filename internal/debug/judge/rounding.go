@@ -24,20 +24,25 @@ func (c *comparison) excuse(s *Split) {
 				s.Kind, s.Rounded = Earlier, true
 			} else if canon.RoundAlike(left.Change(s.Keys[0]).After, found) {
 				s.Kind = Rounding
+			} else if mayBeRounded(left, left.Change(s.Keys[0]).After, found) {
+				s.Kind, s.Rounded = Earlier, true
 			}
 		}
 	case s.Kind == Content || s.Kind == Misapplied || s.Kind == Disputed:
 		x, y := c.kept(s.At[0]), c.kept(s.At[1])
-		if !mixed(x, y) || !canon.RoundAlike(x.Payload, y.Payload) {
+		if !mixed(x, y) || !mayBeRounded(x, x.Payload, y.Payload) {
 			return
 		}
-		alike := slices.EqualFunc(x.Changes, y.Changes, func(x, y history.Change) bool {
-			return x.Key == y.Key && canon.RoundAlike(x.Before, y.Before) && canon.RoundAlike(x.After, y.After)
-		})
-		if alike || s.Kind == Content {
+		alike := func(equal func(a, b []byte) bool) bool {
+			return equal(x.Payload, y.Payload) && (s.Kind == Content || slices.EqualFunc(x.Changes, y.Changes, func(x, y history.Change) bool {
+				return x.Key == y.Key && equal(x.Before, y.Before) && equal(x.After, y.After)
+			}))
+		}
+		misled := s.Side != Neither && c.kept(s.Shown()).Rounded && !bytes.Equal(x.Payload, y.Payload) // the reducer wasn't given what the replica was
+		if alike(canon.RoundAlike) {
 			s.Kind = Rounding
-		} else if s.Side != Neither && c.kept(s.Shown()).Rounded && !bytes.Equal(x.Payload, y.Payload) {
-			s.Kind, s.Rounded = Earlier, true // the reducer wasn't given what the replica was
+		} else if misled || alike(func(a, b []byte) bool { return mayBeRounded(x, a, b) }) {
+			s.Kind, s.Rounded = Earlier, true
 		}
 	}
 }
@@ -64,6 +69,14 @@ func (c *comparison) foundFrom(s *Split) (value []byte, known bool) {
 }
 
 func mixed(x, y *timeline.Entry) bool { return x != nil && y != nil && x.Rounded != y.Rounded }
+
+// mayBeRounded compares a value of x with one of a record from the other side of the upgrade.
+func mayBeRounded(x *timeline.Entry, own, other []byte) bool {
+	if x.Rounded {
+		return canon.MayRoundTo(other, own)
+	}
+	return canon.MayRoundTo(own, other)
+}
 
 // followsRounded reports whether a check or restore may be the first to hash values that were stored rounded.
 func (c *comparison) followsRounded(at history.Place, since history.Pos) bool {

@@ -371,7 +371,7 @@ func (f *Forest) infer(life *Life) error {
 		}
 	}
 	// A restore can be held against its source only if no missing record could be the true one.
-	hidden, err := f.mayHide(life)
+	hidden, err := f.mayHide(life, best.donor.Log == life.Log)
 	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() })
 	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind) {
 		return err
@@ -423,11 +423,12 @@ func (life *Life) bestIn(donor *Life) (best history.Pos, bestFit fit, err error)
 }
 
 // mayHide reports whether a missing record could have held a restore's cut.
-func (f *Forest) mayHide(life *Life) (bool, error) {
-	if x := life.restore.Extra; x.Taken.Run != 0 && x.From.Pos == 0 { // it was taken in a run that no node knows
+func (f *Forest) mayHide(life *Life, ownLogHeld bool) (bool, error) {
+	size := life.cut.Size()
+	// It was taken in a run that no node knows, or such a run may have brought its replica to that cut.
+	if x := life.restore.Extra; x.From.Pos == 0 && (x.Taken.Run != 0 || !ownLogHeld && size > 0 && slices.Contains(life.Log.Resumes, life.Base)) {
 		return true, nil
 	}
-	size := life.cut.Size()
 	for _, other := range f.Lives {
 		if other.Start == timeline.AfterExpiry && other.Size >= size || other.FollowsGap() && other.Size <= size || other.End == other.Log.End && len(other.Log.Missing) > 0 && other.Log.Missing[0].From == other.Log.Expired+1 {
 			return true, nil

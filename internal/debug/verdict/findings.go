@@ -127,8 +127,8 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	}
 	f.blame()
 	if err := f.excuse(); err != nil {
-return nil, err
-}
+		return nil, err
+	}
 	aside := func(found *finding) bool {
 		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.Aside })
 	}

@@ -85,11 +85,11 @@ func (f *findings) keepUnequalEnds() {
 	}
 	for _, incident := range f.incidents {
 		found := f.bySplit[incident.Splits[0]]
-		// To be equal with a third at a later match shows that a side has moved on.
+		// To be equal with a third at a later match shows that a side has moved on. A skip has no place to be later than.
 		differs := func(side int) bool {
 			life := f.extent.At(incident.Sides[side])
 			return (life == nil || !life.Root().FollowsGap()) && f.owners(incident, side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
-				return f.holds(e, incident, side) && !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1)
+				return f.holds(e, incident, side) && (found.Kind == judge.Skip || !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
 			})
 		}
 		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && differs(0) && differs(1) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -30,6 +31,23 @@ func appendDouble(out, number []byte) []byte {
 
 // RoundAlike reports whether two canonical values are equal once rounded.
 func RoundAlike(a, b []byte) bool { return bytes.Equal(a, b) || bytes.Equal(Round(a), Round(b)) }
+
+// MayRoundTo reports whether some spelling of a canonical value was stored as another. It allows
+// more than RoundAlike: a whole number of 64 bits was rounded too if it had a fraction or an exponent.
+func MayRoundTo(value, stored []byte) bool {
+	hollow := func(value []byte) (rest []byte, numbers [][]byte) {
+		rest, _ = appendRespelt(nil, value, func(out, number []byte) []byte {
+			numbers = append(numbers, number)
+			return append(out, '0')
+		})
+		return rest, numbers
+	}
+	rest, numbers := hollow(value)
+	storedRest, storedNumbers := hollow(stored)
+	return bytes.Equal(rest, storedRest) && slices.EqualFunc(numbers, storedNumbers, func(number, stored []byte) bool {
+		return RoundAlike(number, stored) || bytes.Equal(appendDouble(nil, number), stored)
+	})
+}
 
 // Round returns a canonical value with each number as a double's shortest decimal,
 // except for whole numbers of 64 bits that no double holds.

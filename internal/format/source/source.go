@@ -94,6 +94,9 @@ type Log struct {
 	Missing  []Missing     // in order, between Expired and End
 	Members  []string      // the room's replicas, as its recorder last declared them
 	Restores []history.Pos // the positions of its Restore records, in order
+	// Resumes are those of them that begin a run with automatic positions. No gap
+	// would show that a run just before one has yet to reach a node.
+	Resumes []history.Pos
 }
 
 // Tail says what is known about a log beyond its End.

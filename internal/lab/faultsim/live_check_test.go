@@ -221,9 +221,7 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 	room.note("%s", answer)
 	unheardOf := slices.ContainsFunc(room.replicas, func(r *replica) bool { return r.unheardOf(asked) })
 	for _, c := range []*verdict.Culprit{report.Culprit, report.Lasting, report.Lead} {
-		if c != nil && c.Kind == verdict.Drift && unheardOf {
-			room.tally.UnheardOf++ // the logs show a restore that differs, and no more
-		} else if c != nil && !room.isBug(c) {
+		if c != nil && !room.isBug(c) {
 			room.violate(promise3, "a false culprit, %s %v on %s: %s", c.Kind, c.ID, c.Replica, answer)
 		}
 	}
@@ -240,7 +238,9 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 		}
 	case source.Unavailable, source.Expired:
 	default:
-		if !unheardOf && !room.tooOld(room.began, time.Now()) {
+		if unheardOf {
+			room.tally.UnheardOf++
+		} else if !room.tooOld(room.began, time.Now()) {
 			room.violate(promise4, "a refusal for a false reason: %s", answer)
 		}
 	}

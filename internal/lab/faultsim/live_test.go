@@ -22,8 +22,6 @@ type liveRoom struct {
 	events   uint64 // all come from one origin, and set one register each
 	bug      *bug
 	sequel   sequel
-	// everUnheardOf says that at some time a log could pass for whole without a run in its middle.
-	everUnheardOf bool
 }
 
 // bug is an event that one replica misapplies.
@@ -139,7 +137,6 @@ func (r *replica) open(members ...string) bool {
 		if len(run.records) == 0 {
 			return
 		}
-		r.room.everUnheardOf = r.room.everUnheardOf || r.unheardOf(time.Now())
 		// Where an automatic run begins is the cluster's business. Its first acknowledgement covers at least one record.
 		if !r.automatic {
 			first = run.records[0].pos

@@ -76,7 +76,7 @@ type tally struct {
 	Forks           int // positions at which two writers were acknowledged
 	Audits          int
 	EndedAtClose    int           // verdicts that ended at a log's close, while its next writer had saved nothing
-	UnheardOf       int           // drifts that were named at a restore, before the cluster had heard of the run that led to it
+	UnheardOf       int           // refusals for a restore, before the cluster had heard of the run that led to it
 	SlowestVerdict  time.Duration // of those that were demanded
 }
 

@@ -159,7 +159,7 @@ func (w *world) checkFinding(_ context.Context, posted []sweep.Finding) error {
 func (w *world) checkPosted(f sweep.Finding) {
 	for _, r := range w.liveRooms {
 		planted := r.bug != nil && fmt.Sprint(f.ID) == fmt.Sprint(history.ID{Origin: origin, Seq: r.bug.event})
-		if r.name == f.Room && !planted && !r.everUnheardOf {
+		if r.name == f.Room && !planted {
 			w.violate(promise3, "the sweeper announces a false culprit: %+v", f)
 		}
 	}
