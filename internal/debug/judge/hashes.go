@@ -102,6 +102,14 @@ func (c *comparison) compareSums() {
 	}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
+	// The hashes convict a side only if they differ by just what it did.
+	if !c.unmatched && sums[0] != sums[1] && c.hidden == [2]uint64{} && sums[0]-sums[1] != c.alleged {
+		for split, provisional := range c.provisional {
+			if provisional {
+				split.Kind = Earlier
+			}
+		}
+	}
 	if c.unmatched || sums[0] == sums[1] {
 		c.pair.Incidents, c.healed = slices.DeleteFunc(c.pair.Incidents, provisional), slices.DeleteFunc(c.healed, provisional)
 	}

@@ -119,26 +119,25 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		all.By[side] = c.sides[side].At
 		for _, step := range steps {
 			if c.counts(s, step) {
-				all.Seen[side], all.By[side] = step.N, step.At
+				all.By[side] = step.At
 				for _, use := range step.Uses {
-					if k := c.keys[use.Key]; k != nil && s.last && !use.Unlisted {
+					if k := c.keys[use.Key]; k != nil && !use.Unlisted {
 						k.counted[side] = step
 					}
 				}
 			}
 		}
 	}
-	// Events out of range tie the last stretches together, and how many there are depends on how far the others were read.
 	seenOn := func(keys []string, seen Incident) Incident {
-		if !s.last {
-			return all
-		}
 		for _, name := range keys {
 			for side := 0; side < 2 && c.keys[name] != nil; side++ {
 				if step := c.keys[name].counted[side]; step != nil && step.N >= seen.Seen[side] {
 					seen.Seen[side], seen.By[side] = step.N, step.At
 				}
 			}
+		}
+		if !s.last {
+			seen.By = all.By
 		}
 		return seen
 	}

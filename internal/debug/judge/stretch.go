@@ -26,6 +26,7 @@ type comparison struct {
 	moved    [2]uint64 // what the stretches added to each side's state hash
 	// provisional has the faults that a blind side may share. Only the state hashes can tell.
 	provisional map[*Split]bool
+	alleged     uint64    // what those would add to the difference between the hashes
 	hidden      [2]uint64 // what each side's checks have shown, in range
 	unsure      bool      // some end couldn't be worked out
 }
@@ -59,7 +60,7 @@ type key struct {
 	now        [2]value // at the last match
 	start, end [2]value // of the stretch at hand
 	real       [2]value // as the records have it, during that
-	counted    [2]*Step // the last of a last stretch that is in range
+	counted    [2]*Step // the last that is in range
 	stretch    *stretch
 }
 
@@ -68,7 +69,7 @@ type stretch struct {
 	events  []*event   // in both lineages, and in range
 	steps   [2][]*Step // in order; the last stretches have those out of range too
 	keys    []*key
-	outside map[*Step]bool // the floats that are out of range
+	outside map[*Step]bool // the floats that are out of range, and the steps past it
 	last    bool
 	blind   bool
 	novel   bool       // it ends unequal on a key that no incident has
@@ -296,6 +297,8 @@ func (c *comparison) judgeLast(open []*event) {
 				if step.Floats() {
 					s.outside[step] = s.outside[step] || !c.holds(side, step)
 					floats = floats || !s.outside[step]
+				} else if step.N >= c.ends[side] && step.Kind == Applied && !c.inRange(c.byDot[step.Dot]) {
+					s.outside[step] = true
 				}
 			}
 		}

@@ -102,8 +102,13 @@ func (s *stretch) first(side int, k *key) value {
 // before finds a key's value before any of a side's steps.
 func (c *comparison) before(s *stretch, side int, k *key) value {
 	// A later check may list it, if the pass happens to have read that.
-	if steps := s.steps[side]; c.sides[side].blind() && len(steps) > 0 && (k.first[side] == nil || !s.has(side, k.first[side])) && !c.recall(k.name, steps[0].At).Known {
-		return value{}
+	if steps := s.steps[side]; c.sides[side].blind() && (k.first[side] == nil || !s.has(side, k.first[side])) {
+		for len(steps) > 0 && s.outside[steps[len(steps)-1]] {
+			steps = steps[:len(steps)-1]
+		}
+		if len(steps) > 0 && !c.recall(k.name, steps[len(steps)-1].At).Known {
+			return value{}
+		}
 	}
 	if k.first[side] != nil {
 		return value{Value: c.recall(k.name, k.first[side].At)}

@@ -326,6 +326,7 @@ func (f *Forest) infer(life *Life) error {
 		donor *Life
 		pos   history.Pos
 		fit
+		misses  int  // the keys that the life doesn't find as it left them
 		running bool // its log's running hash is the restore's, so it has no drift
 	}
 	var choices []choice
@@ -344,7 +345,7 @@ func (f *Forest) infer(life *Life) error {
 		}
 		// Two restores at one cut may differ without either being the other's source.
 		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base && life.restore.Extra.State != (history.StateHash{}) {
-			choices = append(choices, choice{donor, pos, fit, fit.state})
+			choices = append(choices, choice{donor, pos, fit, 0, fit.state})
 		}
 	}
 	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't.
@@ -356,13 +357,18 @@ func (f *Forest) infer(life *Life) error {
 		if _, whole := state.Values[history.WholeKey]; state.Complete && !whole {
 			choices[i].state = state.Sum() == life.restore.Extra.State.Lo || choices[i].state && state.Checked
 		}
+		if !choices[i].state && len(choices) > 1 {
+			if choices[i].misses, err = life.misses(state); err != nil {
+				return err
+			}
+		}
 	}
 	if len(choices) == 0 {
 		return nil
 	}
 	merits := func(c choice) []int {
 		loose := c.cut == claimsMore
-		return []int{count(c.state && !loose), count(c.state), count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.running), count(c.pos > c.donor.Base)}
+		return []int{count(c.state && !loose), count(c.state), -c.misses, count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.running), count(c.pos > c.donor.Base)}
 	}
 	best := choices[0]
 	for _, c := range choices[1:] {
@@ -378,6 +384,17 @@ func (f *Forest) infer(life *Life) error {
 	}
 	life.From = best.donor.Place(best.pos)
 	return nil
+}
+
+// misses counts the keys that a life finds otherwise than a state has them, which it changes.
+func (life *Life) misses(state *State) (misses int, _ error) {
+	for e, err := range life.Log.Scan(life.Base, life.End) {
+		if err != nil {
+			return 0, err
+		}
+		state.Take(e, func(string, uint64, uint64) { misses++ })
+	}
+	return misses, nil
 }
 
 func count(b bool) int {

@@ -233,22 +233,39 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
-		} else if l.Found += found - left; len(l.Hidden) > 0 && p.Hints.Explained[l.At] {
-			last := l.Hidden[len(l.Hidden)-1]
-			l.see(key, found, last.N, last.At)
-		} else if len(l.Hidden) > 0 {
-			l.Finds = append(slices.Clip(l.Finds), l.At)
+		} else {
+			err = cmp.Or(err, p.addFind(l, key, left, found))
 		}
-		if l.Residue != 0 {
-			return
+		if l.Residue == 0 {
+			err = cmp.Or(err, p.forgetHidden(l))
 		}
-		for _, at := range l.Finds {
-			err = cmp.Or(err, hint(&p.Hints.Explained, at))
-		}
-		err = cmp.Or(err, p.forgetHidden(l))
 	})
 	if l.Checked, l.values.At = l.At, l.At; l.Residue == 0 {
 		l.values = nil
+	}
+	return err
+}
+
+// addFind takes a drift that may be one of several behind a hidden change. That shows only once they add up to it.
+func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
+	if l.Found += found - left; len(l.Hidden) == 0 {
+		return nil
+	}
+	if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] }); i >= 0 {
+		l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
+	} else {
+		l.Finds = append(slices.Clip(l.Finds), l.At)
+	}
+	i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == l.Found })
+	if i < 0 && l.Residue != 0 {
+		return nil
+	}
+	for _, at := range l.Finds {
+		err = hint(&p.Hints.Telling, [2]history.Place{l.Hidden[(i+len(l.Hidden))%len(l.Hidden)].At, at})
+	}
+	if i >= 0 {
+		err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
+		l.Hidden, l.Found = slices.Delete(l.Hidden, i, i+1), 0
 	}
 	return err
 }

@@ -77,9 +77,9 @@ type Hints struct {
 	Tying map[history.Dot]bool // they touch other keys on other lanes
 	// Recorded has the events that a log came to hold after all, and whose parents may move a skipped one.
 	Recorded map[history.Dot]bool
-	// Explained has the checks whose hidden change later events put keys to, and those events where it takes several.
+	// Explained has the checks whose hidden change a later event puts a key to.
 	Explained map[history.Place]bool
-	// Telling has the last records of lanes that ended with a split, each with another's later record that bears on it.
+	// Telling pairs a check, or the end of a lane, with a later record whose drift bears on what was made of it.
 	Telling map[[2]history.Place]bool
 }
 

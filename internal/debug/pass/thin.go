@@ -57,6 +57,9 @@ func (p *Pass) thin(t *table) error {
 				} else if len(step.Uses) > 1 || e != nil && !p.common(e) {
 					stopped[use.Key] = true
 				} else {
+					if step.Kind == judge.Skipped {
+						e.skipped = true
+					}
 					all[i].steps, all[i].events = append(all[i].steps, step), append(all[i].events, e)
 				}
 			}
@@ -76,7 +79,7 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	}
 	// A record that was cleared may have had nobody to be compared with.
 	for _, s := range strands {
-		for i, step := range s.steps[:s.last+1] {
+		for i, step := range s.steps {
 			if e := s.events[i]; e != nil && !p.Judge.Clears(step.At) {
 				e.uncleared = true
 			}
@@ -84,8 +87,8 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	}
 	var unverified []*judge.Step
 	for _, s := range strands {
-		for i, step := range s.steps[:s.last+1] {
-			if e := s.events[i]; e != nil && e.cut && step.Kind == judge.Applied && !settled(step) && !step.Sound && !step.Wrong && e.uncleared {
+		for i, step := range s.steps {
+			if e := s.events[i]; e != nil && step.Kind == judge.Applied && !settled(step) && !step.Sound && !step.Wrong && e.uncleared {
 				unverified = append(unverified, step)
 			}
 		}
@@ -131,7 +134,9 @@ func (p *Pass) pickCut(strands []strand) bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(strands, func(s strand) bool { return s.last <= s.fresh })
+	return !slices.ContainsFunc(strands, func(s strand) bool {
+		return s.last <= s.fresh || slices.ContainsFunc(s.events[:len(s.steps)], func(e *event) bool { return e != nil && e.skipped && !e.cut })
+	})
 }
 
 // spare marks the events that the judge needs: the first, those that may be at fault, and those that a fault
@@ -148,7 +153,7 @@ func (p *Pass) spare(strands []strand) (faultless bool) {
 			if odd && previous != nil {
 				previous.spared = true
 			}
-			if e != nil && e.cut {
+			if e != nil {
 				inputs := [2]uint64{mix(uint64(e.dot.Origin), e.dot.Seq), use.Before}
 				other, known := outcomes[inputs]
 				odd, outcomes[inputs] = odd || known && other != use.After || !step.Sound && e.uncleared, use.After
@@ -176,7 +181,9 @@ func (p *Pass) hidesMatch(strands []strand, faultless bool) bool {
 	for _, s := range strands {
 		var digest uint64
 		for i, step := range s.steps {
-			if e := s.events[i]; e != nil && e.lost == 0 {
+			if e := s.events[i]; e != nil && e.skipped { // it has no place, so it may be in a match or not
+				continue
+			} else if e != nil && e.lost == 0 {
 				digest += term(e)
 			}
 			if i+1 >= s.fresh && s.events[i] != nil {

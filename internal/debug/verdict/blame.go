@@ -99,13 +99,13 @@ func (f *findings) traced(from, to history.Place) bool {
 	return !f.extent.expired(from)
 }
 
-// voices counts the replicas for which one side of a split speaks: the copies of a root's snapshot began as it did.
+// voices counts the replicas for which one side of a split speaks: those that began as a root did may pass for its copies.
 func (f *findings) voices(p party) int {
 	var copies func(life *lineage.Life) int
 	copies = func(life *lineage.Life) int {
 		n := 1
 		for _, next := range life.Copies {
-			if next.Needed && next.From == life.Begins && next.Log != life.Log {
+			if next.Compared && !next.Sure && next.From == life.Begins && next.Log != life.Log {
 				n += copies(next)
 			}
 		}

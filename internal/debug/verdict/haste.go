@@ -67,7 +67,7 @@ func (f *findings) settled() (settled bool, _ error) {
 		if common, failed := f.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
 			return false, cmp.Or(err, failed)
 		}
-		settled = settled || !f.healed(found)
+		settled = settled || !f.healed(found) && !found.lasts
 	}
 	return settled, nil
 }

@@ -210,6 +210,9 @@ func (r *sweptRoom) forest() (*lineage.Forest, error) {
 		if err == nil && len(r.book.Anchors) == 0 { // the book was discarded, so the pass rests on other logs too
 			r.extent, err = nil, marks.ErrUnusable
 		}
+		if err == nil && slices.ContainsFunc(r.extent.Lives, func(life *lineage.Life) bool { return life.Version > r.Version }) { // or on other lineages
+			r.extent, err = nil, pass.ErrWrongGuess
+		}
 		if err != nil {
 			return nil, err
 		}

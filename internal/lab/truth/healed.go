@@ -15,7 +15,7 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content
 	switch {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
-	case !c.Healed && !sided && h.allEndEqual():
+	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse)):
 		return mistake("not healed, though all end equal", "%s", c.Kind)
 	case !c.Healed && sided && h.healed(s.fault) && !s.fault.unnamed():
 		return mistake("not healed, though equal again", "%s", h.describe(s))
@@ -26,7 +26,7 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 }
 
 // unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. Until
-// the next hash, those are the records of a lineage in which some other key has drifted for good.
+// a hash shows no new drift, those are the records of a lineage in which some other key has drifted for good.
 func (f *fault) unnamed() bool {
 	if f.kind != verdict.Drift || isEvent(f.shown) || f.shown.Record.Extra.Listed {
 		return false
@@ -34,7 +34,9 @@ func (f *fault) unnamed() bool {
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
 	return use >= 0 && slices.ContainsFunc(later[:use], func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }) &&
-		all(later[use:], func(s step) bool { return s.Moment == nil || s.Record == nil || isEvent(s.Moment) })
+		all(later[use:], func(s step) bool {
+			return s.Moment == nil || s.Record == nil || isEvent(s.Moment) || !s.Record.Extra.Listed && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == s.Moment })
+		})
 }
 
 // lostLineage reports whether nothing can say where some snapshot came from.
@@ -43,8 +45,10 @@ func (h *hearing) lostLineage() bool {
 }
 
 func (h *hearing) allEndEqual() bool {
-	return !h.anyPair(func(p *pair) bool { return h.mayUse(p.sides[0]) && h.mayUse(p.sides[1]) && !p.endsEqual() })
+	return !h.anyPair(func(p *pair) bool { return h.bothInUse(p) && !p.endsEqual() })
 }
+
+func (h *hearing) bothInUse(p *pair) bool { return h.mayUse(p.sides[0]) && h.mayUse(p.sides[1]) }
 
 // healed reports whether each lineage in use that has a fault, or its like, was later equal to all those in use that don't.
 // If all in use have it, the states say nothing either way.

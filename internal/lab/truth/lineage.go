@@ -205,22 +205,6 @@ func lastRecord(m *sim.Moment) *sim.Moment {
 	return m
 }
 
-// goesOn reports whether a restore continues a log's last record. With no "from", it may as well if nothing has happened since its snapshot.
-func goesOn(restore, last *sim.Moment) bool {
-	idle := func(m *sim.Moment) bool {
-		for earlier := m.Prev; isEvent(m) && earlier != nil; earlier = earlier.Prev {
-			if isEvent(earlier) && earlier.Record.ID == m.Record.ID {
-				return m.Fault == ""
-			}
-		}
-		return m.Fault == "" && m.Record != nil && m.Record.Kind == history.Check
-	}
-	for last != nil && last != lastRecord(restore.Prev) && restore.Record.Extra.From.Pos == 0 && idle(last) {
-		last = last.Prev
-	}
-	return last != nil && last == lastRecord(restore.Prev)
-}
-
 // unstated reports whether a lineage of whole records ends in a restore that gives neither its hash nor its source.
 func (l *lineage) unstated() bool {
 	return isHashless(l.tip()) && l.tip().Record.Extra.From.Pos == 0
@@ -274,7 +258,7 @@ func (j *Judge) findLineages() {
 		var last *sim.Moment
 		for _, m := range j.room.Moments[replica] {
 			if isRestore(m) {
-				if restores = append(restores, m); last != nil && !goesOn(m, last) {
+				if restores = append(restores, m); last != nil && lastRecord(m.Prev) != last {
 					j.lineages = append(j.lineages, j.newLineage(last))
 				}
 			}

@@ -78,6 +78,12 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		return false
 	}
 	if f.kind == verdict.Drift {
+		// With no "from", a restore at the cut where its log stood may as well go on from there, and leave no lineage behind.
+		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool {
+			return m.Record.Extra.From.Pos == 0 && m.Replica == other.replica && m.Record.Pos == other.tip().Record.Pos+1 && h.cut(m).equal(other.counted)
+		}) {
+			return false
+		}
 		drifted := slices.ContainsFunc(other.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
 		if e := f.lineage.steps[f.step].event; e != none {
 			return !drifted && other.counted.has(e) && (!f.atStart || other.held.has(e) && other.record(e).Change(f.keys[0]) != nil)
