@@ -1,0 +1,129 @@
+package truth_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// batch is the first event, with the others' operations after its own.
+func batch(first sim.Act, others ...sim.Act) sim.Act {
+	ops := [][]byte{first.Payload}
+	for _, a := range others {
+		ops = append(ops, a.Payload)
+	}
+	first.Payload = fmt.Appendf(nil, `{"op":"batch","ops":[%s]}`, bytes.Join(ops, []byte(",")))
+	return first
+}
+
+// retainedLines returns the records that haven't expired, and the real state that each log then starts from.
+// A check's hash is left out if it is opaque, which is when no record gives the values that went into it.
+func retainedLines(room *sim.Reality, view truth.View, opaque bool) (text []byte) {
+	for _, replica := range room.Replicas {
+		gone := view.Expired[replica]
+		if gone > 0 {
+			text = fmt.Appendln(text, describeState(room.At(history.Place{Replica: replica, Pos: gone})))
+		}
+		for _, r := range room.Log(replica)[gone:] {
+			if opaque && r.Kind == history.Check {
+				r.Extra = &history.Extra{Cut: r.Extra.Cut}
+			}
+			text = lines.Append(text, roomName, replica, &r, nil)
+		}
+	}
+	return text
+}
+
+// In each case no debugger can tell the two rooms apart. The report is right for
+// the first, so it must pass for the second, and the one next to it must not.
+func TestTwinRoomsAllowTheSameReport(t *testing.T) {
+	type (
+		acts    = []sim.Act
+		culprit = verdict.Culprit
+	)
+	var (
+		save, load       = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		saveNext, loadIt = sim.Act{Kind: sim.Save, Snapshot: 1}, sim.Act{Kind: sim.Load, Snapshot: 1}
+		check            = sim.Act{Kind: sim.Inspect}
+
+		x, y, set  = write(id("x", 1), "add", "k"), write(id("y", 1), "add", "k"), write(id("s", 1), "set", "k")
+		u1, u2, u3 = write(id("u", 1), "add", "k"), write(id("u", 2), "add", "j"), write(id("u", 3), "add", "i")
+		xAgain     = sim.Act{ID: x.ID, Payload: x.Payload, Slip: sim.Dropped}
+		spoiled    = sim.Act{Kind: sim.Load, Payload: u2.Payload}
+
+		// On j, w outranks all the others, so that they leave no trace there.
+		p, q    = write(id("p", 1), "put", "k"), write(id("q", 1), "put", "k")
+		w, f    = write(id("w", 1), "set", "j"), write(id("f", 1), "set", "j")
+		e, last = write(id("e", 1), "set", "k"), batch(write(id("g", 1), "put", "k"), f)
+		tie     = batch(e, f)
+	)
+	drift := func(origin, key string) sim.Act {
+		a := write(id(origin, 1), "set", key)
+		a.Kind = sim.Mutate
+		return a
+	}
+	split := func(c culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
+	skipped := func(replica string) verdict.Report {
+		return split(culprit{Kind: verdict.Skipped, ID: &u1.ID, Replica: replica, Keys: []string{"k"}})
+	}
+	drifted := func(replica string, from, to history.Pos) verdict.Report {
+		return split(culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}})
+	}
+	for name, c := range map[string]struct {
+		style        sim.Style
+		rooms        [2][]acts // of a, b and so on
+		view         truth.View
+		opaque       bool
+		right, wrong verdict.Report
+	}{
+		"an event is skipped where records have expired, or a snapshot lacked it": {
+			style: sim.Style{From: true},
+			rooms: [2][]acts{{{u2, check, u3}, {u2, u1, u3}, {u1, u2, u3}}, {{check, load, u3}, {u2, save, u1, u3}, {u1, u2, u3}}},
+			view:  truth.View{Expired: map[string]history.Pos{"a": 2, "b": 1}},
+			right: skipped("a"), wrong: skipped("c"),
+		},
+		"two orders end at a match, or an expired event ties them to later ones": {
+			rooms: [2][]acts{{{w, e, p, q, last, f}, {w, f, e, q, p, last}}, {{w, tie, p, q, last, f}, {w, f, tie, q, p, last}}},
+			view:  truth.View{Expired: map[string]history.Pos{"a": 2, "b": 3}},
+			right: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: true}),
+			wrong: split(culprit{Kind: verdict.Order, ID: &f.ID, With: &last.ID, Healed: true}),
+		},
+		"a check fails for a key that is never used, or for one that drifts again": {
+			rooms:  [2][]acts{{{drift("c", "j"), check, drift("d", "k"), set}, {set}}, {{drift("c", "k"), check, drift("d", "k"), set}, {set}}},
+			opaque: true,
+			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+		},
+		"a spoiled restore goes on from where its log stood, or from before a repeat": {
+			rooms: [2][]acts{{{x, xAgain, save, spoiled, y, saveNext}, {loadIt}}, {{x, save, xAgain, spoiled, y, saveNext}, {loadIt}}},
+			right: verdict.Report{Outcome: verdict.Agree}, wrong: drifted("b", 0, 1),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var texts [2][]byte
+			for i, parts := range c.rooms {
+				var story sim.Story
+				for at, part := range parts {
+					story = append(story, sim.Part{Replica: string(rune('a' + at)), Acts: part})
+				}
+				room := sim.Enact(story, c.style)
+				judge := truth.NewJudge(room)
+				if m := judge.Check(&c.right, c.view); m != nil {
+					t.Errorf("room %d: %s", i, (&failure{*m, room, c.view, nil}).String())
+				}
+				if texts[i] = retainedLines(room, c.view, c.opaque); judge.Check(&c.wrong, c.view) == nil {
+					t.Errorf("room %d: the judge accepts %s", i, answer(&c.wrong))
+				}
+			}
+			if !slices.Equal(texts[0], texts[1]) {
+				t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
+			}
+		})
+	}
+}
