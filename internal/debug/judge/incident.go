@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -116,7 +117,6 @@ func (p *Pair) damage(incident *Incident, keys []string) {
 func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	var all Incident
 	for side, steps := range s.steps {
-		all.By[side] = c.sides[side].At
 		for _, step := range steps {
 			if c.counts(s, step) {
 				all.By[side] = step.At
@@ -136,8 +136,8 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 				}
 			}
 		}
-		if !s.last {
-			seen.By = all.By
+		for side := 0; side < 2 && !s.last; side++ {
+			seen.By[side] = cmp.Or(all.By[side], seen.By[side])
 		}
 		return seen
 	}
@@ -219,7 +219,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		if split == resort {
 			damage = slices.Concat(damage, unexplained)
 		}
-		c.open(split, remaining(damage), seenOn(split.Keys, Incident{By: [2]history.Place{c.sides[0].At, c.sides[1].At}}))
+		c.open(split, remaining(damage), seenOn(split.Keys, Incident{}))
 	}
 }
 

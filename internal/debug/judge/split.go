@@ -295,18 +295,21 @@ func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
 		unexplained = slices.DeleteFunc(unexplained, func(k *key) bool { return reached[k.name] })
 	}
 	for _, e := range s.events {
-		narrow := len(e.keys)
+		narrow, inputs, known := e.keys, e.inputs, len(v.splits)
 		for _, k := range unexplained[:min(len(unexplained), widest)] {
 			at, listed := slices.BinarySearchFunc(e.keys, k, func(x, y *key) int { return strings.Compare(x.name, y.name) })
 			if !listed && e.applied(0) && e.applied(1) {
-				e.keys = slices.Insert(e.keys, at, k)
+				e.keys = slices.Insert(slices.Clip(e.keys), at, k)
 				for side, step := range e.steps {
-					e.inputs[side] = slices.Insert(e.inputs[side], at, value{Value: c.recall(k.name, step.At)})
+					e.inputs[side] = slices.Insert(slices.Clip(e.inputs[side]), at, value{Value: c.recall(k.name, step.At)})
 				}
 			}
 		}
-		if len(e.keys) > narrow {
+		if len(e.keys) > len(narrow) {
 			c.judgeEvent(s, e, true, v)
+		}
+		if len(v.splits) == known { // or the keys would seem tied
+			e.keys, e.inputs = narrow, inputs
 		}
 	}
 }

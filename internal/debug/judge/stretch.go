@@ -303,7 +303,7 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 		c.findIdle(s)
-		if floats || len(s.events) > 0 && !c.Hasty || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
+		if floats || len(s.events) > 0 && (!c.Hasty || len(c.pair.on(stateKey)) > 0) || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
 		}
 	}
@@ -334,7 +334,7 @@ func (c *comparison) untie(e *event) {
 }
 
 func (c *comparison) findIdle(s *stretch) {
-	if c.sides[0].Lost != nil || c.sides[1].Lost != nil || c.pair.Unsettled() {
+	if c.sides[0].Lost != nil || c.sides[1].Lost != nil || c.pair.Unsettled() || len(c.sides[0].Hidden)+len(c.sides[1].Hidden) > 0 {
 		return
 	}
 	for _, k := range s.keys {

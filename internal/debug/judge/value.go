@@ -63,7 +63,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 			if (!now.Known || now.assumed) && !s.loses(k) { // a check may have listed it since
 				if recalled := c.before(s, side, k); recalled.Known {
 					k.now[side] = recalled
-				} else if first := s.first(side, k); first.equals(s.first(1-side, k)) && !first.differs(k.now[1-side]) {
+				} else if first := c.first(s, side, k); first.equals(c.first(s, 1-side, k)) && !first.differs(k.now[1-side]) {
 					k.now[side] = first
 				}
 			}
@@ -71,7 +71,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 		return
 	}
 	k.begun = true
-	firsts := [2]value{s.first(0, k), s.first(1, k)}
+	firsts := [2]value{c.first(s, 0, k), c.first(s, 1, k)}
 	for side := range c.sides {
 		switch held, ok := c.sides[side].Held[k.name]; {
 		case ok:
@@ -88,12 +88,12 @@ func (c *comparison) begin(s *stretch, k *key) {
 }
 
 // first returns what a side's first record of a key finds, if that is an event of the stretch.
-func (s *stretch) first(side int, k *key) value {
+func (c *comparison) first(s *stretch, side int, k *key) value {
 	step := k.first[side]
 	if step != nil && !s.has(side, step) && k.now[side].Known {
 		step = Side{Later: s.steps[side]}.Next(k.name)
 	}
-	if step == nil || step.Kind == Seen || !s.has(side, step) {
+	if step == nil || step.Kind == Seen || !s.has(side, step) || s.trails(step) && c.sides[side].blind() {
 		return value{}
 	}
 	return found(step, step.Use(k.name))
@@ -129,7 +129,7 @@ func (c *comparison) assume(s *stretch, k *key) {
 		switch other := k.first[1-side]; {
 		case k.now[side].Known && !k.now[side].assumed:
 			continue
-		case first != nil && s.has(side, first):
+		case first != nil && s.has(side, first) && !s.trails(first):
 			k.now[side] = found(first, first.Use(k.name))
 		case k.now[1-side].Known && !k.now[1-side].assumed || other == nil:
 			k.now[side] = k.now[1-side]
@@ -308,6 +308,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 					c.moved[side] -= real.Hash - was.Hash
 				}
 				set(k, real, real)
+			case (!was.Known || was.assumed) && s.trails(step):
 			case !was.Known || was.assumed:
 				if step.Kind == Seen && counts { // what it drifted from has expired since
 					drifts = append(drifts, drift{k, step, real.Hash + 1, real.Hash})
@@ -350,6 +351,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			if use := &step.Uses[i]; !use.Unlisted {
 				k, real := c.keys[use.Key], left(step, use)
 				switch end := k.end[side]; {
+				case (!k.real[side].Known || k.real[side].assumed) && s.trails(step):
 				case !counts || step.Kind == Seen:
 					set(k, real, end)
 				case end.equals(k.real[side]):
@@ -365,6 +367,9 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 	}
 	return drifts
 }
+
+// trails reports whether an event follows all of its side's range. The pass may or may not have read it, so it can't tell how a blind lineage began.
+func (s *stretch) trails(step *Step) bool { return s.outside[step] && step.Kind == Applied }
 
 // counts reports whether a step of a stretch is in range.
 func (c *comparison) counts(s *stretch, step *Step) bool {

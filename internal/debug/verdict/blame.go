@@ -63,15 +63,15 @@ func (f *findings) blame() {
 	f.convict(convicted)
 }
 
-// overlap reports whether two pairs may have seen one drift of a lineage's own hash. Each shows it at records of its own.
+// overlap reports whether two pairs may have seen one drift. Each shows that of an own hash at records of its own.
 func (f *findings) overlap(p, q party) bool {
 	within := func(p, q party) bool {
 		return f.leadsTo(q.At[q.side], p.At[p.side]) && f.leadsTo(p.Agreed[p.side], q.At[q.side])
 	}
-	return p.Kind == judge.OwnDrift && q.Kind == judge.OwnDrift && (p.At[p.side] == q.At[q.side] || within(p, q) || within(q, p))
+	return p.Kind == q.Kind && (p.At[p.side] == q.At[q.side] || p.Kind == judge.OwnDrift && (within(p, q) || within(q, p)))
 }
 
-// convict blames some parties, and makes one finding of each drift of an own hash: the first to show it.
+// convict blames some parties, and makes one finding of each drift: the first to show it.
 func (f *findings) convict(parties []party) {
 	slices.SortStableFunc(parties, func(p, q party) int { return judge.ComparePlaces(p.At[p.side], q.At[q.side]) })
 	for i, p := range parties {

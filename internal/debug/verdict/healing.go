@@ -51,12 +51,19 @@ func (f *findings) alike(wrong *end, found *finding) bool {
 }
 
 func (f *findings) seekAlike(wrong *end, found *finding) bool {
+	dot := f.origins.Dot(found.ID)
+	reached := func(e *end) bool {
+		if inherits := e.life.Through(e.pos, found.blamed); inherits || found.ID.Seq == 0 || e.life.Root().FollowsGap() || e.lost != nil && e.lost.Has(dot) {
+			return inherits
+		}
+		_, failed := f.cutOf(wrong)
+		cut, err := f.cutOf(e)
+		return failed == nil && err == nil && cut.Reaches(dot) && e.matches(wrong) // the list of those behind meets any error again
+	}
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
-		reached := e.life.Through(e.pos, found.blamed) || found.ID.Seq != 0 && e.cut != nil && e.cut.Reaches(f.origins.Dot(found.ID)) &&
-			e.matches(wrong) && !e.life.Root().FollowsGap() && (e.lost == nil || !e.lost.Has(f.origins.Dot(found.ID)))
-		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && reached && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
+		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 			return s.side != judge.Neither && f.holds(e, s.incident, 1-s.side)
-		})
+		}) && reached(e)
 	})
 }
 

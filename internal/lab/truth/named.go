@@ -299,7 +299,11 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 				return around(m.After) || isHashless(m) && around(m.Record.Pos) // the next before stands for it
 			})
 		}},
-		{"no split, though drift", h.divides},
+		{"no split, though drift", func(f *fault) bool {
+			return h.divides(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
+				return slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return m.Replica != c.Replica && h.mayRestart(m) != nil })
+			})
+		}},
 	} {
 		if faults = slices.DeleteFunc(faults, func(f *fault) bool { return !sieve.keeps(f) }); len(faults) == 0 {
 			return nil, mistake(sieve.class, "%v on %q", c.Keys, c.Replica)

@@ -78,10 +78,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		return false
 	}
 	if f.kind == verdict.Drift {
-		// With no "from", a restore at the cut where its log stood may as well go on from there, and leave no lineage behind.
-		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool {
-			return m.Record.Extra.From.Pos == 0 && m.Replica == other.replica && m.Record.Pos == other.tip().Record.Pos+1 && h.cut(m).equal(other.counted)
-		}) {
+		if slices.ContainsFunc(f.carriers, func(m *sim.Moment) bool { return h.mayRestart(m) == other.tip() }) {
 			return false
 		}
 		drifted := slices.ContainsFunc(other.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
@@ -110,6 +107,17 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
 		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
+}
+
+// mayRestart returns the record before a restore that has no "from", if its log stood at the same cut there.
+// Nothing then says whether the restore goes on from that record, or leaves a lineage behind.
+func (h *hearing) mayRestart(restore *sim.Moment) *sim.Moment {
+	if r := restore.Record; r.Extra.From.Pos == 0 && r.Pos > 1 {
+		if last := h.room.At(history.Place{Replica: restore.Replica, Pos: r.Pos - 1}); h.cut(last).equal(h.cut(restore)) {
+			return last
+		}
+	}
+	return nil
 }
 
 func sameInputs(a, b *history.Record) bool {
