@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -14,7 +13,7 @@ type Incident struct {
 	Damage []string `cbor:"2,keyasint,omitzero"` // the keys that still differ, in order; none once it has healed
 	// Seen is each side's N at the last match that showed it, or that healed it.
 	Seen [2]uint64 `cbor:"3,keyasint,omitzero"`
-	// By is each side's last record in the match that healed it.
+	// By is each side's last record of its keys, in the matches that healed it.
 	By [2]history.Place `cbor:"4,keyasint,omitzero"`
 	// Residue is what no key has yet explained of the difference between two roots' state hashes.
 	Residue uint64 `cbor:"5,keyasint,omitzero"`
@@ -115,11 +114,9 @@ func (p *Pair) damage(incident *Incident, keys []string) {
 
 // follow turns a stretch's splits into incidents, and follows the damage of those before it.
 func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
-	var all Incident
 	for side, steps := range s.steps {
 		for _, step := range steps {
 			if c.counts(s, step) {
-				all.By[side] = step.At
 				for _, use := range step.Uses {
 					if k := c.keys[use.Key]; k != nil && !use.Unlisted {
 						k.counted[side] = step
@@ -135,9 +132,6 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 					seen.Seen[side], seen.By[side] = step.N, step.At
 				}
 			}
-		}
-		for side := 0; side < 2 && !s.last; side++ {
-			seen.By[side] = cmp.Or(all.By[side], seen.By[side])
 		}
 		return seen
 	}
@@ -200,11 +194,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	}
 	for _, incident := range earlier {
 		seen := seenOn(incident.Damage, *incident)
-		for side, n := range seen.Seen { // stretches on different keys come in any order
-			if n >= incident.Seen[side] {
-				incident.Seen[side], incident.By[side] = n, seen.By[side]
-			}
-		}
+		incident.Seen, incident.By = seen.Seen, seen.By
 		if c.pair.damage(incident, remaining(incident.Damage)); incident.Healed() {
 			c.healed = append(c.healed, incident)
 		}
@@ -215,7 +205,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)
 		}
-		damage := split.Keys
+		damage := slices.Concat(split.Keys, split.spoils)
 		if split == resort {
 			damage = slices.Concat(damage, unexplained)
 		}

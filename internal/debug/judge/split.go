@@ -42,6 +42,8 @@ type Split struct {
 	Descendant history.ID `cbor:"21,keyasint,omitzero"`
 	// Lacking says, of an Order that only the end shows, that a side had yet to get what the other had applied in between.
 	Lacking [2]bool `cbor:"20,keyasint,omitzero"`
+
+	spoils []string // more keys that it may leave different
 }
 
 // Neither is the Side of a split in which the records convict nobody.
@@ -414,6 +416,9 @@ func (c *comparison) contrast(e *event, kind Kind) *Split {
 		if keys := c.apart(e, inputs); len(keys) > 0 {
 			split := c.about(e, kind, Neither, keys)
 			split.From, split.Witnessed = c.given(e.keys, inputs), true
+			for _, key := range c.apart(e, e.inputs[1-first]) {
+				split.spoils = append(split.spoils, strings.Clone(key))
+			}
 			return split
 		}
 	}
