@@ -76,13 +76,19 @@ func (c *comparison) compareHidden() {
 			c.provisional[split] = c.sides[1-side].blind()
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
-			if totals[side] == 0 || totals[0] == totals[1] {
+			if totals[side] == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
 				incident.Damage = nil
 			}
 			c.healed = append(c.healed, &incident)
 			break
 		}
 	}
+}
+
+// agreedSince reports whether the own hashes were equal after a side's record.
+func (c *comparison) agreedSince(side int, at history.Place) bool {
+	f, agreed := c.forest(), c.pair.Agreed[side]
+	return f != nil && agreed != at && f.At(agreed).Through(agreed.Pos, at)
 }
 
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
@@ -103,7 +109,7 @@ func (c *comparison) compareSums() {
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
 	// The hashes convict a side only if they differ by just what it did.
-	if !c.unmatched && sums[0] != sums[1] && c.hidden == [2]uint64{} && sums[0]-sums[1] != c.alleged {
+	if !c.unmatched && sums[0] != sums[1] && sums[0]-sums[1] != c.alleged+c.hidden[0]-c.hidden[1] {
 		for split, provisional := range c.provisional {
 			if provisional {
 				split.Kind = Earlier

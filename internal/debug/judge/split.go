@@ -134,7 +134,7 @@ func (c *comparison) judge(s *stretch) {
 		// Where a blind side's first record of a key finds the same, they begin alike, whatever led to that.
 		drifts[side] = slices.DeleteFunc(drifts[side], func(d drift) bool {
 			k, theirs := d.key, d.key.now[1-side]
-			if s.blind || !c.blind() || theirs.Known && !theirs.assumed || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash {
+			if s.blind || !c.blind() || theirs.Known && !theirs.assumed && theirs.At != c.sides[1-side].Root.At || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash {
 				return false
 			}
 			k.start[side] = found(d.step, d.step.Use(k.name))
@@ -185,12 +185,21 @@ func (c *comparison) judge(s *stretch) {
 	if c.sight() != Gapped {
 		c.setAside(drifts, &v)
 	}
-	if v.hypothetical && len(v.splits) == 0 {
+	if v.hypothetical && len(v.splits) == 0 && !slices.ContainsFunc(v.shared, func(s *Split) bool { return s.Kind == Disputed }) {
 		for _, k := range s.keys {
 			k.end[0].Known = k.end[0].equals(k.end[1])
 		}
 	}
 	c.follow(s, &v, unequal)
+	for side, asides := range s.asides {
+		for _, d := range asides {
+			// Past the range the pass looks out only for the keys of splits.
+			unlisted := func(split *Split) bool { return slices.Contains(split.Unlisted[side], d.key.name) }
+			if len(c.pair.on(d.key.name)) > 0 || slices.ContainsFunc(v.splits, unlisted) || len(s.events) > 0 && !s.trails(d.step) {
+				c.aside(side, d)
+			}
+		}
+	}
 	for side := 0; side < 2 && !s.last; side++ {
 		c.moved[side] += change(s.steps[side])
 	}
@@ -281,10 +290,10 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		}
 	case unequal && !e.steps[0].settled() && c.builds(e):
 		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
-		if s.last {
-			v.hypothetical = true
-		} else if split := c.contrast(e, Disputed); split != nil && len(c.apart(e, e.inputs[0])) > 0 && len(c.apart(e, e.inputs[1])) > 0 {
+		if split := c.contrast(e, Disputed); split != nil && len(c.apart(e, e.inputs[0])) > 0 && len(c.apart(e, e.inputs[1])) > 0 {
 			v.shared = append(v.shared, split)
+		} else {
+			v.hypothetical = v.hypothetical || s.last
 		}
 	}
 }

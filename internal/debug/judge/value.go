@@ -324,9 +324,6 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 				set(k, real, end)
 			case !counts:
 				s.asides[side] = append(s.asides[side], drift{k, step, was.Hash, real.Hash})
-				if len(c.pair.on(k.name)) > 0 || len(s.events) > 0 {
-					c.aside(side, drift{k, step, was.Hash, real.Hash})
-				}
 				set(k, real, end)
 			case was.equals(end):
 				drifts = append(drifts, drift{k, step, was.Hash, real.Hash})

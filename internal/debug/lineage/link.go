@@ -27,6 +27,7 @@ type Link struct {
 	// Inferred links were worked out from the other logs, and are again when those gain a record of a cut as small as Near.
 	Inferred bool
 	Near     uint64
+	Hider    history.Place // the end of an open log that may yet show its source
 	// Reach counts the events that the life had heard of at ReachedAt.
 	Reach     uint64
 	ReachedAt history.Pos
@@ -68,7 +69,7 @@ func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 		})
 	}
 	open := slices.DeleteFunc(slices.Clone(f.Lives), func(life *Life) bool {
-		return !life.Inferred || life.Start != timeline.Restored && life.Start != timeline.Born || life.Near < frontier && !found(life.Unheld)
+		return !life.Inferred || life.Start != timeline.Restored && life.Start != timeline.Born || life.Near < frontier && !found(life.Unheld) && !f.movedOn(life.Hider)
 	})
 	if len(open) == 0 {
 		return nil
@@ -311,7 +312,7 @@ func (f *Forest) infer(life *Life) error {
 	if err := life.readRestore(); err != nil {
 		return err
 	}
-	life.From, life.Attached, life.Unheld = history.Place{}, false, history.ID{}
+	life.From, life.Hider, life.Attached, life.Unheld = history.Place{}, history.Place{}, false, history.ID{}
 	if life.cut.Size() == 0 {
 		attached, err := f.beganLate(life)
 		if life.Attached = attached; err != nil || attached || life.restore == nil {
@@ -456,10 +457,22 @@ func (f *Forest) mayHide(life *Life, ownLogHeld bool) (bool, error) {
 		}
 		last, err := other.Last()
 		if err != nil || life.cut.Contains(last.Cut) && (other.End < other.Log.End || !last.Cut.Contains(life.cut)) {
+			if other.End == other.Log.End {
+				life.Hider = other.Place(other.End)
+			}
 			return true, err
 		}
 	}
 	return false, nil
+}
+
+// movedOn reports whether an open log has grown past a place, or has ended.
+func (f *Forest) movedOn(end history.Place) bool {
+	if end.Replica == "" {
+		return false
+	}
+	l, err := f.Log(end.Replica)
+	return err == nil && (l.End > end.Pos || l.Tail == source.Closed || l.Tail == source.Sealed)
 }
 
 // beganLate reports whether a life's first event follows events that no log holds.

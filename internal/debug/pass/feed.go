@@ -21,7 +21,7 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 		return p.check(l, e, previous)
 	}
 	for i := 0; i < len(e.Changes) && len(l.Watched) > 0; i++ {
-		if err := p.find(l, e.Changes[i].Key, lineage.Hash(e.Changes[i].Key, e.Changes[i].Before)); err != nil {
+		if err := p.look(l, e.Changes[i].Key, lineage.Hash(e.Changes[i].Key, e.Changes[i].Before)); err != nil {
 			return err
 		}
 	}
@@ -188,7 +188,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	l.values.Take(e, func(key string, left, found uint64) {
 		hidden.Change -= found - left
 		l.see(key, found, l.N, l.At)
-		err = cmp.Or(err, p.find(l, key, found))
+		err = cmp.Or(err, p.look(l, key, found))
 	})
 	if err != nil {
 		return err
@@ -246,28 +246,62 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 	return err
 }
 
+// mostFinds is how many drifts are tried as the parts of one hidden change, in every combination.
+const mostFinds = 12
+
+// find is a drift that an event has shown while a check's change was unexplained.
+type find struct {
+	At     history.Place
+	Change uint64
+	Dated  bool // it has been put down to a check
+}
+
 // addFind takes a drift that may be one of several behind a hidden change. That shows only once they add up to it.
 func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
-	if l.Found += found - left; len(l.Hidden) == 0 {
+	if l.Found += found - left; len(l.Hidden) == 0 || len(l.Finds) == mostFinds {
 		return nil
 	}
-	if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] }); i >= 0 {
-		l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
-	} else {
-		l.Finds = append(slices.Clip(l.Finds), l.At)
+	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] })
+	if l.Finds = append(slices.Clip(l.Finds), find{l.At, found - left, dated >= 0}); dated >= 0 {
+		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
 	}
-	i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return h.Change == l.Found })
-	if i < 0 && l.Residue != 0 {
-		return nil
+	for i, h := range l.Hidden {
+		parts, rest := addUp(l.Finds, h.Change)
+		if l.Residue == 0 && parts == nil && i == len(l.Hidden)-1 { // together they explain all the checks
+			parts, rest = l.Finds, nil
+		} else if parts == nil {
+			continue
+		} else if l.Hidden, l.Found = slices.Delete(l.Hidden, i, i+1), l.Found-h.Change; len(l.Hidden) == 0 { // the rest are new
+			l.Skew, l.Residue = l.Skew+l.Found, l.Residue+l.Found
+		}
+		for _, part := range parts {
+			if !part.Dated {
+				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At})
+			}
+		}
+		l.Finds = rest
+		return cmp.Or(err, p.revoke([]judge.Hidden{h}))
 	}
-	for _, at := range l.Finds {
-		err = hint(&p.Hints.Telling, [2]history.Place{l.Hidden[(i+len(l.Hidden))%len(l.Hidden)].At, at})
+	return nil
+}
+
+// addUp looks for finds that add up to a change. The last is one of them.
+func addUp(finds []find, change uint64) (parts, rest []find) {
+	for omitted := range 1 << (len(finds) - 1) {
+		var sum uint64
+		parts, rest = nil, nil
+		for i, f := range slices.Backward(finds) {
+			if omitted<<1>>(len(finds)-1-i)&1 == 1 {
+				rest = append(rest, f)
+			} else {
+				parts, sum = append(parts, f), sum+f.Change
+			}
+		}
+		if sum == change {
+			return parts, rest
+		}
 	}
-	if i >= 0 {
-		err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
-		l.Hidden, l.Found = slices.Delete(l.Hidden, i, i+1), 0
-	}
-	return err
+	return nil, finds
 }
 
 // forgetHidden drops the changes that keys have now explained, and keeps those that had undone each other.

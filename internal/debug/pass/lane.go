@@ -46,7 +46,7 @@ type progress struct {
 	Skew, Residue uint64
 	Found         uint64 // the drifts since that check, while there was a residue: they may be part of it, or new
 	Watched       map[string]watched
-	Finds         []history.Place // the records that showed those
+	Finds         []find // the same, one by one
 	Checked       history.Place
 	LastCheck     history.Pos
 	Calibrated    bool // its real state hash has been known at some point

@@ -48,8 +48,8 @@ func (l *lane) watches(e *timeline.Entry) bool {
 	return len(l.Watched) > 0 && slices.ContainsFunc(e.Changes, func(c history.Change) bool { _, ok := l.Watched[c.Key]; return ok })
 }
 
-// find fails if the lane's record finds a watched key changed.
-func (p *Pass) find(l *lane, key string, found uint64) error {
+// look fails if the lane's record finds a watched key changed.
+func (p *Pass) look(l *lane, key string, found uint64) error {
 	w, ok := l.Watched[key]
 	if delete(l.Watched, key); ok && w.Hash != found {
 		return hint(&p.Hints.Telling, [2]history.Place{w.Ended, l.At})

@@ -55,7 +55,9 @@ func (f *findings) blame() {
 					voices = -len(f.extent.Lives)
 				}
 			}
-			if voices >= 2 && f.voices(party{found, side}) == 1 {
+			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
+			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
+			if voices >= 2 && f.voices(party{found, side}) == 1 && !silent {
 				convicted = append(convicted, party{found, side})
 			}
 		}
@@ -66,7 +68,7 @@ func (f *findings) blame() {
 // overlap reports whether two pairs may have seen one drift. Each shows that of an own hash at records of its own.
 func (f *findings) overlap(p, q party) bool {
 	within := func(p, q party) bool {
-		return f.leadsTo(q.At[q.side], p.At[p.side]) && f.leadsTo(p.Agreed[p.side], q.At[q.side])
+		return f.leadsTo(q.At[q.side], p.At[p.side]) && f.leadsTo(p.Agreed[p.side], q.At[q.side]) && f.traced(q.At[q.side], p.At[p.side])
 	}
 	return p.Kind == q.Kind && (p.At[p.side] == q.At[q.side] || p.Kind == judge.OwnDrift && (within(p, q) || within(q, p)))
 }

@@ -70,6 +70,9 @@ func (f *findings) checkOrphans(e, donor *end) error {
 	if err != nil {
 		return err
 	}
+	if first == nil && donor.lost == nil { // the sweeper has compared them on records that are gone
+		return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf("replica %q lacks events whose records have expired", e.life.Begins.Replica)})
+	}
 	from := donor.life.Root().Begins
 	if first != nil {
 		from = history.Place{Replica: first.Log.Replica, Pos: first.Pos - 1}

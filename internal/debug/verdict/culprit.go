@@ -250,8 +250,8 @@ func (f *findings) describeStart(c *Culprit, claim *claim) error {
 			states[side] = e.Record
 		}
 	}
-	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 {
-		c.Between[1] = 1
+	if c.Between[0] = max(c.Between[1], 1) - 1; claim.At[1].Pos == 0 || states[1].Whole() && len(states[1].Changes) == 0 { // the next record shows it
+		c.Between[1]++
 	}
 	if !states[0].Extra.Listed || !states[1].Extra.Listed {
 		return nil

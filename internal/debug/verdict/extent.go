@@ -43,6 +43,7 @@ type log struct {
 	*timeline.Log
 	first history.Pos // of the range, or zero where only a cut says
 	stop  history.Pos
+	again map[*lineage.Life]history.Pos // where it ends in the later lives that go back into it
 
 	missing []source.Missing
 	live    bool
@@ -298,7 +299,9 @@ func (x *extent) measureLog(l *log, q Query) (err error) {
 	case q.Until.Replica == l.Replica:
 		l.stop, whole = q.Until.Pos, true
 	case x.until != nil:
-		l.stop, whole, err = x.stopAt(l.Replica, x.until)
+		if l.stop, whole, err = x.stopAt(l.Replica, x.until); err == nil && whole {
+			err = x.findRollbacks(l)
+		}
 	case !q.Until.Time.IsZero():
 		_, l.stop, err = l.Extent(Bound{}, q.Until)
 		// By time, only a later record proves it.
@@ -360,6 +363,27 @@ func (x *extent) stopAt(replica string, cut *history.Cut) (stop history.Pos, who
 	return stop, false, nil
 }
 
+// findRollbacks finds the lives that begin past a log's stop, and yet lack events of the range.
+func (x *extent) findRollbacks(l *log) error {
+	l.again = map[*lineage.Life]history.Pos{}
+	for _, life := range x.Of(l.Replica) {
+		if life.Base <= l.stop || life.Start != timeline.Restored || life.Restarts() && l.again[life.Source] != life.Source.End {
+			continue
+		}
+		first, err := life.First()
+		if err != nil {
+			return err
+		} else if first.Cut.Filled().Contains(x.until) {
+			continue
+		}
+		pos, _, err := x.lastInside(life, life.End, Bound{})
+		if l.again[life] = max(pos, life.Base); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // precedesRange reports whether a missing range lies before the query's.
 func (x *extent) precedesRange(l *timeline.Log, m source.Missing, since Bound) (bool, error) {
 	switch {
@@ -393,14 +417,22 @@ func (x *extent) endAtStops(until Bound) error {
 			if life.Base <= l.stop && (l.stop > l.Expired || l.stop == l.End) {
 				life.Compared = true
 				life.Need(min(life.End, l.stop))
+			} else if pos, ok := l.again[life]; ok {
+				life.Compared = true
+				life.Need(pos)
 			}
+		}
+	}
+	for _, life := range x.Lives { // a lane goes on into the restart on which some copy rests
+		if heir := life.Heir(); heir != nil && life.Compared {
+			heir.Compared = true
 		}
 	}
 	current, err := x.members()
 	for _, l := range x.logs {
 		lives := slices.DeleteFunc(slices.Clone(x.Of(l.Replica)), func(life *lineage.Life) bool { return !life.Compared })
 		for i, life := range lives {
-			e := &end{life: life, pos: min(life.End, l.stop)}
+			e := &end{life: life, pos: max(min(life.End, l.stop), l.again[life], life.Base)}
 			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.From.Pos == life.End })
 			if listed, said := current(l); i < len(lives)-1 {
 				e.inUse = false

@@ -100,7 +100,11 @@ func (f *findings) keepUnequalEnds() {
 			})
 		}
 		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && differs(0) && differs(1) {
-			found.lasts = true
+			for _, split := range incident.Splits {
+				if found := f.bySplit[split]; found != nil {
+					found.lasts = true
+				}
+			}
 		}
 	}
 }

@@ -15,9 +15,9 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content
 	switch {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
-	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse)):
+	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse) || !h.faultInUse()):
 		return mistake("not healed, though all end equal", "%s", c.Kind)
-	case !c.Healed && sided && h.healed(s.fault) && !s.fault.unnamed():
+	case !c.Healed && sided && h.healed(s.fault) && (len(c.Keys) > 0 || !s.fault.unnamed()):
 		return mistake("not healed, though equal again", "%s", h.describe(s))
 	case c.Healed && s.fault != nil && h.lasts(s.fault):
 		return mistake("healed, though never equal again", "%s", h.describe(s))
@@ -33,7 +33,13 @@ func (f *fault) unnamed() bool {
 	}
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
-	return use >= 0 && slices.ContainsFunc(later[:use], func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }) &&
+	again := false // since the last hash, which the key's next value would else explain
+	for _, s := range later[:max(use, 0)] {
+		if s.Moment != nil && !isEvent(s.Moment) {
+			again = s.Record == nil && (again || s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
+		}
+	}
+	return again &&
 		all(later[use:], func(s step) bool {
 			return s.Moment == nil || s.Record == nil || isEvent(s.Moment) || !s.Record.Extra.Listed && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == s.Moment })
 		})
@@ -50,6 +56,12 @@ func (h *hearing) allEndEqual() bool {
 
 func (h *hearing) bothInUse(p *pair) bool { return h.mayUse(p.sides[0]) && h.mayUse(p.sides[1]) }
 
+func (h *hearing) faultInUse() bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return h.mayUse(l) && slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault != "" })
+	})
+}
+
 // healed reports whether each lineage in use that has a fault, or its like, was later equal to all those in use that don't.
 // If all in use have it, the states say nothing either way.
 func (h *hearing) healed(f *fault) bool {
@@ -62,9 +74,10 @@ func (h *hearing) healed(f *fault) bool {
 		}
 	}
 	return all(wrong, func(l *lineage) bool {
-		// Two that went wrong in their own ways, and still differ at their last match, must have a split that lasts.
+		// Two that went wrong in their own ways, and have differed at every match since, must have a split that lasts.
 		apart := slices.ContainsFunc(wrong, func(other *lineage) bool {
-			return other != l && slices.ContainsFunc(f.keys, func(key string) bool { c := h.pair(l, other).last(key); return c != nil && c.differs() })
+			return other != l && l.find(f) != nil && !h.pair(l, other).mends(l.find(f)) &&
+				slices.ContainsFunc(f.keys, func(key string) bool { c := h.pair(l, other).last(key); return c != nil && c.differs() })
 		})
 		return !apart && len(right) > 0 && all(right, func(other *lineage) bool {
 			p := h.pair(l, other)
@@ -124,7 +137,7 @@ func (h *hearing) equalBetweenSkips(p *pair, f *fault, key string) bool {
 	if !slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), skipped) {
 		return false
 	}
-	p = h.newPair(p.sides, false)
+	p = h.newPair(p.sides, func(s step) bool { return s.Moment != nil })
 	first := slices.IndexFunc(p.cells[key], func(c *cell) bool {
 		if f.kind == verdict.Skipped {
 			return p.of[f.event] != nil && slices.Contains(p.of[f.event].cells, c)

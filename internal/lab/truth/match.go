@@ -58,15 +58,15 @@ func all[T any](list []T, test func(T) bool) bool {
 func (j *Judge) pair(a, b *lineage) *pair {
 	sides := [2]*lineage{a, b}
 	if j.pairs[sides] == nil {
-		j.pairs[sides] = j.newPair(sides, true)
+		j.pairs[sides] = j.newPair(sides, func(step) bool { return true })
 	}
 	return j.pairs[sides]
 }
 
-// newPair finds more matches if events needn't wait for the skipped ones before them.
-func (j *Judge) newPair(sides [2]*lineage, skipsHoldUp bool) *pair {
+// newPair finds more matches if events needn't wait for some of the steps before them.
+func (j *Judge) newPair(sides [2]*lineage, holdsUp func(step) bool) *pair {
 	p := &pair{sides: sides, of: map[int]*stretch{}, cells: map[string][]*cell{}, unmatched: map[string]bool{}}
-	p.findStretches(len(j.events), skipsHoldUp)
+	p.findStretches(len(j.events), holdsUp)
 	p.readValues(0)
 	p.readValues(1)
 	if j.room.Product == (sim.Board{}) {
@@ -90,7 +90,7 @@ func (p *pair) keys(e int) (keys []string) {
 }
 
 // findStretches is Tarjan's search for strongly connected components.
-func (p *pair) findStretches(count int, skipsHoldUp bool) {
+func (p *pair) findStretches(count int, holdsUp func(step) bool) {
 	needs, keys := make([][]int, count), make([][]string, count)
 	for _, l := range p.sides {
 		last := map[string]int{}
@@ -103,7 +103,7 @@ func (p *pair) findStretches(count int, skipsHoldUp bool) {
 				if before, used := last[key]; used {
 					needs[s.event] = append(needs[s.event], before)
 				}
-				if p.cells[key] = []*cell{{key: key, step: [2]int{none, none}}}; s.Moment != nil || skipsHoldUp {
+				if p.cells[key] = []*cell{{key: key, step: [2]int{none, none}}}; holdsUp(s) {
 					last[key] = s.event
 				}
 			}

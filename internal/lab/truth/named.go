@@ -69,7 +69,9 @@ func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 	steps := f.lineage.steps
 	return f.kind == verdict.Skipped && slices.ContainsFunc(steps[f.step:], func(s step) bool {
 		return h.kept(s) && s.Replica == replica && s.event != none && h.ancestors(s.event).has(f.event) &&
-			slices.ContainsFunc(steps[:f.lineage.at[s.event]], func(lost step) bool { return lost.Moment != nil && lost.Record != nil && !h.kept(lost) })
+			slices.ContainsFunc(steps[:f.lineage.at[s.event]], func(lost step) bool {
+				return lost.Moment != nil && lost.Record != nil && !h.kept(lost) && (lost.Record.Pos > h.Expired[lost.Replica] || slices.Contains(steps[f.step:], lost))
+			})
 	})
 }
 
@@ -259,7 +261,11 @@ func (h *hearing) mayMatchSooner(p *pair, x, y int) bool {
 	}) {
 		return false
 	}
+	loose := h.newPair(p.sides, h.kept).of[x]
 	return slices.ContainsFunc(p.keys(x), func(key string) bool {
+		if loose != nil && slices.ContainsFunc(loose.cells, func(c *cell) bool { return c.key == key && c.clean() }) {
+			return false // the records that are kept tie them too
+		}
 		var uses [2][]step
 		for side, l := range p.sides {
 			uses[side] = slices.DeleteFunc(slices.Clone(l.steps), func(s step) bool { return s.Moment == nil || s.event == none || s.Record.Change(key) == nil })
@@ -341,7 +347,12 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			others[l.replica] = others[l.replica] || l.hasLike(f)
 		}
 	}
-	return (f.atStart || !h.seesStart() || h.unsourced(f) && f.held.empty()) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+	return (f.atStart || !h.seesStart() || h.unsourced(f) && f.held.empty() && f.shown.Record.Pos == 1 && h.tellsOf(replica, f.keys[0])) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+}
+
+// tellsOf reports whether a replica's log gives a key's value, or a hash of its state.
+func (h *hearing) tellsOf(replica, key string) bool {
+	return slices.ContainsFunc(h.room.Log(replica), func(r history.Record) bool { return r.Kind != history.Event || r.Change(key) != nil })
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.

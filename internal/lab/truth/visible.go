@@ -149,11 +149,7 @@ func (h *hearing) inView(m *sim.Moment) bool {
 	beforeUntil := h.Until.IsZero() || h.Until.Replica == "" && r.Time < h.Until.Time.UnixNano() || h.Until.Replica != "" && h.cutAt(h.Until).has(h.numbers[r.ID])
 	// A bound's own log may apply an event of that cut on the other side of it, after a rollback.
 	own := (h.Since.Replica != m.Replica || r.Pos >= h.Since.Pos) && (h.Until.Replica != m.Replica || r.Pos <= h.Until.Pos)
-	// Any other is read until it first has that cut.
-	again := h.Until.Replica != "" && slices.ContainsFunc(h.room.Moments[m.Replica], func(restore *sim.Moment) bool {
-		return isRestore(restore) && 1 < restore.Record.Pos && restore.Record.Pos < r.Pos && h.cutAt(verdict.Bound{Replica: m.Replica, Pos: restore.Record.Pos - 1}).covers(h.cutAt(h.Until))
-	})
-	return afterSince && beforeUntil && own && !again
+	return afterSince && beforeUntil && own
 }
 
 func (h *hearing) cutAt(b verdict.Bound) *events {
