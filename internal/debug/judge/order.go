@@ -10,6 +10,9 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
+// stepwise is how many events the search goes back one by one. Past that it may leap over swaps whose effects cancel.
+const stepwise = 32
+
 // judgeOrder replays an unequal stretch in both sides' orders. If that gives
 // different values, it turns one order into the other, and bisects for a swap of
 // two neighbours that changes the outcome.
@@ -92,8 +95,10 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		return append(slices.Clone(a[:n]), slices.DeleteFunc(slices.Clone(b), func(e *event) bool { return n > 0 && e.steps[side].N <= a[n-1].steps[side].N })...)
 	}
 	n, stride := last+1-same, 1
-	for n > stride && reaches(front(n-stride)) {
-		n, stride = n-stride, 2*stride
+	for probes := 1; n > stride && reaches(front(n-stride)); probes++ {
+		if n -= stride; probes >= stepwise {
+			stride *= 2
+		}
 	}
 	n -= 1 + sort.Search(stride-1, func(by int) bool { return n-by <= 1 || !reaches(front(n-1-by)) })
 	from := front(n)

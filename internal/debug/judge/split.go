@@ -288,7 +288,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		} else {
 			v.shared = append(v.shared, c.about(e, Content, Neither, apart))
 		}
-	case unequal && !e.steps[0].settled() && c.builds(e):
+	case unequal && c.builds(e):
 		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
 		if split := c.contrast(e, Disputed); split != nil && len(c.apart(e, e.inputs[0])) > 0 && len(c.apart(e, e.inputs[1])) > 0 {
 			v.shared = append(v.shared, split)

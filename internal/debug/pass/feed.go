@@ -169,7 +169,10 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	}
 	skew := e.Extra.State.Lo - l.Sum
 	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Found: l.Found, Unsure: !l.Calibrated}
-	l.Skew, l.Found, l.Finds, l.LastCheck, l.Calibrated = skew, 0, nil, e.Pos, true
+	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
+	if hidden.Change == hidden.Found && hidden.Found != 0 { // they were new
+		l.Finds = slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return f.Check == hidden.Since })
+	}
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
 		return nil
@@ -252,6 +255,7 @@ const mostFinds = 12
 // find is a drift that an event has shown while a check's change was unexplained.
 type find struct {
 	At     history.Place
+	Check  history.Pos // the last before it
 	Change uint64
 	Dated  bool // it has been put down to a check
 }
@@ -262,7 +266,7 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 		return nil
 	}
 	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] })
-	if l.Finds = append(slices.Clip(l.Finds), find{l.At, found - left, dated >= 0}); dated >= 0 {
+	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
 		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
 	}
 	for i, h := range l.Hidden {
@@ -271,15 +275,20 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 			parts, rest = l.Finds, nil
 		} else if parts == nil {
 			continue
-		} else if l.Hidden, l.Found = slices.Delete(l.Hidden, i, i+1), l.Found-h.Change; len(l.Hidden) == 0 { // the rest are new
-			l.Skew, l.Residue = l.Skew+l.Found, l.Residue+l.Found
+		} else {
+			l.Hidden = slices.Delete(l.Hidden, i, i+1)
 		}
 		for _, part := range parts {
+			if part.Check == l.LastCheck {
+				l.Found -= part.Change
+			}
 			if !part.Dated {
 				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At})
 			}
 		}
-		l.Finds = rest
+		if l.Finds = rest; len(l.Hidden) == 0 { // the rest are new
+			l.Skew, l.Residue = l.Skew+l.Found, l.Residue+l.Found
+		}
 		return cmp.Or(err, p.revoke([]judge.Hidden{h}))
 	}
 	return nil

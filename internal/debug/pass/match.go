@@ -48,8 +48,8 @@ type event struct {
 	sound *judge.Step // the first that the reducer is known to give
 
 	// For thinning: the lanes that have lost it, and those that have gone on past it.
-	lost, passed         int32
-	cut, spared, skipped bool
+	lost, passed                   int32
+	cut, spared, skipped, disputed bool
 }
 
 type key struct {

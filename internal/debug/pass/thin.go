@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // A key that takes hundreds of writes a second always has some in flight, so its
@@ -96,6 +97,9 @@ func (p *Pass) thinKey(key string, strands []strand) error {
 	if err := p.verify(unverified); err != nil {
 		return err
 	}
+	if err := p.contrast(strands); err != nil {
+		return err
+	}
 	if faultless := p.spare(strands); p.hidesMatch(strands, faultless && !p.differing[key] && !p.unsettled()) {
 		return nil
 	}
@@ -139,6 +143,27 @@ func (p *Pass) pickCut(strands []strand) bool {
 	})
 }
 
+// contrast notes the events that one lane's build would have applied otherwise than another's did.
+func (p *Pass) contrast(strands []strand) error {
+	firsts := map[*event]*timeline.Entry{}
+	for _, s := range strands {
+		for i, step := range s.steps {
+			if step.Kind != judge.Applied || step.Entry == nil || step.Uses[0].Unlisted || settled(step) {
+				continue
+			}
+			first := cmp.Or(firsts[s.events[i]], step.Entry)
+			if firsts[s.events[i]] = first; first.Build() != step.Entry.Build() {
+				after, err := p.Replayer.Apply(replay.Rekey(first, []string{step.Uses[0].Key}), replay.Before(step.Entry))
+				if err != nil {
+					return err
+				}
+				s.events[i].disputed = s.events[i].disputed || !bytes.Equal(after[0].Seen, step.Entry.Changes[0].After)
+			}
+		}
+	}
+	return nil
+}
+
 // spare marks the events that the judge needs: the first, those that may be at fault, and those that a fault
 // must be held against. It reports whether there is no fault.
 func (p *Pass) spare(strands []strand) (faultless bool) {
@@ -149,7 +174,7 @@ func (p *Pass) spare(strands []strand) (faultless bool) {
 		var previous *event
 		for i, step := range s.steps {
 			e, use := s.events[i], step.Uses[0]
-			odd := e == nil || e.odd || e.lost > 0 || use.Before != left && (step.Thinned == nil || !step.Thinned.Resumes)
+			odd := e == nil || e.odd || e.disputed || e.lost > 0 || use.Before != left && (step.Thinned == nil || !step.Thinned.Resumes)
 			if odd && previous != nil {
 				previous.spared = true
 			}

@@ -62,7 +62,20 @@ func (f *findings) blame() {
 			}
 		}
 	}
-	f.convict(convicted)
+	for _, p := range convicted {
+		p.blamed = p.At[p.side]
+		for j, s := range p.sightings {
+			p.sightings[j].side = slices.Index(s.At[:], p.blamed)
+		}
+	}
+	f.merge(convicted)
+	var unsure []party
+	for _, found := range open[:min(len(open), mostOpen)] {
+		if found.Kind == judge.OwnDrift && found.blamed.Replica == "" {
+			unsure = append(unsure, party{found, 0}, party{found, 1})
+		}
+	}
+	f.merge(unsure)
 }
 
 // overlap reports whether two pairs may have seen one drift. Each shows that of an own hash at records of its own.
@@ -73,15 +86,11 @@ func (f *findings) overlap(p, q party) bool {
 	return p.Kind == q.Kind && (p.At[p.side] == q.At[q.side] || p.Kind == judge.OwnDrift && (within(p, q) || within(q, p)))
 }
 
-// convict blames some parties, and makes one finding of each drift: the first to show it.
-func (f *findings) convict(parties []party) {
+// merge makes one finding of each drift: the first to show it.
+func (f *findings) merge(parties []party) {
 	slices.SortStableFunc(parties, func(p, q party) int { return judge.ComparePlaces(p.At[p.side], q.At[q.side]) })
 	for i, p := range parties {
-		p.blamed = p.At[p.side]
-		for j, s := range p.sightings {
-			p.sightings[j].side = slices.Index(s.At[:], p.blamed)
-		}
-		if j := slices.IndexFunc(parties[:i], func(q party) bool { return len(q.sightings) > 0 && f.overlap(p, q) }); j >= 0 && parties[j].finding != p.finding {
+		if j := slices.IndexFunc(parties[:i], func(q party) bool { return q.finding != p.finding && len(q.sightings) > 0 && f.overlap(p, q) }); j >= 0 {
 			for _, s := range p.sightings {
 				f.bySplit[s.Split] = parties[j].finding
 			}

@@ -143,34 +143,41 @@ func (f *findings) place(found *finding, c *Culprit) {
 			into[at.Replica] = at.Pos
 		}
 	}
+	sightings := []sighting{{Split: found.Split}} // which of two orders' swaps a pair comes upon is chance
 	for _, other := range f.all {
-		for i := 0; i < len(other.sightings) && other.Kind == found.Kind && (other == found || other.ID == found.ID && found.Kind != judge.Order); i++ {
-			s := other.sightings[i]
-			for side := range 2 {
-				if s.Kind != judge.Skip || side != s.Side {
-					note(s.ID, s.At[side])
-					note(s.With, s.WithAt[side])
-				}
+		if other.Kind == found.Kind && other.ID == found.ID && found.Kind != judge.Order {
+			sightings = append(sightings, other.sightings...)
+		}
+	}
+	for _, s := range sightings {
+		for side := range 2 {
+			if s.Kind != judge.Skip || side != s.Side {
+				note(s.ID, s.At[side])
+				note(s.With, s.WithAt[side])
 			}
 		}
 	}
-	if found.Kind != judge.Duplicate {
+	if found.Kind != judge.Duplicate && found.Kind != judge.Order {
 		return
 	}
-	// No split names the others' records of a duplicate's event.
-	var located [sideBySide]history.Place
+	// No split names the others' records of those events.
+	var noting sync.Mutex
 	var searches sync.WaitGroup
-	for i, e := range f.inUse[:min(len(f.inUse), sideBySide)] {
-		searches.Go(func() {
-			if pos, has, err := e.life.Locate(found.ID, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
-				located[i] = e.life.Place(pos)
+	for _, e := range f.inUse[:min(len(f.inUse), sideBySide)] {
+		for _, id := range []history.ID{found.ID, found.With} {
+			if id.Seq == 0 || found.Kind == judge.Order && slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Replica == e.life.Begins.Replica }) {
+				continue
 			}
-		})
+			searches.Go(func() {
+				if pos, has, err := e.life.Locate(id, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
+					noting.Lock()
+					defer noting.Unlock()
+					note(id, e.life.Place(pos))
+				}
+			})
+		}
 	}
 	searches.Wait()
-	for _, at := range located {
-		note(found.ID, at)
-	}
 }
 
 // compareOutcomes groups the replicas that applied a culprit to the same values by what they recorded.
@@ -221,6 +228,11 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 		// One check can show many keys to have changed, each at any time since its last use.
 		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !slices.ContainsFunc(shown, func(o *judge.Split) bool { return o.Keys[0] == s.Keys[0] }) {
 			shown = append(shown, s.Split)
+		}
+	}
+	for _, check := range f.all {
+		if check.Kind == judge.Drift && len(check.Keys) == 0 && check.blamed.Replica == at.Replica && f.mayBePart(found, check) {
+			c.Between[0] = min(c.Between[0], check.Since[check.Side])
 		}
 	}
 	slices.SortFunc(shown, (*judge.Split).Compare)

@@ -21,11 +21,22 @@ func (f *findings) lasts(found *finding) bool {
 		case s.incident.Healed() || s.Aside:
 			return false
 		case s.side == judge.Neither:
-			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1)
+			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
 		}
 		return f.outOfSight(s.incident.Sides[s.side]) || f.owners(s.incident, s.side).inUse && slices.ContainsFunc(f.inUse, func(e *end) bool {
 			return f.holds(e, s.incident, s.side) && !f.mended(e, found, s.Split, 0) && (f.inSight(s.incident, 1-s.side) || !f.alike(e, found))
 		})
+	})
+}
+
+// carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
+func (f *findings) carriedOn(s sighting) bool {
+	holds := func(incident *judge.Incident, side int, at history.Place) bool {
+		return f.owners(incident, side).inUse && f.extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
+	}
+	return (s.Kind == judge.Disputed || s.Kind == judge.Content) && slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
+		return slices.ContainsFunc(s.Keys, func(key string) bool { return slices.Contains(i.Damage, key) }) &&
+			(holds(i, 0, s.At[0]) && holds(i, 1, s.At[1]) || holds(i, 0, s.At[1]) && holds(i, 1, s.At[0]))
 	})
 }
 

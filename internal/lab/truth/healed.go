@@ -28,15 +28,16 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 // unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. Until
 // a hash shows no new drift, those are the records of a lineage in which some other key has drifted for good.
 func (f *fault) unnamed() bool {
-	if f.kind != verdict.Drift || isEvent(f.shown) || f.shown.Record.Extra.Listed {
+	if !f.hashed() {
 		return false
 	}
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
-	again := false // since the last hash, which the key's next value would else explain
+	again := false // since the last hash of that key alone, which its next value would else explain
 	for _, s := range later[:max(use, 0)] {
 		if s.Moment != nil && !isEvent(s.Moment) {
-			again = s.Record == nil && (again || s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
+			mingled := slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == s.Moment && g.hashed() && g.keys[0] != f.keys[0] })
+			again = (s.Record == nil || mingled) && (again || s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
 		}
 	}
 	return again &&

@@ -205,6 +205,16 @@ func lastRecord(m *sim.Moment) *sim.Moment {
 	return m
 }
 
+// hashed reports whether a drift was first shown by a hash alone.
+func (f *fault) hashed() bool {
+	return f.kind == verdict.Drift && !isEvent(f.shown) && !f.shown.Record.Extra.Listed
+}
+
+// mingled reports whether that hash showed another drift too. It then says nothing of either's size.
+func (f *fault) mingled() bool {
+	return f.hashed() && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g != f && g.shown == f.shown && g.keys[0] != f.keys[0] })
+}
+
 // unstated reports whether a lineage of whole records ends in a restore that gives neither its hash nor its source.
 func (l *lineage) unstated() bool {
 	return isHashless(l.tip()) && l.tip().Record.Extra.From.Pos == 0

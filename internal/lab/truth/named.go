@@ -307,7 +307,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		}},
 		{"no split, though drift", func(f *fault) bool {
 			return h.divides(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
-				return slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return m.Replica != c.Replica && h.mayRestart(m) != nil })
+				return g.shown != f.shown && f.hashed() && g.mingled() || slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return m.Replica != c.Replica && h.mayRestart(m) != nil })
 			})
 		}},
 	} {
