@@ -35,6 +35,11 @@ const (
 // Healed reports whether the damage was seen to be gone.
 func (i *Incident) Healed() bool { return len(i.Damage) == 0 }
 
+// faint reports whether it is only a difference with no cause, at what may be no true match.
+func (i *Incident) faint() bool {
+	return !slices.ContainsFunc(i.Splits, func(s *Split) bool { return !s.Shared || s.Kind != Unexplained && s.Kind != Earlier })
+}
+
 // Pair is what two lineages carry from one match to the next. The zero value is ready.
 type Pair struct {
 	Incidents []*Incident      // that haven't healed
@@ -160,7 +165,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	// A difference with no cause went on to this stretch. Its splits now answer for that, or its events out of range may.
 	unmatched := s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events)
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 && (!unmatched || incident.Splits[0].Kind != Unexplained) || slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() }) {
+		if len(v.splits) == 0 && (!unmatched || incident.Splits[0].Kind != Unexplained) || !incident.faint() {
 			return false
 		}
 		if incident.Splits, c.healed, c.unsure = nil, append(c.healed, incident), true; len(v.splits) > 0 {
@@ -185,7 +190,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		v.splits = append(v.splits, resort)
 	}
 	remaining := func(keys []string) []string {
-		keys = slices.DeleteFunc(slices.Concat(keys, spread), func(name string) bool {
+		keys = slices.DeleteFunc(slices.Clone(keys), func(name string) bool {
 			k := c.keys[name]
 			return k != nil && k.stretch == s && c.sight() != Gapped && k.end[0].equals(k.end[1]) && !k.end[0].assumed && !k.end[1].assumed
 		})
@@ -195,7 +200,11 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	for _, incident := range earlier {
 		seen := seenOn(incident.Damage, *incident)
 		incident.Seen, incident.By = seen.Seen, seen.By
-		if c.pair.damage(incident, remaining(incident.Damage)); incident.Healed() {
+		damage := incident.Damage
+		if !incident.faint() || !slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() }) {
+			damage = slices.Concat(damage, spread)
+		}
+		if c.pair.damage(incident, remaining(damage)); incident.Healed() {
 			c.healed = append(c.healed, incident)
 		}
 	}
@@ -205,7 +214,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)
 		}
-		damage := slices.Concat(split.Keys, split.spoils)
+		damage := slices.Concat(split.Keys, split.spoils, spread)
 		if split == resort {
 			damage = slices.Concat(damage, unexplained)
 		}
@@ -339,7 +348,7 @@ func (c *comparison) closed() []*Incident {
 	}
 	// A difference with no cause that goes away is no more than a match that wasn't one.
 	c.healed = slices.DeleteFunc(c.healed, func(incident *Incident) bool {
-		return incident.Healed() && !slices.ContainsFunc(incident.Splits, func(s *Split) bool { return !s.faint() })
+		return incident.Healed() && incident.faint()
 	})
 	for _, incident := range c.healed {
 		incident.Sides = [2]history.Place{c.sides[0].At, c.sides[1].At}

@@ -88,8 +88,6 @@ func (g *Given) Load() replay.Value {
 	return replay.Value{Seen: g.Value}
 }
 
-func (s *Split) faint() bool { return s.Shared && (s.Kind == Unexplained || s.Kind == Earlier) }
-
 // Shown is the record by which a split ranks.
 func (s *Split) Shown() history.Place {
 	if s.Side != Neither {

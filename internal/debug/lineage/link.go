@@ -356,7 +356,7 @@ func (f *Forest) infer(life *Life) error {
 			return err
 		}
 		if _, whole := state.Values[history.WholeKey]; state.Complete && !whole {
-			choices[i].state = state.Sum() == life.restore.Extra.State.Lo || choices[i].state && state.Checked
+			choices[i].state = state.MayHash(life.restore.Extra.State)
 		}
 		if !choices[i].state && len(choices) > 1 {
 			if choices[i].misses, err = life.misses(state); err != nil {

@@ -219,8 +219,10 @@ func (f *Forest) Between(after, through history.Place) iter.Seq2[*timeline.Entry
 type State struct {
 	Values   map[string]uint64
 	Complete bool          // or else a key that Values lacks is unknown, not absent
-	Checked  bool          // the last record gave only a hash, which may cover changes that Values lacks
 	At       history.Place // the last record taken
+
+	sum, hidden uint64 // of Values, and what the last hash that listed no keys stated beyond that
+	found       bool   // an event has shown a drift since, which may be that change
 }
 
 // StateAt reads a lineage from its root through a place.
@@ -249,7 +251,8 @@ func (s *State) Advance(f *Forest, through history.Place) error {
 
 // Take follows one record, and tells drifted of each key that it doesn't find as it was left.
 func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uint64)) {
-	if s.Checked = e.Kind != history.Event && !e.Extra.Listed; e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
+	if e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
+		s.hidden, s.found = e.Extra.State.Lo-s.sum, false
 		return
 	}
 	for _, c := range e.Changes {
@@ -258,10 +261,13 @@ func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uin
 		if e.Kind != history.Event {
 			found = c.After
 		}
-		if drifted != nil && (known || s.Complete && !e.Whole()) && left != Hash(c.Key, found) {
-			drifted(c.Key, left, Hash(c.Key, found))
+		if (known || s.Complete && !e.Whole()) && left != Hash(c.Key, found) {
+			if s.found = true; drifted != nil {
+				drifted(c.Key, left, Hash(c.Key, found))
+			}
 		}
-		s.Values[strings.Clone(c.Key)] = Hash(c.Key, c.After)
+		after := Hash(c.Key, c.After)
+		s.Values[strings.Clone(c.Key)], s.sum = after, s.sum+after-left
 	}
 	if e.Kind == history.Event {
 		return
@@ -277,15 +283,13 @@ func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uin
 		if left := s.Values[key]; left != 0 && drifted != nil {
 			drifted(key, left, 0)
 		}
+		s.sum -= s.Values[key]
 		delete(s.Values, key)
 	}
-	s.Complete = true
+	s.Complete, s.hidden = true, 0
 }
 
-// Sum is the low half of the state hash, if the state is complete.
-func (s *State) Sum() (sum uint64) {
-	for _, value := range s.Values {
-		sum += value
-	}
-	return sum
+// MayHash reports whether a complete state may have a hash.
+func (s *State) MayHash(hash history.StateHash) bool {
+	return hash.Lo == s.sum+s.hidden || s.found && hash.Lo == s.sum
 }

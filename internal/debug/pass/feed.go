@@ -255,6 +255,7 @@ const mostFinds = 12
 // find is a drift that an event has shown while a check's change was unexplained.
 type find struct {
 	At     history.Place
+	N      uint64
 	Check  history.Pos // the last before it
 	Change uint64
 	Dated  bool // it has been put down to a check
@@ -266,7 +267,7 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 		return nil
 	}
 	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] })
-	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
+	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
 		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
 	}
 	for i, h := range l.Hidden {
@@ -282,7 +283,7 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 			if part.Check == l.LastCheck {
 				l.Found -= part.Change
 			}
-			if !part.Dated {
+			if !part.Dated && part.N > h.N {
 				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At})
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -253,6 +254,9 @@ func (p *Pass) commute(strands []strand) ([]replay.Value, error) {
 			return nil, cmp.Or(err, failed)
 		}
 	}
+	if alike, err := p.overtakeAlike(strands, ends[0]); !alike {
+		return nil, err
+	}
 	if !slices.ContainsFunc(ends, func(v replay.Value) bool { return !same(v, ends[0]) }) {
 		return ends, nil
 	}
@@ -260,6 +264,30 @@ func (p *Pass) commute(strands []strand) ([]replay.Value, error) {
 		return nil, err
 	}
 	return ends, nil
+}
+
+// overtakeAlike reports whether the events that overtook some of the cut give one value in every lane's order.
+// If not, the judge's search for the two that matter could come upon one of the cut's.
+func (p *Pass) overtakeAlike(strands []strand, from replay.Value) (bool, error) {
+	overtakers := map[history.Dot]bool{}
+	for _, s := range strands {
+		for _, e := range s.events[:s.last+1] {
+			if e != nil && !e.cut && !e.odd && e.lost == 0 {
+				overtakers[e.dot] = true
+			}
+		}
+	}
+	var first replay.Value
+	for i, l := range p.lanes {
+		end, err := p.run(from, slices.DeleteFunc(slices.Clone(l.Steps), func(step *judge.Step) bool { return step.Kind != judge.Applied || !overtakers[step.Dot] }))
+		if i == 0 {
+			first = end
+		}
+		if err != nil || !same(end, first) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // replayAlike reports whether every lane's order of the cut gives one value, from what any lane began with.

@@ -147,11 +147,14 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 // premature reports whether only the end of a lineage shows a split, and the range goes on past that: its log runs
 // into a gap, or the replica that took over from it applied the event that it seemed to have skipped.
 func (f *findings) premature(split *judge.Split, incident *judge.Incident) (bool, error) {
+	cutShort := func(side int) bool {
+		return f.cutShort(incident.Sides[side]) && !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return f.holds(e, incident, side) && !f.cutShort(e.place()) })
+	}
 	if split.Kind != judge.Skip {
-		return split.Lacking[0] && f.cutShort(incident.Sides[0]) || split.Lacking[1] && f.cutShort(incident.Sides[1]), nil
+		return split.Lacking[0] && cutShort(0) || split.Lacking[1] && cutShort(1), nil
 	}
 	at := incident.Sides[split.Side]
-	if f.cutShort(at) {
+	if cutShort(split.Side) {
 		return true, nil
 	}
 	life, dot := f.extent.At(at), f.origins.Dot(split.ID)

@@ -40,10 +40,8 @@ func (f *fault) unnamed() bool {
 			again = (s.Record == nil || mingled) && (again || s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
 		}
 	}
-	return again &&
-		all(later[use:], func(s step) bool {
-			return s.Moment == nil || s.Record == nil || isEvent(s.Moment) || !s.Record.Extra.Listed && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == s.Moment })
-		})
+	hashes := slices.DeleteFunc(slices.Clone(later[max(use, 0):]), func(s step) bool { return s.Moment == nil || s.Record == nil || isEvent(s.Moment) })
+	return again && (len(hashes) == 0 || slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == hashes[0].Moment && g.hashed() }))
 }
 
 // lostLineage reports whether nothing can say where some snapshot came from.
@@ -95,7 +93,7 @@ func (p *pair) mends(f *fault) bool {
 			continue
 		}
 		for _, c := range s.cells {
-			if open = slices.DeleteFunc(open, func(key string) bool { return key == c.key }); !c.clean() {
+			if open = slices.DeleteFunc(open, func(key string) bool { return key == c.key && c.step[0] >= f.step }); !c.clean() {
 				open = append(open, c.key)
 			}
 		}
