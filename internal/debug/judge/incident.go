@@ -168,10 +168,12 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		if len(v.splits) == 0 && (!unmatched || incident.Splits[0].Kind != Unexplained) || !incident.faint() {
 			return false
 		}
-		if incident.Splits, c.healed, c.unsure = nil, append(c.healed, incident), true; len(v.splits) > 0 {
+		if c.unsure = true; len(v.splits) > 0 {
 			spread = append(spread, incident.Damage...)
+			c.dismiss(incident)
+		} else {
+			c.moot = append(c.moot, incident)
 		}
-		c.pair.damage(incident, nil)
 		return true
 	})
 	var resort *Split
@@ -219,6 +221,13 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			damage = slices.Concat(damage, unexplained)
 		}
 		c.open(split, remaining(damage), seenOn(split.Keys, Incident{}))
+	}
+}
+
+func (c *comparison) dismiss(incident *Incident) {
+	if !incident.Healed() {
+		incident.Splits, c.healed = nil, append(c.healed, incident)
+		c.pair.damage(incident, nil)
 	}
 }
 

@@ -132,7 +132,8 @@ func (c *comparison) judge(s *stretch) {
 		// Where a blind side's first record of a key finds the same, they begin alike, whatever led to that.
 		drifts[side] = slices.DeleteFunc(drifts[side], func(d drift) bool {
 			k, theirs := d.key, d.key.now[1-side]
-			if s.blind || !c.blind() || theirs.Known && !theirs.assumed && theirs.At != c.sides[1-side].Root.At || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash {
+			if s.blind || !c.blind() || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash ||
+				theirs.Known && !theirs.assumed && !c.firstListed(1-side, k.name, theirs.At) {
 				return false
 			}
 			k.start[side] = found(d.step, d.step.Use(k.name))
@@ -193,7 +194,7 @@ func (c *comparison) judge(s *stretch) {
 		for _, d := range asides {
 			// Past the range the pass looks out only for the keys of splits.
 			unlisted := func(split *Split) bool { return slices.Contains(split.Unlisted[side], d.key.name) }
-			if len(c.pair.on(d.key.name)) > 0 || slices.ContainsFunc(v.splits, unlisted) || len(s.events) > 0 && !s.trails(d.step) {
+			if len(c.pair.on(d.key.name)) > 0 || slices.ContainsFunc(v.splits, unlisted) || len(s.events) > 0 && !s.trails(d.step) && !d.key.idle {
 				c.aside(side, d)
 			}
 		}
@@ -219,6 +220,15 @@ func (c *comparison) judge(s *stretch) {
 			}
 		}
 	}
+}
+
+// firstListed reports whether a record is the root of a side, or the check by which it first knows a key.
+func (c *comparison) firstListed(side int, key string, at history.Place) bool {
+	if at == c.sides[side].Root.At || at.Replica == "" || !c.sides[side].blind() {
+		return at == c.sides[side].Root.At
+	}
+	e := c.entry(nil, at)
+	return e != nil && e.Kind != history.Event && !c.recall(key, at).Known
 }
 
 func (c *comparison) sight() Sight { return max(c.sides[0].Root.Sight, c.sides[1].Root.Sight) }
@@ -337,7 +347,8 @@ func (c *comparison) unlisted(split *Split, e *event, inputs int) {
 	}
 }
 
-// setAside notes the drifts that are no splits, since both sides have one, on keys that a split's event left alone.
+// setAside notes the drifts that are no splits, since both sides have one, but may lie behind
+// one: on a key that a split's event left alone, or in the source of the other side's snapshot.
 func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
 	for side := range drifts {
 		for _, d := range drifts[side] {
@@ -345,7 +356,10 @@ func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
 			named := func(split *Split) bool { return split.Kind == Drift && split.At[side] == d.step.At }
 			suspected := slices.ContainsFunc(v.splits, unlisted) ||
 				slices.ContainsFunc(c.pair.on(d.key.name), func(i *Incident) bool { return slices.ContainsFunc(i.Splits, unlisted) })
-			if suspected && !slices.ContainsFunc(v.splits, named) {
+			restored := func(o drift) bool {
+				return o.key == d.key && o.found == d.found && o.step.Kind == Seen && c.restores(o.step.At) && !c.inherits(side, o.step.At)
+			}
+			if (suspected || slices.ContainsFunc(drifts[1-side], restored)) && !slices.ContainsFunc(v.splits, named) {
 				c.aside(side, d)
 			}
 		}
@@ -569,6 +583,11 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 func (c *comparison) inherits(side int, at history.Place) bool {
 	f, now := c.forest(), c.sides[side].At
 	return f != nil && f.At(now).Through(now.Pos, at)
+}
+
+func (c *comparison) restores(at history.Place) bool {
+	f := c.forest()
+	return f != nil && f.At(at) != nil && f.At(at).Begins == at
 }
 
 // startsApart reports whether two drifts are only what logs with no opening restore first found in a key.

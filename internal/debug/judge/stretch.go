@@ -23,7 +23,8 @@ type comparison struct {
 	keys     map[string]*key
 	trailing []*key // with floats that no event follows
 	healed   []*Incident
-	moved    [2]uint64 // what the stretches added to each side's state hash
+	moot     []*Incident // to be dismissed once the other last stretches have seen them
+	moved    [2]uint64   // what the stretches added to each side's state hash
 	// provisional has the faults that a blind side may share. Only the state hashes can tell.
 	provisional map[*Split]bool
 	alleged     uint64    // what those would add to the difference between the hashes
@@ -305,6 +306,11 @@ func (c *comparison) judgeLast(open []*event) {
 		c.findIdle(s)
 		if floats || len(s.events) > 0 && (!c.Hasty || len(c.pair.on(stateKey)) > 0) || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
+		}
+	}
+	for _, incident := range c.moot {
+		if incident.faint() {
+			c.dismiss(incident)
 		}
 	}
 }

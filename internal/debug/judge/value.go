@@ -102,7 +102,12 @@ func (c *comparison) first(s *stretch, side int, k *key) value {
 // before finds a key's value before any of a side's steps.
 func (c *comparison) before(s *stretch, side int, k *key) value {
 	// A later check may list it, if the pass happens to have read that.
-	if steps := s.steps[side]; c.sides[side].blind() && (k.first[side] == nil || !s.has(side, k.first[side])) {
+	if steps := s.steps[side]; c.sides[side].blind() && (k.first[side] == nil || !s.has(side, k.first[side]) || s.outside[k.first[side]]) {
+		if all := c.sides[side].Steps; s.last {
+			if end := slices.IndexFunc(all, func(step *Step) bool { return step.N >= c.ends[side] }); end >= 0 && !c.recall(k.name, all[end].At).Known {
+				return value{}
+			}
+		}
 		for len(steps) > 0 && s.outside[steps[len(steps)-1]] {
 			steps = steps[:len(steps)-1]
 		}

@@ -44,6 +44,10 @@ func (l *lane) decided() bool {
 	return !l.Cut.HasHoles() || !l.Cut.Union(l.skipped).HasHoles()
 }
 
+func (l *lane) undecided(dot history.Dot) bool {
+	return l.Cut.Reaches(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot)
+}
+
 // checkUnrecorded fails if a lane has read an event that no log was thought to hold.
 func (p *Pass) checkUnrecorded() error {
 	if p.Unrecorded == nil {

@@ -57,7 +57,10 @@ func (p *Pass) thin(t *table) error {
 				if all := strands[use.Key]; all == nil || stopped[use.Key] {
 					continue
 				} else if len(step.Uses) > 1 || e != nil && !p.common(e) {
-					stopped[use.Key] = true
+					// If a lane turns out to have skipped the event, the others may match it just past here.
+					if stopped[use.Key] = true; e != nil && slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.undecided(e.dot) }) {
+						delete(strands, use.Key)
+					}
 				} else {
 					if step.Kind == judge.Skipped {
 						e.skipped = true

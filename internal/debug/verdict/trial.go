@@ -49,7 +49,7 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool)
 	for _, e := range near[1] {
 		mate := mates[e.Dot]
 		delete(mates, e.Dot) // so that a repeat, which may rightly do nothing, finds none
-		if e.Kind == history.Event && mate != nil && e.ID != claim.ID && e.Changed() && bytes.Equal(e.Payload, mate.Payload) &&
+		if e.Kind == history.Event && mate != nil && (mate.Log != e.Log || mate.Pos != e.Pos) && e.ID != claim.ID && e.Changed() && bytes.Equal(e.Payload, mate.Payload) &&
 			slices.EqualFunc(e.Changes, mate.Changes, func(x, y history.Change) bool {
 				return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
 			}) {

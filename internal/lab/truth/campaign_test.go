@@ -322,7 +322,8 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	spread.room = sim.Enact(t.story, style)
 	spread.judge = truth.NewJudge(spread.room)
 	got, failed := spread.ask(ctx, t.whole, pick(t.plan, unswept, following))
-	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" {
+	// A replica gets the padding of an event that it skipped, and so shares that with another. The judge has ruled on both rooms.
+	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == verdict.Agree {
 		return failed
 	}
 	if got.Outcome != want.Outcome || naming(got.Culprit) != naming(want.Culprit) || naming(got.Lasting) != naming(want.Lasting) {
