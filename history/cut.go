@@ -316,9 +316,15 @@ func ReadCut(origins *Origins, encoded []byte) (*Cut, error) {
 			return nil, ErrMalformed
 		}
 	}
+	numbers := make([]uint32, len(names))
+	origins.Many(func(dot func(ID) Dot) {
+		for i, name := range names {
+			numbers[i] = dot(ID{Origin: name}).Origin
+		}
+	})
 	c.top = make([]uint64, 0, len(names))
-	for _, name := range names {
-		top := origins.Dot(ID{Origin: name, Seq: in.Uint()})
+	for _, origin := range numbers {
+		top := Dot{Origin: origin, Seq: in.Uint()}
 		if top.Seq > MaxPos {
 			return nil, ErrMalformed
 		}

@@ -34,9 +34,31 @@ func (o *Origins) Dot(id ID) Dot {
 	}
 	o.mu.RUnlock()
 	if next == 0 {
+		o.mu.Lock()
+		defer o.mu.Unlock()
 		next = o.add(id.Origin)
 	}
 	return Dot{Origin: next - 1, Seq: id.Seq}
+}
+
+// Many lends use a Dot that takes the lock once for all its ids. Use must call no other method of the table.
+func (o *Origins) Many(use func(dot func(ID) Dot)) {
+	o.mu.RLock()
+	unlock, adding := o.mu.RUnlock, false
+	defer func() { unlock() }()
+	use(func(id ID) Dot {
+		if len(o.slots) > 0 {
+			if next := *o.slot(id.Origin); next != 0 {
+				return Dot{Origin: next - 1, Seq: id.Seq}
+			}
+		}
+		if !adding {
+			o.mu.RUnlock()
+			o.mu.Lock()
+			unlock, adding = o.mu.Unlock, true
+		}
+		return Dot{Origin: o.add(id.Origin) - 1, Seq: id.Seq}
+	})
 }
 
 // ID is the inverse of Dot.
@@ -73,8 +95,6 @@ func (o *Origins) slot(name string) *uint32 {
 }
 
 func (o *Origins) add(name string) uint32 {
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	if 2*len(o.ends) >= len(o.slots) {
 		o.slots = make([]uint32, max(16, 2*len(o.slots)))
 		for number := range uint32(len(o.ends)) {

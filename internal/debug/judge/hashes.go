@@ -63,6 +63,19 @@ func (c *comparison) compareHidden() {
 		return
 	}
 	c.hidden = totals
+	for side := range hidden {
+		hidden[side] = slices.DeleteFunc(hidden[side], func(h Hidden) bool {
+			// The other side's records put a key to the very same change.
+			twin := slices.IndexFunc(c.pair.Incidents, func(i *Incident) bool {
+				return !i.Healed() && len(i.Splits) == 1 && i.Splits[0].Kind == Drift && i.Splits[0].Side == 1-side && i.Splits[0].Change == h.Change
+			})
+			if twin >= 0 {
+				c.dismiss(c.pair.Incidents[twin])
+				totals[side] -= h.Change
+			}
+			return twin >= 0
+		})
+	}
 	for side, own := range hidden {
 		for _, h := range own {
 			if c.inherits(1-side, h.At) || slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {

@@ -35,7 +35,7 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 		return p.repeat(l, e)
 	}
 	if l.skipped.Has(e.Dot) || p.retired.Has(e.Dot) {
-		return hint(&p.Hints.Late, e.Dot)
+		return hint(&p.Hints.Late, e.Dot, true)
 	}
 	if err := p.mention(l, history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}, l.N, l.At); err != nil {
 		return err
@@ -99,7 +99,7 @@ func (p *Pass) mention(l *lane, dot history.Dot, n uint64, at history.Place) err
 	}
 	first := history.Dot{Origin: dot.Origin, Seq: l.Cut.Top(dot.Origin) + 1}
 	if p.retired.Has(first) {
-		return hint(&p.Hints.Late, first)
+		return hint(&p.Hints.Late, first, true)
 	}
 	l.Cut.Mention(dot)
 	l.heard[dot.Origin] = append(l.heard[dot.Origin], mention{first.Seq, dot.Seq, n, at})
@@ -266,9 +266,10 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 	if l.Found += found - left; len(l.Hidden) == 0 || len(l.Finds) == mostFinds {
 		return nil
 	}
-	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}] })
+	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}].Replica != "" })
 	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
 		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
+		p.Loans = append(slices.Clip(p.Loans), []history.Place{l.At, p.Hints.Telling[[2]history.Place{l.Hidden[dated].At, l.At}]})
 	}
 	for i, h := range l.Hidden {
 		parts, rest := addUp(l.Finds, h.Change)
@@ -284,7 +285,7 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 				l.Found -= part.Change
 			}
 			if !part.Dated && part.N > h.N {
-				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At})
+				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At}, l.At)
 			}
 		}
 		if l.Finds = rest; len(l.Hidden) == 0 { // the rest are new
@@ -332,7 +333,7 @@ func (p *Pass) forgetHidden(l *lane) error {
 func (p *Pass) revoke(explained []judge.Hidden) (err error) {
 	for _, h := range explained {
 		if h.Judged {
-			err = hint(&p.Hints.Explained, h.At)
+			err = hint(&p.Hints.Explained, h.At, true)
 		}
 	}
 	return err

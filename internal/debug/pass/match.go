@@ -225,7 +225,7 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 		}
 		repeat := e.Kind != history.Event || !e.Changed() && e.Dot == step.Dot
 		if !repeat && e.Change(key) != nil && !p.foreknown[step.Dot] {
-			return hint(&p.Hints.Tying, step.Dot)
+			return hint(&p.Hints.Tying, step.Dot, true)
 		}
 	}
 	return nil

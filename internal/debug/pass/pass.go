@@ -80,7 +80,8 @@ type Hints struct {
 	// Explained has the checks whose hidden change a later event puts a key to.
 	Explained map[history.Place]bool
 	// Telling pairs a check, or the end of a lane, with a later record whose drift bears on what was made of it.
-	Telling map[[2]history.Place]bool
+	// Its value is the record that showed that.
+	Telling map[[2]history.Place]history.Place
 }
 
 // Len counts the hints.
@@ -88,11 +89,11 @@ func (h *Hints) Len() int {
 	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling)
 }
 
-func hint[K comparable](set *map[K]bool, key K) error {
+func hint[K comparable, V any](set *map[K]V, key K, value V) error {
 	if *set == nil {
-		*set = map[K]bool{}
+		*set = map[K]V{}
 	}
-	(*set)[key] = true
+	(*set)[key] = value
 	return ErrWrongGuess
 }
 

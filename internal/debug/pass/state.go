@@ -35,7 +35,7 @@ type Tally struct {
 	Holed  []HoledCut      // of the ended lanes that had skipped events
 	// Unrecorded is the encoded cut of the events that skips were placed without, as no log held them.
 	Unrecorded []byte
-	// Each of Loans is a lane, and those that told it what it has skipped. A query without all of those mustn't know that.
+	// Each of Loans is a lane, and the records that told it what it has skipped or when it drifted. A query without all of those mustn't know that.
 	Loans [][]history.Place
 
 	Records       int64

@@ -195,35 +195,15 @@ func (c *chunk) numberEntries() {
 	if c.err != nil {
 		return
 	}
-	// A memo of its own keeps each parallel load off the shared table's lock.
-	origins := c.log.Room.Origins
-	memo := originMemos.Get().(*originMemo)
-	defer originMemos.Put(memo)
-	if memo.origins != origins {
-		*memo = originMemo{origins, map[string]uint32{}}
-	}
-	dot := func(id history.ID) history.Dot {
-		number, known := memo.numbers[id.Origin]
-		if !known {
-			dot := origins.Dot(id)
-			number, memo.numbers[origins.ID(dot).Origin] = dot.Origin, dot.Origin // the table's copy of the name pins no block
-		}
-		return history.Dot{Origin: number, Seq: id.Seq}
-	}
 	c.entries = make([]Entry, c.len())
 	parents, next := make([]history.Dot, 0, 2*len(c.entries)), c.from
-	for _, span := range c.spans {
-		for ; next <= min(span.Last(), c.to); next++ {
-			e := &c.entries[next-c.from]
-			e.Rounded = history.RoundedIn(span.Epoch)
-			e.Log, parents = c.log, e.number(&span.Records[next-span.First()], parents, dot)
+	c.log.Room.Origins.Many(func(dot func(history.ID) history.Dot) {
+		for _, span := range c.spans {
+			for ; next <= min(span.Last(), c.to); next++ {
+				e := &c.entries[next-c.from]
+				e.Rounded = history.RoundedIn(span.Epoch)
+				e.Log, parents = c.log, e.number(&span.Records[next-span.First()], parents, dot)
+			}
 		}
-	}
+	})
 }
-
-type originMemo struct {
-	origins *history.Origins
-	numbers map[string]uint32
-}
-
-var originMemos = sync.Pool{New: func() any { return new(originMemo) }}

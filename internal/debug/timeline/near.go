@@ -49,10 +49,12 @@ func (r *Room) Approach(pos history.Pos) {
 	}
 }
 
-// Approach starts to fetch this log's cut at a position, and the records near it.
+// Approach starts to work out this log's cut at a position and just before it, and to fetch the records near it.
 func (l *Log) Approach(pos history.Pos) {
 	l.approach(pos-min(pos, 1), pos)
-	l.ReadAround(pos, pos)
+	if l.ReadAround(pos, pos); l.Expired < pos-min(pos, 1) && pos <= l.End {
+		go l.approached.Get(pos-1, func() (*history.Progress, error) { return l.workOut(pos - 1) }) //nolint:errcheck // whoever needs it is told
+	}
 }
 
 // ReadAround starts to read a short range, and as much on either side as the other logs may be off by.

@@ -9,6 +9,17 @@ import (
 // ProgressAt returns the log's cut and state hash after pos. Missing ranges
 // are stepped over, and leave it Blind.
 func (l *Log) ProgressAt(pos history.Pos) (*history.Progress, error) {
+	for _, near := range []history.Pos{pos, pos - 1} {
+		if l.approached.Has(near) && len(l.Lacks(near, pos)) == 0 {
+			if progress, err := l.approached.Get(near, nil); err == nil {
+				return l.Advance(progress, pos)
+			}
+		}
+	}
+	return l.workOut(pos)
+}
+
+func (l *Log) workOut(pos history.Pos) (*history.Progress, error) {
 	if first, _ := l.Room.between(pos); first < pos && l.Expired < pos {
 		l.approach(pos, pos)
 	}

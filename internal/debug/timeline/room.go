@@ -50,6 +50,7 @@ type Log struct {
 
 	chunks      []*chunk           // by position, under Room.mu
 	checkpoints []*askedCheckpoint // the latest few, under Room.mu
+	approached  wait.Memo[history.Pos, *history.Progress]
 	seeks       wait.Memo[time.Time, history.Pos]
 }
 

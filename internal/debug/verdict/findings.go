@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // findings is what the pass found between the compared lineages.
@@ -78,7 +79,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)
 		}
-		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) {
+		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) || root.Start == timeline.AfterExpiry && slices.ContainsFunc(tally.Blind, in.extent.expired) {
 			first, err := root.First()
 			if err != nil {
 				return nil, err

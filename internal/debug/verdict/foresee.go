@@ -21,7 +21,7 @@ const (
 
 // foresee starts the reads at the range's ends, and at the splits that are likely to be named.
 func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
-	if in.lasting = 0; in.sweeps || len(logs) == 0 {
+	if in.lasting, in.foreseen = 0, nil; in.sweeps || len(logs) == 0 {
 		return
 	}
 	head := in.book.Head
@@ -68,7 +68,7 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 		room.Approach(until)
 		in.foreseeTail(room, logs[0].Replica, until)
 	}
-	in.lasting = foreseeSplits(logs, head.State.Incidents(), since, until)
+	in.lasting, in.foreseen = foreseeSplits(logs, head.State.Incidents(), since, until)
 }
 
 // foreseeTail fetches the last snapshot before a position, and the records from there on.
@@ -89,30 +89,30 @@ func (in *inquiry) foreseeTail(room *timeline.Room, replica string, pos history.
 }
 
 // foreseeSplits approaches the splits from which earliest would start: each log's first in a
-// range, and unless the very first of those lasts, each log's first that does. It returns the first of those, or zero.
-func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) history.Pos {
+// range, and unless the very first of those lasts, each log's first that does. It returns where the first of those is, or zero, and all of them.
+func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, until history.Pos) (_ history.Pos, foreseen []*judge.Split) {
 	absent := func(at history.Place) bool {
 		return at.Replica != "" && !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Replica == at.Replica })
 	}
-	firsts, lasting := map[string]history.Pos{}, map[string]history.Pos{}
-	note := func(into map[string]history.Pos, at history.Place) {
-		if known, ok := into[at.Replica]; !ok || at.Pos < known {
-			into[at.Replica] = at.Pos
+	firsts, lasting := map[string]*judge.Split{}, map[string]*judge.Split{}
+	note := func(into map[string]*judge.Split, split *judge.Split) {
+		if at := split.Shown(); into[at.Replica] == nil || at.Pos < into[at.Replica].Shown().Pos {
+			into[at.Replica] = split
 		}
 	}
 	earliest, earliestLasting, seen := history.Pos(history.MaxPos), history.Pos(history.MaxPos), 0
 	for _, incident := range incidents {
 		if seen += len(incident.Splits); seen > foreseenSplits {
-			return 0
+			return 0, nil
 		}
 		for _, split := range incident.Splits {
 			at := split.Shown()
 			if at.Pos < since || at.Pos > until || slices.ContainsFunc(split.At[:], absent) || slices.ContainsFunc(incident.Sides[:], absent) {
 				continue
 			}
-			note(firsts, at)
+			note(firsts, split)
 			if earliest = min(earliest, at.Pos); !incident.Healed() || incident.By[0].Pos > until {
-				note(lasting, at)
+				note(lasting, split)
 				earliestLasting = min(earliestLasting, at.Pos)
 			}
 		}
@@ -120,15 +120,27 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	if earliestLasting == earliest {
 		clear(lasting)
 	}
-	for _, places := range []map[string]history.Pos{firsts, lasting} {
+	for _, places := range []map[string]*judge.Split{firsts, lasting} {
 		// The search moves only to earlier splits, and starts from the first log by name.
 		bound := history.Pos(history.MaxPos)
 		for _, l := range logs {
-			if pos, ok := places[l.Replica]; ok && pos < bound {
-				bound = pos
-				l.Approach(pos)
+			if split := places[l.Replica]; split != nil && split.Shown().Pos < bound {
+				bound, foreseen = split.Shown().Pos, append(foreseen, split)
+				l.Approach(bound)
 			}
 		}
 	}
-	return earliestLasting % history.MaxPos
+	return earliestLasting % history.MaxPos, foreseen
+}
+
+// foreseePlaces starts the searches that it would take to write up the foreseen splits, so that they run beside the pass.
+func (in *inquiry) foreseePlaces() {
+	x := in.extent
+	for _, split := range in.foreseen {
+		for i := 0; i < len(x.logs) && (split.Kind == judge.Duplicate || split.Kind == judge.Order); i++ {
+			if life := x.At(history.Place{Replica: x.logs[i].Replica, Pos: split.Shown().Pos}); life != nil {
+				go life.Locate(split.ID, split.Shown().Pos, false) //nolint:errcheck // the query asks again
+			}
+		}
+	}
 }

@@ -27,6 +27,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -66,12 +67,13 @@ type inquiry struct {
 	cacheBytes int  // for records
 	sweeps     bool // it goes on past what is missing
 
-	book    *marks.Book
-	trust   uint64      // the book's states hold under this reducer up to this many events
-	lasting history.Pos // about where the book has a split in range that lasts, or zero
-	sat     int64       // calls of the reducer that it took to tell
-	extent  *extent
-	report  *Report
+	book     *marks.Book
+	trust    uint64         // the book's states hold under this reducer up to this many events
+	lasting  history.Pos    // about where the book has a split in range that lasts, or zero
+	foreseen []*judge.Split // the book's that are likely to be named
+	sat      int64          // calls of the reducer that it took to tell
+	extent   *extent
+	report   *Report
 }
 
 // refusal is an error that ends in a report.
@@ -284,6 +286,7 @@ func (in *inquiry) judge() error {
 }
 
 func (in *inquiry) judgeFully() error {
+	in.foreseePlaces()
 	stopScout := in.scout()
 	found, err := in.examine()
 	for again := true; again && err == nil; {
