@@ -119,6 +119,9 @@ func (p *Pair) damage(incident *Incident, keys []string) {
 
 // follow turns a stretch's splits into incidents, and follows the damage of those before it.
 func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
+	for _, k := range s.keys {
+		k.counted = [2]*Step{}
+	}
 	for side, steps := range s.steps {
 		for _, step := range steps {
 			if c.counts(s, step) {
@@ -132,7 +135,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	}
 	seenOn := func(keys []string, seen Incident) Incident {
 		for _, name := range keys {
-			for side := 0; side < 2 && c.keys[name] != nil; side++ {
+			for side := 0; side < 2 && c.keys[name] != nil && c.keys[name].stretch == s; side++ {
 				if step := c.keys[name].counted[side]; step != nil && step.N >= seen.Seen[side] {
 					seen.Seen[side], seen.By[side] = step.N, step.At
 				}

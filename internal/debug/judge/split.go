@@ -132,7 +132,7 @@ func (c *comparison) judge(s *stretch) {
 		// Where a blind side's first record of a key finds the same, they begin alike, whatever led to that.
 		drifts[side] = slices.DeleteFunc(drifts[side], func(d drift) bool {
 			k, theirs := d.key, d.key.now[1-side]
-			if s.blind || !c.blind() || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash ||
+			if c.unmatched || !c.blind() || s.loses(k) || k.start[1-side].assumed || !k.start[1-side].Known || k.start[1-side].Hash != d.found || d.left != k.start[side].Hash ||
 				theirs.Known && !theirs.assumed && !c.firstListed(1-side, k.name, theirs.At) {
 				return false
 			}

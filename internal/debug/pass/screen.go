@@ -189,6 +189,9 @@ func (p *Pass) judgePairs(sides []judge.Side) error {
 		busy = busy || passed+len(sides[i].Steps) > 0
 		for _, step := range sides[i].Steps {
 			signatures[i] = mix(mix(mix(mix(signatures[i], uint64(step.Kind)), uint64(step.Dot.Origin)), step.Dot.Seq), step.Payload)
+			if step.Kind == judge.Seen { // one may be the source of the other
+				signatures[i] = mix(mix(signatures[i], nameOf(step.At.Replica)[0]), uint64(step.At.Pos))
+			}
 			for _, use := range step.Uses {
 				signatures[i] = mix(mix(mix(signatures[i], use.Before), use.After), l.Held[use.Key].Hash)
 			}

@@ -18,13 +18,14 @@ const (
 	nearby = 512
 	// blockRead is the length of a busy room's blocks. Reads that end where they do decode none twice.
 	blockRead       = 2048
-	keptCheckpoints = 64
+	keptCheckpoints = 32
 )
 
 // askedCheckpoint is the answer for every position in a range.
 type askedCheckpoint struct {
 	from, to history.Pos
 	get      func() (history.Checkpoint, error)
+	resume   func() (*history.Progress, error) // its caller must not change it
 }
 
 // NoteSpacing has the room expect checkpoints as far apart as they are at some progress.
@@ -67,41 +68,42 @@ func (l *Log) approach(from, to history.Pos) {
 	if from, to = max(from, l.Expired), min(to, l.End); from > to {
 		return
 	}
-	go l.checkpointThrough(from) //nolint:errcheck // whoever needs it is told
+	go l.checkpointed(from) //nolint:errcheck // whoever needs it is told
 	first, last := l.Room.between(from)
 	if to > last {
-		go l.checkpointThrough(to) //nolint:errcheck // the same
+		go l.checkpointed(to) //nolint:errcheck // the same
 	}
 	l.readAhead(first+1, (to+blockRead-1)/blockRead*blockRead, blockRead)
 }
 
 // Checkpoint returns the log's last checkpoint at or before pos.
 func (l *Log) Checkpoint(pos history.Pos) (history.Checkpoint, error) {
-	checkpoint, _, err := l.checkpointThrough(pos)
-	return checkpoint, err
+	asked, _ := l.checkpointThrough(pos)
+	return asked.get()
 }
 
-// checkpointThrough is Checkpoint, with a position through which there is no later one.
-func (l *Log) checkpointThrough(pos history.Pos) (_ history.Checkpoint, through history.Pos, _ error) {
+// checkpointThrough asks for Checkpoint, and returns that with a position through which there is no later one.
+func (l *Log) checkpointThrough(pos history.Pos) (_ *askedCheckpoint, through history.Pos) {
 	// All who want this checkpoint ask the same question, and so share one call.
 	if _, last := l.Room.between(pos); pos < min(last, l.End) && len(l.Lacks(pos, last)) == 0 && pos > 0 {
-		if checkpoint, err := l.askCheckpoint(min(last, l.End)); err == nil && checkpoint.Pos <= pos {
-			return checkpoint, min(last, l.End), nil
+		asked := l.askCheckpoint(min(last, l.End))
+		if checkpoint, err := asked.get(); err == nil && checkpoint.Pos <= pos {
+			return asked, min(last, l.End)
 		}
 	}
-	checkpoint, err := l.askCheckpoint(pos)
-	return checkpoint, pos, err
+	return l.askCheckpoint(pos), pos
 }
 
-func (l *Log) askCheckpoint(pos history.Pos) (history.Checkpoint, error) {
-	if pos == 0 {
-		return history.Checkpoint{}, nil
-	}
+func (l *Log) askCheckpoint(pos history.Pos) *askedCheckpoint {
 	l.Room.mu.Lock()
+	defer l.Room.mu.Unlock()
 	i := slices.IndexFunc(l.checkpoints, func(c *askedCheckpoint) bool { return c.from <= pos && pos <= c.to })
 	if i < 0 {
 		asked := &askedCheckpoint{from: pos, to: pos}
 		asked.get = wait.Once(func() (history.Checkpoint, error) {
+			if pos == 0 {
+				return history.Checkpoint{}, nil
+			}
 			checkpoint, err := l.Room.src.Checkpoint(l.Room.ctx, l.Room.Name, l.Replica, pos)
 			if err == nil && pos >= l.Expired && checkpoint.Pos < l.Expired { // retention has moved on since the head
 				expired := source.Range{Replica: l.Replica, From: 1, To: pos}
@@ -114,12 +116,17 @@ func (l *Log) askCheckpoint(pos history.Pos) (history.Checkpoint, error) {
 			}
 			return checkpoint, err
 		})
+		asked.resume = wait.Once(func() (*history.Progress, error) {
+			checkpoint, err := asked.get()
+			if err != nil {
+				return nil, err
+			}
+			return history.Resume(l.Room.Origins, checkpoint)
+		})
 		l.checkpoints = append(l.checkpoints[max(len(l.checkpoints)-keptCheckpoints, 0):], asked)
 		i = len(l.checkpoints) - 1
 	}
-	get := l.checkpoints[i].get
-	l.Room.mu.Unlock()
-	return get()
+	return l.checkpoints[i]
 }
 
 // SeekTime returns the position of the first retained record at or after t, or one past the end.

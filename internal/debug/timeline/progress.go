@@ -32,15 +32,15 @@ func (l *Log) workOut(pos history.Pos) (*history.Progress, error) {
 
 // checkpointed returns the progress at what checkpointThrough does.
 func (l *Log) checkpointed(pos history.Pos) (_ *history.Progress, through history.Pos, _ error) {
-	checkpoint, through, err := l.checkpointThrough(pos)
+	asked, through := l.checkpointThrough(pos)
+	progress, err := asked.resume()
 	if err != nil {
 		return nil, 0, err
 	}
-	progress, err := history.Resume(l.Room.Origins, checkpoint)
-	if err == nil && l.Room.spacing.Load() == 0 && progress.Pos > 0 {
+	if l.Room.spacing.Load() == 0 && progress.Pos > 0 {
 		l.Room.NoteSpacing(progress)
 	}
-	return progress, through, err
+	return clone(progress), through, nil
 }
 
 // Advance returns the progress at pos, from an earlier one if that is near.
@@ -48,9 +48,14 @@ func (l *Log) Advance(from *history.Progress, pos history.Pos) (*history.Progres
 	if pos < from.Pos || pos-from.Pos > longRead {
 		return l.ProgressAt(pos)
 	}
+	progress := clone(from)
+	return progress, l.follow(progress, pos)
+}
+
+func clone(from *history.Progress) *history.Progress {
 	progress := *from
 	progress.Cut = from.Cut.Clone()
-	return &progress, l.follow(&progress, pos)
+	return &progress
 }
 
 func (l *Log) follow(progress *history.Progress, pos history.Pos) error {

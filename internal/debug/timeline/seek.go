@@ -76,7 +76,7 @@ func (l *Log) lookAhead(s search) {
 	if spacing := last + 1 - first; first >= s.low {
 		for _, next := range []search{s.before(first, spacing), s.after(spacing)} {
 			if next.low <= next.high {
-				go l.checkpointThrough(next.pos) //nolint:errcheck // whoever needs it is told
+				go l.Checkpoint(next.pos) //nolint:errcheck // whoever needs it is told
 			}
 		}
 	}

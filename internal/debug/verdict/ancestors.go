@@ -139,6 +139,10 @@ func (g *genealogy) fill(cut *history.Cut, bulk bool) (*history.Cut, error) {
 // Its ancestors are then that one's events or holes, so it fills old holes at once. To locate one from days ago takes long.
 func (e *end) within(cut *history.Cut, dot history.Dot) *history.Cut {
 	for back := uint64(history.DefaultInterval); back < cut.Size(); back *= 16 {
+		if 16*back < cut.Size() {
+			further, pos := e.near(cut.Size() - 16*back)
+			go further.Log.Checkpoint(pos) //nolint:errcheck // the next try asks again
+		}
 		life, pos := e.near(cut.Size() - back)
 		checkpoint, err := life.Log.Checkpoint(pos)
 		if err != nil || checkpoint.Pos <= life.Base {

@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -133,14 +134,30 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	return earliestLasting % history.MaxPos, foreseen
 }
 
-// foreseePlaces starts the searches that it would take to write up the foreseen splits, so that they run beside the pass.
+// foreseePlaces starts the searches that it would take to rank and write up the foreseen splits, so that they run beside the pass.
 func (in *inquiry) foreseePlaces() {
 	x := in.extent
 	for _, split := range in.foreseen {
-		for i := 0; i < len(x.logs) && (split.Kind == judge.Duplicate || split.Kind == judge.Order); i++ {
-			if life := x.At(history.Place{Replica: x.logs[i].Replica, Pos: split.Shown().Pos}); life != nil {
-				go life.Locate(split.ID, split.Shown().Pos, false) //nolint:errcheck // the query asks again
+		at := split.Shown()
+		for _, l := range x.logs {
+			if life := x.At(history.Place{Replica: l.Replica, Pos: at.Pos}); life != nil && (split.Kind == judge.Duplicate || split.Kind == judge.Order) {
+				go life.Locate(split.ID, at.Pos, false) //nolint:errcheck // the query asks again
 			}
+		}
+		if e := slices.IndexFunc(x.ends, func(e *end) bool { return e.inUse && e.life.Begins.Replica != at.Replica }); e >= 0 {
+			go foreseeAncestors(x.At(at), at, x.ends[e].life.Log)
+		}
+	}
+}
+
+// foreseeAncestors fetches the checkpoints of a donor that fill the holes in the cut at a place, if it has any.
+func foreseeAncestors(life *lineage.Life, at history.Place, donor *timeline.Log) {
+	if life == nil || at.Pos == 0 {
+		return
+	}
+	if progress, err := life.Log.ProgressAt(at.Pos - 1); err == nil && progress.Cut.HasHoles() {
+		for _, back := range []history.Pos{history.DefaultInterval, 16 * history.DefaultInterval} {
+			go donor.Checkpoint(min(at.Pos-min(at.Pos, back), donor.End)) //nolint:errcheck // the query asks again
 		}
 	}
 }
