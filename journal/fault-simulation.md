@@ -166,6 +166,8 @@ The fixes were written by other models, and fresh schedules ran as each landed. 
 | 1,000 aimed (`-first 30001`) | 0 | "verdict: sweep a room afresh when its book is discarded in mid-visit" |
 | 10,000 aimed (`-first 40001`), and part of 5,000 plain | 53, 2 | 51 hung on a mutex in a prefetch, which stops the simulated clock. Three were `disjoint`: two true, which the checker didn't know of, and one that should have been `expired`. In 8003864 `admin add` waited for a majority of the new map before it wrote the new node's folder, so with one node down the new one could not be started, and its rooms refused. |
 | 10,000 aimed (`-first 60001`), 5,000 plain (`-first 8100001`) | 0, 1 | "membership: hand out a new node's folder once it is in the map". The one was a true `disjoint`, which the checker of liveness now allows. |
+| 10,032 aimed, 5,040 plain | 1, 1 | Both were [the checkers' mistakes](#two-true-answers-that-the-checkers-rejected). |
+| 2,000 plain with a second writer (`-first 8300001`, `8310001`), 200 aimed with clean moves (`-first 90001`) | 0, 0 | "faultsim: judge a read by its start, and know a true disjoint in a live room" |
 
 The new checkers were wrong four times, and were corrected by their author:
 
@@ -173,6 +175,23 @@ The new checkers were wrong four times, and were corrected by their author:
 - They took one restore for an earlier, lost one of the same state (100010982, 100012611). Restores now carry their own times.
 - They counted a lost tail's records after its gap of one position had expired (100010047).
 - They demanded a refusal after a power cut that followed a stop, though the spool then knows its end (100001508). A power cut now comes without that stop in half the cases, and the demand holds for those.
+
+### Two true answers that the checkers rejected
+
+**A read that overlapped an acknowledgement** (8203035, in 11 runs of 96). Two writers by number had forked a log at 4. A reader got the second's record at 32, and the checker found that the first's had been acknowledged there.
+The first suspect was the new rule for two live writers, but that is only for automatic positions. Printing the times settled it: in all 11 the read began at 8.931 s, and the acknowledgement came 2 to 6 ms later.
+The checker had judged by what was acknowledged when the read ended.
+
+| Option | Trouble |
+| --- | --- |
+| Call all that follows a fork `chain` | It hides this seed, but the same race is there at the fork's first position, where the nodes hold one record and no sign of another. And a lost tail of two records that is sent again with other content would spoil the log for good. |
+| Acknowledge only one writer | That is a fence, which [lost records](runs-without-fences.md). |
+| **Judge by what was acknowledged when the read began**, as the checker of missing records does | None found. The range from the fork was `chain` in that very read, and 32 joins it once the nodes hold both. |
+
+The excuse for a position at which both writers were acknowledged now goes by the same moment, which is stricter than it was.
+
+**An empty log that had closed** (100075420). A replica closed its log before its first event, and went on at a server that was cut off. The other had nine events and shared none, which is the contract's `disjoint`.
+The checker of live rooms had no case for that reason. It now allows it where just one replica has no record in the range, and the cluster had acknowledged nothing of that one. `agree` would have been the wrong answer: the unheard run had misapplied its first event.
 
 ### Wrong guesses
 

@@ -238,15 +238,26 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 		}
 	case source.Unavailable, source.Expired:
 	default:
-		if unheardOf {
+		switch {
+		case report.Reason == source.Disjoint && room.onlyOneHasBegun(report, asked):
+		case unheardOf:
 			room.tally.UnheardOf++
-		} else if !room.tooOld(room.began, time.Now()) {
+		case !room.tooOld(room.began, time.Now()):
 			room.violate(promise4, "a refusal for a false reason: %s", answer)
 		}
 	}
 	room.tally.Answers[string(report.Reason)]++
 	room.checkReason(report.Reason, answer)
 	return report
+}
+
+// onlyOneHasBegun reports whether the range holds records of one replica, and rightly none of the other.
+// Nothing else makes them disjoint, since both apply the same events from the first.
+func (room *liveRoom) onlyOneHasBegun(report *verdict.Report, asked time.Time) bool {
+	empty := slices.DeleteFunc(slices.Clone(room.replicas), func(r *replica) bool {
+		return slices.ContainsFunc(report.Logs, func(log verdict.Log) bool { return log.Replica == r.name && log.To > 0 })
+	})
+	return len(empty) == 1 && len(empty[0].due(verdict.Agree, asked)) == 0
 }
 
 func (room *liveRoom) isBug(c *verdict.Culprit) bool {

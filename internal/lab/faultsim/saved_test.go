@@ -175,7 +175,7 @@ func (w *world) readBack(ctx context.Context, src source.Source, l *ledger) *sou
 		w.checkError(l.room, []*ledger{l}, err, asked)
 		return nil
 	}
-	w.detail("%v reads as %+v", l, log.Log)
+	w.detail("%v, asked at %v, reads as %+v", l, asked.Sub(w.began), log.Log)
 
 	w.mu.Lock()
 	for _, m := range log.Lacks(1, log.End) {
@@ -186,22 +186,23 @@ func (w *world) readBack(ctx context.Context, src source.Source, l *ledger) *sou
 	}
 	w.mu.Unlock()
 
-	if err := errors.Join(w.checkRecords(l, log), w.checkReplay(ctx, l, log)); err != nil {
+	if err := errors.Join(w.checkRecords(l, log, asked), w.checkReplay(ctx, l, log)); err != nil {
 		w.checkError(l.room, []*ledger{l}, err, asked)
 		return nil
 	}
 	return &log.Log
 }
 
-func (w *world) checkRecords(l *ledger, log *timeline.Log) error {
+func (w *world) checkRecords(l *ledger, log *timeline.Log, asked time.Time) error {
 	versions := map[bool]bool{}
 	return inspect.Walk(log, log.Expired+1, log.End, func(found *timeline.Entry, hash history.StateHash) error {
 		twin := w.identify(l, found.Record)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		e := l.at(min(found.Pos, l.end()))
-		if !e.acked.IsZero() && e.ackedTwin != twin && e.disputed.IsZero() {
-			w.violate(promise1, "%v at %d is not what was acknowledged, but another writer's", l, found.Pos)
+		// An acknowledgement binds the reads that begin after it. Until then the nodes may hold only the other writer's record.
+		if before(e.acked, asked) && e.ackedTwin != twin && !before(e.disputed, asked) {
+			w.violate(promise1, "%v at %d is not what was acknowledged at %v, but another writer's", l, found.Pos, e.acked.Sub(w.began))
 		}
 		if l.fork > 0 && found.Pos >= l.fork {
 			versions[twin] = true

@@ -255,7 +255,7 @@ func (w *world) demandVerdict(room string, began time.Time, report *verdict.Repo
 	switch {
 	case report == nil:
 		w.violate(liveness, "%s, %s gets an error", when, room)
-	case report.Reason == source.Disjoint: // each has applied its first events, and checkRefusal has seen that they share none
+	case report.Reason == source.Disjoint: // the checker of refusals has seen that they share no event
 	case report.Outcome == verdict.Refused && (report.Reason != source.Expired || !w.tooOld(began, time.Now())):
 		w.violate(liveness, "%s, %s is whole but refused: %s: %s", when, room, report.Reason, report.Detail)
 	case took > atOnce:

@@ -1,0 +1,92 @@
+package faultsim
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// brokenPromises returns what checkers find in a world with no cluster.
+func brokenPromises(t *testing.T, check func(*world)) (promises []promise) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{schedule: &schedule{retention: time.Hour}, story: &story{out: io.Discard, began: time.Now()}, ctx: t.Context(), tally: newTally()}
+		check(w)
+		for _, v := range w.violations {
+			t.Log(v)
+			promises = append(promises, v.Promise)
+		}
+	})
+	return promises
+}
+
+// slowHeads takes a second to answer.
+type slowHeads struct{ source.Source }
+
+func (s slowHeads) Head(ctx context.Context, room string) (source.Head, error) {
+	defer time.Sleep(time.Second)
+	return s.Source.Head(ctx, room)
+}
+
+func TestAnAcknowledgementBindsTheReadsThatBeginAfterIt(t *testing.T) {
+	const earlier, meanwhile = -time.Millisecond, time.Millisecond
+	for name, c := range map[string]struct {
+		first, twin time.Duration // when each was acknowledged, from the start of the read; zero is never
+		want        []promise
+	}{
+		"before the read":                   {first: earlier, want: []promise{promise1}},
+		"before it, and the twin during it": {first: earlier, twin: meanwhile, want: []promise{promise1}},
+		"during the read":                   {first: meanwhile},
+	} {
+		Equal(t, "the twin's record, with the other acknowledged "+name, brokenPromises(t, func(w *world) {
+			l := generateRoom("r", rand.New(rand.NewPCG(1, 1)), sim.Sizes{}, 0).logs[0]
+			l.fork = 1
+			e := l.at(1)
+			e.accepted, e.first, e.acked = true, time.Now().Add(-time.Second), time.Now().Add(c.first)
+			if c.twin != 0 {
+				e.disputed = time.Now().Add(c.twin)
+			}
+			var nodes memory.Source
+			Check(nodes.Append("r", l.replica, *l.version(1, true)))
+			Equal(t, "the end that was read", w.readBack(w.ctx, slowHeads{&nodes}, l).End, history.Pos(1))
+		}), c.want)
+	}
+}
+
+func TestDisjointIsTrueOnlyOfAReplicaThatHasSavedNothing(t *testing.T) {
+	event := func(origin string) history.Record {
+		return history.Record{Kind: history.Event, ID: history.ID{Origin: origin, Seq: 1}, Payload: []byte(`{"op":"batch","ops":[]}`)}
+	}
+	for name, c := range map[string]struct {
+		acknowledged bool
+		held         []history.Record
+		want         []promise
+	}{
+		"is yet to be heard of":  {},
+		"has lost a saved event": {acknowledged: true, want: []promise{promise4}},
+		"reads as other events":  {held: []history.Record{event("other")}, want: []promise{promise4}},
+	} {
+		Equal(t, "a replica that "+name, brokenPromises(t, func(w *world) {
+			run := new(liveRun)
+			record := &liveRecord{run: run, pos: 1, event: 1, offered: time.Now()}
+			if run.records = append(run.records, record); c.acknowledged {
+				acknowledge(run.records)
+			}
+			room := &liveRoom{world: w, name: "r"}
+			room.replicas = []*replica{{room: room, name: "a", runs: []*liveRun{run}, records: run.records}, {room: room, name: "b"}}
+			var nodes memory.Source
+			Check(nodes.Append("r", "a", c.held...))
+			Check(nodes.Append("r", "b", event(origin)))
+			time.Sleep(time.Second)
+			Equal(t, "the reason", room.bisect(w.ctx, &nodes).Reason, source.Disjoint)
+		}), c.want)
+	}
+}
