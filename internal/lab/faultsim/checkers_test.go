@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
@@ -87,6 +88,24 @@ func TestDisjointIsTrueOnlyOfAReplicaThatHasSavedNothing(t *testing.T) {
 			Check(nodes.Append("r", "b", event(origin)))
 			time.Sleep(time.Second)
 			Equal(t, "the reason", room.bisect(w.ctx, &nodes).Reason, source.Disjoint)
+		}), c.want)
+	}
+}
+
+func TestDisjointMustCoverWhatWasAcknowledged(t *testing.T) {
+	for name, c := range map[string]struct {
+		acked time.Duration // from the start of the query
+		want  []promise
+	}{
+		"before the query": {-time.Millisecond, []promise{promise4}},
+		"during the query": {time.Millisecond, nil},
+	} {
+		Equal(t, "a log is left out that was acknowledged "+name, brokenPromises(t, func(w *world) {
+			r := generateRoom("r", rand.New(rand.NewPCG(1, 1)), sim.Sizes{}, 0)
+			r.logs[1].at(1).acked = time.Now().Add(c.acked)
+			logs := []verdict.Log{{Replica: r.replicas[0], From: 1, To: r.logs[0].end()}}
+			q := question{world: w, room: r, asked: time.Now(), report: &verdict.Report{Outcome: verdict.Refused, Reason: source.Disjoint, Logs: logs}}
+			q.checkRefusal()
 		}), c.want)
 	}
 }

@@ -196,6 +196,15 @@ func (q *question) alone(log verdict.Log) bool {
 	})
 }
 
+// cutShort reports whether the report's range of a log ends before what was acknowledged, and before any bound.
+func (q *question) cutShort(l *ledger) bool {
+	due := l.highest(ackedBefore(q.asked))
+	if !q.until.IsZero() {
+		due = min(due, q.room.reach(l, q.until))
+	}
+	return due > 0 && !slices.ContainsFunc(q.report.Logs, func(log verdict.Log) bool { return log.Replica == l.replica && log.To >= due })
+}
+
 // checkRefusal is the checker of promise 4 for a refusal: it names ranges, and they are true.
 func (q *question) checkRefusal() {
 	r := q.report
@@ -208,6 +217,8 @@ func (q *question) checkRefusal() {
 	case source.Disjoint:
 		if !slices.ContainsFunc(r.Logs, q.alone) {
 			q.violate(promise4, "every replica shares an event: %v", q)
+		} else if slices.ContainsFunc(q.room.logs, q.cutShort) {
+			q.violate(promise4, "acknowledged events are left out: %v", q)
 		}
 	case source.Expired:
 		if !q.expiring() {
