@@ -100,6 +100,35 @@ A page was first judged with the whole room's causal graph. That counted an even
 
 The fast generator's `Truth` healed a key's count and register apart, and the contract now wants the whole key equal at a match. It doesn't know where the matches are, and following them on a hot key would cost a look-up for each delivery. Giving each fault a key of its own would make it exact, but would take the faults off the hot keys. So it works out what holds wherever the matches lie: equal at the range's end is healed, and never equal again is lasting. A question that hangs on anything between is not asked. On the hot key that was the whole room, so its first fault is now a miscount. `lasting` must now be the earliest, also among splits from before `--since`, where any was accepted.
 
+## The allowances that came with the long runs
+
+Long campaigns cut each failure down to a specimen, and some specimens were mended in the judge. A model that had written none of those changes then read them. It switched off `mayCopy`, `mingled`, the two newest parts of `unnamed`, the step in `mends` and the padding rule in turn. Each was needed by just one specimen, and all but `mends` were wider than that needs.
+
+"Twins" are two rooms with the same records in `twins_test.go`, but for hashes that no record explains. A "near twin" is one step from such a pair, where the records decide: the judge must reject the same report there, and the debugger must get it right.
+
+| The judge allows | Why | Proof | Narrowed to |
+| --- | --- | --- | --- |
+| A skip on the replica that restored it (`inheritsSkip`) | The record of its first descendant is lost. | Twins | A loss after the skip, or a gap |
+| An order that no real match shows (`mayMatchSooner`) | A lost or skipped event may not have tied it to later ones. | Twins | Where the kept records don't tie them too |
+| No split for a spoiled restore at its log's own cut (`mayRestart` in `shows`) | With no `from`, it may leave no lineage behind. | Twins | |
+| A drift that all share, named at another replica's restore (`mayCopy`) | Such a restore may as well be a copy of that one, and leave a sound lineage behind. | Twins, a near twin | Where the named replica once stood at that cut |
+| A drift that both share, named at one's hash (`mingled`) | The other's hash holds a second drift, so it says nothing of the first. | Twins, two near twins | Where the two hashes don't hold the same drifts, and no record gives the shared one |
+| A check's drift with no key, that hasn't healed (`unnamed`) | Its key drifted again before any record gave it. | Three pairs of twins, three near twins | A report with no key, where every later hash is masked by a drift whose value no record gives |
+| Not healed, though a key was equal in a stretch that spans the fault (`mends`) | The key's match lay before the fault, and the contract asks for a later one. This is a correction: the specimen really ends unequal. | A specimen | |
+| Not healed, where two wrong lineages differ (`apart`) | Two in use that end unequal need a split that lasts. | No twins | Where no match since has mended it |
+| Not healed, though all in use end equal (`bothInUse`) | With one replica in use there is no pair to be equal. | No twins | Where that one has a fault |
+| The one replica without a drift that all others restored at their start (`leavesOpen`) | With no `from`, that is an unequal start, and the others agree against it. | No twins | Opening restores, and a replica whose log tells of the key |
+| `agree` with padding, and `disjoint` without (`padsASkip`) | A replica gets the padding of an event that it skipped, so the rooms really differ. The judge rules on each. | A specimen | Rooms with such padding |
+
+Two more were withdrawn: a lineage that goes on across idle records (`goesOn`), and a log that is read only until it first has the cut of `--until`.
+
+`unnamed` was the widest. It looked only at the first hash after the key's use, so "not healed" passed even where a last check was clean.
+
+Two things are still wider than the records need:
+
+- **`mingled`, where a later event gives the second drift's value.** Taking that from the source's hash leaves just what the restore showed, so the records say that the first drift is shared. The debugger doesn't subtract, and names the innocent restore. With `from`, the room is `a`: an event, a drift of `j`, a snapshot, a drift of `i`, an event, a check, an event on `i`; `b`: the restore and those last two events. Once the debugger does subtract, `mingled` should ask that the second drift `masks` the hash.
+- **`divides`, where one side is behind.** It takes a drift that both share for a split unless they end with the same events.
+
 ## Cost
 
 With pages, a room of the campaign takes about 0.2 s of a busy core, and the quick share 22 s on two. Before those: making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.

@@ -323,13 +323,24 @@ func (t *trial) examinePadded(ctx context.Context, want *verdict.Report) (failed
 	spread.judge = truth.NewJudge(spread.room)
 	got, failed := spread.ask(ctx, t.whole, pick(t.plan, unswept, following))
 	// A replica gets the padding of an event that it skipped, and so shares that with another. The judge has ruled on both rooms.
-	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == verdict.Agree {
+	if failed != nil || got.Reason == "reducer" || want.Reason == "reducer" || want.Reason == "disjoint" && got.Outcome == verdict.Agree && padsASkip(spread.room) {
 		return failed
 	}
 	if got.Outcome != want.Outcome || naming(got.Culprit) != naming(want.Culprit) || naming(got.Lasting) != naming(want.Lasting) {
 		return fail(t.room, t.whole, "another answer with padding", "\nwithout: %s\nwith %d: %s", answer(want), style.Pad, answer(got))
 	}
 	return nil
+}
+
+// padsASkip reports whether some log has the padding of an event, and not the event.
+func padsASkip(room *sim.Reality) bool {
+	return slices.ContainsFunc(room.Replicas, func(replica string) bool {
+		log := room.Log(replica)
+		return slices.ContainsFunc(log, func(filler history.Record) bool {
+			return strings.HasPrefix(filler.ID.Origin, "~") &&
+				!slices.ContainsFunc(log, func(r history.Record) bool { return strings.HasPrefix(filler.ID.Origin, fmt.Sprint("~", r.ID, "~")) })
+		})
+	})
 }
 
 // shuffled returns some replicas, or else all, in any order.

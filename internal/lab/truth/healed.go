@@ -25,8 +25,8 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	return nil
 }
 
-// unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. Until
-// a hash shows no new drift, those are the records of a lineage in which some other key has drifted for good.
+// unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. While
+// a later drift masks every hash, those are the records of a lineage in which some other key has drifted for good.
 func (f *fault) unnamed() bool {
 	if !f.hashed() {
 		return false
@@ -34,14 +34,16 @@ func (f *fault) unnamed() bool {
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
 	again := false // since the last hash of that key alone, which its next value would else explain
-	for _, s := range later[:max(use, 0)] {
-		if s.Moment != nil && !isEvent(s.Moment) {
-			mingled := slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == s.Moment && g.hashed() && g.keys[0] != f.keys[0] })
-			again = (s.Record == nil || mingled) && (again || s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
+	for i, s := range later {
+		if s.Moment == nil || isEvent(s.Moment) {
+			continue
 		}
+		masked := s.Record == nil || slices.ContainsFunc(f.lineage.faults, func(g *fault) bool {
+			return g.step > f.step && g.masks(f.step+1+i) && (i < use && g.shown == s.Moment && g.keys[0] != f.keys[0] || i > use && g.step > f.step+1+use)
+		})
+		again = masked && (again || i < use && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
 	}
-	hashes := slices.DeleteFunc(slices.Clone(later[max(use, 0):]), func(s step) bool { return s.Moment == nil || s.Record == nil || isEvent(s.Moment) })
-	return again && (len(hashes) == 0 || slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g.shown == hashes[0].Moment && g.hashed() }))
+	return again
 }
 
 // lostLineage reports whether nothing can say where some snapshot came from.

@@ -210,9 +210,29 @@ func (f *fault) hashed() bool {
 	return f.kind == verdict.Drift && !isEvent(f.shown) && !f.shown.Record.Extra.Listed
 }
 
-// mingled reports whether that hash showed another drift too. It then says nothing of either's size.
-func (f *fault) mingled() bool {
-	return f.hashed() && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool { return g != f && g.shown == f.shown && g.keys[0] != f.keys[0] })
+// masks reports whether a drift makes the hash at a step say nothing of another: no record gives the value that it left there.
+func (f *fault) masks(at int) bool {
+	if !f.hashed() || at < f.step {
+		return false
+	}
+	for i, s := range f.lineage.steps[f.step+1:] {
+		switch {
+		case s.Moment == nil:
+		case s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] && f.step+i >= at:
+			return true
+		case s.Record != nil && (s.Record.Change(f.keys[0]) != nil || !isEvent(s.Moment) && s.Record.Extra.Listed):
+			return false
+		}
+	}
+	return true
+}
+
+// mingled reports whether a drift's hash holds another drift too, which the hash that shows it in a second lineage lacks.
+func (f *fault) mingled(twin *fault) bool {
+	return twin.hashed() && f.hashed() && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool {
+		return g.shown == f.shown && g.keys[0] != f.keys[0] &&
+			!slices.ContainsFunc(twin.lineage.faults, func(t *fault) bool { return t.shown == twin.shown && t.planted == g.planted })
+	})
 }
 
 // unstated reports whether a lineage of whole records ends in a restore that gives neither its hash nor its source.

@@ -307,7 +307,8 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		}},
 		{"no split, though drift", func(f *fault) bool {
 			return h.divides(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
-				return g.shown != f.shown && f.hashed() && g.mingled() || slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return m.Replica != c.Replica && h.mayRestart(m) != nil })
+				return g.mingled(f) && (g.masks(g.step) || !h.seesAll()) ||
+					slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return h.mayCopy(m, c.Replica) })
 			})
 		}},
 	} {
@@ -327,6 +328,13 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		}
 	}
 	return meant, nil
+}
+
+// mayCopy reports whether a restore that may go on from its own log may as well have left that behind, for a snapshot of another replica's.
+func (h *hearing) mayCopy(restore *sim.Moment, source string) bool {
+	cut := h.cut(restore)
+	return restore.Replica != source && h.mayRestart(restore) != nil &&
+		slices.ContainsFunc(h.room.Moments[source], func(m *sim.Moment) bool { return h.cut(m).equal(cut) })
 }
 
 // suspects returns the moments on a replica that a drift may be put down to. No log

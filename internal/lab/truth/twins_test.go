@@ -41,6 +41,24 @@ func retainedLines(room *sim.Reality, view truth.View, opaque bool) (text []byte
 	return text
 }
 
+func drift(origin, key string) sim.Act {
+	a := write(id(origin, 1), "set", key)
+	a.Kind = sim.Mutate
+	return a
+}
+
+func drifted(replica string, from, to history.Pos) verdict.Report {
+	return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}}}
+}
+
+// storyOf gives the parts to a, b and so on.
+func storyOf(parts [][]sim.Act) (story sim.Story) {
+	for at, part := range parts {
+		story = append(story, sim.Part{Replica: string(rune('a' + at)), Acts: part})
+	}
+	return story
+}
+
 // In each case no debugger can tell the two rooms apart. The report is right for
 // the first, so it must pass for the second, and the one next to it must not.
 func TestTwinRoomsAllowTheSameReport(t *testing.T) {
@@ -57,6 +75,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		u1, u2, u3 = write(id("u", 1), "add", "k"), write(id("u", 2), "add", "j"), write(id("u", 3), "add", "i")
 		xAgain     = sim.Act{ID: x.ID, Payload: x.Payload, Slip: sim.Dropped}
 		spoiled    = sim.Act{Kind: sim.Load, Payload: u2.Payload}
+		mutated    = sim.Act{Kind: sim.Mutate, Payload: u2.Payload}
 
 		// On j, w outranks all the others, so that they leave no trace there.
 		p, q    = write(id("p", 1), "put", "k"), write(id("q", 1), "put", "k")
@@ -64,17 +83,9 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		e, last = write(id("e", 1), "set", "k"), batch(write(id("g", 1), "put", "k"), f)
 		tie     = batch(e, f)
 	)
-	drift := func(origin, key string) sim.Act {
-		a := write(id(origin, 1), "set", key)
-		a.Kind = sim.Mutate
-		return a
-	}
 	split := func(c culprit) verdict.Report { return verdict.Report{Outcome: verdict.Split, Culprit: &c} }
 	skipped := func(replica string) verdict.Report {
 		return split(culprit{Kind: verdict.Skipped, ID: &u1.ID, Replica: replica, Keys: []string{"k"}})
-	}
-	drifted := func(replica string, from, to history.Pos) verdict.Report {
-		return split(culprit{Kind: verdict.Drift, Replica: replica, Between: &[2]history.Pos{from, to}})
 	}
 	for name, c := range map[string]struct {
 		style        sim.Style
@@ -100,6 +111,32 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			opaque: true,
 			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
 		},
+		"a check fails for a key that is never used, or for one that drifts again beside such a key": {
+			rooms: [2][]acts{
+				{{drift("c", "j"), check, drift("d", "k"), drift("e", "i"), check, set}, {set}},
+				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), check, set}, {set}},
+			},
+			opaque: true,
+			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+		},
+		"the same, and the checks after its use fail for such a key": {
+			rooms: [2][]acts{
+				{{drift("c", "j"), check, drift("d", "k"), drift("e", "i"), set, check, check}, {set}},
+				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), set, check, check}, {set}},
+			},
+			opaque: true,
+			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+		},
+		"a restore is spoiled, or its source had drifted and shows that only with another drift": {
+			style:  sim.Style{From: true},
+			rooms:  [2][]acts{{{x, save, drift("d", "i"), y, check}, {spoiled, y}}, {{x, mutated, save, drift("d", "i"), y, check}, {load, y}}},
+			opaque: true,
+			right:  drifted("b", 0, 1), wrong: drifted("b", 1, 2),
+		},
+		"a restore copies a spoiled one and leaves its log behind, or both take that log's drift": {
+			rooms: [2][]acts{{{x, save, loadIt}, {spoiled, saveNext}}, {{x, mutated, save, load}, {load}}},
+			right: drifted("b", 0, 1), wrong: split(culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a"}),
+		},
 		"a spoiled restore goes on from where its log stood, or from before a repeat": {
 			rooms: [2][]acts{{{x, xAgain, save, spoiled, y, saveNext}, {loadIt}}, {{x, save, xAgain, spoiled, y, saveNext}, {loadIt}}},
 			right: verdict.Report{Outcome: verdict.Agree}, wrong: drifted("b", 0, 1),
@@ -108,11 +145,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var texts [2][]byte
 			for i, parts := range c.rooms {
-				var story sim.Story
-				for at, part := range parts {
-					story = append(story, sim.Part{Replica: string(rune('a' + at)), Acts: part})
-				}
-				room := sim.Enact(story, c.style)
+				room := sim.Enact(storyOf(parts), c.style)
 				judge := truth.NewJudge(room)
 				if m := judge.Check(&c.right, c.view); m != nil {
 					t.Errorf("room %d: %s", i, (&failure{*m, room, c.view, nil}).String())
@@ -123,6 +156,45 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			}
 			if !slices.Equal(texts[0], texts[1]) {
 				t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
+			}
+		})
+	}
+}
+
+// Each of these rooms is one step from a pair of twins, and there the records decide.
+func TestNearTwinsGetNoAllowance(t *testing.T) {
+	type acts = []sim.Act
+	var (
+		save, load       = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		saveNext, loadIt = sim.Act{Kind: sim.Save, Snapshot: 1}, sim.Act{Kind: sim.Load, Snapshot: 1}
+		check            = sim.Act{Kind: sim.Inspect}
+		x, y             = write(id("x", 1), "add", "k"), write(id("y", 1), "add", "k")
+		setK, setJ, setI = write(id("s", 1), "set", "k"), write(id("t", 1), "set", "j"), write(id("u", 1), "set", "i")
+		k1, k2, j, i     = drift("c", "k"), drift("d", "k"), drift("e", "j"), drift("f", "i")
+		from             = sim.Style{From: true}
+	)
+	const noSplit, healed = "no split, though drift", "not healed, though equal again"
+	for name, c := range map[string]struct {
+		style   sim.Style
+		room    []acts
+		replica string // whose first record a wrong report names
+		class   string
+	}{
+		"two hashes show the same two drifts":           {from, []acts{{x, j, i, save, y, check}, {load, y}}, "b", noSplit},
+		"a record gives the drift that is shared":       {from, []acts{{x, j, save, i, y, check, setJ}, {load, y, setJ}}, "b", noSplit},
+		"the other replica never had the restore's cut": {sim.Style{}, []acts{{x, j, save, y, saveNext, loadIt, setI}, {load, setI, y}}, "b", noSplit},
+		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
+		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},
+		"records explain a check before the key's use":  {from, []acts{{k1, check, k2, i, check, setK, setI}, {setK, setI}}, "a", healed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			wrong := drifted(c.replica, 0, 1)
+			if m := truth.NewJudge(sim.Enact(storyOf(c.room), c.style)).Check(&wrong, truth.View{}); m == nil || m.Class != c.class {
+				t.Errorf("%s: want %q, got %v", answer(&wrong), c.class, m)
+			}
+			s := specimen{Story: storyOf(c.room), Style: c.style, Ways: []circumstance{oracle, unswept, swept}}
+			if failed := s.put(t.Context()); failed != nil {
+				t.Error(failed.String())
 			}
 		})
 	}
