@@ -78,11 +78,11 @@ func (c *comparison) compareHidden() {
 	}
 	for side, own := range hidden {
 		for _, h := range own {
-			if c.inherits(1-side, h.At) || slices.ContainsFunc(hidden[1-side], func(o Hidden) bool { return o.Change == h.Change }) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
+			if c.inherits(1-side, h.At) || slices.ContainsFunc(hidden[1-side], h.twins) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
 				continue
 			}
 			split := &Split{Kind: Drift, Side: side, Change: h.Change, Witnessed: true}
-			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure {
+			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure || c.sides[1-side].blind() && !c.rooted(side) {
 				split.Kind = Earlier
 			}
 			c.excuse(split)

@@ -136,8 +136,14 @@ type Hidden struct {
 	Since  history.Pos // the previous check
 	Change uint64
 	Found  uint64 // what events since the previous check found changed, which may be part of it
+	Later  uint64 // and events since this one
 	Judged bool   // against a lineage that has ended
 	Unsure bool   // it may be older than the lineage's records
+}
+
+// twins reports whether two checks show the same change, apart from what later events have put keys to.
+func (h Hidden) twins(o Hidden) bool {
+	return h.Change == o.Change || h.Change-h.Later == o.Change || h.Change == o.Change-o.Later
 }
 
 // Own is the product's own state hash after a record.

@@ -166,6 +166,7 @@ func (c *comparison) judge(s *stretch) {
 			}
 		}
 	}
+	suspect := len(v.splits)+len(v.shared) > 0
 	if c.sight() == Gapped {
 		// Any event may be a repeat there, and any difference older. Only a wrong change is sure.
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
@@ -204,7 +205,7 @@ func (c *comparison) judge(s *stretch) {
 	}
 	if c.Judged != nil {
 		var suspects [2][]*Step
-		if len(v.splits)+len(v.shared) > 0 {
+		if suspect || len(v.splits)+len(v.shared) > 0 {
 			suspects = s.steps
 		}
 		c.Judged(suspects)
@@ -218,6 +219,9 @@ func (c *comparison) judge(s *stretch) {
 			} else if k.start[side].Known && !k.start[side].assumed {
 				c.unsure = true
 			}
+		}
+		if !s.last && c.blind() && slices.ContainsFunc(k.end[:], func(v value) bool { return !v.Known || v.assumed }) {
+			k.forget(s)
 		}
 	}
 }

@@ -49,7 +49,8 @@ type event struct {
 
 type key struct {
 	name   string
-	first  [2]*Step // the first to list it
+	first  [2]*Step   // the first to list it
+	uses   [2][]*Step // all that do, where a side is blind
 	last   [2]*event
 	floats [2][]*Step // that no event follows yet
 	group  *key       // for joining the last stretches
@@ -57,12 +58,12 @@ type key struct {
 	// idle says that only events out of range touch it. So one side's use stands for both, though the last may lie days back.
 	idle bool
 
-	begun      bool
-	now        [2]value // at the last match
-	start, end [2]value // of the stretch at hand
-	real       [2]value // as the records have it, during that
-	counted    [2]*Step // the last that is in range
-	stretch    *stretch
+	begun, forgotten bool
+	now              [2]value // at the last match
+	start, end       [2]value // of the stretch at hand
+	real             [2]value // as the records have it, during that
+	counted          [2]*Step // the last that is in range
+	stretch          *stretch
 }
 
 // stretch is the steps from one match to the next.
@@ -107,6 +108,9 @@ func (c *comparison) take(side int, step *Step) {
 		if k == nil {
 			k = &key{name: use.Key}
 			c.keys[use.Key] = k
+		}
+		if c.blind() {
+			k.uses[side] = append(k.uses[side], step)
 		}
 		if k.first[side] = cmp.Or(k.first[side], step); e == nil {
 			k.floats[side], c.trailing = append(k.floats[side], step), append(c.trailing, k)
@@ -356,6 +360,19 @@ func (c *comparison) findIdle(s *stretch) {
 			if step.Floats() {
 				c.keys[step.Uses[0].Key].idle = false
 			}
+		}
+	}
+}
+
+// forget drops all that is known of a key after a stretch. The pass keeps none whose value one side has lost.
+func (k *key) forget(s *stretch) {
+	k.begun, k.forgotten, k.now, k.first = false, true, [2]value{}, [2]*Step{}
+	for side := range k.uses {
+		for len(k.uses[side]) > 0 && s.has(side, k.uses[side][0]) {
+			k.uses[side] = k.uses[side][1:]
+		}
+		if len(k.uses[side]) > 0 {
+			k.first[side] = k.uses[side][0]
 		}
 	}
 }

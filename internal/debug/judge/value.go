@@ -59,22 +59,13 @@ func (s *Step) find(key string) (int, bool) {
 // the pass has forgotten the key, and two first uses that agree stand for it.
 func (c *comparison) begin(s *stretch, k *key) {
 	if k.begun {
-		for side, now := range k.now {
-			if (!now.Known || now.assumed) && !s.loses(k) { // a check may have listed it since
-				if recalled := c.before(s, side, k); recalled.Known {
-					k.now[side] = recalled
-				} else if first := c.first(s, side, k); first.equals(c.first(s, 1-side, k)) && !first.differs(k.now[1-side]) {
-					k.now[side] = first
-				}
-			}
-		}
 		return
 	}
 	k.begun = true
 	firsts := [2]value{c.first(s, 0, k), c.first(s, 1, k)}
 	for side := range c.sides {
 		switch held, ok := c.sides[side].Held[k.name]; {
-		case ok:
+		case ok && !k.forgotten:
 			k.now[side] = value{Value: held}
 		case c.hasLost(side, k): // it is unknown until a record shows it
 		case firsts[side].equals(firsts[1-side]) && !c.pair.Unsettled(), firsts[side].Known && c.hasLost(1-side, k):
@@ -90,9 +81,6 @@ func (c *comparison) begin(s *stretch, k *key) {
 // first returns what a side's first record of a key finds, if that is an event of the stretch.
 func (c *comparison) first(s *stretch, side int, k *key) value {
 	step := k.first[side]
-	if step != nil && !s.has(side, step) && k.now[side].Known {
-		step = Side{Later: s.steps[side]}.Next(k.name)
-	}
 	if step == nil || step.Kind == Seen || !s.has(side, step) || s.trails(step) && c.sides[side].blind() {
 		return value{}
 	}

@@ -266,6 +266,10 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 	if l.Found += found - left; len(l.Hidden) == 0 || len(l.Finds) == mostFinds {
 		return nil
 	}
+	for i := range l.Hidden {
+		l.Hidden[i].Later += found - left
+	}
+	err = p.revoke(l.Hidden)
 	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}].Replica != "" })
 	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
 		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
@@ -291,9 +295,9 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 		if l.Finds = rest; len(l.Hidden) == 0 { // the rest are new
 			l.Skew, l.Residue = l.Skew+l.Found, l.Residue+l.Found
 		}
-		return cmp.Or(err, p.revoke([]judge.Hidden{h}))
+		break
 	}
-	return nil
+	return err
 }
 
 // addUp looks for finds that add up to a change. The last is one of them.

@@ -33,13 +33,14 @@ type lane struct {
 // progress is the part of a lane that is stored as it is.
 type progress struct {
 	ID           uint32
-	Begun        history.Pos // the Base of its life
-	N            uint64      // records
-	Size, Digest uint64      // of its cut
-	Active       uint64      // the pass's reach when it last took a record
-	OwnSize      uint64      // one more than the size of its last own hash
-	ThinnedTo    uint64      // the N of its last thinned step
-	Joined       bool        // every lane has the events that it has lost
+	Begun        history.Pos       // the Base of its life
+	N            uint64            // records
+	Size, Digest uint64            // of its cut
+	Active       uint64            // the pass's reach when it last took a record
+	OwnSize      uint64            // one more than the size of its last own hash
+	ThinnedTo    uint64            // the N of its last thinned step
+	Tied         map[string]uint64 // the N of the last matched step that has a key which its record doesn't list
+	Joined       bool              // every lane has the events that it has lost
 
 	// Skew is what its last check stated beyond the running hash, and Residue
 	// the part of that which no key has explained through Checked.
@@ -111,7 +112,7 @@ func (l *lane) clone() *lane {
 		Side:     judge.Side{Steps: slices.Clone(l.Steps), Owns: slices.Clone(l.Owns), Lineage: &shared},
 		progress: l.progress, skipped: l.skipped.Clone(), heard: map[uint32][]mention{}, owned: l.owned,
 	}
-	clone.Watched = maps.Clone(l.Watched)
+	clone.Watched, clone.Tied = maps.Clone(l.Watched), maps.Clone(l.Tied)
 	for origin, mentions := range l.heard {
 		clone.heard[origin] = slices.Clone(mentions)
 	}

@@ -1,6 +1,7 @@
 package pass
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -219,6 +220,9 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 		return err
 	}
 	step, waiting := l.Steps[index], judge.Side{Later: l.Steps[index+1:]}.Next(key)
+	if l.Tied[key] > step.N && !p.foreknown[step.Dot] {
+		return hint(&p.Hints.Tying, step.Dot, true)
+	}
 	for e, err := range f.Between(step.At, l.At) {
 		if err != nil || waiting != nil && waiting.Thinned == nil && waiting.At == (history.Place{Replica: e.Log.Replica, Pos: e.Pos}) {
 			return err
@@ -364,6 +368,7 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 		case len(step.Uses) > 0 && t.keys[t.root(keys[0])].marked:
 			if side.Steps = append(side.Steps, step); step.Kind == judge.Applied {
 				t.events[r.events[j]].vouch(step)
+				l.noteTies(step)
 			}
 			fallthrough
 		default:
@@ -375,8 +380,20 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 	}
 	clear(l.Steps[len(waiting):])
 	l.Steps, l.owned, l.inside = waiting, owned, 0
+	maps.DeleteFunc(l.Tied, func(_ string, n uint64) bool { return len(waiting) == 0 || n < waiting[0].N })
 	side.Later, side.Lineage = waiting, l.Lineage
 	return side, matched
+}
+
+func (l *lane) noteTies(step *judge.Step) {
+	for _, use := range step.Uses {
+		if use.Unlisted {
+			if l.Tied == nil {
+				l.Tied = map[string]uint64{}
+			}
+			l.Tied[use.Key] = step.N
+		}
+	}
 }
 
 // vouch spares the judge the replay of a record that is the same as a sound one.

@@ -23,7 +23,11 @@ func (f *findings) behind() ([]Behind, error) {
 	}
 	all := history.NewCut(f.origins)
 	for _, e := range placed {
-		all = all.Union(e.cut)
+		first, err := e.life.First() // a restore may have brought what its supposed source had skipped
+		if err != nil {
+			return nil, err
+		}
+		all = all.Union(e.cut).Union(first.Cut)
 	}
 	if f.extent.until != nil {
 		all = all.Intersect(f.extent.until)

@@ -20,6 +20,8 @@ func (f *findings) lasts(found *finding) bool {
 		switch {
 		case s.incident.Healed() || s.Aside:
 			return false
+		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found):
+			return true
 		case s.side == judge.Neither:
 			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
 		}
@@ -27,6 +29,12 @@ func (f *findings) lasts(found *finding) bool {
 			return f.holds(e, s.incident, s.side) && !f.mended(e, found, s.Split, 0) && (f.inSight(s.incident, 1-s.side) || !f.alike(e, found))
 		})
 	})
+}
+
+// driftsOn reports whether a drift that only a hash showed may be part of a later one that lasts.
+func (f *findings) driftsOn(check *finding) bool {
+	return !slices.ContainsFunc(check.sightings, func(s sighting) bool { return len(s.Keys) > 0 }) &&
+		slices.ContainsFunc(f.all, func(drift *finding) bool { return f.mayBePart(drift, check) && f.lasts(drift) })
 }
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.

@@ -228,9 +228,9 @@ func (f *fault) masks(at int) bool {
 }
 
 // mingled reports whether a drift's hash holds another drift too, which the hash that shows it in a second lineage lacks.
-func (f *fault) mingled(twin *fault) bool {
+func (f *fault) mingled(twin *fault, seesAll bool) bool {
 	return twin.hashed() && f.hashed() && slices.ContainsFunc(f.lineage.faults, func(g *fault) bool {
-		return g.shown == f.shown && g.keys[0] != f.keys[0] &&
+		return g.shown == f.shown && g.keys[0] != f.keys[0] && (!seesAll || g.masks(f.step)) &&
 			!slices.ContainsFunc(twin.lineage.faults, func(t *fault) bool { return t.shown == twin.shown && t.planted == g.planted })
 	})
 }

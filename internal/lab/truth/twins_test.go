@@ -182,6 +182,7 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 	}{
 		"two hashes show the same two drifts":           {from, []acts{{x, j, i, save, y, check}, {load, y}}, "b", noSplit},
 		"a record gives the drift that is shared":       {from, []acts{{x, j, save, i, y, check, setJ}, {load, y, setJ}}, "b", noSplit},
+		"a record gives the drift that isn't shared":    {from, []acts{{x, j, save, i, y, check, setI}, {load, y, setI}}, "b", noSplit},
 		"the other replica never had the restore's cut": {sim.Style{}, []acts{{x, j, save, y, saveNext, loadIt, setI}, {load, setI, y}}, "b", noSplit},
 		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
 		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},
