@@ -78,7 +78,8 @@ func (c *comparison) compareHidden() {
 	}
 	for side, own := range hidden {
 		for _, h := range own {
-			if c.inherits(1-side, h.At) || slices.ContainsFunc(hidden[1-side], h.twins) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
+			explained := func(step *Step) bool { return step.Kind == Seen && step.At == h.At }
+			if c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], h.twins) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
 				continue
 			}
 			split := &Split{Kind: Drift, Side: side, Change: h.Change, Witnessed: true}

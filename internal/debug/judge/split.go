@@ -220,8 +220,8 @@ func (c *comparison) judge(s *stretch) {
 				c.unsure = true
 			}
 		}
-		if !s.last && c.blind() && slices.ContainsFunc(k.end[:], func(v value) bool { return !v.Known || v.assumed }) {
-			k.forget(s)
+		if !s.last && c.blind() {
+			k.pass(s)
 		}
 	}
 }
@@ -260,6 +260,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 			return
 		}
 	}
+	c.recallUnlisted(e)
 	outputs := [2][]value{e.outputs(0), e.outputs(1)}
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
 	sameInputs := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
@@ -308,6 +309,31 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 			v.hypothetical = v.hypothetical || s.last
 		}
 	}
+}
+
+// recallUnlisted mends the inputs that an event's record doesn't list. A repeat may have changed one, and wait for the key's next use.
+func (c *comparison) recallUnlisted(e *event) {
+	for side, step := range e.steps {
+		for i, listed := 0, e.lists(side); i < len(e.keys) && !listed; i++ {
+			if key := e.keys[i].name; step.Use(key) == nil && c.repeats(side, key, step) {
+				e.inputs[side][i] = value{Value: c.recall(key, step.At)}
+			}
+		}
+	}
+}
+
+func (c *comparison) repeats(side int, key string, before *Step) bool {
+	if c.repeated[side] == nil {
+		c.repeated[side] = map[string]uint64{}
+		for _, step := range slices.Concat(c.sides[side].Steps, c.sides[side].Later) {
+			if step.Kind == Repeated {
+				key := step.Uses[0].Key
+				c.repeated[side][key] = min(cmp.Or(c.repeated[side][key], step.N), step.N)
+			}
+		}
+	}
+	first, any := c.repeated[side][key]
+	return any && first < before.N
 }
 
 // judgeUnlisted looks for an event that should have touched a key which has come to differ, though neither side's record of it lists that key.

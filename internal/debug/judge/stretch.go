@@ -21,7 +21,8 @@ type comparison struct {
 	events   []*event
 	byDot    map[history.Dot]*event
 	keys     map[string]*key
-	trailing []*key // with floats that no event follows
+	trailing []*key               // with floats that no event follows
+	repeated [2]map[string]uint64 // the N of each key's first repeat that waits, once that has been asked
 	healed   []*Incident
 	moot     []*Incident // to be dismissed once the other last stretches have seen them
 	moved    [2]uint64   // what the stretches added to each side's state hash
@@ -364,15 +365,15 @@ func (c *comparison) findIdle(s *stretch) {
 	}
 }
 
-// forget drops all that is known of a key after a stretch. The pass keeps none whose value one side has lost.
-func (k *key) forget(s *stretch) {
-	k.begun, k.forgotten, k.now, k.first = false, true, [2]value{}, [2]*Step{}
+// pass moves a key past a stretch of blind lineages. If a value is unknown then, it drops all that it knew, as package pass does.
+func (k *key) pass(s *stretch) {
+	lost := slices.ContainsFunc(k.end[:], func(v value) bool { return !v.Known || v.assumed })
 	for side := range k.uses {
 		for len(k.uses[side]) > 0 && s.has(side, k.uses[side][0]) {
 			k.uses[side] = k.uses[side][1:]
 		}
-		if len(k.uses[side]) > 0 {
-			k.first[side] = k.uses[side][0]
+		if lost {
+			k.begun, k.forgotten, k.now[side], k.first[side] = false, true, value{}, Side{Later: k.uses[side]}.Next(k.name)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (f *Forest) Links() []Link {
 func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 	var unknown []*Life
 	for _, life := range f.Lives {
-		if link, ok := known[life.Begins]; ok && f.At(link.Awaits) == nil {
+		if link, ok := known[life.Begins]; ok && !f.arrived(link) {
 			life.Link = link
 		} else {
 			life.Version, unknown = version, append(unknown, life)
@@ -91,6 +91,12 @@ func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 		}
 	}
 	return nil
+}
+
+// arrived reports whether the source that a link awaits can be read by now, or its log has at least appeared.
+func (f *Forest) arrived(link Link) bool {
+	_, err := f.Log(link.Awaits.Replica)
+	return f.At(link.Awaits) != nil || err == nil && link.Inferred && link.Awaits.Replica != link.Begins.Replica
 }
 
 // Doubt works out again the links that rest on the running hash of a lineage that has drifted, since that
@@ -448,7 +454,7 @@ func (f *Forest) mayHide(life *Life, ownLogHeld bool) (bool, error) {
 		return true, nil
 	}
 	for _, other := range f.Lives {
-		if other.Start == timeline.AfterExpiry && other.Size >= size || other.FollowsGap() && other.Size <= size || other.End == other.Log.End && len(other.Log.Missing) > 0 && other.Log.Missing[0].From == other.Log.Expired+1 {
+		if other.Start == timeline.AfterExpiry && (other.Size >= size || other.Log == life.Log && !ownLogHeld) || other.FollowsGap() && other.Size <= size || other.End == other.Log.End && len(other.Log.Missing) > 0 && other.Log.Missing[0].From == other.Log.Expired+1 {
 			return true, nil
 		}
 		ended := other.Replaced && len(other.Log.Lacks(other.End+1, other.End+1)) == 0 || other.End == other.Log.End && (other.Log.Tail == source.Closed || other.Log.Tail == source.Sealed)

@@ -170,9 +170,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	skew := e.Extra.State.Lo - l.Sum
 	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Found: l.Found, Unsure: !l.Calibrated}
 	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
-	if hidden.Change == hidden.Found && hidden.Found != 0 { // they were new
-		l.Finds = slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return f.Check == hidden.Since })
-	}
+	l.dropNewFinds(&hidden)
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
 		return nil
@@ -298,6 +296,20 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 		break
 	}
 	return err
+}
+
+// dropNewFinds takes the finds since the previous check that add up to a check's change. They are no part of an older one.
+func (l *lane) dropNewFinds(h *judge.Hidden) {
+	recent := slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return f.Check != h.Since })
+	for ; len(recent) > 0 && h.Change != 0; recent = recent[:len(recent)-1] {
+		if parts, _ := addUp(recent, h.Change); parts != nil {
+			l.Finds, h.Found = slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return slices.Contains(parts, f) }), h.Change
+			for i := range l.Hidden {
+				l.Hidden[i].Later -= h.Change
+			}
+			return
+		}
+	}
 }
 
 // addUp looks for finds that add up to a change. The last is one of them.

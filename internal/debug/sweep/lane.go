@@ -26,6 +26,7 @@ const (
 // lane is a queue of rooms that are due, with its workers. Sweeper.mu guards the queue.
 type lane struct {
 	workers, underWay int
+	oldestsTurn       bool
 	queue             []*room
 	ready             chan struct{}
 }
@@ -64,10 +65,11 @@ func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
 }
 
 // takeMostBehind takes the room with the most unswept events, which is what a
-// query pays for, unless one has waited as long as a quiet room would.
+// query pays for. One that has waited as long as a quiet room would gets every other turn.
 func (l *lane) takeMostBehind(now time.Time) *room {
 	best, most := 0, 0.0
-	for i := 0; i < len(l.queue) && now.Sub(l.queue[0].due) < maxPace; i++ {
+	l.oldestsTurn = !l.oldestsTurn && now.Sub(l.queue[0].due) >= maxPace
+	for i := 0; i < len(l.queue) && !l.oldestsTurn; i++ {
 		if events := l.queue[i].rate * now.Sub(l.queue[i].visited).Seconds(); events > most {
 			best, most = i, events
 		}

@@ -105,7 +105,7 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	revisit := s.fileCondition(r, swept, now)
 	since := r.visited
 	if since.IsZero() {
-		since = unswept
+		since = unswept.Add(-maxPace) // its last sweeper may have been that far behind
 	}
 	// A rate falls slowly, so that one lull doesn't demote a busy room.
 	elapsed := max(began.Sub(since), beat).Seconds()

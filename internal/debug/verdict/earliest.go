@@ -136,7 +136,12 @@ func (f *findings) precedes(found *finding) (bool, error) {
 		return false, nil
 	}
 	has := func(id history.ID) bool { return id.Seq == 0 || x.since.Has(f.origins.Dot(id)) }
+	again := func(s sighting) bool { // as after a rollback
+		return slices.ContainsFunc(s.At[:], func(at history.Place) bool { return at.Replica == f.Since.Replica && at.Pos >= f.Since.Pos })
+	}
 	switch {
+	case x.since != nil && (found.Kind == judge.Misapplied || found.Kind == judge.Disputed || found.Kind == judge.Content) && slices.ContainsFunc(found.sightings, again):
+		return false, nil
 	case x.since == nil && found.Kind == judge.Order:
 		return f.before(found.Shown(), max(found.Shown().Pos, placeOn(found.Shown().Replica, found.At, found.WithAt)))
 	case x.since == nil && (found.Kind == judge.Disputed || found.Kind == judge.Content): // either record may be the wrong one

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
 )
 
@@ -67,7 +68,7 @@ func (f *findings) settled() (settled bool, _ error) {
 		if common, failed := f.frontier.common(); err != nil || failed != nil || !common.Contains(needs) {
 			return false, cmp.Or(err, failed)
 		}
-		settled = settled || !f.healed(found) && !found.lasts
+		settled = settled || !f.healed(found) && !found.lasts && found.Kind != judge.Unexplained // a later split may answer for that
 	}
 	return settled, nil
 }

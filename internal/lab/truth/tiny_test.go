@@ -19,6 +19,8 @@ import (
 var (
 	shareFlag = flag.Float64("share", 0, "the share of each family of tiny rooms to run, up to 1")
 	mostFlag  = flag.Uint64("most", 0, "the most numbers to try in each family; 4,000 unless -share is given")
+	partsFlag = flag.Uint64("parts", 1, "how many machines share the sample")
+	partFlag  = flag.Uint64("part", 0, "which of them this is, from 0")
 	roomFlag  = flag.Int64("room", -1, "run only the tiny room with this number")
 )
 
@@ -389,7 +391,8 @@ func TestTinyRooms(t *testing.T) {
 		t.Run(f.name, func(t *testing.T) {
 			schedules := f.schedules()
 			count, number := f.sample(schedules)
-			all.each(t, count, number, "-room %d", func(number uint64) *failure {
+			part := func(i uint64) uint64 { return number(i**partsFlag + *partFlag) }
+			all.each(t, (count+*partsFlag-1-*partFlag) / *partsFlag, part, "-room %d", func(number uint64) *failure {
 				room, view := f.enact(schedules, number)
 				if room == nil {
 					return noRoom
