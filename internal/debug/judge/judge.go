@@ -67,7 +67,7 @@ const (
 	Lost
 	// Repeated is an event that came again, and changed a key.
 	Repeated
-	// Seen is a key that a check or a harmless repeat didn't find as it was left.
+	// Seen is a key that a check or a harmless repeat didn't find as it was left, or that such a repeat is the first to show.
 	Seen
 )
 

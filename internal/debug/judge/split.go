@@ -38,6 +38,7 @@ type Split struct {
 	Witnessed  bool `cbor:"17,keyasint,omitzero"` // the records show a split without the reducer
 	SameInputs bool `cbor:"18,keyasint,omitzero"` // and from the same inputs
 	Rounded    bool `cbor:"19,keyasint,omitzero"` // Earlier: it may be only Rounding
+	Again      bool `cbor:"22,keyasint,omitzero"` // Drift: the record that showed it is a repeat
 	// Descendant is the event at which a Skip is placed, if its record is of one.
 	Descendant history.ID `cbor:"21,keyasint,omitzero"`
 	// Lacking says, of an Order that only the end shows, that a side had yet to get what the other had applied in between.
@@ -647,7 +648,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier
 	} else if !repeat {
-		split.Change = d.found - d.left
+		split.Change, split.Again = d.found-d.left, d.step.Floats() && d.step.Dot.Seq != 0
 		split.Kind, split.Left = Drift, c.recall(k.name, d.step.At).At
 		split.Since[side] = c.since(split.Left, d.step.At)
 	}

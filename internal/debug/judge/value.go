@@ -303,7 +303,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 				set(k, real, real)
 			case (!was.Known || was.assumed) && s.trails(step):
 			case !was.Known || was.assumed:
-				if step.Kind == Seen && counts { // what it drifted from has expired since
+				if step.Kind == Seen && step.Dot.Seq == 0 && counts { // what it drifted from has expired since
 					drifts = append(drifts, drift{k, step, real.Hash + 1, real.Hash})
 				}
 				k.start[side] = real

@@ -110,9 +110,9 @@ func (p *Pass) repeat(l *lane, e *timeline.Entry) error {
 	for i := range e.Changes {
 		use, kind := l.use(&e.Changes[i]), judge.Repeated
 		if use.Before == use.After {
-			if changed, err := p.changed(l, use.Key, use.Before); err != nil {
+			if left, err := p.left(l, use.Key); err != nil {
 				return err
-			} else if !changed {
+			} else if left.Known && left.Hash == use.Before {
 				continue
 			}
 			kind = judge.Seen
@@ -122,19 +122,18 @@ func (p *Pass) repeat(l *lane, e *timeline.Entry) error {
 	return nil
 }
 
-// changed reports whether the lane's record finds a key otherwise than it was left.
-func (p *Pass) changed(l *lane, key string, found uint64) (bool, error) {
+// left returns what the lane's earlier records left in a key.
+func (p *Pass) left(l *lane, key string) (lineage.Value, error) {
 	for _, step := range slices.Backward(l.Steps[max(len(l.Steps)-leastRound, 0):]) {
 		if use := step.Use(key); use != nil {
-			return use.After != found, nil
+			return lineage.Value{Hash: use.After, Known: true}, nil
 		}
 	}
 	f, err := p.Judge.Forest()
 	if err != nil {
-		return false, err
+		return lineage.Value{}, err
 	}
-	left, err := f.Recall(key, l.At)
-	return left.Known && left.Hash != found, err
+	return f.Recall(key, l.At)
 }
 
 // see notes that a key had changed by some record.
@@ -161,8 +160,8 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 			return nil
 		}
 		found := lineage.Hash(history.WholeKey, e.Changes[0].After)
-		changed, err := p.changed(l, history.WholeKey, found)
-		if changed {
+		left, err := p.left(l, history.WholeKey)
+		if left.Known && left.Hash != found {
 			l.see(history.WholeKey, found, l.N, l.At)
 		}
 		return err

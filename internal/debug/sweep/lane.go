@@ -1,6 +1,8 @@
 package sweep
 
 import (
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"time"
 )
@@ -15,7 +17,7 @@ const (
 	busyWorkers = 16
 	// quietWorkers mostly wait for nodes. With 60,000 rooms they are enough for visits of up to 128 ms.
 	quietWorkers = 512
-	// overdueWorkers is how many of those go on while busy rooms wait, as when a new sweeper opens every room.
+	// overdueWorkers is how many of those go on while busy rooms wait or the cores are full, as when a new sweeper opens every room.
 	overdueWorkers = 32
 	// backlogWorkers are few, since each of their visits uses every core.
 	backlogWorkers = 4
@@ -61,7 +63,20 @@ func (s *Sweeper) next(l *lane) (*room, time.Time) {
 // mayTake holds quiet rooms back while busy ones wait. All visits under way share
 // the cores equally, so the only way to put some first is not to start the others.
 func (s *Sweeper) mayTake(l *lane, now time.Time) bool {
-	return len(l.queue) > 0 && (l != &s.quiet || len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay && l.underWay < overdueWorkers)
+	switch {
+	case len(l.queue) == 0 || l != &s.quiet:
+		return len(l.queue) > 0
+	case l.underWay >= overdueWorkers:
+		return len(s.busy.queue) == 0 && !crowded()
+	}
+	return len(s.busy.queue) == 0 || now.Sub(l.queue[0].due) >= maxGivingWay
+}
+
+// crowded reports whether goroutines wait for the cores, so that more visits at once would only make each slower.
+func crowded() bool {
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(runnable)
+	return runnable[0].Value.Uint64() > uint64(runtime.GOMAXPROCS(0))
 }
 
 // takeMostBehind takes the room with the most unswept events, which is what a

@@ -23,11 +23,11 @@ func (f *findings) behind() ([]Behind, error) {
 	}
 	all := history.NewCut(f.origins)
 	for _, e := range placed {
-		first, err := e.life.First() // a restore may have brought what its supposed source had skipped
+		brought, err := f.brought(e)
 		if err != nil {
 			return nil, err
 		}
-		all = all.Union(e.cut).Union(first.Cut)
+		all = all.Union(e.cut).Union(brought)
 	}
 	if f.extent.until != nil {
 		all = all.Intersect(f.extent.until)
@@ -61,6 +61,24 @@ func (f *findings) behind() ([]Behind, error) {
 		return nil
 	})
 	return slices.DeleteFunc(found, func(b Behind) bool { return b.Events == 0 }), err
+}
+
+// brought returns the events that a restore with no `from` claims, and that its supposed source had skipped but another lineage has.
+func (f *findings) brought(e *end) (*history.Cut, error) {
+	brought := history.NewCut(f.origins)
+	first, err := e.life.First()
+	if err != nil || e.life.Sure || e.cut.Contains(first.Cut) {
+		return brought, err
+	}
+	for _, other := range f.extent.ends {
+		cut, err := other.life.Log.ProgressAt(other.pos)
+		if err != nil {
+			return nil, err
+		} else if other.life.Size < e.life.Size {
+			brought = brought.Union(cut.Cut.Intersect(first.Cut))
+		}
+	}
+	return brought, nil
 }
 
 // lagging is behind, without the replicas that have unloaded the room: each checked

@@ -309,12 +309,14 @@ func (f *findings) earliest(candidates []*finding) (*finding, error) {
 func (found *finding) pivot() history.ID {
 	if found.Kind == judge.Order && slices.Contains(found.WithAt[:], found.Shown()) {
 		return found.With
+	} else if found.Again { // it ranks by its place
+		return history.ID{}
 	}
 	return found.ID
 }
 
 func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
-	if found.ID.Seq != 0 {
+	if found.pivot().Seq != 0 {
 		if id := chosen.pivot(); id.Seq != 0 && (found.ID == id || found.With == id) && found.Kind != chosen.Kind {
 			// A drift ranks just before the event that showed it.
 			return chosen.Kind != judge.Drift && (found.Kind < chosen.Kind && chosen.Kind != judge.Order || found.Kind <= judge.Drift), nil
@@ -329,7 +331,7 @@ func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (boo
 		return life == nil, nil
 	}
 	cut, err := f.extent.cutAt(at.Replica, at.Pos)
-	return err == nil && before.Contains(cut) && (chosen.ID.Seq != 0 || !cut.Contains(before) || f.leadsTo(at, chosen.Shown())), err
+	return err == nil && before.Contains(cut) && (chosen.pivot().Seq != 0 || !cut.Contains(before) || f.leadsTo(at, chosen.Shown())), err
 }
 
 func (f *findings) leadsTo(earlier, later history.Place) bool {
@@ -338,7 +340,7 @@ func (f *findings) leadsTo(earlier, later history.Place) bool {
 
 // ancestry returns a cut that holds all of a split's ancestors, and none of its descendants.
 func (f *findings) ancestry(found *finding) (*history.Cut, error) {
-	if found.ID.Seq == 0 {
+	if found.pivot().Seq == 0 {
 		return f.extent.cutAt(found.Shown().Replica, found.Shown().Pos)
 	}
 	places := []history.Place{found.Shown(), found.At[0], found.At[1]}

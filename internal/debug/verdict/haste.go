@@ -57,7 +57,7 @@ func (f *findings) settled() (settled bool, _ error) {
 			continue
 		}
 		needs := history.NewCut(f.origins)
-		if found.ID.Seq == 0 {
+		if found.pivot().Seq == 0 {
 			needs, err = f.extent.cutAt(shown.Replica, shown.Pos)
 		}
 		for _, id := range []history.ID{found.ID, found.With} {
