@@ -71,12 +71,11 @@ func (f *findings) brought(e *end) (*history.Cut, error) {
 		return brought, err
 	}
 	for _, other := range f.extent.ends {
-		cut, err := other.life.Log.ProgressAt(other.pos)
+		cut, err := f.cutOf(other)
 		if err != nil {
 			return nil, err
-		} else if other.life.Size < e.life.Size {
-			brought = brought.Union(cut.Cut.Intersect(first.Cut))
 		}
+		brought = brought.Union(cut.Intersect(first.Cut))
 	}
 	return brought, nil
 }
