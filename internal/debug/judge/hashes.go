@@ -108,9 +108,9 @@ func (c *comparison) agreedSince(side int, at history.Place) bool {
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
-	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || c.sides[0].Root.At == c.sides[1].Root.At || !c.blind() {
+	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || !c.pair.Unseen && (c.sides[0].Root.At == c.sides[1].Root.At || !c.blind()) {
 		for split, provisional := range c.provisional {
-			if provisional && (len(split.Keys) > 0 || split.Since[split.Side] <= c.sides[split.Side].Root.At.Pos) {
+			if provisional && (len(split.Keys) > 0 || !c.followsRoot(split)) {
 				split.Kind = Earlier
 			}
 		}
@@ -137,6 +137,17 @@ func (c *comparison) compareSums() {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}
+
+// followsRoot reports whether a hidden change came after an event that the other side lacked at its root, and so can't be in that.
+func (c *comparison) followsRoot(split *Split) bool {
+	f, at, lost := c.forest(), split.At[split.Side], c.sides[1-split.Side].Lost
+	if f == nil || f.At(at) == nil || split.Since[split.Side] <= max(c.sides[split.Side].Root.At.Pos, f.At(at).Log.Expired) {
+		return false
+	}
+	since, err := f.At(at).Log.ProgressAt(split.Since[split.Side])
+	c.fail(err)
+	return err == nil && since.Cut.Size() > 0 && (lost == nil || !lost.Contains(since.Cut))
 }
 
 // earlyDrifts adds up a side's drifts that came before events which the other has lost. That reads as much

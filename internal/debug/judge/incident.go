@@ -45,18 +45,19 @@ type Pair struct {
 	Incidents []*Incident      // that haven't healed
 	Agreed    [2]history.Place // where their own hashes were last equal
 	Drifted   [2]uint64        // what each side's drifts have added to its state, which its running hash misses
+	Unseen    bool             // a key's value had expired when it was needed, so only the state hashes can show a difference there
 
 	byKey map[string][]*Incident
 }
 
 // Empty reports whether the pair is as good as new.
 func (p *Pair) Empty() bool {
-	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted[0] == p.Drifted[1]
+	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted[0] == p.Drifted[1] && !p.Unseen
 }
 
 // Clone returns an independent copy.
 func (p *Pair) Clone() *Pair {
-	clone := &Pair{Agreed: p.Agreed, Drifted: p.Drifted}
+	clone := &Pair{Agreed: p.Agreed, Drifted: p.Drifted, Unseen: p.Unseen}
 	for _, incident := range p.Incidents {
 		copied := *incident
 		copied.Splits = slices.Clip(copied.Splits)

@@ -85,6 +85,7 @@ func (l *lane) takeMostBehind(now time.Time) *room {
 	best, most := 0, 0.0
 	l.oldestsTurn = !l.oldestsTurn && now.Sub(l.queue[0].due) >= maxPace
 	for i := 0; i < len(l.queue) && !l.oldestsTurn; i++ {
+		// Most rooms that the nodes call busy are not, so one that has had no visit goes after those that are known to be.
 		if events := l.queue[i].rate * now.Sub(l.queue[i].visited).Seconds(); events > most {
 			best, most = i, events
 		}

@@ -130,7 +130,7 @@ func (s *Sweeper) hasten(names []string) {
 		if r != nil && r.visited.IsZero() && r.began.IsZero() && r.hastened.IsZero() && s.owned[r.partition] { // it may wait behind every other room
 			s.quiet.queue = slices.DeleteFunc(s.quiet.queue, func(other *room) bool { return other == r })
 			r.inLane = slices.Contains(s.busy.queue, r) || slices.Contains(s.broken.queue, r)
-			r.hastened, r.rate = now, eventsPerVisit/minPace.Seconds()
+			r.hastened = now
 			s.schedule(r, &s.busy, now)
 		} else if r != nil && r.timer != nil && r.failures == 0 && r.due.Sub(now) > minPace && now.Sub(r.hastened) > hastenGap {
 			r.hastened = now

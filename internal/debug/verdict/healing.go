@@ -22,6 +22,8 @@ func (f *findings) lasts(found *finding) bool {
 			return false
 		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found):
 			return true
+		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.overwritten(found, s):
+			return false
 		case s.side == judge.Neither:
 			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
 		}
@@ -35,6 +37,16 @@ func (f *findings) lasts(found *finding) bool {
 func (f *findings) driftsOn(check *finding) bool {
 	return !slices.ContainsFunc(check.sightings, func(s sighting) bool { return len(s.Keys) > 0 }) &&
 		slices.ContainsFunc(f.all, func(drift *finding) bool { return f.mayBePart(drift, check) && f.lasts(drift) })
+}
+
+// overwritten reports whether another lineage put a key to a hidden change, and this one's next drift there has healed.
+func (f *findings) overwritten(check *finding, hidden sighting) bool {
+	end := hidden.incident.Sides[hidden.side]
+	return slices.ContainsFunc(check.sightings, func(keyed sighting) bool {
+		return len(keyed.Keys) > 0 && keyed.Change == hidden.Change && slices.ContainsFunc(f.all, func(drift *finding) bool {
+			return f.mayBePart(drift, check) && drift.Keys[0] == keyed.Keys[0] && f.extent.At(end).Through(end.Pos, drift.blamed) && !f.lasts(drift)
+		})
+	})
 }
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
