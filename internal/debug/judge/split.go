@@ -592,7 +592,10 @@ func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
 				case about.repeated.Seq == 0 && !slices.ContainsFunc(others, twins) && (c.inherits(1-side, d.step.At) ||
 					slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })):
 					// The other side has it too, though none of its records in range shows it.
-					if k.end[1-side], c.unsure = (value{}), true; k.start[1-side].Hash == d.found {
+					if end := k.end[1-side].step; !c.inherits(1-side, d.step.At) || end == nil || end.N <= d.step.N {
+						k.end[1-side] = value{}
+					}
+					if c.unsure = true; k.start[1-side].Hash == d.found {
 						k.start[side] = k.start[1-side] // or an earlier stretch showed it there
 					}
 				case slices.ContainsFunc(others, twins):

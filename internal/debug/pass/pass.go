@@ -389,16 +389,18 @@ func (p *Pass) retireIdle() error {
 		if spare <= 0 && reach < max(l.Size, l.Active)+p.Patience {
 			continue
 		}
-		if awaited, err := p.awaited(l); err != nil {
+		awaited, err := p.awaited(l)
+		if heard := l.Cut.Filled().Size(); !awaited && err == nil {
+			// To decide its holes may show it more.
+			if err = p.decideHoles(func(other *lane) bool { return other == l }); err == nil && l.Cut.Filled().Size() > heard {
+				awaited, err = p.awaited(l)
+			}
+		}
+		if !awaited && err == nil {
+			spare, err = spare-1, p.retire(l)
+		}
+		if err != nil {
 			return err
-		} else if !awaited {
-			if err := p.decideHoles(func(other *lane) bool { return other == l }); err != nil {
-				return err
-			}
-			if err := p.retire(l); err != nil {
-				return err
-			}
-			spare--
 		}
 	}
 	return nil

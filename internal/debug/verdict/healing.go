@@ -18,12 +18,10 @@ func (f *findings) healed(found *finding) bool {
 func (f *findings) lasts(found *finding) bool {
 	return found.lasts || slices.ContainsFunc(slices.Concat(found.sightings, found.private), func(s sighting) bool {
 		switch {
-		case s.incident.Healed() || s.Aside:
+		case s.incident.Healed() || s.Aside || f.overwritten(found, s.Split, s.incident):
 			return false
 		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found):
 			return true
-		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.overwritten(found, s):
-			return false
 		case s.side == judge.Neither:
 			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
 		}
@@ -40,8 +38,11 @@ func (f *findings) driftsOn(check *finding) bool {
 }
 
 // overwritten reports whether another lineage put a key to a hidden change, and this one's next drift there has healed.
-func (f *findings) overwritten(check *finding, hidden sighting) bool {
-	end := hidden.incident.Sides[hidden.side]
+func (f *findings) overwritten(check *finding, hidden *judge.Split, incident *judge.Incident) bool {
+	if hidden.Kind != judge.Drift || len(hidden.Keys) > 0 {
+		return false
+	}
+	end := incident.Sides[hidden.Side]
 	return slices.ContainsFunc(check.sightings, func(keyed sighting) bool {
 		return len(keyed.Keys) > 0 && keyed.Change == hidden.Change && slices.ContainsFunc(f.all, func(drift *finding) bool {
 			return f.mayBePart(drift, check) && drift.Keys[0] == keyed.Keys[0] && f.extent.At(end).Through(end.Pos, drift.blamed) && !f.lasts(drift)
@@ -130,7 +131,7 @@ func (f *findings) keepUnequalEnds() {
 				return f.holds(e, incident, side) && (found.Kind == judge.Skip || !f.mended(e, found, incident.Splits[0], incident.Seen[side]+1))
 			})
 		}
-		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && differs(0) && differs(1) {
+		if !incident.Healed() && found != nil && !incident.Splits[0].Aside && !f.overwritten(found, incident.Splits[0], incident) && differs(0) && differs(1) {
 			for _, split := range incident.Splits {
 				if found := f.bySplit[split]; found != nil {
 					found.lasts = true
