@@ -127,6 +127,27 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	split.Replayed, v.splits = side, append(v.splits, split)
 }
 
+// commutes reports whether each side's records of a stretch give one outcome in both sides' orders.
+func (c *comparison) commutes(s *stretch) bool {
+	for side := 0; side < 2 && len(s.keys) <= widest; side++ {
+		var ends [2][]value
+		for order, steps := range s.steps {
+			for _, k := range s.keys {
+				ends[order] = append(ends[order], k.start[side])
+			}
+			for _, step := range steps {
+				if e := c.byDot[step.Dot]; step.Kind == Applied && c.inRange(e) && e.applied(side) {
+					ends[order] = c.replay(e.steps[side], s.keys, ends[order])
+				}
+			}
+		}
+		if !slices.EqualFunc(ends[0], ends[1], value.equals) {
+			return false
+		}
+	}
+	return len(s.keys) <= widest
+}
+
 // replayWhole gives the reducer all of an order at once, which spares it a call for each event.
 func (c *comparison) replayWhole(from value, order []*event, side int) value {
 	entries := make([]*timeline.Entry, len(order))

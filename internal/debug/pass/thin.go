@@ -152,16 +152,20 @@ func (p *Pass) contrast(strands []strand) error {
 	firsts := map[*event]*timeline.Entry{}
 	for _, s := range strands {
 		for i, step := range s.steps {
-			if step.Kind != judge.Applied || step.Entry == nil || step.Uses[0].Unlisted || settled(step) {
+			if step.Kind != judge.Applied || step.Uses[0].Unlisted || settled(step) {
 				continue
 			}
-			first := cmp.Or(firsts[s.events[i]], step.Entry)
-			if firsts[s.events[i]] = first; first.Build() != step.Entry.Build() {
-				after, err := p.Replayer.Apply(replay.Rekey(first, []string{step.Uses[0].Key}), replay.Before(step.Entry))
+			e, err := p.Judge.Entry(step)
+			if err != nil {
+				return err
+			}
+			first := cmp.Or(firsts[s.events[i]], e)
+			if firsts[s.events[i]] = first; first.Build() != e.Build() {
+				after, err := p.Replayer.Apply(replay.Rekey(first, []string{step.Uses[0].Key}), replay.Before(e))
 				if err != nil {
 					return err
 				}
-				s.events[i].disputed = s.events[i].disputed || !bytes.Equal(after[0].Seen, step.Entry.Changes[0].After)
+				s.events[i].disputed = s.events[i].disputed || !bytes.Equal(after[0].Seen, e.Changes[0].After)
 			}
 		}
 	}
