@@ -42,25 +42,11 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	if c.Origins.ID(orders[0][last].dot).Compare(c.Origins.ID(orders[1][last].dot)) < 0 {
 		side = 1
 	}
-	start := map[*key]value{}
-	for _, k := range s.keys {
-		start[k] = k.start[side]
-	}
-	for _, step := range slices.Backward(s.steps[side]) { // a check may have shown a start by its hash alone
-		for i := range step.Uses {
-			if use := &step.Uses[i]; step.Kind == Applied && !use.Unlisted && found(step, use).equals(start[c.keys[use.Key]]) {
-				start[c.keys[use.Key]] = found(step, use)
-			}
-		}
-	}
-	for _, step := range s.steps[side] {
-		if t := step.Thinned; t != nil && t.Value != nil {
-			start[c.keys[t.Value.Key]] = value{Value: lineage.Value{Hash: lineage.Hash(t.Value.Key, t.Value.Value), Known: true}, made: new(t.Value.Load())}
-		}
-	}
-	if k := s.keys[0]; k.name == history.WholeKey && k.start[1-side].equals(start[k]) { // only one side may have a snapshot of it
-		if known, err := c.Replayer.Knows(c.load(k.name, start[k])); !known && err == nil {
-			start[k] = k.start[1-side]
+	start := c.starts(s, side)
+	if k := s.keys[0]; k.name == history.WholeKey { // only one side may have a snapshot of it
+		theirs := c.starts(s, 1-side)[k]
+		if known, err := c.Replayer.Knows(c.load(k.name, start[k])); !known && err == nil && theirs.equals(start[k]) {
+			start[k] = theirs
 		}
 	}
 	run := func(from map[*key]value, order ...*event) map[*key]value {
@@ -125,6 +111,27 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		})
 	}
 	split.Replayed, v.splits = side, append(v.splits, split)
+}
+
+// starts returns a side's values where the order begins to matter.
+func (c *comparison) starts(s *stretch, side int) map[*key]value {
+	start := map[*key]value{}
+	for _, k := range s.keys {
+		start[k] = k.start[side]
+	}
+	for _, step := range slices.Backward(s.steps[side]) { // a check may have shown a start by its hash alone
+		for i := range step.Uses {
+			if use := &step.Uses[i]; step.Kind == Applied && !use.Unlisted && found(step, use).equals(start[c.keys[use.Key]]) {
+				start[c.keys[use.Key]] = found(step, use)
+			}
+		}
+	}
+	for _, step := range s.steps[side] {
+		if t := step.Thinned; t != nil && t.Value != nil {
+			start[c.keys[t.Value.Key]] = value{Value: lineage.Value{Hash: lineage.Hash(t.Value.Key, t.Value.Value), Known: true}, made: new(t.Value.Load())}
+		}
+	}
+	return start
 }
 
 // commutes reports whether each side's records of a stretch give one outcome in both sides' orders.

@@ -183,7 +183,7 @@ func (c *comparison) judge(s *stretch) {
 	if unequal && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
 		// Two payloads with the same effects can explain a difference only together with the order.
-		if content := func(split *Split) bool { return split.Kind == Content }; len(s.keys) > 1 && slices.ContainsFunc(v.shared, content) && c.commutes(s) {
+		if content := func(split *Split) bool { return split.Kind == Content }; len(s.keys) > 1 && !s.last && slices.ContainsFunc(v.shared, content) && c.commutes(s) {
 			v.shared = slices.DeleteFunc(v.shared, content)
 		}
 	}

@@ -222,6 +222,12 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 	if err != nil {
 		return err
 	}
+	for _, c := range e.Changes {
+		// Where a key's records have expired, a hash that fits shows that it was absent.
+		if _, known := l.values.Values[c.Key]; !known && slices.ContainsFunc(l.Hidden, func(h judge.Hidden) bool { return !h.Unsure && h.Change == lineage.Hash(c.Key, c.Before) }) {
+			l.values.Values[strings.Clone(c.Key)] = 0
+		}
+	}
 	l.values.Take(e, func(key string, left, found uint64) {
 		last, failed := f.Recall(key, l.At)
 		if err = cmp.Or(err, failed); last.At.Replica == l.At.Replica && last.At.Pos > l.LastCheck {

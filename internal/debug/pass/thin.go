@@ -38,6 +38,9 @@ type strand struct {
 
 // thin thins each key on which many events wait that every lane has.
 func (p *Pass) thin(t *table) error {
+	if slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.Lost != nil && !l.Joined }) {
+		return nil // its events wait for that, and not for a match
+	}
 	strands := map[string][]strand{}
 	for _, k := range t.keys {
 		if uint64(k.waiting) >= max(p.Pace/thinEvery, 4) {

@@ -313,7 +313,7 @@ func (j *Judge) findLineages() {
 				l.inUse = false
 			}
 		}
-		l.continued, l.inUse = !l.inUse && !l.unstated(), l.inUse && !l.unstated()
+		l.continued, l.inUse = !l.inUse, l.inUse && !l.unstated()
 	}
 }
 
