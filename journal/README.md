@@ -20,7 +20,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | --- | --- |
 | [The verdict's core](verdict-core.md) | What replaced windows and look-backs, and which rules failed on the way? |
 | [What the verdict's core costs](verdict-cost.md) | What made it linear, how is a stretch that never closes kept small, and where is it dearer than before? |
-| [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and which targets are missed? |
+| [The big room on the second core](big-room.md) | What do 400 million events and full load show on real machines, and how were the targets met? |
 | [The earliest split](earliest-split.md) | What does "earliest" mean when splits heal, and why isn't bisection enough? |
 | [A cold query](query-cost.md) | Where do a verdict's time, replays and bytes go? |
 | [A verdict with nothing swept](unswept-scan.md) | Can a full scan stop early, and what keeps it from using every core? |

@@ -1,8 +1,8 @@
 # The big room on the second core
 
-[The new core](verdict-core.md) had been measured on [20 million events and one machine](verdict-cost.md). This is the room of 400 million, on separate 8-core machines under full load, by the method in [Performance](../docs/performance.md#verdicts). All 1,600 answers were right. The targets for time and replays are missed, and so is the sweeper's.
+[The new core](verdict-core.md) had been measured on [20 million events and one machine](verdict-cost.md). This is the room of 400 million, on separate 8-core machines under full load, by the method in [Performance](../docs/performance.md#verdicts). The first runs missed the targets for time and replays. [The later ones](#how-the-targets-were-met) meet them. The sweeper's is still missed.
 
-## The runs
+## The first runs
 
 At cdc9f11, under one load of a million records a second, all 381 million of which read back. The columns are p50 / p99 / worst, of the 152 to 164 queries in 200 that end in a split.
 
@@ -45,7 +45,7 @@ The worst of each is an `--until` in or just after a partition, which is not men
 
 The room was swept three times, twice in part. The marks' layout changed once. Then a kind of split was removed, which renumbered the others under the same version, so that the checker refused the stored culprits and queries started afresh. The last sweep took 31 minutes on 2.4 cores, at 200,000 to 340,000 events a second between traces.
 
-## What is still missed
+## What those runs missed
 
 **Time.** With a bound and no load, a query spends about 25 ms on connecting and the book, 25 to 60 on one batch of reads, up to 50 on the tail, and 15 outside the verdict. Page faults on the fresh heap can double the last two. Snapshots lie 16,384 events apart and take 30 kB. Half that stride would halve the tail, and needs another sweep to measure.
 
@@ -75,3 +75,28 @@ Two pairs ask nearly the same, so a query could share replays by event and input
 At 74d6922 the collector took 38%, the match 20%, reading 13%, listing 7% and saving 5%. The sweeper allocated 590 MB a second over 8 million live objects. Entries were a sixth of that, but the gain from reusing them is within the noise between runs. I expected the larger heap to save most of a core. It saved a third of one, and was not kept.
 
 In these runs a sender took 12.1 to 12.6 CPU-s per million records, and 10.1 to 10.5 with the first release. Two senders then fell up to 12 s behind their schedule at times, so the big room's load had three. I didn't look for the cause.
+
+## How the targets were met
+
+The room was recorded and swept again (37 minutes), on like machines. Something took their page cache back, so the nodes held 1 GB of 12. All 4,400 answers under load were right, and every load read back. The columns are p50 / p99 / worst, of the queries that end in a split.
+
+| The debugger and the sweeper | Seeds | | ms | Replays, p99 |
+| --- | --- | --- | --- | --- |
+| Haste, and snapshots 8,192 events apart | 21-23 | Paused as the logs opened | 139 / 351 / 396; 121 / 281 / 292; 196 / 373 / 385 | 744, 698, 694 |
+| ... and cuts worked out beside the pass (a4382a1) | 24-26 | Paused | 124 / 211 / 234; 129 / 231 / 257; 110 / 257 / 265 | 650, 686, 782 |
+| ... and a checkpoint parsed once, donors fetched early, no cgo (2740daa) | 27-29 | Killed | 92 / 165 / 225; 113 / 191 / 234; 103 / 187 / 192 | 764, 556, 638 |
+| The same | 30-31 | A new reducer | 92 / 183 / 200; 94 / 194 / 3,195 | 1,716, **5,770** |
+| An overdue busy room gets only every other turn | 32-34 | A new reducer, from 10 s on | 99 / 187 / 232; 107 / 227 / 230; 91 / 202 / 223 | 1,430, **4,700**, 1,266 |
+| No more visits at once while goroutines wait for cores | 35-37 | A new reducer | 98 / 235 / 274; 98 / 194 / 198; 99 / 215 / 235 | **2,992, 4,018**, 624 |
+| A room with no visit yet goes after the known busy ones (db2b5e0) | 38-40 | A new reducer | 106 / 230 / 323; 121 / 206 / 208; 129 / 227 / 295 | 612, 576, 686 |
+| The same | 41-43 | Paused | 93 / 181 / 184; 92 / 194 / 240; 102 / 220 / 232 | 866, 560, 784 |
+
+The first row's load began as the node was paused, and its acknowledgements took up to 14 s, so part of the second row's gain is a calmer cluster. With no load, the same 60 queries went from 135 ms to 106 at the median.
+
+**Replays: haste, and not a memo.** I had meant to share replays between pairs, which would have saved about 40%. But four in five of them looked for a new split in the tail, and if the book has one that lasts, no later one can be named. So the judge then only follows the known damage, and the query goes over the tail again if that turns out not to settle it. It first counted a difference with no cause as lasting, which a later split may answer for. The campaign found that as a needless refusal.
+
+**Time: a trace of the main goroutine, not a profile.** The profile was flat, at 200 ms of CPU on eight cores. The trace showed up to 60 ms after the pass, in which cuts were worked out and events located one after another, each from a checkpoint 8,192 records back. All of that can be guessed from the book, so it now runs beside the pass. What is left of a typical 100 ms: 13 to start the process, 25 to connect and read the book, 25 for one batch of reads, and 10 to 40 for the tail.
+
+**The sweeper's start: two wrong guesses.** The big room lagged by up to 15 s, and I blamed the busy lane's fall back to first come, first served, and then 512 quiet visits sharing the cores. Both changes are sound, and neither showed a clear gain by itself. The cause was that a node calls any room busy whose log has just passed a multiple of 1,024, which at this load hundreds of quiet ones do each second. A room that had had no visit then counted as infinitely far behind.
+
+Not tried: snapshots every 4,096 events. Checkpoints lie 8,192 apart in this room, so the reads would stay as they are.

@@ -124,10 +124,9 @@ Two more were withdrawn: a lineage that goes on across idle records (`goesOn`), 
 
 `unnamed` was the widest. It looked only at the first hash after the key's use, so "not healed" passed even where a last check was clean.
 
-Two things are still wider than the records need:
+The check also found a wrong answer that `mingled` had let pass. Where a later event gives the second drift's value, taking that from the source's hash leaves just what the restore showed, so the first drift is shared. The debugger now subtracts, and the judge demands it.
 
-- **`mingled`, where a later event gives the second drift's value.** Taking that from the source's hash leaves just what the restore showed, so the records say that the first drift is shared. The debugger doesn't subtract, and names the innocent restore. With `from`, the room is `a`: an event, a drift of `j`, a snapshot, a drift of `i`, an event, a check, an event on `i`; `b`: the restore and those last two events. Once the debugger does subtract, `mingled` should ask that the second drift `masks` the hash.
-- **`divides`, where one side is behind.** It takes a drift that both share for a split unless they end with the same events.
+`divides` is still wider than the records need: it takes a drift that both share for a split unless they end with the same events.
 
 ## Cost
 
