@@ -78,7 +78,7 @@ In these runs a sender took 12.1 to 12.6 CPU-s per million records, and 10.1 to 
 
 ## How the targets were met
 
-The room was recorded and swept again (37 minutes), on like machines. Something took their page cache back, so the nodes held 1 GB of 12. All 4,400 answers under load were right, and every load read back. The columns are p50 / p99 / worst, of the queries that end in a split.
+The room was recorded and swept again (37 minutes), on like machines. Something took their page cache back, so the nodes held 1 GB of 12. All 4,600 answers under load were right, and every load read back. The columns are p50 / p99 / worst, of the queries that end in a split.
 
 | The debugger and the sweeper | Seeds | | ms | Replays, p99 |
 | --- | --- | --- | --- | --- |

@@ -120,9 +120,12 @@ func (f *findings) checkCompared() error {
 		}
 		roots[i] = root
 	}
-	tied := map[string]bool{}
+	tied, inUse := map[string]bool{}, map[string]*end{} // a replica's lineage in use, which is its last, speaks for it
 	for i, e := range x.ends {
-		tied[e.life.Begins.Replica] = tied[e.life.Begins.Replica] || trees[roots[i]] == nil
+		replica := e.life.Begins.Replica
+		if tied[replica] = tied[replica] && !e.inUse || trees[roots[i]] == nil; e.inUse {
+			inUse[replica] = e
+		}
 	}
 	var once, twice *history.Cut // the events that one replica has, and that two have
 	cuts := map[string]*history.Cut{}
@@ -144,7 +147,11 @@ func (f *findings) checkCompared() error {
 		once, twice = once.Union(cut), twice.Union(once.Intersect(cut))
 	}
 	for _, replica := range x.replicas {
-		if cut := cuts[replica]; cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 {
+		cut := cuts[replica]
+		if e := inUse[replica]; e != nil && e.cut.Size() > 0 {
+			cut = e.cut
+		}
+		if cut != nil && !tied[replica] && cut.Size() > 0 && cut.Intersect(twice).Size() == 0 {
 			return &refusal{reason: source.Disjoint, detail: fmt.Sprintf("replica %q shares no event with another, so it was never compared", replica)}
 		}
 	}
