@@ -274,9 +274,10 @@ func (l *lineage) find(f *fault) *fault {
 }
 
 // hasLike reports whether the lineage's records show a fault of that kind, on the same event or, for a drift, key.
+// An earlier drift that both show says nothing of a later one.
 func (l *lineage) hasLike(f *fault) bool {
 	return slices.ContainsFunc(l.faults, func(g *fault) bool {
-		return g.kind == f.kind && g.event == f.event && (f.event != none || g.keys[0] == f.keys[0])
+		return g.kind == f.kind && g.event == f.event && (f.event != none || g.keys[0] == f.keys[0] && (g.planted == f.planted || f.lineage.find(g) == nil))
 	})
 }
 

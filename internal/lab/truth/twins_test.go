@@ -133,6 +133,11 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			opaque: true,
 			right:  drifted("b", 0, 1), wrong: drifted("b", 1, 2),
 		},
+		"a restore is spoiled, or its source had drifted again on the same key": {
+			style: sim.Style{Listed: true},
+			rooms: [2][]acts{{{drift("d", "j"), x, check, save}, {spoiled}}, {{drift("d", "j"), x, check, mutated, save}, {load}}},
+			right: drifted("b", 0, 1), wrong: drifted("b", 1, 2),
+		},
 		"a restore copies a spoiled one and leaves its log behind, or both take that log's drift": {
 			rooms: [2][]acts{{{x, save, loadIt}, {spoiled, saveNext}}, {{x, mutated, save, load}, {load}}},
 			right: drifted("b", 0, 1), wrong: split(culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a"}),
