@@ -74,7 +74,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
 		default:
 			k.now[side] = c.before(s, side, k)
-			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && k.name != history.WholeKey
+			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && k.name != history.WholeKey && !c.rooted(side)
 		}
 	}
 }
