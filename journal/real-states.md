@@ -112,13 +112,15 @@ Long campaigns cut each failure down to a specimen, and some specimens were mend
 | An order that no real match shows (`mayMatchSooner`) | A lost or skipped event may not have tied it to later ones. | Twins | Where the kept records don't tie them too |
 | No split for a spoiled restore at its log's own cut (`mayRestart` in `shows`) | With no `from`, it may leave no lineage behind. | Twins | |
 | A drift that all share, named at another replica's restore (`mayCopy`) | Such a restore may as well be a copy of that one, and leave a sound lineage behind. | Twins, a near twin | Where the named replica once stood at that cut |
-| A drift that both share, named at one's hash (`mingled`) | The other's hash holds a second drift, so it says nothing of the first. | Twins, two near twins | Where the two hashes don't hold the same drifts, and no record gives the shared one |
+| A drift that both share, named at one's hash (`mingled`) | The other's hash holds a second drift, so it says nothing of the first. | Twins, three near twins | Where the two hashes don't hold the same drifts, and no record gives the shared one or, with the whole history in view, the other |
 | A check's drift with no key, that hasn't healed (`unnamed`) | Its key drifted again before any record gave it. | Three pairs of twins, three near twins | A report with no key, where every later hash is masked by a drift whose value no record gives |
 | Not healed, though a key was equal in a stretch that spans the fault (`mends`) | The key's match lay before the fault, and the contract asks for a later one. This is a correction: the specimen really ends unequal. | A specimen | |
 | Not healed, where two wrong lineages differ (`apart`) | Two in use that end unequal need a split that lasts. | No twins | Where no match since has mended it |
 | Not healed, though all in use end equal (`bothInUse`) | With one replica in use there is no pair to be equal. | No twins | Where that one has a fault |
 | The one replica without a drift that all others restored at their start (`leavesOpen`) | With no `from`, that is an unequal start, and the others agree against it. | No twins | Opening restores, and a replica whose log tells of the key |
 | `agree` with padding, and `disjoint` without (`padsASkip`) | A replica gets the padding of an event that it skipped, so the rooms really differ. The judge rules on each. | A specimen | Rooms with such padding |
+| A replica under `behind` though a restore continues it, also where it ends in a `whole` restore with no hash (`mayUse`) | The restore that says so has expired, or lies on a replica that wasn't named. | Twins for expiry, two near twins | Where every such restore is out of view. Any expiry, or any replica left out, used to be enough. |
+| A restore's drift, on a key whose earlier drift it shares with its source (`hasLike`) | The source never shows the second drift, so the restore differs from its log. This is a correction: the first drift says nothing of the second. | Twins, a near twin | Nothing: only a drift that the same record shows in both is passed over. Its other callers demand more for it, or put a lineage on its right side. |
 
 Two more were withdrawn: a lineage that goes on across idle records (`goesOn`), and a log that is read only until it first has the cut of `--until`.
 
@@ -126,7 +128,9 @@ Two more were withdrawn: a lineage that goes on across idle records (`goesOn`), 
 
 The check also found a wrong answer that `mingled` had let pass. Where a later event gives the second drift's value, taking that from the source's hash leaves just what the restore showed, so the first drift is shared. The debugger now subtracts, and the judge demands it.
 
-`divides` is still wider than the records need: it takes a drift that both share for a split unless they end with the same events.
+With a bound or a loss, `mingled` doesn't ask whether a record in view gives the other drift, so there it is wider than the records need.
+
+`divides` is also wider than the records need: it takes a drift that both share for a split unless they end with the same events.
 
 ## Cost
 

@@ -85,6 +85,8 @@ type lineage struct {
 	hidesDrift bool
 	continued  bool // a restore may continue from its last record, and no members line says more
 
+	heirs []*sim.Moment // the restores whose "from" names its last record, if no members line says more
+
 	// A restore with no "from" may or may not be said to continue from another replica's last record.
 	inUse, mayBeInUse bool
 }
@@ -309,7 +311,7 @@ func (j *Judge) findLineages() {
 		l.inUse, l.mayBeInUse = true, true
 		for _, m := range restores {
 			if from := m.Record.Extra.From; from == (history.Place{Replica: l.replica, Pos: last.Record.Pos}) {
-				l.inUse, l.mayBeInUse = false, false
+				l.inUse, l.mayBeInUse, l.heirs = false, false, append(l.heirs, m)
 			} else if from.Pos == 0 && m.Replica != l.replica && j.cut(m).equal(l.counted) {
 				l.inUse = false
 			}

@@ -137,9 +137,11 @@ func (h *hearing) seesEveryLog() bool {
 // endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may. That end is one more match.
 func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil }
 
-// mayUse reports whether a lineage may count as in use. The restore that continues it may be out of view.
+// mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view.
 func (h *hearing) mayUse(l *lineage) bool {
-	return l.mayBeInUse || l.continued && (!h.seesEveryLog() || len(h.Expired) > 0)
+	return l.mayBeInUse || len(l.heirs) > 0 && all(l.heirs, func(m *sim.Moment) bool {
+		return m.Record.Pos <= h.Expired[m.Replica] || len(h.Replicas) > 0 && !slices.Contains(h.Replicas, m.Replica)
+	})
 }
 
 // anyPair tries each two compared lineages of different replicas.

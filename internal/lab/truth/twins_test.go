@@ -134,7 +134,7 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			right:  drifted("b", 0, 1), wrong: drifted("b", 1, 2),
 		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
-			style: sim.Style{Listed: true},
+			style: sim.Style{Listed: true, From: true},
 			rooms: [2][]acts{{{drift("d", "j"), x, check, save}, {spoiled}}, {{drift("d", "j"), x, check, mutated, save}, {load}}},
 			right: drifted("b", 0, 1), wrong: drifted("b", 1, 2),
 		},
@@ -188,6 +188,7 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 		"two hashes show the same two drifts":           {from, []acts{{x, j, i, save, y, check}, {load, y}}, "b", noSplit},
 		"a record gives the drift that is shared":       {from, []acts{{x, j, save, i, y, check, setJ}, {load, y, setJ}}, "b", noSplit},
 		"a record gives the drift that isn't shared":    {from, []acts{{x, j, save, i, y, check, setI}, {load, y, setI}}, "b", noSplit},
+		"the source shows its second drift too":         {sim.Style{Listed: true, From: true}, []acts{{k1, x, check, k2, save, setK}, {load, setK}}, "b", noSplit},
 		"the other replica never had the restore's cut": {sim.Style{}, []acts{{x, j, save, y, saveNext, loadIt, setI}, {load, setI, y}}, "b", noSplit},
 		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
 		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},
@@ -203,5 +204,42 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 				t.Error(failed.String())
 			}
 		})
+	}
+}
+
+// Replica b stops at a restore that says nothing, and c goes on from there. Only c's restore says that b is out of use.
+func TestTwinsOfAnExpiredRestore(t *testing.T) {
+	type acts = []sim.Act
+	var (
+		save, load       = sim.Act{Kind: sim.Save}, sim.Act{Kind: sim.Load}
+		saveNext, loadIt = sim.Act{Kind: sim.Save, Snapshot: 1}, sim.Act{Kind: sim.Load, Snapshot: 1}
+		x                = write(id("x", 1), "set", "k")
+		style            = sim.Style{From: true, Whole: 1}
+		continued        = storyOf([]acts{{save, x}, {load, saveNext}, {loadIt, x}, {x}})
+		apart            = storyOf([]acts{{save, x}, {load, saveNext}, {load, x}, {x}})
+		lost             = truth.View{Expired: map[string]history.Pos{"c": 1}}
+		kept             = truth.View{Expired: map[string]history.Pos{"a": 1}}
+		report           = verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: x.ID, Events: 1}}}
+	)
+	var texts [2][]byte
+	for i, story := range []sim.Story{apart, continued} {
+		room := sim.Enact(story, style)
+		if m := truth.NewJudge(room).Check(&report, lost); m != nil {
+			t.Errorf("room %d: %v", i, m)
+		}
+		texts[i] = retainedLines(room, lost, false)
+	}
+	if !slices.Equal(texts[0], texts[1]) {
+		t.Errorf("the records differ:\n%s\n%s", texts[0], texts[1])
+	}
+	const class = "behind lists one that isn't in use"
+	for _, view := range []truth.View{kept, {Replicas: []string{"a", "b", "c"}}} {
+		if m := truth.NewJudge(sim.Enact(continued, style)).Check(&report, view); m == nil || m.Class != class {
+			t.Errorf("%s: want %q, got %v", describeView(view), class, m)
+		}
+		s := specimen{Story: continued, Style: style, View: view, Ways: []circumstance{oracle, unswept, swept}}
+		if failed := s.put(t.Context()); failed != nil {
+			t.Error(failed.String())
+		}
 	}
 }
