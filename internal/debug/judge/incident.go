@@ -80,6 +80,9 @@ func (p *Pair) Unsettled() bool {
 	return slices.ContainsFunc(p.on(stateKey), func(i *Incident) bool { return i.Splits[0].At[0].Pos == 0 || i.Splits[0].At[1].Pos == 0 })
 }
 
+// Differs reports whether an incident has left a key different.
+func (p *Pair) Differs(key string) bool { return len(p.on(key)) > 0 }
+
 // on returns the incidents that have left a key different.
 func (p *Pair) on(key string) []*Incident {
 	if p.byKey == nil && len(p.Incidents) > 0 {

@@ -295,6 +295,12 @@ func (p *Pass) hold(sides []judge.Side) error {
 			}
 			differs = differs || values[i].Known && values[i].Hash != first.Hash
 		}
+		// Where a value is lost, only the judge knows that there is damage to follow.
+		if !differs && slices.ContainsFunc(values, func(v lineage.Value) bool { return !v.Known }) {
+			for _, pair := range p.pairs {
+				differs = differs || pair.Differs(key)
+			}
+		}
 		if key = strings.Clone(key); differs {
 			p.differing[key] = true
 		} else {
