@@ -49,6 +49,7 @@ type Log struct {
 
 	sealed             bool
 	captured, readable Set
+	lapsed             Set // expired in some run
 	broken, unsure     Set
 	overlaps           []overlap
 	oldest             uint64 // see protocol.Spent
@@ -233,14 +234,17 @@ func (l *Log) follow(r *Run) {
 func drained(r *Run) bool { return r.Drained }
 
 // lay gives a run the positions at which no earlier one has a record that can be read.
+// It also gets those that it is the first to expire: nothing could show any more that
+// an earlier run has forked the log there, so they have expired for the whole log.
 func (l *Log) lay(r *Run) {
 	captured := Between(r.start()+1, min(max(r.Last.To, r.built), r.limit)).Without(r.gaps).plus(r.shift)
 	if len(captured) == 0 {
 		return
 	}
 	held := r.held().Intersect(captured)
-	readable := held.Union(Between(r.start()+1, r.Expired()).plus(r.shift).Intersect(captured))
-	r.supplies = captured.Without(l.captured).Union(readable.Without(l.readable))
+	lapsed := Between(r.start()+1, r.Expired()).plus(r.shift).Intersect(captured)
+	readable := held.Union(lapsed)
+	r.supplies = captured.Without(l.captured).Union(readable.Without(l.readable)).Union(lapsed.Without(l.lapsed))
 	for i := 0; captured[0].From <= l.Tip.Pos && l.Runs[i] != r; i++ {
 		earlier := l.Runs[i]
 		earlier.supplies = earlier.supplies.Without(r.supplies)
@@ -248,7 +252,7 @@ func (l *Log) lay(r *Run) {
 			l.overlaps = append(l.overlaps, overlap{earlier, r, both})
 		}
 	}
-	l.captured, l.readable = l.captured.Union(captured), l.readable.Union(readable)
+	l.captured, l.readable, l.lapsed = l.captured.Union(captured), l.readable.Union(readable), l.lapsed.Union(lapsed)
 	l.Tip.Pos = max(l.Tip.Pos, captured[len(captured)-1].To)
 }
 

@@ -116,6 +116,39 @@ func TestResolve(t *testing.T) {
 	}
 }
 
+// Two writers' records arrive at different times, so they expire apart.
+func TestAForkIsRefusedUntilEitherSideHasExpired(t *testing.T) {
+	const base, end = 3, 8
+	writer := func(epoch uint64, base, expired, last history.Pos) protocol.Run {
+		r := run(epoch, epoch-1, base, expired+1, last)
+		r.Claim.Fencing, r.Claim.Tag, r.Claim.Numbered = false, epoch, true
+		if expired > base {
+			r.Expired = expired
+		}
+		return r
+	}
+	for first := history.Pos(0); first <= end; first++ {
+		for last := history.Pos(base + 1); last <= end+2; last++ {
+			for second := history.Pos(base); second <= last; second++ {
+				runs := []protocol.Run{writer(1, 0, first, end), writer(2, base, second, last)}
+				log := resolve([][]protocol.Run{runs, runs})[0]
+				unchecked := Between(max(base, log.Expired)+1, min(end, last))
+				for _, o := range log.overlaps {
+					unchecked = unchecked.Without(o.positions)
+				}
+				if len(unchecked) > 0 {
+					t.Errorf("expired to %d and %d of %d: %v is served, and never compared", first, second, last, unchecked)
+				}
+				if want := max(first, runs[1].Expired); log.Expired != want {
+					t.Errorf("expired to %d and %d of %d: the log has expired to %d, want %d", first, second, last, log.Expired, want)
+				} else if want > 0 && log.pieceAt(want).Run.Expired() != want {
+					t.Errorf("expired to %d and %d of %d: the run that supplies %d has no checkpoint there", first, second, last, want)
+				}
+			}
+		}
+	}
+}
+
 func TestAnUnfencedBaseKeepsItsRivalsWhenItIsHandedOn(t *testing.T) {
 	unfenced := with(run(2, 1, 10), func(r *protocol.Run) { r.Claim.Unfenced = true })
 	runs := []protocol.Run{run(1, 0, 0, 1, 15), unfenced, run(3, 1, 10), run(4, 1, 10, 11, 12)}
