@@ -79,6 +79,25 @@ Still missed: a first writer that is never told and never says how long it laste
 
 The script of two writers that don't overlap found another fault. A recorder that sent a dead one's spool didn't wait for the nodes' time. With a slow clock it took the next run for one from the future, and put the dead run after it.
 
+## A fork at the edge of retention
+
+Two of 10,080 aimed schedules (100101237 and 100102837) gave `agree` over forked positions. A second writer had been saved at once, and the first, which was cut off, some six seconds later.
+Retention goes by arrival, so the later run expired first. Overlaps are found only among records that are held, and the earlier run supplies the log: for those seconds it read as whole.
+The other order was always right, because there the run that expires is the one that supplies.
+
+| Option | Trouble |
+| --- | --- |
+| Refuse as `chain` where the chain hashes that outlive the records differ (on paper) | Chains also differ where equal records came another way, and they don't say where a fork begins |
+| Keep the later run's records until the earlier run's go (on paper) | Each node would lay out logs in order to expire, and it may not hold both |
+| **A position expires with the first run that expires it** | An equal copy that arrived later is given up early, though never before the position itself is past retention |
+
+That run also supplies the position, since only it has a checkpoint there. The seeds failed 37 and 40 times of 40 before, and 0 of 40 after.
+
+Reading that through showed a second fault, in either order. If the side that has expired is the shorter, the other's records went on from its checkpoint, whose cut and state they never had.
+That checkpoint now counts as one after a gap. No schedule showed it: their twins differ only in a time.
+
+Still missed: a fork of which one side is damaged on every node that answers. It looks like a run that was recorded again to mend the damage.
+
 ## A run that no node knows
 
 A server opens a log while it is cut off. Take any moment before it is heard, and a second world in which that server never ran: every node holds the same bytes in both. So no reader can tell them apart, and two pairs of such worlds want different answers.

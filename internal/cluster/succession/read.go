@@ -272,12 +272,19 @@ func (l *Log) Checkpoint(ctx context.Context, store Store, pos history.Pos) (his
 		} else if c.Pos == 0 {
 			continue
 		}
-		if c.Pos, c.Chain = c.Pos+g.Move.By, g.Move.Masked(c.Chain); c.Pos < l.pieceAt(c.Pos).trusted() {
+		if c.Pos, c.Chain = c.Pos+g.Move.By, g.Move.Masked(c.Chain); c.Pos < l.pieceAt(c.Pos).trusted() || (c.Pos == l.Expired && l.changesSides(c.Pos)) {
 			c.PassGap() // retention begins here, and nothing better is left
 		}
 		return c, nil
 	}
 	return history.Checkpoint{}, nil
+}
+
+// changesSides reports whether the log goes on, after pos, in a run that got there by another chain of its own.
+func (l *Log) changesSides(pos history.Pos) bool {
+	next := l.pieceAt(pos + 1)
+	own := pos - next.Move.By
+	return next.From == pos+1 && next.Move.Mask != (history.ChainHash{}) && own > next.Run.start() && !next.Run.gaps.Has(own)
 }
 
 // pieceAt returns the last piece that begins at or before pos, up to there, or the zero Piece.

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -116,17 +117,19 @@ func TestResolve(t *testing.T) {
 	}
 }
 
+// writer is a run by number, which holds the positions after expired.
+func writer(epoch uint64, base, expired, last history.Pos) protocol.Run {
+	r := run(epoch, epoch-1, base, expired+1, last)
+	r.Claim.Fencing, r.Claim.Tag, r.Claim.Numbered = false, epoch, true
+	if expired > base {
+		r.Expired = expired
+	}
+	return r
+}
+
 // Two writers' records arrive at different times, so they expire apart.
 func TestAForkIsRefusedUntilEitherSideHasExpired(t *testing.T) {
 	const base, end = 3, 8
-	writer := func(epoch uint64, base, expired, last history.Pos) protocol.Run {
-		r := run(epoch, epoch-1, base, expired+1, last)
-		r.Claim.Fencing, r.Claim.Tag, r.Claim.Numbered = false, epoch, true
-		if expired > base {
-			r.Expired = expired
-		}
-		return r
-	}
 	for first := history.Pos(0); first <= end; first++ {
 		for last := history.Pos(base + 1); last <= end+2; last++ {
 			for second := history.Pos(base); second <= last; second++ {
@@ -144,6 +147,33 @@ func TestAForkIsRefusedUntilEitherSideHasExpired(t *testing.T) {
 				} else if want > 0 && log.pieceAt(want).Run.Expired() != want {
 					t.Errorf("expired to %d and %d of %d: the run that supplies %d has no checkpoint there", first, second, last, want)
 				}
+			}
+		}
+	}
+}
+
+// floors is a Store that has only the checkpoints at which runs have expired.
+type floors struct{ Store }
+
+func (floors) Checkpoint(_ context.Context, needs []Need, _ bool) (history.Checkpoint, error) {
+	return history.Checkpoint{Pos: needs[0].Run.Expired()}, nil
+}
+
+func TestOneSideOfAForkDoesNotStartFromTheOthersCheckpoint(t *testing.T) {
+	for _, forked := range []bool{false, true} {
+		for short := range 2 {
+			runs := []protocol.Run{writer(1, 0, 3, 9), writer(2, 3, 3, 9)}
+			runs[1-short].Extents = run(0, 0, 0, 4, 6, 7, 9).Extents
+			runs[short] = writer(runs[short].Claim.Epoch, runs[short].Claim.Base.Pos, 6, 6)
+			if e := &runs[short].Extents[0]; forked {
+				e.Prev[1], e.Chain[1] = 1, 1
+			}
+			log := resolve([][]protocol.Run{runs, runs})[0]
+			if err := log.Settle(t.Context(), floors{}, "r"); err != nil {
+				t.Fatal(err)
+			}
+			if c, err := log.Checkpoint(t.Context(), floors{}, 6); err != nil || c.Pos != 6 || c.Blind != forked {
+				t.Errorf("run %d has expired, forked %v: the checkpoint is %+v, %v", short+1, forked, c, err)
 			}
 		}
 	}
