@@ -168,6 +168,7 @@ The fixes were written by other models, and fresh schedules ran as each landed. 
 | 10,000 aimed (`-first 60001`), 5,000 plain (`-first 8100001`) | 0, 1 | "membership: hand out a new node's folder once it is in the map". The one was a true `disjoint`, which the checker of liveness now allows. |
 | 10,032 aimed, 5,040 plain | 1, 1 | Both were [the checkers' mistakes](#two-true-answers-that-the-checkers-rejected). |
 | 2,000 plain with a second writer (`-first 8300001`, `8310001`), 200 aimed with clean moves (`-first 90001`) | 0, 0 | "faultsim: judge a read by its start, and know a true disjoint in a live room" |
+| 10,080 aimed (`-first 100001`), 5,088 plain (`-first 8400001`) | 4, 0 | Two were [runs that came late or never](#runs-that-came-late-or-never). |
 
 The new checkers were wrong four times, and were corrected by their author:
 
@@ -192,6 +193,24 @@ The excuse for a position at which both writers were acknowledged now goes by th
 
 **An empty log that had closed** (100075420). A replica closed its log before its first event, and went on at a server that was cut off. The other had nine events and shared none, which is the contract's `disjoint`.
 The checker of live rooms had no case for that reason. It now allows it where just one replica has no record in the range, and the cluster had acknowledged nothing of that one. `agree` would have been the wrong answer: the unheard run had misapplied its first event.
+
+### Runs that came late or never
+
+Both seeds failed 10 runs of 10, also on code from before the day's changes to blind starts, and none of 10 after the fixes. The checkers were right.
+
+**Two restores after two unknown runs** (100104823). Both replicas were on a server whose run reached no node, and one misapplied an event there. The next run restored both at one cut, unequal, which was named as a `drift`.
+The rule for [a run that no node knows](runs-without-fences.md#a-run-that-no-node-knows) kept such a restore from being held against a peer's records, but not against another such restore. Now it is a root of partial sight, as after a gap, and the difference is refused as `earlier`.
+The price: replicas with automatic positions that do start unequal, at a cut that isn't empty, are refused too. To spare a log's first record would have kept that `drift`, and with it a false one whenever the first run is the unknown one.
+
+**A late tail between a head and a read** (100108592). The first suspect was the rule for two live writers, but this log gave its positions by number. A cut healed while a query waited for a read. The tail that came gave the next run's records other chain hashes than the query's head had, and it said `chain`.
+
+| Option | Trouble |
+| --- | --- |
+| Pin each read to its head | The surest, but every source and caller changes, and a remembered view may name only nodes that are gone. Not built. |
+| Read the head again after every query | A round trip for all, and any new run would send a sound query back to its start. Not built. |
+| **After a read fails, compare `Log.Epoch` with a new head's** | A query or an audit then begins again, and other readers say `unavailable`. It needs the read to fail. |
+
+Only a read of a log's end was held against the head, so a tail that moved records between two reads in the middle went unseen. Neighbours in the cache must now join too. A checkpoint, or a read with no neighbour, is still taken as it comes.
 
 ### Wrong guesses
 

@@ -494,55 +494,38 @@ func TestTwoLiveWritersThatNoNodeHearsTogetherForkTheLog(t *testing.T) {
 
 // Replica a moves twice. Its middle server misapplies an event, and is cut off from before its opening.
 func TestARunThatNoNodeKnowsMakesNoDrift(t *testing.T) {
-	state := func(events, count int) *recorder.State {
-		return &recorder.State{Cut: map[string]uint64{"u": uint64(events)}, Values: map[string][]byte{"k": fmt.Appendf(nil, `{"count":%d}`, count)}}
-	}
-	add := func(log *recorder.Log, n, after int) {
-		change := history.Change{Key: "k", After: state(n, after).Values["k"]}
-		if n > 1 {
-			change.Before = state(n-1, n-1).Values["k"]
-		}
-		Check(log.Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: uint64(n)}, Payload: []byte(`{"op":"add","key":"k","n":1}`), Changes: []history.Change{change}}))
-	}
 	withCluster(t, 3, func(r *rig) {
-		answer := func(src source.Source) string {
-			report := Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
-			if report.Culprit != nil {
-				return fmt.Sprint(report.Culprit.Kind, " on ", report.Culprit.Replica)
-			}
-			return string(report.Outcome) + " " + string(report.Reason)
-		}
 		first, middle := r.recorder("first"), r.recorder("middle")
-		add(Must(first.Log("r", "a")), 1, 1)
-		add(Must(first.Log("r", "b")), 1, 1)
-		add(Must(first.Log("r", "b")), 2, 2)
+		addOne(Must(first.Log("r", "a")), 1, 1)
+		addOne(Must(first.Log("r", "b")), 1, 1)
+		addOne(Must(first.Log("r", "b")), 2, 2)
 		Check(first.Close(r.soon()))
 
 		r.cut("middle", "*")
 		time.Sleep(time.Second)
 		log := Must(middle.Log("r", "a"))
-		Check(log.Restore(state(1, 1)))
-		add(log, 2, 9)
+		Check(log.Restore(counterAt(1, 1)))
+		addOne(log, 2, 9)
 		Check(log.Close())
 
 		time.Sleep(time.Second)
 		last := r.recorder("last")
-		Check(Must(last.Log("r", "a")).Restore(state(2, 9)))
+		Check(Must(last.Log("r", "a")).Restore(counterAt(2, 9)))
 		Check(last.Close(r.soon()))
-		Equal(r.T, "without the middle run", answer(r.reader), "refused earlier")
+		Equal(r.T, "without the middle run", r.answer(r.reader), "refused earlier")
 		path := filepath.Join(r.TempDir(), "export")
 		Must(archive.Write(r.soon(), path, r.reader, archive.Plan{Room: "r", Head: Must(r.reader.Head(r.soon(), "r"))}))
 		file := Must(archive.Open(r.soon(), path, nil))
 		defer file.Close()
-		Equal(r.T, "in an export", answer(file), "refused earlier")
+		Equal(r.T, "in an export", r.answer(file), "refused earlier")
 		r.heal()
 		r.flush(middle)
-		Equal(r.T, "with it", answer(r.reader), "misapplied on a")
+		Equal(r.T, "with it", r.answer(r.reader), "misapplied on a")
 
 		// A bad load after a plain restart is still named.
 		again := r.recorder("again")
 		for replica, count := range map[string]int{"a": 9, "b": 5} {
-			Check(Must(again.Log("r", replica)).Restore(state(2, count)))
+			Check(Must(again.Log("r", replica)).Restore(counterAt(2, count)))
 		}
 		Check(again.Close(r.soon()))
 		report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Since: verdict.Bound{Replica: "b", Pos: 3}}))

@@ -43,12 +43,18 @@ func Room(ctx context.Context, src source.Source, room string) (records uint64, 
 			return records, flaws, err
 		}
 		link(room, log, pages)
-		flaws = append(flaws, log.Missing...)
+		var found []source.Missing
 		for _, p := range pages {
-			if flaws = append(flaws, p.flaws...); len(p.flaws) == 0 {
+			if found = append(found, p.flaws...); len(p.flaws) == 0 {
 				records += uint64(p.To-p.From) + 1
 			}
 		}
+		if rearranged, err := source.Rearranged(ctx, src, room, log, found); err != nil {
+			return records, flaws, err
+		} else if rearranged {
+			return Room(ctx, src, room)
+		}
+		flaws = append(append(flaws, log.Missing...), found...)
 	}
 	return records, flaws, nil
 }

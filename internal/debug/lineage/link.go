@@ -449,8 +449,7 @@ func (life *Life) bestIn(donor *Life) (best history.Pos, bestFit fit, err error)
 // mayHide reports whether a missing record could have held a restore's cut.
 func (f *Forest) mayHide(life *Life, ownLogHeld bool) (bool, error) {
 	size := life.cut.Size()
-	// It was taken in a run that no node knows, or such a run may have brought its replica to that cut.
-	if x := life.restore.Extra; x.From.Pos == 0 && (x.Taken.Run != 0 || !ownLogHeld && size > 0 && slices.Contains(life.Log.Resumes, life.Base)) {
+	if life.unheard(life.restore.Extra, ownLogHeld) {
 		return true, nil
 	}
 	for _, other := range f.Lives {
@@ -470,6 +469,20 @@ func (f *Forest) mayHide(life *Life, ownLogHeld bool) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// unheard reports whether a restore was taken in a run that no node knows, or such a run may have brought its replica to that cut.
+func (life *Life) unheard(restore *history.Extra, ownLogHeld bool) bool {
+	return restore.From.Pos == 0 && (restore.Taken.Run != 0 || !ownLogHeld && life.Size > 0 && slices.Contains(life.Log.Resumes, life.Base))
+}
+
+// Severed reports whether a root may go on from records that were captured, but can't be read.
+func (f *Forest) Severed(root *Life) (bool, error) {
+	if !root.Blind() || !f.Intact() || root.Start != timeline.Restored {
+		return root.Blind() && !f.Intact(), nil
+	}
+	restore, err := root.Log.At(root.Base)
+	return err == nil && root.unheard(restore.Extra, false), err
 }
 
 // movedOn reports whether an open log has grown past a place, or has ended.

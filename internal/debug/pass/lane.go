@@ -174,13 +174,17 @@ func (p *Pass) begin() error {
 	if err != nil {
 		return err
 	}
+	severed, err := p.forest.Severed(life)
+	if err != nil {
+		return err
+	}
 	l.Root = judge.Root{At: at, Digest: l.Digest, Sum: l.Sum}
 	switch {
 	case life.FollowsGap():
 		l.Root.Sight = judge.Gapped
 	case life.Attached:
 		l.Root.Sight = judge.Attached
-	case life.Start == timeline.AfterExpiry, life.Blind() && !p.forest.Intact():
+	case life.Start == timeline.AfterExpiry, severed:
 		l.Root.Sight = judge.Partial
 	}
 	if life.Start == timeline.Restored {

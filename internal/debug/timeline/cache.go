@@ -21,6 +21,7 @@ type chunk struct {
 	spans    []*history.Span
 	err      error
 	weight   int
+	kept     bool // it has been loaded; under Room.mu
 
 	number  sync.Once
 	entries []Entry
@@ -48,7 +49,7 @@ func (l *Log) chunkAt(pos, through history.Pos) (*chunk, error) {
 		// Another caller's read may have failed on a range that isn't needed here.
 		if c.err == nil || claimed != nil {
 			c.number.Do(c.numberEntries)
-			return c, c.err
+			return c, l.explain(c.err)
 		}
 	}
 }
@@ -78,6 +79,13 @@ func (l *Log) search(pos history.Pos) int {
 func (l *Log) find(pos history.Pos) *chunk {
 	if i := l.search(pos); i < len(l.chunks) && l.chunks[i].from <= pos {
 		return l.chunks[i]
+	}
+	return nil
+}
+
+func (l *Log) findKept(pos history.Pos) *chunk {
+	if c := l.find(pos); c != nil && c.kept {
+		return c
 	}
 	return nil
 }
@@ -136,10 +144,13 @@ func (r *Room) load(claimed []*chunk) {
 		}
 	}
 	for _, c := range claimed {
-		if c.err != nil {
-			c.drop()
-		} else {
+		if c.err == nil && (parted(c.log.findKept(c.from-1), c) || parted(c, c.log.findKept(c.to+1))) {
+			c.err = c.log.Inconsistent(c.from, c.to)
+		}
+		if c.kept = c.err == nil; c.kept {
 			r.loaded, r.weight = append(r.loaded, c), r.weight+c.weight
+		} else {
+			c.drop()
 		}
 		close(c.ready)
 	}
@@ -179,6 +190,18 @@ func (c *chunk) replaced(span *history.Span) bool {
 		return true
 	}
 	return c.to == c.log.End && span.Last() >= c.to && span.ChainAt(c.to) != c.log.Chain
+}
+
+// parted reports whether two neighbours lie on different chains, as when a late tail came between their reads.
+func parted(before, after *chunk) bool {
+	if before == nil || after == nil {
+		return false
+	}
+	x, y := before.spans[len(before.spans)-1], after.spans[0]
+	if x.Last()+1 == y.First() {
+		return x.Chain != y.Prev
+	}
+	return (x.Epoch != y.Epoch || x.Move != y.Move) && x.ChainAt(before.to) != y.ChainAt(before.to)
 }
 
 func (c *chunk) len() int { return int(c.to + 1 - c.from) }

@@ -114,7 +114,7 @@ func (l *Log) askCheckpoint(pos history.Pos) *askedCheckpoint {
 				defer l.Room.mu.Unlock()
 				asked.from = checkpoint.Pos
 			}
-			return checkpoint, err
+			return checkpoint, l.explain(err)
 		})
 		asked.resume = wait.Once(func() (*history.Progress, error) {
 			checkpoint, err := asked.get()

@@ -4,6 +4,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,9 @@ import (
 
 // ErrNoReplica reports a name that the room doesn't know.
 var ErrNoReplica = errors.New("no such replica")
+
+// ErrRearranged reports a read that the room's head is too old for. A new head will do.
+var ErrRearranged = errors.New("the log was rearranged while it was being read")
 
 // Room is a room as one Head describes it. It is safe for concurrent use, and
 // lives no longer than the context that it was opened with.
@@ -152,6 +156,18 @@ func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
 
 // Inconsistent is the error for records that don't bear out the log's checkpoints or its head.
 func (l *Log) Inconsistent(from, to history.Pos) error { return l.missing(from, to, source.Chain) }
+
+// explain keeps a failed read from passing for damage or loss, if the log has only been rearranged since its head.
+func (l *Log) explain(failure error) error {
+	lacking, ok := errors.AsType[*source.MissingError](failure)
+	if !ok {
+		return failure
+	}
+	if rearranged, err := source.Rearranged(l.Room.ctx, l.Room.src, l.Room.Name, l.Log, lacking.Missing); !rearranged {
+		return cmp.Or(err, failure)
+	}
+	return fmt.Errorf("%w: %w", ErrRearranged, l.missing(lacking.Missing[0].From, lacking.Missing[0].To, source.Unavailable))
+}
 
 func (l *Log) lost(from, to history.Pos) error { return l.missing(from, to, source.Gap) }
 

@@ -110,7 +110,7 @@ func (l *Log) namingIn(blocks block.Source, keys []string, r source.Range) (exte
 	for r.From <= r.To {
 		encoded, err := blocks.Blocks(l.Room.ctx, l.Room.Name, r)
 		if err != nil {
-			return nil, err
+			return nil, l.explain(err)
 		}
 		for _, raw := range encoded {
 			b, err := block.Open(raw)

@@ -35,8 +35,8 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// expiryTries is how often a query begins again because retention has moved past what it was reading.
-const expiryTries = 8
+// overtakenTries is how often a query begins again because what it was reading has expired or moved.
+const overtakenTries = 8
 
 // Query asks for a verdict.
 type Query struct {
@@ -101,7 +101,7 @@ func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
 	in := newInquiry(ctx, src, q)
 	return in.conclude(func() error {
 		err := in.run()
-		for try := 1; try < expiryTries && overtaken(err); try++ {
+		for try := 1; try < overtakenTries && overtaken(err); try++ {
 			err = in.run()
 		}
 		if refused := new(*refusal); errors.As(err, refused) && len((*refused).missing) > 0 {
@@ -111,10 +111,11 @@ func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
 	})
 }
 
-// overtaken reports whether a read failed only because its records have expired since the head was read.
+// overtaken reports whether a read failed only because its records have expired or moved since the head was read.
 func overtaken(err error) bool {
 	var lacking *source.MissingError
-	return errors.As(err, &lacking) && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
+	return errors.Is(err, timeline.ErrRearranged) ||
+		errors.As(err, &lacking) && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
 }
 
 func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {

@@ -99,6 +99,16 @@ type Log struct {
 	Resumes []history.Pos
 }
 
+// Rearranged reports whether what a read of a log lacked may be no damage or loss, since the
+// log is no longer as a head described it. A late tail gives the records after it other places and hashes.
+func Rearranged(ctx context.Context, src Source, room string, log Log, lacked []Missing) (bool, error) {
+	if !slices.ContainsFunc(lacked, func(m Missing) bool { return m.Reason != Unavailable && m.Reason != Expired }) {
+		return false, nil
+	}
+	head, err := src.Head(ctx, room)
+	return err == nil && !slices.ContainsFunc(head.Logs, func(l Log) bool { return l.Replica == log.Replica && l.Epoch == log.Epoch }), err
+}
+
 // Tail says what is known about a log beyond its End.
 type Tail uint8
 
