@@ -39,7 +39,7 @@ func (f *fault) unnamed() bool {
 			continue
 		}
 		masked := s.Record == nil || slices.ContainsFunc(f.lineage.faults, func(g *fault) bool {
-			return g.step > f.step && g.masks(f.step+1+i) && (i < use && g.shown == s.Moment && g.keys[0] != f.keys[0] || i > use && g.step > f.step+1+use)
+			return g.step > f.step && g.masks(f.step+1+i) && (i < use && g.shown == s.Moment && g.keys[0] != f.keys[0] || i > use && (g.step > f.step+1+use || g.keys[0] != f.keys[0]))
 		})
 		again = masked && (again || i < use && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
 	}

@@ -119,6 +119,14 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			opaque: true,
 			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
 		},
+		"the same, and a check after its use fails as that one did": {
+			rooms: [2][]acts{
+				{{drift("c", "j"), check, drift("d", "k"), drift("e", "i"), check, set, check}, {set}},
+				{{drift("c", "k"), check, drift("d", "k"), drift("e", "i"), check, set, check}, {set}},
+			},
+			opaque: true,
+			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
+		},
 		"the same, and the checks after its use fail for such a key": {
 			rooms: [2][]acts{
 				{{drift("c", "j"), check, drift("d", "k"), drift("e", "i"), set, check, check}, {set}},
