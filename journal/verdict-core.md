@@ -69,20 +69,48 @@ The judge grew stricter meanwhile (pages, wrong reducers), so later counts are o
 
 **A restore from a run that no node knew** was held against another replica's log, and called a drift. With a provenance it is now a blind root. To refuse outright would have refused a healthy room for good, if the run never came.
 
-## What still fails
+## The long tail
 
-I expected the count to fall to nothing once the definition was in one place. It fell from 1 in 120 to 1 in 7,000, and then each room had a cause of its own. The definition of two whole lineages has held. What fails is around it: healing among three or more lineages, one hash-only check that hides several drifts, constructed ends, and restores with no `from`. Some of these are probably undecidable, and want a twin room and an allowance rather than a fix. None has been shown to be.
+I expected the count to fall to nothing once the definition was in one place. It fell from 1 in 120 to 1 in 7,000, and then each room had a cause of its own. The definition of two whole lineages held. What failed was around it.
 
-| Failure | Rooms | Scenarios and seeds |
+**Shrinking made it tractable.** A failing room had up to thousands of records. The campaign now drops acts, events and replicas while the same class of failure remains, and writes what is left, mostly 3 to 15 records, as a specimen. One could then be read in a minute, and all 200 run in a second, so each fix was tried on every earlier failure.
+
+| Run, each on fresh seeds | Failures | Rooms | |
+| --- | --- | --- | --- |
+| Before shrinking | 41 | 302,522 | |
+| Five runs of the scenarios that fail most | 20, 4, 29, 12, 8 | 54,000-113,000 each | The 29 were mostly a new fault in ranking |
+| All scenarios | 9 | 291,068 | |
+| | 8 | 297,287 | |
+| | 3 | 297,279 | |
+| | 4 | 296,775 | None was wrong by real states |
+| 14 scenarios | 16 | Not counted; under 600,000 | |
+| All | 14 | About 303,000 | 12 from the previous fix of `behind` |
+| 13 scenarios | 6 | Not counted; under 750,000 | |
+| All | 2 | 303,126 | |
+| | 8 | 303,106 | 4 from the previous fix of `content`; 1 the judge's |
+| | 2 | About 303,000 | 1 the judge's |
+| | 0 | 306,224 | A slow machine's share was left out |
+| | 1 | 308,616 | The judge's |
+LASTROW
+
+Every one of these rooms passes now. The last rows don't show that none is left: a run of 300,000 meets a cause that strikes one room in a million a quarter of the time, and a separate run of 1,550 met one more just after the run with none. **I expect a few rooms in a million of this generator still to fail.** Its rooms are far worse than a fleet's: most of the late ones needed two or three faults at once, and a loss of records too.
+
+| The kind of cause | An example | The cure |
 | --- | --- | --- |
-| A needless refusal, or a wrong count under `behind` | 2 | `healthy_in_any_order_at_all` 1003334; `two_builds` 1004094 |
-| A wrong `healed` | 5 | `a_bug_that_comes_back_after_restores` 1002581, 1003734, 1004106; `a_fault_with_own_hashes` 1001465; `a_shared_fault_and_another_on_its_key` 1003003 |
-| A wrong replica, or no such split | 8 | `a_bug_that_comes_back_after_restores` 1002256, 1003574; `a_fault_among_lives_in_a_small_room` 1002266; `a_snapshot_that_is_spoiled_on_the_way` 1002064; `gaps_among_lives` 1004488; `merge_bug_here_and_there` 1002742; `one_key_drifts_on_most_replicas` 1002590; `three_faults_on_one_key` 1000755 |
-| Not the earliest | 3 | `a_fleet_that_deploys` 1000118, 1000298; `many_faults` 1000219 |
-| Two ways of asking differ, and the judge accepts both | 20 | `a_cascade_that_stops_short` 1000804, 1001122; `a_fault_among_lives` 1002417; `a_fault_among_lives_in_a_small_room` 1003013; `a_fault_with_own_hashes` 1001773, 1003667; `a_fleet_that_deploys` 1001256; `a_merge_bug_among_lives` 1000046, 1000657, 1001738; `content_names_another_key` 1000443, 1001790; `gaps_among_lives` 1002844, 1003234; `merge_bug_here_and_there` 1001077, 1001896; `state_that_only_own_hashes_cover` 1000423, 1003327; `three_faults_on_one_key` 1000426; `two_builds` 1002011 |
-| `agree` over a fault | 3 | `a_fleet_that_deploys` 1004047; `a_snapshot_that_is_spoiled_on_the_way` 1002853; `two_builds` 1001181 |
+| The pass forgets what the oracle remembers | After a lost event, the oracle knew one side's value of a key and saw a drift there. The pass had dropped the key. | The judge forgets in the same place, so both work from the same facts. Three narrower fixes had come first. |
+| An answer rested on how far a lane had been read past the range | A later check listed a key, or a later event tied two | What follows the range is split by key, and tells nothing of a blind start |
+| A hash showed drifts that no record names | Two checks, three drifts, and one event that finds one of them | Sums of the drifts that are found later, and an allowance with twins where no sum can decide |
+| Thinning hid a match | A hole that turned out to be a skip, or a blind lane that had yet to join | It waits for both |
+| Healing among three or more lineages | One lineage put a key to a hidden drift, and another overwrote it | Each sighting heals by itself |
+| A guess came true too late | A source's log appeared after its restore was linked; a lane was retired before its holes showed it more | The guess is looked at again |
 
-Among tiny rooms, the families `restore` (10,661,760) and `three_replicas` (10,369,536) passed whole. Samples of `four_events` (6.2 million), `move` and `one_origin` (2.3 million each) passed. Samples of the restores with three replicas or four events had 25 failures in 3.4 million, those that I read being with no `from`, and `cascade_restore` had 5 false `misapplied` in 2.4 million. All ran before the last few fixes.
+**Wrong guesses.**
+
+- That a fix of one specimen would do no harm if all the others still passed. Five times it broke a common case that no specimen had, and only the next long run showed that. One such was found only by the tiny rooms, at 1 in 10,000, after the campaign had passed. So a change to the judge needs both.
+- That the oracle was the side to trust. In about half the disagreements it was the one that knew too much.
+- That the rate would fall with each round. It stayed near 1 in 100,000 for five of them.
+
+The price is size. The pass, the judge and the checker have 6,300 lines, against an aim of 5,000, and much of the excess is these cases.
 
 ## Rules of the design and the contract that changed
 
@@ -93,3 +121,6 @@ Among tiny rooms, the families `restore` (10,661,760) and `three_replicas` (10,3
 - There is a fourth thing that no log decides: a drift that nothing has shown can hide a key from a cascade, and then the cascade looks misapplied.
 - A healthy room with cascades can have unequal matches, since an event may depend on a key that it doesn't list. Such a difference is no split if it goes away.
 - The contract takes a replica out of use when a restore continues its last record. A resync from an idle peer does that too, so without members lines that peer isn't listed as behind.
+- `disjoint` goes by a replica's lineage in use. One that it abandoned doesn't refuse a room, nor save it.
+- Replicas with automatic positions that start unequal at a cut with events, with no `from`, are refused as `earlier` and not called a `drift`. A run that reached no node leaves the same records.
+- There are twelve things that no log can decide, not three. [Verdicts](../docs/verdicts.md#what-no-log-can-decide) lists them.
