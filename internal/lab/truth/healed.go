@@ -33,15 +33,21 @@ func (f *fault) unnamed() bool {
 	}
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
+	driftsAgain := func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }
+	// A drift that a hash adds to this one's is known by their difference, so it masks nothing.
+	added := func(g *fault) bool {
+		shown := slices.IndexFunc(later, func(s step) bool { return s.Moment == g.shown })
+		return g.shown != f.shown && shown >= 0 && !slices.ContainsFunc(later[:shown], driftsAgain)
+	}
 	again := false // since the last hash of that key alone, which its next value would else explain
 	for i, s := range later {
 		if s.Moment == nil || isEvent(s.Moment) {
 			continue
 		}
 		masked := s.Record == nil || slices.ContainsFunc(f.lineage.faults, func(g *fault) bool {
-			return g.step > f.step && g.masks(f.step+1+i) && (i < use && g.shown == s.Moment && g.keys[0] != f.keys[0] || i > use && (g.step > f.step+1+use || g.keys[0] != f.keys[0]))
+			return g.step > f.step && g.masks(f.step+1+i) && (i < use && g.shown == s.Moment && g.keys[0] != f.keys[0] || i > use && (g.step > f.step+1+use || g.keys[0] != f.keys[0] && !added(g)))
 		})
-		again = masked && (again || i < use && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0])
+		again = masked && (again || i < use && driftsAgain(s))
 	}
 	return again
 }

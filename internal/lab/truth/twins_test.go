@@ -200,6 +200,7 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 		"the other replica never had the restore's cut": {sim.Style{}, []acts{{x, j, save, y, saveNext, loadIt, setI}, {load, setI, y}}, "b", noSplit},
 		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
 		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},
+		"a check lacks just what the first one showed":  {from, []acts{{k1, check, i, check, k2, setK, check}, {setK}}, "a", healed},
 		"records explain a check before the key's use":  {from, []acts{{k1, check, k2, i, check, setK, setI}, {setK, setI}}, "a", healed},
 	} {
 		t.Run(name, func(t *testing.T) {
