@@ -170,6 +170,9 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	hidden := judge.Hidden{N: l.N, At: l.At, Since: l.LastCheck, Change: skew - l.Skew, Found: l.Found, Unsure: !l.Calibrated}
 	l.Skew, l.Found, l.LastCheck, l.Calibrated = skew, 0, e.Pos, true
 	l.dropNewFinds(&hidden)
+	if err := p.findTwice(l, hidden); err != nil {
+		return err
+	}
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
 		return nil
@@ -239,6 +242,12 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
+		} else if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Twice[redrift{h.At, l.At, found - left}].Replica != "" }); i >= 0 {
+			h := l.Hidden[i]
+			l.see(key, left+h.Change, h.N, h.At)
+			l.Skew, l.Residue = l.Skew+found-left-h.Change, l.Residue+found-left-h.Change
+			p.Loans = append(slices.Clip(p.Loans), []history.Place{l.At, p.Hints.Twice[redrift{h.At, l.At, found - left}]})
+			l.Hidden, err = slices.Delete(l.Hidden, i, i+1), cmp.Or(err, p.revoke([]judge.Hidden{h}))
 		} else {
 			err = cmp.Or(err, p.addFind(l, key, left, found))
 		}
@@ -315,6 +324,23 @@ func (l *lane) dropNewFinds(h *judge.Hidden) {
 			return
 		}
 	}
+}
+
+type redrift struct {
+	check, found history.Place
+	change       uint64
+}
+
+// findTwice fails if a check's change is a find less an earlier check's. That one was then on the find's key, which drifted again.
+func (p *Pass) findTwice(l *lane, check judge.Hidden) error {
+	for _, f := range l.Finds {
+		for _, h := range l.Hidden {
+			if at := (redrift{h.At, f.At, f.Change}); f.Check == check.Since && !h.Unsure && check.Change == f.Change-h.Change && p.Hints.Twice[at].Replica == "" {
+				return hint(&p.Hints.Twice, at, l.At)
+			}
+		}
+	}
+	return nil
 }
 
 // addUp looks for finds that add up to a change. The last is one of them.

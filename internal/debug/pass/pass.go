@@ -82,11 +82,13 @@ type Hints struct {
 	// Telling pairs a check, or the end of a lane, with a later record whose drift bears on what was made of it.
 	// Its value is the record that showed that.
 	Telling map[[2]history.Place]history.Place
+	// Twice is the same for a check, and the find of its key, which had drifted again.
+	Twice map[redrift]history.Place
 }
 
 // Len counts the hints.
 func (h *Hints) Len() int {
-	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling)
+	return len(h.Late) + len(h.Tying) + len(h.Recorded) + len(h.Explained) + len(h.Telling) + len(h.Twice)
 }
 
 func hint[K comparable, V any](set *map[K]V, key K, value V) error {
