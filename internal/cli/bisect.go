@@ -171,7 +171,7 @@ const queryFloor, queryHeap = 256 << 20, 640 << 20
 // prepareHeap returns memory to keep. A query starts on an empty heap, which the collector
 // would otherwise go over at every doubling, and page faults would take a third of its CPU.
 func prepareHeap() []byte {
-	runtime.MemProfileRate = 0 // nobody can ask a query for a profile, and the samples would take a tenth of its CPU
+	runtime.MemProfileRate = 0        // nobody can ask a query for a profile, and the samples would take a tenth of its CPU
 	floor := make([]byte, queryFloor) // pages that are never touched cost no memory
 	bulk.UseHugePages(queryFloor)
 	return floor

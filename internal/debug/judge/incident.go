@@ -169,13 +169,14 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			spread = append(spread, strings.Clone(k.name))
 		}
 	}
-	// A difference with no cause went on to this stretch. Its splits now answer for that, or its events out of range may.
+	// A difference with no cause went on to this stretch. Its splits or earlier ones now answer for that, or its events out of range may.
 	unmatched := s.last && len(s.steps[0])+len(s.steps[1]) > 2*len(s.events)
+	answered := len(v.splits) > 0 || slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() })
 	earlier = slices.DeleteFunc(earlier, func(incident *Incident) bool {
-		if len(v.splits) == 0 && (!unmatched || incident.Splits[0].Kind != Unexplained) || !incident.faint() {
+		if len(v.splits) == 0 && (!unmatched && !answered || incident.Splits[0].Kind != Unexplained) || !incident.faint() {
 			return false
 		}
-		if c.unsure = true; len(v.splits) > 0 {
+		if c.unsure = true; answered {
 			spread = append(spread, incident.Damage...)
 			c.dismiss(incident)
 		} else {
@@ -208,12 +209,14 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	}
 	for _, incident := range earlier {
 		seen := seenOn(incident.Damage, *incident)
-		incident.Seen, incident.By = seen.Seen, seen.By
 		damage := incident.Damage
 		if !incident.faint() || !slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() }) {
 			damage = slices.Concat(damage, spread)
 		}
-		if c.pair.damage(incident, remaining(damage)); incident.Healed() {
+		if c.pair.damage(incident, remaining(damage)); incident.Healed() || !unmatched { // no replica ever held a constructed end
+			incident.Seen, incident.By = seen.Seen, seen.By
+		}
+		if incident.Healed() {
 			c.healed = append(c.healed, incident)
 		}
 	}

@@ -645,12 +645,13 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}
 	// The other side may have done the same before its records begin.
-	if c.provisional[split] = c.final && d.key.start[1-side].assumed && c.sides[1-side].blind(); c.provisional[split] {
+	guessed := d.key.start[1-side].assumed && c.sides[1-side].blind()
+	if c.provisional[split] = s.last && guessed; c.provisional[split] {
 		c.alleged += [2]uint64{d.found - d.left, d.left - d.found}[side]
 	}
 	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
 		split.Kind, split.Change = Earlier, d.found-d.left
-	} else if s.blind && (!s.last || c.unmatched) || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known {
+	} else if (s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known {
 		split.Kind = Earlier
 	} else if !repeat && !c.recall(k.name, d.step.At).Known {
 		split.Kind = Earlier

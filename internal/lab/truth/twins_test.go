@@ -141,6 +141,15 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 			opaque: true,
 			right:  drifted("b", 0, 1), wrong: drifted("b", 1, 2),
 		},
+		"a check fails for a key that is never used, or for one whose earlier records are lost on both sides": {
+			rooms: [2][]acts{
+				{{u1, drift("c", "j"), drift("d", "k"), check, set}, {u1, drift("d", "k"), set}},
+				{{u1, drift("d", "k"), check, set}, {u1, drift("d", "k"), set}},
+			},
+			view:   truth.View{Expired: map[string]history.Pos{"a": 1, "b": 1}},
+			opaque: true,
+			right:  drifted("a", 0, 2), wrong: drifted("b", 0, 2),
+		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
 			style: sim.Style{Listed: true, From: true},
 			rooms: [2][]acts{{{drift("d", "j"), x, check, save}, {spoiled}}, {{drift("d", "j"), x, check, mutated, save}, {load}}},
