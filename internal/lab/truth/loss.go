@@ -31,6 +31,13 @@ func (h *hearing) lostDrift(f *fault) bool {
 		slices.ContainsFunc(f.lineage.steps[:f.step+1], func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
 }
 
+// twinIsLost reports whether a hash shows a drift that no kept record puts a key to, and only lost records showed another lineage's like it.
+func (h *hearing) twinIsLost(f *fault) bool {
+	return f.hashed() && !h.gives(f.lineage.steps[:f.step], f.keys[0]) && len(h.faults(func(g *fault) bool {
+		return g.kind == f.kind && g.lineage != f.lineage && g.keys[0] == f.keys[0] && h.lostDrift(g)
+	})) > 0
+}
+
 // carriers returns the restores that took a drift over before any record in view had shown it. With no
 // "from", a spoiled restore may itself be the copy of one that follows it at the same cut.
 func (h *hearing) carriers(f *fault) []*sim.Moment {

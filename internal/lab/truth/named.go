@@ -306,7 +306,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 			})
 		}},
 		{"no split, though drift", func(f *fault) bool {
-			return h.divides(f) || len(c.Keys) == 0 && f.hashed() && h.lostDrift(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
+			return h.divides(f) || len(c.Keys) == 0 && h.twinIsLost(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
 				return g.mingled(f, h.seesAll()) && (g.masks(g.step) || !h.seesAll()) ||
 					slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return h.mayCopy(m, c.Replica) })
 			})
