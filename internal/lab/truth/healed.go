@@ -34,10 +34,14 @@ func (f *fault) unnamed() bool {
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
 	driftsAgain := func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }
-	// A drift that a hash adds to this one's is known by their difference, so it masks nothing.
+	// A drift that a hash adds to this one's is known by their difference, so it masks nothing,
+	// unless that hash adds another too, whose key later drifts again under one hash with this one's.
 	added := func(g *fault) bool {
 		shown := slices.IndexFunc(later, func(s step) bool { return s.Moment == g.shown })
-		return g.shown != f.shown && shown >= 0 && !slices.ContainsFunc(later[:shown], driftsAgain)
+		return g.shown != f.shown && shown >= 0 && !slices.ContainsFunc(later[:shown], driftsAgain) &&
+			!slices.ContainsFunc(f.lineage.faults, func(t *fault) bool {
+				return t.shown == g.shown && t.keys[0] != g.keys[0] && driftTogether(later[shown:], f.keys[0], t.keys[0])
+			})
 	}
 	again := false // since the last hash of that key alone, which its next value would else explain
 	for i, s := range later {
@@ -50,6 +54,23 @@ func (f *fault) unnamed() bool {
 		again = masked && (again || i < use && driftsAgain(s))
 	}
 	return again
+}
+
+// driftTogether reports whether two keys drift with no hash between them.
+func driftTogether(steps []step, a, b string) bool {
+	drifted := map[string]bool{}
+	for _, s := range steps {
+		switch {
+		case s.Moment == nil:
+		case s.Fault == sim.Drift:
+			if drifted[s.Wrong[0]] = true; drifted[a] && drifted[b] {
+				return true
+			}
+		case s.Record != nil && !isEvent(s.Moment):
+			clear(drifted)
+		}
+	}
+	return false
 }
 
 // lostLineage reports whether nothing can say where some snapshot came from.

@@ -33,7 +33,10 @@ func (h *hearing) lostDrift(f *fault) bool {
 
 // twinIsLost reports whether a hash shows a drift that no kept record puts a key to, and only lost records showed another lineage's like it.
 func (h *hearing) twinIsLost(f *fault) bool {
-	return f.hashed() && !h.gives(f.lineage.steps[:f.step], f.keys[0]) && len(h.faults(func(g *fault) bool {
+	before := f.lineage.steps[:f.step]
+	// If the key was absent, its next value alone explains the hash.
+	wasSet := slices.ContainsFunc(before, func(s step) bool { return s.Moment != nil && s.Record != nil && s.Record.Change(f.keys[0]) != nil })
+	return f.hashed() && !h.gives(before, f.keys[0]) && (wasSet || f.masks(f.step)) && len(h.faults(func(g *fault) bool {
 		return g.kind == f.kind && g.lineage != f.lineage && g.keys[0] == f.keys[0] && h.lostDrift(g)
 	})) > 0
 }

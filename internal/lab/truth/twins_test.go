@@ -143,12 +143,21 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		},
 		"a check fails for a key that is never used, or for one whose earlier records are lost on both sides": {
 			rooms: [2][]acts{
-				{{u1, drift("c", "j"), drift("d", "k"), check, set}, {u1, drift("d", "k"), set}},
-				{{u1, drift("d", "k"), check, set}, {u1, drift("d", "k"), set}},
+				// Without u3, the set's record would give all that the second room's check hashes.
+				{{u1, u3, drift("c", "j"), drift("d", "k"), check, set}, {u1, u3, drift("d", "k"), set}},
+				{{u1, u3, drift("d", "k"), check, set}, {u1, u3, drift("d", "k"), set}},
 			},
-			view:   truth.View{Expired: map[string]history.Pos{"a": 1, "b": 1}},
+			view:   truth.View{Expired: map[string]history.Pos{"a": 2, "b": 2}},
 			opaque: true,
-			right:  drifted("a", 0, 2), wrong: drifted("b", 0, 2),
+			right:  drifted("a", 0, 3), wrong: drifted("b", 0, 3),
+		},
+		"a check fails for a key that is never used, or for one that drifts again with one of the next check's two": {
+			rooms: [2][]acts{
+				{{drift("c", "h"), check, drift("e", "i"), drift("b", "j"), check, drift("d", "k"), drift("g", "j"), w, set, check}, {w, set}},
+				{{drift("c", "k"), check, drift("e", "i"), drift("b", "j"), check, drift("d", "k"), drift("g", "j"), w, set, check}, {w, set}},
+			},
+			opaque: true,
+			right:  drifted("a", 0, 1), wrong: drifted("b", 0, 1),
 		},
 		"a restore is spoiled, or its source had drifted again on the same key": {
 			style: sim.Style{Listed: true, From: true},
@@ -210,6 +219,7 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 		"the last check is clean":                       {from, []acts{{k1, check, k2, i, setK, check, setI, check}, {setK, setI}}, "a", healed},
 		"records explain a check after the key's use":   {from, []acts{{k1, check, k2, i, setK, check, setI}, {setK, setI}}, "a", healed},
 		"a check lacks just what the first one showed":  {from, []acts{{k1, check, i, check, k2, setK, check}, {setK}}, "a", healed},
+		"a check parts two keys' second drifts":         {from, []acts{{k1, check, i, j, check, drift("g", "j"), check, k2, setJ, setK, check}, {setJ, setK}}, "a", healed},
 		"records explain a check before the key's use":  {from, []acts{{k1, check, k2, i, check, setK, setI}, {setK, setI}}, "a", healed},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -222,6 +232,26 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 				t.Error(failed.String())
 			}
 		})
+	}
+}
+
+// Both replicas drift alike, on a key that was absent. Its next value then explains a's hash, whatever has expired.
+func TestNearTwinsOfALostDrift(t *testing.T) {
+	var (
+		u, set, k = write(id("u", 1), "add", "i"), write(id("s", 1), "set", "k"), drift("d", "k")
+		story     = storyOf([][]sim.Act{{u, k, {Kind: sim.Inspect}, set}, {u, k, set}})
+		wrong     = drifted("a", 0, 2)
+	)
+	const class = "no split, though drift"
+	for _, expired := range []map[string]history.Pos{{"b": 1}, {"a": 1, "b": 1}} {
+		view := truth.View{Expired: expired}
+		if m := truth.NewJudge(sim.Enact(story, sim.Style{})).Check(&wrong, view); m == nil || m.Class != class {
+			t.Errorf("%s: want %q, got %v", describeView(view), class, m)
+		}
+		s := specimen{Story: story, View: view, Ways: []circumstance{oracle, unswept, swept}}
+		if failed := s.put(t.Context()); failed != nil {
+			t.Error(failed.String())
+		}
 	}
 }
 
