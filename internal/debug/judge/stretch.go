@@ -395,7 +395,7 @@ func (c *comparison) reach() (reach [2]uint64) {
 	for side, s := range c.sides {
 		lastIn, firstOut := s.Matched, ^uint64(0)
 		for _, step := range s.Steps {
-			if step.Kind == Applied && c.inRange(c.byDot[step.Dot]) {
+			if step.Kind <= Skipped && c.inRange(c.byDot[step.Dot]) {
 				lastIn = max(lastIn, step.N)
 			} else if step.Kind == Applied {
 				firstOut = min(firstOut, step.N)

@@ -372,7 +372,7 @@ func (p *Pass) split(t *table, i int) (side judge.Side, matched uint64) {
 			}
 			fallthrough
 		default:
-			if step.Kind == judge.Applied {
+			if step.Kind <= judge.Skipped {
 				matched = step.N
 			}
 		}

@@ -71,8 +71,8 @@ func (in *inquiry) decide(f *findings) (err error) {
 // sortOut parts the splits in the range from the differences that are older.
 func (f *findings) sortOut() (current, older []*finding, err error) {
 	var hidden []*finding // the older drifts that only a hash showed
-	for _, found := range f.all {
-		if found.Kind == judge.Drift && len(found.Keys) == 0 && !f.blind(found) {
+	for _, found := range f.hidden {
+		if !f.blind(found) {
 			if past, err := f.precedes(found); err != nil {
 				return nil, nil, err
 			} else if past {
@@ -316,6 +316,13 @@ func (found *finding) pivot() history.ID {
 }
 
 func (f *findings) ranksBefore(found, chosen *finding, before *history.Cut) (bool, error) {
+	for i := 0; i < len(f.hidden) && found.Kind == judge.Drift; i++ { // a check may have been the first to show it
+		if check := f.hidden[i]; check != chosen && f.mayBePart(found, check) {
+			if precedes, err := f.ranksBefore(check, chosen, before); !precedes {
+				return false, err
+			}
+		}
+	}
 	if found.pivot().Seq != 0 {
 		if id := chosen.pivot(); id.Seq != 0 && (found.ID == id || found.With == id) && found.Kind != chosen.Kind {
 			// A drift ranks just before the event that showed it.

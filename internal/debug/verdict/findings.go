@@ -16,6 +16,7 @@ import (
 type findings struct {
 	*inquiry
 	all       []*finding // in the order of judge.Split.Compare
+	hidden    []*finding // those of all that are drifts with no key
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
 	inUse     []*end
@@ -141,6 +142,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		}
 	}
 	f.all = slices.DeleteFunc(f.all, aside)
+	f.hidden = slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool { return found.Kind != judge.Drift || len(found.Keys) > 0 })
 	f.keepUnequalEnds()
 	return f, nil
 }
