@@ -37,7 +37,7 @@ func (c *comparison) compareOwns() {
 			}
 			c.open(split, []string{ownKey}, Incident{Seen: seen})
 		}
-		if x.Hash == y.Hash {
+		if x.Hash == y.Hash && (x.At != y.At || c.pair.Agreed[0].Replica == "") { // a record that both share comes before they parted
 			c.pair.Agreed = at
 		}
 	}

@@ -37,17 +37,21 @@ func (f *findings) driftsOn(check *finding) bool {
 		slices.ContainsFunc(f.all, func(drift *finding) bool { return f.mayBePart(drift, check) && f.lasts(drift) })
 }
 
-// overwritten reports whether another lineage put a key to a hidden change, and this one's next drift there has healed.
+// overwritten reports whether another lineage put keys to a hidden change, and this one's next drifts there have healed.
 func (f *findings) overwritten(check *finding, hidden *judge.Split, incident *judge.Incident) bool {
 	if hidden.Kind != judge.Drift || len(hidden.Keys) > 0 {
 		return false
 	}
-	end := incident.Sides[hidden.Side]
-	return slices.ContainsFunc(check.sightings, func(keyed sighting) bool {
-		return len(keyed.Keys) > 0 && keyed.Change == hidden.Change && slices.ContainsFunc(f.all, func(drift *finding) bool {
-			return f.mayBePart(drift, check) && drift.Keys[0] == keyed.Keys[0] && f.extent.At(end).Through(end.Pos, drift.blamed) && !f.lasts(drift)
-		})
-	})
+	end, rest, seen := incident.Sides[hidden.Side], hidden.Change, map[string]bool{}
+	for _, keyed := range check.sightings {
+		if len(keyed.Keys) > 0 && !seen[keyed.Keys[0]] && slices.ContainsFunc(f.all, func(drift *finding) bool {
+			onKey := func(s sighting) bool { return slices.Equal(s.Keys, keyed.Keys) }
+			return f.mayBePart(drift, check) && slices.ContainsFunc(drift.sightings, onKey) && f.extent.At(end).Through(end.Pos, drift.blamed) && !f.lasts(drift)
+		}) {
+			rest, seen[keyed.Keys[0]] = rest-keyed.Change, true
+		}
+	}
+	return rest == 0
 }
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
