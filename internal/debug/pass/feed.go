@@ -242,6 +242,12 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			l.see(key, found, l.Hidden[i].N, l.Hidden[i].At)
 			err = cmp.Or(err, p.revoke(l.Hidden[i:i+1]))
 			l.Hidden = slices.Delete(l.Hidden, i, i+1)
+		} else if checks := l.takeHidden(found - left); len(checks) > 0 {
+			for _, h := range checks {
+				left += h.Change
+				l.see(key, left, h.N, h.At)
+			}
+			err = cmp.Or(err, p.revoke(checks))
 		} else if i := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Twice[redrift{h.At, l.At, found - left}].Replica != "" }); i >= 0 {
 			h := l.Hidden[i]
 			l.see(key, left+h.Change, h.N, h.At)
@@ -259,6 +265,25 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 		l.values = nil
 	}
 	return err
+}
+
+// takeHidden removes the hidden changes that add up to a key's drift, and returns them in order. Each is then that key's.
+func (l *lane) takeHidden(change uint64) (taken []judge.Hidden) {
+	var checks []find
+	for _, h := range l.Hidden[max(len(l.Hidden)-mostFinds, 0):] {
+		checks = append(checks, find{At: h.At, Change: h.Change})
+		if parts, _ := addUp(checks, change); parts != nil {
+			l.Hidden = slices.DeleteFunc(l.Hidden, func(h judge.Hidden) bool {
+				part := slices.Contains(parts, find{At: h.At, Change: h.Change})
+				if part {
+					taken = append(taken, h)
+				}
+				return part
+			})
+			break
+		}
+	}
+	return taken
 }
 
 // mostFinds is how many drifts are tried as the parts of one hidden change, in every combination.
