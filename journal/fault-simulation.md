@@ -35,6 +35,7 @@ Real processes can't lose power, and a run takes minutes. So `internal/lab/fault
 | 10,000 (`-first 4000001`), with 2.9 million acknowledged records, 132,668 verdicts and 17,447 refusals | 0 | `cdeead2` |
 | 10,000 (`-first 5000001`) | 1 | `692265f`, before the fix of 30 |
 | 10,000 (`-first 6000001`) | 0 | `e710dfa` |
+| 10,048 aimed, from 200,001 | 0 | With the fixes of the forks at the edge of retention, and of runs that came late or never |
 
 The first 10,000 had 61,415 faults, 2.9 million acknowledged records, 132,170 verdicts and 17,348 refusals. No verdict was wrong. In 130 cases a verdict ended at a log's close or handover while the next writer had saved nothing, which no node can know of.
 

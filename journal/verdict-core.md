@@ -91,9 +91,13 @@ I expected the count to fall to nothing once the definition was in one place. It
 | | 2 | About 303,000 | 1 the judge's |
 | | 0 | 306,224 | A slow machine's share was left out |
 | | 1 | 308,616 | The judge's |
-LASTROW
+| | 2 | 298,969 | |
+| 4 scenarios | 2 | 14,000 | 1 the judge's |
+| All, stopped at the first failures | 4 | About 100,000 | |
+| All | 1 | 304,239 | A wrong `healed`, from every way of asking |
+| 6 scenarios, after the last fix | 0 | 26,993 | |
 
-Every one of these rooms passes now. The last rows don't show that none is left: a run of 300,000 meets a cause that strikes one room in a million a quarter of the time, and a separate run of 1,550 met one more just after the run with none. **I expect a few rooms in a million of this generator still to fail.** Its rooms are far worse than a fleet's: most of the late ones needed two or three faults at once, and a loss of records too.
+Every one of these rooms passes now. That doesn't show that none is left. The runs after the last one with 8 had 13 failures in 1.6 million rooms, counting one that a separate run of 1,550 met. In 4 of them two ways of asking differed, though in none of the five long runs. In 3 the judge was at fault. **I expect 5 to 10 rooms in a million of this generator still to fail.** Its rooms are far worse than a fleet's: most of the late ones needed two or three faults at once, and a loss of records too.
 
 | The kind of cause | An example | The cure |
 | --- | --- | --- |
@@ -123,4 +127,4 @@ The price is size. The pass, the judge and the checker have 6,300 lines, against
 - The contract takes a replica out of use when a restore continues its last record. A resync from an idle peer does that too, so without members lines that peer isn't listed as behind.
 - `disjoint` goes by a replica's lineage in use. One that it abandoned doesn't refuse a room, nor save it.
 - Replicas with automatic positions that start unequal at a cut with events, with no `from`, are refused as `earlier` and not called a `drift`. A run that reached no node leaves the same records.
-- There are twelve things that no log can decide, not three. [Verdicts](../docs/verdicts.md#what-no-log-can-decide) lists them.
+- There are thirteen things that no log can decide, not three. [Verdicts](../docs/verdicts.md#what-no-log-can-decide) lists them.
