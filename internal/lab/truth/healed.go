@@ -34,13 +34,13 @@ func (f *fault) unnamed() bool {
 	later := f.lineage.steps[f.step+1:]
 	use := slices.IndexFunc(later, func(s step) bool { return isEvent(s.Moment) && s.Record.Change(f.keys[0]) != nil })
 	driftsAgain := func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift && s.Wrong[0] == f.keys[0] }
-	// A drift that a hash adds to this one's is known by their difference, so it masks nothing,
-	// unless that hash adds another too, whose key later drifts again under one hash with this one's.
+	// A drift that a hash adds to this one's is known by their difference, so it masks nothing, unless that hash adds
+	// another that no record gives, whose key drifts again under one hash with this one's, before a record gives this one's.
 	added := func(g *fault) bool {
 		shown := slices.IndexFunc(later, func(s step) bool { return s.Moment == g.shown })
 		return g.shown != f.shown && shown >= 0 && !slices.ContainsFunc(later[:shown], driftsAgain) &&
 			!slices.ContainsFunc(f.lineage.faults, func(t *fault) bool {
-				return t.shown == g.shown && t.keys[0] != g.keys[0] && driftTogether(later[shown:], f.keys[0], t.keys[0])
+				return t.shown == g.shown && t.keys[0] != g.keys[0] && t.masks(t.step) && driftTogether(later[shown:], f.keys[0], t.keys[0])
 			})
 	}
 	again := false // since the last hash of that key alone, which its next value would else explain
@@ -56,9 +56,9 @@ func (f *fault) unnamed() bool {
 	return again
 }
 
-// driftTogether reports whether two keys drift with no hash between them.
+// driftTogether reports whether two keys drift with no hash between them, and a does so before a record gives it.
 func driftTogether(steps []step, a, b string) bool {
-	drifted := map[string]bool{}
+	drifted, given := map[string]bool{}, false
 	for _, s := range steps {
 		switch {
 		case s.Moment == nil:
@@ -67,7 +67,13 @@ func driftTogether(steps []step, a, b string) bool {
 				return true
 			}
 		case s.Record != nil && !isEvent(s.Moment):
-			clear(drifted)
+			if clear(drifted); given {
+				return false
+			}
+		case s.Record != nil && s.Record.Change(a) != nil:
+			if given = true; !drifted[a] {
+				return false
+			}
 		}
 	}
 	return false
