@@ -114,7 +114,7 @@ Long campaigns cut each failure down to a specimen, and some specimens were mend
 | A drift that all share, named at another replica's restore (`mayCopy`) | Such a restore may as well be a copy of that one, and leave a sound lineage behind. | Twins, a near twin | Where the named replica once stood at that cut |
 | A drift that both share, named at one's hash (`mingled`) | The other's hash holds a second drift, so it says nothing of the first. | Twins, three near twins | Where the two hashes don't hold the same drifts, and no record gives the shared one or, with the whole history in view, the other |
 | A drift that both share, named at one's hash after a loss (`twinIsLost`) | The key's earlier records are gone on both sides, so nothing puts a key to the hash, or shows the other's drift. | Twins, two near twins | A report with no key, where a lost record had given the key, or no record gives its drifted value. An absent key's next value explains the hash. |
-| A check's drift with no key, that hasn't healed (`unnamed`) | Its key drifted again before any record gave it. | Five pairs of twins, five near twins | A report with no key, where every later hash is masked by a drift whose value no record gives, and no difference of two hashes. A difference that holds two drifts tells nothing if one of them drifts again under one hash with the key. |
+| A check's drift with no key, that hasn't healed (`unnamed`) | Its key drifted again before any record gave it. | Five pairs of twins, seven near twins | A report with no key, where every later hash is masked by a drift whose value no record gives, and no difference of two hashes. A difference that holds two drifts tells nothing if one of them drifts again under one hash with the key, by the first hash after its use, and no record gives the other. |
 | Not healed, though a key was equal in a stretch that spans the fault (`mends`) | The key's match lay before the fault, and the contract asks for a later one. This is a correction: the specimen really ends unequal. | A specimen | |
 | Not healed, where two wrong lineages differ (`apart`) | Two in use that end unequal need a split that lasts. | No twins | Where no match since has mended it |
 | Not healed, though all in use end equal (`bothInUse`) | With one replica in use there is no pair to be equal. | No twins | Where that one has a fault |
@@ -131,7 +131,11 @@ The check also found a wrong answer that `mingled` had let pass. Where a later e
 
 With a bound or a loss, `mingled` doesn't ask whether a record in view gives the other drift, so there it is wider than the records need.
 
-`divides` is also wider than the records need: it takes a drift that both share for a split unless they end with the same events.
+The judge is inexact in three more places:
+
+- `divides` is too wide. It takes a drift that both share for a split unless they end with the same events.
+- `twinIsLost` is too wide where a later record gives all that a check hashed.
+- `unnamed` is too narrow where two keys' second drifts share a check of their own before either key is used. It rejects the debugger's "not healed" there, which a twin shows to be right.
 
 ## Cost
 

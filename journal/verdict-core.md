@@ -95,9 +95,10 @@ I expected the count to fall to nothing once the definition was in one place. It
 | 4 scenarios | 2 | 14,000 | 1 the judge's |
 | All, stopped at the first failures | 4 | About 100,000 | |
 | All | 1 | 304,239 | A wrong `healed`, from every way of asking |
-| 6 scenarios, after the last fix | 0 | 26,993 | |
+| 6 scenarios | 0 | 26,993 | |
+| 2 scenarios | 1 | 10,048 | An innocent replica. Reading the judge had just found one more room, too. No long run followed these two fixes. |
 
-Every one of these rooms passes now. That doesn't show that none is left. The runs after the last one with 8 had 13 failures in 1.6 million rooms, counting one that a separate run of 1,550 met. In 4 of them two ways of asking differed, though in none of the five long runs. In 3 the judge was at fault. **I expect 5 to 10 rooms in a million of this generator still to fail.** Its rooms are far worse than a fleet's: most of the late ones needed two or three faults at once, and a loss of records too.
+Every one of these rooms passes now. That doesn't show that none is left. The runs after the last one with 8 had 14 failures in 1.7 million rooms, counting one that a separate run of 1,550 met. In 4 of them two ways of asking differed, though in none of the five long runs. In 3 the judge was at fault. **I expect 5 to 10 rooms in a million of this generator still to fail.** Its rooms are far worse than a fleet's: most of the late ones needed two or three faults at once, and a loss of records too.
 
 | The kind of cause | An example | The cure |
 | --- | --- | --- |

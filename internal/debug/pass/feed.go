@@ -186,6 +186,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		if err != nil {
 			return err
 		}
+		l.inferAbsent(e, hidden)
 		l.values.Take(e, func(_ string, left, found uint64) { hidden.Change -= found - left })
 	}
 	l.values.Take(e, func(key string, left, found uint64) {
@@ -225,12 +226,7 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, c := range e.Changes {
-		// Where a key's records have expired, a hash that fits shows that it was absent.
-		if _, known := l.values.Values[c.Key]; !known && slices.ContainsFunc(l.Hidden, func(h judge.Hidden) bool { return !h.Unsure && h.Change == lineage.Hash(c.Key, c.Before) }) {
-			l.values.Values[strings.Clone(c.Key)] = 0
-		}
-	}
+	l.inferAbsent(e, l.Hidden...)
 	l.values.Take(e, func(key string, left, found uint64) {
 		last, failed := f.Recall(key, l.At)
 		if err = cmp.Or(err, failed); last.At.Replica == l.At.Replica && last.At.Pos > l.LastCheck {
@@ -265,6 +261,18 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 		l.values = nil
 	}
 	return err
+}
+
+// inferAbsent looks for keys with no earlier record, in which an event finds just what a check's hash has shown. They had been absent.
+func (l *lane) inferAbsent(e *timeline.Entry, checks ...judge.Hidden) {
+	for _, c := range e.Changes {
+		fits := func(h judge.Hidden) bool {
+			return !h.Unsure && h.Change != 0 && h.Change == lineage.Hash(c.Key, c.Before)
+		}
+		if _, known := l.values.Values[c.Key]; !known && slices.ContainsFunc(checks, fits) {
+			l.values.Values[strings.Clone(c.Key)] = 0
+		}
+	}
 }
 
 // takeHidden removes the hidden changes that add up to a key's drift, and returns them in order. Each is then that key's.
@@ -360,7 +368,7 @@ type redrift struct {
 func (p *Pass) findTwice(l *lane, check judge.Hidden) error {
 	for _, f := range l.Finds {
 		for _, h := range l.Hidden {
-			if at := (redrift{h.At, f.At, f.Change}); f.Check == check.Since && !h.Unsure && check.Change == f.Change-h.Change && p.Hints.Twice[at].Replica == "" {
+			if at := (redrift{h.At, f.At, f.Change}); f.Check == check.Since && !h.Unsure && check.Change == f.Change-h.Change {
 				return hint(&p.Hints.Twice, at, l.At)
 			}
 		}

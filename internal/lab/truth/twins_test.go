@@ -221,6 +221,7 @@ func TestNearTwinsGetNoAllowance(t *testing.T) {
 		"a check lacks just what the first one showed":  {from, []acts{{k1, check, i, check, k2, setK, check}, {setK}}, "a", healed},
 		"a check parts two keys' second drifts":         {from, []acts{{k1, check, i, j, check, drift("g", "j"), check, k2, setJ, setK, check}, {setJ, setK}}, "a", healed},
 		"two keys drift together after a check decided": {from, []acts{{k1, check, i, j, check, k2, setK, check, drift("v", "k"), drift("g", "j"), setJ, write(id("w", 1), "set", "k")}, {setK, setJ, write(id("w", 1), "set", "k")}}, "a", healed},
+		"a record gives one of two drifts under a hash": {from, []acts{{k1, check, i, j, check, setJ, k2, drift("g", "j"), write(id("w", 1), "set", "j"), setK, check}, {setJ, write(id("w", 1), "set", "j"), setK}}, "a", healed},
 		"records explain a check before the key's use":  {from, []acts{{k1, check, k2, i, check, setK, setI}, {setK, setI}}, "a", healed},
 	} {
 		t.Run(name, func(t *testing.T) {
