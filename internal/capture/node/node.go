@@ -102,7 +102,12 @@ func Open(options Options) (*Node, error) {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
 	n.workers.Go(func() { n.standing.awaitRespread(ctx) }) // the peers get to it while the store recovers
-	if err := n.openStore(options); err != nil {
+	err := n.openStore(options)
+	// The node's own first reads may meet damage that the store's didn't. The next opening mends it.
+	for tries := 0; errors.Is(err, store.ErrIndex) && tries < 2; tries++ {
+		err = n.openStore(options)
+	}
+	if err != nil {
 		n.stop()
 		n.workers.Wait()
 		return nil, errors.Join(err, n.cluster.Close(), n.copier.close())
