@@ -225,3 +225,5 @@ A run with automatic positions that has not reached the cluster can't be known o
 ## The race detector
 
 `go test -race` on the nodes' package died twice in two runs, with a SIGSEGV inside the race runtime. `runtime/time.go` gives all the timers of a synctest bubble one race context, which two threads can use at once; golang/go#78156 reports a crash of the same pair. On one thread it didn't crash, but the package was not done after six minutes. With a process for each test, all of capture takes three minutes on six cores. It found no race, and one test that failed when its blocks straddled the turn of a minute.
+
+One later run did fail, once: a node wouldn't start on an unreadable table of its index. The store opens again when it meets such damage, but the node's own first reads could be the first to meet it, and those weren't tried again. That needs the node's facts in an older table than the store's, which 31 repeats never gave. `TestANodeStartsWheneverItsIndexFails` makes such tables and fails each read in turn. The node now opens its store again too.

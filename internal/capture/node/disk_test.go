@@ -3,9 +3,11 @@ package node_test
 import (
 	"errors"
 	"io"
+	"math"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -204,4 +206,60 @@ func TestReadErrorsThatPassOnAllNodesLoseNothing(t *testing.T) {
 			r.expect("r", "x1-3000 y3001-3010 closed")
 		})
 	}
+}
+
+// fading is a disk whose index tables can be read only so many times, until the index is built again.
+type fading struct {
+	vfs.FS
+	left *atomic.Int64
+}
+
+func (f fading) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return fadingFile{file, f.left}, nil
+}
+
+func (f fading) RemoveAll(name string) error {
+	if f.PathBase(name) == "index" {
+		f.left.Store(math.MaxInt64)
+	}
+	return f.FS.RemoveAll(name)
+}
+
+type fadingFile struct {
+	vfs.File
+	left *atomic.Int64
+}
+
+func (f fadingFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.left.Add(-1) < 0 {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestANodeStartsWheneverItsIndexFails(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordOldAndNew()
+		for i := range 4 { // so that what the node knows of itself lies in older tables than what the store does
+			r.record("r", 3011+i, 3011+i, "z")
+			time.Sleep(2 * time.Minute)
+		}
+		r.kill(r.names()...)
+		h := r.hosts["n0"]
+		image, failed := h.fs, true
+		for reads := int64(0); failed; reads++ {
+			left := new(atomic.Int64)
+			left.Store(reads)
+			h.fs, h.wrap = image.CrashClone(vfs.CrashCloneCfg{}), func(fs vfs.FS) vfs.FS { return fading{fs, left} }
+			r.start("n0")
+			if failed = left.Load() < 0 || left.Load() > reads; left.Load() > reads {
+				Equal(r.T, "records in the new index", r.holds("n0", "r"), 3014)
+			}
+			r.kill("n0")
+		}
+	})
 }
