@@ -109,7 +109,7 @@ func (r *round) open(w *writer, n *news) bool {
 		return false
 	}
 	opening := protocol.Opening{
-		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members,
+		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(),
 	}
 	w.told.roster = n.roster
@@ -204,7 +204,7 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
 	c.Numbered, c.Rivalled, c.Lasted = t.numbered, t.rivalled, n.given
 	if t.roster > w.told.roster {
-		c.Members = n.members
+		c.Members, c.Revised = n.members, uint64(n.roster)
 	}
 	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
 }

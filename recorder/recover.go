@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // turnPatience is how long a recorder waits for another on the same spool
 // folder to send what the dead have left. After that it borrows what it needs.
 const turnPatience = time.Second / 2
+
+// lastRoster numbers the list of members that a dead recorder left, which no earlier one of its run outranks.
+const lastRoster = math.MaxUint32
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Each run goes on under its own epoch, so two recorders that send it send the same.
@@ -94,7 +98,7 @@ func (p *pump) revive(q spool.Leftover) {
 	l.passed = q.Word(wordPassed)
 	l.intake = intake{
 		last: l.passed, counted: flags&flagCounted != 0, concludes: flags&flagConcludes != 0,
-		members: members, roster: uint32(bit(len(members) > 0)), ending: left, given: time.Duration(flags>>givenShift) * givenGrain,
+		members: members, roster: uint32(bit(len(members) > 0)) * lastRoster, ending: left, given: time.Duration(flags>>givenShift) * givenGrain,
 	}
 	if q.Newest != nil {
 		l.last = max(l.last, readEntry(q.Newest).number)

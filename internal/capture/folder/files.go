@@ -32,8 +32,8 @@ const (
 	catalogFile = "catalog"
 	statusFile  = "status"
 
-	// version is the tag of every new frame. Those of version 1 hold older kinds of items.
-	version = 2
+	// version is the tag of every new frame. Those of version 1 hold older kinds of items, and those of 2 older claims.
+	version = 3
 )
 
 // Owns reports whether a folder keeps history under this name.

@@ -47,12 +47,17 @@ type Claim struct {
 	// Lasted is how long after that it was given its last record, unless it is Numbered. Zero is unknown.
 	Began  uint64
 	Lasted time.Duration
+	// Revised orders the lists of Members, and Adopted the sessions that take over a Drained run.
+	// The highest stands. Lists of one revision, as all were before version 4, are united.
+	Revised, Adopted uint64
+	// Late says that it took its place below runs that had already claimed the log.
+	Late bool
 }
 
-// claimVersion leads a stored claim. Version 1 ends before Fencing, and version 2 before Began.
-const claimVersion = 3
+// claimVersion leads a stored claim. Version 1 ends before Fencing, 2 before Began, and 3 before Revised.
+const claimVersion = 4
 
-var claimFields = [...]int{1: 9, 2: 18, 3: 20}
+var claimFields = [...]int{1: 9, 2: 18, 3: 20, 4: 23}
 
 // EncodeClaim returns a claim as it is stored.
 func EncodeClaim(c Claim) []byte {
@@ -106,10 +111,13 @@ func (s Spent) merge(other Spent) Spent {
 // matter, so copies converge.
 func (c Claim) Merge(other Claim) Claim {
 	c.Epoch = max(c.Epoch, other.Epoch)
-	if (other.Drained && !c.Drained) || (other.Drained == c.Drained && slices.Compare(other.Session[:], c.Session[:]) > 0) {
-		c.Session, c.Drained = other.Session, other.Drained
+	later := cmp.Or(cmp.Compare(other.Adopted, c.Adopted), slices.Compare(other.Session[:], c.Session[:])) > 0
+	if (other.Drained && !c.Drained) || (other.Drained == c.Drained && later) {
+		c.Session, c.Drained, c.Adopted = other.Session, other.Drained, other.Adopted
 	}
-	if len(other.Members) > 0 && !slices.Equal(c.Members, other.Members) {
+	if other.Revised > c.Revised {
+		c.Members, c.Revised = other.Members, other.Revised
+	} else if other.Revised == c.Revised && len(other.Members) > 0 && !slices.Equal(c.Members, other.Members) {
 		c.Members = slices.Concat(c.Members, other.Members)
 		slices.Sort(c.Members)
 		c.Members = slices.Compact(c.Members)
@@ -122,14 +130,14 @@ func (c Claim) Merge(other Claim) Claim {
 	c.Tag, c.After, c.Restored = max(c.Tag, other.Tag), max(c.After, other.After), max(c.Restored, other.Restored)
 	c.Began, c.Lasted = min(cmp.Or(c.Began, other.Began), cmp.Or(other.Began, c.Began)), max(c.Lasted, other.Lasted)
 	c.Closed, c.Sealed, c.Concludes = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Concludes || other.Concludes
-	c.Fencing, c.Unfenced = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced
+	c.Fencing, c.Unfenced, c.Late = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced, c.Late || other.Late
 	c.Numbered, c.Abandoned, c.Rivalled = c.Numbered || other.Numbered, c.Abandoned || other.Abandoned, c.Rivalled || other.Rivalled
 	return c
 }
 
 // ByRecorder leaves out what only a node or an operator may say of a run.
 func (c Claim) ByRecorder() Claim {
-	c.Sealed, c.Fencing, c.Unfenced, c.Spent = false, false, false, Spent{}
+	c.Sealed, c.Fencing, c.Unfenced, c.Late, c.Spent = false, false, false, false, Spent{}
 	return c
 }
 

@@ -83,6 +83,7 @@ type Opening struct {
 	Tag       uint64
 	Began     uint64
 	Members   []string    // the room's replicas, if the recorder knows them
+	Revised   uint64      // as in Claim
 	First     history.Pos // the first position that the host gave, if the run is known to be Numbered
 	Overtaken bool        // the run takes its place before any of a higher epoch
 	Based     bool        // the run has its Base, even if that is the log's start
@@ -90,7 +91,7 @@ type Opening struct {
 
 // Claim returns what the opening says of its run.
 func (o *Opening) Claim(session Session) Claim {
-	return Claim{Epoch: o.Epoch, Tag: o.Tag, Began: o.Began, Session: session, Members: o.Members, Numbered: o.First > 0}
+	return Claim{Epoch: o.Epoch, Tag: o.Tag, Began: o.Began, Session: session, Members: o.Members, Revised: o.Revised, Numbered: o.First > 0}
 }
 
 // OpenReply answers for each log, in order.

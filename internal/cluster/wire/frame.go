@@ -11,7 +11,7 @@
 //   - No message arrives before the cluster map that its sender had. That is
 //     how maps spread.
 //
-// The protocol's version is its ALPN name, "splitpoint/2". Each end sends frames:
+// The protocol's version is its ALPN name, "splitpoint/3". Each end sends frames:
 //
 //	| kind: 1 | method or error code: 1 | call: 4 | length: 4 | body: length |
 //
@@ -26,7 +26,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 )
 
-const protocolName = "splitpoint/2"
+const protocolName = "splitpoint/3"
 
 // Limits on a message's body.
 const (
