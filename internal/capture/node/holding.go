@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store"
@@ -9,19 +10,21 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// mergeClaims is store.Options.MergeClaims. Both values were encoded by a node,
-// and the store keeps checksums, so they decode.
-func mergeClaims(old, update []byte) []byte {
-	if old == nil || bytes.Equal(old, update) {
-		return bytes.Clone(update)
+// mergeClaims is store.Options.MergeClaims. Only a later release can have written a claim that doesn't decode.
+func mergeClaims(old, update []byte) ([]byte, error) {
+	if bytes.Equal(old, update) {
+		return old, nil
 	}
-	var merged protocol.Claim
-	for _, encoded := range [][]byte{old, update} {
-		if claim, err := protocol.DecodeClaim(encoded); err == nil {
-			merged = merged.Merge(claim)
-		}
+	claim, err := protocol.DecodeClaim(update)
+	if err == nil && old != nil {
+		var held protocol.Claim
+		held, err = protocol.DecodeClaim(old)
+		update = protocol.EncodeClaim(protocol.Claim{}.Merge(held).Merge(claim))
 	}
-	return protocol.EncodeClaim(merged)
+	if err != nil {
+		return nil, fmt.Errorf("a claim is in a format that this program doesn't read: %w", err)
+	}
+	return update, nil
 }
 
 // claimBase is store.Options.ClaimBase.

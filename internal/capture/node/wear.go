@@ -89,7 +89,7 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 	if err == nil && s.Err() == nil {
 		err = disk.SyncDir(fs, fs.PathDir(filepath.Clean(dir)))
 	}
-	if err == nil && s.Stats().DamagedBlocks > 0 { // recovery met writes that it couldn't read
+	if err == nil && s.LostCommits() {
 		err = w.fallBehind()
 	}
 	if err != nil {

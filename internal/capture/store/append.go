@@ -37,6 +37,10 @@ func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packe
 		return nil, err
 	}
 	defer s.leave()
+	// A later version's pack would stop every start, since only a later release may have logged one.
+	if _, err := pack.Measure(packed); err != nil {
+		return nil, err
+	}
 	// A pack is checked after its commit, so that it waits for the disk
 	// compressed and is sorted while still in the cache. Replay checks it again.
 	var invalid error

@@ -59,7 +59,9 @@ func (s *Store) mergeClaims(r *room, in *field.Reader) error {
 			return errors.New("malformed claims")
 		}
 		run := r.run(replica, epoch)
-		if merged := s.options.MergeClaims(run.claim, update); !bytes.Equal(merged, run.claim) {
+		if merged, err := s.options.MergeClaims(run.claim, update); err != nil {
+			return err
+		} else if !bytes.Equal(merged, run.claim) {
 			run.claim, changed = bytes.Clone(merged), true
 		}
 	}

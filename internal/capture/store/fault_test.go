@@ -188,8 +188,8 @@ func TestRotBecomesAHoleToMend(t *testing.T) {
 				s = openOn(t, fs)
 				if mend == "resend" {
 					everything(s, l, 1)
-				} else if Must(s.Scrub(t.Context(), 0)).DamagedBlocks == 0 {
-					t.Fatal("the scrub found nothing")
+				} else if atStart := s.Stats().DamagedBlocks; atStart+Must(s.Scrub(t.Context(), 0)).DamagedBlocks == 0 {
+					t.Fatal("neither the start nor the scrub found anything")
 				}
 				Equal(t, "damaged", holdingOf(s, l, 1).Damaged, []Stretch{c.want})
 				switch mend {

@@ -23,7 +23,7 @@ const (
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	journalKeys = 'h' // a serial number: a block's header and location (journal.go)
-	fileKeys    = 'i' // a block file's name: its durable size, and how much of it is bad and how much is waste
+	fileKeys    = 'i' // a block file's name: its durable size, and how much of it is bad, is waste, and is missing from its end
 	clockKey    = "k" // readings of the two clocks (clock.go)
 	replayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index
 	markKeys    = 'm' // room, key: version, value
@@ -35,8 +35,11 @@ const (
 	versionKey = "v" // indexVersion
 	floorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
-	indexFormat  = pebble.FormatVirtualSSTables
-	indexVersion = 2
+	indexFormat = pebble.FormatVirtualSSTables
+	// indexVersion stands for the whole folder, since a program that doesn't know it opens nothing.
+	// So it is raised with the format of anything that is logged or indexed.
+	indexVersion       = 3
+	oldestIndexVersion = 2
 )
 
 // index is a Pebble database without a log of its own. What it loses in a

@@ -81,7 +81,10 @@ func open(options Options) (_ *Store, err error) {
 		return nil, err
 	}
 	s.workers.Go(s.regroup)
-	return s, s.replay()
+	if err := s.replay(); err != nil {
+		return nil, err
+	}
+	return s, s.checkLengths()
 }
 
 // fatal returns the failure that keeps the store from opening. On a full disk it opens
@@ -123,34 +126,43 @@ func (s *Store) discardCondemned() error {
 }
 
 // completeIndex replays the journal. An index that has no version yet is completed from whatever blocks there are.
+// Any index has this program's version on the disk before the first commit.
 func (s *Store) completeIndex() error {
 	version, err := s.index.get([]byte(versionKey))
 	if err != nil {
 		return err
-	} else if version != nil && !bytes.Equal(version, []byte{indexVersion}) {
-		return fmt.Errorf("its index has version %v, and this program reads only version %d", version, indexVersion)
 	}
 	if version != nil {
+		if len(version) != 1 || version[0] < oldestIndexVersion || version[0] > indexVersion {
+			return fmt.Errorf("its index has version %v, and this program reads versions %d to %d", version, oldestIndexVersion, indexVersion)
+		}
 		s.trimmed = 1 // unless it says more. So one that has lost its first trim misses the commits that went.
 	}
-	if err := s.replayJournal(); err != nil || version != nil {
+	if err := s.replayJournal(); err != nil || bytes.Equal(version, []byte{indexVersion}) {
 		return err
 	}
-	if err := s.adoptUnknown(); err != nil {
-		return err
+	if version == nil {
+		if err := s.adoptUnknown(s.shelf.list()); err != nil {
+			return err
+		}
 	}
 	if err := s.index.set([]byte(versionKey), []byte{indexVersion}); err != nil {
 		return err
 	}
-	return s.flushIndex()
+	_ = s.flushIndex() // or the store has failed, and makes no commit
+	return s.fatal()
 }
 
-// adoptUnknown files the blocks that lie past what the index knows of their files.
-func (s *Store) adoptUnknown() error {
-	for _, f := range s.shelf.list() {
+// adoptUnknown files the blocks that lie past what the index knew of their files. It tells
+// the index how long a file is only afterwards, so a start that is cut short reads it again.
+func (s *Store) adoptUnknown(files []blockFile) error {
+	for _, f := range files {
 		size, err := s.shelf.syncFound(f)
 		if err == nil {
 			_, err = s.shelf.scan(f.id, f.durable, size, s.adopt)
+		}
+		if err == nil {
+			err = s.shelf.update(f.id, func(f *blockFile) { f.durable = max(f.durable, size) })
 		}
 		if err != nil {
 			return err
@@ -175,9 +187,13 @@ func (s *Store) replay() error {
 	packs.SetLimit(16 * runtime.GOMAXPROCS(0))
 	copies := sync.Pool{New: func() any { return new([]byte) }}
 	var lost uint64
+	files := s.shelf.list() // an import that is replayed moves its file's end past whatever lies before it
 	s.wal, lost, err = wal.Open(&s.patient, s.path(walDir), s.trimmed, func(commit uint64, kind byte, entry []byte) error {
 		switch kind {
 		case packEntry:
+			if _, err := pack.Measure(entry); errors.Is(err, pack.ErrVersion) {
+				return err
+			}
 			packed := copies.Get().(*[]byte)
 			*packed = append((*packed)[:0], entry...)
 			packs.Go(func() error {
@@ -204,7 +220,8 @@ func (s *Store) replay() error {
 	}
 	s.options.Logger.Error("acknowledged writes are missing from the write-ahead log, and must come from other nodes", "commits", lost)
 	s.damagedBlocks.Add(int64(lost))
+	s.lostCommits = true
 	// It may be the index that has lost its newest part, after the log was trimmed.
 	defer s.unflushed.Store(true)
-	return s.adoptUnknown()
+	return s.adoptUnknown(files)
 }

@@ -54,6 +54,33 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	return result, err
 }
 
+// checkLengths turns what the index knows past the ends of the block files into damage, and has later
+// blocks go to other files. That takes no reading, so it is done at each start and then every few seconds.
+func (s *Store) checkLengths() error {
+	suspects := map[fileID]int64{}
+	for _, f := range s.shelf.list() {
+		length, err := s.shelf.length(f.id)
+		if err != nil {
+			return err
+		}
+		if short := max(f.durable-length, 0); short != f.short {
+			suspects[f.id] = short
+			s.shelf.finish(f.id)
+		}
+	}
+	if len(suspects) == 0 {
+		return nil
+	}
+	if _, err := s.checkEntries(suspects, func(int) error { return s.closing.Err() }); err != nil {
+		return err
+	}
+	var err error
+	for id, short := range suspects {
+		err = errors.Join(err, s.shelf.update(id, func(f *blockFile) { f.short = short }))
+	}
+	return err
+}
+
 // pacer returns a function that counts bytes, and waits while they are ahead of
 // the rate, unless that is zero. It fails once ctx has ended.
 func pacer(ctx context.Context, bytesPerSecond int64) func(bytes int) error {
@@ -74,8 +101,12 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 	if err := s.saveRooms(); err != nil {
 		return 0, err
 	}
+	var newest int64
+	for id := range suspects {
+		newest = max(newest, id.period)
+	}
 	lost := map[location]bool{}
-	listErr := s.listRows(nil, func(id RunID, row []entry) bool {
+	listErr := s.listRows(arrivedBy(newest), func(id RunID, row []entry) bool {
 		err = pace(len(row) * entryBytes)
 		for _, e := range row {
 			if _, suspect := suspects[e.at.file]; suspect && err == nil {

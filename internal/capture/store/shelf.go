@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -47,6 +48,7 @@ type blockFile struct {
 	durable int64
 	bad     int64 // bytes whose loss the index already knows of
 	waste   int64 // bytes of rooms that were dropped
+	short   int64 // bytes that are missing from its end, and whose loss the index already knows of
 	unfiled int   // blocks between put and filed
 	idle    int   // syncs since its last write
 }
@@ -72,7 +74,7 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 	err = x.walk(walk{prefix: []byte{fileKeys}}, func(name, value []byte) bool {
 		id, _ := parseFileID(string(name))
 		in := field.NewReader(value)
-		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint())}
+		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint()), short: int64(in.Uint())}
 		return true
 	})
 	for id, f := range sh.files {
@@ -137,6 +139,9 @@ func (sh *shelf) sync() error {
 		sh.mu.Unlock()
 		if unsynced && err == nil {
 			if err = f.handle.SyncData(); err == nil {
+				err = sh.checkNamed(f.id, size)
+			}
+			if err == nil {
 				err = sh.update(f.id, func(f *blockFile) { f.durable = size })
 			}
 		}
@@ -150,20 +155,34 @@ func (sh *shelf) sync() error {
 	return nil
 }
 
-// syncFound makes all of a file durable, and returns its size.
-func (sh *shelf) syncFound(found blockFile) (int64, error) {
-	const mostUnsynced = 64 << 20 // more than the batches and imports between two syncs
-	id := found.id
+// length returns the size of the file that has the name now, which is zero if it is lost.
+func (sh *shelf) length(id fileID) (int64, error) {
 	info, err := sh.fs.Stat(sh.path(id))
 	if isLost(err) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	if err := disk.Rewrite(sh.fs, sh.path(id), max(found.durable, info.Size()-mostUnsynced), info.Size()); err != nil {
+	return info.Size(), nil
+}
+
+// checkNamed sees that an open file still has its name. Writes and syncs go on succeeding after it is deleted or replaced.
+func (sh *shelf) checkNamed(id fileID, written int64) error {
+	length, err := sh.length(id)
+	if err == nil && length < written {
+		err = fmt.Errorf("%w: %s was deleted or replaced while it was being written", ErrStale, sh.path(id))
+	}
+	return err
+}
+
+// syncFound makes all of a file durable, and returns its size.
+func (sh *shelf) syncFound(found blockFile) (int64, error) {
+	const mostUnsynced = 64 << 20 // more than the batches and imports between two syncs
+	size, err := sh.length(found.id)
+	if err != nil {
 		return 0, err
 	}
-	return info.Size(), sh.update(id, func(f *blockFile) { f.durable = max(f.durable, info.Size()) })
+	return size, disk.Rewrite(sh.fs, sh.path(found.id), max(found.durable, size-mostUnsynced), size)
 }
 
 // finish stops writes to a file, and reports whether the index has heard of them all.
@@ -198,7 +217,7 @@ func (sh *shelf) update(id fileID, change func(*blockFile)) error {
 	}
 	change(f)
 	f.size = max(f.size, f.durable)
-	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste)))
+	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste), uint64(f.short)))
 }
 
 // list returns the files, oldest first.

@@ -42,8 +42,8 @@ type Options struct {
 	Memory  int64 // for records not yet in blocks, and for caches; default 1 GB
 	Logger  *slog.Logger
 	// MergeClaims joins two values of one run's claim. It must be commutative and
-	// idempotent, and change neither argument. Old is nil for the first.
-	MergeClaims func(old, update []byte) []byte
+	// idempotent, and change neither argument. Old is nil for the first. An error fails the store.
+	MergeClaims func(old, update []byte) ([]byte, error)
 	// ClaimBase says after which record of which run a claim's own run begins.
 	// Retention keeps a checkpoint there.
 	ClaimBase func(claim []byte) (epoch uint64, pos history.Pos)
@@ -58,7 +58,9 @@ var (
 	ErrFull      = errors.New("the disk is full")
 	ErrFailed    = errors.New("the store takes no more writes")
 	// ErrIndex is a failure that opening the store again mends: if need be it builds a new index from the blocks.
-	ErrIndex  = errors.New("the index is damaged")
+	ErrIndex = errors.New("the index is damaged")
+	// ErrStale is another such failure: what the store or its node believed of the disk has turned out to be wrong.
+	ErrStale  = errors.New("the disk isn't as it was taken to be")
 	ErrClosed = errors.New("the store is closed")
 )
 
@@ -92,14 +94,15 @@ type Store struct {
 	noteSerial atomic.Uint64 // of the journal's last note
 	noteCount  atomic.Int64
 
-	retention atomic.Int64
-	admitting turn
-	admitted  atomic.Int64 // the time that its turns have taken
-	saturated atomic.Bool
-	trimming  turn
-	trimDue   int64
-	trimmed   uint64
-	unflushed atomic.Bool // the index has writes that the log doesn't
+	retention   atomic.Int64
+	admitting   turn
+	admitted    atomic.Int64 // the time that its turns have taken
+	saturated   atomic.Bool
+	trimming    turn
+	trimDue     int64
+	trimmed     uint64
+	lostCommits bool
+	unflushed   atomic.Bool // the index has writes that the log doesn't
 
 	failed  context.Context // ends with the first error that leaves the disk in doubt
 	setFail context.CancelCauseFunc
@@ -130,7 +133,7 @@ func Open(options Options) (*Store, error) {
 		options.Now = time.Now
 	}
 	if options.MergeClaims == nil {
-		options.MergeClaims = func(_, update []byte) []byte { return update }
+		options.MergeClaims = func(_, update []byte) ([]byte, error) { return update, nil }
 	}
 	if options.Erased == nil {
 		options.Erased = func(string) bool { return false }
@@ -150,6 +153,9 @@ func Open(options Options) (*Store, error) {
 	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
+		if err := s.checkLengths(); err != nil && s.closing.Err() == nil {
+			s.options.Logger.Error("can't check the block files' lengths", "error", err)
+		}
 		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
@@ -244,7 +250,7 @@ func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
 // Mendable reports whether the store has failed, and opening it again is likely to end that.
 func (s *Store) Mendable() bool {
 	if !errors.Is(s.Err(), ErrFull) {
-		return errors.Is(s.Err(), ErrIndex)
+		return errors.Is(s.Err(), ErrIndex) || errors.Is(s.Err(), ErrStale)
 	}
 	// Enough to make blocks of the log and to expire old ones, though not yet to take packs.
 	usage, err := s.options.FS.GetDiskUsage(s.options.Dir)
@@ -256,6 +262,9 @@ func (s *Store) Saturated() bool { return s.saturated.Load() }
 
 // Full reports whether writes are refused until disk space is freed.
 func (s *Store) Full() bool { return s.full.Load() }
+
+// Fail stops all writes, for a cause that lies outside the store.
+func (s *Store) Fail(cause error) { _ = s.fail(cause) }
 
 // fail stops all writes if err isn't nil.
 func (s *Store) fail(err error) error {
@@ -290,6 +299,9 @@ func (s *Store) path(name string) string { return s.options.FS.PathJoin(s.option
 
 // Commits grows with each durable write, across restarts.
 func (s *Store) Commits() uint64 { return s.wal.Commits() }
+
+// LostCommits reports whether the opening met acknowledged writes that it couldn't read, and of which it knows nothing.
+func (s *Store) LostCommits() bool { return s.lostCommits }
 
 func (s *Store) nextCommit() uint64 { return s.wal.Commits() + 1 }
 

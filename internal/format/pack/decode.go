@@ -49,24 +49,73 @@ func (d *Decoder) Decode(pack []byte) ([]Run, error) {
 // Bodies returns the Bodies of all the last pack's runs.
 func (d *Decoder) Bodies() []history.BodyHash { return d.bodies }
 
-// open returns runs that lack their chains, Restores and own times.
-func (d *Decoder) open(pack []byte) ([]Run, error) {
-	end := max(len(pack)-checksumBytes, 0)
-	in := field.NewReader(pack[:end])
-	if v := in.Byte(); v < 1 || v > version {
-		return nil, fmt.Errorf("%w: version %d, where this program reads 1 to %d", ErrMalformed, v, version)
-	}
-	if crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
-		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
+// envelope is what lies outside a pack's compressor.
+type envelope struct {
+	runs  int
+	prevs []byte
+	codec byte
+	body  []byte
+}
+
+func readEnvelope(pack []byte) (e envelope, err error) {
+	in := field.NewReader(pack[:max(len(pack)-checksumBytes, 0)])
+	if v := in.Byte(); v > version {
+		return e, fmt.Errorf("%w: %w: %d, where this program reads 1 to %d", ErrMalformed, ErrVersion, v, version)
+	} else if v == 0 {
+		return e, ErrMalformed
 	}
 	in.Hash()
-	count := in.Count()
-	prevs := field.NewReader(in.Take(count * len(history.ChainHash{})))
-	codec := in.Byte()
-	if in.Failed() || count > MaxRecords {
-		return nil, ErrMalformed
+	e.runs = in.Count()
+	e.prevs = in.Take(e.runs * len(history.ChainHash{}))
+	if e.codec, e.body = in.Byte(), in.Rest(); in.Failed() || e.runs > MaxRecords {
+		return e, ErrMalformed
 	}
-	body, err := d.expand(codec, in.Rest())
+	return e, nil
+}
+
+// Measure returns the size to which a pack says that it expands, at no cost. Only Decode checks the rest.
+func Measure(pack []byte) (size int, err error) {
+	e, err := readEnvelope(pack)
+	if err != nil {
+		return 0, err
+	}
+	return e.size()
+}
+
+func (e envelope) size() (size int, err error) {
+	switch e.codec {
+	case plain:
+		size = len(e.body)
+	case byS2:
+		size, err = s2.DecodedLen(e.body)
+	case byZstd:
+		size, err = squeeze.Size(e.body, MaxBytes)
+	default:
+		err = fmt.Errorf("unknown codec %d", e.codec)
+	}
+	if size > MaxBytes {
+		err = squeeze.ErrTooLarge
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return size, nil
+}
+
+// open returns runs that lack their chains, Restores and own times.
+func (d *Decoder) open(pack []byte) ([]Run, error) {
+	e, err := readEnvelope(pack)
+	if err != nil {
+		return nil, err
+	}
+	if end := len(pack) - checksumBytes; crc32.Checksum(pack[:end], castagnoli) != binary.LittleEndian.Uint32(pack[end:]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrMalformed)
+	}
+	if _, err := e.size(); err != nil {
+		return nil, err
+	}
+	count, prevs := e.runs, field.NewReader(e.prevs)
+	body, err := d.expand(e.codec, e.body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
@@ -90,19 +139,11 @@ func (d *Decoder) open(pack []byte) ([]Run, error) {
 func (d *Decoder) expand(codec byte, body []byte) (_ []byte, err error) {
 	switch codec {
 	case plain:
-		if len(body) > MaxBytes {
-			return nil, squeeze.ErrTooLarge
-		}
 		return body, nil
 	case byS2:
-		if size, _ := s2.DecodedLen(body); size > MaxBytes { // Decode meets the same error
-			return nil, squeeze.ErrTooLarge
-		}
 		d.body, err = s2.Decode(d.body[:cap(d.body)], body)
 	case byZstd:
 		d.body, err = squeeze.Expand(d.body, body, MaxBytes)
-	default:
-		err = fmt.Errorf("unknown codec %d", codec)
 	}
 	return d.body, err
 }

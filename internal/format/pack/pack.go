@@ -63,6 +63,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Errors of Decoder.
 var (
 	ErrMalformed = errors.New("malformed pack")
+	ErrVersion   = errors.New("a later version") // comes with ErrMalformed
 	ErrChain     = errors.New("a pack's records don't match their chain hashes")
 )
 

@@ -45,20 +45,29 @@ func appendBy(encoders *sync.Pool, dst, plain []byte) []byte {
 	return out.Bytes()
 }
 
+// Size returns the size that a frame states, which is zero for some small ones.
+func Size(squeezed []byte, limit int) (int, error) {
+	var header zstd.Header
+	if err := header.Decode(squeezed); err != nil {
+		return 0, err
+	}
+	if header.FrameContentSize > uint64(limit) {
+		return 0, ErrTooLarge
+	}
+	return int(header.FrameContentSize), nil
+}
+
 // Expand is the inverse of Append. It uses buffer if that has room.
 func Expand(buffer, squeezed []byte, limit int) ([]byte, error) {
 	const (
 		unstated = 256 // a frame may leave out a size below this
 		slack    = 64  // lets the decoder copy in wide steps
 	)
-	var header zstd.Header
-	if err := header.Decode(squeezed); err != nil {
+	size, err := Size(squeezed, limit)
+	if err != nil {
 		return nil, err
 	}
-	if header.FrameContentSize > uint64(limit) {
-		return nil, ErrTooLarge
-	}
-	plain, err := decoder.DecodeAll(squeezed, slices.Grow(buffer[:0], max(int(header.FrameContentSize), unstated)+slack))
+	plain, err := decoder.DecodeAll(squeezed, slices.Grow(buffer[:0], max(size, unstated)+slack))
 	if len(plain) > limit {
 		return nil, ErrTooLarge
 	}

@@ -106,7 +106,7 @@ func (h *host) serve(ctx context.Context, p *process, config *cluster.Config, vo
 		select {
 		case <-ctx.Done():
 		case <-n.Store().Failed():
-			if errors.Is(n.Store().Err(), store.ErrIndex) { // the next start builds another
+			if err := n.Store().Err(); errors.Is(err, store.ErrIndex) || errors.Is(err, store.ErrStale) { // the next start mends those
 				stop()
 			}
 		}
