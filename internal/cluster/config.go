@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -133,6 +134,9 @@ func (c *Config) WithMap(m *Map) *Config {
 	next.Map = m
 	return &next
 }
+
+// ClusterID is the same in all files of one cluster, and in no other's.
+func (c *Config) ClusterID() string { return fmt.Sprintf("%.16x", sha256.Sum256(c.root.Raw)) }
 
 // SameCluster reports whether two Configs have one authority.
 func (c *Config) SameCluster(other *Config) bool { return c.root.Equal(other.root) }

@@ -8,6 +8,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -56,10 +57,12 @@ type Map struct {
 	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count
 	// Credentials are the clients' that count, except for any that were issued before maps listed them.
 	Credentials []Credential `json:"credentials,omitempty"`
-	// Lost is the last version that dropped a node without its copies. What was
-	// saved before it may have been left on one node only.
+	// Lost is the last version that dropped a node without its copies, or that gave
+	// a cluster of one its second. What was saved before it may be on one node only.
 	Lost   uint64     `json:"lost,omitempty"`
 	Erased Tombstones `json:"erased,omitempty"`
+	// Placed, if set, is an earlier version since which all maps have put every room on the same nodes.
+	Placed uint64 `json:"placed,omitempty"`
 
 	signed []byte
 	orders [Partitions]atomic.Pointer[[]Node] // filled on demand: a cold debugger needs only one
@@ -72,6 +75,17 @@ func (m *Map) Next() *Map {
 		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked), Credentials: slices.Clone(m.Credentials),
 	}
 }
+
+// Follow notes in an edited map whether it moves no room of the one before.
+func (m *Map) Follow(before *Map) {
+	samePlace := func(a, b Node) bool { return a.Name == b.Name && a.Zone == b.Zone && a.State == b.State }
+	if m.Copies == before.Copies && m.Lost == before.Lost && slices.EqualFunc(m.Nodes, before.Nodes, samePlace) {
+		m.Placed = before.PlacedSince()
+	}
+}
+
+// PlacedSince returns the version since which no room has moved.
+func (m *Map) PlacedSince() uint64 { return cmp.Or(m.Placed, m.Version) }
 
 // Node finds a node by name.
 func (m *Map) Node(name string) (Node, bool) {

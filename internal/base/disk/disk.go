@@ -47,6 +47,9 @@ func narrow[F io.Closer](name string, file F, err error) (none F, _ error) {
 	if err != nil {
 		return none, err
 	}
+	if info, err := os.Stat(name); err == nil && info.Mode().Perm() == 0o600 {
+		return file, nil // its time of change stays that of its last write
+	}
 	if err := os.Chmod(name, 0o600); err != nil {
 		return none, errors.Join(err, file.Close())
 	}

@@ -16,6 +16,12 @@ const (
 
 func (n *Node) isErased(room string) bool { return n.view.Map().Erased.Has(room) }
 
+// erasing reports whether the disk may still hold some of an erased room.
+func (n *Node) erasing() bool {
+	erased := int64(n.view.Map().Erased.Len())
+	return erased > 0 && (n.wear.unpurged.Load() || n.purged.Load() < erased)
+}
+
 // keepPurged takes the rooms that the map has erased off the disk.
 func (n *Node) keepPurged(ctx context.Context) {
 	count, _ := loadMeta[int64](n.store, purgedKey) // without it, the disk is read once more
@@ -33,6 +39,10 @@ func (n *Node) keepPurged(ctx context.Context) {
 
 func (n *Node) purge(ctx context.Context) error {
 	erased := int64(n.view.Map().Erased.Len())
+	if n.wear.unpurged.Load() {
+		n.purged.Store(0)
+		n.wear.unpurged.Store(false)
+	}
 	if n.purged.Load() >= erased && (erased == 0 || !n.store.HoldsErased()) {
 		return nil
 	}

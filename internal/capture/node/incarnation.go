@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
-
-// witnessInterval is how often what a peer has shown is written down.
-const witnessInterval = 30 * time.Second
 
 var errUnheard = errors.New("the node acknowledges nothing until it has heard from its peers")
 
@@ -57,7 +53,7 @@ func (w *wear) reincarnate() {
 
 // exchange shows a peer this node's wear, and takes in what the peer knows.
 func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
-	reply, err := ask(ctx, peer, protocol.Witness, w.shown())
+	reply, err := ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
 	if err != nil {
 		return err
 	}
@@ -67,7 +63,7 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 			err = errors.Join(err, unreadable)
 		}
 	}
-	return errors.Join(err, w.learn(reply.Most))
+	return errors.Join(err, w.learn(peer.Name(), reply.Most))
 }
 
 func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.WitnessReply, error) {
@@ -75,41 +71,33 @@ func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wea
 	return protocol.WitnessReply{Most: most, Incarnations: n.wear.incarnations()}, err
 }
 
-type witnessed struct {
-	protocol.Wear
-	saved time.Time
-}
-
 // witness returns the most wear that a peer has shown.
 func (w *wear) witness(name string, shown protocol.Wear) (protocol.Wear, error) {
 	most, due, err := w.remember(name, shown)
 	if due {
 		// A node whose disk fails still serves its peers. It remembers while it runs, and is told again when it starts.
-		if err := saveMeta(w.store, witnessKey+name, most); err != nil {
+		if err := w.store.SyncMeta(); err != nil {
 			w.log.Debug("can't note a peer's wear", "peer", name, "error", err)
 		}
 	}
 	return most, err
 }
 
-// remember also reports whether to write the most wear down.
+// remember notes each growth, and also reports whether it is one that must be durable at once.
 func (w *wear) remember(name string, shown protocol.Wear) (most protocol.Wear, due bool, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	peer := w.peers[name]
-	if peer == nil {
+	most, loaded := w.peers[name]
+	if !loaded {
 		if most, err = loadMeta[protocol.Wear](w.store, witnessKey+name); err != nil {
 			return most, false, err
 		}
-		peer = &witnessed{Wear: most}
-		w.peers[name] = peer
 	}
-	if peer.Less(shown) {
-		if due = peer.Generation < shown.Generation || time.Since(peer.saved) > witnessInterval; due {
-			peer.saved = time.Now()
-		}
-		peer.Wear = shown
+	if most.Less(shown) {
+		most, due = shown, most.Generation < shown.Generation
+		_ = w.store.NoteMeta(witnessKey+name, protocol.Encode(most)) // see witness
 	}
-	w.know(name, peer.Wear)
-	return peer.Wear, due, nil
+	w.peers[name] = most
+	w.know(name, most)
+	return most, due, nil
 }

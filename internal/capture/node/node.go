@@ -5,6 +5,7 @@
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
 //	silence.go          which logs the others have left open
+//	owner.go            whose the data is, and whether it is a copy
 //	wear.go             whether the disk is the one that the node last had
 //	incarnation.go      whose acknowledgements have died with their disks
 //	standing.go         for which partitions the node may vote
@@ -122,6 +123,9 @@ func Open(options Options) (*Node, error) {
 }
 
 func (n *Node) openStore(options Options) (err error) {
+	if err := n.claimData(options.FS, options.Dir); err != nil {
+		return err
+	}
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
 		Retention: n.view.Map().Retention, Horizon: n.horizon, MergeClaims: mergeClaims, ClaimBase: claimBase, Erased: n.isErased,
@@ -190,7 +194,7 @@ func (n *Node) Status() protocol.NodeStatus {
 	n.standing.report(&status)
 	n.vouches.report(&status)
 	n.silence.report(&status)
-	status.Erasing = n.purged.Load() < int64(n.view.Map().Erased.Len())
+	status.Erasing = n.erasing()
 	if n.upkeep.surveyedMap.Load() != status.Map {
 		status.Strays = -1
 	}

@@ -30,9 +30,10 @@ func isCandidate(m *cluster.Map, room, name string) bool {
 type standing struct {
 	node    *Node
 	started time.Time
+	serving time.Time // when its store was open
 
 	ready   [cluster.Partitions]atomic.Bool
-	settled [groups]atomic.Uint64 // the version of the map under which each is
+	settled [groups]atomic.Uint64 // the newest map under which each is known to be
 	reborn  atomic.Bool           // it has taken a new incarnation, and shows it from now on
 	// told is the term in which every peer has been shown the node's wear and has given it its claims, and since when.
 	told      atomic.Pointer[spell]
@@ -83,18 +84,29 @@ func newStanding(n *Node) *standing {
 
 func (s *standing) in(p cluster.Partition) protocol.Standing {
 	m, settled := s.node.view.Map(), s.settled[groupOf(p)].Load()
-	return protocol.Standing{Map: m.Version, Ready: s.isNewcomer() || s.ready[p].Load(), Settled: settled == m.Version, Mended: settled >= m.Lost}
+	return protocol.Standing{Map: m.Version, Ready: s.isCredible(m) && (s.isNewcomer() || s.ready[p].Load()), Settled: settled >= m.PlacedSince(), Mended: settled >= m.Lost}
 }
 
-// overall is Ready and Mended for all partitions at once. A loss from before the node joined is for the others to mend.
+// overall is Ready and Mended for all partitions at once.
 func (s *standing) overall() (ready, mended bool) {
-	return s.isNewcomer() || s.isReady(), max(s.leastSettled(), s.joined.Load()) >= s.node.view.Map().Lost
+	m := s.node.view.Map()
+	return s.isCredible(m) && (s.isNewcomer() || s.isReady()), s.leastSettled() >= m.Lost
+}
+
+// isCredible reports whether the node has the witnesses that a map calls for, and none has belied it. Only a witness
+// can tell a new node from a new machine, also one whose first map had no peers. One with a past needs none if it has but one peer.
+func (s *standing) isCredible(m *cluster.Map) bool {
+	w, others := s.node.wear, len(m.Nodes)-1
+	return !w.belied.Load() && (s.witnesses.Load() > 0 || others == 0 || (others == 1 && w.atStart.Generation > 0))
 }
 
 // mayAcknowledge reports whether the node knows the map, the incarnations and the claims well enough. One with
 // no past takes two peers, lest the only other that has its map lose it and catch up without this node.
 func (s *standing) mayAcknowledge() bool {
 	w := s.node.wear
+	if !s.isCredible(s.node.view.Map()) {
+		return false
+	}
 	if w.behind.Load() {
 		told := s.told.Load()
 		return told != nil && told.reborn
@@ -140,7 +152,7 @@ func (s *standing) isReady() bool {
 	}
 }
 
-func (s *standing) isSettled(m *cluster.Map) bool { return s.leastSettled() == m.Version }
+func (s *standing) isSettled(m *cluster.Map) bool { return s.leastSettled() >= m.PlacedSince() }
 
 // leastSettled returns the newest map under which every group has settled.
 func (s *standing) leastSettled() uint64 {
@@ -185,6 +197,7 @@ func (s *standing) allPeers(m *cluster.Map, have func(*progress) bool) bool {
 
 func (s *standing) run(ctx context.Context) {
 	n := s.node
+	s.serving = time.Now()
 	saved, _ := loadMeta[uint64](n.store, settledKey) // without it the node only settles anew
 	for settledBefore := saved; ; {
 		m, changed := n.view.Watch()
@@ -217,6 +230,9 @@ func (s *standing) finishCatchingUp() {
 		// The next start takes the node to be behind, which errs on the safe side.
 		s.node.log.Warn("can't record that the node has caught up", "error", err)
 	}
+	if s.node.wear.belied.Load() {
+		return
+	}
 	s.node.log.Info("caught up", "took", time.Since(s.started))
 	close(s.allReady)
 }
@@ -224,6 +240,10 @@ func (s *standing) finishCatchingUp() {
 // catchUp reports whether every partition is ready.
 func (s *standing) catchUp(m *cluster.Map) bool {
 	w, heardAll := s.node.wear, s.heardAll(m)
+	// A cluster that began with this node alone may have grown since its map was written. Its peers then call within moments.
+	if len(m.Nodes) == 1 && (w.atStart.Generation == 0 || w.behind.Load()) && time.Since(s.serving) < peerPatience {
+		return false
+	}
 	if heardAll && !s.isNewcomer() && w.unused() && w.renew() == nil {
 		s.joined.Store(m.Version)
 	}
@@ -247,8 +267,7 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
 	spared := isRespread && !behind && heardAll && m.HomeCount() > m.SaveCount()
 
-	// Only a witness can tell a new node from a new machine. One with a past needs none if it has but one peer.
-	if others := len(m.Nodes) - 1; s.witnesses.Load() == 0 && (others > 1 || (others == 1 && w.atStart.Generation == 0)) {
+	if !s.isCredible(m) {
 		return false
 	}
 
@@ -307,7 +326,7 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 	for g := range s.settled {
 		unheard := 0
 		for _, node := range m.Nodes {
-			if node.Name != s.node.name && s.peer(node.Name).settled[g] != m.Version {
+			if node.Name != s.node.name && s.peer(node.Name).settled[g] < m.PlacedSince() {
 				unheard++
 			}
 		}
@@ -324,7 +343,7 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 
 func (s *standing) report(status *protocol.NodeStatus) {
 	m := s.node.view.Map()
-	status.Map, status.Ready, status.Settled = m.Version, s.isReady(), s.isSettled(m)
+	status.Map, status.Ready, status.Settled = m.Version, s.isReady() && s.isCredible(m), s.isSettled(m)
 	status.Lags = map[string]time.Duration{}
 	s.mu.Lock()
 	defer s.mu.Unlock()

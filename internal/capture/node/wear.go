@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 const (
 	generationKey = "generation"
 	settledKey    = "settled"
+	birthKey      = "birth"
 	witnessKey    = "witness/"
 	placeKey      = "place/"
 )
@@ -31,7 +33,8 @@ const (
 //
 // Two witnesses remember how worn the disk was. The peers are told twice a second,
 // and survive the loss of the machine. A file beside the data is written before
-// each acknowledgement, and so notices a copy that is only moments old:
+// each acknowledgement, and so notices a copy that is only moments old. Where that
+// file is put back as well, it is seen to be a copy (owner.go).
 //
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
 type wear struct {
@@ -39,16 +42,22 @@ type wear struct {
 	store  *store.Store
 	log    *slog.Logger
 	behind atomic.Bool
+	// belied says that a witness has shown it to be behind after it had caught up. Its store has then failed.
+	belied atomic.Bool
 	known  atomic.Pointer[protocol.Incarnations]
+	// unpurged says that it has fallen behind since the erased rooms were last looked for.
+	unpurged atomic.Bool
 
 	mu         sync.Mutex
 	file       disk.File
 	atStart    protocol.Wear
 	generation uint64
-	most       protocol.Wear // that any witness has seen
-	reborn     protocol.Wear // see reincarnate
-	caughtUp   bool
-	peers      map[string]*witnessed
+	most       protocol.Wear            // that any witness has seen
+	reborn     protocol.Wear            // see reincarnate
+	judged     bool                     // to have caught up
+	caughtUp   bool                     // and the disk has a new generation
+	peers      map[string]protocol.Wear // the most that each has shown
+	answered   map[string]bool          // the peers that have said, in this life, how worn they knew the disk
 }
 
 func encodeWear(w protocol.Wear) []byte {
@@ -65,7 +74,7 @@ func decodeWear(b []byte) protocol.Wear {
 }
 
 func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *slog.Logger) (*wear, error) {
-	w := &wear{name: view.Config().Name, store: s, log: log, peers: map[string]*witnessed{}}
+	w := &wear{name: view.Config().Name, store: s, log: log, peers: map[string]protocol.Wear{}, answered: map[string]bool{}}
 	w.known.Store(&protocol.Incarnations{})
 	for _, peer := range view.Map().Nodes {
 		if _, _, err := w.remember(peer.Name, protocol.Wear{}); err != nil {
@@ -78,13 +87,16 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 	}
 	w.atStart = protocol.Wear{Generation: w.generation, Commits: s.Commits()}
 	w.know(w.name, w.atStart)
-	if w.file, err = fs.OpenReadWrite(filepath.Clean(dir)+".wear", ""); err != nil {
+	if w.file, err = fs.OpenReadWrite(wearPath(dir), ""); err != nil {
 		return nil, err
 	}
 	content := encodeWear(protocol.Wear{})
 	size, err := (&disk.Salvage{File: w.file}).ReadAt(content, 0)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = w.learn(decodeWear(content[:size]))
+		err = w.learn(w.name, decodeWear(content[:size]))
+	}
+	if err == nil {
+		err = w.checkBirth(fs, dir)
 	}
 	if err == nil && s.Err() == nil {
 		err = disk.SyncDir(fs, fs.PathDir(filepath.Clean(dir)))
@@ -98,15 +110,30 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 	return w, nil
 }
 
-// learn takes a witness's word on the wear that the node once showed.
-func (w *wear) learn(shown protocol.Wear) error {
+// learn takes a witness's word on the wear that the node once showed. Only its first word in
+// this life is about the disk as it was found, and that counts however late it comes.
+func (w *wear) learn(witness string, shown protocol.Wear) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.saw(shown) // last, so that nothing is acknowledged in that incarnation by a disk that is behind it
-	if w.caughtUp || !w.atStart.Less(shown) {
+	first := !w.answered[witness]
+	if w.answered[witness] = true; !w.atStart.Less(shown) {
 		return nil
 	}
-	return w.fallBehind()
+	if !w.judged {
+		return w.fallBehind()
+	} else if first && w.reborn.Less(shown) {
+		return w.belie()
+	}
+	return nil
+}
+
+// belie ends a life in which the node was wrongly taken to have caught up. The next begins behind. It needs w.mu.
+func (w *wear) belie() error {
+	w.belied.Store(true)
+	err := w.fallBehind()
+	w.store.Fail(fmt.Errorf("%w: a peer has seen it with more on it", store.ErrStale))
+	return errors.Join(err, w.store.Err())
 }
 
 // saw needs w.mu.
@@ -124,7 +151,8 @@ func (w *wear) fallBehind() error {
 	w.log.Warn("the disk is old, empty or damaged: catching up from all peers before answering")
 	// With no generation the node is found behind again, should it restart meanwhile.
 	w.generation = 0
-	if err := errors.Join(saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0)); w.store.Err() == nil {
+	w.unpurged.Store(true) // its blocks may be older than its count of erasures
+	if err := errors.Join(saveMeta(w.store, purgedKey, 0), saveMeta(w.store, generationKey, 0), saveMeta(w.store, settledKey, 0)); w.store.Err() == nil {
 		return err
 	}
 	return nil // the disk stays as it is, and so is found behind again too
@@ -137,12 +165,12 @@ func (w *wear) unused() bool {
 	return w.atStart == protocol.Wear{} && !w.behind.Load()
 }
 
-// shown is what to tell a peer. Until the node has caught up or is reborn that is nothing
-// new, so that the peer's answer can be compared with the disk as it was found.
-func (w *wear) shown() protocol.Wear {
+// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
+// new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
+func (w *wear) shown(peer string) protocol.Wear {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.caughtUp {
+	if !w.caughtUp || !w.answered[peer] {
 		return w.reborn
 	}
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
@@ -152,6 +180,10 @@ func (w *wear) shown() protocol.Wear {
 func (w *wear) note() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.noteLocked()
+}
+
+func (w *wear) noteLocked() {
 	if now := (protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}); w.most.Less(now) {
 		w.most = now
 		if _, err := w.file.WriteAt(encodeWear(now), 0); err != nil {
@@ -163,16 +195,18 @@ func (w *wear) note() {
 // renew starts a generation, once the node has caught up.
 func (w *wear) renew() error {
 	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.behind.Load() && (w.judged || w.reborn == protocol.Wear{}) {
+		return w.belie() // a witness has spoken since the node was judged to have caught up
+	}
+	w.judged = true
 	next := max(w.generation, w.most.Generation) + 1
-	w.mu.Unlock()
 	if err := saveMeta(w.store, generationKey, next); err != nil {
 		return err
 	}
-	w.mu.Lock()
 	w.generation, w.caughtUp = next, true
 	w.behind.Store(false)
-	w.mu.Unlock()
-	w.note()
+	w.noteLocked()
 	return w.file.Sync()
 }
 

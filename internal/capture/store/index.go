@@ -151,6 +151,15 @@ func (l indexLogger) Fatalf(format string, args ...any) {
 	_ = l.store.fail(fmt.Errorf(format, args...))
 }
 
+// SyncMeta makes all that NoteMeta has been given durable.
+func (s *Store) SyncMeta() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.flushIndex()
+}
+
 // flushIndex makes all earlier writes to the index durable.
 func (s *Store) flushIndex() error {
 	flushed, err := s.index.db.AsyncFlush()

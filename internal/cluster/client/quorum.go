@@ -45,6 +45,8 @@ type tally struct {
 	asked     int // the first so many nodes in the room's order
 	answers   []succession.Answer
 	level     level
+	kept      int   // answers of candidates, on which alone a write counts as saved
+	settled   bool  // a home has answered that holds what earlier maps saved
 	failure   error // the last one
 }
 
@@ -63,14 +65,18 @@ func (t *tally) add(answer succession.Answer) {
 func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 	candidates, spare := protocol.Candidates(m, t.partition), m.SaveCount()-1
 	var ready, readyCandidates, readyHomes int
-	var settled bool
+	settled := false
 	mended := m.Lost == 0
+	t.kept = 0
 	for _, a := range t.answers {
+		place := slices.IndexFunc(candidates, func(n cluster.Node) bool { return n.Name == a.Node })
+		if place >= 0 {
+			t.kept++
+		}
 		if !a.Standing.Ready {
 			continue
 		}
 		ready++
-		place := slices.IndexFunc(candidates, func(n cluster.Node) bool { return n.Name == a.Node })
 		if place >= 0 {
 			readyCandidates++
 		}
@@ -80,6 +86,7 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 			mended = mended || (a.Standing.Mended && a.Standing.Map == m.Version)
 		}
 	}
+	t.settled = settled
 	switch {
 	case ready == len(m.Nodes) || (settled && readyCandidates == len(candidates)):
 		t.level = everyone
@@ -87,7 +94,7 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 		t.level = whole
 	case settled && readyHomes >= m.Majority():
 		t.level = majority
-	case len(t.answers) >= m.SaveCount():
+	case t.kept >= m.SaveCount():
 		t.level = stored
 	default:
 		t.level = tooFew
@@ -151,9 +158,19 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 		tallies[i].partition = cluster.PartitionOf(room)
 		include(i, len(protocol.Candidates(m, tallies[i].partition)))
 	}
+	// With no word from a settled home, any node may hold a room, or a newer map.
+	widen := func() (widened bool) {
+		for i := range tallies {
+			if t := &tallies[i]; !t.settled && t.level < p.want && t.asked < len(m.Nodes) {
+				include(i, len(m.Nodes))
+				widened = true
+			}
+		}
+		return widened
+	}
 	reached := func(l level) bool {
 		return !slices.ContainsFunc(tallies, func(t tally) bool {
-			return t.level < l || (p.writes && len(t.answers) < m.SaveCount())
+			return t.level < l || (p.writes && t.kept < m.SaveCount())
 		})
 	}
 	wait := func(goal level) time.Duration {
@@ -172,9 +189,11 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 			start(ctx, c, node, p.about(indexes), results)
 			pending++
 		}
-		clear(unsent)
-		if pending == 0 {
-			break
+		if clear(unsent); pending == 0 {
+			if !widen() {
+				break
+			}
+			continue
 		}
 		select {
 		case <-impatient.C:
@@ -182,7 +201,9 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 				impatient.Reset(wait(goal))
 			}
 		case <-askAgain.C:
-			unsent, again = again, unsent
+			if unsent, again = again, unsent; time.Since(began) >= patience {
+				widen()
+			}
 		case r := <-results:
 			pending--
 			for k, i := range r.value.indexes {
@@ -204,7 +225,7 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 		}
 	}
 	for i := range tallies {
-		if t := &tallies[i]; p.writes && len(t.answers) < m.SaveCount() {
+		if t := &tallies[i]; p.writes && t.kept < m.SaveCount() {
 			t.level = tooFew
 		}
 	}

@@ -87,6 +87,7 @@ func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (ch
 		if same(chosen, base.Next()) {
 			return nil, false, nil
 		}
+		chosen.Follow(base)
 	} else {
 		chosen = new(cluster.Map)
 		if err := json.Unmarshal(latest.Proposal, chosen); err != nil {

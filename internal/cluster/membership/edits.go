@@ -22,6 +22,9 @@ func Add(node cluster.Node) Edit {
 		if old, ok := m.Node(node.Name); ok && old.Credential == node.Credential {
 			return nil
 		}
+		if len(m.Nodes) == 1 {
+			m.Lost = m.Version // all that is saved so far has one copy
+		}
 		node.State = cluster.Active
 		m.Nodes = append(m.Nodes, node) // Validate refuses a name or an address that is taken
 		return nil

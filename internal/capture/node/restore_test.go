@@ -1,0 +1,107 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/node"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
+)
+
+func (r *rig) snapshot(name string) *vfs.MemFS {
+	return r.hosts[name].fs.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// rollBack brings a node back on an image of its whole machine.
+func (r *rig) rollBack(name string, image *vfs.MemFS) {
+	r.kill(name)
+	r.hosts[name].fs = image
+	r.start(name)
+}
+
+func TestANodeRefusesDataThatIsNotItsOwn(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		_, strangers, err := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "n0", Addr: "n0:1"}}})
+		Check(err)
+		for want, config := range map[string]*cluster.Config{"another cluster's": strangers[0], `of node "n0"`: r.hosts["n1"].config} {
+			fs := r.snapshot("n0")
+			before := fs.String()
+			n, err := node.Open(node.Options{View: cluster.NewView(config), Dir: "data", FS: fs, Dial: r.dialer("stranger"), Memory: 8 << 20})
+			if err == nil {
+				_ = n.Close()
+				r.Fatalf("it started on the data %s", want)
+			}
+			Equal(t, err.Error(), strings.Contains(err.Error(), want), true)
+			Equal(t, "the folder", fs.String(), before)
+		}
+	})
+}
+
+func TestAPeerRemembersWhatItWitnessedJustBeforeItStopped(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		time.Sleep(2 * time.Second)
+		image := r.snapshot("n0")
+		r.record("other", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		Check(r.hosts["n2"].node.Store().Flush(r.soon())) // as a clean stop does
+		r.kill("n2")
+		r.record("r", 1, 10, "x")
+		r.kill("n1")
+		r.rollBack("n0", image)
+		r.start("n2")
+		time.Sleep(10 * time.Second)
+		r.expect("r", "unavailable")
+	})
+}
+
+func TestAWitnessThatComesLateStillCounts(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		time.Sleep(2 * time.Second)
+		r.kill("n2")
+		image := r.snapshot("n0")
+		r.record("r", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		r.cut("n1", "*")
+		r.rollBack("n0", image)
+		r.start("n2")
+		r.awaitReady("n0", "n2") // nothing within reach knows better
+		fill := func(full bool) {
+			r.hosts["n0"].full.Store(full)
+			r.hosts["n2"].full.Store(full)
+			time.Sleep(2 * time.Second)
+		}
+		fill(true)
+		r.cut("n1", "reader")
+		r.mend("n1", "*")
+		time.Sleep(20 * time.Second)
+		r.expect("r", "unavailable")
+		fill(false)
+		r.reopenIfAsked("n0")
+		r.heal()
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 closed")
+	})
+}
+
+func TestBlocksFromBeforeAnErasureAreErasedAgain(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordDoomed(r.recorder("recorder"))
+		early := r.snapshot("n0")
+		r.edit(membership.Erase(doomed))
+		r.expectErased()
+		backup := r.snapshot("n0")
+		Must(vfs.Clone(early, backup, "data/blocks", "data/blocks", vfs.CloneSync))
+		r.record("later", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		r.rollBack("n0", backup)
+		r.awaitReady("n0")
+		r.expectErased()
+	})
+}

@@ -1,0 +1,15 @@
+# A node's first folder voted from an empty disk
+
+**Found by:** a model tester of the operator's tools
+
+**How it showed:** In a cluster that began with one node, that node was brought back from its first folder. It was ready at once, and most answers were wrong while it filled.
+
+**Cause:** Its first map had no peers to wait for, and once a node had caught up it ignored every witness.
+
+**Fix:** Each peer's first answer in a life is compared with the disk as it was found, however late it comes, and a peer is shown nothing new before that. If the peer knows better the node stops voting, and opens its store again as one that is behind. A node with no past doesn't vote under a map with peers until it has heard from one. Under a map of one node it waits a second for a call.
+
+**Test:** `TestAFirstFolderFindsThatItsClusterHasGrown` and `TestAWitnessThatComesLateStillCounts` in `internal/capture/node`.
+
+**Cost:** The first start of a cluster of one node takes a second longer.
+
+**What failed on the way:** Nothing.
