@@ -6,14 +6,24 @@ export interface Document {
   /** Is equal on documents that hold the same updates. It is called after every event. */
   hash(): string;
 
+  /** Is equal on such documents too, and covers hidden state that `hash` leaves out. It is recorded as `own_hash`. */
+  ownHash?(): string;
+
   /** Saves the whole document, and brings `hash` up to date with any change made behind the library's back. */
   save(): Uint8Array;
+
+  /** Is like `save`, for replays: it leaves out what no event has held yet. The default is `save`. */
+  snapshot?(): Uint8Array;
+
+  /** Reports whether a snapshot loads to the present hash. One that doesn't is left out of the log. */
+  matches?(snapshot: Uint8Array): boolean;
 
   /**
    * Applies one update, and calls `applied` before anything else changes the document.
    * What the library or its observers write in response is a local update.
+   * `stored` marks the one that loads a stored document, which is no event.
    */
-  apply(update: Uint8Array, applied: () => void): void;
+  apply(update: Uint8Array, applied: () => void, stored?: boolean): void;
 
   /** Reports each local update, before anything else changes the document. */
   onLocalUpdate(listener: (update: Uint8Array) => void): void;

@@ -1,9 +1,9 @@
 import { randomUUID } from "node:crypto";
-import { Connection, type Extension, type onLoadDocumentPayload, type onStoreDocumentPayload } from "@hocuspocus/server";
+import { Connection, type beforeUnloadDocumentPayload, type Extension, type onLoadDocumentPayload, type onStoreDocumentPayload } from "@hocuspocus/server";
 import type * as Y from "yjs";
 import type { Recorder } from "./recorder.js";
 import type { Event, Replica, ReplicaOptions, Snapshot } from "./replica.js";
-import { recordYjs } from "./yjs.js";
+import { recordUnder } from "./yjs.js";
 
 /** A room's way to the other servers that have it loaded. */
 export interface Channel {
@@ -26,10 +26,15 @@ export interface SplitpointOptions extends Pick<ReplicaOptions, "onError"> {
   connect?: (room: string, receive: (event: Event) => void) => Channel;
 }
 
+/** Hocuspocus schedules a store for an update of any other origin, and never unloads a document while one is due. */
+const peerOrigin = "__hocuspocus__redis__origin__";
+
 /** A Hocuspocus extension that loads, records and stores each document. */
 export class Splitpoint implements Extension {
   readonly #options: SplitpointOptions;
   readonly #replicas = new WeakMap<Y.Doc, Replica>();
+  /** The documents that peers have changed since this server stored them. */
+  readonly #overtaken = new WeakSet<Y.Doc>();
 
   constructor(options: SplitpointOptions) {
     this.#options = options;
@@ -39,7 +44,7 @@ export class Splitpoint implements Extension {
     const { recorder, server, fetch, connect, onError } = this.#options;
     const unsent: Event[] = []; // loading can write an event, and so can the first to arrive
     let send = (event: Event): void => void unsent.push(event);
-    const replica = recordYjs(document, {
+    const replica = recordUnder(peerOrigin, document, {
       room,
       name: `${server}-${randomUUID().slice(-12)}`,
       recorder,
@@ -51,6 +56,9 @@ export class Splitpoint implements Extension {
       },
     });
     this.#replicas.set(document, replica);
+    document.on("update", (_, origin) => {
+      if (origin === peerOrigin) this.#overtaken.add(document);
+    });
     const channel = connect?.(room, (event) => {
       replica.receive(event);
     });
@@ -59,9 +67,18 @@ export class Splitpoint implements Extension {
     document.once("destroy", () => channel?.close());
   }
 
-  async onStoreDocument({ document, documentName }: onStoreDocumentPayload): Promise<void> {
+  async onStoreDocument({ document, documentName }: Pick<onStoreDocumentPayload, "document" | "documentName">): Promise<void> {
     const replica = this.#replicas.get(document);
-    if (replica) await this.#options.store(documentName, replica.save());
+    if (!replica) return;
+    this.#overtaken.delete(document);
+    await this.#options.store(documentName, replica.save());
+  }
+
+  /** This server's last store may have overwritten a peer's that held more. A failure must not keep the document loaded. */
+  async beforeUnloadDocument(payload: beforeUnloadDocumentPayload): Promise<void> {
+    if (!this.#overtaken.has(payload.document)) return;
+    const { onError = process.emitWarning.bind(process) } = this.#options;
+    await payload.document.saveMutex.runExclusive(() => this.onStoreDocument(payload)).catch(onError);
   }
 
   async onDestroy(): Promise<void> {

@@ -34,7 +34,8 @@ export interface Snapshot {
 }
 
 interface Place {
-  from: { replica: string; pos: number };
+  /** It is absent if the document changed after its log was closed. */
+  from?: { replica: string; pos: number };
   cut: Record<string, number>;
   heads: string[];
 }
@@ -48,6 +49,9 @@ const positionsBetweenGaps = 1000;
 /** A snapshot is taken once the lines since the last one outweigh it, and no sooner than this. */
 const minBytesBetweenSnapshots = 16 << 10;
 
+/** It is also taken when the last is this old, or a document that is seldom edited would outlive all its snapshots. */
+const maxSnapshotAgeMs = 60 * 60 * 1000;
+
 const idOf = (event: Event): string => `${event.origin}:${event.seq}`;
 
 /** Records one document: numbers its updates, applies others' in causal order, and writes a line for each. */
@@ -56,17 +60,20 @@ export class Replica {
   readonly #options: ReplicaOptions;
   readonly #appliedThrough = new Map<string, number>();
   readonly #heads = new Set<string>();
-  readonly #waitingFor = new Map<string, Event[]>();
+  readonly #waitingFor = new Map<string, Map<string, Event>>();
   readonly #arrived: Event[] = [];
   /** The position of the last gap, for each cause. */
   readonly #gaps = new Map<string, number>();
   #applying = false;
   #dropping = false;
+  #closed = false;
+  #changedSinceClose = false;
   #pos = 0;
   #hash = "";
   /** The document after the last event, while a snapshot is due. A local edit gives no notice to take it later. */
-  #snapshot: string | undefined;
+  #snapshot: { state: string; hash: string } | undefined;
   #bytesUntilSnapshot = 0;
+  #snapshotTimer: NodeJS.Timeout | undefined;
 
   constructor(document: Document, options: ReplicaOptions) {
     this.#document = document;
@@ -85,32 +92,39 @@ export class Replica {
   }
 
   #load({ state, place }: Snapshot): void {
-    const { from, cut = {}, heads = [] } = JSON.parse(place ?? "{}") as Partial<Place>;
-    if (from?.replica === this.#options.name || Object.hasOwn(cut, this.#options.name)) {
+    const { from, cut, heads = [] } = JSON.parse(place ?? "{}") as Partial<Place>;
+    if (from?.replica === this.#options.name || Object.hasOwn(cut ?? {}, this.#options.name)) {
       throw new Error(`the name ${this.#options.name} is not new to room ${this.#options.room}`);
     }
-    for (const [origin, seq] of Object.entries(cut)) this.#appliedThrough.set(origin, seq);
+    for (const [origin, seq] of Object.entries(cut ?? {})) this.#appliedThrough.set(origin, seq);
     for (const head of heads) this.#heads.add(head);
-    this.#document.apply(state, () => {
+    const loaded = () => {
       this.#takeSnapshot();
-      if (from) this.#write({ restore: { cut, from, whole: { hash: this.#hash } } }, true);
-    });
+      if (cut) this.#write({ restore: { cut, from, whole: { hash: this.#hash } } }, true);
+    };
+    this.#document.apply(state, loaded, true);
   }
 
   /** Returns the document for storing, and logs what it held. Call it outside the document's transactions and observers. */
   save(): Required<Snapshot> {
     const state = this.#document.save();
     const cut = Object.fromEntries(this.#appliedThrough);
+    if (this.#closed && this.#hash !== this.#document.hash()) this.#changedSinceClose = true;
     this.#hash = this.#document.hash();
     // A cut would vouch for the log after its gaps, whose causes may last.
     this.#write({ check: { cut: this.#gaps.size > 0 ? undefined : cut, whole: { hash: this.#hash } } }, true);
-    const place: Place = { from: { replica: this.#options.name, pos: this.#pos }, cut, heads: [...this.#heads] };
+    const from = this.#changedSinceClose ? undefined : { replica: this.#options.name, pos: this.#pos };
+    const place: Place = { from, cut, heads: [...this.#heads] };
     return { state, place: JSON.stringify(place) };
   }
 
-  /** Checks the whole document a last time, and closes the log. Call it when the document is unloaded. */
+  /** Checks the whole document a last time, and closes the log for good. Call it when the document is unloaded. */
   close(): void {
+    if (this.#closed) return;
     this.save();
+    this.#closed = true;
+    this.#snapshot = undefined;
+    clearTimeout(this.#snapshotTimer);
     this.#options.recorder.write(JSON.stringify({ room: this.#options.room, replica: this.#options.name, end: true }), true);
   }
 
@@ -122,11 +136,16 @@ export class Replica {
     this.#arrived.push(event);
     if (this.#applying) return;
     this.#applying = true;
-    try {
-      for (let next; (next = this.#arrived.pop()); ) this.#applyOrHold(next);
-    } finally {
-      this.#applying = false;
+    const errors: unknown[] = []; // one that an observer throws must not strand the events that waited
+    for (let next; (next = this.#arrived.pop()); ) {
+      try {
+        this.#applyOrHold(next);
+      } catch (error) {
+        errors.push(error);
+      }
     }
+    this.#applying = false;
+    if (errors.length > 0) throw errors[0];
   }
 
   // An early update is held whole, because a library would apply a part of it.
@@ -134,14 +153,22 @@ export class Replica {
     if (this.#has(idOf(event))) return;
     const lacking = event.parents.find((parent) => !this.#has(parent));
     if (lacking !== undefined) {
-      this.#waitingFor.set(lacking, [...(this.#waitingFor.get(lacking) ?? []), event]);
+      this.#waitingFor.set(lacking, (this.#waitingFor.get(lacking) ?? new Map<string, Event>()).set(idOf(event), event));
       return;
     }
-    this.#document.apply(fromText(event.update), () => {
-      this.#record(event);
-      this.#arrived.push(...(this.#waitingFor.get(idOf(event)) ?? []));
-      this.#waitingFor.delete(idOf(event));
-    });
+    const before = this.#document.hash();
+    try {
+      this.#document.apply(fromText(event.update), () => {
+        for (const waiting of this.#waitingFor.get(idOf(event))?.values() ?? []) this.#arrived.push(waiting);
+        this.#waitingFor.delete(idOf(event));
+        this.#record(event);
+      });
+    } finally {
+      if (!this.#has(idOf(event)) && this.#document.hash() !== before) {
+        this.#hash = this.#document.hash();
+        this.#leaveGap("an event failed after a part of it had been applied");
+      }
+    }
   }
 
   #has(id: string): boolean {
@@ -153,8 +180,13 @@ export class Replica {
     this.#appliedThrough.set(event.origin, event.seq);
     for (const parent of event.parents) this.#heads.delete(parent);
     this.#heads.add(idOf(event));
+    if (this.#closed) {
+      this.#changedSinceClose = true;
+      return;
+    }
 
-    const snapshot = this.#snapshot;
+    // A `save` since it was taken may have found a change.
+    const snapshot = this.#snapshot?.hash === this.#hash ? this.#snapshot.state : undefined;
     const size = event.update.length + (snapshot?.length ?? 0);
     const spared = size <= maxContentBytes && (this.#options.recorder.canSpare?.(size) ?? true);
     const whole = { before: this.#hash, after: this.#document.hash(), state: spared ? snapshot : undefined };
@@ -170,18 +202,26 @@ export class Replica {
     this.#dropping = length === 0;
     this.#bytesUntilSnapshot -= length - (whole.state?.length ?? 0);
     if (length > 0 && this.#bytesUntilSnapshot <= 0) this.#takeSnapshot();
+    else {
+      this.#snapshotTimer ??= setTimeout(() => {
+        this.#takeSnapshot();
+      }, maxSnapshotAgeMs).unref();
+    }
   }
 
   /** Writes a line at the next position, and returns its length, or 0 if it was dropped. */
   #write(fields: object, vital = false): number {
-    const line = JSON.stringify({ room: this.#options.room, replica: this.#options.name, pos: ++this.#pos, ...fields });
-    return this.#options.recorder.write(line, vital) ? line.length : 0;
+    if (this.#closed) return 0;
+    const { room, name, recorder } = this.#options;
+    const line = JSON.stringify({ room, replica: name, pos: ++this.#pos, ...fields, own_hash: this.#document.ownHash?.() });
+    return recorder.write(line, vital) ? line.length : 0;
   }
 
   /** Makes the debugger refuse a verdict, and says why. */
   #leaveGap(cause: string): void {
     const { room, name, onError = process.emitWarning.bind(process) } = this.#options;
     const last = this.#gaps.get(cause);
+    if (this.#closed) return;
     if (last !== undefined && this.#pos < last + positionsBetweenGaps) return;
     const pos = ++this.#pos;
     this.#gaps.set(cause, pos);
@@ -194,10 +234,13 @@ export class Replica {
   }
 
   #takeSnapshot(): void {
-    const saved = this.#document.save();
+    clearTimeout(this.#snapshotTimer);
+    this.#snapshotTimer = undefined;
+    const saved = this.#document.snapshot?.() ?? this.#document.save();
     const length = (saved.length * 4) / 3;
-    this.#snapshot = length <= maxContentBytes ? toText(saved) : undefined;
     this.#hash = this.#document.hash();
+    const usable = length <= maxContentBytes && (this.#document.matches?.(saved) ?? true);
+    this.#snapshot = usable ? { state: toText(saved), hash: this.#hash } : undefined;
     this.#bytesUntilSnapshot = Math.max(length, minBytesBetweenSnapshots);
   }
 }

@@ -1,20 +1,32 @@
 import * as Y from "yjs";
+import { Clocks } from "./clocks.js";
 import { toText } from "./document.js";
 import { lostInBinary, lostInJSON } from "./lossy.js";
 import { add, subtract, termOf, termOfText } from "./terms.js";
+import { YjsLayout } from "./yjs-layout.js";
+
+interface Client {
+  /** Elements from here on have not been taken in. */
+  clock: number;
+  /** Of its live elements. */
+  terms: Clocks;
+  /** Of those that aren't text, as they were when they came: what is changed in place must not show in a neighbour's event. */
+  contents: Clocks;
+}
 
 /**
- * A document's hash, at a cost that follows each transaction's size.
+ * A document's hashes, at a cost that follows each transaction's size.
  *
- * It sums one term for each live element (a character, a value, a format mark)
+ * The content's sums one term for each live element (a character, a value, a format mark)
  * and one for each client's clock. The tombstones are exactly the ids below
- * the clocks that aren't live, so they need no terms.
+ * the clocks that aren't live, so they need no terms. Stored logs hold it, so it can never change.
  * Nothing depends on how Yjs has split or merged its items, or on garbage collection.
  */
 export class YjsHash {
   readonly #doc: Y.Doc;
-  readonly #clients = new Map<number, { clock: number; terms: number[] }>();
-  readonly #places = new WeakMap<object, number>();
+  readonly #clients = new Map<number, Client>();
+  readonly #types = new WeakMap<object, number>();
+  readonly #layout = new YjsLayout();
   #sum = 0;
 
   constructor(doc: Y.Doc) {
@@ -22,12 +34,27 @@ export class YjsHash {
     this.update([]);
   }
 
-  toString(): string {
-    return this.#sum.toString(16).padStart(13, "0");
+  get content(): string {
+    return toHex(this.#sum);
   }
 
-  /** Takes in all new elements, and what the transactions deleted. */
+  get layout(): string {
+    return toHex(this.#layout.sum);
+  }
+
+  /** Takes in what the transactions deleted, and all new elements. */
   update(transactions: Y.Transaction[]): void {
+    for (const { deleteSet } of transactions) {
+      for (const [client, ranges] of deleteSet.clients) {
+        const known = this.#client(client);
+        for (const { clock, len } of ranges) {
+          if (clock >= known.clock) continue;
+          const end = Math.min(clock + len, known.clock);
+          this.#forget(client, clock, end);
+          this.#refreshAround(client, clock, end);
+        }
+      }
+    }
     for (const client of this.#doc.store.clients.keys()) {
       const known = this.#client(client);
       const clock = Y.getState(this.#doc.store, client);
@@ -36,18 +63,21 @@ export class YjsHash {
       this.#refreshAround(client, known.clock, clock);
       known.clock = clock;
     }
-    for (const { deleteSet } of transactions) {
-      for (const [client, ranges] of deleteSet.clients) {
-        for (const { clock, len } of ranges) this.#refreshAround(client, clock, clock + len);
-      }
-    }
+  }
+
+  #forget(client: number, from: number, to: number): void {
+    const { terms, contents } = this.#client(client);
+    terms.clear(from, to, (_, term) => (this.#sum = subtract(this.#sum, term)));
+    contents.clear(from, to, (clock) => {
+      this.#layout.delete(termOf(client, clock));
+    });
   }
 
   // Neighbours change too: the right one gets a new left, and a split surrogate pair is rewritten.
   #refreshAround(client: number, from: number, to: number): void {
     for (const struct of this.#structs(client, from, to)) {
-      this.#refresh(struct, Math.max(from - 1, struct.id.clock), Math.min(to + 1, struct.id.clock + struct.length));
       if (!(struct instanceof Y.Item)) continue;
+      this.#refresh(struct, Math.max(from - 1, struct.id.clock), Math.min(to + 1, struct.id.clock + struct.length));
       const { left, right } = struct;
       if (left) this.#refresh(left, left.lastId.clock, left.lastId.clock + 1);
       if (right) this.#refresh(right, right.id.clock, right.id.clock + 1);
@@ -59,45 +89,50 @@ export class YjsHash {
     for (let i = Y.findIndexSS(structs, from), struct; (struct = structs[i]) && struct.id.clock < to; i++) yield struct;
   }
 
-  #refresh(struct: Y.Item | Y.GC, from: number, to: number): void {
-    const { terms } = this.#client(struct.id.client);
-    const place = struct instanceof Y.Item && !struct.deleted ? this.#place(struct) : undefined;
+  #refresh(item: Y.Item, from: number, to: number): void {
+    const type = this.#typeOf(item);
+    const place = item.parentSub === null ? type : termOf(type, termOfText(item.parentSub));
+    this.#layout.refresh(item, type, place);
+    if (item.deleted) return;
+    const { terms, contents } = this.#client(item.id.client);
     for (let clock = from; clock < to; clock++) {
-      const old = terms[clock] ?? 0;
-      const term = place === undefined ? 0 : elementTerm(struct as Y.Item, place, clock - struct.id.clock);
-      terms[clock] = term;
-      this.#sum = subtract(add(this.#sum, term), old);
+      const offset = clock - item.id.clock;
+      let content = item.content instanceof Y.ContentString ? item.content.str.charCodeAt(offset) : contents.get(clock);
+      if (content === undefined) contents.set(clock, (content = contentAt(item, offset)));
+      const term = elementTerm(item, place, offset, content);
+      this.#sum = subtract(add(this.#sum, term), terms.get(clock) ?? 0);
+      terms.set(clock, term);
     }
   }
 
-  /** Stands for the type that holds an item, and for its key there. */
-  #place(item: Y.Item): number {
+  /** Stands for the type that holds an item. */
+  #typeOf(item: Y.Item): number {
     const parent = item.parent as Y.AbstractType<unknown>;
-    let place = this.#places.get(parent);
-    if (place === undefined) {
-      place = parent._item ? termOf(parent._item.id.client, parent._item.id.clock) : termOfText(Y.findRootTypeKey(parent));
-      this.#places.set(parent, place);
+    let type = this.#types.get(parent);
+    if (type === undefined) {
+      type = parent._item ? termOf(parent._item.id.client, parent._item.id.clock) : termOfText(Y.findRootTypeKey(parent));
+      this.#types.set(parent, type);
     }
-    return item.parentSub === null ? place : termOf(place, termOfText(item.parentSub));
+    return type;
   }
 
-  #client(client: number): { clock: number; terms: number[] } {
+  #client(client: number): Client {
     let known = this.#clients.get(client);
-    if (!known) this.#clients.set(client, (known = { clock: 0, terms: [] }));
+    if (!known) this.#clients.set(client, (known = { clock: 0, terms: new Clocks(), contents: new Clocks() }));
     return known;
   }
 }
 
+const toHex = (sum: number): string => sum.toString(16).padStart(13, "0");
+
 /** Covers an element's id, place and content. Its left neighbour may be a tombstone. */
-function elementTerm(item: Y.Item, place: number, offset: number): number {
+function elementTerm(item: Y.Item, place: number, offset: number, content: number): number {
   const { client, clock } = item.id;
   const left = offset > 0 ? Y.createID(client, clock + offset - 1) : item.left?.lastId;
-  const content = contentAt(item, offset);
   return termOf(client, clock + offset, place, left?.client ?? 0, left ? left.clock + 1 : 0, item.content.getRef(), content);
 }
 
 function contentAt({ content }: Y.Item, offset: number): number {
-  if (content instanceof Y.ContentString) return content.str.charCodeAt(offset);
   const encoder = new Y.UpdateEncoderV1();
   if (content instanceof Y.ContentAny || content instanceof Y.ContentJSON) encoder.writeAny(content.arr[offset]);
   else content.write(encoder, 0); // the other kinds hold one element

@@ -20,56 +20,96 @@ const recorded = new WeakSet<Y.Doc>();
 /** The origin of what is left of clients' updates, once it is tried again. */
 const retried = Symbol("retried");
 
+/** Parts of updates that Yjs holds back until what they build on has come. */
+type Waiting = Pick<Y.Doc["store"], "pendingStructs" | "pendingDs">;
+
+const noneWaiting: Waiting = { pendingStructs: null, pendingDs: null };
+
+/** Yjs changes `pendingStructs` in place. */
+const copyOf = ({ pendingStructs: structs, pendingDs }: Waiting): Waiting => ({
+  pendingStructs: structs && { missing: new Map(structs.missing), update: structs.update },
+  pendingDs,
+});
+
+interface DocumentOptions extends Pick<YjsOptions, "isClient"> {
+  replaying: boolean;
+  /** The transaction origin of peers' events. The default is an object of ours. */
+  origin?: unknown;
+}
+
 /** A `Y.Doc` as the recorder and the reducer see it. */
 class YjsDocument implements Document {
   readonly build = `yjs-${version}`;
   readonly #doc: Y.Doc;
-  readonly #replaying: boolean;
-  readonly #isClient: YjsOptions["isClient"];
+  readonly #options: DocumentOptions;
+  /** The transactions of `apply`. */
+  readonly #applied = new WeakSet<Y.Transaction>();
   #hash: YjsHash;
-  /** Yjs holds parts of updates with no envelope, which wait for what they build on. */
-  #holdsEarlyParts = false;
+  /**
+   * What a replay has waiting: only what events left. The document also holds parts of clients' updates and of
+   * the stored document. No event has held those, so they must not take effect in a peer's, or get into a snapshot.
+   */
+  #leftByEvents = noneWaiting;
+  #destroyed = false;
 
-  constructor(doc: Y.Doc, { replaying, isClient }: { replaying: boolean } & Pick<YjsOptions, "isClient">) {
+  constructor(doc: Y.Doc, options: DocumentOptions) {
     this.#doc = doc;
-    this.#replaying = replaying;
-    this.#isClient = isClient;
+    this.#options = options;
     this.#hash = new YjsHash(doc);
+    doc.once("destroy", () => (this.#destroyed = true));
   }
 
   hash(): string {
-    return this.#hash.toString();
+    return this.#hash.content;
   }
 
   save(): Uint8Array {
     // An application can change a stored object in place, which no transaction reports.
-    if (!this.#replaying) this.#hash = new YjsHash(this.#doc);
-    const early = this.#takeEarlyParts();
-    const saved = Y.encodeStateAsUpdate(this.#doc);
-    Object.assign(this.#doc.store, early);
-    return saved;
+    if (!this.#options.replaying) this.#hash = new YjsHash(this.#doc);
+    return Y.encodeStateAsUpdate(this.#doc);
   }
 
-  apply(update: Uint8Array, applied: () => void): void {
-    const early = this.#takeEarlyParts();
-    this.#holdsEarlyParts = false;
-    this.#doc.transact((transaction) => {
-      Y.applyUpdate(this.#doc, update);
-      // After a remote transaction Yjs deletes redundant format marks. On a
-      // replica that is an event of its own, so a replay must not do it again.
-      transaction.local = this.#replaying;
-      this.#hash.update([transaction]);
-      applied();
-    }, this);
-    for (const part of [early?.pendingStructs?.update, early?.pendingDs]) if (part) Y.applyUpdateV2(this.#doc, part, retried);
+  snapshot(): Uint8Array {
+    const all = this.#swapWaiting(this.#leftByEvents);
+    try {
+      return this.save();
+    } finally {
+      this.#swapWaiting(all);
+    }
   }
 
-  /** No event has held these yet, so they must not take effect in another's, or get into a snapshot. */
-  #takeEarlyParts(): Pick<Y.Doc["store"], "pendingStructs" | "pendingDs"> | undefined {
-    if (!this.#holdsEarlyParts) return undefined;
-    const { pendingStructs, pendingDs } = this.#doc.store;
-    Object.assign(this.#doc.store, { pendingStructs: null, pendingDs: null });
-    return { pendingStructs, pendingDs };
+  matches(snapshot: Uint8Array): boolean {
+    return yjs.load(snapshot).hash() === this.hash();
+  }
+
+  apply(update: Uint8Array, applied: () => void, stored = false): void {
+    // A destroyed document has no listeners, so what Yjs wrote in response would be in no event.
+    if (this.#destroyed) return;
+    const { replaying, origin = this } = this.#options;
+    const all = this.#swapWaiting(this.#leftByEvents);
+    try {
+      this.#doc.transact((transaction) => {
+        this.#applied.add(transaction);
+        try {
+          Y.applyUpdate(this.#doc, update);
+        } finally {
+          // After a remote transaction Yjs deletes redundant format marks. On a
+          // replica that is an event of its own, so a replay must not do it again.
+          transaction.local = replaying;
+          this.#hash.update([transaction]);
+          if (!stored) this.#leftByEvents = copyOf(this.#doc.store);
+        }
+        applied();
+      }, origin);
+    } finally {
+      if (!replaying) for (const part of [all.pendingStructs?.update, all.pendingDs]) if (part) Y.applyUpdateV2(this.#doc, part, retried);
+    }
+  }
+
+  #swapWaiting(waiting: Waiting): Waiting {
+    const was = copyOf(this.#doc.store);
+    Object.assign(this.#doc.store, copyOf(waiting));
+    return was;
   }
 
   // Observers' transactions run before the first one's update is encoded, so
@@ -77,14 +117,12 @@ class YjsDocument implements Document {
   onLocalUpdate(listener: (update: Uint8Array) => void): void {
     const { store } = this.#doc;
     const updates: Uint8Array[] = [];
-    this.#doc.on("update", (update, origin) => {
-      if (origin !== this) updates.push(update);
+    this.#doc.on("update", (update, _origin, _doc, transaction) => {
+      if (!this.#applied.has(transaction)) updates.push(update);
     });
     this.#doc.on("afterAllTransactions", (_, transactions) => {
-      if (transactions.some(({ local, origin }) => !local && origin !== this)) {
-        this.#holdsEarlyParts = Boolean(store.pendingStructs ?? store.pendingDs);
-      }
       if (updates.length === 0) return;
+      if (!store.pendingStructs && !store.pendingDs) this.#leftByEvents = noneWaiting;
       this.#hash.update(transactions);
       listener(Y.mergeUpdates(updates.splice(0)));
     });
@@ -92,7 +130,7 @@ class YjsDocument implements Document {
 
   onUnrecorded(listener: (cause: string) => void): void {
     // Even one that changes nothing: Yjs ignores a peer's edit whose id is taken.
-    const isStray = ({ local, origin }: Y.Transaction) => !local && origin !== this && origin !== retried && !this.#isClient?.(origin);
+    const isStray = (t: Y.Transaction) => !t.local && !this.#applied.has(t) && t.origin !== retried && !this.#options.isClient?.(t.origin);
     const watched = new WeakSet<Y.Doc>();
     const watch = (subdoc: Y.Doc) => {
       const check = () => {
@@ -112,8 +150,15 @@ class YjsDocument implements Document {
 }
 
 /** Starts recording a document. A room's replicas start from the same content, or from `Replica.save`'s snapshots. */
-export function recordYjs(doc: Y.Doc, options: YjsOptions): Replica {
-  const replica = new Replica(new YjsDocument(doc, { replaying: false, isClient: options.isClient }), options);
+export const recordYjs = (doc: Y.Doc, options: YjsOptions): Replica => recordUnder(undefined, doc, options);
+
+/** Is `recordYjs`, with the transaction origin under which peers' events are applied. */
+export function recordUnder(origin: unknown, doc: Y.Doc, options: YjsOptions): Replica {
+  // Items of one copy of Yjs are invisible to another's types.
+  if (!(doc instanceof Y.Doc)) {
+    throw new TypeError(`room ${options.room}: the document is not from the copy of Yjs that splitpoint-yjs has; install one copy, and load it with import, not require`);
+  }
+  const replica = new Replica(new YjsDocument(doc, { replaying: false, isClient: options.isClient, origin }), options);
   recorded.add(doc);
   doc.once("destroy", () => {
     replica.close();

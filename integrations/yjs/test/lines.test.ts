@@ -3,50 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { inspect, isDeepStrictEqual } from "node:util";
 import type * as Y from "yjs";
-import { Recorder, Reducer, yjs, type Sink } from "../src/index.js";
+import { Recorder, Reducer, yjs } from "../src/index.js";
 import { add, termOf } from "../src/terms.js";
+import { assertReplays, Lines } from "./lines.js";
 import { editConcurrently, join, settle, shareClientID, skipTrace, typeFriendsForever, type Member } from "./rooms.js";
-
-interface Line {
-  replica: string;
-  id: string;
-  parents: string[];
-  payload: string;
-  whole: { before: string; after: string; state?: string };
-}
-
-class Lines implements Sink {
-  readonly all: Line[] = [];
-
-  write(line: string): boolean {
-    this.all.push(JSON.parse(line) as Line);
-    return true;
-  }
-
-  of(replica: string): Line[] {
-    return this.all.filter((line) => line.replica === replica);
-  }
-
-  lastHash(replica: string): string | undefined {
-    return this.of(replica).at(-1)?.whole.after;
-  }
-}
-
-/** Replays a log from its snapshots, loading the document afresh for each event, and expects every recorded hash. */
-function assertReplays(log: Line[]): void {
-  const applied = new Set<string>();
-  let state: string | undefined;
-  let hash = log[0]?.whole.before;
-  for (const { id, parents, payload, whole } of log) {
-    assert.ok(!applied.has(id) && parents.every((parent) => applied.has(parent)), `${id} is out of causal order`);
-    applied.add(id);
-    assert.equal(whole.before, hash, `before ${id}`);
-    const answer = new Reducer(yjs).answer({ payload, before: { "*": whole.state ?? state } });
-    assert.ok("after" in answer);
-    ({ "*": state = "", hash = "" } = answer.after);
-    assert.equal(hash, whole.after, `after ${id}`);
-  }
-}
 
 test("healthy replicas end on one hash, and replay to every recorded one", () => {
   for (let seed = 1; seed <= 8; seed++) {

@@ -37,7 +37,7 @@ export function settle(members: Member[]): void {
 }
 
 /** Returns seeded integers below a bound. */
-function seeded(seed: number): (bound: number) => number {
+export function seeded(seed: number): (bound: number) => number {
   let state = seed;
   return (bound) => (state = (state * 48271) % 0x7fffffff) % bound;
 }

@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import { deserialize, serialize } from "node:v8";
 import { HocuspocusProvider, HocuspocusProviderWebsocket } from "@hocuspocus/provider";
 import WebSocket from "ws";
-import type * as Y from "yjs";
+import * as Y from "yjs";
 import type { Snapshot } from "../src/index.js";
 import { bisect, brief, folder, program, stopping } from "./program.js";
 
@@ -105,4 +105,21 @@ test("a killed server leaves its logs open", patience, async (t) => {
   await until(() => ann.text.toJSON() === bob.text.toJSON());
   await Promise.all([a.stop("SIGKILL"), b.stop("SIGTERM")]);
   assert.equal(brief(bisect("killed", source)), "refused unflushed");
+});
+
+test("a server stops while a peer's users go on typing, and stores what it got from them", patience, async (t) => {
+  const [a, b] = [await serve(t, "e", { STORE_MS: "500" }), await serve(t, "f", { STORE_MS: "100000" })];
+  const [ann, bob] = [await open(t, a, "busy"), await open(t, b, "busy")];
+  const typing = setInterval(() => {
+    bob.text.insert(0, "x");
+  }, 10);
+  t.after(() => {
+    clearInterval(typing);
+  });
+  await until(() => ann.text.length > 20);
+  await a.stop("SIGTERM");
+  await b.stop("SIGKILL", "group");
+  const stored = new Y.Doc();
+  Y.applyUpdate(stored, (deserialize(readFileSync(join(folder, "busy"))) as Snapshot).state);
+  assert.ok(stored.getText("text").length > 20);
 });

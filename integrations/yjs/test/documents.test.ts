@@ -1,0 +1,204 @@
+// Recording leaves a document as plain Yjs would have it, and its lines tell the truth about it.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
+import { test } from "node:test";
+import { gunzipSync } from "node:zlib";
+import * as Y from "yjs";
+import { recordYjs, yjs, type Snapshot } from "../src/index.js";
+import { assertReplays, Lines, type Line } from "./lines.js";
+import { editConcurrently, join, seeded, settle, type Member } from "./rooms.js";
+
+const textOf = (doc: Y.Doc): string => doc.getText("text").toJSON();
+
+/** Returns the updates of a client that types some words. */
+function typed(...words: string[]): Uint8Array[] {
+  const [doc, updates] = [new Y.Doc(), [] as Uint8Array[]];
+  doc.on("update", (update) => updates.push(update));
+  for (const word of words) doc.getText("text").insert(doc.getText("text").length, word);
+  return updates;
+}
+
+/** Expects each snapshot to load to the hash that its line gives, and returns how many there are. */
+function assertSnapshotsLoad(log: Line[]): number {
+  const snapshots = log.filter(({ whole }) => whole.state !== undefined);
+  for (const { id, whole } of snapshots) assert.equal(yjs.load(Buffer.from(whole.state ?? "", "base64")).hash(), whole.before, id);
+  return snapshots.length;
+}
+
+const asClient = { isClient: (origin: unknown) => origin === "client" };
+
+test("an early update in a stored document is stored again, and takes effect as an event", () => {
+  const [one, two, three] = typed("one ", "two ", "three") as [Uint8Array, Uint8Array, Uint8Array];
+  const lines = new Lines();
+  const members = join(lines, "room", [1, 2], { ...asClient, start: { state: Y.mergeUpdates([one, three]) } });
+  const [a, b] = members as [Member, Member];
+  const other = new Y.Doc();
+  other.getMap("map").set("k", 1);
+  Y.applyUpdate(a.doc, Y.encodeStateAsUpdate(other), "client");
+  assert.deepEqual(a.replica.save().state, Y.encodeStateAsUpdate(a.doc));
+  Y.applyUpdate(b.doc, two, "client");
+  settle(members);
+  for (const [i, { doc }] of members.entries()) {
+    assert.equal(textOf(doc), "one two three");
+    assertReplays(lines.eventsOf(i ? "b" : "a"));
+  }
+});
+
+test("clients' updates in any order, on any server, give plain Yjs's content and logs that replay", () => {
+  for (let seed = 1; seed <= 30; seed++) {
+    const below = seeded(seed);
+    const lines = new Lines();
+    const updates = [...typed("a", "b", "c", "d", "e"), ...typed("1", "2", "3", "4")];
+    const plain = new Y.Doc();
+    Y.applyUpdate(plain, Y.mergeUpdates(updates));
+    const start = { state: Y.mergeUpdates(updates.splice(below(8), 2)) };
+    const members = join(lines, "room", [1, 2, 3], { ...asClient, start });
+    while (updates.length > 0) {
+      const { doc, replica, inbox } = members[below(3)] as Member;
+      Y.applyUpdate(doc, updates.splice(below(updates.length), 1)[0] as Uint8Array, "client");
+      for (const event of inbox.splice(0, below(3))) replica.receive(event);
+      assert.deepEqual(replica.save().state, Y.encodeStateAsUpdate(doc));
+    }
+    settle(members);
+    for (const [i, { doc }] of members.entries()) {
+      assert.equal(textOf(doc), textOf(plain), `seed ${seed}`);
+      assertReplays(lines.eventsOf("abc".charAt(i)));
+    }
+  }
+});
+
+test("what an event leaves waiting takes effect where a replay has it", () => {
+  const [one, two] = typed("one ", "two").map((update) => Buffer.from(update).toString("base64")) as [string, string];
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  a.replica.receive({ origin: "x", seq: 1, parents: [], update: two });
+  a.replica.receive({ origin: "y", seq: 1, parents: [], update: one });
+  assert.equal(textOf(a.doc), "one two");
+  assertReplays(lines.eventsOf("a"));
+});
+
+test("a document costs what it holds, and not all that was ever typed in it", () => {
+  const old = new Y.Doc();
+  const text = old.getText("text");
+  for (let i = 0; i < 1500; i++) {
+    text.delete(0, text.length);
+    text.insert(0, "x".repeat(100_000));
+  }
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1], { start: { state: Y.encodeStateAsUpdate(old) } }) as [Member];
+  a.doc.getText("text").delete(5, 99_990);
+  assertReplays(lines.eventsOf("a"));
+  assert.ok(process.memoryUsage().heapUsed < 500 << 20);
+});
+
+test("a document from another copy of Yjs is refused untouched", () => {
+  const doc = new (createRequire(import.meta.url)("yjs") as typeof Y).Doc();
+  const start = { state: typed("stored")[0] as Uint8Array };
+  assert.throws(() => recordYjs(doc, { room: "room", name: "a", recorder: new Lines(), send: () => undefined, start }), /import, not require/);
+  assert.equal(doc.store.clients.size, 0);
+});
+
+test("no line follows a log's end", () => {
+  for (const how of ["destroy", "close"]) {
+    const lines = new Lines();
+    const members = join(lines, "room", [1, 2]);
+    const [a, b] = members as [Member, Member];
+    a.doc.getText("text").insert(0, "late");
+    if (how === "close") b.replica.close();
+    else b.doc.destroy();
+    const closed = b.replica.save();
+    settle(members);
+    b.doc.getMap("map").set("k", 1);
+    const later = b.replica.save();
+    b.doc.destroy();
+    assert.equal(lines.of("b").findIndex(({ end }) => end), lines.of("b").length - 1);
+    assert.equal(textOf(b.doc), how === "close" ? "late" : "");
+    const hasSource = ({ place }: Required<Snapshot>) => "from" in (JSON.parse(place ?? "") as object);
+    assert.deepEqual([closed, later].map(hasSource), [true, false]);
+  }
+});
+
+test("an observer that throws strands no event, and loses no early update", () => {
+  const [one, two] = typed("one ", "two") as [Uint8Array, Uint8Array];
+  const [a, b] = join(new Lines(), "room", [1, 2], asClient) as [Member, Member];
+  Y.applyUpdate(b.doc, two, "client");
+  for (const key of ["first", "second"]) a.doc.getMap("map").set(key, 1);
+  b.doc.getMap("map").observe(({ keysChanged }) => {
+    if (keysChanged.has("first")) throw new Error("the application's");
+  });
+  assert.throws(() => {
+    for (const event of b.inbox.reverse()) b.replica.receive(event);
+  }, /the application's/);
+  Y.applyUpdate(b.doc, one, "client");
+  assert.deepEqual([textOf(b.doc), b.doc.getMap("map").size], ["one two", 2]);
+});
+
+test("an event that fails halfway leaves a gap", () => {
+  const errors: Error[] = [];
+  const [a] = join(new Lines(), "room", [1], { onError: (error) => errors.push(error) }) as [Member];
+  const update = Buffer.from(typed("text")[0] as Uint8Array).subarray(0, -1).toString("base64"); // without its deletions
+  assert.throws(() => {
+    a.replica.receive({ origin: "x", seq: 1, parents: [], update });
+  });
+  assert.equal(textOf(a.doc), "text");
+  assert.match(errors.join(), /has a gap/);
+});
+
+test("an object changed in place shows in no neighbour's event", () => {
+  const lines = new Lines();
+  const members = join(lines, "room", [1, 2]);
+  const [a, b] = members as [Member, Member];
+  const row = { done: false };
+  a.doc.getArray("list").push([row]);
+  settle(members);
+  row.done = true;
+  b.doc.getArray("list").push(["after"]);
+  b.doc.getArray("list").insert(0, ["before"]);
+  settle(members);
+  assertReplays(lines.eventsOf("a"));
+});
+
+test("every snapshot loads to the hash that its line gives", () => {
+  const changed = { x: 1 };
+  const harms: Record<string, (member: Member) => unknown> = {
+    date: ({ doc }) => doc.getMap("map").set("k", { due: new Date(0) }),
+    surrogate: ({ doc }) => doc.getMap("map").set("k", new Y.Text("\ud83d")),
+    "a change that a save finds": ({ doc, replica }) => {
+      doc.getMap("map").set("k", changed).x = 1;
+      doc.getText("text").insert(0, "a snapshot is due".repeat(2000));
+      changed.x = 2;
+      replica.save();
+    },
+  };
+  for (const [name, harm] of Object.entries(harms)) {
+    const lines = new Lines();
+    const [a] = join(lines, "room", [1]) as [Member];
+    harm(a);
+    for (let i = 0; i < 600; i++) {
+      if (i === 300) a.doc.getMap("map").delete("k");
+      a.doc.getText("text").insert(0, "x");
+    }
+    assert.ok(assertSnapshotsLoad(lines.eventsOf("a")) > 1, name);
+  }
+});
+
+test("a document that is seldom edited has a snapshot within the hour", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  for (const minutes of [1, 50, 20, 1, 10_000, 0]) {
+    a.doc.getText("text").insert(0, "x");
+    t.mock.timers.tick(minutes * 60_000);
+  }
+  assert.deepEqual(lines.of("a").map(({ whole }) => whole.state !== undefined), [true, false, false, true, false, true]);
+  assertReplays(lines.of("a"));
+});
+
+test("a log that release 34e9928 wrote replays to its hashes", () => {
+  const text = gunzipSync(readFileSync(new URL("../../test/34e9928.jsonl.gz", import.meta.url))).toString();
+  const lines = new Lines();
+  for (const line of text.trim().split("\n")) lines.write(line);
+  assert.ok(lines.of("b").length > 100);
+  assertReplays(lines.of("b"));
+});
