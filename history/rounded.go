@@ -10,12 +10,20 @@ import (
 // value may differ from today's. The digits are gone, and the chain covers what is
 // left. So the two are compared once both are rounded: see journal/canonical-json.md.
 
-// RoundedIn reports whether the run with this epoch was the first release's.
-// Its epochs counted a log's openings in units of 2^40, and later ones are times.
-func RoundedIn(epoch uint64) bool { return epoch < 1<<60 }
+// RoundedIn reports whether the run with this epoch was the first release's. Its epochs counted
+// a log's openings in units of 2^40. Later ones are times, and bear a mark if that release only spooled the run.
+func RoundedIn(epoch uint64) bool { return epoch < 1<<60 || epoch%markPeriod == roundedMark }
 
-// RoundedEpoch maps a later epoch, in order, to one between the first release's and all later ones.
-func RoundedEpoch(epoch uint64) uint64 { return epoch >> 4 }
+// The mark has bit 11 set, which an epoch that is taken from a clock has clear. The period is about a millisecond.
+const roundedMark, markPeriod = 0x2b5ed3, 1 << 22
+
+// RoundedEpoch returns the first epoch, from the given one on, that RoundedIn holds for.
+func RoundedEpoch(epoch uint64) uint64 {
+	if RoundedIn(epoch) {
+		return epoch
+	}
+	return epoch + (roundedMark-epoch)%markPeriod
+}
 
 // Rounded returns a copy of the record whose values have been through canon.Round, and which has no hash of its values.
 func (r *Record) Rounded() *Record {

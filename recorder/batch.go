@@ -43,7 +43,9 @@ type receipt struct {
 	bytes     int         // the memory that its run takes
 	repeat    bool        // the position was only compared
 	restore   history.Pos // the first among its records, if any
+	first     history.Pos // of its records
 	succeeded time.Time   // as in uplink.Outcome
+	lapsed    history.Pos // likewise
 }
 
 var (
@@ -133,7 +135,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	w.wrote = true
 	run.Contents, run.Times = b.contents[first:], b.times[first:]
 	b.runs, b.bytes = append(b.runs, run), b.bytes+size
-	b.receipts = append(b.receipts, receipt{writer: w, pos: run.Last(), offset: w.unread, bytes: size, restore: restore})
+	b.receipts = append(b.receipts, receipt{writer: w, first: run.First, pos: run.Last(), offset: w.unread, bytes: size, restore: restore})
 	return true
 }
 

@@ -85,12 +85,21 @@ func (p *pump) date(w *writer) bool {
 	if !set { // a recovered run has its epoch, but overtakenBy needs the present too
 		return false
 	} else if w.hostTime {
-		w.epoch, w.hostTime = protocol.EpochPlus(w.epoch, correction), false
+		w.ask(protocol.EpochPlus(w.epoch, correction))
+		w.hostTime = false
 	}
 	if w.opening = cmp.Or(w.opening, w.epoch); w.epoch <= w.follows {
-		w.epoch = protocol.NextEpoch(w.follows)
+		w.ask(protocol.NextEpoch(w.follows))
 	}
 	return true
+}
+
+// ask changes the epoch that a run asks for. One of the first release stays known as such.
+func (w *writer) ask(epoch uint64) {
+	if history.RoundedIn(w.epoch) {
+		epoch = history.RoundedEpoch(epoch)
+	}
+	w.epoch = epoch
 }
 
 // epochAfter returns an epoch for a run that begins now, and has to follow another whatever the clock says.
@@ -111,6 +120,7 @@ func (r *round) open(w *writer, n *news) bool {
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(),
+		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
 	w.told.roster = n.roster
 	unvouched := bit(w.recovered)
@@ -132,7 +142,8 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	case later != 0 && !asked.Overtaken && w.overtakenBy(later, p.link.Clock):
 		w.overtaken = true
 	case later != 0:
-		w.epoch, w.overtaken = p.epochAfter(later), false
+		w.ask(p.epochAfter(later))
+		w.overtaken = false
 	case answer.Outcome.Retry != "":
 		return true
 	case w.herald != nil:
@@ -202,7 +213,7 @@ type declaration struct {
 func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	t := w.telling(n)
 	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
-	c.Numbered, c.Rivalled, c.Lasted = t.numbered, t.rivalled, n.given
+	c.Numbered, c.Rivalled, c.Lasted, c.Late = t.numbered, t.rivalled, n.given, w.overtaken
 	if t.roster > w.told.roster {
 		c.Members, c.Revised = n.members, uint64(n.roster)
 	}

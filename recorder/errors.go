@@ -20,6 +20,8 @@ var (
 	// ErrFenced says that a log with automatic positions was given a record after
 	// another recorder had written to it. All is saved, but the log is forked there.
 	ErrFenced = errors.New("another recorder writes the log too, so it is forked")
+	// ErrExpired says that records came so late that the log had expired past their place. They aren't acknowledged.
+	ErrExpired = errors.New("the log has expired past it, so it can't be read")
 
 	// The errors below end a log. Recorder.Log opens it anew.
 

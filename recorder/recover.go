@@ -91,7 +91,8 @@ func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Remove
 func (p *pump) revive(q spool.Leftover) {
 	if q.Word(wordEpoch) == 0 { // the first release never opened it
 		q.SetWord(wordTag, newTag())
-		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.link.Clock.Now())))
+		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.firstTime(q))))
+		q.SetWord(wordFlags, q.Word(wordFlags)|flagHostTime)
 	}
 	id, members := readLabel(q.Label)
 	l, flags := newLog(p.recorder, id, q.Queue), q.Word(wordFlags)
@@ -125,6 +126,22 @@ func (p *pump) revive(q spool.Leftover) {
 	}
 	p.recovery.left++
 	p.admit(w, time.Now())
+}
+
+// firstTime returns the time of a queue's first record, which stands for that of its
+// opening. One that tells of no past moment gets the earliest, and so takes no other run's place.
+func (p *pump) firstTime(q spool.Leftover) time.Time {
+	earliest := time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)
+	entries, _ := q.From(0).Read(nil, 1)
+	for raw := range spool.Entries(entries) {
+		e := readEntry(raw)
+		r := history.Record{Time: e.stamp * int64(time.Millisecond)}
+		if r.ReadContent(e.content) == nil && r.Time > earliest.UnixNano() && r.Time <= p.link.Clock.Now().UnixNano() {
+			return time.Unix(0, r.Time)
+		}
+		break
+	}
+	return earliest.Add(time.Duration(p.link.Clock.Now().UnixNano() >> 4))
 }
 
 // closeInherited closes the drained runs. The host must have stopped, and all be flushed.

@@ -156,7 +156,7 @@ func (p *pump) land(r receipt, outcome uplink.Outcome) {
 		return
 	}
 	p.hurry = p.hurry || w.next != nil
-	r.succeeded = outcome.Succeeded
+	r.succeeded, r.lapsed = outcome.Succeeded, outcome.Lapsed
 	p.acknowledge(r)
 	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't visit them again
 		w.busy = false
@@ -173,13 +173,17 @@ func (p *pump) acknowledge(r receipt) {
 		l.succeeded, l.rivalled = true, l.rivalled || (l.given > 0 && r.succeeded.Sub(l.writer.began) < l.given)
 		l.mu.Unlock()
 	}
-	if w.restored == 0 && w.after > 0 { // a log's first run stays where it is
+	if w.restored == 0 {
 		w.restored = r.restore
 	}
 	if !r.repeat {
 		w.end = max(w.end, r.pos)
 	}
-	if w.release(r.offset, uint64(r.pos)-w.offset()); r.pos <= l.Saved() {
+	if !r.repeat && r.lapsed >= r.first && r.lapsed > 0 {
+		p.recorder.lost.Add(uint64(min(r.lapsed, r.pos) - r.first + 1))
+		p.report(w.errorAt(r.first, 0, ErrExpired))
+	}
+	if w.release(r.offset, uint64(r.pos)-w.offset()); r.pos <= max(l.Saved(), r.lapsed) {
 		return
 	}
 	l.saved.Store(uint64(r.pos))

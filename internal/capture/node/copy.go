@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/succession"
 )
 
 // copy fetches the records, and reports each group as soon as it has them.
@@ -90,10 +89,19 @@ func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 			return err
 		}
 		floors := store.Floors{}
-		for _, f := range theirs {
+		var log protocol.Log
+		var past protocol.Past
+		for i, f := range theirs {
+			if i == 0 || f.Replica != log.Replica {
+				log = findLog(mine, f.Replica)
+				past = log.Past()
+			}
 			run := findRun(mine, f.Replica, f.Epoch)
 			newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
-			if len(newer) > 0 && adopts(newer[len(newer)-1].Pos, run.Expired, run.Claim.Base.Pos, succession.Readable(run)) && !findLog(mine, f.Replica).IsSpent(f.Epoch) {
+			if len(newer) == 0 {
+				continue
+			}
+			if last := newer[len(newer)-1].Pos; wantsFloor(last, run, past.Oldest) && !past.Covers(&run.Claim, last) {
 				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
 			}
 		}

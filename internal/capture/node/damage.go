@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -40,8 +41,10 @@ func (n *Node) damageIn(name string, room store.Room) (damage []protocol.Damage)
 func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
 	held, err := n.holding(room, &replica)
 	log := succession.Find(succession.Resolve([]succession.Answer{{Holding: held}}), replica)
-	if err != nil || log == nil || log.Run(epoch) == nil {
+	if err != nil || log == nil {
 		return nil
+	} else if log.Run(epoch) == nil { // it is spent
+		return succession.Between(1, history.MaxPos)
 	}
 	return log.Superseded(log.Run(epoch))
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
@@ -19,24 +21,39 @@ func adopts(theirs, mine, base history.Pos, held succession.Set) bool {
 	return theirs > mine && !held.Covers(max(mine, base)+1, theirs)
 }
 
+// wantsFloor is adopts, but for the log's oldest run, at whose floor readers begin whatever the node holds.
+func wantsFloor(theirs history.Pos, mine *protocol.Run, oldest uint64) bool {
+	return (mine.Claim.Epoch == oldest && theirs > mine.Expired) || adopts(theirs, mine.Expired, mine.Claim.Base.Pos, succession.Readable(mine))
+}
+
 // lacking says what repair would copy from there to here.
 func lacking(room string, here, there protocol.Holding) (l lack) {
 	for _, log := range there.Logs {
 		id := protocol.LogID{Room: room, Replica: log.Replica}
 		myLog := findLog(here, log.Replica)
+		myPast, theirPast := myLog.Past(), log.Past()
 		for i := range log.Runs {
 			theirs := &log.Runs[i]
 			epoch := theirs.Claim.Epoch
-			if log.IsSpent(epoch) || myLog.IsSpent(epoch) {
-				continue
-			}
-			mine := findRun(here, log.Replica, epoch)
-			if !mine.Claim.Includes(theirs.Claim) {
+			known := myLog.Run(epoch)
+			mine := cmp.Or(known, &protocol.Run{Claim: protocol.Claim{Epoch: epoch}})
+			merged, last := mine.Claim.Merge(theirs.Claim), max(mine.Last(), theirs.Last())
+			spent := myPast.Covers(&merged, last) || theirPast.Covers(&merged, last)
+			// It may take the peer's claim to show that what is held here is spent.
+			if needed := !spent || (known != nil && !myPast.Covers(&mine.Claim, mine.Last())); needed && !mine.Claim.Includes(theirs.Claim) {
 				l.claims = append(l.claims, protocol.LogClaim{Log: id, Claim: theirs.Claim})
 			}
-			held := succession.Readable(mine)
-			l.floors = l.floors || adopts(theirs.Expired, mine.Expired, mine.Claim.Base.Pos, held)
-			l.parts = append(l.parts, succession.Readable(theirs).Without(held).Without(succession.Between(0, mine.Expired)).Parts(id, epoch)...)
+			if spent {
+				continue
+			}
+			expired := mine.Expired
+			for _, past := range []*protocol.Past{&myPast, &theirPast} {
+				if epoch < past.Oldest && !merged.Rivalled {
+					expired = max(expired, past.Floor)
+				}
+			}
+			l.floors = l.floors || wantsFloor(theirs.Expired, mine, max(myPast.Oldest, theirPast.Oldest))
+			l.parts = append(l.parts, succession.Readable(theirs).Without(succession.Readable(mine)).Without(succession.Between(0, expired)).Parts(id, epoch)...)
 		}
 	}
 	return l

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 	"github.com/zeebo/xxh3"
 
@@ -69,6 +71,14 @@ func lackedOf(run *store.Run, from, to history.Pos) succession.Set {
 	return succession.SetOf(holes)
 }
 
+// isOldest reports whether a later one of some runs has the log begin at the first.
+func isOldest(runs []store.Run) bool {
+	return slices.ContainsFunc(runs[1:], func(later store.Run) bool {
+		claim, err := protocol.DecodeClaim(later.Claim)
+		return err == nil && claim.Spent.Oldest == runs[0].Epoch
+	})
+}
+
 // lackedBySummary lists the records that a peer has and this node lacks. It
 // reports false if there may be more to copy than records, which takes a Head.
 func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol.Part, ok bool) {
@@ -82,7 +92,7 @@ func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol
 			in = peek
 			run, expired := &log.Runs[i], history.Pos(in.Uint())
 			if expired > run.Expired {
-				if _, base := claimBase(run.Claim); adopts(expired, run.Expired, base, readable(run)) {
+				if _, base := claimBase(run.Claim); adopts(expired, run.Expired, base, readable(run)) || isOldest(log.Runs[i:]) {
 					return nil, false
 				}
 			}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
@@ -26,12 +26,28 @@ func (n *Node) append(ctx context.Context, _ *wire.Session, pack []byte) ([]byte
 	reply := protocol.AppendReply{Map: n.view.Map().Version, Incarnations: incarnations}
 	for _, r := range refusals {
 		if errors.Is(r.Err, store.ErrSucceeded) {
-			reply.Succeeded = append(reply.Succeeded, protocol.Succession{Span: r.Index, For: r.For})
+			lapsed, err := n.lapsed(r.Behind)
+			if err != nil {
+				return nil, err
+			}
+			reply.Succeeded = append(reply.Succeeded, protocol.Succession{Span: r.Index, For: r.For, Lapsed: lapsed})
 		} else {
 			reply.Refused = append(reply.Refused, protocol.Refusal{Span: r.Index, Detail: r.Err.Error()})
 		}
 	}
 	return protocol.Encode(reply), nil
+}
+
+// lapsed is protocol.Succession.Lapsed, or zero if no run is named.
+func (n *Node) lapsed(run store.RunID) (history.Pos, error) {
+	if run.Epoch == 0 {
+		return 0, nil
+	}
+	held, err := n.holding(run.Room, &run.Replica)
+	if log := succession.Find(succession.Resolve([]succession.Answer{{Holding: held}}), run.Replica); log != nil {
+		return log.Lapsed(run.Epoch), nil
+	}
+	return 0, err
 }
 
 func checkBatch(size, limit int) error {
@@ -101,11 +117,17 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 	return holdings, nil
 }
 
-// forgetSpent drops the spent runs that a crash has brought back, or that still held records when their time came.
+// forgetSpent drops the runs that no reader will need again.
 func (n *Node) forgetSpent(room string, held protocol.Holding) error {
 	for _, log := range held.Logs {
-		if slices.ContainsFunc(log.Runs, func(r protocol.Run) bool { return log.IsSpent(r.Claim.Epoch) }) {
-			if err := n.store.Forget(room, log.Replica, log.IsSpent); err != nil {
+		past, spent := log.Past(), map[uint64]history.Pos{}
+		for i := range log.Runs {
+			if run := &log.Runs[i]; past.Covers(&run.Claim, run.Last()) {
+				spent[run.Claim.Epoch] = run.Last()
+			}
+		}
+		if len(spent) > 0 {
+			if err := n.store.Forget(room, log.Replica, spent); err != nil {
 				return err
 			}
 		}
@@ -126,7 +148,10 @@ func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 	for _, c := range claims {
 		n.silence.noteClaim(c.Log.Room)
 		if spent := c.Claim.Spent; err == nil && spent.Oldest+spent.Before > 0 {
-			err = n.store.Forget(c.Log.Room, c.Log.Replica, spent.Covers)
+			var held protocol.Holding
+			if held, err = n.holding(c.Log.Room, &c.Log.Replica); err == nil {
+				err = n.forgetSpent(c.Log.Room, held)
+			}
 		}
 	}
 	return err

@@ -17,6 +17,8 @@ type Refusal struct {
 	Err   error // ErrConflict, source.ErrErased, or the warning ErrSucceeded
 	// For is how long, at least, that warning has been true.
 	For time.Duration
+	// Behind names the warned run, if later ones have begun to expire.
+	Behind RunID
 }
 
 // Append stores a pack, and returns once all its runs but the refused are
@@ -123,7 +125,11 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 	}
 	s.checkTips(r)
 	if later := r.successor(arrived.Replica, arrived.Epoch); refusal == nil && later != nil {
-		return Refusal{Err: ErrSucceeded, For: s.uptime() - later.heldBy}, nil
+		warning := Refusal{Err: ErrSucceeded, For: s.uptime() - later.heldBy}
+		if slices.ContainsFunc(r.runs, func(o run) bool { return o.replica == later.replica && o.epoch >= later.epoch && o.held.Expired > 0 }) {
+			warning.Behind = RunID{r.name, later.replica, arrived.Epoch}
+		}
+		return warning, nil
 	}
 	return Refusal{Err: refusal}, nil
 }

@@ -78,6 +78,9 @@ func (s *Store) setFloors(room string, floors Floors) error {
 				_ = batch.Set(appendPos(runPrefix(floorKeys, id), floor.Pos), encoded, nil)
 			}
 			last, run := cuts[len(cuts)-1], r.run(id.Replica, id.Epoch)
+			if run.held.last() == nil && run.held.Expired == 0 {
+				run.heldBy = s.uptime()
+			}
 			run.held.expire(last.Pos, last.Chain)
 			run.filed.expire(last.Pos, last.Chain)
 		}

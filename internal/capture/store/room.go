@@ -178,10 +178,10 @@ func (r *room) run(replica string, epoch uint64) *run {
 	return &r.runs[i]
 }
 
-// successor returns a later run of the log that has records, or nil.
+// successor returns a later run of the log that has or had records, or nil.
 func (r *room) successor(replica string, epoch uint64) *run {
 	for i, _ := r.find(replica, epoch); i < len(r.runs) && r.runs[i].replica == replica; i++ {
-		if r.runs[i].epoch > epoch && r.runs[i].held.last() != nil {
+		if later := &r.runs[i]; later.epoch > epoch && (later.held.last() != nil || later.held.Expired > 0) {
 			return &r.runs[i]
 		}
 	}

@@ -50,14 +50,17 @@ type Claim struct {
 	// Revised orders the lists of Members, and Adopted the sessions that take over a Drained run.
 	// The highest stands. Lists of one revision, as all were before version 4, are united.
 	Revised, Adopted uint64
-	// Late says that it took its place below runs that had already claimed the log.
+	// Late says that it has come after later runs, which knew nothing of it or took it to
+	// be over. So their word that it is Spent doesn't hold, and nor does their fence.
 	Late bool
+	// Undated says that Epoch is by a clock that nobody could check, since its recorder died before it heard a node.
+	Undated bool
 }
 
 // claimVersion leads a stored claim. Version 1 ends before Fencing, 2 before Began, and 3 before Revised.
 const claimVersion = 4
 
-var claimFields = [...]int{1: 9, 2: 18, 3: 20, 4: 23}
+var claimFields = [...]int{1: 9, 2: 18, 3: 20, 4: 24}
 
 // EncodeClaim returns a claim as it is stored.
 func EncodeClaim(c Claim) []byte {
@@ -84,29 +87,6 @@ func DecodeClaim(stored []byte) (c Claim, err error) {
 	return c, err
 }
 
-// Spent names earlier runs of a log that no reader will need again. Nodes forget
-// them, or every restart of a recorder would lengthen the log's Head for ever.
-type Spent struct {
-	_ struct{} `cbor:",toarray"`
-	// The log has expired up to where it leaves the run Oldest, so earlier runs are spent.
-	Oldest uint64
-	// The runs between these two added nothing.
-	After, Before uint64
-}
-
-// Covers reports whether a run is spent.
-func (s Spent) Covers(epoch uint64) bool {
-	return epoch < s.Oldest || (s.After < epoch && epoch < s.Before)
-}
-
-func (s Spent) merge(other Spent) Spent {
-	if cmp.Or(cmp.Compare(other.Before, s.Before), cmp.Compare(s.After, other.After)) > 0 {
-		s.After, s.Before = other.After, other.Before
-	}
-	s.Oldest = max(s.Oldest, other.Oldest)
-	return s
-}
-
 // Merge returns all that two claims of one run say. Order and repeats don't
 // matter, so copies converge.
 func (c Claim) Merge(other Claim) Claim {
@@ -130,14 +110,15 @@ func (c Claim) Merge(other Claim) Claim {
 	c.Tag, c.After, c.Restored = max(c.Tag, other.Tag), max(c.After, other.After), max(c.Restored, other.Restored)
 	c.Began, c.Lasted = min(cmp.Or(c.Began, other.Began), cmp.Or(other.Began, c.Began)), max(c.Lasted, other.Lasted)
 	c.Closed, c.Sealed, c.Concludes = c.Closed || other.Closed, c.Sealed || other.Sealed, c.Concludes || other.Concludes
-	c.Fencing, c.Unfenced, c.Late = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced, c.Late || other.Late
+	c.Fencing, c.Unfenced = c.Fencing || other.Fencing, c.Unfenced || other.Unfenced
+	c.Late, c.Undated = c.Late || other.Late, c.Undated || other.Undated
 	c.Numbered, c.Abandoned, c.Rivalled = c.Numbered || other.Numbered, c.Abandoned || other.Abandoned, c.Rivalled || other.Rivalled
 	return c
 }
 
 // ByRecorder leaves out what only a node or an operator may say of a run.
 func (c Claim) ByRecorder() Claim {
-	c.Sealed, c.Fencing, c.Unfenced, c.Late, c.Spent = false, false, false, false, Spent{}
+	c.Sealed, c.Fencing, c.Unfenced, c.Spent = false, false, false, Spent{}
 	return c
 }
 
@@ -169,6 +150,14 @@ type Run struct {
 	Restores []history.Pos
 }
 
+// Last returns the position of its last record, or zero.
+func (r *Run) Last() history.Pos {
+	if len(r.Extents) == 0 {
+		return 0
+	}
+	return r.Extents[len(r.Extents)-1].To
+}
+
 // Log is what one node holds of a log.
 type Log struct {
 	_       struct{} `cbor:",toarray"`
@@ -176,14 +165,12 @@ type Log struct {
 	Runs    []Run // in order of epoch
 }
 
-// IsSpent reports whether any of the log's claims says that a run is spent.
-func (l Log) IsSpent(epoch uint64) bool {
-	for i := len(l.Runs) - 1; i >= 0 && l.Runs[i].Claim.Epoch > epoch; i-- {
-		if l.Runs[i].Claim.Spent.Covers(epoch) {
-			return true
-		}
+// Run returns the run of an epoch, or nil.
+func (l Log) Run(epoch uint64) *Run {
+	if i, found := slices.BinarySearchFunc(l.Runs, epoch, func(r Run, e uint64) int { return cmp.Compare(r.Claim.Epoch, e) }); found {
+		return &l.Runs[i]
 	}
-	return false
+	return nil
 }
 
 // Standing says how far a node's word on a partition can be trusted.

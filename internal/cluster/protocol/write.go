@@ -87,11 +87,12 @@ type Opening struct {
 	First     history.Pos // the first position that the host gave, if the run is known to be Numbered
 	Overtaken bool        // the run takes its place before any of a higher epoch
 	Based     bool        // the run has its Base, even if that is the log's start
+	Undated   bool        // as in Claim
 }
 
 // Claim returns what the opening says of its run.
 func (o *Opening) Claim(session Session) Claim {
-	return Claim{Epoch: o.Epoch, Tag: o.Tag, Began: o.Began, Session: session, Members: o.Members, Revised: o.Revised, Numbered: o.First > 0}
+	return Claim{Epoch: o.Epoch, Tag: o.Tag, Began: o.Began, Session: session, Members: o.Members, Revised: o.Revised, Numbered: o.First > 0, Late: o.Overtaken, Undated: o.Undated}
 }
 
 // OpenReply answers for each log, in order.
@@ -179,6 +180,8 @@ type AppendReply struct {
 type Succession struct {
 	Span int
 	For  time.Duration
+	// Lapsed is the last of the run's positions that readers aren't shown, since later records have expired.
+	Lapsed history.Pos `cbor:",omitempty"`
 }
 
 // Refusal says that a node has not taken a span, which contradicts what it holds of that run.

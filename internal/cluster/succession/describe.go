@@ -73,6 +73,10 @@ func (l *Log) missingAmong(wanted Set, everyone bool) []source.Missing {
 // Describe returns the log as a reader sees it, given the sessions that vouch for it.
 func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log {
 	log := source.Log{Replica: l.Replica, Epoch: l.epoch(), Expired: l.Expired, End: l.End, Chain: l.Tip.Chain, Missing: l.Missing(everyone), Members: l.members()}
+	if l.forkedEarlier && l.Expired > 0 {
+		fork := source.Missing{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Chain}
+		log.Expired, log.Missing = 0, slices.Insert(log.Missing, 0, fork)
+	}
 	for _, p := range l.Pieces {
 		log.Time, log.Restores = time.Unix(0, p.Run.Last.Time), append(log.Restores, p.restores(l.Expired)...)
 		if p.Run.counts() && p.From > l.Expired && slices.Contains(p.Run.restores, p.Run.start()+1) && p.From == p.Run.start()+1+p.Move.By {
@@ -116,6 +120,9 @@ func (l *Log) epoch() uint64 {
 	}
 	if newest.Last.To > 0 && !newest.counts() && newest.Base.Pos < others {
 		layout = field.Uints(layout, uint64(min(newest.Last.To, others)))
+	}
+	if l.forkedEarlier {
+		layout = append(layout, 0)
 	}
 	if n := len(l.Pieces); n > 0 && l.Pieces[n-1].moved() {
 		layout = field.Uints(append(layout, l.Pieces[n-1].Move.Mask[:]...), uint64(l.Pieces[n-1].Move.By))

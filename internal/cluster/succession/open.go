@@ -17,11 +17,12 @@ func (l *Log) Admit(o *protocol.Opening) (later uint64) {
 		return 0
 	}
 	if i := slices.IndexFunc(l.Runs, func(r *Run) bool { return r.Tag == o.Tag && (o.Tag != 0 || r.Epoch == o.Epoch) }); i >= 0 {
-		o.Epoch = l.Runs[i].Epoch
+		// Later runs of the first release took this one to be over.
+		o.Epoch, o.Overtaken = l.Runs[i].Epoch, o.Overtaken || l.Runs[i].Fencing
 		return 0
 	}
 	newest := l.Newest().Epoch
-	if o.Based || o.Epoch > newest || (o.Overtaken && l.Run(o.Epoch) == nil && !l.isSpent(o.Epoch)) {
+	if o.Based || o.Epoch > newest || (o.Overtaken && l.Run(o.Epoch) == nil) {
 		return 0
 	}
 	return newest
@@ -36,7 +37,7 @@ func (l *Log) Holds(o *protocol.Opening) bool {
 // Begin says where the run of an opening that has claimed the log goes on from, and
 // returns the piece that ends there. A record is saved once it has so many copies.
 func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, everyone bool, copies int) (opened protocol.Opened, tail Piece, err error) {
-	own, view := cmp.Or(l.Run(o.Epoch), new(Run)), l.before(o.Epoch)
+	own, view := cmp.Or(l.Run(o.Epoch), new(Run)), l.asSeenBy(o.Epoch, false)
 	opened = protocol.Opened{Epoch: o.Epoch, Base: own.Base, After: own.After, End: view.End, Unended: len(slices.DeleteFunc(view.Open, drained)) > 0}
 	lastOf := func(r *Run) history.Pos {
 		if everyone {
@@ -48,7 +49,7 @@ func (l *Log) Begin(ctx context.Context, store Store, o *protocol.Opening, every
 	at := own.Base.Pos
 	switch {
 	case last > own.start():
-		view = l.before(o.Epoch + 1)
+		view = l.asSeenBy(o.Epoch, true)
 		at = last + view.Newest().shift
 	case !based && view.jumped(o.First):
 		at = o.First - 1

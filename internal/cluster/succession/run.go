@@ -21,6 +21,8 @@ type Run struct {
 	restores   []history.Pos
 	links      []link
 	askedTwice bool // it has left a claim under a lower epoch
+	pinned     bool // it is the log's oldest, as in protocol.Spent
+	dormant    bool // it lies before that one, and has nothing past it, but may yet bring more
 	layout
 }
 
@@ -31,6 +33,8 @@ type layout struct {
 	shift    history.Pos // the log's positions less its own, modulo 2^64
 	gapAfter history.Pos // the log's position that stands for its unknown end, if it is Followed
 	supplies Set         // in the log's positions
+	revived  bool        // it is the first release's, and a spool has brought records past its limit
+	pushed   bool        // it is that release's too, and follows one whose positions were automatic
 	rivalled bool        // its host wrote on after the next run's had begun
 }
 
@@ -76,7 +80,7 @@ func (r *Run) begun() bool {
 func (r *Run) Ended() bool { return r.Closed || (r.Sealed && r.Last.To <= r.End) || len(r.Copies) == 0 }
 
 // counts reports whether the run's positions are automatic. One with no Tag is from before runs could move.
-func (r *Run) counts() bool { return r.Tag != 0 && !r.Numbered }
+func (r *Run) counts() bool { return (r.Tag != 0 && !r.Numbered) || r.pushed }
 
 // clockSlack is well above the error of a clock that the nodes have corrected.
 const clockSlack = time.Second
@@ -96,14 +100,25 @@ func (r *Run) outlasts(next *Run) bool {
 
 // start is the position after which the run's records may lie.
 func (r *Run) start() history.Pos {
-	if r.counts() {
-		return max(r.After, r.Base.Pos)
+	return max(r.origin(), r.Base.Pos)
+}
+
+// origin is the position from which the run counts, or zero.
+func (r *Run) origin() history.Pos {
+	switch {
+	case r.pushed:
+		return r.Base.Pos
+	case r.counts():
+		return r.After
 	}
-	return r.Base.Pos
+	return 0
 }
 
 // reach is the last position that the run is known to have, or zero.
 func (r *Run) reach() history.Pos {
+	if r.dormant {
+		return 0
+	}
 	if reach := max(min(max(r.Last.To, r.built), r.limit), r.End); !r.counts() || reach > r.start() {
 		return reach
 	}
@@ -136,6 +151,12 @@ func (r *Run) Expired() history.Pos {
 	for _, c := range r.Copies {
 		latest = max(latest, c.Expired)
 	}
+	switch {
+	case r.pinned && latest == 0 && r.start() > 0: // the runs before it may be forgotten
+		return r.Last.To
+	case r.pinned:
+		return latest
+	}
 	earliest := latest
 	for _, c := range r.Copies {
 		if c.Expired < earliest && len(r.holes(max(c.Expired, r.Base.Pos)+1, latest)) == 0 {
@@ -144,6 +165,9 @@ func (r *Run) Expired() history.Pos {
 	}
 	return earliest
 }
+
+// retains reports whether any of its records can be read, and are not past their own retention.
+func (r *Run) retains() bool { return len(r.Held) > 0 && r.Held[len(r.Held)-1].To > r.Expired() }
 
 // Scarce returns those of the given positions that fewer than so many nodes hold.
 func (r *Run) Scarce(of Set, copies int) Set {

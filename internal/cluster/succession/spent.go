@@ -3,25 +3,29 @@ package succession
 import (
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// Spent returns the runs that nobody will need again. The answers must cover all that is saved.
+// Spent returns what an opening may say of the runs before it. The answers must cover all that is saved.
 func (l *Log) Spent() (spent protocol.Spent) {
-	// The last run that has wholly expired stays, for its checkpoint. It must lie
-	// where it was written, since the runs that would say otherwise are forgotten.
+	// The last run that has wholly expired stays, for its checkpoint. It must have ended, and
+	// lie where it was written, since the runs that would say otherwise are forgotten.
 	spent.Oldest = l.oldest
 	newest := l.Newest()
 	for _, r := range l.Runs[:len(l.Runs)-1] {
-		if n := len(r.supplies); slices.Contains(l.Open, r) || (n > 0 && r.supplies[n-1].To > l.Expired) {
+		if r.dormant {
+			continue
+		}
+		if n := len(r.supplies); slices.Contains(l.Open, r) || r.retains() || (n > 0 && r.supplies[n-1].To > l.Expired) {
 			break
 		}
-		if slices.ContainsFunc(l.Pieces, func(p Piece) bool { return p.Run == r && !p.moved() }) {
-			spent.Oldest = r.Epoch
+		if (r.Closed || r.Drained) && r.Expired() > 0 && slices.ContainsFunc(l.Pieces, func(p Piece) bool { return p.Run == r && !p.moved() }) {
+			spent.Oldest = max(spent.Oldest, r.Epoch)
 		}
 	}
 	for _, r := range slices.Backward(l.Runs[:len(l.Runs)-1]) {
-		if (!r.Closed && !r.Drained) || r.reach() > 0 || r.Fencing || r.Concludes || r.askedTwice || (len(r.Members) > 0 && len(newest.Members) == 0) {
+		if (!r.Closed && !r.Drained) || r.dormant || r.reach() > 0 || r.Fencing || r.Concludes || r.askedTwice || (len(r.Members) > 0 && len(newest.Members) == 0) {
 			spent.After = r.Epoch
 			break
 		}
@@ -30,26 +34,41 @@ func (l *Log) Spent() (spent protocol.Spent) {
 	return spent
 }
 
-// isSpent reports whether a later run has said that nodes may forget an epoch.
-func (l *Log) isSpent(epoch uint64) bool {
-	return slices.ContainsFunc(l.Runs, func(r *Run) bool { return r.Epoch > epoch && r.Spent.Covers(epoch) })
+// Lapsed returns the last of a run's own positions that no reader is shown, since the log has expired past it.
+func (l *Log) Lapsed(epoch uint64) history.Pos {
+	switch r := l.Run(epoch); {
+	case r == nil: // it is spent
+		return l.Expired
+	case r.dormant && r.counts():
+		return history.MaxPos
+	case l.Expired-r.shift <= history.MaxPos:
+		return l.Expired - r.shift
+	}
+	return 0
 }
 
-// dropVoid leaves out the spent runs that some node still has, and the claims
-// of runs that went on to ask for another epoch.
+// dropVoid leaves out the spent runs that some node still has, and the claims of runs that went
+// on to ask for another epoch. Of the others before the oldest, only those by number can still add to the log.
 func (l *Log) dropVoid() {
+	var past protocol.Past
 	tagged := map[uint64]*Run{}
 	for _, r := range l.Runs {
-		l.oldest = max(l.oldest, min(r.Spent.Oldest, r.Epoch))
+		past.Note(&r.Claim)
 		if other := tagged[r.Tag]; other == nil || !other.begun() || r.begun() {
 			tagged[r.Tag] = r
 		}
+	}
+	l.oldest = past.Oldest
+	if oldest := l.Run(l.oldest); oldest != nil {
+		oldest.pinned = true
+		past.Floor = oldest.Expired()
 	}
 	var kept []*Run
 	for _, r := range l.Runs {
 		if chosen := tagged[r.Tag]; r.Tag != 0 && chosen != r && !r.begun() {
 			chosen.askedTwice = true
-		} else if r.Epoch >= l.oldest && (r.Last.To > 0 || !l.isSpent(r.Epoch)) {
+		} else if !past.Covers(&r.Claim, r.Last.To) {
+			r.dormant = r.Epoch < l.oldest && (!r.Numbered || max(r.Last.To, r.End) <= past.Floor)
 			kept = append(kept, r)
 		}
 	}

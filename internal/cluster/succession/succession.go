@@ -48,6 +48,7 @@ type Log struct {
 	Open, Followed, Outrun []*Run
 
 	sealed             bool
+	forkedEarlier      bool // among its expired positions, by records that have not expired
 	captured, readable Set
 	lapsed             Set // expired in some run
 	broken, unsure     Set
@@ -138,12 +139,16 @@ func (l *Log) run(epoch uint64) *Run {
 // Newest returns the last of the runs.
 func (l *Log) Newest() *Run { return l.Runs[len(l.Runs)-1] }
 
-// before returns the log that the runs below an epoch make. It may have none.
-func (l *Log) before(epoch uint64) *Log {
-	n, _ := l.search(epoch)
-	short := &Log{Replica: l.Replica, oldest: l.oldest}
-	for _, r := range l.Runs[:n] {
-		short.Runs = append(short.Runs, new(*r))
+// asSeenBy returns the log that the runs below an epoch make, and its own if that is
+// wanted. It may have none. A run before the oldest sees no other, since those are forgotten.
+func (l *Log) asSeenBy(epoch uint64, own bool) *Log {
+	short := &Log{Replica: l.Replica, oldest: min(l.oldest, epoch)}
+	for _, r := range l.Runs {
+		if (r.Epoch < epoch && epoch > l.oldest) || (r.Epoch == epoch && own) {
+			seen := *r
+			seen.dormant = r.dormant && r.Epoch != epoch
+			short.Runs = append(short.Runs, &seen)
+		}
 	}
 	short.layOut()
 	return short
@@ -154,12 +159,13 @@ func (l *Log) layOut() {
 		r.layout, r.links = layout{limit: history.MaxPos}, slices.Clone(r.links)
 	}
 	l.applyFences()
+	l.liftFences()
 	for _, r := range slices.Clone(l.Runs) {
-		if r.Base.Pos == 0 || r.limit == 0 {
+		if r.Base.Pos == 0 || r.limit == 0 || r.dormant {
 			continue
 		}
 		r.links = append(r.links, link{r.Base.Pos, r.Base.Chain})
-		if r.Base.Epoch >= max(l.oldest, 1) {
+		if r.Base.Epoch >= max(l.oldest, 1) || l.Run(r.Base.Epoch) != nil {
 			parent := l.run(r.Base.Epoch)
 			parent.built, parent.links = max(parent.built, r.Base.Pos), append(parent.links, link{r.Base.Pos, r.Base.Chain})
 			if len(parent.Copies) == 0 {
@@ -168,44 +174,23 @@ func (l *Log) layOut() {
 		}
 	}
 	for _, r := range l.Runs {
-		l.follow(r)
-		l.lay(r)
+		if !r.dormant {
+			l.follow(r)
+			l.lay(r)
+		} else if !r.Ended() && !r.Drained {
+			l.Outrun = append(l.Outrun, r)
+		}
 	}
 	l.cut()
 	l.findRivals()
-}
-
-// applyFences limits the runs of a release in which an opening stopped the writers
-// before it, and superseded whatever they had left unacknowledged past its base.
-func (l *Log) applyFences() {
-	var heir *Run
-	unfenced := false
-	for _, r := range slices.Backward(l.Runs) {
-		switch {
-		case !r.Fencing || (heir == nil && !r.begun()):
-		case heir == nil:
-			heir, unfenced = r, r.Unfenced
-		case r.Epoch == heir.Base.Epoch:
-			if !unfenced {
-				r.limit = min(heir.limit, heir.Base.Pos)
-			}
-			heir, unfenced = r, r.Unfenced
-		case !unfenced:
-			r.limit, unfenced = 0, r.Unfenced && r.Base == heir.Base && r.begun()
-		}
-	}
 }
 
 // follow places a run after those before it, and notes what it says of their ends.
 func (l *Log) follow(r *Run) {
 	reach := r.reach()
 	l.Open = slices.DeleteFunc(l.Open, drained)
-	if r.Fencing && r.Last.To > 0 {
-		l.End = l.Tip.Pos
-	}
+	lifted := r.Fencing && l.fence(r)
 	switch {
-	case r.Fencing && !r.Unfenced:
-		l.Open = nil
 	case r.counts() && reach > 0:
 		if len(l.Open) > 0 {
 			l.End++
@@ -215,20 +200,29 @@ func (l *Log) follow(r *Run) {
 			l.Followed, l.Open = append(l.Followed, l.Open...), nil
 		}
 		if r.Epoch != l.oldest {
-			r.shift = l.End - r.After
+			r.shift = l.End - r.origin()
 		}
-	case r.Concludes || (reach > 0 && reach >= l.End):
+	case l.concludedBy(r) || (reach > 0 && reach >= l.End):
 		l.Outrun, l.Open = append(l.Outrun, l.Open...), nil
 	}
 	if reach > 0 {
 		l.End = max(l.End, reach+r.shift)
 	}
-	if sealed := r.Sealed && (r.Fencing || !r.Closed); sealed || reach > 0 || r.Concludes || r.Fencing {
+	if sealed := r.Sealed && (r.Fencing || !r.Closed) && !lifted; sealed || reach > 0 || r.Concludes || r.Fencing {
 		l.sealed = sealed
 	}
 	if !r.Ended() {
 		l.Open = append(l.Open, r)
 	}
+}
+
+// concludedBy reports whether a run says that the log is over, and no record past where it found it says otherwise.
+func (l *Log) concludedBy(r *Run) bool {
+	found := r.Base.Pos
+	if parent := l.Run(r.Base.Epoch); parent != nil {
+		found += parent.shift
+	}
+	return r.Concludes && max(r.reach(), found) >= l.Tip.Pos
 }
 
 func drained(r *Run) bool { return r.Drained }
@@ -277,9 +271,6 @@ func (l *Log) cut() {
 		if expired := p.Stored(p.Positions()).Intersect(Between(1, p.Run.Expired())); len(expired) > 0 {
 			l.Expired = expired[0].To + p.Move.By
 		}
-		if p.Run.Epoch == l.oldest && p.Run.Base.Pos > 0 {
-			l.Expired = p.To
-		}
 	}
 }
 
@@ -288,6 +279,7 @@ func (l *Log) findRivals() {
 	var next *Run
 	for i, r := range slices.Backward(l.Runs) {
 		if r.reach() == 0 {
+			l.forkedEarlier = l.forkedEarlier || (r.dormant && r.Rivalled && r.retains())
 			continue
 		}
 		if r.rivalled, next = r.Rivalled || next != nil && r.outlasts(next), r; !r.rivalled {
@@ -298,5 +290,6 @@ func (l *Log) findRivals() {
 			from = min(l.Runs[i+heir].Base.Pos, r.reach()-1)
 		}
 		l.broken = l.broken.Union(Between(from+1, r.reach()).plus(r.shift))
+		l.forkedEarlier = l.forkedEarlier || (r.reach()+r.shift <= l.Expired && r.retains())
 	}
 }

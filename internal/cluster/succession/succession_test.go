@@ -186,7 +186,7 @@ func TestAnUnfencedBaseKeepsItsRivalsWhenItIsHandedOn(t *testing.T) {
 	if len(log.overlaps) != 1 || !slices.Equal(log.overlaps[0].positions, Between(11, 12)) || log.End != 15 {
 		t.Errorf("the log ends at %d, with the overlaps %v", log.End, log.overlaps)
 	}
-	if spent := log.Spent(); spent.Covers(1) || spent.Covers(2) {
+	if spent := log.Spent(); spent.Oldest > 1 || (spent.After < 2 && spent.Before > 1) {
 		t.Errorf("the spent runs are %+v", spent)
 	}
 }

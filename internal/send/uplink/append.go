@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/source"
@@ -15,7 +16,8 @@ import (
 type Outcome struct {
 	Run       int
 	Err       error
-	Succeeded time.Time // unless zero, a moment by which a node had records of a later run of the log
+	Succeeded time.Time   // unless zero, a moment by which a node had records of a later run of the log
+	Lapsed    history.Pos // as in protocol.Succession
 }
 
 // copyState is how far one run has got on one of its candidates.
@@ -46,6 +48,7 @@ type Shipment struct {
 	packs  []packed
 	// succeeded has the runs that a node has called so.
 	succeeded map[int32]time.Time
+	lapsed    map[int32]history.Pos
 	// incarnations has the latest of each node that an answer has named. Only their copies count.
 	incarnations protocol.Incarnations
 	// overdue says that it has waited for minHedge.
@@ -54,7 +57,7 @@ type Shipment struct {
 
 // Prepare compresses the runs for their homes, so that Save starts at once.
 func (l *Link) Prepare(runs []pack.Run) *Shipment {
-	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), succeeded: map[int32]time.Time{}, incarnations: protocol.Incarnations{}}
+	s := &Shipment{link: l, runs: runs, done: make([]bool, len(runs)), left: len(runs), succeeded: map[int32]time.Time{}, lapsed: map[int32]history.Pos{}, incarnations: protocol.Incarnations{}}
 	s.route(l.to.Map())
 	for _, runs := range s.plan() {
 		if len(runs) > 0 {
@@ -191,6 +194,7 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 		if later.Span < 0 || later.Span >= len(a.runs) {
 			continue
 		}
+		s.lapsed[a.runs[later.Span]] = max(s.lapsed[a.runs[later.Span]], later.Lapsed)
 		// Only lengths of time are compared, and the node's clock may run a little fast.
 		if run, by := a.runs[later.Span], time.Now().Add(-later.For+later.For/100); s.succeeded[run].IsZero() || by.Before(s.succeeded[run]) {
 			s.succeeded[run] = by
@@ -218,7 +222,7 @@ func (s *Shipment) count(a answer) (outcomes []Outcome) {
 			}
 			err = fmt.Errorf("the nodes refuse the records: %s", refusal.Detail)
 		}
-		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err, s.succeeded[run]})
+		s.done[run], outcomes = true, append(slices.Grow(outcomes, len(a.runs)-i), Outcome{int(run), err, s.succeeded[run], s.lapsed[run]})
 		s.left--
 	}
 	return outcomes
