@@ -7,7 +7,7 @@ import { gunzipSync } from "node:zlib";
 import * as Y from "yjs";
 import { recordYjs, yjs, type Snapshot } from "../src/index.js";
 import { assertReplays, Lines, type Line } from "./lines.js";
-import { editConcurrently, join, seeded, settle, type Member } from "./rooms.js";
+import { join, seeded, settle, type Member } from "./rooms.js";
 
 const textOf = (doc: Y.Doc): string => doc.getText("text").toJSON();
 
