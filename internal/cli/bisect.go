@@ -82,6 +82,9 @@ func (b *bisectCall) checkFlags() error {
 	if len(b.hashes) == 0 && !b.around.IsZero() {
 		return usagef("--around goes with --hash; --since and --until narrow the range")
 	}
+	if len(b.hashes) > 0 && !b.query.Until.IsZero() {
+		return usagef("the range ends at the two hashes, so --until doesn't go with --hash")
+	}
 	if b.htmlPath != "" && filepath.Clean(b.htmlPath) == filepath.Clean(b.casePath) {
 		return usagef("--html and --case name the same file")
 	}

@@ -8,13 +8,29 @@ import (
 
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
+// alertTries is how often the hashes are sought again because a late tail has moved them.
+const alertTries = 4
+
 // judgeAlert gives the verdict on the two states that --hash names.
-func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (*render.Verdict, error) {
-	bar, bytesBefore := b.app.startProgress("finding the hashes"), src.BytesRead()
+func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (v *render.Verdict, err error) {
+	bytesBefore := src.BytesRead()
+	for try := 1; v == nil; try++ {
+		if v, err = b.tryAlert(ctx, src, try == alertTries); err != nil {
+			return nil, err
+		}
+	}
+	v.BytesRead = src.BytesRead() - bytesBefore
+	return v, nil
+}
+
+// tryAlert returns no verdict if the logs were rearranged meanwhile, unless it is the last try.
+func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, last bool) (*render.Verdict, error) {
+	bar := b.app.startProgress("finding the hashes")
 	q := inspect.AlertQuery{Room: b.query.Room, Replicas: b.query.Replicas, Hashes: [2]string(b.hashes), Around: b.around, Progress: bar.Update}
 	if b.from.cluster != "" {
 		q.Grace = time.Second
@@ -23,6 +39,8 @@ func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (*render
 	switch bar.Stop(); {
 	case unfound == nil:
 		b.query.States = alert.States()
+	case errors.Is(unfound, timeline.ErrRearranged) && !last:
+		return nil, nil
 	case !isRefusal(unfound):
 		return nil, unfound
 	}
@@ -31,12 +49,19 @@ func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (*render
 		return nil, cmp.Or(err, ctx.Err())
 	}
 	if unfound == nil {
-		alert.Settle(report)
-	} else {
-		report = b.refuseAlert(report, unfound)
+		moved := alert.CheckPlaces(ctx, src, b.query.Room)
+		if moved == nil || report.Outcome == verdict.Refused && !errors.Is(moved, timeline.ErrRearranged) {
+			alert.Settle(report)
+			return &render.Verdict{Report: report, Alert: alert}, nil
+		}
+		if b.query.States = nil; !isRefusal(moved) {
+			return nil, moved
+		} else if !last {
+			return nil, nil
+		}
+		report, alert, unfound = nil, nil, moved
 	}
-	report.BytesRead = src.BytesRead() - bytesBefore
-	return &render.Verdict{Report: report, Alert: alert}, nil
+	return &render.Verdict{Report: b.refuseAlert(report, unfound), Alert: alert}, nil
 }
 
 // refuseAlert is the report for hashes that may lie in what is missing. All that the

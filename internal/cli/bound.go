@@ -30,16 +30,7 @@ func (b *boundFlag) Set(text string) error {
 	return err
 }
 
-func (b *boundFlag) String() string {
-	switch {
-	case b.Pos != 0:
-		return fmt.Sprintf("%s:%d", b.Replica, b.Pos)
-	case !b.Time.IsZero():
-		return b.Time.Format(time.RFC3339Nano)
-	default:
-		return ""
-	}
-}
+func (b *boundFlag) String() string { return verdict.Bound(*b).String() }
 
 // parseBound reads a time or REPLICA:POS. A replica's name may hold colons.
 func parseBound(text string) (verdict.Bound, error) {
@@ -53,7 +44,7 @@ func parseBound(text string) (verdict.Bound, error) {
 	}
 	colon := strings.LastIndexByte(text, ':')
 	pos, err := strconv.ParseUint(text[colon+1:], 10, 64)
-	if colon < 0 || err != nil || pos == 0 || pos > history.MaxPos {
+	if colon <= 0 || err != nil || pos == 0 || pos > history.MaxPos {
 		return verdict.Bound{}, errors.New("want a time such as 2026-03-01T02:55:00Z, or REPLICA:POS with POS from 1")
 	}
 	return verdict.Bound{Replica: text[:colon], Pos: history.Pos(pos)}, nil

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,7 +26,7 @@ ranges, and exits 3.`,
 	}
 	listing := addListingFlags(cmd, app)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return listing.print(cmd, args, inspect.Walk, func(line []byte, e *timeline.Entry, state history.StateHash) []byte {
+		return listing.print(cmd, args, true, inspect.Walk, func(line []byte, e *timeline.Entry, state history.StateHash) []byte {
 			return lines.Append(line, args[0], args[1], e.Record, &state)
 		})
 	}
@@ -38,7 +37,7 @@ ranges, and exits 3.`,
 type listing struct {
 	app          *App
 	from         *sourceFlags
-	since, until timeline.Bound
+	since, until source.Bound
 }
 
 func addListingFlags(cmd *cobra.Command, app *App) *listing {
@@ -49,59 +48,33 @@ func addListingFlags(cmd *cobra.Command, app *App) *listing {
 	return l
 }
 
-func (l *listing) print(cmd *cobra.Command, args []string,
+// print walks the range's records. Replay stops at the first that is missing, and cat goes on.
+func (l *listing) print(cmd *cobra.Command, args []string, pastMissing bool,
 	walk func(log *timeline.Log, from, to history.Pos, visit inspect.Visit) error,
 	format func(line []byte, e *timeline.Entry, state history.StateHash) []byte,
 ) error {
 	return l.from.withRoom(cmd.Context(), args[0], func(room *timeline.Room) error {
-		logs, err := findLogs(room, args[1])
+		if _, err := findLogs(room, args[1]); err != nil {
+			return err
+		}
+		list, err := inspect.List(room, args[1], l.since, l.until)
 		if err != nil {
 			return err
 		}
-		log := logs[0]
-		from, to, missing, err := l.extent(log)
-		if err != nil {
-			return err
+		for _, note := range list.Notes {
+			fmt.Fprintln(l.app.Stderr, "note:", note)
 		}
 		bar := l.app.startQuietProgress(cmd.Name())
-		err = l.app.buffered(func(out *bufio.Writer) error {
+		defer bar.Stop()
+		return l.app.buffered(func(out *bufio.Writer) error {
 			var line []byte
-			return walk(log, from, to, func(e *timeline.Entry, state history.StateHash) error {
+			return list.Walk(pastMissing, walk, func(e *timeline.Entry, state history.StateHash) error {
 				if e.Pos%4096 == 0 {
-					bar.Update(int64(e.Pos-from), int64(to-from))
+					bar.Update(int64(e.Pos-list.From), int64(list.To-list.From))
 				}
 				line = format(line[:0], e, state)
 				return render.WriteLine(out, line)
 			})
 		})
-		bar.Stop()
-		return cmp.Or(err, inspect.Lacking(missing))
 	})
-}
-
-// extent resolves the bounds, lists what is missing between them, and notes what lies beyond the log's ends.
-func (l *listing) extent(log *timeline.Log) (from, to history.Pos, missing []source.Missing, err error) {
-	if from, to, err = log.Extent(l.since, l.until); err != nil {
-		return 0, 0, nil, err
-	}
-	if l.since.Replica == log.Replica {
-		missing = log.Lacks(l.since.Pos, to)
-	} else if missing = log.Lacks(from, to); log.Expired > 0 && from == log.Expired+1 {
-		fmt.Fprintf(l.app.Stderr, "note: positions up to %d are no longer kept\n", log.Expired)
-	}
-	tail := source.Missing{Range: source.Range{Replica: log.Replica, From: log.End + 1}, Reason: source.Unflushed}
-	switch {
-	case to < log.End || l.until.Replica == log.Replica && l.until.Pos == log.End || log.Tail == source.Closed:
-	case log.Tail == source.Unreachable:
-		tail.Reason = source.Unavailable
-		missing = append(missing, tail)
-	case l.until.Replica == log.Replica:
-		tail.To = l.until.Pos
-		missing = append(missing, tail)
-	case !l.until.IsZero():
-		missing = append(missing, tail)
-	case log.Tail == source.Silent || log.Tail == source.Sealed:
-		fmt.Fprintf(l.app.Stderr, "note: the log was never closed, so the replica may have gone on past position %d\n", log.End)
-	}
-	return from, to, missing, nil
 }

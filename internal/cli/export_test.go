@@ -51,10 +51,10 @@ func TestExportKeepsItsBounds(t *testing.T) {
 		verdict      int
 	}{
 		{"", 0, 400, source.Silent, 3},
-		{"--until c:400", 0, 400, source.Excerpt, 1},
-		{"--until c:150", 0, 150, source.Excerpt, 0},
-		{"--since c:100 --until c:300", 96, 300, source.Excerpt, 1},
-		{"--since c:250 --until c:300", 240, 300, source.Excerpt, 3},
+		{"--until c:400", 0, 400, source.Silent, 1},
+		{"--until c:150", 0, 151, source.Excerpt, 0},
+		{"--since c:100 --until c:300", 96, 301, source.Excerpt, 1},
+		{"--since c:250 --until c:300", 240, 301, source.Excerpt, 3},
 		{"--until 2030-01-01T00:00:00Z", 0, 400, source.Silent, 3},
 	} {
 		out := filepath.Join(t.TempDir(), "out")

@@ -26,12 +26,9 @@ stops at a missing range, names it, and exits 3.`,
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return reducers.replaying(cmd.Context(), func(r *replay.Replayer) error {
 			walk := func(log *timeline.Log, from, to history.Pos, visit inspect.Visit) error {
-				if lacking := log.Lacks(from, to); len(lacking) > 0 {
-					to = lacking[0].From - 1
-				}
 				return inspect.Replay(log, from, to, r, visit)
 			}
-			return listing.print(cmd, args, walk, appendReplayed)
+			return listing.print(cmd, args, false, walk, appendReplayed)
 		})
 	}
 	return cmd

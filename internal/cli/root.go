@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/splitpoint/internal/base/private"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -74,7 +75,7 @@ func (app *App) Run(ctx context.Context, args []string) int {
 
 func isRefusal(err error) bool {
 	erased := errors.Is(err, source.ErrErased) && !errors.As(err, new(*recorder.Error)) // to record it is an error
-	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) || erased
+	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) || errors.Is(err, inspect.ErrLateStart) || erased
 }
 
 func newRoot(app *App) *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func newState(app *App) *cobra.Command {
@@ -48,7 +49,7 @@ type stateFlags struct {
 	app      *App
 	from     *sourceFlags
 	reducers *reducerFlags
-	at       []timeline.Bound
+	at       []source.Bound
 	query    inspect.StateQuery
 }
 

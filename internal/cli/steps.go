@@ -39,7 +39,7 @@ func (b *bisectCall) bisectStep(why string, replicas []string, r *verdict.Range)
 			flags = append(flags, flag, value)
 		}
 	}
-	if len(b.query.States) > 0 {
+	if len(b.query.States) > 0 && r.Until == "" {
 		add("--hash", b.hashes[0])
 		add("--hash", b.hashes[1])
 		add("--around", (&boundFlag{Time: b.around}).String())
@@ -61,7 +61,13 @@ func (b *bisectCall) stepsAfter(v *render.Verdict) (steps []render.Step) {
 		steps = append(steps, b.showStep("the event on every replica", *c.ID))
 	}
 	if c := cmp.Or(v.Lasting, v.Culprit); c != nil && !c.Healed && v.Case == nil {
-		pair := c.Evidence.Pair
+		var pair [2]string
+		if v.Quick {
+			pair = c.Evidence.Pair
+		}
+		for i, state := range v.Apart {
+			pair[i] = state.Replica
+		}
 		var flags []string
 		if v.Alert != nil {
 			for i, state := range v.Alert.Hashes { // either may have been resynced since
@@ -95,7 +101,7 @@ func (b *bisectCall) stepsAfterRefusal(v *render.Verdict) (steps []render.Step) 
 	if v.Lead != nil && len(steps) > 0 {
 		v.Lead.Command = steps[0].Command
 	}
-	if v.Reason == source.Earlier {
+	if v.Reason == source.Earlier && !b.query.Since.IsZero() {
 		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, &verdict.Range{Until: b.asked().Since}))
 	}
 	lacking := map[string]bool{}

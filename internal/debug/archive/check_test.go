@@ -103,41 +103,6 @@ func TestOtherFilesAreAnError(t *testing.T) {
 	}
 }
 
-func TestStampSavesTheCheckOnlyWhileNothingChanges(t *testing.T) {
-	t.Setenv("HOME", t.TempDir())
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	defer func(size int64) { stampFromBytes = size }(stampFromBytes)
-	stampFromBytes = 0
-	checks := func(path string) (checked bool) {
-		Must(Open(t.Context(), path, func(_, _ int64) { checked = true })).Close()
-		return checked
-	}
-	path := export(t, newRoom(t, 30), Plan{})
-	if checks(path) {
-		t.Error("a file that was just exported was checked")
-	}
-	whole, copied := Must(os.ReadFile(path)), filepath.Join(t.TempDir(), "copy")
-	write(t, copied, whole)
-	date := func(at time.Time) {
-		if err := os.Chtimes(copied, at, at); err != nil {
-			t.Fatal(err)
-		}
-	}
-	date(time.Now().Add(time.Hour))
-	if first, second := checks(copied), checks(copied); !first || !second {
-		t.Error("a file that hasn't settled was stamped")
-	}
-	date(time.Now().Add(-time.Hour))
-	if first, second := checks(copied), checks(copied); !first || second {
-		t.Error("want one check of a settled copy")
-	}
-	whole[len(whole)/3] ^= 1
-	write(t, path, whole)
-	if refusalOf(t, path) == nil {
-		t.Error("a stamped file was changed and not refused")
-	}
-}
-
 func TestDamageAfterOpenIsRefused(t *testing.T) {
 	path := export(t, newRoom(t, 30), Plan{})
 	f := open(t, path)

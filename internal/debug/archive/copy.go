@@ -22,6 +22,7 @@ const (
 	// A fetcher's share at a time, in positions. A block at the edge of two
 	// shares is fetched twice, so shares of blocks are long.
 	blocksShare, recordsShare = 1 << 19, 1 << 13
+	newestShare               = 1 << 12
 	// contentPerBlock bounds, roughly, the blocks that the copier encodes itself.
 	contentPerBlock = 16 << 20
 )
@@ -73,10 +74,22 @@ func newCopier(out *writer, src source.Source, m *manifest, progress func(done, 
 	return c
 }
 
-func (c *copier) copyAll(ctx context.Context) error {
+func (c *copier) copyAll(ctx context.Context, newestFirst bool) error {
 	fetch, share := c.fetchRecords, history.Pos(recordsShare)
 	if _, ok := c.src.(block.Source); ok {
 		fetch, share = c.fetchBlocks, blocksShare
+	}
+	for more := newestFirst; more; {
+		more = false
+		for _, l := range c.logs {
+			if left := c.wanted(l, succession.Between(1, history.MaxPos)); len(left) > 0 {
+				last := left[len(left)-1].To
+				if err := c.copyShare(ctx, l, succession.Between(last+1-min(last, newestShare), last), fetch); err != nil {
+					return err
+				}
+				more = true
+			}
+		}
 	}
 	for _, l := range c.logs {
 		group, groupCtx := errgroup.WithContext(ctx)
@@ -102,7 +115,9 @@ func (c *copier) copyShare(ctx context.Context, l *logCopy, share succession.Set
 		}
 		r := source.Range{Replica: l.Replica, From: left[0].From, To: left[0].To}
 		err := fetch(ctx, r)
-		if lack := new(source.MissingError); errors.As(err, &lack) && c.giveUp(lack.Missing) {
+		if lack := new(source.MissingError); errors.As(err, &lack) && slices.ContainsFunc(lack.Missing, isExpired) {
+			err = c.followRetention(ctx, lack)
+		} else if errors.As(err, &lack) && c.giveUp(lack.Missing) {
 			err = nil
 		} else if err == nil && c.wanted(l, share).Size() == left.Size() {
 			err = fmt.Errorf("the source returned none of positions %d-%d of replica %q", r.From, r.To, r.Replica)
@@ -243,6 +258,53 @@ func (c *copier) claimBlock(b *block.Block) (claims []succession.Set, all, none 
 		claims, all, none = append(claims, claim), all && claim.Size() == uint64(e.Len()), none && len(claim) == 0
 	}
 	return claims, all, none
+}
+
+func isExpired(m source.Missing) bool { return m.Reason == source.Expired }
+
+// followRetention begins the logs where the source now does, since a hole after their first records would make the file refuse.
+func (c *copier) followRetention(ctx context.Context, lack *source.MissingError) error {
+	head, err := c.src.Head(ctx, c.room)
+	if err != nil {
+		return err
+	}
+	for _, m := range lack.Missing {
+		i := slices.IndexFunc(head.Logs, func(l source.Log) bool { return l.Replica == m.Replica })
+		if i < 0 || !isExpired(m) {
+			continue
+		}
+		// The head may be from nodes that have yet to let go of it.
+		start := max(head.Logs[i].Expired, m.To)
+		base, err := c.src.Checkpoint(ctx, c.room, m.Replica, start)
+		if later, ok := errors.AsType[*source.MissingError](err); ok && isExpired(later.Missing[0]) && later.Missing[0].To > start {
+			return c.followRetention(ctx, later)
+		} else if err != nil {
+			return err
+		}
+		if base.Pos < start || !c.beginAt(c.log(m.Replica), base) {
+			return lack
+		}
+	}
+	return nil
+}
+
+// beginAt drops a log's records through a checkpoint, and reports whether that lies within it.
+func (c *copier) beginAt(l *logCopy, base history.Checkpoint) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if base.Pos <= l.Expired || base.Pos > l.End {
+		return base.Pos <= l.Expired
+	}
+	c.total -= int64(l.take(succession.Between(1, base.Pos)).Size())
+	gone := func(pos history.Pos) bool { return pos <= base.Pos }
+	l.Expired, l.Restores, l.Resumes = base.Pos, slices.DeleteFunc(l.Restores, gone), slices.DeleteFunc(l.Resumes, gone)
+	l.Missing = slices.DeleteFunc(l.Missing, func(h hole) bool { return h.To != 0 && gone(h.To) })
+	for len(l.bases) > 0 && gone(l.bases[0].Pos) {
+		l.bases, l.Bases = l.bases[1:], l.Bases[1:]
+	}
+	encoded, _ := base.AppendBinary(nil)
+	l.bases, l.Bases = slices.Insert(l.bases, 0, base), slices.Insert(l.Bases, 0, encoded)
+	return true
 }
 
 // giveUp notes ranges as missing, and reports whether the copy can go on without them.

@@ -27,8 +27,7 @@ var (
 	_ block.Source  = (*File)(nil)
 )
 
-// Open opens an export and checks every byte, unless the file is large and is
-// known not to have changed since its last check. A damaged or shortened file
+// Open opens an export and checks every byte. A damaged or shortened file
 // opens, but all its methods fail with a *source.MissingError. Progress is
 // optional, counts bytes, and is called from any goroutine.
 func Open(ctx context.Context, path string, progress func(done, total int64)) (*File, error) {
@@ -55,7 +54,7 @@ func (f *File) open(ctx context.Context, progress func(done, total int64)) error
 	}
 	f.manifest, err = f.frames.manifest()
 	if err == nil {
-		err = checkUnlessStamped(f.file, func() error { return f.frames.check(ctx, f.manifest.Stripes, progress) })
+		err = f.frames.check(ctx, f.manifest.Stripes, progress)
 	}
 	if !isDamage(err) {
 		return err

@@ -23,7 +23,7 @@ import (
 
 const (
 	magic   = "splitpoint export\n"
-	version = 1
+	version = 2 // version 1 has no window
 
 	trailerBytes = frame.HeadSize + 8
 )

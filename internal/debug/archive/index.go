@@ -46,6 +46,7 @@ func newPiece(e *block.Extent, offset int64) piece {
 // finish completes the log's entry in the manifest, and writes its index.
 func (l *logCopy) finish(w *writer) error {
 	slices.SortFunc(l.pieces, func(a, b piece) int { return cmp.Compare(a.First, b.First) })
+	l.pieces = slices.DeleteFunc(l.pieces, func(p piece) bool { return p.Last <= l.Expired })
 	l.checkLinks()
 	slices.SortFunc(l.Missing, func(a, b hole) int { return cmp.Compare(a.From, b.From) })
 	if n := len(l.pieces); n > 0 {

@@ -16,13 +16,14 @@ import (
 // with only what was known before the copy, so that a file that has lost its
 // end can still name what it lacks.
 type manifest struct {
-	Version    int         `json:"version"`
-	Room       string      `json:"room"`
-	Members    []string    `json:"members,omitempty"`
-	Logs       []*logEntry `json:"logs"`
-	Marks      []markPage  `json:"marks,omitempty"`
-	Stripes    []int64     `json:"stripes,omitempty"` // offsets of frames, at which a check can split its work
-	Attachment []byte      `json:"attachment,omitempty"`
+	Version    int            `json:"version"`
+	Room       string         `json:"room"`
+	Members    []string       `json:"members,omitempty"`
+	Window     *source.Window `json:"window,omitempty"`
+	Logs       []*logEntry    `json:"logs"`
+	Marks      []markPage     `json:"marks,omitempty"`
+	Stripes    []int64        `json:"stripes,omitempty"` // offsets of frames, at which a check can split its work
+	Attachment []byte         `json:"attachment,omitempty"`
 }
 
 // logEntry is a source.Log, in a form that doesn't change when that type does.
@@ -89,7 +90,7 @@ func lostPositions(from, to history.Pos) succession.Set {
 }
 
 func (m *manifest) head() source.Head {
-	head := source.Head{Members: append([]string(nil), m.Members...)}
+	head := source.Head{Members: append([]string(nil), m.Members...), Window: m.Window}
 	for _, l := range m.Logs {
 		head.Logs = append(head.Logs, l.log())
 	}
@@ -100,9 +101,9 @@ func parseManifest(body []byte) (*manifest, error) {
 	m := new(manifest)
 	err := json.Unmarshal(body, m)
 	if m.Version > version {
-		return nil, fmt.Errorf("the export has format version %d, and this program reads version %d", m.Version, version)
+		return nil, fmt.Errorf("the export has format version %d, and this program reads up to version %d", m.Version, version)
 	}
-	if err != nil || m.Version != version {
+	if err != nil || m.Version < 1 {
 		return nil, frame.ErrDamaged
 	}
 	for _, l := range m.Logs {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -22,15 +23,43 @@ type Plan struct {
 	// file, and what lies between its ranges is a gap. A replica with no range
 	// is left out. A To past the log's end, such as history.MaxPos, keeps the
 	// state of its tail; any other makes it an excerpt.
-	Ranges     []source.Range
-	Marks      []source.Mark
-	Attachment []byte                  // the caller's own, for File.Attachment
-	Progress   func(done, total int64) // optional; in records, called from any goroutine
+	Ranges []source.Range
+	// NewestFirst is slower, and is for a copy that retention outruns: it then takes only the oldest records.
+	NewestFirst bool
+	Marks       []source.Mark
+	Attachment  []byte                  // the caller's own, for File.Attachment
+	Progress    func(done, total int64) // optional; in records, called from any goroutine
+}
+
+// checkUnmoved fails if a log's records are no longer where the plan's head had them. The copy may then be of either order, or of both.
+func (p *Plan) checkUnmoved(ctx context.Context, src source.Source) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop() // ends the reading ahead
+	room, err := timeline.Open(ctx, src, p.Room)
+	if err != nil {
+		return err
+	}
+	for _, planned := range p.Head.Logs {
+		now, err := room.Log(planned.Replica)
+		if err != nil || now.Epoch == planned.Epoch || planned.End == 0 {
+			continue
+		}
+		if planned.End <= now.End && len(now.Lacks(planned.End, planned.End)) == 0 {
+			if chain, err := now.ChainAt(planned.End); err != nil {
+				return err
+			} else if chain == planned.Chain {
+				continue
+			}
+		}
+		moved := source.Range{Replica: planned.Replica, From: planned.Expired + 1, To: planned.End}
+		return fmt.Errorf("%w: %w", timeline.ErrRearranged, &source.MissingError{Missing: []source.Missing{{Range: moved, Reason: source.Unavailable}}})
+	}
+	return nil
 }
 
 // outline returns the manifest as far as it is known before the copy.
 func (p *Plan) outline(ctx context.Context, src source.Source) (*manifest, error) {
-	m := &manifest{Version: version, Room: p.Room, Members: slices.Clone(p.Head.Members)}
+	m := &manifest{Version: version, Room: p.Room, Members: slices.Clone(p.Head.Members), Window: p.Head.Window}
 	for _, log := range p.Head.Logs {
 		ranges := slices.DeleteFunc(slices.Clone(p.Ranges), func(r source.Range) bool { return r.Replica != log.Replica })
 		if p.Ranges == nil {

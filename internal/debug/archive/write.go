@@ -7,7 +7,6 @@ import (
 	"math"
 	"os"
 	"sync"
-	"time"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/format/frame"
@@ -26,7 +25,8 @@ type Summary struct {
 
 // Write exports a room to a private file at path, which appears only once it
 // is whole and durable. Ranges that the source turns out to lack are missing
-// in the file too, but one that is merely out of reach fails the export.
+// in the file too, but one that is merely out of reach fails the export. So does
+// a late run that moves a log's records meanwhile, with timeline.ErrRearranged.
 func Write(ctx context.Context, path string, src source.Source, plan Plan) (Summary, error) {
 	m, err := plan.outline(ctx, src)
 	if err != nil {
@@ -42,28 +42,10 @@ func Write(ctx context.Context, path string, src source.Source, plan Plan) (Summ
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := publish(draft, path, w.size); err != nil {
+	if err := draft.Publish(); err != nil {
 		return Summary{}, err
 	}
 	return Summary{Head: m.head(), Records: records, Bytes: w.size}, nil
-}
-
-func publish(draft *disk.Draft, path string, size int64) error {
-	// Dating the file back lets it be stamped at once: see settleTime.
-	if err := os.Chtimes(draft.Name(), time.Time{}, time.Now().Add(-2*settleTime)); err != nil {
-		return err
-	}
-	written, err := draft.Stat()
-	if err != nil {
-		return err
-	}
-	if err := draft.Publish(); err != nil {
-		return err
-	}
-	if size >= stampFromBytes {
-		stampWritten(path, written)
-	}
-	return nil
 }
 
 // writer appends frames to a file. It is safe for concurrent use.
@@ -83,7 +65,10 @@ func (w *writer) writeAll(ctx context.Context, src source.Source, m *manifest, p
 		return 0, err
 	}
 	c := newCopier(w, src, m, plan.Progress)
-	if err := c.copyAll(ctx); err != nil {
+	if err := c.copyAll(ctx, plan.NewestFirst); err != nil {
+		return 0, err
+	}
+	if err := plan.checkUnmoved(ctx, src); err != nil {
 		return 0, err
 	}
 	for _, l := range c.logs {

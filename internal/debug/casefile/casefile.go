@@ -7,6 +7,7 @@
 //	version   1
 //	report    the original one, without the values that the records give again
 //	expected  for a misapplied event, the hash of its keys as they should have been
+//	lasting   the same, for the lasting split
 package casefile
 
 import (
@@ -27,6 +28,8 @@ type Case struct {
 	Version  int               `json:"version"`
 	Report   verdict.Report    `json:"report"`
 	Expected history.StateHash `json:"expected,omitzero"`
+	// Lasting is nil in a case that was written before it was kept.
+	Lasting *history.StateHash `json:"lasting,omitempty"`
 
 	src source.Source
 }

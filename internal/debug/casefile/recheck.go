@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -34,38 +35,72 @@ var proofs = map[verdict.Kind]string{
 	verdict.Drift:      "What the replica held is not what its records had left.",
 }
 
-// Recheck proves the culprit again from the case's records. The outcome is
-// agree only if the reducer mends the split.
+// Recheck proves the culprit again from the case's records, and the lasting split too.
+// The outcome is agree only if the reducer mends both.
 func (c *Case) Recheck(ctx context.Context, r reducer.Reducer) (*verdict.Report, *Recheck, error) {
-	original, query := &c.Report, verdict.Query{Room: c.Report.Room, Replicas: c.Report.Replicas, Reducer: r}
-	report, err := verdict.Prove(ctx, c.src, query, original.Culprit)
+	original := &c.Report
+	report, recheck, err := c.recheck(ctx, r, original.Culprit, &c.Expected)
+	if err != nil || recheck == nil || original.Lasting == nil {
+		return report, recheck, err
+	}
+	lasting, other, err := c.recheck(ctx, r, original.Lasting, c.Lasting)
+	if err != nil || other == nil {
+		return lasting, nil, err
+	}
+	replayed, read := report.Replayed+lasting.Replayed, report.BytesRead+lasting.BytesRead
+	switch {
+	case report.Outcome == verdict.Agree:
+		report, recheck.Rechecked = lasting, other.Rechecked
+	case report.Outcome != verdict.Split:
+	case lasting.Culprit != nil:
+		report.Lasting, recheck.Rechecked = lasting.Culprit, append(recheck.Rechecked, "The lasting split, in the same way.")
+	default:
+		report.Notes = append(report.Notes, "The original's lasting split doesn't stand under this reducer: "+lasting.Detail)
+	}
+	report.Replayed, report.BytesRead = replayed, read
+	if other.worth() <= recheck.worth() {
+		recheck.Fixed, recheck.Fix, recheck.Original = other.Fixed, other.Fix, other.Original
+	} else if other.worth() == mended {
+		recheck.Fix = "it mends the lasting split, but not the one that had healed: " + recheck.Fix
+	}
+	return report, recheck, nil
+}
+
+// What a reducer does for a split, from worst to best.
+const (
+	unmended = iota
+	untestable
+	mended
+)
+
+func (r *Recheck) worth() int {
+	switch {
+	case r.Fixed == nil:
+		return untestable
+	case *r.Fixed:
+		return mended
+	}
+	return unmended
+}
+
+// recheck is Recheck for one of the case's splits. It has only a report if records are missing.
+func (c *Case) recheck(ctx context.Context, r reducer.Reducer, culprit *verdict.Culprit, expected *history.StateHash) (*verdict.Report, *Recheck, error) {
+	original := &c.Report
+	report, err := verdict.Prove(ctx, c.src, verdict.Query{Room: original.Room, Replicas: original.Replicas, Reducer: r}, culprit)
 	if err != nil || len(report.Missing) > 0 {
 		return report, nil, err
 	}
-	recheck := &Recheck{Rechecked: []string{"Every byte of the file."}, Taken: c.taken(), Original: original.Culprit}
-	if err := c.tryFix(ctx, r, report, recheck); err != nil {
+	recheck := &Recheck{Rechecked: []string{"Every byte of the file."}, Taken: c.taken(), Original: culprit}
+	if err := c.tryFix(ctx, r, expected, report, recheck); err != nil {
 		return nil, nil, err
 	}
 	switch {
 	case report.Outcome == verdict.Split:
 		recheck.Rechecked = append(recheck.Rechecked, proofs[report.Culprit.Kind])
-		report.Logs, report.Probes, report.Notes, report.Quick = original.Logs, original.Probes, original.Notes, original.Quick
-	case report.Outcome == verdict.Agree && (recheck.Fixed == nil || !*recheck.Fixed):
+		report.Logs, report.Probes, report.Notes, report.Quick, report.Range = original.Logs, original.Probes, original.Notes, original.Quick, original.Range
+	case report.Outcome == verdict.Agree && recheck.worth() != mended:
 		// The replicas differ all the same, so this reducer can't be the one that they should have followed.
 		report.Outcome, report.Reason = verdict.Refused, source.Reducer
-	}
-	if report.Outcome != verdict.Split || original.Lasting == nil {
-		return report, recheck, nil
-	}
-	lasting, err := verdict.Prove(ctx, c.src, query, original.Lasting)
-	if err != nil {
-		return nil, nil, err
-	}
-	report.Replayed, report.BytesRead = report.Replayed+lasting.Replayed, report.BytesRead+lasting.BytesRead
-	if report.Lasting = lasting.Culprit; report.Lasting != nil {
-		recheck.Rechecked = append(recheck.Rechecked, "The lasting split, in the same way.")
-	} else {
-		report.Notes = append(report.Notes, "The original's lasting split doesn't stand under this reducer: "+lasting.Detail)
 	}
 	return report, recheck, nil
 }
@@ -92,10 +127,14 @@ const disputeReplays = 16
 // tryFix asks whether replicas that ran r would have split. A mended reducer
 // may rightly depart from the records, so it needn't reproduce them; but one
 // that rejects or ignores the events commutes without mending anything.
-func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Report, recheck *Recheck) error {
-	culprit := c.Report.Culprit
+func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.StateHash, proved *verdict.Report, recheck *Recheck) error {
+	culprit := recheck.Original
 	if culprit.Kind == verdict.Skipped || culprit.Kind == verdict.Drift {
 		recheck.Fix = "this kind of fault lies outside the reducer, so no reducer can mend it"
+		return nil
+	}
+	if culprit.Kind == verdict.Misapplied && expected == nil {
+		recheck.Fix = "it doesn't hold the values that the lasting split should have left, so write the case again"
 		return nil
 	}
 	room, err := timeline.Open(ctx, c.src, c.Report.Room)
@@ -111,7 +150,7 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Re
 	case verdict.Misapplied:
 		faulty := t.at(culprit.Replica, culprit.Positions[culprit.Replica])
 		faulty = widen(append(faulty, t.records(pair, culprit.ID, culprit.Positions)...))[:len(faulty)]
-		if got := t.replay(faulty...); len(got) == 1 && got[0].understood && got[0].hash == c.Expected {
+		if got := t.replay(faulty...); len(got) == 1 && got[0].understood && got[0].hash == *expected {
 			say(true, "from what the faulty replica held, this reducer gives the expected values")
 		} else {
 			say(false, "from what the faulty replica held, this reducer doesn't give the expected values")
@@ -136,10 +175,12 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, proved *verdict.Re
 			say(false, "this reducer doesn't tell the repeat from the event")
 		}
 	default:
-		outcomes := t.replay(append(t.records(pair, culprit.ID, culprit.Positions), t.records(pair, culprit.With, culprit.WithPositions)...)...)
-		switch {
+		one, other := t.records(pair, culprit.ID, culprit.Positions), t.records(pair, culprit.With, culprit.WithPositions)
+		switch outcomes := t.replay(slices.Concat(one, other)...); {
 		case t.rejected || !slices.ContainsFunc(outcomes, outcome.changes):
 			say(false, "this reducer rejects the events, or lets them change nothing")
+		case t.ignores(one) || t.ignores(other):
+			say(false, "this reducer lets one of the events change nothing")
 		case proved.Outcome == verdict.Agree:
 			say(true, "under this reducer the replicas reach the same values")
 		default:

@@ -92,6 +92,28 @@ func widen(records []record) []record {
 	return wide
 }
 
+// ignores reports whether an event that had an effect on a replica has none under the reducer.
+// A right merge may let it lose on both sides, so it is also tried on absent keys.
+func (t *trial) ignores(records []record) bool {
+	if !slices.ContainsFunc(records, func(r record) bool { return r.Changed() }) {
+		return false
+	}
+	tries := slices.Clone(records)
+	for _, r := range records {
+		if r.Whole() {
+			continue
+		}
+		bare := *r.Record
+		bare.Changes = slices.Clone(bare.Changes)
+		for i := range bare.Changes {
+			bare.Changes[i].Before = nil
+		}
+		tries = append(tries, record{Entry: &timeline.Entry{Record: &bare, Log: r.Log, Dot: r.Dot, ParentDots: r.ParentDots}})
+	}
+	// Each is tried only if those before it changed nothing, since a reducer may fail on inputs that no replica had.
+	return !slices.ContainsFunc(tries, func(r record) bool { return t.replay(r)[0].changes() })
+}
+
 func (t *trial) replay(records ...record) (outcomes []outcome) {
 	for _, r := range records {
 		var after []replay.Value

@@ -50,8 +50,8 @@ func TestFixesOfAMissedCascade(t *testing.T) {
 		saved := Must(newCase(Must(timeline.Open(t.Context(), src, "room")), &verdict.Report{Room: "room", Culprit: &c.culprit}))
 		saved.src = src
 		fixes := func(r reducer.Reducer) bool {
-			var recheck Recheck
-			Check(saved.tryFix(t.Context(), r, &verdict.Report{}, &recheck))
+			recheck := Recheck{Original: saved.Report.Culprit}
+			Check(saved.tryFix(t.Context(), r, &saved.Expected, &verdict.Report{}, &recheck))
 			return *recheck.Fixed
 		}
 		Equal(t, name+", mended", fixes(mended), true)

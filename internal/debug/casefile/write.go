@@ -40,7 +40,7 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 		return 0, err
 	}
 	plan := archive.Plan{Room: report.Room, Head: head}
-	plan.Head.Members = nil
+	plan.Head.Members, plan.Head.Window = nil, nil
 	if plan.Attachment, err = json.Marshal(c); err != nil {
 		return 0, err
 	}
@@ -74,19 +74,30 @@ func Write(ctx context.Context, path string, src source.Source, report *verdict.
 func newCase(room *timeline.Room, report *verdict.Report) (*Case, error) {
 	c := &Case{Version: version, Report: *report}
 	c.Report.Culprit, c.Report.Lasting = slim(report.Culprit), slim(report.Lasting)
-	if culprit := report.Culprit; culprit.Kind == verdict.Misapplied {
-		e, err := recordOf(room, culprit.Replica, culprit.Positions[culprit.Replica])
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range e.Changes {
-			c.Expected = c.Expected.Add(history.KeyHash(change.Key, change.After))
-		}
-		for _, value := range culprit.Evidence.Values {
-			c.Expected = c.Expected.Replace(value.Key, value.Actual, value.Expected)
-		}
+	var err error
+	if c.Expected, err = expected(room, report.Culprit); err == nil && report.Lasting != nil {
+		c.Lasting = new(history.StateHash)
+		*c.Lasting, err = expected(room, report.Lasting)
 	}
-	return c, nil
+	return c, err
+}
+
+// expected is the hash of a misapplied event's keys as they should have been.
+func expected(room *timeline.Room, culprit *verdict.Culprit) (hash history.StateHash, _ error) {
+	if culprit.Kind != verdict.Misapplied {
+		return hash, nil
+	}
+	e, err := recordOf(room, culprit.Replica, culprit.Positions[culprit.Replica])
+	if err != nil {
+		return hash, err
+	}
+	for _, change := range e.Changes {
+		hash = hash.Add(history.KeyHash(change.Key, change.After))
+	}
+	for _, value := range culprit.Evidence.Values {
+		hash = hash.Replace(value.Key, value.Actual, value.Expected)
+	}
+	return hash, nil
 }
 
 func slim(c *verdict.Culprit) *verdict.Culprit {
@@ -140,7 +151,7 @@ func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.R
 // basis is a range from one position to another, and all that replay needs before it if the reducer can't be split by key.
 func basis(log *timeline.Log, from, pos history.Pos) ([]source.Range, error) {
 	kept := []source.Range{{Replica: log.Replica, From: from, To: pos}}
-	saved := inspect.Saved(log, from, pos)
+	saved := log.Saved(from, pos)
 	if len(saved) == 0 || saved[len(saved)-1].To < pos {
 		return kept, nil
 	}

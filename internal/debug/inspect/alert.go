@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -43,6 +44,8 @@ const (
 type Alert struct {
 	Meaning Meaning     `json:"meaning"`
 	Hashes  [2]Sighting `json:"hashes"`
+
+	epochs, records [2]uint64 // of each one's log and record, when it was found
 }
 
 // Sighting is where a replica had a hash. Pos is zero if none did.
@@ -102,11 +105,53 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 			return nil, err
 		}
 		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 {
-			return &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}}, nil
+			return s.alert(x, y), nil
 		}
 	}
+	if err := s.seekPastDrifts(); err != nil {
+		return nil, err
+	}
 	x, y := s.pair()
+	if x.Pos != 0 && y.Pos != 0 {
+		return s.alert(x, y), nil
+	}
 	return &Alert{Meaning: NotFound, Hashes: [2]Sighting{x.Sighting, y.Sighting}}, s.whyNotFound()
+}
+
+func (s *search) alert(x, y sighting) *Alert {
+	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}}
+	for i, seen := range a.Hashes {
+		if log, err := s.room.Log(seen.Replica); err == nil {
+			a.epochs[i] = log.Epoch
+		}
+	}
+	return a
+}
+
+// CheckPlaces fails with timeline.ErrRearranged if a late tail has moved either state since it was found.
+// Records never move back, so if neither has by the end of a verdict, that was on the right two.
+func (a *Alert) CheckPlaces(ctx context.Context, src source.Source, name string) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop() // ends the reading ahead
+	room, err := Open(ctx, src, name)
+	if err != nil {
+		return err
+	}
+	for i, seen := range a.Hashes {
+		log, err := room.Log(seen.Replica)
+		if err != nil {
+			return err
+		} else if log.Epoch == a.epochs[i] {
+			continue
+		}
+		if e, err := log.At(seen.Pos); err != nil {
+			return err
+		} else if digest(e) != a.records[i] {
+			moved := source.Range{Replica: seen.Replica, From: seen.Pos, To: seen.Pos}
+			return fmt.Errorf("%w: %w", timeline.ErrRearranged, Lacking([]source.Missing{{Range: moved, Reason: source.Unavailable}}))
+		}
+	}
+	return nil
 }
 
 func (s *search) replicasWith(tail source.Tail) (replicas []string) {
@@ -151,17 +196,9 @@ func (s *search) lacks(hashes ...*wanted) (missing []source.Missing) {
 			continue
 		}
 		missing = append(missing, log.Lacks(1, log.End)...)
-		tail := source.Missing{Range: source.Range{Replica: replica, From: log.End + 1}, Reason: source.Unflushed}
-		switch log.Tail {
-		case source.Closed, source.Live: // capture has passed the moment of the question
-			continue
-		case source.Unreachable:
-			tail.Reason = source.Unavailable
-		case source.Sealed, source.Excerpt:
-			tail.Reason = source.Gap
-		case source.Silent:
+		if log.Tail != source.Closed && log.Tail != source.Live { // or capture has passed the moment of the question
+			missing = append(missing, scope.Tail(log, 0))
 		}
-		missing = append(missing, tail)
 	}
 	return missing
 }

@@ -3,11 +3,13 @@ package inspect
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // Point is a replica brought to a cut, which it may never have passed through.
@@ -15,107 +17,214 @@ type Point struct {
 	replay.AtCut
 	Events uint64 // the size of the cut
 
-	life     *timeline.Life
+	forest   *lineage.Forest
+	life     *lineage.Life // that holds the last record which the cut needs
 	replayer *replay.Replayer
 }
 
 // Match brings logs to the largest cut that they all hold and that lies within every bound.
 // A log is read no further than a bound that names it, so a later restore has no part.
 // An event that one has skipped is in the cut if its descendants are, or the skip wouldn't show.
-func Match(logs []*timeline.Log, r *replay.Replayer, within ...timeline.Bound) ([]*Point, error) {
-	var cut *history.Cut
-	narrow := func(log *timeline.Log, pos history.Pos) error {
-		progress, err := log.ProgressAt(pos)
-		if err != nil {
-			return err
-		}
-		if cut == nil {
-			cut = progress.Cut.Filled()
-		}
-		cut = cut.Intersect(progress.Cut.Filled())
-		return nil
+// One that only comes late is not.
+func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]*Point, error) {
+	if len(within) == 0 {
+		_, until := scope.Defaults(logs[0].Room.Window, source.Bound{}, source.Bound{})
+		within = []source.Bound{until}
 	}
-	for _, bound := range within {
-		if bound.Replica == "" {
-			continue
-		}
-		owner, err := logs[0].Room.Log(bound.Replica)
-		if err == nil {
-			err = CheckPos(owner, bound.Pos)
-		}
-		if err == nil {
-			err = narrow(owner, bound.Pos)
-		}
-		if err != nil {
-			return nil, err
-		}
+	names := func(replica string) bool {
+		return slices.ContainsFunc(within, func(b source.Bound) bool { return b.Replica == replica })
 	}
-	ends := make([]history.Pos, len(logs))
-	for i, log := range logs {
-		ends[i] = log.End
-		for _, bound := range within {
-			if log.Replica == bound.Replica {
-				ends[i] = min(ends[i], bound.Pos)
-			} else if !bound.Time.IsZero() {
-				after, err := log.SeekTime(bound.Time.Add(time.Nanosecond))
-				if err != nil {
-					return nil, err
-				}
-				ends[i] = min(ends[i], after-1)
+	queries := make([]scope.Query, len(within))
+	for i, bound := range within {
+		queries[i].Until = bound
+		for _, log := range logs {
+			if bound.Replica == "" || bound.Replica == log.Replica || !names(log.Replica) {
+				queries[i].Replicas = append(queries[i].Replicas, log.Replica)
 			}
 		}
-		if err := narrow(log, ends[i]); err != nil {
+	}
+	ranges, err := scope.Open(logs[0].Room, queries...)
+	if err != nil {
+		return nil, err
+	}
+	forest, err := ranges[0].Lineages()
+	if err != nil {
+		return nil, err
+	}
+	var cut *history.Cut
+	narrow := func(to *history.Cut) {
+		if cut == nil {
+			cut = to
+		} else if to != nil {
+			cut = cut.Intersect(to)
+		}
+	}
+	for _, bounds := range ranges {
+		if len(bounds.Unread) > 0 {
+			return nil, Lacking(bounds.Unread)
+		}
+		narrow(bounds.Events)
+	}
+	logs, ends := slices.Clone(logs), make([]history.Pos, len(logs))
+	for i := range logs {
+		if logs[i], err = forest.Log(logs[i].Replica); err != nil {
+			return nil, err
+		}
+		if ends[i], err = endOf(logs[i], ranges); err != nil {
+			return nil, err
+		}
+		held, err := ranges[0].CutAt(logs[i].Replica, ends[i])
+		if narrow(held); err != nil {
 			return nil, err
 		}
 	}
-	return bringAll(logs, ends, cut, r)
+	for i := 0; i < len(logs) && len(logs) > 1; i++ {
+		if life := forest.At(history.Place{Replica: logs[i].Replica, Pos: ends[i]}); life != nil {
+			late, err := scope.Late(life, ends[i])
+			if err != nil {
+				return nil, err
+			}
+			cut = cut.Without(late)
+		}
+	}
+	// After a gap a log's own records still say what it held at each of them, but not with which events.
+	if life := forest.At(history.Place{Replica: logs[0].Replica, Pos: ends[0]}); len(logs) == 1 && life != nil && life.FollowsGap() &&
+		!slices.ContainsFunc(within, func(b source.Bound) bool { return b.Replica != "" && b.Replica != logs[0].Replica }) {
+		p, err := along(forest, life, ends[0], life, cut, r)
+		return []*Point{p}, err
+	}
+	return bringAll(forest, logs, ends, cut, r)
 }
 
-func bringAll(logs []*timeline.Log, ends []history.Pos, cut *history.Cut, r *replay.Replayer) ([]*Point, error) {
+// endOf returns the position from which a log is brought to the cut, unless a missing range might move that.
+func endOf(log *timeline.Log, ranges []*scope.Range) (history.Pos, error) {
+	end := log.End
+	for _, bounds := range ranges {
+		if !slices.Contains(bounds.Replicas, log.Replica) {
+			continue
+		}
+		part, err := bounds.Alone(log)
+		if err != nil {
+			return 0, err
+		}
+		last := part.Last()
+		if missing := slices.DeleteFunc(part.Missing, func(m source.Missing) bool { return m.To != 0 && m.To < last }); len(missing) > 0 {
+			return 0, Lacking(missing)
+		}
+		if bounds.Events != nil { // it may have got the rest with a later snapshot
+			held, err := bounds.CutAt(log.Replica, max(last, log.Expired))
+			if err != nil {
+				return 0, err
+			} else if !held.Contains(bounds.Events) {
+				continue
+			}
+		}
+		end = min(end, last)
+	}
+	return end, nil
+}
+
+func bringAll(forest *lineage.Forest, logs []*timeline.Log, ends []history.Pos, cut *history.Cut, r *replay.Replayer) ([]*Point, error) {
 	points := make([]*Point, len(logs))
 	for i, log := range logs {
 		var err error
-		if points[i], err = bring(log, ends[i], cut, r); err != nil {
+		if points[i], err = bring(forest, log, ends[i], cut, r); err != nil {
 			return nil, err
 		}
 	}
 	return points, nil
 }
 
-// unreachableError says that no life of a replica passes around a cut.
+// unreachableError says that no lineage of a replica passes around a cut.
 type unreachableError struct{ replica string }
 
 func (e unreachableError) Error() string {
 	return fmt.Sprintf("replica %q can't be brought to that cut: its saved history starts after it, or never holds all of it", e.replica)
 }
 
-// bring finds a log's state at a cut, from its records up to end.
-func bring(log *timeline.Log, end history.Pos, cut *history.Cut, r *replay.Replayer) (*Point, error) {
+// bring finds a log's state at a cut, in the last of its lineages up to end that passes around it.
+func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *history.Cut, r *replay.Replayer) (*Point, error) {
 	if err := Lacking(log.Lacks(max(end, 1), end)); err != nil {
 		return nil, err
 	}
-	for _, life := range slices.Backward(log.Lives(end)) {
-		first, err := life.First()
-		if err != nil {
-			return nil, err
-		}
-		last, err := life.Last()
-		if err != nil {
-			return nil, err
-		}
-		if !cut.Contains(first.Cut) || !last.Cut.Filled().Contains(cut) {
+	for _, life := range slices.Backward(forest.Of(log.Replica)) {
+		if life.Base > end {
 			continue
 		}
-		p := &Point{Events: cut.Size(), life: life, replayer: r}
-		if cut.Contains(last.Cut) { // this takes in the repeats and checks after the cut's last event
-			p.Pos, p.Hash, p.Sure = last.Pos, last.State, !last.Blind
-		} else {
-			p.AtCut, err = r.HashAt(life, cut, life.End)
+		through := min(life.End, end)
+		last, err := log.ProgressAt(through)
+		if err != nil {
+			return nil, err
+		} else if !last.Cut.Filled().Contains(cut) {
+			continue
 		}
-		return p, err
+		for start := life; start != nil; start = start.Source {
+			first, err := start.First()
+			switch {
+			case err != nil:
+				return nil, err
+			case !cut.Contains(first.Cut):
+			case start.FollowsGap():
+				return nil, Lacking(start.Log.Lacks(start.Base, start.Base))
+			default:
+				return along(forest, life, through, start, cut, r)
+			}
+		}
 	}
 	if err := Lacking(log.Lacks(1, end)); err != nil {
 		return nil, err
 	}
+	if life := forest.At(history.Place{Replica: log.Replica, Pos: end}); life != nil {
+		if root := life.Root(); root.Start == timeline.AfterExpiry {
+			return nil, Lacking(root.Log.Lacks(1, 1))
+		} else if err := lostSource(forest, root); err != nil {
+			return nil, err
+		}
+	}
 	return nil, unreachableError{log.Replica}
+}
+
+// lostSource names what is missing of the records that a root's snapshot was taken from, if it says.
+func lostSource(forest *lineage.Forest, root *lineage.Life) error {
+	at := root.Awaits
+	if source := forest.At(root.From); source != nil && source.FollowsGap() {
+		at = source.Begins
+	}
+	log, err := forest.Log(at.Replica)
+	switch {
+	case err != nil:
+		return nil //nolint:nilerr // a source that was never captured isn't missing
+	case at.Pos > log.End:
+		return Lacking([]source.Missing{scope.Tail(log, at.Pos)})
+	}
+	return Lacking(log.Lacks(at.Pos, at.Pos))
+}
+
+// along constructs a cut's state in the lineage of a position of a life, from one of its lives that begins inside the cut.
+func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *lineage.Life, cut *history.Cut, r *replay.Replayer) (*Point, error) {
+	p := &Point{Events: cut.Size(), forest: forest, life: life, replayer: r}
+	last, err := life.Log.ProgressAt(end)
+	if err != nil {
+		return nil, err
+	}
+	if cut.Contains(last.Cut) { // this takes in the repeats and checks after the cut's last event
+		p.Place, p.Hash, p.Sure = life.Place(end), last.State, !last.Blind
+		return p, nil
+	}
+	through := end
+	for next := life; next != start; next = next.Source {
+		through = next.From.Pos
+	}
+	from, err := start.Seek(through, func(c *history.Cut) bool { return !cut.Contains(c) })
+	if err == nil && from.Pos > through {
+		from, err = start.Log.ProgressAt(through)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if p.AtCut, err = r.HashAlong(start.Log, from, forest.Between(start.Place(from.Pos), life.Place(end)), last.Cut, cut); err != nil {
+		return nil, err
+	}
+	p.life = forest.At(p.Place)
+	return p, nil
 }

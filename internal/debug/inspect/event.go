@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -28,7 +29,7 @@ const (
 	Applied    Fate = "applied"
 	NotApplied Fate = "not applied"
 	Inherited  Fate = "inherited" // the replica has it, from a snapshot or from history that is gone
-	Unknown    Fate = "unknown"   // it may lie in a missing range
+	Unknown    Fate = "unknown"   // it may lie in a missing range, or past the end of what is saved
 )
 
 // Outcome is an event on one replica. A replica that was rolled back may have several.
@@ -61,13 +62,41 @@ type Key struct {
 }
 
 // FindEvent looks an event up on every replica, and replays it on each.
+// It waits for a flush of the open logs that lack it.
 func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, error) {
+	var awaited []string
+	var hint history.Pos
+	for _, log := range room.Logs {
+		if log.Tail != source.Live && log.Tail != source.Silent {
+			continue
+		}
+		positions, has, err := locate(log, id, hint, false)
+		if hint = cmp.Or(cmp.Or(positions...), hint); err != nil {
+			return nil, err
+		} else if !has {
+			awaited = append(awaited, log.Replica)
+		}
+	}
+	if len(awaited) > 0 {
+		var err error
+		if room, err = room.Fresh(awaited); err != nil {
+			return nil, err
+		}
+	}
+	return findEvent(room, id, r)
+}
+
+func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, error) {
 	event, known := &Event{ID: id}, false
 	var hint history.Pos
 	var missing []source.Missing
 	for _, log := range room.Logs {
 		fate := NotApplied
-		if lacking := log.Lacks(log.Expired+1, log.End); len(lacking) > 0 {
+		lacking := log.Lacks(log.Expired+1, log.End)
+		if log.Tail != source.Closed && log.Tail != source.Live {
+			lacking = append(lacking, scope.Tail(log, 0))
+		}
+		if len(lacking) > 0 {
 			fate, missing = Unknown, append(missing, lacking...)
 		}
 		positions, has, err := locate(log, id, hint, false)
@@ -87,6 +116,12 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		}
 		if fate != Applied {
 			event.Outcomes = append(event.Outcomes, Outcome{Replica: log.Replica, Fate: fate})
+		}
+	}
+	for _, member := range room.Members {
+		if _, err := room.Log(member); err != nil {
+			event.Outcomes = append(event.Outcomes, Outcome{Replica: member, Fate: Unknown})
+			missing = append(missing, source.Missing{Range: source.Range{Replica: member, From: 1}, Reason: source.Gap})
 		}
 	}
 	if !known {

@@ -2,34 +2,39 @@ package inspect
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
+
+// ErrLateStart is the refusal for a state that goes back to before its log.
+var ErrLateStart = errors.New("capture began in a running room")
 
 // gatherer reads a log backwards, keeping the first value that it meets for
 // each key. No snapshot is stored, but the state hash is a sum over the keys,
 // so it can stop as soon as those that it has add up to it.
 type gatherer struct {
 	point    *Point
-	life     *timeline.Life  // the point's, and then those that its snapshot came from
+	life     *lineage.Life   // the point's, and then those that it goes on from
 	wanted   map[string]bool // nil for all keys
 	values   map[string][]byte
 	sum      history.StateHash
 	next     history.Pos // the newest position still to read
 	stride   history.Pos
-	followed map[history.Place]bool // so that restores which name each other can't hold it up
-	whole    *timeline.Entry        // the last event, where the reducer can't be split by key
-	complete bool                   // a wanted key that is not in values is absent
+	unproven bool            // the running hash may lack keys from before the log, since no check has been met
+	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
+	complete bool            // a wanted key that is not in values is absent
 }
 
 func newGatherer(p *Point, keys []string) *gatherer {
-	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, followed: map[history.Place]bool{}, next: p.Pos, stride: 256}
+	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -57,27 +62,18 @@ func (g *gatherer) unsure(key string) bool {
 
 func (g *gatherer) judge() {
 	life := g.life
-	g.complete = g.complete || g.next == 0 && life.Start == timeline.Born ||
+	g.complete = g.complete || g.next == 0 && !life.Blind() ||
 		g.wanted != nil && len(g.values) == len(g.wanted) ||
-		g.wanted == nil && g.point.Sure && g.sum == g.point.Hash
+		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash
 }
 
-// first is the oldest position that can tell anything about the state.
-func (g *gatherer) first() history.Pos {
-	life := g.life
-	if life.Start == timeline.Restored {
-		return life.Base
-	}
-	return life.Base + 1
-}
-
-func (g *gatherer) done() bool { return g.complete || g.next < g.first() }
+func (g *gatherer) done() bool { return g.complete || g.next < g.life.FirstRecord() }
 
 func (g *gatherer) step(progress func(done, total int64)) error {
 	if g.done() {
 		return nil
 	}
-	from := g.next + 1 - min(g.stride, g.next+1-g.first())
+	from := g.next + 1 - min(g.stride, g.next+1-g.life.FirstRecord())
 	entries, err := g.life.Log.Range(from, g.next)
 	if err != nil {
 		return err
@@ -86,35 +82,43 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		for _, c := range e.Changes {
 			g.meet(c.Key, c.After)
 		}
-		if e.Whole() && e.Kind == history.Event {
+		g.unproven = g.unproven && e.Kind != history.Check
+		if e.Whole() && len(e.Changes) > 0 {
 			g.whole = e
 		}
-		if g.complete = e.Whole() || e.Kind != history.Event && e.Extra.Listed; g.complete {
+		if g.complete = g.whole != nil || e.Kind != history.Event && e.Extra.Listed && !e.Whole(); g.complete {
 			break
 		}
 	}
 	g.next, g.stride = from-1, nextStride(g.stride, entries)
 	g.judge()
 	if progress != nil && g.life == g.point.life {
-		progress(int64(g.point.Pos-g.next), int64(g.point.Pos+1-g.first()))
+		progress(int64(g.point.Pos-g.next), int64(g.point.Pos+1-g.life.FirstRecord()))
 	}
-	if !g.complete && g.next < g.first() && g.life.Start == timeline.Restored {
-		g.follow(entries[0])
+	if !g.complete && g.next < g.life.FirstRecord() && g.life.Start == timeline.Restored {
+		return g.follow(entries[0])
 	}
 	return nil
 }
 
-// follow goes on at the record that a restore names as its source, if that held the same state.
-func (g *gatherer) follow(restore *timeline.Entry) {
-	from := restore.Extra.From
-	log, err := g.life.Log.Room.Log(from.Replica)
-	if err != nil || from.Pos == 0 || from.Pos > log.End || len(log.Lacks(from.Pos, from.Pos)) > 0 || g.followed[from] {
-		return
+// follow goes on at a restore's source, if that held the same state, or before the check that ended a gap.
+func (g *gatherer) follow(start *timeline.Entry) error {
+	if start.Kind == history.Check {
+		if earlier := g.point.forest.At(g.life.Place(start.Pos - 1)); earlier != nil {
+			g.life = earlier
+		}
+		return nil
 	}
-	if held, err := log.ProgressAt(from.Pos); err == nil && held.State == restore.Extra.State {
-		lives := log.Lives(from.Pos)
-		g.life, g.next, g.followed[from] = lives[len(lives)-1], from.Pos, true
+	if g.life.Source == nil {
+		return nil
 	}
+	held, err := g.life.Source.Log.ProgressAt(g.life.From.Pos)
+	if err == nil && held.State == start.Extra.State {
+		g.life, g.next = g.life.Source, g.life.From.Pos
+		g.unproven = g.life.Attached
+		g.judge()
+	}
+	return err
 }
 
 // nextStride lengthens the reads for as long as the records are small.
@@ -130,22 +134,19 @@ func nextStride(stride history.Pos, read []*timeline.Entry) history.Pos {
 // expandWhole puts the state itself in place of the hash that the log records for it.
 func (g *gatherer) expandWhole() error {
 	var value replay.Value
-	if projected := g.point.Keys[history.WholeKey]; projected != nil {
+	var err error
+	if projected := g.point.Keys[history.WholeKey]; projected != nil && g.whole != nil {
 		value = projected.Value
-	} else if g.whole != nil {
-		result, after, err := g.point.replayer.Check(g.whole)
-		if err != nil {
-			return err
-		}
-		if result != replay.Right {
-			return fmt.Errorf("the whole state is unknown, since the reducer doesn't reproduce the log up to position %d", g.whole.Pos)
-		}
-		value = after[0]
+	} else if g.whole == nil {
+		return nil
+	} else if value, err = g.point.replayer.AfterKey(g.whole, 0); err != nil {
+		return err
 	}
 	state, known, err := g.point.replayer.State(value)
-	if known {
-		g.values[history.WholeKey] = state
+	if err == nil && !known && !g.unsure(history.WholeKey) {
+		return fmt.Errorf("the whole state is unknown, since the reducer doesn't reproduce the log from a snapshot up to position %d", g.whole.Pos)
 	}
+	g.values[history.WholeKey] = state
 	return err
 }
 
@@ -160,7 +161,16 @@ func (g *gatherer) shortfall() error {
 	if g.complete {
 		return nil
 	}
-	if life = g.life; life.Start == timeline.Restored {
+	if life = g.life; life.Attached {
+		return fmt.Errorf("%w on replica %q, so the keys that no event has touched since are unknown", ErrLateStart, life.Log.Replica)
+	}
+	if err := lostSource(g.point.forest, life); err != nil {
+		return fmt.Errorf("the keys that no event has touched since replica %q was restored at position %d are unknown: %w", life.Log.Replica, life.Base, err)
+	}
+	if life.Start == timeline.Restored && len(life.Log.Lacks(life.Base-1, life.Base-1)) > 0 && life.Source == nil {
+		return fmt.Errorf("the keys that no event has touched since position %d are unknown: %w", life.Base, Lacking(life.Log.Lacks(life.Base-1, life.Base-1)))
+	}
+	if life.Start == timeline.Restored {
 		return fmt.Errorf("replica %q was restored at position %d from a snapshot that wasn't captured, so the keys that no event has touched since are unknown",
 			life.Log.Replica, life.Base)
 	}

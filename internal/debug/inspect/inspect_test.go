@@ -114,7 +114,7 @@ func TestStateIsWhatTheReplicaHeld(t *testing.T) {
 		if r.Pos%97 != 0 && r.Kind == history.Event {
 			continue
 		}
-		point := Must(Match(f.logs()[:1], replayer(), timeline.Bound{Replica: "a", Pos: r.Pos}))[0]
+		point := Must(Match(f.logs()[:1], replayer(), source.Bound{Replica: "a", Pos: r.Pos}))[0]
 		got := map[string][]byte{}
 		for _, value := range Must(State(point, StateQuery{})) {
 			got[value.Key] = value.Value
@@ -145,7 +145,7 @@ func TestStateFollowsARestoreToItsSource(t *testing.T) {
 	}}))
 	room := Must(Open(t.Context(), f.src, "room"))
 	stateAt := func(replica string, pos history.Pos) string {
-		point := Must(Match([]*timeline.Log{Must(room.Log(replica))}, replayer(), timeline.Bound{Replica: replica, Pos: pos}))[0]
+		point := Must(Match([]*timeline.Log{Must(room.Log(replica))}, replayer(), source.Bound{Replica: replica, Pos: pos}))[0]
 		return fmt.Sprint(Must(State(point, StateQuery{})))
 	}
 	if got, want := stateAt("moved", 1), stateAt("a", 2000); got != want || len(want) < 1000 {
@@ -173,7 +173,7 @@ func TestDiffShowsOnlyTheDamage(t *testing.T) {
 			} else if pos > 1400 {
 				continue
 			}
-			points := Must(Match(logs, replayer(), timeline.Bound{Replica: "a", Pos: pos}))
+			points := Must(Match(logs, replayer(), source.Bound{Replica: "a", Pos: pos}))
 			for _, quick := range []bool{false, true} {
 				var got []string
 				for _, d := range Must(Diff(points[0], points[1], StateQuery{Quick: quick})) {

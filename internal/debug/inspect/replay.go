@@ -3,9 +3,12 @@ package inspect
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
@@ -23,16 +26,31 @@ func Replay(log *timeline.Log, from, to history.Pos, r *replay.Replayer, visit V
 		return err
 	}
 	p := run{Replayer: r, hash: recorded.State, values: map[string]*replay.Value{}, complete: from == 1}
+	// A log that began in a running room has keys that its running hash lacks, until a restore or a check.
+	anchored := slices.ContainsFunc(log.Restores, func(pos history.Pos) bool { return pos > 1 && pos < from })
+	beganLate := sync.OnceValues(func() (bool, error) {
+		forest, err := lineage.Grow(log.Room, nil, 0)
+		return err == nil && len(forest.Of(log.Replica)) > 0 && forest.Of(log.Replica)[0].Blind(), err
+	})
 	for e, err := range log.Scan(from, to) {
 		if err != nil {
 			return err
 		}
 		before, blind := recorded.State, recorded.Blind
 		repeat, err := recorded.Advance(e.Record)
+		if err == nil && !anchored && (p.surprised(e) || e.Kind == history.Check && before != recorded.State) {
+			var late bool
+			if late, err = beganLate(); late {
+				p.complete, blind = false, true
+			}
+		}
+		anchored = anchored || e.Kind == history.Check || e.Kind == history.Restore && (e.Pos > 1 || e.Extra.State != history.StateHash{})
 		switch {
 		case err != nil:
 		case e.Kind == history.Restore:
 			p.restore(e.Record)
+		case e.Kind == history.Check && (p.whole || e.Whole()):
+			p.checkWhole(e.Record)
 		case e.Kind == history.Check && blind: // it supplies what the starting hash lacked
 			p.hash = p.hash.Sub(before).Add(recorded.State)
 		case e.Kind == history.Event && (!repeat || e.Changed()):
@@ -54,7 +72,21 @@ type run struct {
 	hash     history.StateHash
 	values   map[string]*replay.Value // copies, so that they hold on to no page of the log
 	complete bool                     // a key that is not in values is absent
+	whole    bool                     // the last event's reducer can't be split by key
 	before   []replay.Value
+}
+
+// surprised reports whether an event found a key that a complete state lacks.
+func (p *run) surprised(e *timeline.Entry) bool {
+	return p.complete && e.Kind == history.Event && slices.ContainsFunc(e.Changes, func(c history.Change) bool { return len(c.Before) > 0 && p.values[c.Key] == nil })
+}
+
+// checkWhole takes a check's hash, for the state that replay has reached. A log's running hash lacks its first whole state until then.
+func (p *run) checkWhole(check *history.Record) {
+	p.hash = check.Extra.State
+	if own, stated := p.values[history.WholeKey], check.Change(history.WholeKey); own != nil && stated != nil {
+		p.hash = p.hash.Replace(history.WholeKey, stated.After, own.Seen)
+	}
 }
 
 func (p *run) restore(r *history.Record) {
@@ -68,7 +100,7 @@ func (p *run) restore(r *history.Record) {
 }
 
 func (p *run) apply(e *timeline.Entry) error {
-	p.before = p.before[:0]
+	p.before, p.whole = p.before[:0], e.Whole()
 	for i, c := range e.Changes {
 		var value replay.Value
 		if own := p.values[c.Key]; own != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -72,17 +73,21 @@ func Stage(logs []*timeline.Log, c *verdict.Culprit, r *replay.Replayer) (*Scene
 		cut, logs, ends = cut.Intersect(progress.Cut), append(logs, cast.log), append(ends, cast.sound)
 	}
 	scene := &Scene{}
-	points, err := bringAll(logs, ends, cut, r)
+	forest, err := lineage.Grow(logs[0].Room, nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	points, err := bringAll(forest, logs, ends, cut, r)
 	switch {
 	case err == nil && !slices.ContainsFunc(points, func(p *Point) bool { return !p.Sure || p.Hash != points[0].Hash }):
 		scene.Match = points[0]
 	case err != nil && !errors.As(err, new(unreachableError)) && !errors.As(err, new(*source.MissingError)):
 		return nil, err
 	}
-	for i, cast := range casts {
+	for _, cast := range casts {
 		var edge history.Pos
 		if scene.Match != nil {
-			outside, found, err := points[i].life.FirstOutside(cut, cast.sound)
+			outside, found, err := lifeAround(cast.log, cast.sound).FirstOutside(cut, cast.sound)
 			if err != nil {
 				return nil, err
 			}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
@@ -36,6 +38,7 @@ type wanted struct {
 type sighting struct {
 	Sighting
 	distance uint64 // from the search's moment
+	record   uint64 // a hash of what lies there
 }
 
 func (x sighting) compare(y sighting) int {
@@ -75,7 +78,7 @@ func want(replicas []string, text string) *wanted {
 		w.ours = ours
 	}
 	w.asValue = canon.AppendText(nil, w.text)
-	nowhere := sighting{Sighting{Hash: w.text, Replica: w.replica}, math.MaxUint64}
+	nowhere := sighting{Sighting: Sighting{Hash: w.text, Replica: w.replica}, distance: math.MaxUint64}
 	w.nearest = [2]sighting{nowhere, nowhere}
 	return w
 }
@@ -138,8 +141,8 @@ func (s *search) run(q AlertQuery) error {
 				return err
 			}
 		}
-		fronts = append(fronts, &front{log: log, parts: Saved(log, 1, max(centre, 1)-1), backward: true, distance: distance},
-			&front{log: log, parts: Saved(log, max(centre, 1), log.End)})
+		fronts = append(fronts, &front{log: log, parts: log.Saved(1, max(centre, 1)-1), backward: true, distance: distance},
+			&front{log: log, parts: log.Saved(max(centre, 1), log.End)})
 		total += int64(log.End - log.Expired)
 	}
 	for len(fronts) > 0 {
@@ -201,11 +204,17 @@ func (s *search) advance(f *front) (read int64, err error) {
 	for i, w := range s.hashes {
 		if e := nearest[i]; e != nil && !f.found[i] && w.mayBeOn(f.log.Replica) {
 			f.found[i] = true
-			w.note(sighting{Sighting{Hash: w.text, Replica: f.log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time)})
+			w.note(s.sighting(w, e))
 		}
 	}
 	return read, err
 }
+
+func (s *search) sighting(w *wanted, e *timeline.Entry) sighting {
+	return sighting{Sighting{Hash: w.text, Replica: e.Log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time), digest(e)}
+}
+
+func digest(e *timeline.Entry) uint64 { return xxh3.Hash(e.AppendContent(nil)) + uint64(e.Time) }
 
 // take removes the next stride of saved positions from the front, however wide the gaps among them.
 func (f *front) take() (from, to history.Pos) {

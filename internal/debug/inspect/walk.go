@@ -5,7 +5,6 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -48,7 +47,7 @@ type position struct {
 func walk(log *timeline.Log, from, to history.Pos, visit func(*timeline.Entry, *position) error) error {
 	var at position
 	var last history.Pos
-	for _, part := range Saved(log, from, to) {
+	for _, part := range log.Saved(from, to) {
 		gap, err := log.GapBefore(part.From)
 		if at.blind = true; err == nil && (last == 0 || last+gap+1 != part.From) {
 			at, err = positionBefore(log, part.From)
@@ -67,21 +66,6 @@ func walk(log *timeline.Log, from, to history.Pos, visit func(*timeline.Entry, *
 		}
 	}
 	return nil
-}
-
-// Saved splits a range into its readable parts.
-func Saved(log *timeline.Log, from, to history.Pos) (parts []source.Range) {
-	to = min(to, log.End)
-	for _, m := range log.Lacks(from, to) {
-		if m.From > from {
-			parts = append(parts, source.Range{Replica: log.Replica, From: from, To: m.From - 1})
-		}
-		from = max(from, cmp.Or(m.To, to)+1)
-	}
-	if from <= to {
-		parts = append(parts, source.Range{Replica: log.Replica, From: from, To: to})
-	}
-	return parts
 }
 
 // positionBefore says where the log stood just before pos. After records that
@@ -125,16 +109,4 @@ func Lacking(missing []source.Missing) error {
 		return nil
 	}
 	return &source.MissingError{Missing: missing}
-}
-
-// CheckPos fails if a position lies past a log's end: with a refusal if the log may yet reach it.
-func CheckPos(log *timeline.Log, pos history.Pos) error {
-	switch {
-	case pos <= log.End:
-		return nil
-	case log.Tail == source.Closed:
-		return fmt.Errorf("replica %q has no position %d: its log was closed at %d", log.Replica, pos, log.End)
-	default:
-		return Lacking([]source.Missing{{Range: source.Range{Replica: log.Replica, From: log.End + 1, To: pos}, Reason: source.Unflushed}})
-	}
 }

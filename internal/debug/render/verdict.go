@@ -89,9 +89,19 @@ func (v *Verdict) story(width int) story {
 		v.tellCase(&s)
 	}
 	s.add("Behind: late, or a message was lost", behind(v.Behind)...)
+	s.add("Sealed: the end of the log is unknown", sealed(v.Logs)...)
 	s.add("Notes", fold(v.Notes, "more note")...)
 	s.add("Work", work(v.Report)...)
 	return s
+}
+
+func sealed(logs []verdict.Log) (lines []string) {
+	for _, log := range logs {
+		if log.Sealed {
+			lines = append(lines, fmt.Sprintf("Replica %s has left. What it applied after position %d was never captured.", Name(log.Replica), log.To))
+		}
+	}
+	return fold(lines, "more replica")
 }
 
 func (v *Verdict) tellCase(s *story) {
@@ -196,6 +206,9 @@ func work(report *verdict.Report) []string {
 	if logs := slices.DeleteFunc(slices.Clone(report.Logs), func(log verdict.Log) bool { return log.To < log.From }); len(logs) > 0 {
 		extent := func(log verdict.Log) string { return fmt.Sprintf("%s %d-%d", Name(log.Replica), log.From, log.To) }
 		lines = append(lines, "The logs hold positions "+someOf(logs, extent)+".")
+	}
+	if r := report.Range; r != nil {
+		lines = append(lines, fmt.Sprintf("The range is from %s through %s.", cmp.Or(r.Since, "the start"), cmp.Or(r.Until, "the end")))
 	}
 	var did []string
 	if len(report.Probes) > 0 {

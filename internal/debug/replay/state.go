@@ -1,15 +1,17 @@
 package replay
 
 import (
+	"iter"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // AtCut is a life's state at a constructed cut.
 type AtCut struct {
-	Pos  history.Pos // the last record that the cut needs
-	Hash history.StateHash
-	Sure bool // whether Hash can be compared
+	history.Place // the last record that the cut needs
+	Hash          history.StateHash
+	Sure          bool // whether Hash can be compared
 	// Keys holds the keys whose value at the cut is not the one recorded at Pos.
 	Keys map[string]*Projected
 }
@@ -49,16 +51,22 @@ func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Po
 	if err != nil {
 		return AtCut{}, err
 	}
-	at := AtCut{Pos: from.Pos, Hash: from.State, Sure: !from.Blind && cut.Contains(from.Cut)}
+	return r.HashAlong(life.Log, from, life.Log.Scan(from.Pos+1, life.End), last.Cut, cut)
+}
+
+// HashAlong is HashAt, from a log's progress and over the records of a lineage that goes on from there and ends with some events.
+func (r *Replayer) HashAlong(log *timeline.Log, from *history.Progress, records iter.Seq2[*timeline.Entry, error], last, cut *history.Cut) (AtCut, error) {
+	at := AtCut{Place: history.Place{Replica: log.Replica, Pos: from.Pos}, Hash: from.State, Sure: !from.Blind && cut.Contains(from.Cut)}
 	applied, projection := from.Cut.Clone(), r.Project()
-	lacking, departed := cut.Intersect(last.Cut).CountOutside(applied), false
-	for cursor := life.Log.Cursor(from.Pos+1, life.End); lacking > 0; {
-		e, err := cursor.Next()
-		if e == nil {
-			at.Sure = false
-			return at, err
+	lacking, departed := cut.Intersect(last).CountOutside(applied), false
+	if lacking == 0 {
+		return at, nil
+	}
+	for e, err := range records {
+		if err != nil {
+			return AtCut{}, err
 		}
-		if at.Pos = e.Pos; e.Kind != history.Event {
+		if at.Place = (history.Place{Replica: e.Log.Replica, Pos: e.Pos}); e.Kind != history.Event {
 			if !departed { // or it may show a drift that came after the cut
 				at.Hash = at.Hash.After(e.Record)
 			}
@@ -76,9 +84,11 @@ func (r *Replayer) HashAt(life *timeline.Life, cut *history.Cut, hint history.Po
 		}
 		if err != nil {
 			return AtCut{}, err
+		} else if lacking == 0 {
+			break
 		}
 	}
-	at.Keys = projection.Keys
+	at.Keys, at.Sure = projection.Keys, at.Sure && lacking == 0
 	for key, p := range at.Keys {
 		at.Hash, at.Sure = at.Hash.Replace(key, p.recorded, p.Seen), at.Sure && p.Status == Sure && !p.drifted
 	}

@@ -70,6 +70,14 @@ func (l *Log) Lives(end history.Pos) []*Life {
 	return lives
 }
 
+// FirstRecord is the position of the life's first record, its restore included.
+func (life *Life) FirstRecord() history.Pos {
+	if life.Start == Restored {
+		return life.Base
+	}
+	return life.Base + 1
+}
+
 // First returns the progress at Base. The caller must not change it.
 func (life *Life) First() (*history.Progress, error) { return life.base() }
 

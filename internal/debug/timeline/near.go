@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
@@ -127,10 +126,4 @@ func (l *Log) askCheckpoint(pos history.Pos) *askedCheckpoint {
 		i = len(l.checkpoints) - 1
 	}
 	return l.checkpoints[i]
-}
-
-// SeekTime returns the position of the first retained record at or after t, or one past the end.
-func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
-	pos, err := l.seeks.Get(t, func() (history.Pos, error) { return l.Room.src.SeekTime(l.Room.ctx, l.Room.Name, l.Replica, t) })
-	return min(pos, l.End+1), err
 }

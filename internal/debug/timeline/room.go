@@ -31,6 +31,7 @@ var ErrRearranged = errors.New("the log was rearranged while it was being read")
 type Room struct {
 	Name    string
 	Members []string
+	Window  *source.Window
 	Logs    []*Log // in order of replica
 	Origins *history.Origins
 	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
@@ -52,10 +53,10 @@ type Log struct {
 	source.Log
 	Room *Room
 
-	chunks      []*chunk           // by position, under Room.mu
-	checkpoints []*askedCheckpoint // the latest few, under Room.mu
-	approached  wait.Memo[history.Pos, *history.Progress]
-	seeks       wait.Memo[time.Time, history.Pos]
+	chunks       []*chunk           // by position, under Room.mu
+	checkpoints  []*askedCheckpoint // the latest few, under Room.mu
+	approached   wait.Memo[history.Pos, *history.Progress]
+	seeks, lasts wait.Memo[time.Time, history.Pos]
 }
 
 // Entry is a record with its ids numbered.
@@ -80,11 +81,22 @@ func Open(ctx context.Context, src source.Source, name string) (*Room, error) {
 
 // At returns the room as a head describes it.
 func At(ctx context.Context, src source.Source, name string, head source.Head) *Room {
-	room := &Room{Name: name, Members: head.Members, Origins: &history.Origins{}, CacheBytes: 768 << 20, ctx: ctx, src: src}
+	room := &Room{Name: name, Members: head.Members, Window: head.Window, Origins: &history.Origins{}, CacheBytes: 768 << 20, ctx: ctx, src: src}
 	for _, log := range head.Logs {
 		room.Logs = append(room.Logs, &Log{Log: log, Room: room})
 	}
 	return room
+}
+
+// Fresh returns the room once capture has passed this moment for some replicas.
+func (r *Room) Fresh(replicas []string) (*Room, error) {
+	head, err := r.src.FreshHead(r.ctx, r.Name, replicas)
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", r.Name, err)
+	}
+	fresh := At(r.ctx, r.src, r.Name, head)
+	fresh.CacheBytes = r.CacheBytes
+	return fresh, nil
 }
 
 // Log finds a replica's log.
@@ -112,6 +124,21 @@ func (l *Log) Lacks(from, to history.Pos) []source.Missing {
 		return slices.Concat([]source.Missing{{Range: source.Range{Replica: l.Replica, From: 1, To: l.Expired}, Reason: source.Expired}}, lacking)
 	}
 	return lacking
+}
+
+// Saved splits a range into its readable parts.
+func (l *Log) Saved(from, to history.Pos) (parts []source.Range) {
+	to = min(to, l.End)
+	for _, m := range l.Lacks(from, to) {
+		if m.From > from {
+			parts = append(parts, source.Range{Replica: l.Replica, From: from, To: m.From - 1})
+		}
+		from = max(from, cmp.Or(m.To, to)+1)
+	}
+	if from <= to {
+		parts = append(parts, source.Range{Replica: l.Replica, From: from, To: to})
+	}
+	return parts
 }
 
 // GapBefore counts the positions just before a saved one that its recorder never captured.
@@ -177,7 +204,7 @@ func (l *Log) missing(from, to history.Pos, reason source.Reason) error {
 
 // Head returns the head that describes the room.
 func (r *Room) Head() source.Head {
-	head := source.Head{Members: r.Members}
+	head := source.Head{Members: r.Members, Window: r.Window}
 	for _, log := range r.Logs {
 		head.Logs = append(head.Logs, log.Log)
 	}
@@ -214,4 +241,21 @@ func (e *Entry) number(record *history.Record, parents []history.Dot, dot func(h
 		e.Dot, e.ParentDots = dot(e.ID), parents[first:len(parents):len(parents)]
 	}
 	return parents
+}
+
+// Later returns the same records, without those that have expired since the room's head.
+func (l *Log) Later() (*Log, error) {
+	head, err := l.Room.src.Head(l.Room.ctx, l.Room.Name)
+	if err != nil {
+		return nil, err
+	}
+	log := l.Log
+	for _, now := range head.Logs {
+		if now.Replica == l.Replica {
+			log.Expired = max(log.Expired, now.Expired)
+		}
+	}
+	room := At(l.Room.ctx, l.Room.src, l.Room.Name, source.Head{Logs: []source.Log{log}})
+	room.CacheBytes = l.Room.CacheBytes
+	return room.Logs[0], nil
 }

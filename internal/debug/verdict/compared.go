@@ -6,6 +6,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -100,10 +101,56 @@ func (f *findings) checkOrphans(e, donor *end) error {
 	return nil
 }
 
+// checkSealed refuses where the answer rests on a sealed replica that lacks events: one that was named, or without which
+// fewer than two remain. It may have applied them in the part of its log that was lost.
+func (f *findings) checkSealed() error {
+	remaining := 0
+	for _, e := range f.inUse {
+		remaining += count(e.life.Log.Tail != source.Sealed || e.pos < e.life.Log.End)
+	}
+	if len(f.Replicas) == 0 && remaining >= 2 {
+		return nil
+	}
+	var lost []source.Missing
+	for _, l := range f.extent.logs {
+		last := slices.IndexFunc(f.extent.ends, func(e *end) bool { return e.life.Log == l.Log && e.pos == l.End })
+		if !l.sealed() || last < 0 || f.extent.ends[last].continued {
+			continue
+		}
+		own, err := f.cutOf(f.extent.ends[last])
+		if err != nil {
+			return err
+		}
+		for _, other := range f.extent.ends {
+			cut, err := f.cutOf(other)
+			if err != nil {
+				return err
+			}
+			if f.extent.until != nil {
+				cut = cut.Intersect(f.extent.until)
+			}
+			if other.life.Log != l.Log && !own.Filled().Contains(cut) {
+				lost = append(lost, scope.Tail(l.Log, 0))
+				break
+			}
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	return &refusal{reason: source.Gap, missing: lost, detail: fmt.Sprintf("the log of replica %q was sealed, and lacks events that another has", lost[0].Replica)}
+}
+
 // checkCompared refuses to agree where a replica wasn't really compared.
 func (f *findings) checkCompared() error {
 	x := f.extent
-	if len(f.States) == 0 && len(x.ends) > 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
+	if len(x.ends) == 0 || !f.Until.IsZero() && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.pos > e.life.Log.Expired }) {
+		return f.blameRetention(&refusal{reason: source.Disjoint, detail: "no replica has a record in the range, so nothing was compared"})
+	}
+	if err := f.checkSealed(); err != nil {
+		return err
+	}
+	if len(f.States) == 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
 		return f.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})
 	}
 	trees := map[*lineage.Life]*end{} // a lineage with events that is the only replica's in its tree, or else nil

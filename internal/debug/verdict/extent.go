@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -29,9 +30,11 @@ type extent struct {
 	// ends has the last state of each compared lineage.
 	ends []*end
 
+	bounds *scope.Range
 	// since holds the events before the range, and until those through its end.
 	// Either is nil where it isn't a replica's position that bounds the range.
 	since, until *history.Cut
+	early        wait.Memo[history.Place, *history.Cut] // cuts just before the range
 
 	missing []source.Missing
 	live    []string // logs whose recorders may hold more of the range
@@ -41,12 +44,8 @@ type extent struct {
 // log is one compared replica.
 type log struct {
 	*timeline.Log
-	first history.Pos // of the range, or zero where only a cut says
-	stop  history.Pos
-	again map[*lineage.Life]history.Pos // where it ends in the later lives that go back into it
-
-	missing []source.Missing
-	live    bool
+	part *scope.Part
+	stop history.Pos
 }
 
 // end is a lineage as far as a position of its last life.
@@ -99,13 +98,31 @@ func (in *inquiry) measure(head source.Head) (err error) {
 		return err
 	}
 	in.extent, in.report = x, &Report{Replicas: x.replicas}
-	for _, l := range x.logs {
-		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End})
+	if !in.Since.IsZero() || !in.Until.IsZero() {
+		in.report.Range = &Range{Since: in.Since.String(), Until: in.Until.String()}
 	}
 	for _, replica := range departed {
 		in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
 	}
-	return x.measure(in.Query)
+	x.bounds, err = scope.New(room, scope.Query{Since: in.Since, Until: in.Until, Replicas: x.replicas, Asked: in.asked, Forest: x.Forest})
+	if err != nil {
+		return err
+	}
+	err = x.measure(in.Query)
+	in.describeLogs()
+	return err
+}
+
+// describeLogs puts in the report what was compared of each log.
+func (in *inquiry) describeLogs() {
+	for _, l := range in.extent.logs {
+		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, Sealed: l.Tail == source.Sealed})
+		if !in.Since.Time.IsZero() && l.Expired > 0 && in.extent.Room.Window == nil {
+			if first, err := in.extent.bounds.First(l.Log); err == nil && first == l.Expired+1 {
+				in.report.Notes = append(in.report.Notes, fmt.Sprintf("the range begins where retention does for replica %q, after position %d", l.Replica, l.Expired))
+			}
+		}
+	}
 }
 
 // countGaps matters since each gap begins a lineage, whose cut has a hole for each gap before it.
@@ -167,44 +184,27 @@ func present(room *timeline.Room) (replicas, departed []string) {
 func ended(l *timeline.Log) bool { return l.Tail == source.Closed || l.Tail == source.Sealed }
 
 func (x *extent) measure(q Query) (err error) {
-	for _, bound := range []Bound{q.Since, q.Until} {
-		if usable, err := x.checkBound(bound); !usable {
-			return err
+	for _, m := range x.bounds.Unread {
+		if l, err := x.Log(m.Replica); err == nil && m.From > l.End {
+			x.await(l, m.To, source.Unflushed)
+		} else {
+			x.missing = append(x.missing, m)
 		}
 	}
-	var cuts errgroup.Group
-	if q.Until.Replica != "" && len(q.States) == 0 {
-		cuts.Go(func() (err error) {
-			x.until, err = x.cutAt(q.Until.Replica, q.Until.Pos)
-			return err
-		})
+	if len(x.bounds.Unread) > 0 {
+		return nil
 	}
-	if q.Since.Replica != "" {
-		cuts.Go(func() (err error) {
-			x.since, err = x.cutAt(q.Since.Replica, max(q.Since.Pos, 1)-1)
-			return err
-		})
-	}
-	if err := cuts.Wait(); err != nil {
-		return err
-	}
-	if err := each(x.logs, func(l *log) error { return x.measureLog(l, q) }); err != nil {
-		return err
-	}
-	if len(q.States) > 0 {
+	if x.since, x.until = x.bounds.Before, x.bounds.Events; len(q.States) > 0 {
 		err = x.endAt(q.States)
-	} else {
+	} else if err = each(x.logs, x.measureLog); err == nil {
 		err = x.endAtStops(q.Until)
 	}
 	for _, life := range x.Lives {
 		if life.Needed && life.Source == nil && err == nil {
-			err = x.checkRoot(life, q)
+			err = x.checkRoot(life)
 		}
 	}
-	slices.SortStableFunc(x.missing, func(a, b source.Missing) int {
-		return cmp.Or(cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.From, b.From))
-	})
-	x.missing = slices.CompactFunc(x.missing, func(a, b source.Missing) bool { return a.Replica == b.Replica && a.From == b.From })
+	x.missing = scope.Sort(x.missing)
 	return err
 }
 
@@ -221,38 +221,17 @@ func (x *extent) lack(replica string, from, to history.Pos, reason source.Reason
 	x.missing = append(x.missing, source.Missing{Range: source.Range{Replica: replica, From: from, To: to}, Reason: reason})
 }
 
-// checkBound reports whether a bound's position can be read, and notes what is missing if not.
-func (x *extent) checkBound(b Bound) (usable bool, err error) {
-	if b.Replica == "" {
-		return true, nil
-	}
-	owner, err := x.Log(b.Replica)
-	if err != nil {
-		return false, err
-	}
-	lacking := owner.Lacks(b.Pos, b.Pos)
-	switch {
-	case b.Pos > owner.End:
-		x.await(owner, b.Pos, source.Unflushed)
-		return false, nil
-	case len(lacking) > 0 && (lacking[0].Reason == source.Expired || !slices.Contains(x.replicas, b.Replica)):
-		x.missing = append(x.missing, lacking...)
-		return false, nil
-	}
-	return true, nil
-}
-
 // await notes that the range needs a log through a position past its end.
 func (x *extent) await(l *timeline.Log, through history.Pos, ifEnded source.Reason) {
 	x.awaited = l.Tail == source.Live && (x.awaited || len(x.missing) == 0)
 	if x.awaited {
 		x.live = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.live, x.replicas, []string{l.Replica}))))
 	}
+	tail := scope.Tail(l, through)
 	if ended(l) {
-		x.lack(l.Replica, l.End+1, through, ifEnded)
-	} else {
-		x.lack(l.Replica, l.End+1, through, tailReason(l.Tail))
+		tail.Reason = ifEnded
 	}
+	x.missing = append(x.missing, tail)
 }
 
 // silent lists the logs that the range reaches past, and whose recorders have not been heard from.
@@ -265,159 +244,42 @@ func (x *extent) silent() (replicas []string) {
 	return replicas
 }
 
-func tailReason(tail source.Tail) source.Reason {
-	if tail == source.Unreachable {
-		return source.Unavailable
-	}
-	return source.Unflushed
-}
-
 // cutAt fills the cut's holes: a skipped event belongs where its descendants do.
 func (x *extent) cutAt(replica string, pos history.Pos) (*history.Cut, error) {
-	owner, err := x.Log(replica)
-	if err != nil {
-		return nil, err
-	}
-	progress, err := owner.ProgressAt(pos)
-	if err != nil {
-		return nil, err
-	}
-	return progress.Cut.Filled(), nil
+	return x.bounds.CutAt(replica, pos)
 }
 
-// measureLog finds where the range begins and ends in a log, and what it lacks in between.
-func (x *extent) measureLog(l *log, q Query) (err error) {
-	if q.Since.Replica == l.Replica || !q.Since.Time.IsZero() {
-		if l.first, _, err = l.Extent(q.Since, Bound{}); err != nil {
-			return err
-		}
+func (x *extent) measureLog(l *log) error {
+	part, err := x.bounds.On(l.Log)
+	if err == nil {
+		l.part, l.stop = part, part.Stop
 	}
-	whole := false // the log is known to have no more of the range
-	switch {
-	case len(q.States) > 0:
-		return nil
-	case q.Until.Replica == l.Replica:
-		l.stop, whole = q.Until.Pos, true
-	case x.until != nil:
-		if l.stop, whole, err = x.stopAt(l.Replica, x.until); err == nil && whole {
-			err = x.findRollbacks(l)
-		}
-	case !q.Until.Time.IsZero():
-		_, l.stop, err = l.Extent(Bound{}, q.Until)
-		// By time, only a later record proves it.
-		whole = l.stop < l.End && len(l.Lacks(l.stop+1, l.stop+1)) == 0
-		if lacking := l.Lacks(l.stop, l.stop+1); l.stop < l.End && !whole && l.stop > l.Expired {
-			l.stop = max(l.stop, lacking[0].From)
-		}
-	}
-	for _, m := range l.Missing {
-		if err != nil || m.From > l.stop && (whole || !q.Until.Time.IsZero() && m.From > l.stop+1) {
-			return err
-		}
-		var before bool
-		if before, err = x.precedesRange(l.Log, m, q.Since); !before {
-			l.missing = append(l.missing, m)
-		}
-	}
-	if whole || err != nil || ended(l.Log) || l.Tail == source.Excerpt {
-		return err
-	}
-	if l.Tail == source.Live && !q.Until.Time.After(time.Now()) {
-		l.live = true
-	} else if n := len(l.Missing); n == 0 || l.Missing[n-1].To != 0 {
-		l.missing = append(l.missing, source.Missing{Range: source.Range{Replica: l.Replica, From: l.End + 1}, Reason: tailReason(l.Tail)})
-	}
-	return nil
+	return err
 }
 
-// stopAt finds the position by which a replica has all that it will of a cut, and says whether a later record could change that.
-func (x *extent) stopAt(replica string, cut *history.Cut) (stop history.Pos, whole bool, err error) {
-	size := cut.Size()
-	for _, life := range x.Of(replica) {
-		first, err := life.First()
-		if err != nil {
-			return 0, false, err
-		}
-		if life.Start == timeline.AfterGap && !cut.Contains(first.Cut) {
-			return life.Base, false, nil
-		}
-		// A snapshot from past the range is no part of it. One from its ragged end may still lack some of its events.
-		if !cut.Contains(first.Cut) && first.Cut.Contains(cut) {
-			if life.Start == timeline.AfterExpiry {
-				return 0, true, &source.MissingError{Missing: life.Log.Lacks(1, 1)}
-			}
-			return stop, true, nil
-		}
-		last, err := life.Last()
-		if err != nil {
-			return 0, false, err
-		}
-		stop, whole = life.End, last.Cut.Filled().Contains(cut)
-		if inside := last.Cut.Intersect(cut); whole || !cut.Contains(last.Cut) {
-			pos, found, err := life.LastInside(inside, life.Base+history.Pos(size-min(size, life.Size)))
-			if stop = max(pos, life.Base); err != nil || whole && found {
-				return stop, true, err
-			}
-		}
+// stopIn returns where the range ends in a life of the log, and whether it has a part in it.
+func (l *log) stopIn(life *lineage.Life) (history.Pos, bool) {
+	if life.Base <= l.stop {
+		return min(life.End, l.stop), true
 	}
-	return stop, false, nil
+	i, found := slices.BinarySearchFunc(l.part.Again, life.Base, func(r source.Range, base history.Pos) int { return cmp.Compare(r.From, base) })
+	if !found {
+		return life.Base, false
+	}
+	return l.part.Again[i].To, true
 }
 
-// findRollbacks finds the lives that begin past a log's stop, and yet lack events of the range.
-func (x *extent) findRollbacks(l *log) error {
-	l.again = map[*lineage.Life]history.Pos{}
-	for _, life := range x.Of(l.Replica) {
-		if life.Base <= l.stop || life.Start != timeline.Restored || life.Restarts() && l.again[life.Source] != life.Source.End {
-			continue
-		}
-		first, err := life.First()
-		if err != nil {
-			return err
-		} else if first.Cut.Filled().Contains(x.until) {
-			continue
-		}
-		pos, _, err := x.lastInside(life, life.End, Bound{})
-		if l.again[life] = max(pos, life.Base); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// precedesRange reports whether a missing range lies before the query's.
-func (x *extent) precedesRange(l *timeline.Log, m source.Missing, since Bound) (bool, error) {
-	switch {
-	case since.IsZero() || m.To == 0 || m.To >= l.End:
-		return false, nil
-	case since.Replica == l.Replica:
-		return m.To < since.Pos, nil
-	case since.Replica == "":
-		first, _, err := l.Extent(since, Bound{})
-		return m.To+1 < first, err // by time, only an earlier record proves it
-	}
-	next := m.To + 1
-	if lacking := l.Lacks(next, next); len(lacking) > 0 {
-		return x.precedesRange(l, lacking[0], since)
-	}
-	cut, err := x.cutAt(l.Replica, next)
-	if err != nil {
-		return false, err
-	}
-	through, err := x.cutAt(since.Replica, since.Pos)
-	return err == nil && through.Contains(cut), err
-}
+// sealed reports whether the range reaches past the end of a log whose recorder was declared gone.
+func (l *log) sealed() bool { return l.part != nil && l.part.Open && l.Tail == source.Sealed }
 
 // endAtStops compares each life of the compared logs that begins in the range.
 func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
-		if x.missing = append(x.missing, l.missing...); l.live {
+		if x.missing = append(x.missing, l.part.Missing...); l.part.Open && l.Tail == source.Live {
 			x.live = append(x.live, l.Replica)
 		}
 		for _, life := range x.Of(l.Replica) {
-			if life.Base <= l.stop && (l.stop > l.Expired || l.stop == l.End) {
-				life.Compared = true
-				life.Need(min(life.End, l.stop))
-			} else if pos, ok := l.again[life]; ok {
+			if pos, inside := l.stopIn(life); inside {
 				life.Compared = true
 				life.Need(pos)
 			}
@@ -432,10 +294,13 @@ func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
 		lives := slices.DeleteFunc(slices.Clone(x.Of(l.Replica)), func(life *lineage.Life) bool { return !life.Compared })
 		for i, life := range lives {
-			e := &end{life: life, pos: max(min(life.End, l.stop), l.again[life], life.Base)}
+			e := &end{life: life}
+			e.pos, _ = l.stopIn(life)
 			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.From.Pos == life.End })
 			if listed, said := current(l); i < len(lives)-1 {
 				e.inUse = false
+			} else if l.Tail == source.Live || l.Tail == source.Excerpt {
+				e.inUse = true
 			} else if said {
 				e.inUse = listed
 			} else {
@@ -455,7 +320,7 @@ func (x *extent) endAtSources(until Bound) error {
 	for i := 0; i < len(x.logs) && !until.IsZero() && len(x.logs) < len(x.Room.Logs); i++ {
 		for _, life := range x.Of(x.logs[i].Replica) {
 			if !life.Compared {
-				if err := x.endAtSource(life, until); err != nil {
+				if err := x.endAtSource(life); err != nil {
 					return err
 				}
 			}
@@ -464,12 +329,12 @@ func (x *extent) endAtSources(until Bound) error {
 	return nil
 }
 
-func (x *extent) endAtSource(life *lineage.Life, until Bound) error {
+func (x *extent) endAtSource(life *lineage.Life) error {
 	for through := life.From.Pos; life.Source != nil; through = life.From.Pos {
 		if life = life.Source; life.Compared || slices.Contains(x.replicas, life.Begins.Replica) {
 			return nil
 		}
-		pos, inside, err := x.lastInside(life, through, until)
+		pos, inside, err := x.bounds.StopIn(life, through)
 		if inside {
 			life.Need(min(pos, through))
 			life.Compared, x.ends = true, append(x.ends, &end{life: life, pos: life.Stop})
@@ -479,24 +344,6 @@ func (x *extent) endAtSource(life *lineage.Life, until Bound) error {
 		}
 	}
 	return nil
-}
-
-// lastInside finds where the range ends in a life, as far as some position, and reports whether the life begins inside it.
-func (x *extent) lastInside(life *lineage.Life, through history.Pos, until Bound) (history.Pos, bool, error) {
-	if x.until == nil {
-		_, pos, err := life.Log.Extent(Bound{}, until)
-		return pos, err == nil && pos >= life.Base, err
-	}
-	first, err := life.First()
-	if err != nil || !x.until.Contains(first.Cut) && first.Cut.Contains(x.until) {
-		return 0, false, err
-	}
-	last, err := life.Log.ProgressAt(through)
-	if err != nil {
-		return 0, false, err
-	}
-	pos, _, err := life.LastInside(last.Cut.Intersect(x.until), through)
-	return pos, err == nil, err
 }
 
 // members returns a test of whether the other replicas' latest members lines list one, and of whether they say.
@@ -547,7 +394,7 @@ func (x *extent) endAt(states []history.Place) error {
 	for _, at := range states {
 		life := x.At(at)
 		if life == nil {
-			return fmt.Errorf("replica %q has no position %d", at.Replica, at.Pos)
+			return x.noState(at)
 		}
 		progress, err := life.Log.ProgressAt(at.Pos)
 		if err != nil {
@@ -562,8 +409,21 @@ func (x *extent) endAt(states []history.Place) error {
 	return nil
 }
 
+// noState is the error for a state that was found under an earlier head, and is not in this one.
+func (x *extent) noState(at history.Place) error {
+	l, err := x.Log(at.Replica)
+	if err != nil {
+		return err
+	}
+	lacking := l.Lacks(at.Pos, at.Pos)
+	if len(lacking) == 0 {
+		lacking = []source.Missing{scope.Tail(l, at.Pos)}
+	}
+	return &source.MissingError{Missing: lacking}
+}
+
 // checkRoot notes the missing records on which a needed lineage rests.
-func (x *extent) checkRoot(life *lineage.Life, q Query) error {
+func (x *extent) checkRoot(life *lineage.Life) error {
 	at := life.From
 	if life.Start == timeline.AfterGap {
 		at = life.Begins
@@ -578,7 +438,7 @@ func (x *extent) checkRoot(life *lineage.Life, q Query) error {
 		x.await(l, at.Pos, source.Gap)
 	}
 	for _, m := range l.Lacks(at.Pos, at.Pos) {
-		if before, err := x.precedesRange(l, m, q.Since); err != nil {
+		if before, err := x.bounds.Follows(l, m, life.Stop); err != nil {
 			return err
 		} else if !before {
 			x.missing = append(x.missing, m)

@@ -22,7 +22,6 @@ type findings struct {
 	inUse     []*end
 	frontier  *frontier // nil unless the judge made haste
 	endsOf    map[*lineage.Life][]*end
-	past      map[*lineage.Life]history.Pos // a position that is known not to lie before --since
 	below     map[*lineage.Life]owners
 }
 
@@ -75,7 +74,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			return nil, err
 		}
 	}
-	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}, past: map[*lineage.Life]history.Pos{}}
+	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
 	for _, e := range in.extent.ends {
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -55,19 +56,24 @@ func (in *inquiry) foresee(room *timeline.Room, logs []*timeline.Log) {
 			l.ReadAround(swept-min(swept, waitingReach), l.End)
 		}
 	}
-	times := []Bound{{Time: in.Since.Time}, {Time: in.Until.Time}}
-	for _, l := range logs {
-		go l.Extent(times[0], Bound{}) //nolint:errcheck // the query asks again
-		go l.Extent(Bound{}, times[1]) //nolint:errcheck // the same
+	if !in.Since.Time.IsZero() {
+		for _, l := range logs {
+			go l.SeekTime(in.Since.Time) //nolint:errcheck // the query asks again
+		}
 	}
-	from, to, err := logs[0].Extent(times[0], times[1])
-	if err != nil {
-		return
-	}
-	if since = max(since, from); !times[1].IsZero() {
-		until = to
+	if !in.Until.Time.IsZero() {
+		for _, l := range logs {
+			go l.LastBy(in.Until.Time) //nolint:errcheck // the same
+		}
+		later, err := logs[0].SeekTime(in.Until.Time.Add(time.Nanosecond))
+		if until = later - 1; err != nil {
+			return
+		}
 		room.Approach(until)
 		in.foreseeTail(room, logs[0].Replica, until)
+	}
+	if since = max(since, logs[0].Expired+1); !in.Since.Time.IsZero() {
+		since, _ = logs[0].SeekTime(in.Since.Time) // the query meets the error again
 	}
 	in.lasting, in.foreseen = foreseeSplits(logs, head.State.Incidents(), since, until)
 }

@@ -2,11 +2,11 @@ package verdict
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"slices"
-	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -53,34 +53,54 @@ func (in *inquiry) seekLead(r *refusal) {
 		} else if last.From > 1 {
 			in.Until = Bound{Replica: last.Replica, Pos: last.From - 1}
 		}
-		if in.Since == query.Since && in.Until == query.Until {
+		if in.Since == query.Since && in.Until == query.Until || !in.measureWhole(extent.Room.Head(), obstacles[i].From > 0) {
 			continue
 		}
-		in.report = &Report{}
-		err := in.measure(extent.Room.Head())
-		if err == nil && len(in.extent.missing) == 0 {
-			if refused.Whole == nil {
-				refused.Whole = &Range{Since: boundText(in.Since), Until: boundText(in.Until)}
-			}
-			err = in.judge()
-		}
+		whole, err := in.report.Range, in.judge()
 		if err == nil && in.report.Culprit != nil {
-			r.lead, refused.Whole = in.report.Culprit, &Range{Since: boundText(in.Since), Until: boundText(in.Until)}
+			r.lead, refused.Whole = in.report.Culprit, whole
 			return
 		}
+		// A range that begins after a gap is of no use until a check says where that replica stands.
+		if failed, ok := errors.AsType[*refusal](err); refused.Whole == nil && (err == nil || ok && len(failed.missing) == 0) {
+			refused.Whole = whole
+		}
 	}
+}
+
+// measureWhole measures the range, and reports whether it is whole. If its end may move, that
+// goes back to the last position whose events the other logs have before what they lack.
+func (in *inquiry) measureWhole(head source.Head, movable bool) bool {
+	if in.measure(head) != nil {
+		return false
+	}
+	x := in.extent
+	if len(x.missing) == 0 || !movable || x.until == nil {
+		return len(x.missing) == 0
+	}
+	common := x.until
+	for _, m := range x.missing {
+		cut, err := x.cutAt(m.Replica, m.From-1)
+		if err != nil {
+			return false
+		}
+		common = common.Intersect(cut)
+	}
+	for _, life := range slices.Backward(x.Of(in.Until.Replica)) {
+		if life.FirstRecord() > in.Until.Pos {
+			continue
+		}
+		outside, err := scope.FirstOutside(life, common)
+		if err != nil {
+			return false
+		} else if outside > life.FirstRecord() {
+			in.Until.Pos = min(in.Until.Pos, outside-1)
+			return in.measureWhole(head, false)
+		}
+	}
+	return false
 }
 
 func placeBefore(m source.Missing) history.Place {
 	return history.Place{Replica: m.Replica, Pos: m.From - 1}
-}
-
-func boundText(b Bound) string {
-	switch {
-	case b.IsZero():
-		return ""
-	case b.Replica == "":
-		return b.Time.Format(time.RFC3339Nano)
-	}
-	return fmt.Sprintf("%s:%d", b.Replica, b.Pos)
 }

@@ -24,11 +24,14 @@ type Report struct {
 	Room     string   `json:"room"`
 	Replicas []string `json:"replicas"`
 	Outcome  Outcome  `json:"outcome"`
+	Range    *Range   `json:"range,omitempty"` // the bounds that were given, or an export's own
 
 	Culprit *Culprit `json:"culprit,omitempty"`
 	Lasting *Culprit `json:"lasting,omitempty"`
 	// Behind lists the replicas in use that lack events which another has. A refusal has none.
 	Behind []Behind `json:"behind,omitempty"`
+	// Apart has the last states of two replicas that still differ by a split, if any two that are in use do.
+	Apart []history.Place `json:"-"`
 	// Quick says that the culprit comes from bisection alone: it is a real
 	// split, but an earlier one has not been ruled out.
 	Quick bool `json:"quick,omitempty"`
@@ -52,7 +55,7 @@ type Report struct {
 	Background Background `json:"background"`
 }
 
-// Range is a pair of bounds, each REPLICA:POS or empty.
+// Range is a pair of bounds, each a time, REPLICA:POS or empty.
 type Range struct {
 	Since string `json:"since,omitempty"`
 	Until string `json:"until,omitempty"`
@@ -85,6 +88,7 @@ type Log struct {
 	Replica string      `json:"replica"`
 	From    history.Pos `json:"from"`
 	To      history.Pos `json:"to"`
+	Sealed  bool        `json:"sealed,omitempty"` // the replica has left, and may have gone on past To
 }
 
 // Probe is one comparison of two replicas' state hashes at a constructed cut.

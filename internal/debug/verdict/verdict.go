@@ -5,7 +5,7 @@
 // without one look at every event. The sweeper takes that look as data lands
 // (sweep.go), and a query does the rest:
 //
-//  1. Work out the range on each lineage, and prove it whole or refuse (extent.go).
+//  1. Work out the range on each lineage, and prove it whole or refuse (package scope, and extent.go).
 //  2. Resume the sweeper's pass from its last state inside the range, and end it
 //     there (examine.go, and packages pass and judge). With no sweeper that is
 //     the whole history: slower, and the same answer.
@@ -25,11 +25,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/reducer"
@@ -55,11 +57,12 @@ type Query struct {
 }
 
 // Bound is one end of a range: a replica's position, a time, or nothing.
-type Bound = timeline.Bound
+type Bound = source.Bound
 
 // inquiry is one query at work.
 type inquiry struct {
 	Query
+	asked      time.Time // when it began
 	ctx        context.Context
 	src        source.Source
 	replayer   *replay.Replayer
@@ -124,7 +127,7 @@ func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
 	}
 	q.Replicas = slices.Compact(slices.Sorted(slices.Values(q.Replicas)))
 	return &inquiry{
-		Query: q, ctx: ctx, src: src, replayer: replay.New(q.Reducer), origins: new(history.Origins), cacheBytes: cacheBytes,
+		Query: q, asked: time.Now(), ctx: ctx, src: src, replayer: replay.New(q.Reducer), origins: new(history.Origins), cacheBytes: cacheBytes,
 		book: marks.New(src, q.Room), report: &Report{Replicas: q.Replicas},
 	}
 }
@@ -170,6 +173,9 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 
 func (in *inquiry) run() error {
 	head, _, err := in.readBookAndHead(nil) // a query can do without marks
+	if in.Since, in.Until = scope.Defaults(head.Window, in.Since, in.Until); len(in.States) > 0 {
+		in.Until = Bound{} // the range ends at them
+	}
 	if err == nil {
 		err = in.measure(head)
 	}
@@ -300,6 +306,9 @@ func (in *inquiry) judgeFully() error {
 	if stopScout(err != nil); err != nil {
 		return err
 	}
+	if err := found.dropLateParents(); err != nil {
+		return err
+	}
 	if settled, err := found.settled(); err != nil {
 		return err
 	} else if !settled {
@@ -314,6 +323,10 @@ func (in *inquiry) judgeFully() error {
 			return err
 		}
 	}
+	in.report.Apart = found.apart()
 	in.report.Behind, err = found.behind()
+	in.report.Behind = slices.DeleteFunc(in.report.Behind, func(b Behind) bool { // no message to one that has left is late
+		return slices.ContainsFunc(in.extent.logs, func(l *log) bool { return l.Replica == b.Replica && l.sealed() })
+	})
 	return err
 }

@@ -78,6 +78,7 @@ var (
 type Head struct {
 	Logs    []Log    // in order of replica
 	Members []string // the replicas that recorders declared, captured or not
+	Window  *Window  // of an export that says what it was made for
 }
 
 // Log is what is saved of one replica.

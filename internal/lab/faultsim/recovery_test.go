@@ -112,6 +112,9 @@ func (w *world) checkEveryRoom(when string) {
 		}
 		asked := time.Now()
 		report := w.ask(ctx, src, r, verdict.Query{})
+		if report != nil && w.checkSeals(r, report) {
+			continue
+		}
 		// Nodes expire a gap at different moments, so it may show again. checkRefusal has seen that it is true.
 		if shownAgain := w.expiring() && report != nil && report.Reason == source.Gap; whole && !shownAgain {
 			w.demandVerdict(r.name, r.began(), report, asked, when)

@@ -1,0 +1,95 @@
+package inspect
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Listing is one log's records between two bounds.
+type Listing struct {
+	From, To history.Pos
+	Notes    []string // on what lies beyond the log's ends
+
+	log     *timeline.Log
+	ranges  []source.Range
+	missing []source.Missing
+}
+
+// List finds a range in one log.
+func List(room *timeline.Room, replica string, since, until source.Bound) (*Listing, error) {
+	since, until = scope.Defaults(room.Window, since, until)
+	ranges, err := scope.Open(room, scope.Query{Since: since, Until: until, Replicas: []string{replica}})
+	if err != nil {
+		return nil, err
+	}
+	bounds := ranges[0]
+	log, err := bounds.Room.Log(replica)
+	if err != nil {
+		return nil, err
+	}
+	part, err := bounds.Alone(log)
+	if err != nil {
+		return nil, err
+	}
+	first, err := bounds.First(log)
+	if err != nil {
+		return nil, err
+	}
+	l := &Listing{From: first, To: part.Last(), log: log, missing: part.Missing}
+	for _, r := range slices.Concat([]source.Range{{To: part.Stop}}, part.Again) {
+		r.From = max(r.From, first)
+		if n := len(l.ranges); n > 0 && l.ranges[n-1].To+1 == r.From {
+			l.ranges[n-1].To = r.To
+		} else if r.From <= r.To {
+			l.ranges = append(l.ranges, r)
+		}
+	}
+	if log.Expired > 0 && first == log.Expired+1 && since.Replica != replica {
+		l.Notes = append(l.Notes, fmt.Sprintf("positions up to %d are no longer kept", log.Expired))
+	}
+	if until.IsZero() && (log.Tail == source.Silent || log.Tail == source.Sealed) {
+		l.Notes = append(l.Notes, fmt.Sprintf("the log was never closed, so the replica may have gone on past position %d", log.End))
+	}
+	return l, nil
+}
+
+// Walk has walk visit the records, up to the first that is missing or past those too. Its error names all that is missing.
+func (l *Listing) Walk(pastMissing bool, walk func(log *timeline.Log, from, to history.Pos, visit Visit) error, visit Visit) error {
+	log, missing := l.log, slices.Clone(l.missing)
+	for _, r := range l.ranges {
+		if len(missing) > 0 && !pastMissing {
+			r.To = min(r.To, missing[0].From-1)
+		}
+		for r.From <= r.To {
+			err := walk(log, r.From, r.To, func(e *timeline.Entry, state history.StateHash) error {
+				r.From = e.Pos + 1
+				return visit(e, state)
+			})
+			if err == nil {
+				break
+			} else if !pastMissing || !expiredMeanwhile(err) {
+				return err
+			}
+			later, failed := log.Later()
+			if failed != nil || later.Expired <= log.Expired {
+				return errors.Join(err, failed)
+			}
+			if log = later; r.From <= log.Expired {
+				missing = append(missing, source.Missing{Range: source.Range{Replica: log.Replica, From: r.From, To: min(log.Expired, r.To)}, Reason: source.Expired})
+				r.From = log.Expired + 1
+			}
+		}
+	}
+	return Lacking(scope.Sort(missing))
+}
+
+func expiredMeanwhile(err error) bool {
+	lacking, ok := errors.AsType[*source.MissingError](err)
+	return ok && !slices.ContainsFunc(lacking.Missing, func(m source.Missing) bool { return m.Reason != source.Expired })
+}

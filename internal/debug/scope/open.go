@@ -1,0 +1,73 @@
+package scope
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Open reads the bounds of some queries, for a reader that shows records or states. If
+// a range reaches past what is saved of an open log, it first waits for that to be flushed.
+// All the ranges are of one room, which may be newer than the one given.
+func Open(room *timeline.Room, queries ...Query) ([]*Range, error) {
+	asked := time.Now()
+	ranges, awaited, err := open(room, queries, asked)
+	if err != nil || len(awaited) == 0 {
+		return ranges, err
+	}
+	if room, err = room.Fresh(awaited); err != nil {
+		return nil, err
+	}
+	ranges, _, err = open(room, queries, asked)
+	return ranges, err
+}
+
+func open(room *timeline.Room, queries []Query, asked time.Time) (ranges []*Range, awaited []string, err error) {
+	forest := grower(room, nil)
+	for _, q := range queries {
+		q.Asked = asked
+		r, err := read(room, q, forest)
+		if ranges = append(ranges, r); err != nil {
+			return nil, nil, err
+		}
+		for _, l := range room.Logs {
+			// A recorder that has only just connected looks silent.
+			if l.Tail != source.Live && l.Tail != source.Silent {
+				continue
+			}
+			reaches := q.Since.Replica == l.Replica && q.Since.Pos > l.End || q.Until.Replica == l.Replica && q.Until.Pos > l.End
+			if !reaches && !q.Until.IsZero() && slices.Contains(q.Replicas, l.Replica) {
+				if reaches = len(r.Unread) > 0 && r.Unread[0].Reason == source.Unflushed; len(r.Unread) == 0 {
+					part, err := r.end(l)
+					if err != nil {
+						return nil, nil, err
+					}
+					reaches = part.Open
+				}
+			}
+			if reaches && !slices.Contains(awaited, l.Replica) {
+				awaited = append(awaited, l.Replica)
+			}
+		}
+	}
+	return ranges, awaited, nil
+}
+
+// Alone is On for a log that is read for its own sake. With no --until the range ends
+// with what is saved, and with one, no other replica makes up for a sealed log's end.
+func (r *Range) Alone(l *timeline.Log) (*Part, error) {
+	part, err := r.On(l)
+	if err != nil {
+		return nil, err
+	}
+	tail := Tail(l, 0)
+	switch {
+	case r.Until.IsZero() && l.Tail == source.Silent:
+		part.Missing = slices.DeleteFunc(part.Missing, func(m source.Missing) bool { return m == tail })
+	case !r.Until.IsZero() && part.Open && l.Tail == source.Sealed:
+		part.Missing = Sort(append(part.Missing, tail))
+	}
+	return part, nil
+}

@@ -1,0 +1,125 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// precedes reports whether a split lies before --since. It does only if a range that ended
+// there would hold all that shows it, so that no split falls between two ranges.
+func (f *findings) precedes(found *finding) (bool, error) {
+	if f.Since.IsZero() {
+		return false, nil
+	}
+	// Where no side is wrong, a later record may be the wrong one. And an event that the bound's log applies again is in the range.
+	every := found.Kind == judge.Disputed || found.Kind == judge.Content || found.Kind == judge.Misapplied && f.extent.since != nil
+	for _, s := range found.sightings {
+		if before, err := f.shownBefore(s); err != nil || before != every {
+			return before, err
+		}
+	}
+	return every, nil
+}
+
+// shownBefore reports whether two lineages had shown a split before --since.
+func (f *findings) shownBefore(s sighting) (bool, error) {
+	x := f.extent
+	ofEvent := s.ID.Seq != 0 && s.Kind != judge.Duplicate && !s.Again
+	if x.since != nil && slices.ContainsFunc([]history.ID{s.ID, s.With, s.Descendant}, func(id history.ID) bool { return id.Seq != 0 && !x.since.Has(f.origins.Dot(id)) }) {
+		return false, nil
+	}
+	for _, at := range slices.Concat(s.At[:], s.WithAt[:]) {
+		// By position an event's place on another log doesn't matter. On the bound's own it may come again, after a rollback.
+		byEvent := x.since != nil && at.Replica != f.Since.Replica && (ofEvent || s.ID.Seq != 0 && at != s.Shown())
+		if at.Replica == "" || byEvent {
+			continue
+		}
+		if before, err := x.bounds.Precedes(at); !before || err != nil {
+			return false, err
+		}
+	}
+	if x.since != nil || s.ID.Seq == 0 || s.Side == judge.Neither || s.At[1-s.Side].Replica != "" {
+		return true, nil
+	}
+	return f.hadBefore(s.incident.Sides[1-s.Side], s.ID)
+}
+
+// hadBefore reports whether the lineage of a place had heard of an event before --since.
+func (f *findings) hadBefore(at history.Place, id history.ID) (bool, error) {
+	for life, through := f.extent.At(at), at.Pos; life != nil; life, through = life.Source, life.From.Pos {
+		first, err := f.extent.bounds.FirstIn(life)
+		if err != nil {
+			return false, err
+		} else if first == life.Base && life.Source != nil {
+			continue
+		}
+		last := life.Place(max(min(first-1, through), life.Base))
+		cut, err := f.extent.early.Get(last, func() (*history.Cut, error) { return f.extent.cutAt(last.Replica, last.Pos) })
+		return err == nil && cut.Has(f.origins.Dot(id)), err
+	}
+	return true, nil
+}
+
+// differedAtStart reports whether an older split still had two replicas apart where the range begins.
+func (f *findings) differedAtStart(found *finding) (bool, error) {
+	if !f.healed(found) {
+		return true, nil
+	}
+	for _, s := range found.sightings {
+		if apart, err := f.apartAtStart(s); apart || err != nil {
+			return apart, err
+		}
+	}
+	return false, nil
+}
+
+// apartAtStart reports whether two lineages were both there when the range began, and had yet to be equal again.
+func (f *findings) apartAtStart(s sighting) (bool, error) {
+	if s.Aside {
+		return false, nil
+	}
+	if !s.incident.Healed() {
+		for side, at := range s.incident.Sides {
+			if life := f.extent.At(at); !s.incident.Ended[side] && life != nil && at.Pos < life.Stop || f.owners(s.incident, side).inUse {
+				continue
+			}
+			if gone, err := f.goneBefore(at); gone || err != nil {
+				return false, err
+			}
+		}
+		return true, nil
+	}
+	for _, by := range s.incident.By {
+		if by.Replica == "" {
+			continue
+		}
+		if before, err := f.beforeRange(by); !before || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// goneBefore reports whether a place lies before the range, and so does the restore that replaced its state, if one did.
+func (f *findings) goneBefore(at history.Place) (bool, error) {
+	if life := f.extent.At(at); life != nil && life.End == at.Pos && life.Replaced && life.Heir() == nil && replacedInRange(f.extent.At(life.Place(at.Pos+1))) {
+		at.Pos++
+	}
+	return f.beforeRange(at)
+}
+
+func replacedInRange(next *lineage.Life) bool {
+	return next != nil && next.Start == timeline.Restored && next.Compared
+}
+
+// beforeRange reports whether a record has expired, or lies before --since.
+func (f *findings) beforeRange(at history.Place) (bool, error) {
+	if expired := f.extent.expired(at); expired || f.Since.IsZero() {
+		return expired, nil
+	}
+	return f.extent.bounds.Precedes(at)
+}

@@ -1,0 +1,43 @@
+package source
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/splitpoint/history"
+)
+
+// Bound is one inclusive end of a range: a replica's position, a time, or nothing.
+type Bound struct {
+	Replica string      `json:"replica,omitempty"`
+	Pos     history.Pos `json:"pos,omitempty"`
+	Time    time.Time   `json:"time,omitzero"`
+}
+
+// IsZero reports whether there is no bound.
+func (b Bound) IsZero() bool { return b.Replica == "" && b.Time.IsZero() }
+
+// String gives the bound as a flag takes it, or nothing if there is none.
+func (b Bound) String() string {
+	switch {
+	case b.IsZero():
+		return ""
+	case b.Replica == "":
+		return b.Time.Format(time.RFC3339Nano)
+	}
+	return fmt.Sprintf("%s:%d", b.Replica, b.Pos)
+}
+
+// Window says for which bounds an export holds all that its source did. Exports store it as it is.
+type Window struct {
+	// Since and Until are those that it was made with, and its readers' defaults.
+	Since Bound `json:"since,omitzero"`
+	Until Bound `json:"until,omitzero"`
+	// With Since, it has every record from the time From on, and every record of an event that is not in the cut Before.
+	From   time.Time `json:"from,omitzero"`
+	Before []byte    `json:"before,omitempty"`
+	// It has every record through this time and, with Until, every record of an event in the cut Events.
+	// The time is zero if it was made from a file that doesn't say.
+	Through time.Time `json:"through"`
+	Events  []byte    `json:"events,omitempty"`
+}
