@@ -13,6 +13,7 @@ import (
 // barrier waits for everything that was accepted before it was raised.
 type barrier struct {
 	ctx    context.Context
+	before func()    // unless nil, the pump calls it just before it raises the barrier
 	flush  bool      // the host waits, so rounds don't, and recovered logs count too
 	waits  []awaited // nil until it is raised
 	passed chan struct{}
@@ -26,9 +27,13 @@ type awaited struct {
 
 // newBarrier marks all that was accepted before the call. Its cost grows with
 // the logs that have work left, not with idle ones.
-func (p *pump) newBarrier(ctx context.Context, flush bool) *barrier {
-	b := &barrier{ctx: ctx, flush: flush, passed: make(chan struct{})}
-	raise := func() { p.raise(b) }
+func (p *pump) newBarrier(ctx context.Context, flush bool, before func()) *barrier {
+	b := &barrier{ctx: ctx, before: before, flush: flush, passed: make(chan struct{})}
+	raise := func() {
+		if flush || !p.recorder.missed.Load() {
+			p.raise(b)
+		}
+	}
 	if catchUp := p.recorder.options.CatchUp; catchUp != nil && !flush {
 		p.running.Go(func() {
 			if catchUp(ctx) == nil {
@@ -47,7 +52,7 @@ func (p *pump) newBarrier(ctx context.Context, flush bool) *barrier {
 
 // vouchBarrier is an uplink.Barrier. The context must end when the pump's does.
 func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
-	b := p.newBarrier(ctx, false)
+	b := p.newBarrier(ctx, false, nil)
 	return func(patience time.Duration) ([]cluster.Partition, error) {
 		answer := make(chan []cluster.Partition, 1)
 		for impatient := time.After(patience); ; {
@@ -88,9 +93,9 @@ func (b *barrier) behind() (partitions []cluster.Partition) {
 }
 
 // settle waits until all that was accepted before the call is saved or declared lost.
-func (p *pump) settle(ctx context.Context) error {
+func (p *pump) settle(ctx context.Context, before func()) error {
 	select {
-	case <-p.newBarrier(ctx, true).passed:
+	case <-p.newBarrier(ctx, true, before).passed:
 		return nil
 	case <-ctx.Done():
 	case <-p.ctx.Done():
@@ -105,6 +110,9 @@ func (p *pump) settle(ctx context.Context) error {
 }
 
 func (p *pump) raise(b *barrier) {
+	if b.before != nil {
+		b.before()
+	}
 	p.gather()
 	b.waits = make([]awaited, 0, len(p.unsettled))
 	for _, w := range p.unsettled {
@@ -125,6 +133,11 @@ func (p *pump) passBarriers() {
 			b.waits = b.waits[1:]
 		}
 		if len(b.waits) == 0 {
+			for w := range p.suspects {
+				if b.flush {
+					p.reportExpired(w)
+				}
+			}
 			close(b.passed)
 		}
 		return len(b.waits) == 0 || b.ctx.Err() != nil

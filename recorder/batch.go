@@ -88,7 +88,7 @@ func (b *batch) keep(content []byte) []byte {
 }
 
 // add makes a log's next new records a run of about maxBytes at most, all but
-// its chain. It stops before a jump, and before a position that was given already.
+// its chain. It stops before a jump, and before a position that the log may hold.
 func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	run := pack.Run{Room: w.log.id.Room, Replica: w.log.id.Replica, Epoch: w.epoch}
 	first, size, progress := len(b.contents), bytesOfRun, &w.progress
@@ -100,13 +100,13 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
 	// A node that expires the run can't work out where it began, if that record lies elsewhere.
 	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
+	w.jumps, w.large = false, 0
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
 			return true
 		}
 		begun := len(b.contents) > first
-		if pos <= progress.Pos || (begun && (pos != progress.Pos+1 || size >= maxBytes)) {
-			w.repeats = pos <= progress.Pos
+		if w.repeats, w.jumps = w.mayBeHeld(pos), begun && pos != progress.Pos+1; w.halted() || begun && size >= maxBytes {
 			return false
 		}
 		content := r.decode(w, pos, &e)
@@ -138,6 +138,9 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	b.receipts = append(b.receipts, receipt{writer: w, first: run.First, pos: run.Last(), offset: w.unread, bytes: size, restore: restore})
 	return true
 }
+
+// halted reports whether the run's next entry can't go on with its last batch, and so needs a stream.
+func (w *writer) halted() bool { return w.repeats || w.jumps || w.large > 0 }
 
 // chain fills in the runs' chain hashes. It is apart from add so that it can run
 // on another goroutine.

@@ -17,18 +17,20 @@ func checkShape(r *history.Record, size int) error {
 	case r.Kind > history.Check || (r.Kind != history.Event && r.Extra == nil):
 		return invalid("it is of no known kind")
 	case r.Kind == history.Event && !validID(r.ID):
-		return invalid("its id needs an origin, and a number from 1")
+		return invalid("its id needs an origin in UTF-8, and a number from 1")
+	case r.Extra != nil && (!utf8.ValidString(r.Extra.Build) || !utf8.ValidString(r.Extra.OwnHash)):
+		return invalid("its build or its own hash is not UTF-8")
 	}
 	for _, parent := range r.Parents {
 		if !validID(parent) {
-			return invalid("each parent needs an origin, and a number from 1")
+			return invalid("each parent needs an origin in UTF-8, and a number from 1")
 		}
 	}
 	return nil
 }
 
 func validID(id history.ID) bool {
-	return id.Origin != "" && len(id.Origin) <= history.MaxNameBytes && id.Seq >= 1 && id.Seq <= history.MaxPos
+	return validName(id.Origin) && id.Seq >= 1 && id.Seq <= history.MaxPos
 }
 
 // canonicaliser brings records to the one form that history.Record describes.

@@ -33,7 +33,8 @@ func (c *calls[Request]) add(p *pump, w *writer, request Request, send func()) b
 
 // sendCalls makes the call as a job, and has the pump take each answer. Logs
 // whose answer is to retry are listed again after a pause.
-func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Request) []Answer, take func(*writer, *Request, *Answer) (retry bool)) {
+// A request that can never succeed fails its log.
+func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Request) []uplink.Result[Answer], take func(*writer, *Request, *Answer) (retry bool)) {
 	writers, requests := c.writers, c.requests
 	if *c = (calls[Request]{}); len(writers) == 0 {
 		return
@@ -43,7 +44,10 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 		p.post(func() {
 			var again []*writer
 			for i, w := range writers {
-				if take(w, &requests[i], &answers[i]) {
+				switch err := answers[i].Err; {
+				case err != nil:
+					p.refused(w, err)
+				case take(w, &requests[i], &answers[i].Answer):
 					again = append(again, w)
 				}
 			}
@@ -51,6 +55,19 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 			p.resumeLater(again)
 		})
 	})
+}
+
+// refused fails a run that the nodes won't open or hear of, and gives up if they won't hear of that either.
+func (p *pump) refused(w *writer, err error) {
+	switch {
+	case w.herald != nil: // the run before it goes first
+		p.resume(w.herald)
+		w.herald, w.claimed = nil, true
+	case w.fate == failed:
+		p.finish(w)
+	default:
+		p.fail(w, w.errorAt(0, 0, err))
+	}
 }
 
 func (p *pump) resumeLater(writers []*writer) {
@@ -122,7 +139,8 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
-	w.told.roster = n.roster
+	w.told.roster, w.told.life = n.roster, w.life()
+	w.blank = w.blank || n.last == 0
 	unvouched := bit(w.recovered)
 	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
 }
@@ -132,7 +150,7 @@ func (r *round) sendOpenings(unvouched uint64) {
 	if unvouched == 1 {
 		session = protocol.Session{}
 	}
-	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []protocol.Opened {
+	sendCalls(p, &r.openings[unvouched], func(logs []protocol.Opening) []uplink.Result[protocol.Opened] {
 		return p.link.Open(p.ctx, protocol.OpenRequest{Session: session, Logs: logs})
 	}, p.opened)
 }
@@ -214,7 +232,10 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 	t := w.telling(n)
 	c.Epoch, c.Tag, c.Base, c.After, c.Restored = w.epoch, w.tag, w.base, w.after, w.restored
 	c.Numbered, c.Rivalled, c.Lasted, c.Late = t.numbered, t.rivalled, n.given, w.overtaken
-	if t.roster > w.told.roster {
+	if t.life > 0 { // the nodes may have lost all that they had of the run
+		c.Session, c.Adopted, c.Began, c.End = r.session, uint64(t.life), w.opening, max(c.End, w.end)
+	}
+	if len(n.members) > 0 && (t.roster > w.told.roster || t.life > w.told.life) {
 		c.Members, c.Revised = n.members, uint64(n.roster)
 	}
 	return r.declarations.add(r.pump, w, declaration{protocol.LogClaim{Log: w.log.id, Claim: c}, t}, r.sendDeclarations)
@@ -222,7 +243,7 @@ func (r *round) declare(w *writer, n *news, c protocol.Claim) bool {
 
 func (r *round) sendDeclarations() {
 	p := r.pump
-	sendCalls(p, &r.declarations, func(declarations []declaration) []protocol.Outcome {
+	sendCalls(p, &r.declarations, func(declarations []declaration) []uplink.Result[protocol.Outcome] {
 		var request protocol.DeclareRequest
 		for i := range declarations {
 			request.Logs = append(request.Logs, declarations[i].LogClaim)
@@ -238,15 +259,16 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 	if asked.told.rivalled && !w.told.rivalled {
 		p.report(w.errorAt(0, 0, ErrFenced))
 	}
-	if asked.Claim.Drained {
-		p.mu.Lock()
-		p.recovery.inherited = append(p.recovery.inherited, protocol.LogClaim{Log: w.log.id, Claim: protocol.Claim{Epoch: w.epoch, End: asked.Claim.End, Closed: true}})
-		p.mu.Unlock()
+	if w.phase == writing {
+		w.rememberBase()
 	}
-	w.rememberBase()
-	if w.told, w.end = asked.told, max(w.end, asked.Claim.End); asked.Claim.Closed || asked.Claim.Abandoned || asked.Claim.Drained {
-		p.finish(w)
-	} else {
+	w.told, w.end = asked.told, max(w.end, asked.Claim.End)
+	switch c := &asked.Claim; {
+	case c.Drained && c.Session == p.session:
+		p.inherit(w, c.End)
+	case c.Closed || c.Abandoned:
+		p.woundUp(w)
+	default:
 		p.resume(w)
 	}
 	return false

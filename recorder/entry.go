@@ -20,7 +20,7 @@ import (
 // milliseconds, and its content is as history.Record.AppendContent writes it.
 const (
 	wordPassed = iota // the highest number whose entry is not in the queue: saved, or not kept
-	wordFlags         // as below, and from givenShift up about intake.given, in units of givenGrain
+	wordFlags         // as below, from endingShift the ending, and from givenShift up about intake.given, in units of givenGrain
 	wordOffset        // 1 plus the offset of counted numbers, or 0 until the run has its base
 	wordEpoch         // the epoch that was granted, or until the run has its base the first to ask for; in version 1, 0 until it is granted
 	wordClosed        // 1 plus the last number if the host closed the log: a power cut may keep this and lose entries
@@ -34,21 +34,32 @@ const (
 	flagConcludes             // as in protocol.Claim
 )
 
+const (
+	endingShift  = 4 // before version 3 every ending reads as going
+	endingMask   = 7 << endingShift
+	flagDropping = 1 << 7 // the run has failed, and its entries up to the next restore are void
+)
+
 // Most appends leave the queue's head alone, which is seldom in the cache.
 const givenShift, givenGrain = 8, 100 * time.Millisecond
 
-const entryCanonical = 1 // a flag: the content needs no canonicalising
+// An entry's flags.
+const (
+	entryCanonical = 1 << iota // the content needs no canonicalising
+	entryIfFirst               // its cut holds only if no records come before the run's
+)
 
 type entry struct {
-	number    uint64
-	canonical bool
-	stamp     int64
-	tag       uint64
-	content   []byte
+	number  uint64
+	flags   byte
+	stamp   int64
+	tag     uint64
+	content []byte
+	end     uint64 // the spool offset after it
 }
 
-func appendEntry(b []byte, r *history.Record, stamp int64, tag uint64, canonical bool) []byte {
-	b = append(binary.LittleEndian.AppendUint64(b, 0), byte(bit(canonical)*entryCanonical))
+func appendEntry(b []byte, r *history.Record, stamp int64, tag uint64, flags byte) []byte {
+	b = append(binary.LittleEndian.AppendUint64(b, 0), flags)
 	return r.AppendContent(binary.AppendUvarint(binary.AppendVarint(b, stamp), tag))
 }
 
@@ -57,7 +68,7 @@ func setNumber(entry []byte, number uint64) { binary.LittleEndian.PutUint64(entr
 // readEntry trusts its input, which the spool has checked.
 func readEntry(b []byte) entry {
 	in := field.NewReader(b[8:])
-	return entry{binary.LittleEndian.Uint64(b), in.Byte()&entryCanonical != 0, in.Int(), in.Uint(), in.Rest()}
+	return entry{binary.LittleEndian.Uint64(b), in.Byte(), in.Int(), in.Uint(), in.Rest(), 0}
 }
 
 func label(id protocol.LogID, members []string) []byte {

@@ -17,11 +17,14 @@ var (
 	ErrSpoolFull = spool.ErrFull
 	// ErrInvalid says that a record can't be kept as it is. Its position is a gap.
 	ErrInvalid = errors.New("invalid record")
+	// ErrSpoolDamaged says that the spool's disk has lost records. Their positions are a gap, or their log stays unclosed.
+	ErrSpoolDamaged = spool.ErrDamaged
 	// ErrFenced says that a log with automatic positions was given a record after
 	// another recorder had written to it. All is saved, but the log is forked there.
 	ErrFenced = errors.New("another recorder writes the log too, so it is forked")
-	// ErrExpired says that records came so late that the log had expired past their place. They aren't acknowledged.
-	ErrExpired = errors.New("the log has expired past it, so it can't be read")
+	// ErrExpired says that the log had expired past some records' place, so they aren't acknowledged. The log goes on.
+	// Positions that are given again get no error if a later one proves equal to what is saved.
+	ErrExpired = errors.New("the log has expired past it, so it can be neither kept nor compared")
 
 	// The errors below end a log. Recorder.Log opens it anew.
 
@@ -62,9 +65,13 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
 }
 
+func validName(name string) bool {
+	return name != "" && len(name) <= history.MaxNameBytes && utf8.ValidString(name)
+}
+
 func checkNames(names []string) error {
 	for _, name := range names {
-		if name == "" || len(name) > history.MaxNameBytes || !utf8.ValidString(name) {
+		if !validName(name) {
 			return fmt.Errorf("%.80q is not a name: want 1 to %d bytes of UTF-8", name, history.MaxNameBytes)
 		}
 	}

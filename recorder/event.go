@@ -3,6 +3,7 @@ package recorder
 import (
 	"iter"
 	"time"
+	"unicode/utf8"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/canon"
@@ -76,6 +77,8 @@ func (w *Whole) changes() []history.Change {
 func quoteHash(hash string) []byte {
 	if hash == "" {
 		return nil
+	} else if !utf8.ValidString(hash) { // as it is, for the canonicaliser to refuse: escaping would make two hashes equal
+		return []byte(`"` + hash + `"`)
 	}
 	return canon.AppendText(nil, hash)
 }

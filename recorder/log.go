@@ -16,14 +16,14 @@ import (
 	"example.com/splitpoint/internal/send/uplink"
 )
 
-// ending says whether a log takes more records, and if not, what becomes of it.
+// ending says whether a log takes more records, and if not, what becomes of it. The spool keeps these numbers.
 type ending uint8
 
 const (
 	going   ending = iota
 	closed         // its end is declared
-	left           // it is left unclosed
-	stopped        // it is left unclosed, by a recorder that goes on vouching for its other logs
+	left           // it is left unclosed, or as it was found if nothing was added
+	stopped        // it is left unclosed, and nobody vouches for it
 	drained        // its recorder died, and left a spool that shows where it ends
 )
 
@@ -33,13 +33,14 @@ type Log struct {
 	// What Append touches comes first: among many logs, its cost is cache misses.
 	recorder *Recorder
 	applied  *applied
-	mu       sync.Mutex // guards the fields down to succeeded
+	mu       sync.Mutex // guards the fields down to offset
 	err      error      // why the log takes no more records
 	dirty    bool       // the pump has been told of news, and has not yet looked
 	intake
 	queue     *spool.Queue // removed once the pump has finished with the log
 	passed    uint64       // as wordPassed
 	succeeded bool         // a later run is known to have records
+	offset    uint64       // as wordOffset, also once the queue is removed
 
 	id     protocol.LogID
 	saved  atomic.Uint64
@@ -103,7 +104,7 @@ func (l *Log) Append(e *Event) error {
 	if extra.Whole || extra.Build != "" || extra.OwnHash != "" {
 		r.Extra = &extra
 	}
-	return l.appendNoted(&r)
+	return l.appendNoted(&r, 0)
 }
 
 // Restore records that the replica's state was replaced. Call it whenever a
@@ -116,16 +117,16 @@ func (l *Log) Restore(s *State) (err error) {
 	} else if err = s.Provenance.read(l.Room(), r.Extra); err != nil {
 		return errors.Join(err, l.Skip(s.Pos))
 	}
-	return l.appendNoted(r)
+	return l.appendNoted(r, 0)
 }
 
 // Check records what the replica's whole state really is, which exposes a change
 // to a key that no event touches.
-func (l *Log) Check(s *State) error { return l.appendNoted(s.record(history.Check)) }
+func (l *Log) Check(s *State) error { return l.appendNoted(s.record(history.Check), 0) }
 
-func (l *Log) appendNoted(r *history.Record) error {
+func (l *Log) appendNoted(r *history.Record, flags byte) error {
 	l.applied.note(r)
-	return l.append(r, 0, false)
+	return l.append(r, 0, flags)
 }
 
 // AppendRecord appends a record that is already in the canonical form which
@@ -137,7 +138,7 @@ func (l *Log) AppendRecord(r *history.Record) error { return l.AppendTagged(r, 0
 // number, that comes back in an Error about the record.
 func (l *Log) AppendTagged(r *history.Record, tag uint64) error {
 	l.applied.forget()
-	return l.append(r, tag, true)
+	return l.append(r, tag, entryCanonical)
 }
 
 // Skip records a gap at a position, as in Event, whose record can't be given.
@@ -154,13 +155,13 @@ const keptBufferBytes = 4 << 20
 
 var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, 1024)) }}
 
-func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
+func (l *Log) append(r *history.Record, tag uint64, flags byte) error {
 	var stamp int64
 	if r.Stamped {
 		stamp = l.recorder.options.Now().UnixMilli()
 	}
 	buffer := buffers.Get().(*[]byte)
-	*buffer = appendEntry((*buffer)[:0], r, stamp, tag, canonical)
+	*buffer = appendEntry((*buffer)[:0], r, stamp, tag, flags)
 	flaw := checkShape(r, len(*buffer))
 	err := l.accept(*buffer, r.Pos, flaw)
 	for l.recorder.options.WaitWhenFull && errors.Is(err, ErrSpoolFull) {
@@ -178,30 +179,33 @@ func (l *Log) append(r *history.Record, tag uint64, canonical bool) error {
 	return err
 }
 
-var errMixed = errors.New("a log's records either all give a position, or none does")
+var errMixed = invalid("a log's records either all give a position, or none does")
 
-// accept numbers an entry and spools it. A flawed one only uses up its number.
+// accept numbers an entry and spools it. A flawed one only uses up its number, or the next if that is its flaw.
 func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	number, counted := uint64(pos), pos == 0
-	switch {
-	case l.err != nil:
+	if l.err != nil {
 		return l.err
-	case pos > history.MaxPos:
-		return invalid("position %d is past the limit of 2^62", pos)
-	case l.last == 0:
-		l.counted, l.first = counted, pos
-		l.setFlag(flagCounted, counted)
-	case l.counted != counted:
-		return errMixed
 	}
-	if counted {
+	number := uint64(pos)
+	if l.last == 0 {
+		l.counted = pos == 0
+		l.setFlag(flagCounted, l.counted)
+	}
+	if pos > history.MaxPos {
+		number, flaw = min(l.last+1, history.MaxPos), invalid("position %d is past the limit of 2^62", pos)
+	} else if l.counted != (pos == 0) {
+		number, flaw = min(l.last+1, history.MaxPos), errMixed
+	}
+	if l.counted {
 		given := time.Since(l.writer.began)
 		if grains := given / givenGrain; grains > l.given/givenGrain {
 			l.queue.SetWord(wordFlags, l.queue.Word(wordFlags)%(1<<givenShift)|uint64(grains)<<givenShift)
 		}
 		number, l.rivalled, l.given = l.last+1, l.succeeded, given
+	} else if l.last == 0 {
+		l.first = history.Pos(number)
 	}
 	err := flaw
 	if err == nil {
@@ -260,8 +264,8 @@ func (l *Log) announce(members []string) error {
 	return l.queue.SetLabel(label(l.id, members))
 }
 
-// Close says that the replica applies no more events here. It doesn't wait: the
-// log is closed once its records are saved, which Recorder.Flush waits for.
+// Close says that the replica applies no more events here, and that all are appended. It doesn't
+// wait: the log is closed once its records are saved, which Recorder.Flush waits for.
 func (l *Log) Close() error {
 	defer l.recorder.forget(l)
 	return l.end(closed)
@@ -292,11 +296,15 @@ func (l *Log) end(how ending) error {
 	if l.err != nil {
 		return l.err
 	}
-	l.err, l.ending = ErrClosed, how
-	if how != going {
-		l.setFlag(flagComplete, false)
-	}
+	l.err = ErrClosed
 	l.queue.SetWord(wordClosed, bit(how == closed)*(1+l.last))
+	l.setEnding(how)
 	l.touch()
 	return nil
+}
+
+// setEnding needs l.mu.
+func (l *Log) setEnding(how ending) {
+	l.ending = how
+	l.queue.SetWord(wordFlags, l.queue.Word(wordFlags)&^endingMask|uint64(how)<<endingShift)
 }

@@ -3,11 +3,12 @@ package recorder
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
@@ -23,37 +24,44 @@ import (
 type pump struct {
 	recorder *Recorder
 	link     *uplink.Link
-	session  protocol.Session
+	session  protocol.Session // the link's, as the pump last heard
+	life     uint32           // counts the sessions before it
 	ctx      context.Context
 	stop     context.CancelFunc
+	stopped  chan struct{} // closed once its goroutine has ended
 	running  sync.WaitGroup
 	wakeups  chan struct{}
 	results  chan func()
 
-	first     map[protocol.LogID]*writer // the run whose turn it is
-	unsettled writerSet                  // those that may have work left
-	ready     []*writer                  // for the next round
-	spare     []*writer                  // an empty list, to take the place of the next one that is worked through
-	hurry     bool                       // that round is not to wait
+	first     map[line]*writer   // the run whose turn it is
+	suspects  map[*writer]*Error // see suspect
+	unsettled writerSet          // those that may have work left
+	ready     []*writer          // for the next round
+	spare     []*writer          // an empty list, to take the place of the next one that is worked through
+	hurry     bool               // that round is not to wait
 	barriers  []*barrier
 	recovery  recovery
 	pace      pace
 
-	shippingBytes, calls int          // in progress
-	streams              atomic.Int64 // in progress; they read it too
+	shippingBytes, calls int                 // in progress
+	streams              atomic.Int64        // in progress; they read it too
+	streamed             atomic.Int64        // the bytes of the runs that they have made, and that aren't saved yet
+	largeBytes           *semaphore.Weighted // for the entries that are larger than a stream's share
 
-	mu  sync.Mutex
-	err error // the first that Flush has not returned
+	mu      sync.Mutex
+	errs    []*Error // that Flush has not returned
+	unkept  int      // those that came after them
+	lastErr *Error
 }
 
 func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
-		wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
-		first: map[protocol.LogID]*writer{},
+		stopped: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
+		first: map[line]*writer{}, suspects: map[*writer]*Error{}, largeBytes: semaphore.NewWeighted(streamBytes),
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	rand.Read(p.session[:])
+	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}
 	return p
 }
 
@@ -66,13 +74,25 @@ func (p *pump) start() {
 		case <-p.ctx.Done():
 		}
 	})
-	p.running.Go(func() { p.link.Vouch(p.ctx, p.session, p.vouchBarrier) })
+	p.running.Go(func() { p.link.Vouch(p.ctx, p.vouchBarrier, func() { p.post(p.changeSession) }) })
+}
+
+// changeSession has every open run declared again in full, under the link's new session.
+func (p *pump) changeSession() {
+	p.session, p.life, p.hurry = p.link.Session(), p.life+1, true
+	now := time.Now()
+	for _, w := range p.first {
+		p.admit(w, now)
+	}
+	for _, w := range p.recovery.inherited {
+		p.admit(w, now)
+	}
 }
 
 func (p *pump) close() error {
 	p.stop()
 	p.running.Wait()
-	return errors.Join(p.link.Close(), p.recovery.close(), closeAll(p.recovery.borrowed))
+	return errors.Join(p.link.Close(), p.recovery.close())
 }
 
 func (p *pump) wake() {
@@ -91,6 +111,7 @@ func (p *pump) post(f func()) {
 }
 
 func (p *pump) run() {
+	defer close(p.stopped)
 	p.recover()
 	pause := time.NewTimer(0)
 	defer pause.Stop()
@@ -152,9 +173,9 @@ func (p *pump) admit(w *writer, now time.Time) {
 	p.unsettled.add(w)
 	if !w.admitted {
 		w.admitted = true
-		p.admitLent(w.log.id)
-		if earlier := p.first[w.log.id]; earlier == nil {
-			p.first[w.log.id] = w
+		p.admitLent(w.log.id, w.late)
+		if earlier := p.first[w.line()]; earlier == nil {
+			p.first[w.line()] = w
 		} else {
 			for earlier.next != nil {
 				earlier = earlier.next
@@ -189,60 +210,21 @@ func (p *pump) finish(w *writer) {
 	}
 	w.phase, w.tracker = finished, tracker{}
 	p.unsettled.remove(w)
-	if delete(p.first, l.id); w.next != nil {
-		p.first[l.id], p.hurry = w.next, true
+	if p.reportExpired(w); w.inherited {
+		if p.recovery.inherited[l.id] == w {
+			delete(p.recovery.inherited, l.id)
+		}
+		return
+	}
+	if delete(p.first, w.line()); w.next != nil {
+		p.first[w.line()], p.hurry = w.next, true
 		p.resume(w.next)
 	}
 	if w.recovered {
 		p.recovery.left--
 		p.endRecovery()
+	} else {
+		p.closeInherited(l.id)
 	}
 	p.recorder.wakeWaiters()
-}
-
-// fail ends a run that can't go on, and drops the rest of its records.
-func (p *pump) fail(w *writer, err *Error) {
-	l := w.log
-	p.recorder.forget(l)
-	l.mu.Lock()
-	l.err, l.intake = err, intake{ending: left}
-	l.setFlag(flagComplete, false)
-	l.queue.SetWord(wordClosed, 0)
-	end := l.queue.End()
-	l.mu.Unlock()
-	w.release(end, 0)
-	p.report(err)
-	w.failed, p.hurry = true, true
-	p.resume(w)
-}
-
-// dropErased ends a run of which no node will hear any more.
-func (p *pump) dropErased(w *writer) {
-	switch {
-	case w.herald != nil: // the run before it goes first
-		p.resume(w.herald)
-		w.herald, w.busy = nil, true
-	case w.failed:
-		p.finish(w)
-	default:
-		p.fail(w, w.errorAt(0, 0, ErrErased))
-	}
-}
-
-func (p *pump) report(err *Error) {
-	p.mu.Lock()
-	if p.err == nil && !err.Recovered {
-		p.err = err
-	}
-	p.mu.Unlock()
-	if notify := p.recorder.options.OnError; notify != nil {
-		notify(err)
-	}
-}
-
-func (p *pump) takeError() (err error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	err, p.err = p.err, nil
-	return err
 }

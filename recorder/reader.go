@@ -1,12 +1,11 @@
 package recorder
 
 import (
-	"bytes"
+	"fmt"
 	"sync"
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
 )
 
@@ -15,12 +14,15 @@ const (
 	readBytes = 32 << 10
 	// keptBytes is the most scratch space that is kept for another use.
 	keptBytes = 256 << 10
+	// largeEntry is the size past which an entry is read only once there is room for it.
+	largeEntry = 256 << 10
 )
 
 // reader turns spooled entries back into records. Nobody holds one while
 // waiting, so a process needs only a few, and they stay in the cache.
 type reader struct {
-	flaws []*Error // records that had to be dropped
+	flaws     []flaw
+	allowance int // the bytes of large entries that it may still read
 
 	read    []byte
 	record  history.Record
@@ -38,25 +40,51 @@ func (r *reader) close() {
 	}
 }
 
-func (r *reader) takeFlaws() (flaws []*Error) {
+func (r *reader) takeFlaws() (flaws []flaw) {
 	flaws, r.flaws = r.flaws, nil
 	return flaws
 }
 
 // scan offers a log's unread entries to take, in order, until that reports
 // false. An entry is valid only during the call, and one not taken stays unread.
+// It stops before a large one that it has no allowance for, and notes that in w.large.
 func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 	for more := true; more; {
-		var next uint64
-		r.read, next = w.log.read(r.read, w.unread)
-		for raw, after := range spool.Entries(r.read) {
+		view, last := w.log.view(w.unread)
+		if view.Size() > largeEntry {
+			if size := view.FirstSize(); size > max(largeEntry, r.allowance) {
+				w.large = size
+				return
+			} else if size > largeEntry {
+				r.allowance -= size
+			}
+		}
+		read, next, skipped := view.Read(r.read, readBytes)
+		r.read, more = read, uint64(len(read)) < view.Size()
+		for raw, after := range spool.Entries(read) {
 			e := readEntry(raw)
-			if !take(w.position(e.number), e) {
+			pos := w.position(e.number)
+			if e.end = next - after; skipped {
+				w.unread, skipped = next-uint64(len(read)), false
+				r.noteLoss(w, pos-1)
+			}
+			if !take(pos, e) {
 				return
 			}
-			w.unread = next - after
+			w.unread, w.seen = e.end, max(w.seen, pos)
 		}
-		w.unread, more = next, len(r.read) >= readBytes
+		if w.unread = next; skipped {
+			r.noteLoss(w, w.position(last))
+		}
+		more = more && (len(read) > 0 || skipped)
+	}
+}
+
+// noteLoss tells of the records up to a position that the spool has lost, unless they were saved before.
+func (r *reader) noteLoss(w *writer, last history.Pos) {
+	if before := max(w.seen, w.progress.Pos, history.Pos(w.offset())); before < last {
+		err := fmt.Errorf("%w, so the positions up to %d are a gap", ErrSpoolDamaged, last)
+		r.flaws, w.seen = append(r.flaws, flaw{w.errorAt(before+1, 0, err), uint64(last - before)}), last
 	}
 }
 
@@ -69,8 +97,11 @@ func (r *reader) decode(w *writer, pos history.Pos, e *entry) []byte {
 			err = invalid("%v", full)
 		}
 	}
+	if e.flags&entryIfFirst != 0 && w.after > 0 {
+		err = fmt.Errorf("%w: %w", ErrInvalid, ErrNoCut) // the gap keeps a verdict from resting on the snapshot
+	}
 	if err != nil {
-		r.flaws = append(r.flaws, w.errorAt(pos, e.tag, err))
+		r.flaws = append(r.flaws, flaw{w.errorAt(pos, e.tag, err), 1})
 		return nil
 	}
 	return content
@@ -83,11 +114,17 @@ func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []b
 		return nil, invalid("it is malformed")
 	}
 	if record.Kind != history.Event {
-		if _, err := history.ReadCut(new(history.Origins), record.Extra.Cut); err != nil {
+		cut, err := history.ReadCut(new(history.Origins), record.Extra.Cut)
+		if err != nil {
 			return nil, invalid("its cut is malformed")
 		}
+		for top := range cut.Tops() {
+			if id := cut.Origins().ID(top); !validID(id) {
+				return nil, invalid("its cut has the origin %.80q, which is not a name in UTF-8", id.Origin)
+			}
+		}
 	}
-	if e.canonical {
+	if e.flags&entryCanonical != 0 {
 		return e.content, nil
 	}
 	if err := r.canon.rewrite(record, epoch); err != nil {
@@ -95,26 +132,4 @@ func (r *reader) canonical(pos history.Pos, e *entry, epoch uint64) (content []b
 	}
 	r.content = record.AppendContent(r.content[:0])
 	return r.content, checkShape(record, len(r.content))
-}
-
-// repeats digests a log's next entries, for as long as they are at consecutive
-// positions that were given already.
-func (r *reader) repeats(w *writer) (request protocol.CompareRequest, tags []uint64) {
-	request.Log, request.Rounded = w.log.id, map[int]protocol.Digest{}
-	r.scan(w, func(pos history.Pos, e entry) bool {
-		n := len(request.Digests)
-		if pos > w.progress.Pos || n == protocol.MaxDigests || (n > 0 && pos != request.From+history.Pos(n)) {
-			return false
-		}
-		// A flawed one may be the very record that left a gap here.
-		if content := r.decode(w, pos, &e); content != nil {
-			request.From, request.Digests = pos-history.Pos(n), append(request.Digests, protocol.DigestOf(content))
-			tags = append(tags, e.tag)
-			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
-				request.Rounded[n] = protocol.DigestOf(rounded)
-			}
-		}
-		return true
-	})
-	return request, tags
 }

@@ -27,6 +27,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 )
@@ -69,7 +70,7 @@ type Options struct {
 	// CatchUp is for a host that queues events before it appends them. The
 	// recorder tells the nodes that its logs are up to date as of some moment only
 	// after a later call has returned nil. That must wait until all that was queued
-	// before it is appended, or the context ends. Calls may overlap.
+	// before it is appended, or the context ends. Calls may overlap. Close makes the last.
 	CatchUp func(ctx context.Context) error
 
 	// Dial connects to a node, and Now is the host's clock, which stamps records that have no time.
@@ -79,6 +80,8 @@ type Options struct {
 	// Destination takes the place of Cluster in splitpoint's own commands. The
 	// recorder closes it.
 	Destination uplink.Destination
+	// Input is for those commands too.
+	Input hook.Input
 }
 
 // Recorder captures any number of logs. It is safe for concurrent use.
@@ -87,6 +90,7 @@ type Recorder struct {
 	spool   *spool.Spool
 	pump    *pump
 	lost    atomic.Uint64
+	missed  atomic.Bool // the host has said that it has missed events
 
 	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
@@ -165,6 +169,9 @@ func stateHome() string {
 // room's replicas, so that the debugger misses one that was never captured.
 func (r *Recorder) Log(room, replica string, members ...string) (*Log, error) {
 	if err := checkNames(append([]string{room, replica}, members...)); err != nil {
+		return nil, err
+	}
+	if err := history.CheckMembers(members); err != nil {
 		return nil, err
 	}
 	l, err := r.open(protocol.LogID{Room: room, Replica: replica})
@@ -248,39 +255,50 @@ func (r *Recorder) Stats() Stats {
 // Flush waits until everything appended before the call is saved, or recorded
 // as a gap. It returns the first *Error that no earlier call has returned.
 func (r *Recorder) Flush(ctx context.Context) error {
-	return errors.Join(r.pump.settle(ctx), r.pump.takeError())
+	return errors.Join(r.pump.settle(ctx, nil), r.pump.takeError())
 }
 
-// Close closes every log cleanly, waits as Flush does, and releases the
-// recorder. If the context ends first, the rest stays in the spool for the next recorder.
+// Close closes every log cleanly, waits as Flush does, and releases the recorder. It returns all
+// the errors that Flush has not. If the context ends first, the rest stays in the spool for
+// the next recorder. If Options.CatchUp fails, the logs stay unclosed, as after Log.Stop.
 func (r *Recorder) Close(ctx context.Context) error { return r.end(ctx, closed) }
 
 // Stop is Close for a recorder that has missed events: its logs stay unclosed,
-// so that they don't pass for complete. A log that it added nothing to is left
-// as it was found. With a context that has ended, Stop is as good as a crash.
+// so that they don't pass for complete. A log that has records, and to which it added
+// nothing, is left as it was found.
 func (r *Recorder) Stop(ctx context.Context) error { return r.end(ctx, left) }
 
 func (r *Recorder) end(ctx context.Context, how ending) error {
 	err := ErrClosed
 	r.finish.Do(func() {
+		if err = nil; ctx.Err() != nil {
+			r.pump.stop()
+		}
+		if ctx == hook.Killed {
+			how = going
+		} else if catchUp := r.options.CatchUp; catchUp != nil && how == closed {
+			if err = catchUp(ctx); err != nil {
+				how, err = stopped, fmt.Errorf("the logs stay unclosed, since the host's queue is not caught up with: %w", err)
+			}
+		}
+		r.missed.Store(how != closed)
 		r.mu.Lock()
 		logs := r.logs
 		r.logs = nil
 		r.mu.Unlock()
-		if ctx.Err() != nil {
-			if r.pump.stop(); how == left {
-				how = going // as a crash leaves them
-			}
-		}
 		for _, l := range logs {
-			_ = l.end(how) // a log that has failed is reported by Flush
+			_ = l.end(how) // a log that has failed is reported below
 		}
 		r.wakeWaiters()
-		if err = r.Flush(ctx); ctx.Err() == nil {
-			r.pump.closeInherited(ctx)
+		if err = errors.Join(err, r.pump.settle(ctx, nil)); ctx.Err() == nil {
+			_ = r.pump.settle(ctx, r.pump.closeAllInherited) // or else the next recorder does
 			r.pump.link.Linger(ctx)
 		}
-		err = errors.Join(err, r.release(ctx))
+		all := []error{err, r.release(ctx)}
+		for failure := r.pump.takeError(); failure != nil; failure = r.pump.takeError() {
+			all = append(all, failure)
+		}
+		err = errors.Join(all...)
 	})
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -61,11 +62,7 @@ func (w *world) start(options recorder.Options) *recorder.Recorder {
 	return rec
 }
 
-func crash(rec *recorder.Recorder) {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = rec.Stop(ctx)
-}
+func crash(rec *recorder.Recorder) { _ = rec.Stop(hook.Killed) }
 
 func (w *world) must(err error) {
 	w.Helper()
@@ -186,7 +183,7 @@ func TestPositionsGivenAgain(t *testing.T) {
 		other := event(7)
 		other.Payload = []byte("0")
 		for want, e := range map[error]*recorder.Event{recorder.ErrConflict: other, recorder.ErrInGap: event(15)} {
-			rec = w.start(recorder.Options{})
+			rec = w.start(recorder.Options{Input: hook.Complete})
 			log := w.write(rec, "r", 5, 6)
 			w.must(errors.Join(log.Append(e), log.Append(event(23))))
 			var failure *recorder.Error

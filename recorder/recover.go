@@ -1,25 +1,22 @@
 package recorder
 
 import (
-	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
-	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
-	"example.com/splitpoint/internal/send/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
 // folder to send what the dead have left. After that it borrows what it needs.
 const turnPatience = time.Second / 2
 
-// lastRoster numbers the list of members that a dead recorder left, which no earlier one of its run outranks.
-const lastRoster = math.MaxUint32
+// A killed process keeps its spool's lock until its memory is freed, which may take seconds. So
+// spools that had an owner at our start are looked at again, ever more seldom, for dyingPatience.
+const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Each run goes on under its own epoch, so two recorders that send it send the same.
@@ -27,8 +24,8 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
-	// inherited has the claims that close the drained runs, once our host can no longer go on with their logs. It needs pump.mu.
-	inherited []protocol.LogClaim
+	// inherited has each log's last run that was sent whole, until our host can no longer go on with the log.
+	inherited map[protocol.LogID]*writer
 
 	// Another recorder has adopted these, and is slow or frozen. Before we write to
 	// one of their logs we send its records ourselves, so that they come first.
@@ -47,23 +44,61 @@ func (p *pump) recover() {
 		}
 	}
 	orphans, err := spool.Adopt(options.Spool, options.Destination.ID())
+	p.adopt(orphans, err, false)
+	if neighbours := p.recorder.spool.Neighbours(); len(neighbours) > 0 {
+		p.running.Go(func() { p.watch(neighbours) })
+	}
+}
+
+// watch adopts the neighbours whose owners turn out to be dying.
+func (p *pump) watch(neighbours []string) {
+	for waited, pause := time.Duration(0), firstLook; waited < dyingPatience && len(neighbours) > 0; waited, pause = waited+pause, pause+pause/4 {
+		if wait.For(p.ctx, pause) != nil {
+			return
+		}
+		orphans, left, _ := spool.AdoptAmong(neighbours, p.recorder.options.Destination.ID())
+		adopted := make(chan struct{})
+		p.post(func() {
+			p.adopt(orphans, nil, true)
+			close(adopted)
+		})
+		select {
+		case <-adopted:
+			neighbours = left
+		case <-p.stopped:
+			select {
+			case <-adopted:
+			default:
+				_ = closeAll(orphans) // they stay for the next recorder
+			}
+			return
+		}
+	}
+}
+
+func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
+	r := &p.recovery
 	if err != nil {
 		p.report(&Error{Recovered: true, Err: err})
 	}
 	for _, orphan := range orphans {
-		if orphan.Borrowed {
-			r.borrow(orphan)
+		if orphan.Borrowed() {
+			p.borrow(orphan)
 			continue
 		}
-		r.orphans = append(r.orphans, orphan)
+		if r.orphans = append(r.orphans, orphan); orphan.Damage() != nil {
+			p.report(&Error{Recovered: true, Err: orphan.Damage()})
+		}
 		for _, queue := range orphan.Queues {
-			p.revive(queue)
+			p.revive(queue, late)
 		}
 	}
 	p.endRecovery()
 }
 
-func (r *recovery) borrow(orphan spool.Orphan) {
+// borrow also adopts the orphan once its lender lets go, who may have died, or have been unable to see its memory.
+func (p *pump) borrow(orphan spool.Orphan) {
+	r := &p.recovery
 	if r.borrowed = append(r.borrowed, orphan); r.lent == nil {
 		r.lent = map[protocol.LogID][]spool.Leftover{}
 	}
@@ -71,108 +106,58 @@ func (r *recovery) borrow(orphan spool.Orphan) {
 		id, _ := readLabel(queue.Label)
 		r.lent[id] = append(r.lent[id], queue)
 	}
+	p.running.Go(func() {
+		for wait.For(p.ctx, turnPatience) == nil {
+			if orphan.Take() {
+				p.post(func() { p.takeOver(orphan) })
+				return
+			}
+		}
+	})
+}
+
+func (p *pump) takeOver(orphan spool.Orphan) {
+	r, all := &p.recovery, orphan.Queues
+	r.borrowed, orphan.Queues = slices.DeleteFunc(r.borrowed, func(o spool.Orphan) bool { return o.Spool == orphan.Spool }), nil
+	for _, queue := range all {
+		id, _ := readLabel(queue.Label)
+		if i := slices.IndexFunc(r.lent[id], func(q spool.Leftover) bool { return q.Queue == queue.Queue }); i >= 0 {
+			r.lent[id], orphan.Queues = slices.Delete(r.lent[id], i, i+1), append(orphan.Queues, queue)
+		}
+	}
+	p.adopt([]spool.Orphan{orphan}, nil, true)
 }
 
 // admitLent puts a log's borrowed runs in line, ahead of the run that is about to join it.
-func (p *pump) admitLent(id protocol.LogID) {
+func (p *pump) admitLent(id protocol.LogID, late bool) {
 	queues := p.recovery.lent[id]
 	delete(p.recovery.lent, id)
 	for _, queue := range queues {
-		if !queue.Removed() {
-			p.revive(queue)
-		}
+		p.revive(queue, late)
 	}
 }
 
 // sentByAnother reports whether another recorder has finished this recovered run.
-func (w *writer) sentByAnother() bool { return w.recovered && w.log.queue.Removed() }
-
-// revive puts a dead recorder's run in line.
-func (p *pump) revive(q spool.Leftover) {
-	if q.Word(wordEpoch) == 0 { // the first release never opened it
-		q.SetWord(wordTag, newTag())
-		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.firstTime(q))))
-		q.SetWord(wordFlags, q.Word(wordFlags)|flagHostTime)
-	}
-	id, members := readLabel(q.Label)
-	l, flags := newLog(p.recorder, id, q.Queue), q.Word(wordFlags)
-	l.passed = q.Word(wordPassed)
-	l.intake = intake{
-		last: l.passed, counted: flags&flagCounted != 0, concludes: flags&flagConcludes != 0,
-		members: members, roster: uint32(bit(len(members) > 0)) * lastRoster, ending: left, given: time.Duration(flags>>givenShift) * givenGrain,
-	}
-	if q.Newest != nil {
-		l.last = max(l.last, readEntry(q.Newest).number)
-	}
-	if last := q.Word(wordClosed); last > 0 {
-		l.ending, l.last = closed, max(l.last, last-1)
-	} else if q.Whole && flags&flagComplete != 0 {
-		l.ending = drained
-	}
-	if !l.counted {
-		l.first = history.Pos(l.last)
-		entries, _ := q.From(0).Read(nil, 1)
-		for raw := range spool.Entries(entries) {
-			l.first = min(l.first, history.Pos(readEntry(raw).number))
-		}
-	}
-	w := &l.writer
-	w.recovered = true
-	if q.Start() == q.End() && w.based() { // it has nothing to send but its end
-		w.phase, w.after, w.told = writing, history.Pos(q.Word(wordOffset)-1), told{based: true, numbered: l.first > 0}
-	} else if q.Start() == q.End() && l.last == 0 && l.ending == left {
-		q.Remove()
-		return
-	}
-	p.recovery.left++
-	p.admit(w, time.Now())
-}
-
-// firstTime returns the time of a queue's first record, which stands for that of its
-// opening. One that tells of no past moment gets the earliest, and so takes no other run's place.
-func (p *pump) firstTime(q spool.Leftover) time.Time {
-	earliest := time.Date(1980, 1, 1, 0, 0, 0, 0, time.UTC)
-	entries, _ := q.From(0).Read(nil, 1)
-	for raw := range spool.Entries(entries) {
-		e := readEntry(raw)
-		r := history.Record{Time: e.stamp * int64(time.Millisecond)}
-		if r.ReadContent(e.content) == nil && r.Time > earliest.UnixNano() && r.Time <= p.link.Clock.Now().UnixNano() {
-			return time.Unix(0, r.Time)
-		}
-		break
-	}
-	return earliest.Add(time.Duration(p.link.Clock.Now().UnixNano() >> 4))
-}
-
-// closeInherited closes the drained runs. The host must have stopped, and all be flushed.
-func (p *pump) closeInherited(ctx context.Context) {
-	p.mu.Lock()
-	claims := p.recovery.inherited
-	p.mu.Unlock()
-	for batch := range slices.Chunk(claims, protocol.MaxBatch) {
-		for slices.ContainsFunc(p.link.Declare(ctx, protocol.DeclareRequest{Logs: batch}), func(o protocol.Outcome) bool { return !o.Done() }) {
-			if wait.For(ctx, uplink.RetryDelay) != nil {
-				return // they stay silent, as this recorder's own logs would
-			}
-		}
-	}
-}
+func (w *writer) sentByAnother() bool { return w.recovered && !w.inherited && w.log.queue.Removed() }
 
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.
 func (p *pump) endRecovery() {
-	if p.recovery.left > 0 {
+	r := &p.recovery
+	if r.left > 0 || (r.orphans == nil && r.turn == nil) {
 		return
 	}
-	if err := p.recovery.close(); err != nil {
-		p.report(&Error{Recovered: true, Err: err})
-	}
+	done := recovery{turn: r.turn, orphans: r.orphans}
+	r.turn, r.orphans = nil, nil
+	p.running.Go(func() { // the disk may be frozen
+		if err := done.close(); err != nil {
+			p.post(func() { p.report(&Error{Recovered: true, Err: err}) })
+		}
+	})
 }
 
 func (r *recovery) close() error {
-	err := closeAll(r.orphans)
-	r.orphans = nil
-	r.turn.End()
-	return err
+	defer r.turn.End()
+	return closeAll(slices.Concat(r.orphans, r.borrowed))
 }
 
 func closeAll(orphans []spool.Orphan) (err error) {

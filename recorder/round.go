@@ -55,6 +55,8 @@ func (r *round) step(w *writer) bool {
 	case r.link.Erased(w.log.id.Room):
 		r.dropErased(w)
 		return true
+	case w.fate != sound && (w.phase == writing || w.fate == failed):
+		return r.windUp(w, &n)
 	case w.phase == unopened:
 		return r.open(w, &n)
 	case w.owes(&n):
@@ -73,12 +75,13 @@ func (r *round) step(w *writer) bool {
 	case n.ending == closed:
 		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})
 	case n.ending == drained:
-		return r.declare(w, &n, protocol.Claim{End: reach, Drained: true, Session: r.session})
+		host, correction, set := r.link.Clock.Read()
+		return set && r.declare(w, &n, protocol.Claim{End: reach, Drained: true, Session: r.session, Adopted: protocol.EpochAt(host.Add(correction))})
 	case reach > w.end:
 		return r.declare(w, &n, protocol.Claim{End: reach})
-	case n.ending == left && w.end == 0 && !w.wrote && !w.recovered: // which leaves the log as it was found
+	case n.ending == left && w.addedNothing():
 		return r.declare(w, &n, protocol.Claim{Closed: true})
-	case (n.ending == stopped || w.failed) && !w.recovered:
+	case n.ending == stopped && !w.recovered:
 		return r.declare(w, &n, protocol.Claim{Abandoned: true})
 	case n.ending != going:
 		r.finish(w)
@@ -89,7 +92,7 @@ func (r *round) step(w *writer) bool {
 }
 
 func (r *round) write(w *writer, backlog uint64) bool {
-	if r.hot(w, backlog, r.now) || w.repeats {
+	if r.hot(w, backlog, r.now) || w.halted() || w.late {
 		return r.startStream(w)
 	}
 	maxBytes := 2 * mostSliceBytes
@@ -103,9 +106,10 @@ func (r *round) write(w *writer, backlog uint64) bool {
 		r.batch = newBatch()
 	}
 	unread := w.unread
+	r.reader.allowance = 0
 	added := r.batch.add(r.reader, w, maxBytes)
 	if r.reportFlaws(r.reader.takeFlaws()); !added {
-		return r.step(w) // it met a repeat, or only flawed entries
+		return r.step(w) // it has halted, or met only flawed entries
 	}
 	w.busy = true
 	r.waited += r.now.Sub(w.waiting)
@@ -155,7 +159,7 @@ func (p *pump) land(r receipt, outcome uplink.Outcome) {
 		p.fail(w, w.errorAt(0, 0, outcome.Err))
 		return
 	}
-	p.hurry = p.hurry || w.next != nil
+	p.hurry = p.hurry || w.next != nil || w.halted()
 	r.succeeded, r.lapsed = outcome.Succeeded, outcome.Lapsed
 	p.acknowledge(r)
 	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't visit them again
@@ -178,6 +182,9 @@ func (p *pump) acknowledge(r receipt) {
 	}
 	if !r.repeat {
 		w.end = max(w.end, r.pos)
+		p.reportExpired(w)
+	} else if r.pos > 0 {
+		delete(p.suspects, w)
 	}
 	if !r.repeat && r.lapsed >= r.first && r.lapsed > 0 {
 		p.recorder.lost.Add(uint64(min(r.lapsed, r.pos) - r.first + 1))
@@ -189,12 +196,5 @@ func (p *pump) acknowledge(r receipt) {
 	l.saved.Store(uint64(r.pos))
 	if notify := p.recorder.options.OnSaved; notify != nil && !w.recovered {
 		notify(l, r.pos)
-	}
-}
-
-func (p *pump) reportFlaws(flaws []*Error) {
-	for _, flaw := range flaws {
-		p.recorder.lost.Add(1)
-		p.report(flaw)
 	}
 }

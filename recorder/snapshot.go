@@ -31,34 +31,31 @@ const provenancePrefix = "sp1."
 // Unless the error is ErrNoCut, the result is good even if the check was lost.
 func (l *Log) Snapshot(s *State) (Provenance, error) {
 	r := s.record(history.Check)
+	var flags byte
 	if s.Cut != nil {
 		r.Extra.Cut = encodeCut(s.Cut)
 	} else {
-		r.Extra.Cut = l.applied.encode(s.Pos, l.continues())
+		l.mu.Lock()
+		offset := l.offset
+		l.mu.Unlock()
+		r.Extra.Cut, flags = l.applied.encode(s.Pos, offset)
 	}
-	err := l.appendNoted(r)
-	if r.Extra.Cut == nil {
+	err := l.appendNoted(r, flags)
+	if r.Extra.Cut == nil || flags != 0 && err != nil {
 		return "", errors.Join(ErrNoCut, err)
 	}
-	pos := s.Pos
+	l.mu.Lock()
+	pos, tag := s.Pos, l.writer.tag
 	if pos == 0 && err == nil {
-		l.mu.Lock()
 		pos = history.Pos(l.last)
-		l.mu.Unlock()
 	}
+	l.mu.Unlock()
 	b := field.Text(field.Uints(field.Text(field.Text(nil, l.Room()), l.Replica()), uint64(pos)), r.Extra.Cut)
 	if s.Pos == 0 {
-		b = field.Uints(b, l.writer.tag)
+		b = field.Uints(b, tag)
 	}
 	b = binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	return Provenance(provenancePrefix + base64.RawURLEncoding.EncodeToString(b)), err
-}
-
-// continues reports whether the nodes have told that records come before the run's.
-func (l *Log) continues() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.err == nil && l.queue.Word(wordOffset) > 1
 }
 
 // read gives a restore its cut and its source. A snapshot of another room, such as a template, has no source in this one.
@@ -122,20 +119,26 @@ func (a *applied) forget() {
 	}
 }
 
-// encode returns the cut for a check at pos, or nil if it isn't known.
-func (a *applied) encode(pos history.Pos, continues bool) []byte {
+// encode returns the cut for a check at pos, or nil if it isn't known. The offset is as wordOffset.
+// Until the nodes have told that, events that need no earlier one pass for the log's first, and the flags say so.
+func (a *applied) encode(pos history.Pos, offset uint64) (cut []byte, flags byte) {
 	if a == nil {
-		return nil
+		return nil, 0
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch {
-	case a.unknown || pos > a.last+1 || continues && !a.restored:
-		return nil
-	case a.cut == nil:
-		return encodeCut(nil)
+	if offset == 0 && pos == 0 && !a.restored {
+		flags = entryIfFirst
 	}
-	return a.cut.Bytes()
+	switch {
+	case a.unknown || pos > a.last+1 || offset > 1 && !a.restored:
+		return nil, 0
+	case a.cut == nil:
+		return encodeCut(nil), flags
+	case flags != 0 && a.cut.HasHoles():
+		return nil, 0
+	}
+	return a.cut.Bytes(), flags
 }
 
 func encodeCut(tops map[string]uint64) []byte {

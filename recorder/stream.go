@@ -4,22 +4,21 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
 const (
-	// streamBytes is shared by the runs that all streams are making at one time.
+	// streamBytes is shared by the runs that all streams have under way. Their large entries have as much again.
 	streamBytes = 16 << 20
-	maxRunBytes = 6 << 20 // even of the smallest records, fewer than pack.MaxRecords
+	minRunBytes = 64 << 10 // so that logs whose nodes are down can't stop the others
+	maxRunBytes = 6 << 20  // even of the smallest records, fewer than pack.MaxRecords
 	// streamTurn is how many runs or comparisons a stream makes before other
 	// logs get a chance at its place.
 	streamTurn = 64
 )
 
 // startStream gives a log a goroutine of its own, for work that would hold up
-// the others: a large backlog, or positions that have to be compared.
+// the others: a large backlog or record, many gaps, or positions that have to be compared.
 func (p *pump) startStream(w *writer) bool {
 	if p.streams.Load() == maxStreams {
 		return false
@@ -75,7 +74,7 @@ func (s *stream) run() *Error {
 		} else if failure := s.compare(); failure != nil {
 			return failure
 		}
-		if s.oldest.wait() != nil || (!w.repeats && !s.pump.hot(w, w.log.backlog(w.unread), time.Now())) {
+		if s.oldest.wait() != nil || (!w.halted() && !s.pump.hot(w, w.log.backlog(w.unread), time.Now())) {
 			break
 		}
 	}
@@ -89,7 +88,14 @@ func (s *stream) ship() {
 	p, w, b := s.pump, s.writer, newBatch()
 	var added bool
 	unread, backlog := w.unread, w.log.backlog(w.unread)
-	if s.read(func(r *reader) { added = b.add(r, w, min(streamBytes/int(p.streams.Load()), maxRunBytes)) }); !added {
+	share := int(max(min(streamBytes/p.streams.Load(), streamBytes-p.streamed.Load(), maxRunBytes), minRunBytes))
+	done := s.read(share, func(r *reader) {
+		p.streamed.Add(int64(share))
+		added = b.add(r, w, share)
+		p.streamed.Add(int64(b.bytes - share))
+	})
+	if !added {
+		done()
 		return
 	}
 	w.sent(w.unread-unread, backlog, time.Now())
@@ -98,6 +104,8 @@ func (s *stream) ship() {
 	p.running.Go(func() {
 		defer close(f.over)
 		defer b.release()
+		defer done()
+		defer p.streamed.Add(-int64(b.bytes))
 		if before != nil {
 			<-before.chained
 		}
@@ -110,20 +118,31 @@ func (s *stream) ship() {
 		var outcome uplink.Outcome
 		err := shipment.Save(p.ctx, func(outcomes []uplink.Outcome) { outcome = outcomes[0] })
 		if f.err = cmp.Or(err, outcome.Err); f.err == nil {
-			b.receipts[0].succeeded = outcome.Succeeded
+			b.receipts[0].succeeded, b.receipts[0].lapsed = outcome.Succeeded, outcome.Lapsed
 			s.acknowledge(b.receipts[0])
 		}
 	})
 }
 
-// read lends a reader, and reports the flaws that it finds.
-func (s *stream) read(use func(*reader)) {
+// read lends a reader, and reports the flaws that it finds. If the next entry is large, it first
+// waits for room for that one, or for so many bytes of such entries, which is taken until done.
+func (s *stream) read(bytes int, use func(*reader)) (done func()) {
+	allowance, p := 0, s.pump
+	if large := &s.writer.large; *large > 0 {
+		allowance, *large = max(*large, bytes), 0
+	}
+	room := int64(min(allowance, streamBytes))
+	if room > 0 && p.largeBytes.Acquire(p.ctx, room) != nil {
+		return func() {}
+	}
 	r := newReader()
+	r.allowance = allowance
 	use(r)
 	flaws := r.takeFlaws()
 	if r.close(); flaws != nil {
-		s.pump.post(func() { s.pump.reportFlaws(flaws) })
+		p.post(func() { p.reportFlaws(flaws) })
 	}
+	return func() { p.largeBytes.Release(room) }
 }
 
 func (s *stream) acknowledge(r receipt) {
@@ -131,33 +150,4 @@ func (s *stream) acknowledge(r receipt) {
 		s.pump.acknowledge(r)
 		s.pump.recorder.wakeWaiters()
 	})
-}
-
-// compare checks positions that were given again against what is saved.
-func (s *stream) compare() *Error {
-	var (
-		w       = s.writer
-		request protocol.CompareRequest
-		tags    []uint64
-	)
-	s.read(func(r *reader) { request, tags = r.repeats(w) })
-	if w.repeats = false; len(tags) == 0 {
-		return nil
-	}
-	reply, err := s.pump.link.Compare(s.pump.ctx, request)
-	if err != nil {
-		return w.errorAt(0, 0, err)
-	}
-	next := request.From + history.Pos(reply.Same)
-	if reply.Same == len(tags) {
-		s.acknowledge(receipt{writer: w, pos: next - 1, offset: w.unread, repeat: true})
-		return nil
-	}
-	if reply.Same > 0 {
-		s.acknowledge(receipt{writer: w, pos: next - 1, repeat: true})
-	}
-	if reply.InGap {
-		return w.errorAt(next, tags[reply.Same], ErrInGap)
-	}
-	return w.errorAt(next, tags[reply.Same], ErrConflict)
 }

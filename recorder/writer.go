@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // phase is how far a run has got with claiming its log.
@@ -22,18 +23,14 @@ const (
 type writer struct {
 	log       *Log
 	partition cluster.Partition
-	next      *writer // a later run of the same log, which waits for this one
+	turn
 	herald    *writer // the run before it, while that waits for this one to claim the log
 	claimed   bool    // it has done so
-	slot      int     // 1 plus its place among the unsettled, or 0
-	admitted  bool    // it is the first in line for its log, or has a place in line
-	busy      bool    // it waits for a call, or for its turn
-	listed    bool    // it is on the pump's list for the next round
-	recovered bool    // its recorder is dead
-	failed    bool    // it has dropped records, and only has to stop being vouched for
 	overtaken bool    // as in protocol.Opening
+	blank     bool    // it may have been based before its first position was known
 	waits     uint8   // how often it has waited for the run before it to end
 
+	fate     fate
 	phase    phase
 	tag      uint64
 	epoch    uint64
@@ -54,17 +51,43 @@ type writer struct {
 	tracker
 	chain   history.ChainHash
 	unread  uint64 // the spool offset of the next entry
-	repeats bool   // that entry is at a position that was given already
+	large   int    // that entry's size, if it was left for being large
+	repeats bool   // it is at a position that the log may hold
+	jumps   bool   // it comes after a gap
 	wrote   bool
+
+	seen     history.Pos // the highest of the entries before it
+	compared history.Pos // up to here the log holds nothing but what the run gives
 
 	checkpointed time.Time // when it last wrote one, or else its first record
 	waiting      time.Time // about when the oldest record that it hasn't sent came
 }
 
+// turn is a run's place in the pump's lists, and where it came from.
+type turn struct {
+	next      *writer // a later run of the same log, which waits for this one
+	slot      int     // 1 plus its place among the unsettled, or 0
+	admitted  bool    // it is the first in line for its log, or has a place in line
+	busy      bool    // it waits for a call, or for its turn
+	listed    bool    // it is on the pump's list for the next round
+	recovered bool    // its recorder is dead
+	late      bool    // and was found so after our start, so our host's runs may be under way beside it
+	inherited bool    // it is all sent, and only waits to be closed
+}
+
+// line names the runs that take turns.
+type line struct {
+	log  protocol.LogID
+	late bool
+}
+
+func (w *writer) line() line { return line{w.log.id, w.late} }
+
 // told is what the nodes have heard of a run, apart from its records and its end.
 type told struct {
 	based, numbered, rivalled, restored bool
 	roster                              uint32
+	life                                uint32 // as in pump
 }
 
 // tracker is a log's progress, in one piece with what that points to.
@@ -115,12 +138,11 @@ func (l *Log) look() news {
 	return news{l.intake, l.queue.Start(), l.queue.End()}
 }
 
-// read copies entries out of the spool, without making Append wait.
-func (l *Log) read(buffer []byte, offset uint64) ([]byte, uint64) {
+// view returns the entries from an offset on, which can be read without making Append wait, and the last number.
+func (l *Log) view(offset uint64) (spool.View, uint64) {
 	l.mu.Lock()
-	view := l.queue.From(offset)
-	l.mu.Unlock()
-	return view.Read(buffer, readBytes)
+	defer l.mu.Unlock()
+	return l.queue.From(offset), l.last
 }
 
 // backlog is the size of the entries from an offset on.
@@ -128,13 +150,6 @@ func (l *Log) backlog(offset uint64) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.queue.End() - max(offset, l.queue.Start())
-}
-
-// remember keeps a number where the next recorder finds it, should this one die.
-func (l *Log) remember(word int, n uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue.SetWord(word, n)
 }
 
 func (l *Log) recall(word int) uint64 {
@@ -145,8 +160,12 @@ func (l *Log) recall(word int) uint64 {
 
 // rememberBase has the next recorder go on with the run as it is, should this one die.
 func (w *writer) rememberBase() {
-	w.log.remember(wordEpoch, w.epoch)
-	w.log.remember(wordOffset, uint64(w.after)+1)
+	l := w.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.offset = uint64(w.after) + 1
+	l.queue.SetWord(wordEpoch, w.epoch)
+	l.queue.SetWord(wordOffset, l.offset)
 }
 
 // offset is a position less its entry's number.
@@ -170,8 +189,19 @@ func (w *writer) reach(n *news) history.Pos {
 
 // telling is what the nodes will have heard once they have the news.
 func (w *writer) telling(n *news) told {
-	return told{true, n.first > 0 || w.told.numbered, n.rivalled || w.told.rivalled, w.restored > 0, max(n.roster, w.told.roster)}
+	return told{true, n.first > 0 || w.told.numbered, n.rivalled || w.told.rivalled, w.restored > 0, max(n.roster, w.told.roster), w.life()}
 }
+
+// life is the pump's, unless the run needs no vouch from it.
+func (w *writer) life() uint32 {
+	if w.recovered {
+		return 0
+	}
+	return w.log.recorder.pump.life
+}
+
+// addedNothing reports whether closing the run leaves its log as it was. If that had no records, it would pass for whole.
+func (w *writer) addedNothing() bool { return w.end == 0 && !w.wrote && w.found > 0 }
 
 // owes reports whether the nodes have yet to hear some of the news.
 func (w *writer) owes(n *news) bool { return w.telling(n) != w.told }
@@ -189,9 +219,9 @@ func (w *writer) release(offset, number uint64) {
 // covers reports whether all that the host had given at some moment is saved or declared.
 func (w *writer) covers(n *news) bool {
 	if w.phase != writing || n.ending != going {
-		return w.phase == finished
+		return w.phase == finished || w.inherited && n.ending == drained && !w.busy && !w.listed
 	}
-	return w.released >= n.end && !w.owes(n) && w.end >= w.reach(n) && !w.failed
+	return w.released >= n.end && (w.fate == dropping || w.fate == sound && !w.owes(n) && w.end >= w.reach(n))
 }
 
 func (w *writer) errorAt(pos history.Pos, tag uint64, err error) *Error {

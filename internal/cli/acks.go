@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/recorder"
 )
@@ -57,14 +59,16 @@ func (a *ackPrinter) print(out *bufio.Writer) {
 	a.order, a.pending = nil, map[*recorder.Log]history.Pos{}
 	a.mu.Unlock()
 	var line []byte
+	var escaped bytes.Buffer
 	for _, log := range order {
 		line = canon.AppendText(append(line[:0], `{"room":`...), log.Room())
 		line = canon.AppendText(append(line, `,"replica":`...), log.Replica())
 		line = append(strconv.AppendUint(append(line, `,"saved":`...), uint64(pending[log]), 10), "}\n"...)
-		if len(line) > out.Available() {
+		escaped.Reset()
+		if _ = render.WriteLine(&escaped, line); escaped.Len() > out.Available() {
 			_ = out.Flush() // whole lines only, in case we are killed or share the pipe
 		}
-		_, _ = out.Write(line)
+		_, _ = out.Write(escaped.Bytes())
 	}
 	_ = out.Flush()
 }

@@ -107,7 +107,6 @@ func dumpRun(ctx context.Context, w io.Writer, c *client.Client, room string, lo
 	var line []byte
 	return c.EachRecord(ctx, protocol.LogID{Room: room, Replica: log.Replica}, run, func(r *history.Record) error {
 		line = lines.Append(line[:0], room, log.Replica, r, nil)
-		_, err := w.Write(line)
-		return err
+		return render.WriteLine(w, line)
 	})
 }

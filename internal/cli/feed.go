@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/lines"
@@ -24,11 +23,11 @@ type feeder struct {
 	live bool
 	warn func(error) // is told of live input's bad lines
 
-	mu      sync.Mutex
+	turn    chan struct{} // a lock on the rest, which run may hold for long while the spool is full
 	rec     *recorder.Recorder
 	logs    map[logName]*fedLog // those that have not been closed
 	broken  uint64              // the last line that named no log
-	doubted bool                // since logs in doubt were last stopped
+	doubted bool                // some log in doubt may be open
 }
 
 type logName struct{ room, replica string }
@@ -37,7 +36,7 @@ type fedLog struct {
 	log    *recorder.Log // nil unless the recorder has it open
 	last   history.Pos   // the highest that the input gave
 	sound  uint64        // the line that gave it, or 0 if a bad one of this log has come since
-	failed bool          // the recorder has ended it, and it waits for a restore
+	failed bool          // the nodes have refused its run, and it waits for a restore
 }
 
 // run appends lines to their logs until the input ends.
@@ -47,7 +46,7 @@ func (f *feeder) run() error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		f.mu.Lock()
+		f.turn <- struct{}{}
 		if err == nil {
 			err = f.take(line)
 		}
@@ -55,7 +54,7 @@ func (f *feeder) run() error {
 			f.warn(bad)
 			err = f.skip(bad)
 		}
-		if f.mu.Unlock(); err != nil {
+		if <-f.turn; err != nil {
 			return err
 		}
 	}
@@ -71,7 +70,6 @@ func (f *feeder) take(line *lines.Line) error {
 	}
 	l := f.find(name)
 	if line.Members != nil {
-		f.doubted = f.doubted || f.inDoubt(l)
 		return f.use(name, l, line.Members, nil)
 	}
 	l.failed = l.failed && line.Record.Kind != history.Restore
@@ -121,6 +119,7 @@ func (f *feeder) use(name logName, l *fedLog, members []string, act func(*record
 		return nil
 	}
 	if before := l.log; before == nil || members != nil {
+		f.doubted = f.doubted || f.inDoubt(l)
 		if l.log, err = f.rec.Log(name.room, name.replica, members...); err == nil && before != nil && l.log != before {
 			act, l.failed = (*recorder.Log).Stop, true // only one that has failed is opened anew
 		}
@@ -166,8 +165,16 @@ func (f *feeder) catchUp(ctx context.Context) error {
 	if err := f.in.drained(ctx); err != nil {
 		return err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	return f.stopDoubted(ctx)
+}
+
+func (f *feeder) stopDoubted(ctx context.Context) error {
+	select {
+	case f.turn <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-f.turn }()
 	if !f.doubted {
 		return nil
 	}

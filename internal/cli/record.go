@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os/signal"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/capture/folder"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -49,14 +52,18 @@ continue the logs, and first sends what a killed one left in the spool.`,
 	from := addSourceFlags(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&complete, "complete", false, "take the input as complete, though it is not a regular file")
-	flags.DurationVar(&readingGrace, "stop-grace", 3*time.Second, "after SIGINT or SIGTERM, read a live pipe for up to this `TIME`, while its writer winds down")
+	flags.DurationVar(&readingGrace, "stop-grace", 3*time.Second, "after SIGINT, SIGTERM or SIGQUIT, read a live pipe for up to this `TIME`, while its writer winds down")
 	flags.StringVar(&options.Spool, "spool", "", "the `FOLDER` for lines that are not saved yet (default ~/.local/state/splitpoint/spool)")
 	flags.Uint32Var(&spoolMiB, "spool-mib", recorder.DefaultSpoolBytes>>20, "stop reading while the spool holds this many `MiB`")
 	flags.DurationVar(&options.FlushInterval, "flush-interval", 0, "the least `TIME` between batches (default 75ms, and more with over 400 recorders)")
 	flags.Uint64Var(&options.CheckpointInterval, "checkpoint-interval", history.DefaultInterval, "the least `NUMBER` of positions between checkpoints")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		options.SpoolBytes = int64(spoolMiB) << 20
-		return recordTo(cmd.Context(), from, options, func(ctx context.Context, options recorder.Options) error {
+		survivePipes() // a host that has gone reads no acknowledgements, and its last lines are still to be saved
+		ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGQUIT)
+		defer stop()
+		context.AfterFunc(ctx, stop)
+		return recordTo(ctx, from, options, func(ctx context.Context, options recorder.Options) error {
 			return app.record(ctx, options, complete, readingGrace)
 		})
 	}
@@ -66,24 +73,27 @@ continue the logs, and first sends what a killed one left in the spool.`,
 func (app *App) record(ctx context.Context, options recorder.Options, complete bool, readingGrace time.Duration) error {
 	var (
 		in       = newInput(app.Stdin)
-		feed     = &feeder{in: in, live: !complete && !in.is(0), logs: map[logName]*fedLog{}}
+		feed     = &feeder{in: in, live: !complete && !in.is(0), turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
 		acks     = startAcks(app.Stdout)
-		failed   = make(chan error, 1)
 		rejected atomic.Uint64
 		err      error
 	)
+	refused, refuse := context.WithCancelCause(context.Background()) // by the first error in a complete input
+	defer refuse(nil)
 	feed.warn = func(err error) {
 		rejected.Add(1)
 		fmt.Fprintln(app.Stderr, "error:", render.Line(withLine(err).Error()))
 	}
-	options.OnSaved, options.CatchUp = acks.add, feed.catchUp
+	if options.OnSaved, options.CatchUp, options.Input = acks.add, feed.catchUp, hook.Complete; feed.live {
+		options.Input = hook.Live
+	}
 	options.OnError = func(err error) {
 		if failure, ok := errors.AsType[*recorder.Error](err); ok && failure.Recovered {
 			fmt.Fprintln(app.Stderr, "warning:", render.Line(err.Error()))
-		} else if feed.live {
+		} else if feed.live || errors.Is(err, recorder.ErrExpired) { // which no correction of the input would mend
 			feed.warn(err)
-		} else if len(failed) == 0 { // calls come one at a time
-			failed <- err
+		} else {
+			refuse(err)
 		}
 	}
 	if feed.rec, err = recorder.Open(options); err != nil {
@@ -102,25 +112,28 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 	go func() { read <- feed.run() }()
 	select {
 	case err = <-read:
-	case err = <-failed:
+	case <-refused.Done():
 	case <-reading.Done():
 	}
-	err = cmp.Or(err, reading.Err())
+	err = cmp.Or(err, context.Cause(refused), reading.Err())
 	saving, stopSaving := outlast(ctx, savingGrace)
 	defer stopSaving()
 
 	if err == nil && !feed.live {
 		// Closing says that the logs are complete, so first see that no line is refused.
-		if err = feed.rec.Flush(saving); err == nil {
+		if err = cmp.Or(unreported(feed.rec.Flush(saving)), context.Cause(refused)); err == nil {
 			err = feed.closeAll()
 		}
 	}
-	stopErr := feed.rec.Stop(saving)
+	if feed.live {
+		err = cmp.Or(err, feed.stopDoubted(saving))
+	}
+	stopErr := unreported(feed.rec.Stop(saving))
 	stopWarning()
-	if _, refused := errors.AsType[*recorder.Error](stopErr); refused && feed.live && saving.Err() == nil {
-		stopErr = nil // it has been printed
-	} else if refused || err == nil {
-		err = stopErr // found late, but about an earlier line
+	if late := context.Cause(refused); late != nil {
+		err, stopErr = errors.Join(withLine(late), stopErr), late // perhaps found late, but about an earlier line
+	} else {
+		err = cmp.Or(err, stopErr)
 	}
 	if errors.As(err, new(*lines.Error)) && stopErr == nil && acks.count.Load() > 0 {
 		err = fmt.Errorf("%w; the lines before it are saved, and their logs stay unclosed until a later record continues them", err)
@@ -129,11 +142,23 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 		for _, note := range feed.whyOpen() {
 			fmt.Fprintln(app.Stderr, "note:", note)
 		}
-		if n := rejected.Load(); n > 0 {
-			err = fmt.Errorf("%s; all else is saved", render.Count(n, "error"))
-		}
 	}
-	return errors.Join(withLine(err), acks.close())
+	if n := rejected.Load(); err == nil && n > 0 {
+		err = fmt.Errorf("%s; all else is saved", render.Count(n, "error"))
+	}
+	return errors.Join(err, acks.close())
+}
+
+// unreported leaves out of a recorder's errors those that OnError was told of.
+func unreported(err error) (rest error) {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok && errors.As(err, new(*recorder.Error)) {
+		for _, part := range joined.Unwrap() {
+			rest = errors.Join(rest, unreported(part))
+		}
+	} else if !errors.As(err, new(*recorder.Error)) {
+		rest = err
+	}
+	return rest
 }
 
 // outlast returns a context that ends some time after another.

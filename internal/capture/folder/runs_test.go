@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/audit"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -54,7 +55,7 @@ func TestALateTailTakesItsPlaceInAFolder(t *testing.T) {
 		Check(old.Flush(ctx))
 		die()
 		give(old, "x", 3, 3)
-		_ = old.Stop(takes) // as a crash
+		_ = old.Stop(hook.Killed)
 
 		next := start(ctx, t.TempDir())
 		Must(next.Log("r", "a", "a", "b"))

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 	"example.com/splitpoint/internal/format/pack/packtest"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 func TestANodeFetchesWhatItMissed(t *testing.T) {
@@ -126,7 +128,11 @@ func TestExpiredIsNotLost(t *testing.T) {
 		r.heal()
 		r.awaitWhole()
 		time.Sleep(retention * 3 / 2)
-		r.record("r", 41, 50, "y") // what has expired can't be compared, and is not saved again
+		rec := r.recorder("recorder")
+		give(rec, "r", 41, 50, "y") // what has expired can't be compared, and is not saved again
+		if err := rec.Close(r.soon()); !errors.Is(err, recorder.ErrExpired) {
+			r.Errorf("closing gave %v", err)
+		}
 		r.expect("r", "expired1-45 y46-50 closed")
 		for _, name := range r.names() {
 			r.kill(name)

@@ -24,6 +24,7 @@ import (
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -202,11 +203,7 @@ func (r *rig) recorderOn(name, spool string) *recorder.Recorder {
 	return rec
 }
 
-func crash(rec *recorder.Recorder) {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = rec.Stop(ctx)
-}
+func crash(rec *recorder.Recorder) { _ = rec.Stop(hook.Killed) }
 
 // give appends events to replica a's log. Their payload is the writer's letter.
 func give(rec *recorder.Recorder, room string, from, to int, letter string) {

@@ -181,6 +181,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	}
 	token := protocol.Token{Life: v.life, Serial: uint64(v.now())}
 	reply := protocol.VouchReply{Received: received, Answered: v.wall().UnixNano(), Token: token, Map: n.view.Map().Version, Recorders: v.connected, Refuses: n.wear.behind.Load() && !n.standing.mayAcknowledge()}
+	reply.Incarnations = n.wear.incarnations()
 	if n.store.Saturated() {
 		reply.Backlog = v.backlog
 	}

@@ -158,13 +158,16 @@ type CompareRequest struct {
 	Digests []Digest
 	// Rounded holds, by index, the digest of each Record.Rounded that differs from its record's.
 	Rounded map[int]Digest `cbor:",omitempty"`
+	// Filling says that the run will write them, so a position that the log lacks counts as the same.
+	Filling bool `cbor:",omitempty"`
 }
 
 // CompareReply counts the leading records that are as saved, or past
 // retention. If that is not all, the next one differs or was never captured.
 type CompareReply struct {
-	Same  int
-	InGap bool // the next one lies in a gap, which can't be filled afterwards
+	Same    int
+	Expired int  // the first so many of them are past retention, and were not compared
+	InGap   bool // the next one lies in a gap, which can't be filled afterwards
 }
 
 // AppendReply acknowledges all of a pack's spans but those listed.
@@ -209,6 +212,8 @@ type VouchReply struct {
 	Recorders int
 	// Refuses says that the node takes no packs for now, which spares sending them.
 	Refuses bool
+	// Incarnations tells a recorder when what it has had acknowledged may be lost.
+	Incarnations Incarnations `cbor:",omitempty"`
 	// Backlog is the median of theirs, if the node is what holds them back. They then keep in step.
 	Backlog time.Duration
 }

@@ -310,18 +310,26 @@ func (l *Log) sameOnceRounded(r *history.Record, request protocol.CompareRequest
 // Compare checks records that were given again against those that are saved.
 func (l *Log) Compare(ctx context.Context, store Store, request protocol.CompareRequest, everyone bool) (protocol.CompareReply, error) {
 	from, to := max(request.From, l.Expired+1), request.From+history.Pos(len(request.Digests))-1
-	reply := protocol.CompareReply{Same: len(request.Digests)}
+	reply := protocol.CompareReply{Same: len(request.Digests), Expired: int(min(from, to+1) - request.From)}
+	held := Between(from, to)
 	for _, m := range l.Missing(everyone) {
-		if m.Reason != source.Unavailable && m.To >= from && m.From <= to {
+		switch {
+		case m.Reason == source.Unavailable || m.To < from || m.From > to:
+		case request.Filling:
+			held = held.Without(Between(m.From, m.To))
+		default:
 			to = max(m.From, from) - 1
-			reply = protocol.CompareReply{Same: int(to + 1 - request.From), InGap: true}
+			held, reply.Same, reply.InGap = Between(from, to), int(to+1-request.From), true
 		}
 	}
+	if request.Filling { // a seal may have shortened the log since the run began
+		held = held.Intersect(Between(1, l.End))
+	}
 	var content []byte
-	err := l.eachOwn(ctx, store, Between(from, to), everyone, func(r *history.Record) error {
+	err := l.eachOwn(ctx, store, held, everyone, func(r *history.Record) error {
 		index := int(r.Pos - request.From)
 		if content = r.AppendContent(content[:0]); protocol.DigestOf(content) != request.Digests[index] && !l.sameOnceRounded(r, request) {
-			reply = protocol.CompareReply{Same: index}
+			reply.Same, reply.InGap = index, false
 			return errDiffers
 		}
 		return nil

@@ -57,7 +57,7 @@ func (p *parser) number() bool {
 	}
 	var room [32]byte
 	d := readDecimal(room[:0], literal)
-	if p.drop(start); d.point > maxExponent || d.point < -maxExponent {
+	if p.drop(start); d.point-1 > maxExponent || d.point-1 < -maxExponent {
 		p.at = start
 		return p.fail("a number with an exponent past 10^18")
 	}

@@ -20,7 +20,7 @@ func parseMembers(value []byte) (members []string, err error) {
 	if members == nil {
 		return nil, wrong("members", value, "an array of the room's replicas")
 	}
-	return members, nil
+	return members, history.CheckMembers(members)
 }
 
 func (f *fields) wholeChange(r *history.Record, extra *history.Extra) error {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -13,8 +14,17 @@ import (
 	"example.com/splitpoint/history"
 )
 
-// MaxBytes is the longest line that is read.
+// MaxBytes is the longest line that is read, not counting what Append adds for a state.
 const MaxBytes = 32 << 20
+
+// added matches that at a line's end. It is shorter than slack, even with the line's other trimmings.
+var added = regexp.MustCompile(`,"hash":"\w*"(,"captured":"[^"]*")?}$`)
+
+const slack = 256
+
+func tooLong(text []byte) bool {
+	return len(text) > MaxBytes && len(text)-len(added.Find(text[len(text)-slack:]))+len("}") > MaxBytes
+}
 
 var errTooLong = fmt.Errorf("longer than the limit of %d MiB", MaxBytes>>20)
 
@@ -46,7 +56,7 @@ type Reader struct {
 // NewReader reads from in.
 func NewReader(in io.Reader) *Reader {
 	r := &Reader{scanner: bufio.NewScanner(&decoder{in: bufio.NewReader(in)})}
-	r.scanner.Buffer(make([]byte, 128<<10), MaxBytes+len("\r\n"))
+	r.scanner.Buffer(make([]byte, 128<<10), MaxBytes+slack+1)
 	r.scanner.Split(r.split)
 	return r
 }
@@ -75,7 +85,7 @@ func (r *Reader) split(data []byte, atEOF bool) (advance int, token []byte, err 
 	switch r.searched = 0; {
 	case atEOF || !r.cut:
 		return bufio.ScanLines(data, atEOF)
-	case len(data) > MaxBytes+len("\r"):
+	case len(data) > MaxBytes+slack:
 		r.overlong = cmp.Or(r.overlong, new(salvage))
 		r.overlong.scan(data[:MaxBytes]) // the rest stays, so that the line still ends in a token
 		return MaxBytes, nil, nil
@@ -96,7 +106,7 @@ func (r *Reader) Next() (*Line, error) {
 	for r.number++; r.scanner.Scan(); r.number++ {
 		// Files that were joined with cat have a mark on later lines too.
 		text := bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff"))
-		if r.overlong != nil {
+		if r.overlong != nil || tooLong(text) {
 			return nil, r.reject(text, errTooLong)
 		}
 		if len(bytes.TrimSpace(text)) == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/recorder"
 )
 
@@ -135,9 +136,7 @@ func (f *fleet) operate(ctx context.Context) error {
 		}
 	}
 	if f.servers[i] = nil; !deploying {
-		dead, kill := context.WithCancel(ctx)
-		kill()
-		_ = old.recorder.Stop(dead) // it fails as a crash does
+		_ = old.recorder.Stop(hook.Killed) // it fails as a crash does
 		old.killed.Store(true)
 	} else if err := f.stop(ctx, old); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
@@ -94,6 +95,9 @@ func (s *server) failed(err error) {
 		if w.room.name != failure.Room || w.replica != failure.Replica {
 			return false
 		}
+		if errors.Is(err, recorder.ErrExpired) && s.mayHaveExpired(w.at(failure.Pos), time.Now()) { // it was sent again, and can't be compared
+			return true
+		}
 		// A power cut may take a record and spare a later one, which makes it a gap before it can be sent again.
 		return w.contested || (errors.Is(err, recorder.ErrInGap) && w.at(failure.Pos).torn && unacked(w.at(failure.Pos)))
 	})
@@ -117,9 +121,7 @@ func (s *server) kill() bool {
 	}
 	s.mu.Unlock()
 	if dying != nil {
-		ended, cancel := context.WithCancel(context.Background())
-		cancel()
-		_ = dying.Stop(ended) // it says that the context has ended
+		_ = dying.Stop(hook.Killed) // it says that the context has ended
 	}
 	return dying != nil
 }

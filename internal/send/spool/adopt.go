@@ -3,9 +3,9 @@ package spool
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,24 +23,57 @@ import (
 type Orphan struct {
 	*Spool
 	Queues []Leftover
-	// Borrowed says that another process has adopted it, and may be at work on it.
-	// Sharing is safe, since an orphan's entries never change.
-	Borrowed bool
+	lock   *os.File
 }
 
-// Leftover is an orphan's queue.
-type Leftover struct {
-	*Queue
-	Label  []byte
-	Newest []byte // its last entry, if it has any
-	// Whole says that it surely has all that its owner appended. Otherwise the
-	// machine or the container went down, and may have taken the newest entries.
-	Whole bool
+// Borrowed reports whether another process has adopted the orphan, and may be at work on it.
+// Sharing is safe, since an orphan's entries never change.
+func (o Orphan) Borrowed() bool { return o.borrowed }
+
+// Damage is an error if the orphan has entries that no Leftover shows. Its file is then never deleted.
+func (o Orphan) Damage() error {
+	if !o.damaged {
+		return nil
+	}
+	return fmt.Errorf("%w, and has records that can't be placed in their logs: it is kept as %s", ErrDamaged, withSuffix(o.path, damagedSuffix))
 }
 
-// Adopt opens the spools in dir that are for the destination and have no owner,
-// oldest first. Files that it can't read are left alone, and named in the error.
-func Adopt(dir, destination string) (orphans []Orphan, err error) {
+// Take makes a borrowed orphan ours, if the other process has let go of it.
+func (o Orphan) Take() bool {
+	o.borrowed = tryLock(o.lock) != nil
+	return !o.borrowed
+}
+
+// Adopt opens the spools in dir that are for the destination and have no owner, oldest first.
+// Files that it can't read are left alone. They are named in the error.
+func Adopt(dir, destination string) ([]Orphan, error) {
+	return adopt(dir, destination, func(string) bool { return true })
+}
+
+// Neighbours lists the other spools in the folder that have no adopter.
+func (s *Spool) Neighbours() (paths []string) {
+	dir := filepath.Dir(s.path)
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if path := filepath.Join(dir, file.Name()); filepath.Ext(path) == suffix && !strings.Contains(file.Name(), hex.EncodeToString(s.segment.token[:])) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// AdoptAmong is Adopt for some Neighbours. It also returns those that still have no adopter.
+func AdoptAmong(neighbours []string, destination string) (orphans []Orphan, left []string, err error) {
+	orphans, err = adopt(filepath.Dir(neighbours[0]), destination, func(path string) bool {
+		_, found := slices.BinarySearch(neighbours, withSuffix(path, suffix))
+		return found
+	})
+	return orphans, slices.DeleteFunc(neighbours, func(path string) bool {
+		return slices.ContainsFunc(orphans, func(o Orphan) bool { return withSuffix(o.path, suffix) == path }) || isGone(path) && isGone(withSuffix(path, orphanSuffix))
+	}), err
+}
+
+func adopt(dir, destination string, wanted func(path string) bool) (orphans []Orphan, err error) {
 	note := func(path string, failure error) {
 		if failure != nil && !errors.Is(failure, errInUse) && !errors.Is(failure, errElsewhere) && !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, fmt.Errorf("spool %s: %w", path, failure))
@@ -48,34 +81,31 @@ func Adopt(dir, destination string) (orphans []Orphan, err error) {
 	}
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
-		if path := filepath.Join(dir, file.Name()); filepath.Ext(path) == suffix {
-			note(path, renameIfOrphaned(path, destination))
-		} else {
+		if path := filepath.Join(dir, file.Name()); filepath.Ext(path) != suffix {
 			removeIfStillborn(path)
+		} else if wanted(path) {
+			note(path, renameIfOrphaned(path, destination))
 		}
 	}
 	files, listErr := os.ReadDir(dir)
 	deadline := time.Now().Add(dyingTime)
 	for _, file := range files {
 		path := filepath.Join(dir, file.Name())
-		if filepath.Ext(path) != orphanSuffix {
+		if filepath.Ext(path) != orphanSuffix || !wanted(path) {
 			continue
 		}
-		s, openErr := open(path, destination, unix.LOCK_EX)
-		for ; errors.Is(openErr, errInUse) && time.Now().Before(deadline); s, openErr = open(path, destination, unix.LOCK_EX) {
+		o, size, openErr := open(path, destination, unix.LOCK_EX)
+		for ; errors.Is(openErr, errInUse) && time.Now().Before(deadline); o, size, openErr = open(path, destination, unix.LOCK_EX) {
 			time.Sleep(time.Millisecond)
 		}
 		if errors.Is(openErr, errInUse) {
-			s, openErr = open(path, destination, unix.LOCK_UN)
+			o, size, openErr = open(path, destination, unix.LOCK_UN)
 		}
 		if note(path, openErr); openErr != nil {
 			continue
 		}
-		if queues, readErr := s.recover(); readErr != nil {
-			note(path, errors.Join(readErr, s.release()))
-		} else {
-			orphans = append(orphans, Orphan{s, queues, s.borrowed})
-		}
+		o.Queues = o.salvage(size)
+		orphans = append(orphans, o)
 	}
 	return orphans, errors.Join(listErr, err)
 }
@@ -83,14 +113,16 @@ func Adopt(dir, destination string) (orphans []Orphan, err error) {
 // renameIfOrphaned looks with a shared lock. Only an owner ever holds a file
 // exclusively under its first name, so nobody takes an adopter for one.
 func renameIfOrphaned(path, destination string) error {
-	s, err := open(path, destination, unix.LOCK_SH)
+	o, _, err := open(path, destination, unix.LOCK_SH)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.release(), os.Rename(path, orphanName(path)))
+	return errors.Join(o.release(), os.Rename(path, withSuffix(path, orphanSuffix)))
 }
 
-func orphanName(path string) string { return strings.TrimSuffix(path, suffix) + orphanSuffix }
+func withSuffix(path, suffix string) string {
+	return strings.TrimSuffix(path, filepath.Ext(path)) + suffix
+}
 
 // dyingTime is how long to wait for an orphan that another process has adopted.
 // If that one was killed, it may let go of its Turn before its files.
@@ -112,10 +144,11 @@ func removeIfStillborn(path string) {
 	}
 }
 
-func open(path, destination string, lock int) (_ *Spool, err error) {
+// open also returns the file's size.
+func open(path, destination string, lock int) (_ Orphan, size int64, err error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return nil, err
+		return Orphan{}, 0, err
 	}
 	defer func() {
 		if err != nil {
@@ -123,119 +156,60 @@ func open(path, destination string, lock int) (_ *Spool, err error) {
 		}
 	}()
 	if err := unix.Flock(int(file.Fd()), lock|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, errInUse
+		return Orphan{}, 0, errInUse
 	} else if err != nil {
-		return nil, err
+		return Orphan{}, 0, err
 	}
 	info, err := os.Stat(path) // by name: its owner may have deleted it before letting go
 	if err != nil {
-		return nil, err
+		return Orphan{}, 0, err
 	}
 	if !isOurs(info) {
-		return nil, errors.New("it belongs to another user")
+		return Orphan{}, 0, errors.New("it belongs to another user")
 	}
-	s := &Spool{path: path, file: file, segment: findSegment(path), borrowed: lock == unix.LOCK_UN}
-	if err := s.checkHeader(destination); err != nil {
-		return nil, errors.Join(err, s.segment.detach())
+	s := &Spool{path: path, file: file, scribe: &scribe{file: file}, segment: findSegment(path), borrowed: lock == unix.LOCK_UN}
+	if s.segment == nil && info.Size() == 0 { // nothing ever reached the disk
+		return Orphan{Spool: s, lock: file}, 0, nil
+	} else if err := s.readVersion(destination); err != nil {
+		return Orphan{}, 0, errors.Join(err, s.segment.detach())
 	}
-	return s, nil
+	return Orphan{Spool: s, lock: file}, info.Size(), nil
 }
 
-func (s *Spool) checkHeader(destination string) error {
-	got := make([]byte, pageBytes)
+// readVersion believes the header or, if that is not what it should be, its twin.
+func (s *Spool) readVersion(destination string) error {
+	headers := make([]byte, 2*pageBytes)
 	if s.segment != nil {
-		got = s.segment.page(0)
-	} else if n, err := s.file.ReadAt(got, 0); n == 0 && errors.Is(err, io.EOF) {
-		return nil // nothing ever reached the disk
-	} else if err != nil && !errors.Is(err, io.EOF) {
-		return err
+		copy(headers, s.segment.page(0))
+	} else {
+		s.readPages([]page{0, twinHeader}, headers)
 	}
-	found := binary.LittleEndian.Uint32(got[len(magic):])
-	if !bytes.HasPrefix(got, []byte(magic)) || found < 1 || found > version {
-		return fmt.Errorf("not a spool of version 1 to %d", version)
+	failure := fmt.Errorf("not a spool of version 1 to %d", version)
+	if trouble := s.trouble.Load(); trouble != nil {
+		failure = *trouble
 	}
-	if !bytes.Equal(got, header(found, destination)) {
-		return errElsewhere
+	for got := range slices.Chunk(headers, pageBytes) {
+		found, sum := binary.LittleEndian.Uint32(got[len(magic):]), binary.LittleEndian.Uint32(got[headerSumAt:])
+		switch {
+		case !bytes.HasPrefix(got, []byte(magic)) || found < 1 || found > version:
+		case bytes.Equal(got, header(found, destination)):
+			s.version = found
+			return nil
+		case found < 3 && sum == 0 || sum == headerSum(got):
+			failure = errElsewhere
+		}
 	}
-	return nil
+	return failure
+}
+
+func isGone(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func isOurs(info fs.FileInfo) bool {
 	stat, ok := info.Sys().(*syscall.Stat_t)
 	return ok && int(stat.Uid) == os.Geteuid()
-}
-
-// place is what a page's header says.
-type place struct{ stream, index uint64 }
-
-// locate finds the best copy of each page: the one in memory, or else one that
-// was moved, which was full, or else a mirrored one, which may be stale.
-func (s *Spool) locate() (map[place]page, error) {
-	places := map[place]page{}
-	placeOf := func(b []byte) place { return place{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])} }
-	chunk := make([]byte, chunkPages*pageBytes)
-	for first, more := page(0), true; more; first += chunkPages {
-		n, err := s.file.ReadAt(chunk, (onDisk | first).fileOffset())
-		if more = err == nil; !more && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		moved := first/chunkPages%2 == 1
-		for i := range page(n / pageBytes) {
-			if at := placeOf(chunk[i*pageBytes:]); first+i > 0 && (moved || s.segment == nil && places[at] == 0) {
-				places[at] = onDisk | first + i
-			}
-		}
-	}
-	for p := page(1); s.segment != nil && p < s.segment.used(); p++ {
-		places[placeOf(s.segment.page(p))] = p
-	}
-	return places, nil
-}
-
-// recover finds the queues from their pages' headers.
-func (s *Spool) recover() (queues []Leftover, err error) {
-	places, err := s.locate()
-	if err != nil {
-		return nil, err
-	}
-	var ids []uint64
-	for at := range places {
-		if at.stream != 0 && at.stream%2 == 0 && at.index == 0 {
-			ids = append(ids, at.stream/2)
-		}
-	}
-	gather := func(st *stream, start uint64) ([]byte, error) {
-		st.first, st.end = start/pagePayload, start
-		for index := st.first; places[place{st.id, index}] != 0; index++ {
-			st.pages = append(st.pages, places[place{st.id, index}])
-		}
-		return st.scan()
-	}
-	slices.Sort(ids)
-	for _, id := range ids {
-		q := Leftover{Queue: s.queue(id)}
-		if q.Label, err = gather(&q.head, wordBytes); err != nil {
-			return nil, err
-		} else if q.Label == nil {
-			continue // its owner died while making it
-		}
-		if q.topPage, q.top = q.head.pages[0], make([]byte, startAt+wordBytes); q.topPage&onDisk == 0 {
-			q.top = s.segment.page(q.topPage)
-		} else if _, err := s.file.ReadAt(q.top, q.topPage.fileOffset()); err != nil {
-			return nil, err
-		}
-		if q.start = q.load(startAt); q.start >= 1<<62 {
-			continue
-		}
-		if q.Newest, err = gather(&q.body, q.start); err != nil {
-			return nil, err
-		}
-		closed := q.load(closedAt)
-		q.Whole = s.segment != nil || closed > 0 && q.End() >= closed-1
-		s.list(q.Queue)
-		queues = append(queues, q)
-	}
-	return queues, nil
 }
 
 // Turn is a lock on a spool folder, with which processes take turns to adopt.

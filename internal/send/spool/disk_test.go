@@ -170,7 +170,7 @@ func TestEntriesAreReadWhileTheyAreMoved(t *testing.T) {
 		q.Release(offset)
 		view := q.From(offset)
 		mu.Unlock()
-		read, offset = view.Read(read, 32<<10)
+		read, offset, _ = view.Read(read, 32<<10)
 		for entry := range Entries(read) {
 			if !bytes.Equal(entry, numbered(n)) {
 				t.Fatalf("entry %d reads %v", n, entry)

@@ -4,54 +4,34 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
-	"slices"
-)
-
-// Words is how many numbers a queue keeps for its user.
-const Words = 6
-
-// Where things lie in a head's first page.
-const (
-	idAt      = 0
-	startAt   = pageHeader
-	wordsAt   = startAt + 8
-	closedAt  = wordsAt + 8*Words
-	wordBytes = closedAt + 8 - startAt
 )
 
 // Queue is a sequence of entries, with a label and a few numbers. One queue is
 // not safe for concurrent use, but different queues of a spool are independent.
-// Only an orphan's queues, and View.Read, ever wait for the disk.
+// Only an orphan's queues, and a View, ever wait for the disk.
 type Queue struct {
-	body  stream
-	start uint64 // as in the head, which is seldom in the cache
-	head  stream
-	slot  int // its place among the spool's queues
-
-	// top is the head's first page, or a copy if that is on disk.
-	top     []byte
-	topPage page
-	unsaved bool // the copy is newer than the file, which has refused it
+	body    stream
+	numbers [cells]uint64 // as in the heads, which are seldom in the cache
+	heads   []head        // two, unless an orphan has lost one or is of an older version
+	slot    int           // its place among the spool's queues
 }
 
 // NewQueue starts an empty queue. It fails only if the spool's memory is full.
 func (s *Spool) NewQueue(label []byte) (*Queue, error) {
 	s.mu.Lock()
 	s.lastID++
-	q := s.queue(s.lastID)
+	id := 2 * s.lastID
 	s.mu.Unlock()
-	if err := q.head.reserve(wordBytes + frameHeader + len(label)); err != nil {
+	q := &Queue{body: stream{spool: s, id: id + 1}, heads: []head{{id: id}, {id: id | twinBit}}}
+	if err := q.SetLabel(label); err != nil {
+		q.removeHeads()
 		return nil, err
 	}
-	q.head.write(make([]byte, wordBytes))
-	q.topPage = q.head.pages[0]
-	q.top = s.segment.page(q.topPage)
+	for i := range cells {
+		q.store(i, 0)
+	}
 	s.list(q)
-	return q, q.SetLabel(label)
-}
-
-func (s *Spool) queue(id uint64) *Queue {
-	return &Queue{head: stream{spool: s, id: 2 * id}, body: stream{spool: s, id: 2*id + 1}}
+	return q, nil
 }
 
 func (s *Spool) list(q *Queue) {
@@ -68,40 +48,13 @@ func (s *Spool) unlist(q *Queue) {
 	s.queues[last], s.queues = nil, s.queues[:last]
 }
 
-// load reads a number of the head. An orphan's may have been changed by another process.
-func (q *Queue) load(at int) uint64 {
-	if q.topPage&onDisk != 0 && !q.unsaved {
-		_, _ = q.head.spool.file.ReadAt(q.top[at:at+8], q.topPage.fileOffset()+int64(at)) // or else the copy stands
-	}
-	return binary.LittleEndian.Uint64(q.top[at:])
-}
-
-// store changes a number of the head. An orphan has no spiller, and writes it through.
-func (q *Queue) store(at int, n uint64) {
-	binary.LittleEndian.PutUint64(q.top[at:], n)
-	if s := q.head.spool; s.spiller != nil {
-		s.spiller.changed(q.topPage)
-	} else if _, err := s.file.WriteAt(q.top[at:at+8], q.topPage.fileOffset()+int64(at)); err != nil {
-		q.unsaved = true
-	}
-}
-
-// SetLabel replaces the label.
-func (q *Queue) SetLabel(label []byte) error { return q.head.appendFrame(label) }
-
-// Word returns one of the user's numbers, which start at zero.
-func (q *Queue) Word(i int) uint64 { return q.load(wordsAt + 8*i) }
-
-// SetWord changes one of the user's numbers.
-func (q *Queue) SetWord(i int, n uint64) { q.store(wordsAt+8*i, n) }
-
 // Start is the offset of the oldest entry.
-func (q *Queue) Start() uint64 { return q.start }
+func (q *Queue) Start() uint64 { return q.numbers[startCell] }
 
 // End is the offset after the newest entry.
 func (q *Queue) End() uint64 { return q.body.end }
 
-// Append copies an entry into the queue, or fails with ErrFull.
+// Append copies an entry of up to MaxEntry bytes into the queue, or fails with ErrFull.
 func (q *Queue) Append(entry []byte) error { return q.body.appendFrame(entry) }
 
 // View is a queue's entries from some offset on. It may be read while the queue
@@ -114,32 +67,30 @@ type View struct {
 // From returns a view of the entries from an offset on, or from Start if that is later.
 func (q *Queue) From(offset uint64) View { return View{&q.body, max(offset, q.Start()), q.End()} }
 
-// readTries is how often a read of the file is tried before its entries are given up.
-const readTries = 3
-
 // Read copies the view's first entries into buffer, in the form that Entries
-// takes, until it has passed about bytes. It returns the offset after them.
-// It passes over entries that the disk has lost, and some of their neighbours.
-func (v View) Read(buffer []byte, bytes int) (read []byte, next uint64) {
-	for try := 1; ; try++ {
+// takes, until it has passed about bytes, or comes to one that is longer. It returns the offset after them. It reports
+// whether it has first passed over some that the disk has lost, with those in the same pages.
+func (v View) Read(buffer []byte, bytes int) (read []byte, next uint64, skipped bool) {
+	for ; ; v.from, skipped = v.body.resume(v.from, v.end), true {
 		read, err := v.body.readFrames(buffer, v.from, v.end, bytes)
-		if err == nil || len(read) > 0 || errors.Is(err, errReleased) {
-			return read, v.from + uint64(len(read))
+		if len(read) > 0 || !errors.Is(err, ErrDamaged) {
+			return read, v.from + uint64(len(read)), skipped
 		}
-		if try%readTries == 0 {
-			v.body.spool.note(err)
-			v.from = v.nextMark()
-		}
+		v.body.spool.note(err)
 	}
 }
 
-func (v View) nextMark() uint64 {
-	v.body.mu.Lock()
-	defer v.body.mu.Unlock()
-	if i, _ := slices.BinarySearch(v.body.marks, v.from+1); i < len(v.body.marks) {
-		return min(v.body.marks[i], v.end)
+// Size is how many bytes the view spans.
+func (v View) Size() uint64 { return v.end - min(v.from, v.end) }
+
+// FirstSize is the size of the view's first entry, unless that is damaged.
+func (v View) FirstSize() int {
+	var space [frameHeader]byte
+	read, _, _ := v.body.read(space[:0], v.from, min(v.end, v.from+frameHeader))
+	if len(read) < frameHeader {
+		return 0
 	}
-	return v.end
+	return int(min(uint64(binary.LittleEndian.Uint32(read)), v.end-v.from))
 }
 
 // Entries yields each entry that View.Read returned, with the number of bytes
@@ -168,21 +119,15 @@ func (q *Queue) Release(offset uint64) {
 		offset = q.body.capacity()
 		q.body.end = offset
 	}
-	q.start = offset
-	q.store(startAt, offset)
+	q.store(startCell, offset)
 	q.body.shrink(int(offset/pagePayload - q.body.first))
 }
 
-// Removed reports whether another process has removed this queue of an orphan.
-// Its entries and its words can still be read.
-func (q *Queue) Removed() bool { return q.load(idAt) != q.head.id }
-
 // Remove deletes the queue, which must not be used again.
 func (q *Queue) Remove() {
-	q.store(idAt, 0)
+	q.removeHeads()
 	q.body.mu.Lock()
 	defer q.body.mu.Unlock()
-	q.head.shrink(len(q.head.pages))
 	q.body.shrink(len(q.body.pages))
-	q.head.spool.unlist(q)
+	q.body.spool.unlist(q)
 }

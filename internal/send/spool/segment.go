@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -29,7 +30,8 @@ const (
 // abandonedAfter leaves time for a restart in another mount namespace, whose files we can't see.
 const abandonedAfter = 10 * time.Minute
 
-// token names a segment. The system's name for it is a part of that.
+// token names a segment. The system's name for it is a part of that. It is random
+// but for two bytes, which tell most other folders' segments apart without a look into them.
 type token [16]byte
 
 // segment is memory that belongs to the kernel, and to no file system: it outlives
@@ -43,10 +45,11 @@ type segment struct {
 
 // newSegment makes do with the process's own memory where the system shares none.
 // A kill then loses what the file hasn't got yet.
-func newSegment() (*segment, error) {
+func newSegment(dir string) (*segment, error) {
 	g, err := new(segment), fs.ErrExist
 	for errors.Is(err, fs.ErrExist) {
 		rand.Read(g.token[:])
+		binary.LittleEndian.PutUint16(g.token[2:], uint16(xxh3.HashString(dir)))
 		if g.whole, err = createShared(g.token); errors.Is(err, unix.ENOSPC) {
 			removeAbandoned(0)
 			g.whole, err = createShared(g.token)

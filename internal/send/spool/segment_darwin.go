@@ -53,5 +53,5 @@ func detachShared(whole []byte) error { return unix.Munmap(whole) }
 func removeShared(t token) { _, _ = shm(syscall.SYS_SHM_UNLINK, t, 0) }
 
 func markShared(token, bool) bool   { return false }
-func nameOrphans(string, token)     {}
+func nameOrphans(string, *segment)  {}
 func removeAbandoned(time.Duration) {}

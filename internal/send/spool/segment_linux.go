@@ -3,7 +3,6 @@ package spool
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -97,35 +96,36 @@ func listShared() map[int]unix.SysvShmDesc {
 	return segments
 }
 
-// missingFile returns the path in a segment's label, if the spool has no file there.
-func missingFile(id int) (path string, missing bool) {
+// missingFile returns the path in a segment's label, if the spool has no file there, and its header.
+func missingFile(id int) (path string, header []byte, missing bool) {
 	whole, err := unix.SysvShmAttach(id, 0, unix.SHM_RDONLY)
 	if err != nil {
-		return "", false
+		return "", nil, false
 	}
 	label, _, _ := bytes.Cut(whole[pathAt:labelBytes], []byte{0})
-	path, missing = string(label), bytes.HasPrefix(whole, []byte(magic))
+	path, header, missing = string(label), bytes.Clone(whole[labelBytes:][:pageBytes]), bytes.HasPrefix(whole, []byte(magic))
 	_ = detachShared(whole)
-	return path, missing && isGone(path) && isGone(orphanName(path))
+	return path, header, missing && isGone(path) && isGone(withSuffix(path, orphanSuffix))
 }
 
-// nameOrphans gives an empty file to each of a folder's segments whose owner died without one.
+// nameOrphans gives an empty file to each of a folder's segments whose owner is dead, and that has none. Its owner
+// never got one, or an adopter in another IPC namespace has sent what the file had, and deleted it.
 // An owner that was killed while it waited for the disk lets go only after the disk has answered.
-func nameOrphans(dir string, own token) {
-	ownID, _ := unix.SysvShmGet(own.key(), 0, 0)
+func nameOrphans(dir string, own *segment) {
 	deadline := time.Now().Add(dyingTime)
 	for id, about := range listShared() {
-		if id == ownID || !isNameless(about) {
+		sameFolder := int(about.Perm.Key)>>15 == own.token.key()>>15
+		if int(about.Perm.Key) == own.token.key() || !isNameless(about) && (!sameFolder || about.Nattch > 0) {
 			continue
-		} else if path, _ := missingFile(id); filepath.Dir(path) != dir {
+		} else if path, header, _ := missingFile(id); filepath.Dir(path) != dir || !isNameless(about) && !bytes.Equal(header, own.page(0)) {
 			continue
 		}
 		for ; isNameless(about) && about.Nattch > 0 && time.Now().Before(deadline); about, _ = describe(id) {
 			time.Sleep(time.Millisecond)
 		}
-		if !isNameless(about) || about.Nattch > 0 {
+		if about.Nattch > 0 {
 			continue
-		} else if path, missing := missingFile(id); !missing || touch(path) == nil {
+		} else if path, _, missing := missingFile(id); !missing || touch(path) == nil {
 			setNameless(id, false)
 		}
 	}
@@ -136,7 +136,7 @@ func removeAbandoned(unusedFor time.Duration) {
 	for id, about := range listShared() {
 		if about.Nattch > 0 || isNameless(about) || time.Since(time.Unix(about.Dtime, 0)) < unusedFor {
 			continue
-		} else if _, missing := missingFile(id); missing {
+		} else if _, _, missing := missingFile(id); missing {
 			_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
 		}
 	}
@@ -148,9 +148,4 @@ func touch(path string) error {
 		return err
 	}
 	return file.Close()
-}
-
-func isGone(path string) bool {
-	_, err := os.Lstat(path)
-	return errors.Is(err, fs.ErrNotExist)
 }

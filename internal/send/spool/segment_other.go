@@ -12,5 +12,5 @@ func attachShared(token) ([]byte, error) { return nil, errors.ErrUnsupported }
 func detachShared([]byte) error          { return nil }
 func removeShared(token)                 {}
 func markShared(token, bool) bool        { return false }
-func nameOrphans(string, token)          {}
+func nameOrphans(string, *segment)       {}
 func removeAbandoned(time.Duration)      {}

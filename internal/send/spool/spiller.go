@@ -89,7 +89,7 @@ func (sp *spiller) stop() error {
 	close(sp.stopping)
 	<-sp.stopped
 	for _, q := range sp.queues {
-		q.store(closedAt, 1+q.End())
+		q.store(closedCell, 1+q.End())
 	}
 	if sp.file == nil {
 		return sp.Trouble()
@@ -148,10 +148,10 @@ func (sp *spiller) crowding(visits int) *Queue {
 	return sp.queues[sp.next]
 }
 
-// move takes out of memory the pages that a stream has filled so far.
+// move takes out of memory a stream's pages but the last, by which an adopter knows its end.
 func (sp *spiller) move(st *stream) error {
 	st.mu.Lock()
-	filled := st.end / pagePayload
+	filled := (max(st.end, 1) - 1) / pagePayload
 	st.mu.Unlock()
 	for {
 		index, n := sp.copyOut(st, filled)
@@ -160,7 +160,7 @@ func (sp *spiller) move(st *stream) error {
 		}
 		sp.slots = sp.allotOnDisk(sp.slots[:0], n)
 		if err := runs(sp.slots, sp.buffer, sp.file.WriteAt); err != nil {
-			sp.giveBack(sp.slots, 0, 0)
+			sp.giveBack(st.id, sp.slots, 0, 0)
 			return err
 		}
 		st.mu.Lock()
@@ -172,7 +172,7 @@ func (sp *spiller) move(st *stream) error {
 			}
 		}
 		st.moved += swapped
-		sp.giveBack(sp.slots, 0, swapped)
+		sp.giveBack(st.id, sp.slots, 0, swapped)
 		st.mu.Unlock()
 	}
 }

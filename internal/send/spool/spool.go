@@ -11,18 +11,21 @@
 // and the pages in use stay few and hot. Integers are little-endian.
 //
 //	name      serial, a hyphen, the segment's token, both in hexadecimal
-//	page 0    "splitpoint spool" version(4) length(4) destination
-//	page      stream(8) index(8) then 496 bytes of that stream; stream 0 is free
+//	page 0    "splitpoint spool" version(4) length(4) destination, and at its end checksum(4); page 512 is its twin
+//	page      stream(5) checksum(3) index(6) resume(2) then 496 bytes of that stream; stream 0 is free
 //	frame     length(4) checksum(4) bytes; the checksum covers stream and offset too
+//	cell      number(8) checksum(4)
 //	file      chunks of 512 pages: the even ones mirror memory, the odd ones hold what was moved
 //
-// Queue n has two streams. Stream 2n is its head: eight words that change in
-// place, and then frames with its label, of which the last counts. Stream 2n+1
-// has a frame for each entry, from the offset in the head's first word on. The
-// last word is 1 plus the offset after them, once the owner has closed the spool.
-// Version 1 had no segment, and its pages lay anywhere in the file.
+// Queue n has three streams. Stream 2n is its head: eight cells and a frame with
+// its label, which all change in place. Stream 2n+2^39 is that one's twin, and lies
+// in other chunks. Stream 2n+1 has a frame for each entry, from the offset in the first
+// cell on. The last cell is 1 plus the offset after them, once the owner has closed the spool.
 //
-// Nothing is synced. After a power cut a queue ends at its first bad frame.
+// Nothing is synced. Past a bad frame reading goes on where a page's resume says that one begins.
+//
+// Version 2 had no twins, and checksums only in frames. Its pages began with stream(8) index(8),
+// and of a head's frames the last counted. Version 1 also had no segment, and its pages lay anywhere in the file.
 package spool
 
 import (
@@ -38,17 +41,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
 const (
 	magic   = "splitpoint spool"
-	version = 2
+	version = 3
 
 	// A file's name says how far it has come.
 	unbornPrefix = "new-spool-"
 	suffix       = ".spool"
 	orphanSuffix = ".orphan"
+	// damagedSuffix is for an orphan whose readable queues are all removed. No process opens it again.
+	damagedSuffix = ".damaged"
 
 	pageBytes   = 512
 	pageHeader  = 16
@@ -66,18 +72,6 @@ const (
 // ErrFull says that the spool is at its limit, or that its memory is full and its disk takes no more.
 var ErrFull = errors.New("the spool is full")
 
-// page is a page's number in memory or, with onDisk, in the file.
-type page uint32
-
-const onDisk page = 1 << 31
-
-func (p page) fileOffset() int64 {
-	if p&onDisk != 0 {
-		return int64(p&^onDisk) * pageBytes
-	}
-	return int64(p+p/chunkPages*chunkPages) * pageBytes
-}
-
 // storage is what the spool needs of its file once that is open. Tests make it fail.
 type storage interface {
 	ReadAt(b []byte, offset int64) (int, error)
@@ -92,14 +86,18 @@ type Spool struct {
 	named   chan struct{}
 	segment *segment // nil if an orphan's is lost
 	spiller *spiller // nil in an orphan
+	scribe  *scribe  // which has this in its place
+	version uint32
 	// Limits on the pages of entries: in all, in memory as a rule, and in memory at most.
 	limit, usual, most int
 	// borrowed says that another process has the lock, and deletes the file.
 	borrowed bool
-	trouble  atomic.Pointer[error]
+	// damaged says that an orphan has entries that no Leftover shows.
+	damaged bool
+	trouble atomic.Pointer[error]
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
-	free       []page     // a stack, so that the same few pages are used again
+	free       [2][]page  // stacks, so that the same few pages are used again; the second is for twins
 	freeOnDisk []page
 	diskChunks int
 	held       int // pages of entries
@@ -172,14 +170,18 @@ func newSpool(dir, destination string, limitBytes int64) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{named: make(chan struct{}), limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
-	if s.segment, err = newSegment(); err != nil {
+	s := &Spool{version: version, named: make(chan struct{}), limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
+	if s.segment, err = newSegment(dir); err != nil {
 		return nil, err
 	}
 	s.choosePath(dir, uint64(time.Now().UnixNano())) // should it die without a file, the time is all that tells its turn
-	copy(s.segment.page(0), header(version, destination))
 	s.spiller = newSpiller(s)
-	s.spiller.changed(0)
+	s.segment.use(2 * chunkPages)
+	for pool, first := range []page{0, twinHeader} {
+		s.free[pool] = pushChunk(nil, first)[:chunkPages-1]
+		copy(s.segment.page(first), header(version, destination))
+		s.spiller.changed(first)
+	}
 	return s, nil
 }
 
@@ -200,7 +202,7 @@ func (s *Spool) name(makeDir func(string) error) error {
 	if err != nil {
 		return err
 	}
-	nameOrphans(dir, s.segment.token)
+	nameOrphans(dir, s.segment)
 	removeAbandoned(abandonedAfter)
 	s.choosePath(dir, nextSerial(dir))
 	if err = tryLock(file); err == nil {
@@ -245,8 +247,16 @@ func nextSerial(dir string) uint64 {
 func header(version uint32, destination string) []byte {
 	b := binary.LittleEndian.AppendUint32([]byte(magic), version)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(destination))), destination...)
-	return append(b, make([]byte, pageBytes)...)[:pageBytes]
+	b = append(b, make([]byte, pageBytes)...)[:pageBytes]
+	if version >= 3 {
+		binary.LittleEndian.PutUint32(b[headerSumAt:], headerSum(b))
+	}
+	return b
 }
+
+const headerSumAt = pageBytes - 4
+
+func headerSum(header []byte) uint32 { return uint32(xxh3.Hash(header[:headerSumAt])) }
 
 func tryLock(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
@@ -256,8 +266,14 @@ func (s *Spool) Close() error {
 	var err error
 	needless := len(s.queues) == 0 && !s.borrowed
 	mirrored := s.spiller != nil && s.spiller.stop() == nil // if the disk fails, the segment stays, and nothing is lost
-	if needless && s.file != nil {
+	switch s.scribe.finish(); {
+	case needless && s.damaged:
+		err = os.Rename(s.path, withSuffix(s.path, damagedSuffix))
+	case needless && s.file != nil:
 		err = os.Remove(s.path)
+	}
+	if errors.Is(err, fs.ErrNotExist) { // an adopter that couldn't see the segment has deleted it
+		err = nil
 	}
 	if needless || mirrored {
 		s.segment.remove()
@@ -288,21 +304,6 @@ func (s *Spool) Trouble() error {
 	return s.segment.unshared
 }
 
-// extend gives a stream n more pages. They are labelled outside the lock, so
-// that their cache misses overlap with those of the write that follows.
-func (s *Spool) extend(st *stream, n int) error {
-	had := len(st.pages)
-	err := s.allot(st, n)
-	for i := had; i < len(st.pages); i++ {
-		// In one store: half a label would claim another stream's page.
-		var label [pageHeader]byte
-		binary.LittleEndian.PutUint64(label[:], st.id)
-		binary.LittleEndian.PutUint64(label[8:], st.first+uint64(i))
-		*(*[pageHeader]byte)(s.segment.page(st.pages[i])) = label
-	}
-	return err
-}
-
 // allot takes free pages. A stream of entries must leave an eighth of its own
 // size free, in the spool and in memory, so that a runaway queue can't starve the others.
 func (s *Spool) allot(st *stream, n int) error {
@@ -311,15 +312,16 @@ func (s *Spool) allot(st *stream, n int) error {
 	if st.entries() && s.held > 0 && (s.held+n+len(st.pages)/8 > s.limit || s.resident+n+(len(st.pages)-st.moved)/8 > s.most) {
 		return ErrFull
 	}
-	for len(s.free) < n {
+	free := &s.free[st.id/twinBit]
+	for len(*free) < n {
 		first := s.segment.used()
 		if first == memoryPages {
 			return ErrFull
 		}
 		s.segment.use(first + chunkPages)
-		s.free = pushChunk(s.free, first)
+		*free = pushChunk(*free, first)
 	}
-	st.pages, s.free = take(st.pages, s.free, n)
+	st.pages, *free = take(st.pages, *free, n)
 	if st.entries() {
 		s.held, s.resident = s.held+n, s.resident+n
 	}
@@ -339,9 +341,7 @@ func (s *Spool) allotOnDisk(pages []page, n int) []page {
 
 func pushChunk(free []page, first page) []page {
 	for i := range page(chunkPages) {
-		if p := first + chunkPages - 1 - i; p != 0 {
-			free = append(free, p)
-		}
+		free = append(free, first+chunkPages-1-i)
 	}
 	return free
 }
@@ -353,31 +353,19 @@ func take(pages, free []page, n int) (more, left []page) {
 	return pages, free
 }
 
-// giveBack frees pages, and notes how many fewer entries hold, in all and in memory.
-func (s *Spool) giveBack(pages []page, held, resident int) {
+// giveBack frees a stream's pages, and notes how many fewer entries hold, in all and in memory.
+func (s *Spool) giveBack(stream uint64, pages []page, held, resident int) {
+	if s.spiller == nil { // an orphan takes no more
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := len(pages) - 1; i >= 0; i-- { // in reverse, so that they are handed out in order
 		if pages[i]&onDisk == 0 {
-			s.free = append(s.free, pages[i])
+			s.free[stream/twinBit] = append(s.free[stream/twinBit], pages[i])
 		} else {
 			s.freeOnDisk = append(s.freeOnDisk, pages[i])
 		}
 	}
 	s.held, s.resident = s.held-held, s.resident-resident
-}
-
-// runs calls f with each run of pages that lie in a row, and their part of b.
-func runs(pages []page, b []byte, f func(b []byte, offset int64) (int, error)) error {
-	for len(pages) > 0 {
-		n := 1
-		for n < len(pages) && pages[n] == pages[0]+page(n) {
-			n++
-		}
-		if _, err := f(b[:n*pageBytes], pages[0].fileOffset()); err != nil {
-			return err
-		}
-		pages, b = pages[n:], b[n*pageBytes:]
-	}
-	return nil
 }

@@ -22,7 +22,7 @@ import (
 func contents(q *Queue) (entries [][]byte, ends []uint64) {
 	for offset := q.Start(); offset < q.End(); {
 		var read []byte
-		read, offset = q.From(offset).Read(nil, 700)
+		read, offset, _ = q.From(offset).Read(nil, 700)
 		for entry, after := range Entries(read) {
 			entries, ends = append(entries, entry), append(ends, offset-after)
 		}
@@ -158,16 +158,15 @@ func TestOneQueueCannotTakeAllTheRoom(t *testing.T) {
 }
 
 // FuzzAdopt damages a spool as a power cut might. Whatever survives must be
-// entries that were appended, in order and with none missing between them.
+// entries that were appended, in order, and none may be missing untold.
 func FuzzAdopt(f *testing.F) {
 	s := Must(Create(f.TempDir(), "here", 1<<20))
 	q := Must(s.NewQueue([]byte("label")))
-	entry := func(n int) []byte { return bytes.Repeat([]byte{byte(n)}, 100) }
 	for n := range 30 {
-		Must(0, q.Append(entry(n)))
+		Must(0, q.Append(numbered(n)))
 	}
-	whole := bytes.Clone(s.segment.memory[:12*pageBytes])
 	Must(0, s.Close())
+	whole := Must(os.ReadFile(s.path))[:12*pageBytes] // without the twins
 	f.Add(uint16(1500), []byte{1})
 	f.Add(uint16(pageBytes+pageHeader), []byte{255, 255, 255, 255, 255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
@@ -177,11 +176,9 @@ func FuzzAdopt(f *testing.F) {
 		orphans, _ := Adopt(dir, "here")
 		for _, orphan := range orphans {
 			for _, q := range orphan.Queues {
-				got, _ := contents(q.Queue)
-				for i := range got {
-					if !bytes.Equal(got[i], entry(int(got[0][0])+i)) {
-						t.Errorf("entry %d is %v", i, got[i])
-					}
+				kept, told := survivors(t, q)
+				if !slices.IsSorted(kept) || len(kept) < 30 && !told && q.Whole {
+					t.Errorf("the entries %v pass for all", kept)
 				}
 				q.Release(q.End())
 				q.Remove()
@@ -211,7 +208,7 @@ func TestAdoptersAtTheSameMomentEachSeeEveryOrphan(t *testing.T) {
 	}
 	owned := 0
 	for _, orphan := range all {
-		if !orphan.Borrowed {
+		if !orphan.Borrowed() {
 			owned++
 		}
 		_ = orphan.Close()

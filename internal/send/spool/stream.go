@@ -12,10 +12,10 @@ import (
 
 const (
 	frameHeader = 8
-	// readPages is how many pages are looked up, and read from the file, at a time.
-	readPages = 128
-	// markBytes is the least distance between marks.
-	markBytes = 64 << 10
+	// MaxEntry is the longest entry. It bounds what a damaged length has read.
+	MaxEntry = 128 << 20
+	// pagesAtOnce is how many pages are looked up, and read from the file, at a time.
+	pagesAtOnce = 128
 )
 
 // stream is a run of bytes, numbered from 0, of which it still has the newest.
@@ -29,8 +29,7 @@ type stream struct {
 
 	// The spiller changes pages and moved, so mu guards them, and all else that it reads.
 	mu    sync.Mutex
-	moved int      // how many of the first pages the spiller has moved to the file
-	marks []uint64 // some frames' offsets, where reading goes on after a page that is lost
+	moved int // how many of the first pages the spiller has moved to the file
 }
 
 func (st *stream) entries() bool { return st.id%2 == 1 }
@@ -38,20 +37,46 @@ func (st *stream) entries() bool { return st.id%2 == 1 }
 // capacity is the offset at which the stream's pages end.
 func (st *stream) capacity() uint64 { return (st.first + uint64(len(st.pages))) * pagePayload }
 
+// reserve makes room for a frame of n bytes. New pages are labelled outside the
+// spool's lock, so that their cache misses overlap with those of the write that follows.
 func (st *stream) reserve(n int) error {
-	want, have := st.end+uint64(n), st.capacity()
+	want, have, had := st.end+uint64(n), st.capacity(), len(st.pages)
 	if want <= have {
 		return nil
 	}
-	st.mark()
-	return st.spool.extend(st, int((want-have+pagePayload-1)/pagePayload))
+	err := st.spool.allot(st, int((want-have+pagePayload-1)/pagePayload))
+	for i := had; i < len(st.pages); i++ {
+		index, resume := st.first+uint64(i), uint64(0)
+		if start := index * pagePayload; start == st.end {
+			resume = 1
+		} else if want < start+pagePayload {
+			resume = 1 + want - start
+		}
+		putHeader(st.spool.segment.page(st.pages[i]), place{st.id, index}, resume)
+	}
+	return err
 }
 
-// mark may note that a frame starts at end.
-func (st *stream) mark() {
-	if st.end >= st.first*pagePayload+markBytes && (len(st.marks) == 0 || st.end >= st.marks[len(st.marks)-1]+markBytes) {
-		st.marks = append(st.marks, st.end)
+// resume returns the first offset past another at which a page says that a frame begins, or else the limit.
+func (st *stream) resume(after, limit uint64) uint64 {
+	var space [1]page
+	b := make([]byte, pageBytes)
+	for index := after / pagePayload; index*pagePayload < limit && len(st.lookUp(space[:], index)) > 0; {
+		p := space[0]
+		if p&onDisk == 0 {
+			if copy(b, st.spool.segment.page(p)); len(st.lookUp(space[:], index)) == 0 || space[0] != p {
+				continue // it was moved meanwhile
+			}
+		} else if p == absent || !st.spool.readPages(space[:], b) {
+			clear(b)
+		}
+		at, resume, sound := st.spool.readHeader(b)
+		if offset := index*pagePayload + resume - 1; sound && at == (place{st.id, index}) && resume > 0 && offset > after {
+			return min(offset, limit)
+		}
+		index++
 	}
+	return limit
 }
 
 func (st *stream) write(b []byte) {
@@ -88,46 +113,43 @@ func (st *stream) shrink(n int) {
 	if st.entries() {
 		held, resident = n, n-moved
 	}
-	st.spool.giveBack(st.pages[:n], held, resident)
+	st.spool.giveBack(st.id, st.pages[:n], held, resident)
 	st.first, st.moved = st.first+uint64(n), st.moved-moved
 	if n == len(st.pages) {
 		st.pages = st.few[:0]
 	} else {
 		st.pages = st.pages[n:]
 	}
-	for len(st.marks) > 0 && st.marks[0] < st.first*pagePayload {
-		st.marks = st.marks[1:]
-	}
 }
 
 var (
 	errReleased = errors.New("the entries were released")
-	errDamaged  = errors.New("the spool's file is damaged")
+	// ErrDamaged says that the disk has lost entries.
+	ErrDamaged = errors.New("the spool's file is damaged")
 )
 
-var readBuffers = sync.Pool{New: func() any { return new([readPages * pageBytes]byte) }}
+var readBuffers = sync.Pool{New: func() any { return new([pagesAtOnce * pageBytes]byte) }}
 
 // read appends the bytes between two offsets. It copies outside the lock, so that
 // appends don't wait, and copies again if the spiller has freed the pages meanwhile.
 func (st *stream) read(dst []byte, from, to uint64) (_ []byte, fromDisk bool, err error) {
 	dst = slices.Grow(dst, int(to-from))
-	var space [readPages]page
+	var space [pagesAtOnce]page
 	for from < to {
 		index := from / pagePayload
-		pages := st.lookUp(space[:min(readPages, (to-1)/pagePayload+1-index)], index)
+		pages := st.lookUp(space[:min(pagesAtOnce, (to-1)/pagePayload+1-index)], index)
 		if len(pages) == 0 {
 			return dst, fromDisk, errReleased
 		}
 		had := len(dst)
 		if pages[0]&onDisk != 0 {
-			buffer := readBuffers.Get().(*[readPages * pageBytes]byte)
-			fromDisk, err = true, runs(pages, buffer[:], st.spool.file.ReadAt)
+			buffer := readBuffers.Get().(*[pagesAtOnce * pageBytes]byte)
+			fromDisk = true
+			st.spool.readPages(pages, buffer[:]) // the frames' checksums show what it couldn't read
 			for i := range pages {
 				dst = appendPayload(dst, buffer[i*pageBytes:], index+uint64(i), from, to)
 			}
-			if readBuffers.Put(buffer); err != nil {
-				return dst[:had], fromDisk, err
-			}
+			readBuffers.Put(buffer)
 		} else {
 			for i, p := range pages {
 				dst = appendPayload(dst, st.spool.segment.page(p), index+uint64(i), from, to)
@@ -181,29 +203,27 @@ func (st *stream) readFrames(buffer []byte, from, limit uint64, bytes int) (read
 		if need(end) {
 			end += int(binary.LittleEndian.Uint32(read[at:]))
 		}
-		if !need(end) || suspect && binary.LittleEndian.Uint32(read[at+4:]) != st.checksum(from+uint64(at), read[at+frameHeader:end]) {
-			return read[:at], cmp.Or(err, errDamaged)
+		if at > 0 && end-at > bytes { // a long one comes alone, so that its reader can make room first
+			break
+		}
+		if end-at > frameHeader+MaxEntry || !need(end) || suspect && binary.LittleEndian.Uint32(read[at+4:]) != st.checksum(from+uint64(at), read[at+frameHeader:end]) {
+			return read[:at], cmp.Or(err, ErrDamaged)
 		}
 		at = end
 	}
 	return read[:at], nil
 }
 
-// scan moves end over the whole frames that follow it, and returns the last one's body.
-func (st *stream) scan() (last []byte, err error) {
+// scan moves end past the last sound frame, and returns that one's body.
+func (st *stream) scan() (last []byte) {
 	var read []byte
-	for err == nil && st.end < st.capacity() {
-		st.mark()
-		read, err = st.readFrames(read, st.end, st.capacity(), markBytes)
+	for next := st.end; next < st.capacity(); {
+		read, next, _ = View{st, next, st.capacity()}.Read(read, pagesAtOnce*pagePayload)
 		for body, after := range Entries(read) {
 			if after == 0 {
-				last = append([]byte{}, body...)
+				last, st.end = append([]byte{}, body...), next
 			}
 		}
-		st.end += uint64(len(read))
 	}
-	if errors.Is(err, errDamaged) {
-		return last, nil
-	}
-	return last, err
+	return last
 }

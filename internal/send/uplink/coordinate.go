@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,27 +10,38 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
 )
 
+// Result is one log's answer, or why it can never have one.
+type Result[Answer any] struct {
+	Answer Answer
+	Err    error
+}
+
 // Open asks once for each log. A call that fails is a Retry for all of them.
-func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []protocol.Opened {
-	reply, err := coordinate(ctx, l, protocol.Open, request.Logs[0].Log.Room, len(request.Logs), request)
-	return answersFor(l, len(request.Logs), reply.Logs, err, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
+func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[protocol.Opened] {
+	return askFor(l, request.Logs, func(logs []protocol.Opening) ([]protocol.Opened, error) {
+		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), protocol.OpenRequest{Session: request.Session, Logs: logs})
+		return reply.Logs, err
+	}, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
 }
 
 // Declare tries once for each log. A call that fails is a Retry for all of them.
-func (l *Link) Declare(ctx context.Context, request protocol.DeclareRequest) []protocol.Outcome {
-	reply, err := coordinate(ctx, l, protocol.Declare, request.Logs[0].Log.Room, len(request.Logs), request)
-	return answersFor(l, len(request.Logs), reply.Logs, err, func(o *protocol.Outcome) *protocol.Outcome { return o })
+func (l *Link) Declare(ctx context.Context, request protocol.DeclareRequest) []Result[protocol.Outcome] {
+	return askFor(l, request.Logs, func(logs []protocol.LogClaim) ([]protocol.Outcome, error) {
+		reply, err := coordinate(ctx, l, protocol.Declare, logs[0].Log.Room, len(logs), protocol.DeclareRequest{Logs: logs})
+		return reply.Logs, err
+	}, func(o *protocol.Outcome) *protocol.Outcome { return o })
 }
 
-// Compare asks until it has an answer, the room is erased or the context ends.
+// Compare asks until it has an answer, the room is erased, the call proves too large or the context ends.
 func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (protocol.CompareReply, error) {
 	for {
 		reply, err := coordinate(ctx, l, protocol.Compare, request.Log.Room, len(request.Digests)/64, request)
-		if err == nil && reply.Same >= 0 && reply.Same <= len(request.Digests) {
-			return reply, nil
+		if errors.Is(err, wire.ErrTooLarge) || err == nil && 0 <= reply.Expired && reply.Expired <= reply.Same && reply.Same <= len(request.Digests) {
+			return reply, err
 		}
 		if l.Erased(request.Log.Room) {
 			return reply, source.ErrErased
@@ -40,26 +52,33 @@ func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (pr
 	}
 }
 
-func answersFor[T any](l *Link, logs int, answers []T, err error, outcome func(*T) *protocol.Outcome) []T {
-	if err == nil && len(answers) != logs {
+// askFor makes a call about some logs. If that or its reply is too large, it makes one for each half.
+func askFor[Request, Answer any](l *Link, logs []Request, call func([]Request) ([]Answer, error), outcome func(*Answer) *protocol.Outcome) []Result[Answer] {
+	answers, err := call(logs)
+	switch half := len(logs) / 2; {
+	case errors.Is(err, wire.ErrTooLarge) && half == 0:
+		return []Result[Answer]{{Err: err}}
+	case errors.Is(err, wire.ErrTooLarge):
+		return append(askFor(l, logs[:half], call, outcome), askFor(l, logs[half:], call, outcome)...)
+	case err == nil && len(answers) != len(logs):
 		err = protocol.ErrMalformed
 	}
-	if err != nil {
-		answers = make([]T, logs)
-		for i := range answers {
-			outcome(&answers[i]).Retry = err.Error()
+	results, why := make([]Result[Answer], len(logs)), ""
+	for i := range results {
+		if err != nil {
+			outcome(&results[i].Answer).Retry = err.Error()
+		} else {
+			results[i].Answer = answers[i]
 		}
+		why = cmp.Or(why, outcome(&results[i].Answer).Retry)
 	}
-	for i := range answers {
-		if why := outcome(&answers[i]).Retry; why != "" {
-			l.mu.Lock()
-			l.trouble = errors.New(why)
-			l.turn++ // this coordinator may be the one that is cut off from the rest
-			l.mu.Unlock()
-			break
-		}
+	if why != "" {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.trouble = errors.New(why)
+		l.turn++ // this coordinator may be the one that is cut off from the rest
 	}
-	return answers
+	return results
 }
 
 // coordinate has some node make a call on our behalf. It asks another too
@@ -104,8 +123,8 @@ func coordinate[Request, Reply any](ctx context.Context, l *Link, method protoco
 		}
 		select {
 		case last = <-results:
-			if last.err == nil {
-				return last.reply, nil
+			if last.err == nil || errors.Is(last.err, wire.ErrTooLarge) { // as it would be on any node
+				return last.reply, last.err
 			}
 			delete(waiting, last.node)
 			failed[last.node], next = true, true

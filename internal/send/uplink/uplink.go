@@ -95,6 +95,7 @@ type Link struct {
 	usualBacklog atomic.Pointer[heardBacklog]
 
 	mu      sync.Mutex
+	session session
 	nodes   map[string]*health
 	routes  *routes
 	trouble error
@@ -108,7 +109,7 @@ type Link struct {
 func New(to Destination, now time.Time) *Link {
 	ctx, stop := context.WithCancel(context.Background())
 	heard := make(chan struct{})
-	return &Link{Clock: newClock(now), to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
+	return &Link{Clock: newClock(now), to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), session: session{id: newSessionID()}, nodes: map[string]*health{}}
 }
 
 // Trouble returns why a call last failed, or nil if a pack was saved since.

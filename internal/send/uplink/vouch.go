@@ -21,8 +21,9 @@ type Barrier func(context.Context) Wait
 // takes more than the patience, it lists the partitions where some of it isn't.
 type Wait func(patience time.Duration) (behind []cluster.Partition, err error)
 
-// Vouch tells every node, until the context ends, which of the session's logs are up to date.
-func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrier) {
+// Vouch tells every node, until the context ends, which of the Session's logs are up to date.
+// It calls changed whenever it has begun a new Session.
+func (l *Link) Vouch(ctx context.Context, raise Barrier, changed func()) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	stops := map[string]context.CancelFunc{}
@@ -32,7 +33,7 @@ func (l *Link) Vouch(ctx context.Context, session protocol.Session, raise Barrie
 			if stops[node.Name] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				stops[node.Name] = stop
-				running.Go(func() { l.vouchTo(ctx, node.Name, session, raise) })
+				running.Go(func() { l.vouchTo(ctx, node.Name, raise, changed) })
 			}
 		}
 		for name, stop := range stops {
@@ -60,7 +61,7 @@ func (l *Link) UsualBacklog() time.Duration {
 	return 0
 }
 
-func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Session, raise Barrier) {
+func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed func()) {
 	var late sync.WaitGroup
 	defer late.Wait()
 	_, inProcess := l.to.(singleNode)
@@ -68,7 +69,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 		l.Clock.settle()
 	}
 	repeats := 0
-	for request := (protocol.VouchRequest{Session: session}); ctx.Err() == nil; {
+	for request := (protocol.VouchRequest{Session: l.Session()}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		request.Backlog = time.Duration(l.backlog.Load())
 		sent := l.Clock.host()
@@ -77,6 +78,10 @@ func (l *Link) vouchTo(ctx context.Context, node string, session protocol.Sessio
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
+		if l.noteIncarnations(reply.Incarnations) {
+			changed()
+		}
+		request.Session = l.Session()
 		// An answer that was held up says little of the time, and the first one costs nothing to ask for again.
 		if held := l.Clock.host().Sub(sent) > RetryDelay; held && reply.Answered != 0 && request.Echo == (protocol.Token{}) && repeats < 3 {
 			repeats++

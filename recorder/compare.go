@@ -1,0 +1,84 @@
+package recorder
+
+import (
+	"bytes"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// What one comparison covers at most. Half of MaxDigests fit in a call even if each is Rounded,
+// and a node reads all their content within it.
+const maxCompared, maxComparedBytes = protocol.MaxDigests / 2, 32 << 20
+
+// mayBeHeld reports whether the log may have a record at a position. Either the run is past it, or the
+// run fills a gap and has yet to ask. Then it still writes the record, since its own chain needs that.
+func (w *writer) mayBeHeld(pos history.Pos) bool {
+	return pos <= w.progress.Pos || (w.told.numbered && w.compared < pos && pos <= w.found)
+}
+
+// comparison is a log's next entries, for as long as they are at consecutive positions that may be held.
+type comparison struct {
+	protocol.CompareRequest
+	tags, ends []uint64 // of each entry, and the offset after it
+}
+
+func (r *reader) comparison(w *writer) (c comparison) {
+	c.Log, c.Rounded = w.log.id, map[int]protocol.Digest{}
+	size, unread, seen := 0, w.unread, w.seen
+	r.scan(w, func(pos history.Pos, e entry) bool {
+		n := len(c.Digests)
+		if !w.mayBeHeld(pos) || n == maxCompared || size > maxComparedBytes ||
+			(n > 0 && (pos != c.From+history.Pos(n) || c.Filling != (pos > w.progress.Pos))) {
+			return false
+		}
+		// A flawed one may be the very record that left a gap here.
+		if content := r.decode(w, pos, &e); content != nil {
+			c.From, c.Filling, c.Digests = pos-history.Pos(n), pos > w.progress.Pos, append(c.Digests, protocol.DigestOf(content))
+			c.tags, c.ends, size = append(c.tags, e.tag), append(c.ends, e.end), size+len(content)
+			if rounded := r.record.Rounded().AppendContent(nil); !bytes.Equal(rounded, content) {
+				c.Rounded[n] = protocol.DigestOf(rounded)
+			}
+		}
+		return true
+	})
+	if c.Filling { // they will be read again
+		w.unread, w.seen, w.large, r.flaws = unread, seen, 0, nil
+	}
+	return c
+}
+
+// compare checks the next entries against what is saved. If one fails, w.unread is past it.
+func (s *stream) compare() *Error {
+	w, c := s.writer, comparison{}
+	done := s.read(maxComparedBytes, func(r *reader) { c = r.comparison(w) })
+	if done(); len(c.tags) == 0 {
+		w.repeats = false
+		return nil
+	}
+	reply, err := s.pump.link.Compare(s.pump.ctx, c.CompareRequest)
+	if w.repeats = false; err != nil {
+		return w.errorAt(0, 0, err)
+	}
+	next := c.From + history.Pos(reply.Same)
+	if reply.Expired > 0 {
+		w.unread = max(w.unread, c.ends[reply.Expired-1])
+		suspected, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{writer: w, offset: c.ends[reply.Expired-1], repeat: true}
+		s.pump.post(func() { s.pump.suspect(w, suspected) })
+		s.acknowledge(passed)
+	}
+	switch {
+	case c.Filling && reply.Same > 0:
+		w.compared = next - 1
+		return nil
+	case reply.Same > reply.Expired:
+		s.acknowledge(receipt{writer: w, pos: next - 1, offset: c.ends[reply.Same-1], repeat: true})
+	}
+	if reply.Same == len(c.tags) {
+		return nil
+	}
+	if w.unread = c.ends[reply.Same]; reply.InGap {
+		return w.errorAt(next, c.tags[reply.Same], ErrInGap)
+	}
+	return w.errorAt(next, c.tags[reply.Same], ErrConflict)
+}

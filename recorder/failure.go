@@ -1,0 +1,192 @@
+package recorder
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/hook"
+)
+
+// fate is what is left to do for a run that writes no more.
+type fate uint8
+
+const (
+	sound     fate = iota
+	failed         // it has dropped all its records, and only has to stop being vouched for
+	failing        // likewise, but its log goes on at the next restore, in a new run
+	dropping       // and the nodes have been told
+	misplaced      // it was based before its first position was known, which lies in a gap that a new run may fill
+)
+
+// fail ends a run that can't go on. After a conflict w.unread is past the record at fault.
+func (p *pump) fail(w *writer, err *Error) {
+	l, n := w.log, w.log.look()
+	inGap := errors.Is(err, ErrInGap)
+	defer p.resume(w)
+	switch p.hurry = true; {
+	case inGap && w.blank && err.Pos == n.first && !w.wrote && w.end == 0:
+		w.fate, w.unread = misplaced, 0
+		return
+	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == hook.Live):
+		l.mu.Lock()
+		l.setFlag(flagDropping, true)
+		l.mu.Unlock()
+		w.fate = failing
+		w.release(w.unread, 0)
+	default:
+		p.recorder.forget(l)
+		l.mu.Lock()
+		l.setEnding(stopped)
+		l.queue.SetWord(wordClosed, 0)
+		last, end := w.position(l.last), l.queue.End()
+		l.err, l.intake = err, intake{ending: stopped}
+		l.mu.Unlock()
+		p.recorder.lost.Add(uint64(last - min(last, max(w.end, w.found, history.Pos(w.offset())))))
+		w.fate = failed
+		w.release(end, 0)
+	}
+	p.report(err)
+}
+
+// windUp is step for a run that writes no more.
+func (r *round) windUp(w *writer, n *news) bool {
+	asFound := w.fate == failed && r.recorder.options.Input == hook.Complete && w.addedNothing()
+	switch {
+	case w.fate == misplaced || asFound && !w.recovered:
+		return r.declare(w, n, protocol.Claim{Closed: true})
+	case w.fate != dropping:
+		return r.declare(w, n, protocol.Claim{Abandoned: true})
+	}
+	var restore history.Pos
+	r.reader.allowance = history.MaxRecordBytes
+	r.reader.scan(w, func(pos history.Pos, e entry) bool {
+		if record := &r.reader.record; record.ReadContent(e.content) == nil && record.Kind == history.Restore {
+			restore = pos
+		} else if pos > max(w.end, w.found) {
+			r.recorder.lost.Add(1)
+		}
+		return restore == 0
+	})
+	r.reportFlaws(r.reader.takeFlaws())
+	w.release(w.unread, 0)
+	r.recorder.wakeWaiters()
+	switch {
+	case restore > 0:
+		r.renew(w, restore)
+	case w.large > 0: // the rest is for the next round
+		w.large, r.hurry = 0, true
+		return false
+	case n.ending != going:
+		r.finish(w)
+	default:
+		r.unsettled.remove(w)
+	}
+	return true
+}
+
+// woundUp goes on with a run whose last word the nodes have heard.
+func (p *pump) woundUp(w *writer) {
+	switch w.fate {
+	case misplaced:
+		p.renew(w, w.log.look().first)
+	case failing:
+		w.fate = dropping
+		p.resume(w)
+	default:
+		p.finish(w)
+	}
+}
+
+// renew gives the rest of a numbered run's entries to a new run.
+func (p *pump) renew(w *writer, first history.Pos) {
+	l := w.log
+	if w.recovered {
+		w.ask(protocol.NextEpoch(w.epoch))
+	} else {
+		w.ask(p.epochAfter(w.epoch))
+	}
+	l.mu.Lock()
+	*w = writer{log: l, partition: w.partition, turn: w.turn, tag: newTag(), epoch: w.epoch, began: w.began, released: w.released, waiting: w.waiting}
+	l.first = first
+	l.queue.SetWord(wordOffset, 0)
+	l.queue.SetWord(wordTag, w.tag)
+	l.queue.SetWord(wordEpoch, w.epoch)
+	l.setFlag(flagDropping|flagHostTime, false)
+	l.mu.Unlock()
+	p.hurry = true
+	p.resume(w)
+}
+
+// dropErased ends a run of which no node will hear any more.
+func (p *pump) dropErased(w *writer) {
+	switch {
+	case w.herald != nil: // the run before it goes first
+		p.resume(w.herald)
+		w.herald, w.busy = nil, true
+	case w.fate == failed || w.inherited:
+		p.finish(w)
+	default:
+		p.fail(w, w.errorAt(0, 0, ErrErased))
+	}
+}
+
+// suspect notes that a position was given which has expired. That is an error unless
+// a later one proves equal to what is saved, and so shows that the input is only sent again.
+func (p *pump) suspect(w *writer, err *Error) {
+	if p.suspects[w] == nil {
+		p.suspects[w] = err
+	}
+}
+
+// reportExpired gives up waiting for that proof.
+func (p *pump) reportExpired(w *writer) {
+	if err := p.suspects[w]; err != nil {
+		delete(p.suspects, w)
+		p.report(err)
+	}
+}
+
+// flaw is some records that had to be dropped.
+type flaw struct {
+	*Error
+	records uint64
+}
+
+func (p *pump) reportFlaws(flaws []flaw) {
+	for _, f := range flaws {
+		p.recorder.lost.Add(f.records)
+		p.report(f.Error)
+	}
+}
+
+// keptErrors is how many errors wait for Flush one by one. Further ones are only counted.
+const keptErrors = 1024
+
+func (p *pump) report(err *Error) {
+	p.mu.Lock()
+	switch {
+	case err.Recovered:
+	case len(p.errs) < keptErrors && p.unkept == 0:
+		p.errs = append(p.errs, err)
+	default:
+		p.unkept, p.lastErr = p.unkept+1, err
+	}
+	p.mu.Unlock()
+	if notify := p.recorder.options.OnError; notify != nil {
+		notify(err)
+	}
+}
+
+func (p *pump) takeError() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case len(p.errs) > 0:
+		err, p.errs = p.errs[0], p.errs[1:]
+	case p.unkept > 0:
+		err, p.unkept = fmt.Errorf("%d more errors, of which the last is: %w", p.unkept, p.lastErr), 0
+	}
+	return err
+}
