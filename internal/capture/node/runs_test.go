@@ -467,11 +467,11 @@ func TestTwoLiveWritersThatNoNodeHearsTogetherForkTheLog(t *testing.T) {
 		}, "x1-2 chain3-4 y5-6 closed"},
 		"but not one after the other": {func(r *rig, first, second *recorder.Recorder, spool string) {
 			r.cut("first", "*")
-			count(first, false, 2, "x")
+			step(first, 1, 2, "x")
 			time.Sleep(3 * time.Second)
-			count(first, false, 2, "x")
+			step(first, 3, 4, "x")
 			crash(first)
-			count(second, false, 2, "y")
+			step(second, 5, 6, "y")
 			time.Sleep(3 * time.Second)
 			r.heal()
 			Check(r.recorderOn("heir", spool).Close(r.soon()))

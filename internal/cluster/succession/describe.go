@@ -139,22 +139,3 @@ func Continues(held protocol.Log, epoch uint64) bool {
 	l := Resolve([]Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}})[0]
 	return l.Newest().Epoch == held.Runs[len(held.Runs)-1].Claim.Epoch && l.Newest().shift == 0 && l.epoch() == epoch
 }
-
-// Members returns the replicas that the logs' recorders last declared.
-func Members(logs []*Log) []string {
-	var members []string
-	for _, log := range logs {
-		members = append(members, log.members()...)
-	}
-	slices.Sort(members)
-	return slices.Compact(members)
-}
-
-func (l *Log) members() []string {
-	for _, run := range slices.Backward(l.Runs) {
-		if len(run.Members) > 0 {
-			return run.Members
-		}
-	}
-	return nil
-}

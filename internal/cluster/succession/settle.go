@@ -17,19 +17,12 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 			l.unsure, failure = l.unsure.Union(positions), err
 		}
 	}
-	l.Tip = protocol.Base{}
+	l.Tip, l.start = protocol.Base{}, history.ChainStart(room, l.Replica)
 	for i := range l.Pieces {
 		p := &l.Pieces[i]
-		first := p.From - p.Move.By
-		if gap := p.Run.gaps.Intersect(Between(1, first-1)); gap.Has(first - 1) {
-			first = gap[len(gap)-1].From
-		}
 		p.gap = uint64(p.From - l.Tip.Pos - 1)
 		if i > 0 {
-			prev, err := history.ChainStart(room, l.Replica), error(nil)
-			if first > 1 {
-				prev, err = l.chainAt(ctx, store, p.Run, first-1)
-			}
+			prev, err := l.chainBefore(ctx, store, p.Run, p.From-p.Move.By)
 			// A hash that has expired or is lost can't show that the piece belongs elsewhere.
 			if unsure(Between(p.From, p.From), err); prev != (history.ChainHash{}) && l.Tip.Chain != (history.ChainHash{}) {
 				p.Move.Mask = history.Move{Mask: prev}.Masked(l.Tip.Chain)
@@ -49,7 +42,62 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 			}
 		}
 	}
+	for _, r := range l.Runs {
+		for _, lost := range l.covered(r) {
+			same, err := l.standsIn(ctx, store, r, lost)
+			if unsure(Set{lost}, err); err == nil && !same {
+				l.broken = l.broken.Union(Set{lost})
+			}
+		}
+	}
+	for _, s := range l.doubtfulSeams() {
+		forked, err := l.forkAt(ctx, store, s)
+		end := s.earlier.reach() + s.earlier.shift
+		unsure(Between(end, end), err)
+		l.broken = l.broken.Union(forked)
+	}
 	return failure
+}
+
+// covered returns the stretches of a run that are damaged on every node, and for which other runs have records.
+func (l *Log) covered(r *Run) Set {
+	if len(r.damaged) == 0 || r.dormant {
+		return nil
+	}
+	return slices.DeleteFunc(r.damaged.Without(r.Held).plus(r.shift), func(lost protocol.Interval) bool {
+		return lost.From <= l.Expired || lost.To-r.shift > r.limit || !l.readable.Covers(lost.From, lost.To) || len(l.broken.Intersect(Set{lost})) > 0
+	})
+}
+
+// standsIn reports whether the log has the very records that a run has lost. The hashes around those are still known.
+func (l *Log) standsIn(ctx context.Context, store Store, r *Run, lost protocol.Interval) (same bool, err error) {
+	chain, err := l.chainBefore(ctx, store, r, lost.From-r.shift)
+	want, wantErr := l.chainAt(ctx, store, r, lost.To-r.shift)
+	if err = errors.Join(err, wantErr); err != nil || chain == (history.ChainHash{}) || want == (history.ChainHash{}) {
+		return true, err
+	}
+	var chainer history.Chainer
+	var content []byte
+	err = l.eachOwn(ctx, store, Set{lost}, true, func(record *history.Record) error {
+		if history.RoundedIn(r.Epoch) {
+			record = record.Rounded()
+		}
+		content = record.AppendContent(content[:0])
+		chain = chainer.Next(chain, record.Pos-r.shift, content)
+		return nil
+	})
+	return chain == want, err
+}
+
+// chainBefore is chainAt for the run's record before one of its positions.
+func (l *Log) chainBefore(ctx context.Context, store Store, run *Run, pos history.Pos) (history.ChainHash, error) {
+	if gap := run.gaps.Intersect(Between(1, pos-1)); gap.Has(pos - 1) {
+		pos = gap[len(gap)-1].From
+	}
+	if pos == 1 {
+		return l.start, nil
+	}
+	return l.chainAt(ctx, store, run, pos-1)
 }
 
 // endOf returns a piece's last record.

@@ -53,7 +53,8 @@ type Log struct {
 	lapsed             Set // expired in some run
 	broken, unsure     Set
 	overlaps           []overlap
-	oldest             uint64 // see protocol.Spent
+	start              history.ChainHash // before its first record
+	oldest             uint64            // see protocol.Spent
 }
 
 // overlap is positions at which two runs both have records.

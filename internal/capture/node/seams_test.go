@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/recorder"
+)
+
+// step gives events with automatic positions, each of which raises one counter to its own number.
+func step(rec *recorder.Recorder, from, to int, letter string) {
+	for n := from; n <= to; n++ {
+		Check(Must(rec.Log("r", "a")).Append(&recorder.Event{
+			ID: history.ID{Origin: "u", Seq: uint64(n)}, Payload: fmt.Appendf(nil, "%q", letter),
+			Changes: []history.Change{{Key: "k", Before: fmt.Append(nil, n-1), After: fmt.Append(nil, n)}},
+		}))
+	}
+}
+
+func TestWritersThatOverlapUnseenByTheClocksForkTheLog(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		for from, want := range map[int]string{11: "x1-10 chain11-13 y14-16 closed", 14: "x1-13 y14-16 closed"} {
+			withCluster(t, 3, func(r *rig) {
+				first, second := r.recorder("first"), r.recorder("second")
+				step(first, 1, 10, "x")
+				r.flush(first)
+				r.cut("second", "*")
+				step(second, from, from+2, "y")
+				time.Sleep(time.Second / 2)
+				step(first, 11, 13, "x")
+				if r.flush(first); sealed {
+					crash(first)
+				} else {
+					Check(first.Close(r.soon()))
+				}
+				r.heal()
+				if Check(second.Close(r.soon())); sealed {
+					r.seal()
+				}
+				r.expect("r", want)
+			})
+		}
+	}
+}
+
+func TestARunThatNoClockDatesIsNotJoinedWhereItDoesNotFit(t *testing.T) {
+	for heirs, want := range map[time.Duration]string{5 * time.Second: "x1-10 y11-15 closed", 0: "y1-4 chain5-5 x6-15 closed"} {
+		withCluster(t, 3, func(r *rig) {
+			r.wrongClocks = map[string]time.Duration{"old": 5 * time.Second, "heir": heirs}
+			r.cut("old", "*")
+			spool := r.TempDir()
+			old, next := r.recorderOn("old", spool), r.recorder("next")
+			step(old, 1, 10, "x")
+			crash(old)
+			time.Sleep(time.Second)
+			step(next, 11, 15, "y")
+			Check(next.Close(r.soon()))
+			Check(r.recorderOn("heir", spool).Close(r.soon()))
+			r.expect("r", want)
+		})
+	}
+}
+
+func TestAForkShowsThoughOneSideHasRotted(t *testing.T) {
+	for letter, want := range map[string]string{"x": "x1-20 closed", "y": "chain1-20 closed"} {
+		withCluster(t, 3, func(r *rig) {
+			first, second := r.recorder("first"), r.recorder("second")
+			Must(first.Log("r", "a"))
+			r.flush(first)
+			r.save(second, "r", 1, 20, letter)
+			Check(second.Close(r.soon()))
+			r.awaitWhole()
+			for _, name := range r.names() {
+				r.rot(name)
+			}
+			for _, name := range r.names() {
+				Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(name), protocol.None{}))
+			}
+			r.save(first, "r", 1, 20, "x")
+			Check(first.Close(r.soon()))
+			r.expect("r", want)
+		})
+	}
+}
+
+func TestTheListOfAReplicaThatHasLeftDoesNotCount(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		list := func(replicas []string, members ...string) []string {
+			rec := r.recorder("recorder")
+			for _, replica := range replicas {
+				Check(Must(rec.Log("r", replica, members...)).Append(&recorder.Event{ID: history.ID{Origin: "u", Seq: 1}}))
+			}
+			Check(rec.Close(r.soon()))
+			time.Sleep(time.Second)
+			return Must(r.reader.Head(r.soon(), "r")).Members
+		}
+		Equal(r.T, "at first", list([]string{"a", "b", "d"}, "a", "b", "c", "d"), []string{"a", "b", "c", "d"})
+		Equal(r.T, "once d has left", list([]string{"a", "b"}, "a", "b"), []string{"a", "b"})
+		Equal(r.T, "with one that joined later", list([]string{"e"}, "a", "b", "e", "f"), []string{"a", "b", "e", "f"})
+	})
+}
