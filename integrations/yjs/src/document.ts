@@ -28,6 +28,9 @@ export interface Document {
   /** Reports each local update, before anything else changes the document. */
   onLocalUpdate(listener: (update: Uint8Array) => void): void;
 
+  /** Reports at once a local update that is under way, as when one of the library's handlers saves the document. */
+  flush?(): void;
+
   /** Reports a change that the replicas' events don't account for, with its cause. It follows any update that holds it. */
   onUnrecorded(listener: (cause: string) => void): void;
 }

@@ -52,6 +52,10 @@ const minBytesBetweenSnapshots = 16 << 10;
 /** It is also taken when the last is this old, or a document that is seldom edited would outlive all its snapshots. */
 const maxSnapshotAgeMs = 60 * 60 * 1000;
 
+const maxNameBytes = 4096;
+
+const isName = (name: string): boolean => name !== "" && name.isWellFormed() && Buffer.byteLength(name) <= maxNameBytes;
+
 const idOf = (event: Event): string => `${event.origin}:${event.seq}`;
 
 /** Records one document: numbers its updates, applies others' in causal order, and writes a line for each. */
@@ -69,6 +73,7 @@ export class Replica {
   #closed = false;
   #changedSinceClose = false;
   #pos = 0;
+  #checkedAt: number | undefined;
   #hash = "";
   /** The document after the last event, while a snapshot is due. A local edit gives no notice to take it later. */
   #snapshot: { state: string; hash: string } | undefined;
@@ -78,6 +83,10 @@ export class Replica {
   constructor(document: Document, options: ReplicaOptions) {
     this.#document = document;
     this.#options = options;
+    if (![options.room, options.name].every(isName)) {
+      this.#closed = this.#changedSinceClose = true;
+      this.#tell(`room ${JSON.stringify(options.room.slice(0, 100))} isn't recorded: a room's or a replica's name must be text of 1 to ${maxNameBytes} bytes`);
+    }
     document.onLocalUpdate((update) => {
       const seq = (this.#appliedThrough.get(options.name) ?? 0) + 1;
       const event = { origin: options.name, seq, parents: [...this.#heads], update: toText(update) };
@@ -105,14 +114,18 @@ export class Replica {
     this.#document.apply(state, loaded, true);
   }
 
-  /** Returns the document for storing, and logs what it held. Call it outside the document's transactions and observers. */
+  /** Returns the document for storing, and logs what it held. */
   save(): Required<Snapshot> {
+    this.#document.flush?.();
     const state = this.#document.save();
     const cut = Object.fromEntries(this.#appliedThrough);
-    if (this.#closed && this.#hash !== this.#document.hash()) this.#changedSinceClose = true;
-    this.#hash = this.#document.hash();
-    // A cut would vouch for the log after its gaps, whose causes may last.
-    this.#write({ check: { cut: this.#gaps.size > 0 ? undefined : cut, whole: { hash: this.#hash } } }, true);
+    // With no second check of one state, a stored snapshot stays at its log's last record, and the next load takes this replica's place.
+    if (this.#checkedAt !== this.#pos || this.#hash !== this.#document.hash()) {
+      this.#hash = this.#document.hash();
+      this.#changedSinceClose ||= this.#closed;
+      // A cut would vouch for the log after its gaps, whose causes may last.
+      if (this.#write({ check: { cut: this.#gaps.size > 0 ? undefined : cut, whole: { hash: this.#hash } } }, true) > 0) this.#checkedAt = this.#pos;
+    }
     const from = this.#changedSinceClose ? undefined : { replica: this.#options.name, pos: this.#pos };
     const place: Place = { from, cut, heads: [...this.#heads] };
     return { state, place: JSON.stringify(place) };
@@ -130,7 +143,7 @@ export class Replica {
 
   /**
    * Applies an event once its parents have been applied, and ignores a repeat.
-   * Call it outside the document's transactions and observers.
+   * Call it outside `doc.transact`.
    */
   receive(event: Event): void {
     this.#arrived.push(event);
@@ -219,14 +232,19 @@ export class Replica {
 
   /** Makes the debugger refuse a verdict, and says why. */
   #leaveGap(cause: string): void {
-    const { room, name, onError = process.emitWarning.bind(process) } = this.#options;
-    const last = this.#gaps.get(cause);
     if (this.#closed) return;
+    const { room, name } = this.#options;
+    const last = this.#gaps.get(cause);
     if (last !== undefined && this.#pos < last + positionsBetweenGaps) return;
     const pos = ++this.#pos;
     this.#gaps.set(cause, pos);
     this.#showGap();
-    if (last === undefined) onError(new Error(`room ${room} gets no verdict, and ${name} has a gap at ${pos}: ${cause}`));
+    if (last === undefined) this.#tell(`room ${room} gets no verdict, and ${name} has a gap at ${pos}: ${cause}`);
+  }
+
+  #tell(message: string): void {
+    const { onError = process.emitWarning.bind(process) } = this.#options;
+    onError(new Error(message));
   }
 
   #showGap(): void {

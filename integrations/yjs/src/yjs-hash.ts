@@ -42,6 +42,11 @@ export class YjsHash {
     return toHex(this.#layout.sum);
   }
 
+  /** The state vector of what it has taken in. */
+  get clocks(): Map<number, number> {
+    return new Map([...this.#clients].map(([client, { clock }]) => [client, clock]));
+  }
+
   /** Takes in what the transactions deleted, and all new elements. */
   update(transactions: Y.Transaction[]): void {
     for (const { deleteSet } of transactions) {

@@ -44,7 +44,11 @@ class YjsDocument implements Document {
   readonly #options: DocumentOptions;
   /** The transactions of `apply`. */
   readonly #applied = new WeakSet<Y.Transaction>();
+  /** Those that `flush` has reported. */
+  readonly #flushed = new WeakSet<Y.Transaction>();
   #hash: YjsHash;
+  readonly #updates = new Map<Y.Transaction, Uint8Array>();
+  #listener: ((update: Uint8Array) => void) | undefined;
   /**
    * What a replay has waiting: only what events left. The document also holds parts of clients' updates and of
    * the stored document. No event has held those, so they must not take effect in a peer's, or get into a snapshot.
@@ -70,12 +74,7 @@ class YjsDocument implements Document {
   }
 
   snapshot(): Uint8Array {
-    const all = this.#swapWaiting(this.#leftByEvents);
-    try {
-      return this.save();
-    } finally {
-      this.#swapWaiting(all);
-    }
+    return this.#withWaiting(this.#leftByEvents, () => this.save());
   }
 
   matches(snapshot: Uint8Array): boolean {
@@ -85,6 +84,9 @@ class YjsDocument implements Document {
   apply(update: Uint8Array, applied: () => void, stored = false): void {
     // A destroyed document has no listeners, so what Yjs wrote in response would be in no event.
     if (this.#destroyed) return;
+    // Yjs would make the two one transaction.
+    if (this.#doc._transaction) throw new Error("an event can't be received inside a transaction of its document");
+    this.flush();
     const { replaying, origin = this } = this.#options;
     const all = this.#swapWaiting(this.#leftByEvents);
     try {
@@ -112,20 +114,49 @@ class YjsDocument implements Document {
     return was;
   }
 
+  #withWaiting(waiting: Waiting, encode: () => Uint8Array): Uint8Array {
+    const all = this.#swapWaiting(waiting);
+    try {
+      return encode();
+    } finally {
+      this.#swapWaiting(all);
+    }
+  }
+
   // Observers' transactions run before the first one's update is encoded, so
   // only the end of them all is a state that the updates account for.
   onLocalUpdate(listener: (update: Uint8Array) => void): void {
-    const { store } = this.#doc;
-    const updates: Uint8Array[] = [];
+    this.#listener = listener;
     this.#doc.on("update", (update, _origin, _doc, transaction) => {
-      if (!this.#applied.has(transaction)) updates.push(update);
+      if (this.#isUnreported(transaction)) this.#updates.set(transaction, update);
     });
     this.#doc.on("afterAllTransactions", (_, transactions) => {
-      if (updates.length === 0) return;
-      if (!store.pendingStructs && !store.pendingDs) this.#leftByEvents = noneWaiting;
-      this.#hash.update(transactions);
-      listener(Y.mergeUpdates(updates.splice(0)));
+      if (this.#updates.size > 0) this.#report(transactions, Y.mergeUpdates([...this.#updates.values()]));
     });
+  }
+
+  // Yjs has no update yet for a transaction under way. This one repeats all the document's deletions, which is harmless.
+  flush(): void {
+    const doc = this.#doc;
+    const transactions = [...this.#updates.keys(), ...doc._transactionCleanups].filter((transaction) => this.#isUnreported(transaction));
+    if (transactions.length === 0 || this.#destroyed) return;
+    const known = this.#hash.clocks;
+    const grown = [...doc.store.clients.keys()].some((client) => Y.getState(doc.store, client) !== known.get(client));
+    if (!grown && transactions.every(({ deleteSet }) => deleteSet.clients.size === 0)) return;
+    for (const transaction of transactions) if (transaction !== doc._transaction) this.#flushed.add(transaction);
+    this.#report(transactions, this.#withWaiting(noneWaiting, () => Y.encodeStateAsUpdate(doc, Y.encodeStateVector(known))));
+  }
+
+  #isUnreported(transaction: Y.Transaction): boolean {
+    return !this.#applied.has(transaction) && !this.#flushed.has(transaction);
+  }
+
+  #report(transactions: Y.Transaction[], update: Uint8Array): void {
+    const { pendingStructs, pendingDs } = this.#doc.store;
+    if (!pendingStructs && !pendingDs) this.#leftByEvents = noneWaiting;
+    this.#updates.clear();
+    this.#hash.update(transactions);
+    this.#listener?.(update);
   }
 
   onUnrecorded(listener: (cause: string) => void): void {

@@ -7,7 +7,7 @@ import { gunzipSync } from "node:zlib";
 import * as Y from "yjs";
 import { recordYjs, yjs, type Snapshot } from "../src/index.js";
 import { assertReplays, Lines, type Line } from "./lines.js";
-import { join, seeded, settle, type Member } from "./rooms.js";
+import { editConcurrently, join, seeded, settle, type Member } from "./rooms.js";
 
 const textOf = (doc: Y.Doc): string => doc.getText("text").toJSON();
 
@@ -193,6 +193,77 @@ test("a document that is seldom edited has a snapshot within the hour", (t) => {
   }
   assert.deepEqual(lines.of("a").map(({ whole }) => whole.state !== undefined), [true, false, false, true, false, true]);
   assertReplays(lines.of("a"));
+});
+
+test("what an observer writes under a peer's origin is an event", () => {
+  const lines = new Lines();
+  const members = join(lines, "room", [1, 2]);
+  const [a, b] = members as [Member, Member];
+  b.doc.getText("text").observe((_, { origin }) => b.doc.transact(() => b.doc.getMap("map").set("seen", true), origin));
+  a.doc.getText("text").insert(0, "hello");
+  settle(members);
+  assert.deepEqual(a.doc.getMap("map").toJSON(), { seen: true });
+  assertReplays(lines.eventsOf("b"));
+});
+
+test("a save from inside a handler or a transaction holds exactly the events of its place", () => {
+  for (const hook of ["update", "beforeObserverCalls", "beforeTransaction", "afterAllTransactions"] as const) {
+    const lines = new Lines();
+    const saves: Required<Snapshot>[] = [];
+    const doc = new Y.Doc();
+    doc.on(hook, () => saves.push(a.replica.save())); // before the recorder's own handlers
+    const members = join(lines, "room", [1, 2], {}, [doc]);
+    const [a] = members as [Member];
+    a.doc.getMap("map").observe(() => {
+      a.doc.getArray("list").push(["observed"]);
+    });
+    a.doc.transact(() => {
+      a.doc.getText("text").insert(0, "before");
+      saves.push(a.replica.save());
+      a.doc.getText("text").delete(0, 2);
+    });
+    editConcurrently(members, 1, 60);
+    assert.equal(lines.eventsOf("a").at(-1)?.whole.after, lines.lastHash("b"), hook);
+    for (const replica of ["a", "b"]) assertReplays(lines.eventsOf(replica));
+    for (const { state, place } of saves) {
+      const { from } = JSON.parse(place ?? "") as { from: { pos: number } };
+      const last = lines.of("a").slice(0, from.pos).findLast((line) => "payload" in line);
+      assert.equal(yjs.load(state).hash(), last?.whole.after ?? yjs.load().hash(), hook);
+    }
+  }
+});
+
+test("an event that an observer receives follows the local edit that was under way", () => {
+  const lines = new Lines();
+  const [a, b] = join(lines, "room", [1, 2]) as [Member, Member];
+  a.doc.getMap("map").set("k", 1);
+  b.doc.getText("text").observe(() => {
+    for (const event of b.inbox.splice(0)) b.replica.receive(event);
+  });
+  b.doc.getText("text").insert(0, "local");
+  assert.deepEqual(lines.of("b").map(({ id }) => id), ["b:1", "a:1"]);
+  assertReplays(lines.of("b"));
+});
+
+test("a stored snapshot is at its log's last record, so that the next load takes its place", () => {
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  a.doc.getText("text").insert(0, "x");
+  const { from } = JSON.parse(a.replica.save().place ?? "") as { from: { pos: number } };
+  a.doc.destroy();
+  assert.equal(lines.of("a").filter(({ end }) => !end).length, from.pos);
+});
+
+test("a room whose name no log can have is edited, but not recorded, and says so", () => {
+  for (const room of ["", "é".repeat(2049), "\ud83d"]) {
+    const [lines, errors] = [new Lines(), [] as Error[]];
+    const members = join(lines, room, [1, 2], { onError: (error) => errors.push(error) });
+    const [a, b] = members as [Member, Member];
+    a.doc.getText("text").insert(0, "shared");
+    settle(members);
+    a.doc.destroy();
+    assert.deepEqual([textOf(b.doc), lines.all.length, errors.length], ["shared", 0, 2]);
+  }
 });
 
 test("a log that release 34e9928 wrote replays to its hashes", () => {
