@@ -44,33 +44,73 @@ func AppendApply(buffer []byte, event reducer.Event, keys []history.Change) ([]b
 	if string(op.name) == `"batch"` {
 		return applyBatch(buffer, event, op.ops, keys)
 	}
-	name := canon.Text(op.key)
-	i := sort.Search(len(keys), func(i int) bool { return keys[i].Key >= string(name) })
-	if !canon.IsText(op.key) || i == len(keys) || keys[i].Key != string(name) {
-		return buffer, reject("the payload names no key among those recorded")
+	i, err := op.find(keys)
+	if err != nil {
+		return buffer, err
 	}
-	var old value
-	if !old.parse(keys[i].After) {
-		return buffer, reject("the key's value is not an object")
+	old, err := parseValue(keys[i].After)
+	if err != nil {
+		return buffer, err
 	}
-	start := len(buffer)
-	buffer, err := op.apply(slices.Grow(buffer, len(keys[i].After)+len(event.Payload)+len(event.ID.Origin)), event.ID, &old)
-	if err == nil && len(buffer) > start {
-		keys[i].After = buffer[start:len(buffer):len(buffer)]
+	var scratch [64]byte
+	next, written, err := op.apply(old, event.ID, scratch[:0])
+	if written {
+		buffer = next.store(slices.Grow(buffer, len(keys[i].After)+len(event.Payload)+len(event.ID.Origin)), &keys[i])
 	}
 	return buffer, err
 }
 
-func applyBatch(buffer []byte, event reducer.Event, ops []byte, keys []history.Change) (_ []byte, err error) {
-	if !canon.IsArray(ops) {
-		return buffer, reject("ops is not a list")
-	}
-	for event.Payload = range canon.Elements(ops) {
-		if buffer, err = AppendApply(buffer, event, keys); err != nil {
-			break
-		}
+// applyBatch reads and writes each key's value once, however many operations it has.
+func applyBatch(buffer []byte, event reducer.Event, ops []byte, keys []history.Change) ([]byte, error) {
+	b := batch{id: event.ID, keys: keys, values: map[int]value{}, written: map[int]bool{}}
+	err := b.apply(ops)
+	for i := range b.written {
+		next := b.values[i]
+		buffer = next.store(buffer, &keys[i])
 	}
 	return buffer, err
+}
+
+// batch is a batch under way. Its maps are by index in keys.
+type batch struct {
+	id      history.ID
+	keys    []history.Change
+	values  map[int]value
+	written map[int]bool
+}
+
+func (b *batch) apply(ops []byte) error {
+	if !canon.IsArray(ops) {
+		return reject("ops is not a list")
+	}
+	for payload := range canon.Elements(ops) {
+		if err := b.step(payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) step(payload []byte) error {
+	var op operation
+	if op.parse(payload); string(op.name) == `"batch"` {
+		return b.apply(op.ops)
+	}
+	i, err := op.find(b.keys)
+	if err != nil {
+		return err
+	}
+	old, known := b.values[i]
+	if !known {
+		if old, err = parseValue(b.keys[i].After); err != nil {
+			return err
+		}
+	}
+	next, written, err := op.apply(old, b.id, nil)
+	if b.values[i] = next; written {
+		b.written[i] = true
+	}
+	return err
 }
 
 // operation is a payload's members, as JSON.
@@ -95,9 +135,18 @@ func (op *operation) parse(payload []byte) {
 	}
 }
 
-// apply appends the key's new value, or nothing if it stays as it is.
-func (op *operation) apply(b []byte, id history.ID, v *value) ([]byte, error) {
-	var scratch [64]byte
+// find returns the index of the operation's key.
+func (op *operation) find(keys []history.Change) (int, error) {
+	name := canon.Text(op.key)
+	i := sort.Search(len(keys), func(i int) bool { return keys[i].Key >= string(name) })
+	if !canon.IsText(op.key) || i == len(keys) || keys[i].Key != string(name) {
+		return 0, reject("the payload names no key among those recorded")
+	}
+	return i, nil
+}
+
+// apply returns the key's next value, a part of which may lie in scratch.
+func (op *operation) apply(v value, id history.ID, scratch []byte) (next value, written bool, err error) {
 	switch string(op.name) {
 	case `"add"`:
 		count, counted := int64(0), true
@@ -106,28 +155,26 @@ func (op *operation) apply(b []byte, id history.ID, v *value) ([]byte, error) {
 		}
 		n, ok := canon.Wrapped(op.n)
 		if !ok || !counted {
-			return b, reject("n or count is not an integer")
+			return v, false, reject("n or count is not an integer")
 		}
-		next := *v
-		next.count = strconv.AppendInt(scratch[:0], count+n, 10)
-		return next.append(b), nil
+		v.count = strconv.AppendInt(scratch, count+n, 10)
+		return v, true, nil
 	case `"del"`:
 		op.value = null
 	case `"set"`, `"put"`:
 	default:
-		return b, reject("unknown op")
+		return v, false, reject("unknown op")
 	}
 	if op.value == nil || !canon.IsNumber(op.ts) {
-		return b, reject("the value or a numeric ts is missing")
+		return v, false, reject("the value or a numeric ts is missing")
 	}
 	if string(op.name) != `"put"` {
 		if wins, err := v.yieldsTo(op.ts, id); err != nil || !wins {
-			return b, err
+			return v, false, err
 		}
 	}
-	next := *v
-	next.id, next.ts, next.value = appendID(scratch[:0], id), op.ts, op.value
-	return next.append(b), nil
+	v.id, v.ts, v.value = appendID(scratch, id), op.ts, op.value
+	return v, true, nil
 }
 
 var null = []byte("null")

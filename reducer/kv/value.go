@@ -16,7 +16,7 @@ type value struct {
 	foreign []byte
 }
 
-func (v *value) parse(text []byte) bool {
+func parseValue(text []byte) (v value, err error) {
 	for name, member := range canon.Members(text) {
 		switch string(name) {
 		case "count":
@@ -31,7 +31,18 @@ func (v *value) parse(text []byte) bool {
 			v.foreign = appendMember(canon.AppendText(append(v.foreign, ','), name), ":", member)
 		}
 	}
-	return len(text) == 0 || canon.IsObject(text)
+	if len(text) > 0 && !canon.IsObject(text) {
+		err = reject("the key's value is not an object")
+	}
+	return v, err
+}
+
+// store appends the value to buffer, and points the key's After at it.
+func (v *value) store(buffer []byte, key *history.Change) []byte {
+	start := len(buffer)
+	buffer = v.append(buffer)
+	key.After = buffer[start:len(buffer):len(buffer)]
+	return buffer
 }
 
 func (v *value) append(b []byte) []byte {
