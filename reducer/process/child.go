@@ -33,8 +33,10 @@ type child struct {
 	answers       *bufio.Reader
 	partial       []byte // the start of a line
 	stderr        tail
-	asked, spent  bool // spent: its input is closed
-	holds         bool // its last answer said that it can hold states
+	started       time.Time
+	asked, spent  bool          // spent: its input is closed
+	afterClosing  time.Duration // what its answer took from then on
+	holds         bool          // its last answer said that it can hold states
 }
 
 func start(ctx context.Context, options Options) (*child, error) {
@@ -49,7 +51,7 @@ func start(ctx context.Context, options Options) (*child, error) {
 	}
 	defer theirStdout.Close()
 
-	c := &child{timeout: options.Timeout, stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, 64<<10)}
+	c := &child{timeout: options.Timeout, started: time.Now(), stdin: stdin, stdout: stdout, answers: bufio.NewReaderSize(stdout, 64<<10)}
 	ctx, c.kill = context.WithCancel(ctx)
 	c.cmd = exec.CommandContext(ctx, "/bin/sh", "-c", options.Command)
 	c.cmd.Stdin, c.cmd.Stdout, c.cmd.Stderr = theirStdin, theirStdout, &c.stderr
@@ -66,8 +68,8 @@ func start(ctx context.Context, options Options) (*child, error) {
 }
 
 // apply has one request answered. After any error but a rejection the command is gone.
-func (c *child) apply(request []byte, keys []history.Change, patience time.Duration) error {
-	answer, err := c.ask(request, patience)
+func (c *child) apply(request []byte, keys []history.Change, wait patience) error {
+	answer, err := c.ask(request, wait)
 	if err == nil {
 		err = c.readAnswer(answer, keys)
 	}
@@ -80,21 +82,23 @@ func (c *child) apply(request []byte, keys []history.Change, patience time.Durat
 	return err
 }
 
-// ask sends a request and returns the answer. After patience it closes the
-// command's input, which makes any command flush.
-func (c *child) ask(request []byte, patience time.Duration) ([]byte, error) {
+// ask sends a request and returns the answer. If none comes for a while it closes
+// the command's input, which makes any command flush.
+func (c *child) ask(request []byte, wait patience) ([]byte, error) {
 	c.asked = true
-	deadline := time.Now().Add(c.timeout)
+	deadline := time.Now().Add(wait.total)
 	if err := c.stdin.SetWriteDeadline(deadline); err != nil {
 		return nil, err
 	}
 	if _, err := c.stdin.Write(request); err != nil {
 		return nil, err
 	}
-	answer, err := c.readLine(time.Now().Add(patience))
+	answer, err := c.readLine(time.Now().Add(wait.open))
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		c.endInput()
+		closed := time.Now()
 		answer, err = c.readLine(deadline)
+		c.afterClosing = time.Since(closed)
 	}
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/reducer"
@@ -14,17 +13,23 @@ import (
 // eventsPerRequest keeps a long replay's requests well inside the timeout.
 const eventsPerRequest = 512
 
+var dropMember = []byte(`"drop":true`)
+
 // keeper is a copy of the command that holds states.
 type keeper struct {
-	sync.Mutex        // held for a request
-	child      *child // nil until it is needed, and after a failure
+	child *child
+	turn  chan struct{} // holds a token during a request
+
+	// Reducer.mu guards the rest.
+	stalled    chan struct{} // closed while slow
+	slow, gone bool
+	abandoned  []uint64 // handles that it is yet to be told to drop
 }
 
 // held is a state in one copy of the command.
 type held struct {
 	reducer *Reducer
-	keeper  *keeper
-	child   *child
+	keeper  *keeper // nil once the state is given up
 	handle  uint64
 	build   string
 }
@@ -34,30 +39,65 @@ func (r *Reducer) Load(build string, state []byte) (reducer.Held, error) {
 	if !r.holds.Load() {
 		return nil, nil
 	}
+	const given = "a state to load"
 	h := &held{reducer: r, handle: r.handles.Add(1), build: build}
-	// The first copy that is free: a lone caller then starts, and warms up, only one.
-	for i := 0; h.keeper == nil; i++ {
-		if i == len(r.keepers) {
-			h.keeper = &r.keepers[h.handle%uint64(i)]
-			h.keeper.Lock()
-		} else if r.keepers[i].TryLock() {
-			h.keeper = &r.keepers[i]
+	for taken := false; !taken; taken = taken || r.await(h.keeper) {
+		var err error
+		if h.keeper, taken, err = r.chooseKeeper(h.handle); err != nil {
+			return nil, r.failure(given, err)
 		}
 	}
-	var err error
-	if h.keeper.child == nil {
-		h.keeper.child, err = start(r.ctx, r.options)
-	}
-	h.child = h.keeper.child
-	h.keeper.Unlock()
-	if err != nil {
-		return nil, r.failure("a state to load", err)
-	}
-	if _, err := h.ask("a state to load", appendValue([]byte(`"load":`), state), ""); err != nil {
+	if _, err := h.send(given, appendValue([]byte(`"load":`), state), ""); err != nil {
 		h.Close()
 		return nil, err
 	}
 	return h, nil
+}
+
+// chooseKeeper takes the turn of the first that is free, so that a lone caller starts,
+// and warms up, only one. If no more may be started, it returns one to wait for.
+func (r *Reducer) chooseKeeper(handle uint64) (k *keeper, taken bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var busy []*keeper
+	for _, k := range r.keepers {
+		select {
+		case k.turn <- struct{}{}:
+			return k, true, nil
+		default:
+			if !k.slow {
+				busy = append(busy, k)
+			}
+		}
+	}
+	if len(busy) >= cap(r.slots) {
+		return busy[handle%uint64(len(busy))], false, nil
+	}
+	k = &keeper{turn: make(chan struct{}, 1), stalled: make(chan struct{})}
+	if k.child, err = start(r.ctx, r.options); err != nil {
+		return nil, false, err
+	}
+	k.turn <- struct{}{}
+	r.keepers = append(r.keepers, k)
+	return k, true, nil
+}
+
+// await takes a keeper's turn, unless its copy is gone or the request under way turns out slow.
+func (r *Reducer) await(k *keeper) bool {
+	r.mu.Lock()
+	stalled := k.stalled
+	r.mu.Unlock()
+	select {
+	case k.turn <- struct{}{}:
+	case <-stalled:
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k.gone {
+		<-k.turn
+	}
+	return !k.gone
 }
 
 func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
@@ -91,21 +131,63 @@ func (h *held) Save() ([]byte, error) {
 }
 
 func (h *held) Close() {
-	_, _ = h.ask("", []byte(`"drop":true`), "") // a copy that fails is gone, and the state with it
+	_, _ = h.ask("", dropMember, "") // a copy that fails is gone, and the state with it
 }
 
 // ask sends a request with one more member, and returns the one key that its answer may have.
 func (h *held) ask(given string, member []byte, key string) ([]byte, error) {
-	h.keeper.Lock()
-	defer h.keeper.Unlock()
-	if h.keeper.child != h.child {
+	r, k := h.reducer, h.keeper
+	if k == nil {
 		return nil, reducer.ErrUnloaded
 	}
-	keys := []history.Change{{Key: key}}
-	request := endRequest(append(fmt.Appendf(nil, `{"handle":%d,`, h.handle), member...), h.build)
-	err := h.child.apply(request, keys, h.child.timeout)
-	if h.child.spent || err != nil && !errors.Is(err, reducer.ErrRejected) {
-		h.keeper.child = nil
+	if !r.await(k) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		h.keeper, k.abandoned = nil, append(k.abandoned, h.handle)
+		return nil, reducer.ErrUnloaded
 	}
-	return keys[0].After, h.reducer.failure(given, err)
+	return h.send(given, member, key)
+}
+
+// send is ask, for a caller that has the keeper's turn. It gives the turn up.
+func (h *held) send(given string, member []byte, key string) ([]byte, error) {
+	r, k := h.reducer, h.keeper
+	defer func() { <-k.turn }()
+	keys := []history.Change{{Key: key}}
+	err := r.tell(k, h.handle, member, h.build, keys)
+	for r.dropAbandoned(k) {
+	}
+	return keys[0].After, r.failure(given, err)
+}
+
+// dropAbandoned drops one state that was given up while its keeper was slow, and reports whether there was one.
+func (r *Reducer) dropAbandoned(k *keeper) bool {
+	r.mu.Lock()
+	if k.gone || len(k.abandoned) == 0 {
+		r.mu.Unlock()
+		return false
+	}
+	handle := k.abandoned[0]
+	k.abandoned = k.abandoned[1:]
+	r.mu.Unlock()
+	_ = r.tell(k, handle, dropMember, "", nil) // as in held.Close
+	return true
+}
+
+// tell makes one request of a keeper, whose turn the caller has.
+func (r *Reducer) tell(k *keeper, handle uint64, member []byte, build string, keys []history.Change) error {
+	request := endRequest(append(fmt.Appendf(nil, `{"handle":%d,`, handle), member...), build)
+	err := r.ask(k.child, request, keys, patience{open: r.options.Timeout, total: r.options.Timeout}, func() {
+		k.slow = true
+		close(k.stalled)
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k.slow {
+		k.slow, k.stalled = false, make(chan struct{})
+	}
+	if k.gone = k.child.spent || err != nil && !errors.Is(err, reducer.ErrRejected); k.gone {
+		r.keepers = slices.DeleteFunc(r.keepers, func(other *keeper) bool { return other == k })
+	}
+	return err
 }

@@ -37,7 +37,7 @@ func appendValue(line, value []byte) []byte {
 	if len(value) == 0 {
 		return append(line, "null"...)
 	}
-	return append(line, value...)
+	return canon.AppendSpeltOut(line, value)
 }
 
 // readAnswer sets After in each key that the answer names, as canonical JSON.

@@ -29,9 +29,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,17 +42,7 @@ import (
 // DefaultTimeout is how long a command may take over one answer, start-up included.
 const DefaultTimeout = 20 * time.Second
 
-const (
-	maxCopies = 8
-	// In a shared Reducer a request gives up its slot after slowAfter. So many
-	// may go on like that, and one more cuts off the oldest, after 4 s at the least.
-	slowAfter = time.Second
-	maxSlow   = 3 * maxCopies
-	// A command may hold its answers back until its input ends, which looks
-	// just like thinking. These say how long it gets before its input is closed.
-	patienceOnTrial = 300 * time.Millisecond
-	patienceOnTrust = 2 * time.Second
-)
+const maxCopies = 8
 
 // Options configure a Reducer.
 type Options struct {
@@ -79,13 +67,13 @@ type Reducer struct {
 
 	holds   atomic.Bool
 	handles atomic.Uint64
-	keepers []keeper
 
-	mu      sync.Mutex
-	idle    []*child // oldest first
-	slow    []*child // those whose request has given up its slot, oldest first
-	trusted bool     // the last answer came with the input still open
-	tries   uint     // requests since then
+	mu       sync.Mutex
+	idle     []*child // oldest first
+	keepers  []*keeper
+	slow     []*child      // those whose request has given up its place, oldest first
+	startUp  time.Duration // the least that a new copy has taken over its first answer; zero until one has answered
+	flushing flushing
 }
 
 // New returns a reducer that starts the command when it is first needed, and
@@ -98,7 +86,7 @@ func New(ctx context.Context, options Options) *Reducer {
 		options.Unflushed = sync.OnceFunc(options.Unflushed)
 	}
 	copies := min(runtime.NumCPU(), maxCopies)
-	r := &Reducer{options: options, name: "cmd " + options.Command, slots: make(chan struct{}, copies), keepers: make([]keeper, copies)}
+	r := &Reducer{options: options, name: "cmd " + options.Command, slots: make(chan struct{}, copies)}
 	r.ctx, r.kill = context.WithCancelCause(ctx)
 	return r
 }
@@ -138,89 +126,45 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	r.slots <- struct{}{}
 	leaveSlot := sync.OnceFunc(func() { <-r.slots })
 	defer leaveSlot()
-	c, patience, err := r.take()
+	c, wait, err := r.take()
 	if err != nil {
 		return err
 	}
-	wasCutOff := r.watch(c, leaveSlot)
-	err = c.apply(request(event, keys), keys, min(patience, r.options.Timeout/2))
-	if wasCutOff() {
-		return c.abort(fmt.Errorf("it was cut off as the slowest of %d slow requests", maxSlow+1))
-	}
+	err = r.ask(c, request(event, keys), keys, wait, leaveSlot)
 	if err == nil || errors.Is(err, reducer.ErrRejected) {
-		r.release(c)
+		r.release(c, wait)
 	}
 	return err
 }
 
-// watch moves a request out of the others' way if it turns out slow. The caller must call wasCutOff once it has ended.
-func (r *Reducer) watch(c *child, leaveSlot func()) (wasCutOff func() bool) {
-	if !r.options.Shared {
-		return func() bool { return false }
-	}
-	moved := make(chan struct{})
-	timer := time.AfterFunc(slowAfter, func() {
-		defer close(moved)
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.slow = append(r.slow, c); len(r.slow) > maxSlow {
-			r.slow[0].kill()
-			r.slow = r.slow[1:]
-		}
-		leaveSlot()
-	})
-	return func() bool {
-		if timer.Stop() {
-			return false
-		}
-		<-moved
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		before := len(r.slow)
-		r.slow = slices.DeleteFunc(r.slow, func(other *child) bool { return other == c })
-		return len(r.slow) == before
-	}
-}
-
-// take returns a copy of the command, and how long to wait on it with its input open.
-//
-// Closing the input is always safe, but costs a process. So a command that
-// seems not to flush is tried again at requests 4, 16, 64 and so on, in case it
-// was only slow to start.
-func (r *Reducer) take() (c *child, patience time.Duration, err error) {
+// take returns a copy of the command, and how long to wait on it.
+func (r *Reducer) take() (c *child, wait patience, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.trusted {
-		patience = patienceOnTrust
-	} else if r.tries++; r.tries <= uint(cap(r.slots)) && len(r.idle) == 0 || isPowerOfFour(r.tries) {
-		patience = patienceOnTrial
-	}
-	if len(r.idle) == 0 {
+	if wait = r.flushing.next(r.options.Timeout); len(r.idle) == 0 {
 		c, err = start(r.ctx, r.options)
-		return c, patience, err
+		return c, wait, err
 	}
 	c, r.idle = r.idle[0], r.idle[1:]
-	return c, patience, nil
+	return c, wait, nil
 }
-
-func isPowerOfFour(n uint) bool { return bits.OnesCount(n) == 1 && bits.TrailingZeros(n)%2 == 0 }
 
 // release takes back a copy that has answered. In place of a spent one it
 // starts spares, so that their start-up overlaps the requests to come.
-func (r *Reducer) release(c *child) {
+func (r *Reducer) release(c *child, waited patience) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c.holds {
 		r.holds.Store(true)
 	}
-	if r.trusted = !c.spent; r.trusted {
-		r.idle, r.tries = append(r.idle, c), 0
+	if r.flushing.note(c, waited); !c.spent {
+		r.idle = append(r.idle, c)
 		return
 	}
-	if r.tries > 16 && r.options.Unflushed != nil {
+	if r.flushing.absent() && r.options.Unflushed != nil {
 		r.options.Unflushed()
 	}
-	for len(r.idle) < cap(r.slots) {
+	for !r.flushing.trusted && len(r.idle) < cap(r.slots) {
 		spare, err := start(r.ctx, r.options)
 		if err != nil {
 			return // take reports it, if it comes to that
@@ -236,13 +180,11 @@ func (r *Reducer) Close() error {
 	defer r.kill(errors.New("the reducer command is closed"))
 	r.mu.Lock()
 	idle := r.idle
-	r.idle = nil
-	r.mu.Unlock()
-	for i := range r.keepers {
-		if k := &r.keepers[i]; k.child != nil {
-			idle, k.child = append(idle, k.child), nil
-		}
+	for _, k := range r.keepers {
+		idle, k.gone = append(idle, k.child), true
 	}
+	r.idle, r.keepers = nil, nil
+	r.mu.Unlock()
 	failures := make([]error, len(idle))
 	var finished sync.WaitGroup
 	for i, c := range idle {
