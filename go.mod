@@ -1,6 +1,7 @@
 module example.com/splitpoint
 
-go 1.26.0
+// Earlier releases have faults by which a client with no credential can tie up a TLS server.
+go 1.26.8
 
 // Some npm packages ship Go files.
 ignore node_modules

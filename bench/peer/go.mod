@@ -1,6 +1,6 @@
 module example.com/splitpoint/bench/peer
 
-go 1.26.0
+go 1.26.8
 
 require (
 	example.com/splitpoint v0.0.0

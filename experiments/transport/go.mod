@@ -1,6 +1,6 @@
 module example.com/splitpoint/experiments/transport
 
-go 1.26.0
+go 1.26.8
 
 replace example.com/splitpoint => ../..
 

@@ -92,21 +92,27 @@ func newAdminSet(app *App) *cobra.Command {
 	settings := addSettingsFlags(cmd)
 	deleteOlder := cmd.Flags().Bool("delete-older", false, "allow a shorter retention")
 	return adminCommand(app, cmd, func(a *admin, _ []string) error {
-		if now := a.newest().Retention; settings.retention != 0 && settings.retention < now && !*deleteOlder {
-			return usagef("the retention is %v, so this would delete every record older than %v for good: add --delete-older if you mean that", now, settings.retention)
+		// Another admin may raise the retention while this one waits, so the edit itself checks.
+		retain := func(m *cluster.Map) error {
+			if settings.retention < m.Retention && !*deleteOlder {
+				return usagef("the retention is %v, so this would delete every record older than %v for good: add --delete-older if you mean that", m.Retention, settings.retention)
+			}
+			m.Retention = settings.retention
+			return nil
 		}
-		// One copy at a time, so that a room's old and new homes overlap.
-		for settings.copies != 0 && a.newest().Copies != settings.copies {
+		if err := retain(a.newest().Next()); settings.retention != 0 && err != nil {
+			return err
+		}
+		if settings.copies != 0 {
 			if settings.copies < a.newest().SaveCount() || settings.copies > cluster.MaxNodes {
 				return usagef("--copies must be from %d to %d", a.newest().SaveCount(), cluster.MaxNodes)
 			}
-			step := min(max(settings.copies, a.newest().Copies-1), a.newest().Copies+1)
-			if err := a.move(func(m *cluster.Map) error { m.Copies = step; return nil }); err != nil {
+			if err := a.move(membership.SetCopies(settings.copies)); err != nil {
 				return err
 			}
 		}
 		if settings.retention != 0 {
-			if err := a.change(func(m *cluster.Map) error { m.Retention = settings.retention; return nil }); err != nil {
+			if err := a.change(retain); err != nil {
 				return err
 			}
 		}

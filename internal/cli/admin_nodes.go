@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/membership"
@@ -20,7 +24,7 @@ func newNodeCommand(app *App, cmd *cobra.Command, run func(a *admin, node cluste
 		if err != nil {
 			return err
 		}
-		return run(a, node, *dir)
+		return run(a, node, cmp.Or(*dir, filepath.Join(a.dir, node.Name)))
 	})
 }
 
@@ -33,7 +37,7 @@ func newAdminAdd(app *App) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return newNodeCommand(app, cmd, func(a *admin, node cluster.Node, dir string) error {
-		if _, taken := a.newest().Node(node.Name); taken {
+		if _, taken := a.newest().Node(node.Name); taken && a.pending(node, dir) == nil {
 			return fmt.Errorf("the cluster already has a node %q", node.Name)
 		}
 		return a.enrol(node, dir, func(credential string) error {
@@ -67,30 +71,45 @@ other room moves. To retire a node that works, add another and remove it.`,
 	})
 }
 
-// enrol issues a node's credential, has it put in the map, and writes the node's folder.
-func (a *admin) enrol(node cluster.Node, dir string, putInMap func(credential string) error) error {
-	if dir == "" {
-		dir = filepath.Join(a.dir, node.Name)
+// pending returns the credential that an unfinished command has left in a node's folder, or nil.
+func (a *admin) pending(node cluster.Node, dir string) *cluster.Config {
+	config, err := cluster.Load(filepath.Join(dir, clusterdir.PendingFile))
+	if err != nil || config.Name != node.Name || !config.SameCluster(a.config) || slices.Contains(a.newest().Revoked, config.ID) {
+		return nil
 	}
-	// What could fail is tried first: a node in the map whose credential is lost has to be replaced.
+	return config
+}
+
+// enrol issues a node's credential, has it put in the map, and writes the node's folder. The credential is on
+// the disk before any node hears of it, since a cluster of two can't be changed again without the new one.
+func (a *admin) enrol(node cluster.Node, dir string, putInMap func(credential string) error) (err error) {
 	if old, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && (old.Name != node.Name || !old.SameCluster(a.config)) {
 		return fmt.Errorf("%s is another node's folder: choose one with --out", dir)
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
+	config, path := a.pending(node, dir), filepath.Join(dir, clusterdir.PendingFile)
+	if config == nil {
+		if config, err = a.config.Authority.Issue(node.Name, cluster.RoleNode, a.newest()); err != nil {
+			return err
+		}
+		if err := errors.Join(disk.MakeDir(disk.OS(), dir), disk.WriteFile(path, config.Marshal())); err != nil {
+			return err
+		}
 	}
-	config, err := a.config.Authority.Issue(node.Name, cluster.RoleNode, a.newest())
-	if err != nil {
-		return err
+	if now, _ := a.newest().Node(node.Name); now.Credential != config.ID {
+		err = putInMap(config.ID)
 	}
-	if err := putInMap(config.ID); err != nil {
-		return err
+	// A map that has it is decided, whatever failed afterwards. The new node brings that to the others.
+	now, _ := a.newest().Node(node.Name)
+	if now.Credential != config.ID {
+		return cmp.Or(err, fmt.Errorf("node %s has been changed meanwhile", node.Name))
 	}
 	if err := clusterdir.SaveNode(dir, config.WithMap(a.newest())); err != nil {
-		return fmt.Errorf("node %s is in the map, but has no folder, so replace it: %w", node.Name, err)
+		return fmt.Errorf("node %s is in the map, but its folder is unfinished, so run this again: %w", node.Name, err)
 	}
-	a.explainNode(dir, node)
-	return nil
+	if a.explainNode(dir, now); now.Addr != node.Addr {
+		return errors.Join(fmt.Errorf("node %s has the address of an earlier try, %s", node.Name, now.Addr), os.Remove(path))
+	}
+	return os.Remove(path)
 }
 
 func (a *admin) node(name string) (cluster.Node, error) {
@@ -121,7 +140,7 @@ func newAdminDrain(app *App) *cobra.Command {
 		if err := a.move(membership.SetState(args[0], cluster.Draining)); err != nil {
 			return err
 		}
-		if _, err := membership.Settle(a.ctx, a.nodes, a.waiting); err != nil {
+		if err := membership.AwaitDrained(a.ctx, a.nodes, args[0], a.waiting); err != nil {
 			return err
 		}
 		fmt.Fprintf(a.Stdout, "Node %s is drained.\n", args[0])

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/splitpoint/internal/capture/folder"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/audit"
@@ -78,16 +79,20 @@ func verifyNodes(ctx context.Context, w io.Writer, c *client.Client) (sound bool
 }
 
 func verifyRooms(ctx context.Context, w io.Writer, src source.Source, rooms []string) (sound bool, err error) {
-	if len(rooms) == 0 {
-		for room, err := range src.Rooms(ctx) {
-			if err != nil {
-				return false, err
-			}
-			rooms = append(rooms, room)
-		}
-	}
 	var records uint64
 	var flaws int
+	if len(rooms) == 0 {
+		for room, err := range src.Rooms(ctx) {
+			if errors.Is(err, folder.ErrDamaged) {
+				fmt.Fprintln(w, err)
+				flaws++
+			} else if err != nil {
+				return false, err
+			} else {
+				rooms = append(rooms, room)
+			}
+		}
+	}
 	for _, room := range rooms {
 		checked, missing, err := audit.Room(ctx, src, room)
 		if damaged := new(source.MissingError); errors.As(err, &damaged) {

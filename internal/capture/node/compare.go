@@ -33,10 +33,10 @@ func (r *round) compare(ctx context.Context) error {
 			offered[g] = append(offered[g], summary)
 		}
 	}
-	// Damage is in no peer's feed, and nor is the expiry that may end it.
+	// Damage is in no peer's feed, and nor is the expiry that may end it. Any peer may have a copy, which it is handing off.
 	var damaged [groups][]string
 	for _, d := range r.damage() {
-		if g := groupOf(cluster.PartitionOf(d.Room)); r.isHome(d.Room) && isCandidate(r.m, d.Room, r.peer.Name()) {
+		if g := groupOf(cluster.PartitionOf(d.Room)); r.isHome(d.Room) {
 			damaged[g] = append(damaged[g], d.Room)
 			r.compared++
 		}
@@ -81,28 +81,29 @@ func (r *round) compareGroup(ctx context.Context, g int, offered []protocol.Summ
 
 func (r *round) isHome(room string) bool { return r.m.IsHome(cluster.PartitionOf(room), r.name) }
 
-func holdings(ctx context.Context, peer *wire.Peer, rooms []string) ([]protocol.Holding, error) {
-	reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: rooms})
-	if err == nil && len(reply.Rooms) != len(rooms) {
-		err = protocol.ErrMalformed
-	}
-	return reply.Rooms, err
-}
-
-func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
-	for page := range slices.Chunk(rooms, roomsPerCall) {
-		if err := r.comparePage(ctx, g, page); err != nil {
+// eachHolding asks a peer what it holds of some rooms, and takes in a reply at a time.
+func eachHolding(ctx context.Context, peer *wire.Peer, rooms []string, take func(rooms []string, theirs []protocol.Holding) error) error {
+	for len(rooms) > 0 {
+		asked := rooms[:min(len(rooms), roomsPerCall)]
+		reply, err := ask(ctx, peer, protocol.Head, protocol.HeadRequest{Rooms: asked, Some: true})
+		if err != nil {
+			return err
+		} else if len(reply.Rooms) == 0 || len(reply.Rooms) > len(asked) {
+			return protocol.ErrMalformed
+		}
+		if err := take(rooms[:len(reply.Rooms)], reply.Rooms); err != nil {
 			return err
 		}
+		rooms = rooms[len(reply.Rooms):]
 	}
 	return nil
 }
 
-func (r *round) comparePage(ctx context.Context, g int, rooms []string) error {
-	theirs, err := holdings(ctx, r.peer, rooms)
-	if err != nil {
-		return err
-	}
+func (r *round) compareRooms(ctx context.Context, g int, rooms []string) error {
+	return eachHolding(ctx, r.peer, rooms, func(rooms []string, theirs []protocol.Holding) error { return r.comparePage(g, rooms, theirs) })
+}
+
+func (r *round) comparePage(g int, rooms []string, theirs []protocol.Holding) error {
 	var claims []protocol.LogClaim
 	for i, room := range rooms {
 		mine, err := r.holding(room, nil)

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // keepAfterReceipts outlasts any reader's poll, which might otherwise ask the
@@ -24,11 +27,47 @@ type strays map[string]receipt
 // receipt is what every home had of a room at one time.
 type receipt struct {
 	at time.Time // zero if there is none
-	// all says that they had all of held, which is what this node had then.
-	all  bool
-	held protocol.Summary
-	// records lets a room that goes on spilling shed what it had before.
-	records map[store.RunID]succession.Set
+	// held is what this node could read then, and claims is the digest of its claims.
+	held   records
+	claims uint64
+	// all says that the homes had all that the node would give up with the room.
+	all bool
+	// shared lets a room that goes on spilling shed what it had before.
+	shared records
+	homes  int // that have answered
+}
+
+// records are positions of one room's runs.
+type records map[store.RunID]succession.Set
+
+func recordsOf(name string, room store.Room) records {
+	held := records{}
+	for _, log := range room.Logs {
+		for i := range log.Runs {
+			if set := readable(&log.Runs[i]); len(set) > 0 {
+				held[store.RunID{Room: name, Replica: log.Replica, Epoch: log.Runs[i].Epoch}] = set
+			}
+		}
+	}
+	return held
+}
+
+func (r records) within(other records) bool {
+	for id, set := range r {
+		if len(set.Without(other[id])) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r records) parts() (parts []protocol.Part) {
+	for _, id := range slices.SortedFunc(maps.Keys(r), func(a, b store.RunID) int {
+		return cmp.Or(cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.Epoch, b.Epoch))
+	}) {
+		parts = append(parts, r[id].Parts(protocol.LogID{Room: id.Room, Replica: id.Replica}, id.Epoch)...)
+	}
+	return parts
 }
 
 // isStray is for a room that the node is no home to. A candidate keeps the
@@ -42,16 +81,16 @@ func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) error
 	due := slices.DeleteFunc(slices.Sorted(maps.Keys(strays)), func(room string) bool {
 		return time.Since(strays[room].at) < keepAfterReceipts
 	})
-	unreachable := map[string]bool{}
+	failures := map[string]error{} // by home
 	for rooms := range slices.Chunk(due, roomsPerCall) {
-		answers := n.askHomes(ctx, m, rooms, unreachable)
-		err := inSteps(ctx, n.tending, rooms, func(room string) error {
+		receipts, err := n.askHomes(ctx, m, rooms, strays, failures)
+		if err != nil {
+			return err
+		}
+		err = inSteps(ctx, n.tending, rooms, func(room string) error {
 			before := strays[room]
-			now, err := n.receipt(m, room, answers[room])
-			if strays[room] = now; err != nil {
-				return err
-			}
-			gone, err := n.letGo(m, before, now)
+			strays[room] = *receipts[room]
+			gone, err := n.letGo(m, room, before, strays[room])
 			if gone {
 				delete(strays, room)
 			}
@@ -61,89 +100,108 @@ func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) error
 			return err
 		}
 	}
-	return nil
+	maps.DeleteFunc(failures, func(_ string, err error) bool { return errors.Is(err, wire.ErrUnreachable) }) // repair tells of those
+	return errors.Join(slices.Collect(maps.Values(failures))...)
 }
 
-// askHomes returns, for each room, the answers of those homes that have this map.
-// They will keep what they show until they get receipts in turn.
-func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, unreachable map[string]bool) map[string][]protocol.Holding {
-	byHome := map[string][]string{}
-	for _, room := range rooms {
-		if homes := m.Homes(cluster.PartitionOf(room)); !slices.ContainsFunc(homes, func(h cluster.Node) bool { return unreachable[h.Name] }) {
+// askHomes returns a receipt for each room, from those homes that have this map. They will keep what they show until
+// they get receipts in turn. They answer from their indexes, so they first read what the receipt before has covered.
+func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
+	receipts, byHome := map[string]*receipt{}, map[string][]string{}
+	err := inSteps(ctx, n.tending, rooms, func(room string) error {
+		stored, err := n.store.Room(room)
+		held := recordsOf(room, stored)
+		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held)}
+		if homes := m.Homes(cluster.PartitionOf(room)); !slices.ContainsFunc(homes, func(h cluster.Node) bool { return failures[h.Name] != nil }) {
 			for _, home := range homes {
 				byHome[home.Name] = append(byHome[home.Name], room)
 			}
 		}
-	}
-	answers := map[string][]protocol.Holding{}
-	for home, rooms := range byHome {
-		theirs, err := holdings(ctx, n.cluster.Wire().Peer(home), rooms)
-		if unreachable[home] = err != nil; err != nil {
-			continue
-		}
-		for i, room := range rooms {
-			if theirs[i].Standing.Map == m.Version {
-				answers[room] = append(answers[room], theirs[i])
-			}
-		}
-	}
-	return answers
-}
-
-func (n *Node) receipt(m *cluster.Map, room string, homes []protocol.Holding) (r receipt, err error) {
-	stored, err := n.store.Room(room)
-	if r.held = summarize(room, stored); err != nil || len(homes) < m.HomeCount() {
-		return r, err
-	}
-	mine, err := n.describeRoom(room, stored, nil)
-	if err != nil {
-		return r, err
-	}
-	r.all = !slices.ContainsFunc(homes, func(home protocol.Holding) bool {
-		lacks := lacking(room, home, mine)
-		return len(lacks.claims)+len(lacks.parts) > 0 || lacks.floors
+		return err
 	})
-	r.records = map[store.RunID]succession.Set{}
-	for _, log := range mine.Logs {
-		for i := range log.Runs {
-			if len(log.Runs[i].Extents) < 2 {
-				continue // one takes no more memory, however long it grows
-			}
-			shared, epoch := succession.Readable(&log.Runs[i]), log.Runs[i].Claim.Epoch
-			for _, home := range homes {
-				shared = shared.Intersect(succession.Readable(findRun(home, log.Replica, epoch)))
-			}
-			if len(shared) > 0 {
-				r.records[store.RunID{Room: room, Replica: log.Replica, Epoch: epoch}] = shared
-			}
+	if err != nil {
+		return nil, err
+	}
+	for home, rooms := range byHome {
+		peer := n.cluster.Wire().Peer(home)
+		var parts []protocol.Part
+		for _, room := range rooms {
+			parts = append(parts, before[room].shared.parts()...)
+		}
+		err := haveChecked(ctx, peer, parts)
+		if err == nil {
+			err = eachHolding(ctx, peer, rooms, func(rooms []string, theirs []protocol.Holding) (err error) {
+				for i := 0; i < len(rooms) && err == nil; i++ {
+					err = n.addAnswer(m, rooms[i], receipts[rooms[i]], theirs[i])
+				}
+				return err
+			})
+		}
+		if err != nil {
+			failures[home] = err
 		}
 	}
-	if r.all || len(r.records) > 0 {
-		r.at = time.Now()
+	for _, r := range receipts {
+		if r.homes < m.HomeCount() || (!r.all && len(r.shared) == 0) {
+			*r = receipt{}
+		} else {
+			r.at = time.Now()
+		}
 	}
-	return r, nil
+	return receipts, nil
 }
 
-// letGo drops a room that hasn't changed since its first receipt, and otherwise
-// the records that both cover. It reports whether the room is a stray no more.
-func (n *Node) letGo(m *cluster.Map, first, second receipt) (gone bool, err error) {
-	room := second.held.Room
-	if !n.isStray(m, second.held) {
-		return true, nil
+// haveChecked has a peer read all that it holds of some parts.
+func haveChecked(ctx context.Context, peer *wire.Peer, parts []protocol.Part) error {
+	for len(parts) > 0 {
+		asked := parts[:min(len(parts), leastPartsPerRead)]
+		rest, err := ask(ctx, peer, protocol.Check, asked)
+		if err != nil {
+			return err
+		} else if slices.Equal(rest, asked) {
+			return errGone(peer.Name(), rest)
+		}
+		parts = slices.Replace(parts, 0, len(asked), rest...)
 	}
-	if first.all && second.all && first.held == second.held {
-		gone, err = n.store.Drop(room, isCandidate(m, room, n.name), func(now store.Room) bool {
-			return summarize(room, now) == first.held && n.view.Map().Version == m.Version
+	return nil
+}
+
+// addAnswer narrows a receipt to what one home has.
+func (n *Node) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.Holding) error {
+	mine, err := n.holding(room, nil)
+	if err != nil || home.Standing.Map != m.Version {
+		return err
+	}
+	lacks := lacking(room, home, mine)
+	r.homes++
+	r.all = r.all && len(lacks.parts) == 0 && !lacks.floors && (len(lacks.claims) == 0 || isCandidate(m, room, n.name))
+	for id, set := range r.shared {
+		if r.shared[id] = set.Intersect(succession.Readable(findRun(home, id.Replica, id.Epoch))); len(r.shared[id]) == 0 {
+			delete(r.shared, id)
+		}
+	}
+	return nil
+}
+
+// letGo drops a room that has gained nothing since its first receipt, and otherwise
+// the records that both cover. It reports whether the room is a stray no more.
+func (n *Node) letGo(m *cluster.Map, room string, first, second receipt) (gone bool, err error) {
+	stored, err := n.store.Room(room)
+	if err != nil || !n.isStray(m, summarize(room, stored)) {
+		return err == nil, err
+	}
+	if keepsClaims := isCandidate(m, room, n.name); first.all && second.all {
+		gone, err = n.store.Drop(room, keepsClaims, func(now store.Room) bool {
+			return recordsOf(room, now).within(first.held) && (keepsClaims || digestRuns(now) == first.claims) && n.view.Map().Version == m.Version
 		})
 		if gone {
 			n.upkeep.handedOff.Add(1)
 		}
+	}
+	if gone || err != nil || len(first.shared) == 0 || len(second.shared) == 0 {
 		return gone, err
 	}
-	if len(first.records) == 0 || len(second.records) == 0 {
-		return false, nil
-	}
 	return false, n.store.Shed(room, func(id store.RunID, s store.Stretch) bool {
-		return first.records[id].Covers(s.From, s.To) && second.records[id].Covers(s.From, s.To) && n.view.Map().Version == m.Version
+		return first.shared[id].Covers(s.From, s.To) && second.shared[id].Covers(s.From, s.To) && n.view.Map().Version == m.Version
 	})
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store"
@@ -96,10 +98,8 @@ func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, er
 
 // findLog returns one log of a holding, or an empty one.
 func findLog(holding protocol.Holding, replica string) protocol.Log {
-	for _, log := range holding.Logs {
-		if log.Replica == replica {
-			return log
-		}
+	if i, found := slices.BinarySearchFunc(holding.Logs, replica, func(l protocol.Log, name string) int { return strings.Compare(l.Replica, name) }); found {
+		return holding.Logs[i]
 	}
 	return protocol.Log{Replica: replica}
 }
@@ -113,4 +113,19 @@ func findRun(holding protocol.Holding, replica string, epoch uint64) *protocol.R
 		}
 	}
 	return &protocol.Run{Claim: protocol.Claim{Epoch: epoch}}
+}
+
+// sizeOf is about what a holding takes in a reply.
+func sizeOf(holding protocol.Holding) (bytes int) {
+	for _, log := range holding.Logs {
+		bytes += len(log.Replica)
+		for i := range log.Runs {
+			run := &log.Runs[i]
+			bytes += 128 + 64*len(run.Extents) + 16*len(run.Damaged) + 8*len(run.Restores)
+			for _, member := range run.Claim.Members {
+				bytes += 2 + len(member)
+			}
+		}
+	}
+	return bytes
 }

@@ -165,6 +165,7 @@ func (n *Node) Register(server *wire.Server) {
 
 	protocol.Fetch.Handle(server, n.fetch)
 	protocol.HandleCopy(server, n.serveCopy)
+	protocol.Check.Handle(server, n.check)
 	protocol.Floors.Handle(server, n.floors)
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)

@@ -24,7 +24,12 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		return reply, err
 	}
 	reply.Rooms = make([]protocol.Holding, len(request.Rooms))
+	budget := replyBytes
 	for i, room := range request.Rooms {
+		if request.Some && budget <= 0 {
+			reply.Rooms = reply.Rooms[:i]
+			break
+		}
 		var only *string
 		if i < len(request.Replicas) {
 			only = &request.Replicas[i]
@@ -32,8 +37,9 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		if reply.Rooms[i], err = n.holding(room, only); err != nil || ctx.Err() != nil {
 			return reply, cmp.Or(err, ctx.Err())
 		}
+		budget -= sizeOf(reply.Rooms[i])
 	}
-	if len(reply.Rooms) == 1 {
+	if len(request.Rooms) == 1 {
 		reply.Live = n.vouches.live(cluster.PartitionOf(request.Rooms[0]), reply.Rooms[0].Logs)
 	}
 	return reply, nil

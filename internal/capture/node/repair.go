@@ -139,7 +139,7 @@ func (f *follower) failed(err error, first bool) {
 	}
 	// A node with no room for what it missed can still answer for what it has.
 	excused := errors.Is(err, store.ErrFull) && !f.wear.behind.Load()
-	f.standing.update(f.peer.Name(), func(p *progress) { p.failed, p.excused = true, excused })
+	f.standing.update(f.peer.Name(), func(p *progress) { p.failed, p.failing, p.excused = true, !errors.Is(err, errNewTerm), excused })
 }
 
 // rest is the pause before the next round. It grows with the peers, since each
@@ -204,7 +204,7 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.notePlace(ctx); err != nil {
 		return err
 	}
-	r.standing.update(r.peer.Name(), func(p *progress) { p.synced = r.began })
+	r.standing.update(r.peer.Name(), func(p *progress) { p.synced, p.failing = r.began, false })
 	return nil
 }
 

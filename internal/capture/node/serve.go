@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/block"
 )
 
 // A reply to Copy is one step of leisure, and ends once it has passed either of these.
@@ -70,6 +71,21 @@ func (n *Node) serveCopy(ctx context.Context, request protocol.CopyRequest) (rep
 		err = n.serving.do(ctx, step)
 	}
 	return reply, err
+}
+
+// check is serveCopy that keeps the blocks to itself.
+func (n *Node) check(ctx context.Context, _ *wire.Session, parts []protocol.Part) ([]protocol.Part, error) {
+	reply, err := n.serveCopy(ctx, protocol.CopyRequest{Parts: parts})
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([]store.Block, len(reply.Blocks))
+	for i, b := range reply.Blocks {
+		if blocks[i].Opened, err = block.Open(b.Block); err != nil {
+			return nil, err
+		}
+	}
+	return coverageOf(blocks).leaves(parts[reply.Answered:]), nil
 }
 
 func (n *Node) floors(ctx context.Context, _ *wire.Session, rooms []string) (reply [][]protocol.RunFloors, err error) {

@@ -67,6 +67,7 @@ type spell struct {
 // progress is how far the node has followed one peer since it started.
 type progress struct {
 	failed  bool // a round has
+	failing bool // the last one has
 	excused bool // the last one failed for lack of space
 	claims  term
 	missing [groups]uint64 // the records that a round has yet to copy
@@ -344,12 +345,15 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 func (s *standing) report(status *protocol.NodeStatus) {
 	m := s.node.view.Map()
 	status.Map, status.Ready, status.Settled = m.Version, s.isReady() && s.isCredible(m), s.isSettled(m)
-	status.Lags = map[string]time.Duration{}
+	status.Lags, status.Contacts = map[string]time.Duration{}, map[string]time.Duration{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, node := range m.Nodes {
 		if node.Name == s.node.name {
 			continue
+		}
+		if heard := s.heard[node.Name]; !heard.IsZero() && !s.peer(node.Name).failing {
+			status.Contacts[node.Name] = s.node.store.Now().Sub(heard)
 		}
 		lag := time.Since(s.started)
 		if synced := s.peer(node.Name).synced; !synced.IsZero() {

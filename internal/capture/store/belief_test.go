@@ -137,7 +137,8 @@ func TestAKillWhileTheIndexIsBuiltAgainLosesNoBlock(t *testing.T) {
 		Equal(t, "several flushes", len(killed) > 3, true)
 		for _, fs := range killed {
 			s, found := openOn(t, fs), 0
-			for range s.Rooms("") {
+			for _, err := range s.Rooms("") {
+				Check(err)
 				found++
 			}
 			Equal(t, "rooms", found, rooms)

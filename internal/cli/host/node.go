@@ -63,7 +63,10 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 		return err
 	}
 	self, err := findSelf(view)
-	if err != nil {
+	if errors.Is(err, errRemoved) { // no failure, or a service manager would start it again and again
+		options.Log.Warn("not starting", "reason", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	options.Log = options.Log.With("node", self.Name)

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -29,13 +31,27 @@ type NodeHealth struct {
 	Status *protocol.NodeStatus `json:"status"`
 }
 
-// Health asks every node. The cluster is whole only if each has compared itself
-// with all the others within maxLag, and any that hasn't is told to.
+// Health asks every node. The cluster is whole only if each has compared itself with all the others within
+// maxLag, and still reaches them: one that is cut off doesn't know what it lacks. Nodes call each other twice a second.
 func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
+	for began := time.Now(); ; {
+		health, err := c.health(ctx, maxLag, time.Since(began))
+		ailing := slices.ContainsFunc(health.Nodes, func(n NodeHealth) bool { return n.Problem != "" && !strings.HasPrefix(n.Problem, outOfTouch) })
+		if err != nil || health.Whole || ailing || time.Since(began) > 5*patience {
+			return health, err
+		}
+		_ = wait.For(ctx, patience/4) // the next call meets the same error
+	}
+}
+
+const outOfTouch = "can't compare itself with "
+
+// health tells any node that lags by more than maxLag to hurry.
+func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (Health, error) {
 	m := c.Map()
 	answers := AskEach(ctx, c, m, 2*patience, protocol.Hurry, maxLag)
 	if ctx.Err() == nil && c.Map().Version != m.Version {
-		return c.Health(ctx, maxLag)
+		return c.health(ctx, maxLag, maxSilence)
 	}
 	health := Health{Map: m.Version, Whole: true}
 	for i, node := range m.Nodes {
@@ -44,14 +60,18 @@ func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, erro
 			h.Problem = err.Error()
 		} else {
 			h.Status = &answers[i].Reply
-			h.Problem = problem(m, node, h.Status, maxLag)
+			h.Problem = problem(m, node, h.Status, maxLag, maxSilence)
 		}
 		health.Nodes, health.Whole = append(health.Nodes, h), health.Whole && h.Problem == ""
 	}
 	return health, ctx.Err()
 }
 
-func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag time.Duration) string {
+func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag, maxSilence time.Duration) string {
+	unreached := slices.DeleteFunc(names(m.Nodes), func(peer string) bool {
+		silence, known := status.Contacts[peer]
+		return peer == node.Name || (known && silence <= maxSilence)
+	})
 	switch {
 	case status.Failure != "":
 		return status.Failure
@@ -65,10 +85,14 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 		return "holds damaged records"
 	case status.Missing > 0:
 		return "lacks copies"
+	case status.Strays < 0:
+		return "surveying its store"
 	case status.Lag >= maxLag || len(status.Lags) < len(m.Nodes)-1:
 		return "has yet to compare itself with a peer"
 	case node.State != cluster.Active && status.Strays != 0:
 		return "handing off rooms"
+	case len(unreached) > 0:
+		return outOfTouch + strings.Join(unreached, ", ")
 	}
 	return ""
 }
@@ -77,7 +101,7 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 // before the call or, with the last Health that it saw, once ctx ends.
 func (c *Client) AwaitWhole(ctx context.Context) (last Health, err error) {
 	for began := time.Now(); err == nil; err = wait.For(ctx, 100*time.Millisecond) {
-		health, err := c.Health(ctx, time.Since(began))
+		health, err := c.health(ctx, time.Since(began), time.Since(began))
 		if err != nil {
 			return last, err
 		}

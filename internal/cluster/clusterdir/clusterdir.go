@@ -8,7 +8,8 @@
 //	admin.json      does all that, changes the cluster and issues credentials
 //	NAME/           all that the node NAME needs, on whichever host it runs
 //	    node.json   its credential, and the newest map that it has seen
-//	    vote.json   its part in choosing the next map
+//	    pending.json  that credential, while an admin has yet to see it in the map
+//	    vote.json its part in choosing the next map
 //	    data/       what it has captured
 //	    data.wear   by which it notices that data/ was emptied or rolled back
 //	    pid, lock   of the process that runs it
@@ -38,6 +39,7 @@ const (
 	AdminFile    = "admin.json"
 
 	NodeFile    = "node.json"
+	PendingFile = "pending.json"
 	VoteFile    = "vote.json"
 	DataDir     = "data"
 	PidFile     = "pid"

@@ -59,7 +59,11 @@ func RemoveLost(node cluster.Node) Edit {
 		if _, present := m.Node(node.Name); present {
 			m.Lost = m.Version
 		}
-		return drop(m, node)
+		err := drop(m, node)
+		if i := slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return n.State != cluster.Active }); err == nil && i >= 0 && m.HomeCount() < m.SaveCount() {
+			return fmt.Errorf("at least %d of the nodes must stay active: activate %s first", m.SaveCount(), m.Nodes[i].Name)
+		}
+		return err
 	}
 }
 
@@ -84,6 +88,14 @@ func Replace(old cluster.Node, addr, credential string) Edit {
 		}
 		node.Addr, node.Credential = addr, credential
 		return Revoke(old.Credential)(m)
+	}
+}
+
+// SetCopies, given to Move, changes the number of copies by one at a time, so that a room's old and new homes overlap.
+func SetCopies(copies int) Edit {
+	return func(m *cluster.Map) error {
+		m.Copies = min(max(copies, m.Copies-1), m.Copies+1)
+		return nil
 	}
 }
 

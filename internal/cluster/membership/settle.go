@@ -17,30 +17,35 @@ const settlePoll = 250 * time.Millisecond
 
 var errMoved = errors.New("the map has changed")
 
-// Move is Change for an edit that moves rooms. It first waits for earlier moves
-// to finish, so that a room's old and new nodes always overlap. An edit may take
-// several steps: it is applied until it changes nothing.
+// Move is Change for an edit that moves rooms. It first waits for the nodes to have fetched
+// their rooms, so that a room's old and new nodes overlap, and for one that is to go to hold none.
+// An edit may take several steps: it is applied until it changes nothing.
 func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reasons []string)) (*cluster.Map, error) {
 	for {
 		// A trial, which tells of a wrong or needless edit before the wait.
-		needed := false
+		var trial *cluster.Map
 		m, err := Change(ctx, client, func(m *cluster.Map) error {
-			trial := m.Next()
+			trial = m.Next()
+			trial.Version = m.Version
 			if err := edit(trial); err != nil {
 				return err
 			}
-			needed = !same(trial, m.Next())
 			return trial.Validate()
 		})
-		if err != nil || !needed {
+		if err != nil || same(trial, m.Next()) {
 			return m, err
 		}
-		settled, err := Settle(ctx, client, waiting)
-		if err != nil {
-			return nil, err
+		if !onlyActivates(m, trial) {
+			_, err := await(ctx, client, waiting, func(m *cluster.Map) bool { return m.Version >= trial.Version }, func(node cluster.Node, status *protocol.NodeStatus) string {
+				_, stays := trial.Node(node.Name)
+				return moving(status, !stays)
+			})
+			if err != nil {
+				return nil, err
+			}
 		}
 		m, err = Change(ctx, client, func(next *cluster.Map) error {
-			if next.Version != settled.Version+1 {
+			if next.Version != trial.Version {
 				return errMoved
 			}
 			return edit(next)
@@ -57,23 +62,45 @@ func Move(ctx context.Context, client *wire.Client, edit Edit, waiting func(reas
 	}
 }
 
-// Settle returns the newest map once every room lies where that map puts it, and
-// draining nodes hold none. It calls waiting whenever the reasons for the wait change.
-func Settle(ctx context.Context, client *wire.Client, waiting func(reasons []string)) (*cluster.Map, error) {
-	return await(ctx, client, waiting, func(node cluster.Node, status *protocol.NodeStatus) string {
-		switch {
-		case !status.Ready || !status.Settled:
-			return "fetching its rooms"
-		case status.Strays != 0 && node.State != cluster.Active: // elsewhere strays come and go, as recorders spill past slow homes
-			return "handing rooms off"
-		}
-		return ""
+// onlyActivates reports whether a change merely undoes a drain. That waits for nothing, since it is
+// the way out where a drained cluster has lost a node. Readers ask every node until a home has settled.
+func onlyActivates(before, after *cluster.Map) bool {
+	return before.Copies == after.Copies && slices.EqualFunc(before.Nodes, after.Nodes, func(old, now cluster.Node) bool {
+		return old.Name == now.Name && (now.State == old.State || now.State == cluster.Active)
 	})
 }
 
-// AwaitPurge returns once the erased rooms are off every node's disk. It calls waiting as Settle does.
+// moving says what a node still has to do for the last move. One whose disk takes no writes can fetch
+// nothing, and moves are what would free it. Only one that is to go has to be empty: elsewhere
+// strays come and go, as recorders spill past slow homes.
+func moving(status *protocol.NodeStatus, toBeEmpty bool) string {
+	switch {
+	case !status.Ready || (!status.Settled && status.Failure == ""):
+		return "fetching its rooms"
+	case status.Strays != 0 && toBeEmpty:
+		return "handing rooms off"
+	}
+	return ""
+}
+
+// AwaitDrained returns once a node holds no room. It calls waiting whenever the reasons for the wait change.
+func AwaitDrained(ctx context.Context, client *wire.Client, name string, waiting func(reasons []string)) error {
+	activated := func(m *cluster.Map) bool {
+		node, _ := m.Node(name)
+		return node.State == cluster.Active
+	}
+	m, err := await(ctx, client, waiting, activated, func(node cluster.Node, status *protocol.NodeStatus) string {
+		return moving(status, node.Name == name)
+	})
+	if err == nil && activated(m) {
+		err = fmt.Errorf("node %s has been made active meanwhile", name)
+	}
+	return err
+}
+
+// AwaitPurge returns once the erased rooms are off every node's disk. It calls waiting as AwaitDrained does.
 func AwaitPurge(ctx context.Context, client *wire.Client, waiting func(reasons []string)) error {
-	_, err := await(ctx, client, waiting, func(_ cluster.Node, status *protocol.NodeStatus) string {
+	_, err := await(ctx, client, waiting, func(*cluster.Map) bool { return false }, func(_ cluster.Node, status *protocol.NodeStatus) string {
 		if status.Erasing {
 			return "erasing"
 		}
@@ -85,11 +112,14 @@ func AwaitPurge(ctx context.Context, client *wire.Client, waiting func(reasons [
 // chore says what a node is still doing, if anything.
 type chore func(cluster.Node, *protocol.NodeStatus) string
 
-// await returns the newest map once every node has it, and is done with a chore.
-func await(ctx context.Context, client *wire.Client, waiting func(reasons []string), doing chore) (*cluster.Map, error) {
+// await returns the newest map once every node has it, and is done with a chore, or once that map makes the wait moot.
+func await(ctx context.Context, client *wire.Client, waiting func(reasons []string), moot func(*cluster.Map) bool, doing chore) (*cluster.Map, error) {
 	var told []string
 	for {
 		m := client.View().Map()
+		if moot(m) {
+			return m, nil
+		}
 		reasons := unsettled(ctx, client, m, doing)
 		if len(reasons) == 0 {
 			return m, nil

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/splitpoint/internal/base/porch"
 )
 
 // DefaultAddr is any free port that only this machine can reach.
@@ -77,6 +79,16 @@ func Start(addr string, subject Subject) (*Server, error) {
 		return nil, fmt.Errorf("metrics: %w", err)
 	}
 	s := &Server{listener.Addr().String(), &http.Server{Handler: routes(subject), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute}}
+	const mostConnections = 64
+	callers := porch.New(min(porch.FileLimit()/16, mostConnections))
+	s.http.ConnState = func(conn net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew: // which holds up the accepting
+			callers.Enter(conn)
+		case http.StateClosed:
+			callers.Leave(conn)
+		}
+	}
 	go s.http.Serve(listener) //nolint:errcheck // it returns only on Close
 	return s, nil
 }

@@ -22,6 +22,8 @@ var (
 	ListMarks = method[[]string, []RoomMarks](43, "list marks", cluster.RoleNode, maxBatchBytes)
 	// Floors, like ListMarks, answers for as many of the rooms as fit in a reply.
 	Floors = method[[]string, [][]RunFloors](49, "floors", cluster.RoleNode, maxBatchBytes)
+	// Check has a node read what it holds of the first of some parts, and so note any damage. It returns the rest.
+	Check = method[[]Part, []Part](60, "check", cluster.RoleNode, maxBatchBytes)
 	// Witness has a peer note the caller's wear.
 	Witness = method[Wear, WitnessReply](44, "witness", cluster.RoleNode, 256)
 	Status  = method[None, NodeStatus](45, "status", readers, 256)
@@ -128,6 +130,8 @@ type NodeStatus struct {
 	// one of its peers had for it, and Lags is that age for each peer.
 	Lag  time.Duration            `json:"lag_ns"`
 	Lags map[string]time.Duration `json:"lags_ns"`
+	// Contacts has the age of the last call that each peer answered, unless repair from that peer is failing.
+	Contacts map[string]time.Duration `json:"contacts_ns"`
 	// Missing counts the records that it is about to copy from its peers.
 	Missing uint64 `json:"missing"`
 	Strays  int    `json:"strays"` // rooms whose records it holds, but is no home to; -1 until counted

@@ -29,6 +29,8 @@ const MaxLag = 10 * time.Second
 type HeadRequest struct {
 	Rooms    []string
 	Replicas []string // if given, the one log that is wanted of each room
+	// Some lets the node answer for only as many of the first rooms as fit in some megabytes.
+	Some bool `cbor:",omitempty"`
 }
 
 // HeadReply answers for each room, in order.

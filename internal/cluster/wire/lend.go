@@ -3,7 +3,9 @@ package wire
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -16,10 +18,16 @@ const (
 	mostWeight   = maxLentBytes / 16 // a huge request on a slow link mustn't hold up all others
 )
 
+// promptly is how long a body may take to arrive, and hold up the others.
+const promptly = 250 * time.Millisecond
+
+// lender has that much memory twice. A body holds its share while it arrives, so those on slow links wait only for each other.
+type lender struct{ prompt, slow *semaphore.Weighted }
+
 // HandleLent is Handle for bulk data, whose handler keeps no part of its request,
 // not even in its reply. The memory is used again, which spares the collector.
 func (s *Server) HandleLent(m Method, h Handler) {
-	s.add(&route{Method: m, concurrent: h, lendable: semaphore.NewWeighted(maxLentBytes)})
+	s.add(&route{Method: m, concurrent: h, lender: &lender{semaphore.NewWeighted(maxLentBytes), semaphore.NewWeighted(maxLentBytes)}})
 }
 
 // HandleInto is Handle for bulky replies, which the handler appends to memory that is used again once they have left.
@@ -56,18 +64,48 @@ func (s *Session) lineUp(ctx context.Context, handled func()) (context.Context, 
 // lent holds buffers by size: each pool's are a power of two, up to a megabyte.
 var lent [21]sync.Pool
 
-// newBody returns memory for a request, and what to call once that has been handled.
-func (r *route) newBody(ctx context.Context, size int) (body []byte, done func(), err error) {
-	if r.lendable == nil {
-		return make([]byte, size), func() {}, nil
+// readRequest returns a request's body, and what to call once that has been handled.
+func (s *Session) readRequest(r *route, h header) (body []byte, handled func(), err error) {
+	if r.lender == nil {
+		body, err = s.link.readBody(h)
+		return body, func() {}, err
 	}
+	var arrived []byte
+	if s.pace*float64(h.length) < promptly.Seconds() {
+		if body, handled, err = lend(s.link.ctx, r.lender.prompt, h.length); err != nil {
+			return nil, nil, err
+		}
+		n, err := s.link.readFor(body, promptly)
+		if n == len(body) {
+			s.pace /= 2
+			return body, handled, nil
+		}
+		arrived = slices.Clone(body[:n])
+		if handled(); err != nil {
+			return nil, nil, err
+		}
+	}
+	if body, handled, err = lend(s.link.ctx, r.lender.slow, h.length); err != nil {
+		return nil, nil, err
+	}
+	began := time.Now()
+	if err := s.link.readFull(body[copy(body, arrived):]); err != nil {
+		handled()
+		return nil, nil, err
+	}
+	s.pace = time.Since(began).Seconds() / float64(max(h.length, leastWeight))
+	return body, handled, nil
+}
+
+// lend returns memory, and what to call to give it back.
+func lend(ctx context.Context, from *semaphore.Weighted, size int) (body []byte, done func(), err error) {
 	weight := int64(min(max(size, leastWeight), mostWeight))
-	if err := r.lendable.Acquire(ctx, weight); err != nil {
+	if err := from.Acquire(ctx, weight); err != nil {
 		return nil, nil, err
 	}
 	class := bits.Len(uint(max(size, 1) - 1))
 	if class >= len(lent) {
-		return make([]byte, size), func() { r.lendable.Release(weight) }, nil
+		return make([]byte, size), func() { from.Release(weight) }, nil
 	}
 	buffer, ok := lent[class].Get().(*[]byte)
 	if !ok {
@@ -75,6 +113,6 @@ func (r *route) newBody(ctx context.Context, size int) (body []byte, done func()
 	}
 	return (*buffer)[:size:size], func() {
 		lent[class].Put(buffer)
-		r.lendable.Release(weight)
+		from.Release(weight)
 	}, nil
 }

@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"sync"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -94,13 +97,27 @@ func (l *link) explainRevocation() {
 
 // run moves frames until the link fails. receive must consume each frame's body.
 func (l *link) run(receive func(header) error) {
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		l.fail(l.writeFrames())
-	}()
+	var running sync.WaitGroup
+	running.Go(func() { l.fail(l.writeFrames()) })
+	running.Go(func() { l.fail(l.awaitRevocation()) })
 	l.fail(l.readFrames(receive))
-	<-written
+	running.Wait()
+}
+
+// awaitRevocation gives the writer a moment to send the map that revokes the other end, which may have stopped reading.
+func (l *link) awaitRevocation() error {
+	for l.ctx.Err() == nil {
+		m, replaced := l.view.Watch()
+		if err := l.checkRevoked(m); err != nil {
+			_ = wait.For(l.ctx, time.Second)
+			return err
+		}
+		select {
+		case <-replaced:
+		case <-l.ctx.Done():
+		}
+	}
+	return nil
 }
 
 func (l *link) writeFrames() error {
@@ -188,6 +205,19 @@ func (l *link) Read(b []byte) (int, error) {
 		}
 	}
 	return l.conn.Read(b)
+}
+
+// readFor reads as much of b as arrives within a time.
+func (l *link) readFor(b []byte, limit time.Duration) (int, error) {
+	l.extended = time.Time{} // so that Read sets its own deadline again
+	if err := l.conn.SetReadDeadline(time.Now().Add(limit)); err != nil {
+		return 0, err
+	}
+	n, err := io.ReadFull(l.conn, b)
+	if errors.Is(err, os.ErrDeadlineExceeded) { // which TLS survives on a read
+		err = nil
+	}
+	return n, err
 }
 
 func (l *link) readFull(b []byte) error {

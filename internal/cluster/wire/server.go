@@ -12,8 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"example.com/splitpoint/internal/base/porch"
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -28,6 +27,10 @@ type Server struct {
 	tls    *tls.Config
 	routes [256]*route
 
+	// Sockets must not take the files that the store needs.
+	handshakes   *porch.Porch
+	mostSessions int
+
 	sessions atomic.Int64
 	refused  atomic.Uint64
 }
@@ -36,7 +39,7 @@ type route struct {
 	Method
 	concurrent    Handler
 	ordered       func(*Request)
-	lendable      *semaphore.Weighted // nil unless it lends
+	lender        *lender // nil unless it lends
 	reusesReplies bool
 
 	calls, failures, bytesIn, bytesOut atomic.Uint64
@@ -47,7 +50,9 @@ func NewServer(view *cluster.View, log *slog.Logger) *Server {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	return &Server{view: view, log: log, tls: tlsConfig(view)}
+	const mostHandshakes = 2048
+	files := porch.FileLimit()
+	return &Server{view: view, log: log, tls: tlsConfig(view), handshakes: porch.New(min(files/8, mostHandshakes)), mostSessions: files / 2}
 }
 
 // Handle has each call of m answered on a goroutine that has no other.
@@ -78,6 +83,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
+			s.handshakes.Enter(raw)
 			running.Go(func() { s.serve(ctx, raw, running) })
 		case ctx.Err() != nil:
 			return nil
@@ -92,10 +98,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 	l := newLink(ctx, s.view)
-	if err := l.handshake(raw, tls.Server, s.tls); err != nil {
-		if errors.Is(err, errRevoked) {
-			l.explainRevocation()
+	err := l.handshake(raw, tls.Server, s.tls)
+	if errors.Is(err, errRevoked) {
+		l.explainRevocation()
+	}
+	if err == nil {
+		defer s.sessions.Add(-1)
+		if s.sessions.Add(1) > int64(s.mostSessions) && l.remote.Role&(cluster.RoleNode|cluster.RoleAdmin) == 0 {
+			err = fmt.Errorf("the node has %d connections, which is half its limit of open files", s.mostSessions)
 		}
+	}
+	if s.handshakes.Leave(raw); err != nil {
 		l.fail(err)
 		// A debugger hangs up on the nodes that it turned out not to need.
 		if ctx.Err() == nil && !hungUp(err) {
@@ -104,8 +117,6 @@ func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 		}
 		return
 	}
-	s.sessions.Add(1)
-	defer s.sessions.Add(-1)
 	session := &Session{Identity: l.remote, server: s, link: l, workers: running, cancels: map[uint32]context.CancelFunc{}}
 	l.run(session.receive)
 	if err := context.Cause(l.ctx); ctx.Err() == nil && !hungUp(err) {
@@ -114,7 +125,7 @@ func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 }
 
 func hungUp(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, net.ErrClosed) ||
 		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 

@@ -25,6 +25,9 @@ type Session struct {
 	link     *link
 	workers  *workers
 	lentOver chan struct{} // closed once the last lent call has been handled; only the reader uses it
+	// The reader's own too.
+	cleared *cluster.Map // the last that was seen not to revoke it
+	pace    float64      // the seconds that a byte of a lent body lately took to arrive
 
 	openCalls, openBytes atomic.Int64
 
@@ -98,13 +101,14 @@ func (s *Session) receiveRequest(h header) error {
 		s.refuse(h.call, err)
 		return s.link.skipBody(h)
 	}
-	body, handled, err := route.newBody(s.link.ctx, h.length)
+	body, handled, err := s.readRequest(route, h)
 	if err != nil {
 		return err
 	}
-	if err := s.link.readFull(body); err != nil {
+	if s.isRevoked() { // only now, since the caller decides how long its body takes
 		handled()
-		return err
+		s.refuse(h.call, errSelfRevoked)
+		return nil
 	}
 	route.calls.Add(1)
 	route.bytesIn.Add(uint64(h.length))
@@ -117,7 +121,7 @@ func (s *Session) receiveRequest(h header) error {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(s.link.ctx)
-	if route.lendable != nil {
+	if route.lender != nil {
 		ctx, handled = s.lineUp(ctx, handled)
 	}
 	s.mu.Lock()
@@ -130,6 +134,14 @@ func (s *Session) receiveRequest(h header) error {
 		request.Reply(route.concurrent(ctx, s, body))
 	})
 	return nil
+}
+
+func (s *Session) isRevoked() bool {
+	m := s.link.view.Map()
+	if m != s.cleared && s.link.checkRevoked(m) == nil {
+		s.cleared = m
+	}
+	return m != s.cleared
 }
 
 // admit decides from the header alone, so that a refused body is never held in memory.

@@ -1,0 +1,117 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/cluster/wire/wiretest"
+)
+
+// standIns are nodes that vote, and say of themselves what a test has them say.
+type standIns struct {
+	ctx   context.Context
+	admin *wire.Client
+	stop  map[string]func()
+}
+
+func withStandIns(t *testing.T, count int, ail func(self cluster.Node, status *protocol.NodeStatus), test func(*standIns)) {
+	synctest.Test(t, func(t *testing.T) {
+		var first cluster.Map
+		for i := range count {
+			first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprint("n", i, ":1")})
+		}
+		admin, nodes, err := cluster.Create(&first)
+		Check(err)
+		var network wiretest.Network
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		s := &standIns{ctx, wire.NewClient(cluster.NewView(admin), wire.ClientOptions{Dial: network.Dial}), map[string]func(){}}
+		defer s.admin.Close()
+		for _, config := range nodes {
+			view := cluster.NewView(config)
+			server := wire.NewServer(view, nil)
+			Must(NewVoter(view, nil, func([]byte) error { return nil })).Register(server)
+			protocol.Status.Handle(server, func(context.Context, *wire.Session, protocol.None) (protocol.NodeStatus, error) {
+				status := protocol.NodeStatus{Map: view.Map().Version, Ready: true, Settled: true}
+				self, _ := view.Map().Node(config.Name)
+				ail(self, &status)
+				return status, nil
+			})
+			s.stop[config.Name] = network.Serve(t, config.Name+":1", server.Serve)
+		}
+		test(s)
+	})
+}
+
+func (s *standIns) move(edit Edit) error {
+	_, err := Move(s.ctx, s.admin, edit, func([]string) {})
+	return err
+}
+
+func (s *standIns) node(name string) cluster.Node {
+	node, _ := s.admin.View().Map().Node(name)
+	return node
+}
+
+func TestAFullNodeHoldsUpNoMove(t *testing.T) {
+	withStandIns(t, 4, func(self cluster.Node, status *protocol.NodeStatus) {
+		if self.Name == "n0" {
+			status.Settled, status.Failure = false, "the disk is full"
+		}
+	}, func(s *standIns) {
+		Check(s.move(SetState("n0", cluster.Draining)))
+		Check(AwaitDrained(s.ctx, s.admin, "n0", func([]string) {}))
+		Check(s.move(Remove(s.node("n0"))))
+	})
+}
+
+func TestADrainIsUndoneThoughANodeIsLost(t *testing.T) {
+	withStandIns(t, 3, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+		Check(s.move(SetState("n2", cluster.Draining)))
+		s.stop["n0"]()
+		_, err := Change(s.ctx, s.admin, RemoveLost(s.node("n0")))
+		Equal(t, fmt.Sprint(err), strings.Contains(fmt.Sprint(err), "activate n2 first"), true)
+		Check(s.move(SetState("n2", cluster.Active)))
+		Must(Change(s.ctx, s.admin, RemoveLost(s.node("n0"))))
+	})
+}
+
+func TestOnlyANodeThatGoesHasToBeEmpty(t *testing.T) {
+	withStandIns(t, 4, func(self cluster.Node, status *protocol.NodeStatus) {
+		if self.State == cluster.Draining || self.Name == "n1" { // records go on spilling to one, and the other can't hand off
+			status.Strays = 1
+		}
+	}, func(s *standIns) {
+		Check(s.move(SetState("n0", cluster.Draining)))
+		Check(s.move(Remove(s.node("n0"))))
+		err := s.move(Remove(s.node("n1")))
+		Equal(t, "it waits, and stays", []any{errors.Is(err, context.DeadlineExceeded), s.node("n1").State}, []any{true, cluster.Leaving})
+	})
+}
+
+func TestADrainThatIsUndoneMeanwhileFails(t *testing.T) {
+	withStandIns(t, 3, func(_ cluster.Node, status *protocol.NodeStatus) { status.Strays = 1 }, func(s *standIns) {
+		Check(s.move(SetState("n0", cluster.Draining)))
+		err := AwaitDrained(s.ctx, s.admin, "n0", func([]string) { Check(s.move(SetState("n0", cluster.Active))) })
+		Equal(t, "error", fmt.Sprint(err), "node n0 has been made active meanwhile")
+	})
+}
+
+func TestOnlyAChangeThatMovesRoomsPlacesThemAnew(t *testing.T) {
+	withStandIns(t, 3, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
+		var placed []uint64
+		for _, edit := range []Edit{Revoke("x"), Erase("r"), SetCopies(2), Revoke("y"), SetState("n0", cluster.Draining)} {
+			placed = append(placed, Must(Change(s.ctx, s.admin, edit)).PlacedSince())
+		}
+		Equal(t, "versions", placed, []uint64{1, 1, 4, 4, 6})
+	})
+}
