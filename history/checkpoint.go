@@ -18,6 +18,9 @@ type Checkpoint struct {
 	State StateHash
 	Cut   []byte // from Cut.AppendBinary
 	Sight
+	// Rejoined marks one that a node has worked out for a moved run, as that lay when it was moved By so much.
+	Rejoined bool `cbor:",omitempty"`
+	By       Pos  `cbor:",omitempty"`
 }
 
 // Sight says what a gap in a log still hides at some position.
@@ -31,9 +34,9 @@ type Sight struct {
 // PassGap notes that some positions are missing.
 func (s *Sight) PassGap() { s.Blind, s.Gapped = true, true }
 
-const blindFlag, gappedFlag = 1, 2
+const blindFlag, gappedFlag, rejoinedFlag = 1, 2, 4
 
-// AppendBinary appends the position, the two hashes, the Sight's flags and the cut.
+// AppendBinary appends the position, the two hashes, the Sight's flags, the cut, and By if it is Rejoined.
 func (c *Checkpoint) AppendBinary(b []byte) ([]byte, error) {
 	b = appendState(append(binary.AppendUvarint(b, uint64(c.Pos)), c.Chain[:]...), c.State)
 	var flags byte
@@ -42,6 +45,9 @@ func (c *Checkpoint) AppendBinary(b []byte) ([]byte, error) {
 	}
 	if c.Gapped {
 		flags |= gappedFlag
+	}
+	if c.Rejoined {
+		return field.Uints(field.Text(append(b, flags|rejoinedFlag), c.Cut), uint64(c.By)), nil
 	}
 	return field.Text(append(b, flags), c.Cut), nil
 }
@@ -53,7 +59,10 @@ func (c *Checkpoint) UnmarshalBinary(encoded []byte) error {
 	c.Chain = in.Hash()
 	c.State = in.state()
 	flags := in.Byte()
-	c.Blind, c.Gapped, c.Cut = flags&blindFlag != 0, flags != 0, append([]byte(nil), in.text()...)
+	c.Blind, c.Gapped, c.Cut = flags&blindFlag != 0, flags&^rejoinedFlag != 0, append([]byte(nil), in.text()...)
+	if c.Rejoined, c.By = flags&rejoinedFlag != 0, 0; c.Rejoined {
+		c.By = Pos(in.Uint())
+	}
 	return in.finish()
 }
 

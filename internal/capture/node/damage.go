@@ -24,10 +24,14 @@ const (
 )
 
 // damageIn leaves out superseded records. They are no part of any log, and no peer may have them.
-func (n *Node) damageIn(name string, room store.Room) (damage []protocol.Damage) {
+// Those that have merely lapsed are no fault to report, though repair has to look for their floor.
+func (n *Node) damageIn(name string, room store.Room, lapsed bool) (damage []protocol.Damage) {
 	for _, stored := range room.Logs {
 		for _, run := range stored.Runs {
 			for _, d := range run.Damaged {
+				if !lapsed {
+					d.From = max(d.From, run.Lapsed+1)
+				}
 				for _, part := range succession.Between(d.From, d.To).Without(n.superseded(name, stored.Replica, run.Epoch)) {
 					damage = append(damage, protocol.Damage{Room: name, Range: source.Range{Replica: stored.Replica, From: part.From, To: part.To}})
 				}
@@ -50,13 +54,13 @@ func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
 }
 
 // damage lists what is still damaged in the rooms that the survey found.
-func (n *Node) damage() (damage []protocol.Damage) {
+func (n *Node) damage(lapsed bool) (damage []protocol.Damage) {
 	n.upkeep.mu.Lock()
 	damaged := n.upkeep.damaged
 	n.upkeep.mu.Unlock()
 	for _, name := range damaged {
 		if room, err := n.store.Room(name); err == nil { // the survey reports an unreadable store
-			damage = append(damage, n.damageIn(name, room)...)
+			damage = append(damage, n.damageIn(name, room, lapsed)...)
 		}
 	}
 	return damage
@@ -94,7 +98,7 @@ func (n *Node) verify(ctx context.Context, _ *wire.Session, _ protocol.None) (ve
 		if err != nil {
 			return verified, err
 		}
-		verified.Damage = append(verified.Damage, n.damageIn(name, room)...)
+		verified.Damage = append(verified.Damage, n.damageIn(name, room, false)...)
 	}
 	return verified, nil
 }

@@ -87,6 +87,6 @@ func (n *Node) continues(room string, log []store.Log, mark protocol.Bookmark) b
 	if runs := log[0].Runs; log[0].Replica != mark.Replica || len(runs) == 1 {
 		return log[0].Replica == mark.Replica && runs[0].Epoch == mark.Epoch
 	}
-	held, err := n.describeRoom(room, store.Room{Logs: log}, nil)
+	held, err := describeRoom(n.store, room, store.Room{Logs: log}, nil)
 	return err == nil && succession.Continues(held.Logs[0], mark.Epoch)
 }

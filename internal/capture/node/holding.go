@@ -50,19 +50,19 @@ func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
 	if err != nil {
 		return protocol.Holding{}, err
 	}
-	holding, err := n.describeRoom(room, stored, only)
+	holding, err := describeRoom(n.store, room, stored, only)
 	holding.Standing = standing
 	return holding, err
 }
 
-func (n *Node) describeRoom(room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
+func describeRoom(s *store.Store, room string, stored store.Room, only *string) (holding protocol.Holding, err error) {
 	for _, log := range stored.Logs {
 		if only != nil && log.Replica != *only {
 			continue
 		}
 		runs := make([]protocol.Run, len(log.Runs))
 		for i := range runs {
-			if runs[i], err = n.describe(protocol.LogID{Room: room, Replica: log.Replica}, &log.Runs[i]); err != nil {
+			if runs[i], err = describe(s, protocol.LogID{Room: room, Replica: log.Replica}, &log.Runs[i]); err != nil {
 				return holding, err
 			}
 		}
@@ -71,7 +71,7 @@ func (n *Node) describeRoom(room string, stored store.Room, only *string) (holdi
 	return holding, nil
 }
 
-func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, error) {
+func describe(s *store.Store, log protocol.LogID, stored *store.Run) (protocol.Run, error) {
 	run := protocol.Run{Claim: protocol.Claim{Epoch: stored.Epoch}, Expired: stored.Expired}
 	if stored.Claim != nil {
 		var err error
@@ -87,7 +87,7 @@ func (n *Node) describe(log protocol.LogID, stored *store.Run) (protocol.Run, er
 		run.Damaged = append(run.Damaged, protocol.Interval{From: d.From, To: d.To})
 	}
 	if len(run.Extents) == 0 && run.Expired > 0 {
-		last, err := n.store.Checkpoint(runID(log, stored.Epoch), run.Expired)
+		last, err := s.Checkpoint(runID(log, stored.Epoch), run.Expired)
 		if err != nil {
 			return run, err
 		}

@@ -128,7 +128,7 @@ func (n *Node) openStore(options Options) (err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
-		Retention: n.view.Map().Retention, Horizon: n.horizon, MergeClaims: mergeClaims, ClaimBase: claimBase, Erased: n.isErased,
+		Retention: n.view.Map().Retention, Horizon: n.horizon, Review: reviewExpiry, MergeClaims: mergeClaims, ClaimBase: claimBase, Erased: n.isErased,
 	})
 	if err != nil {
 		return err
@@ -188,7 +188,7 @@ func (n *Node) Store() *store.Store { return n.store }
 // Status returns the node's account of itself.
 func (n *Node) Status() protocol.NodeStatus {
 	status := protocol.NodeStatus{
-		Behind: n.wear.behind.Load(), Damage: n.damage(),
+		Behind: n.wear.behind.Load(), Damage: n.damage(false),
 		RepairedBytes: n.copier.bytes.Load(), PackTime: n.pressure.felt(),
 		Strays: int(n.upkeep.strayCount.Load()), HandedOff: n.upkeep.handedOff.Load(),
 	}

@@ -130,7 +130,7 @@ func TestMovedRunsExpireAndKeepTheirPositions(t *testing.T) {
 				r.expect("r", fmt.Sprintf("expired1-%d z%d-%d closed", end, end+1, end+3))
 				floor := Must(r.reader.Checkpoint(r.soon(), "r", "a", end))
 				first := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: end + 1, To: end + 1}}))[0]
-				Equal(r.T, "where retention begins", []any{floor.Pos, floor.Chain, floor.Blind}, []any{end, first.Prev, !restore})
+				Equal(r.T, "where retention begins", []any{floor.Pos, floor.Chain, floor.Blind}, []any{end, first.Prev, false})
 				end += 3
 			}
 			if runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs; len(runs) > 3 {

@@ -96,7 +96,7 @@ func (n *Node) inspect(ctx context.Context, m *cluster.Map, cursor protocol.Curs
 				return nil
 			}
 			room, err := n.store.Room(name)
-			if len(n.damageIn(name, room)) > 0 {
+			if len(n.damageIn(name, room, true)) > 0 {
 				damaged = append(damaged, name)
 			}
 			if suspect && n.isStray(m, summarize(name, room)) {

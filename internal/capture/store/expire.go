@@ -134,25 +134,34 @@ func (p *pass) cutRoom(runs []ending) error {
 			floors[run.RunID] = cuts
 		}
 	}
+	x := Expiry{Store: s, Room: room, Held: held, Floors: floors, pass: p, postponed: map[RunID]time.Time{}}
+	if s.options.Review != nil {
+		if err := s.options.Review(s.closing, &x); err != nil {
+			return err
+		}
+	}
 	if err := s.setFloors(room, floors); err != nil {
 		return err
 	}
 	for _, run := range runs {
-		if cuts := floors[run.RunID]; len(cuts) == 0 || cuts[len(cuts)-1].Pos < run.end {
-			if err := p.loseRest(run); err != nil {
-				return err
-			}
+		if arrived, later := x.postponed[run.RunID]; later {
+			err = p.postpone(run, arrived)
+		} else if cuts := floors[run.RunID]; len(cuts) == 0 || cuts[len(cuts)-1].Pos < run.end {
+			err = p.loseRest(run)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// loseRest is for records that a hole keeps from being cut off. They show as
-// damage once their file is gone, until a peer's floor is adopted.
+// loseRest is for records that a hole keeps from being cut off. Once their file is gone they
+// are unreadable, as damaged ones are, until a peer's floor is adopted. Else an open log could read as shorter.
 func (p *pass) loseRest(run ending) (err error) {
 	walkErr := p.store.entries(run.RunID, 0, nil, func(e entry) bool {
 		if e.To <= run.end && e.at.file.period <= p.due {
-			err = p.store.lose(run.RunID, e)
+			err = p.store.unlist(run.RunID, e, true)
 		}
 		return e.To < run.end && err == nil
 	})

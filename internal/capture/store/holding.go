@@ -44,10 +44,12 @@ type Holding struct {
 	Expired history.Pos
 	Extents []Extent  // in order, after Expired; neighbours are parted by a hole or a gap
 	Damaged []Stretch // in order: parts of Extents whose bytes are lost, until they arrive again
+	// Lapsed is the last position that went for its age with no floor. The damage up to it is no fault.
+	Lapsed history.Pos
 }
 
 func (h *Holding) clone() Holding {
-	return Holding{Expired: h.Expired, Extents: slices.Clone(h.Extents), Damaged: slices.Clone(h.Damaged)}
+	return Holding{Expired: h.Expired, Extents: slices.Clone(h.Extents), Damaged: slices.Clone(h.Damaged), Lapsed: h.Lapsed}
 }
 
 // last returns the last extent, or nil.
@@ -193,7 +195,7 @@ func without(list []Stretch, s Stretch) (rest []Stretch) {
 }
 
 // append writes: expired; a count, then from, to, gap, time, prev, chain and
-// the restores; a count, then from and to.
+// the restores; a count, then from and to. Lapsed is the first of these, from 0.
 func (h *Holding) append(b []byte) []byte {
 	b = field.Uints(b, uint64(h.Expired), uint64(len(h.Extents)))
 	for i := range h.Extents {
@@ -204,8 +206,12 @@ func (h *Holding) append(b []byte) []byte {
 			b = field.Uints(b, uint64(pos))
 		}
 	}
-	b = field.Uints(b, uint64(len(h.Damaged)))
-	for _, d := range h.Damaged {
+	damaged := h.Damaged
+	if h.Lapsed > h.Expired {
+		damaged = append([]Stretch{{0, h.Lapsed}}, damaged...)
+	}
+	b = field.Uints(b, uint64(len(damaged)))
+	for _, d := range damaged {
 		b = field.Uints(b, uint64(d.From), uint64(d.To))
 	}
 	return b
@@ -222,7 +228,11 @@ func readHolding(in *field.Reader) Holding {
 		h.Extents = append(h.Extents, e)
 	}
 	for range in.Count() {
-		h.Damaged = append(h.Damaged, Stretch{pos(), pos()})
+		if d := (Stretch{pos(), pos()}); d.From == 0 {
+			h.Lapsed = d.To
+		} else {
+			h.Damaged = append(h.Damaged, d)
+		}
 	}
 	return h
 }

@@ -225,7 +225,7 @@ func (m *RoomMemory) summarize(runs []run) Room {
 	m.logs, m.runs, m.extents = slices.Grow(m.logs[:0], min(len(runs), 5)), slices.Grow(m.runs[:0], len(runs)), slices.Grow(m.extents[:0], len(runs))
 	for i, first := 0, 0; i < len(runs); i++ {
 		r := &runs[i]
-		held := Holding{Expired: r.held.Expired, Damaged: slices.Clone(r.held.Damaged)}
+		held := Holding{Expired: r.held.Expired, Damaged: slices.Clone(r.held.Damaged), Lapsed: r.held.Lapsed}
 		if start := len(m.extents); len(r.held.Extents) > 0 {
 			m.extents = append(m.extents, r.held.Extents...)
 			held.Extents = slices.Clip(m.extents[start:])

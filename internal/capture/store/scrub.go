@@ -121,7 +121,10 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 }
 
 // lose turns an entry whose block can't be read into a damaged range.
-func (s *Store) lose(id RunID, e entry) error {
+func (s *Store) lose(id RunID, e entry) error { return s.unlist(id, e, false) }
+
+// unlist is lose, also for a sound block that is past retention.
+func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 	r, err := s.lockSaved(id.Room)
 	if err != nil {
 		return err
@@ -135,9 +138,14 @@ func (s *Store) lose(id RunID, e entry) error {
 	if err != nil || !found {
 		return err // it has expired or been mended meanwhile
 	}
-	s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
 	defer s.damagedBlocks.Add(1) // once the index has the loss: see flushDamage
 	run := r.run(id.Replica, id.Epoch)
+	if lapsed {
+		run.held.Lapsed = max(run.held.Lapsed, e.To)
+		run.filed.Lapsed = run.held.Lapsed
+	} else {
+		s.options.Logger.Error("a block is damaged", "file", e.at.file, "offset", e.at.offset, "room", id.Room, "replica", id.Replica, "from", e.From, "to", e.To)
+	}
 	run.held.lose(e.Stretch)
 	run.filed.lose(e.Stretch)
 	s.feed.note(r)

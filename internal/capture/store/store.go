@@ -39,8 +39,10 @@ type Options struct {
 	Retention time.Duration    // by time of arrival; default seven days
 	// Horizon holds expiry back: only what arrived before it, by Now, may go.
 	Horizon func() time.Time
-	Memory  int64 // for records not yet in blocks, and for caches; default 1 GB
-	Logger  *slog.Logger
+	// Review, if set, may amend what a pass of expiry is about to do to a room.
+	Review func(context.Context, *Expiry) error
+	Memory int64 // for records not yet in blocks, and for caches; default 1 GB
+	Logger *slog.Logger
 	// MergeClaims joins two values of one run's claim. It must be commutative and
 	// idempotent, and change neither argument. Old is nil for the first. An error fails the store.
 	MergeClaims func(old, update []byte) ([]byte, error)

@@ -126,10 +126,10 @@ func TestAClaimOfEachVersion(t *testing.T) {
 	const fields = "\x05\x50\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x81\x61a\xf6\x18\x28\xf5\xf4\xf4\x83\x00\x00\x00"
 	const since2 = "\xf4\x07\x02\xf4\xf4\xf4\xf5\x03\xf4"
 	for stored, want := range map[string]Claim{
-		"\x01\x89" + fields:                                           {Fencing: true},
-		"\x02\x92" + fields + since2:                                  {Tag: 7, After: 2, Rivalled: true, Restored: 3},
-		"\x03\x94" + fields + since2 + "\x04\x09":                     {Tag: 7, After: 2, Rivalled: true, Restored: 3, Began: 4, Lasted: 9},
-		"\x04\x98\x18" + fields + since2 + "\x04\x09\x06\x08\xf5\xf5": {Tag: 7, After: 2, Rivalled: true, Restored: 3, Began: 4, Lasted: 9, Revised: 6, Adopted: 8, Late: true, Undated: true},
+		"\x01\x89" + fields:                       {Fencing: true},
+		"\x02\x92" + fields + since2:              {Tag: 7, After: 2, Rivalled: true, Restored: 3},
+		"\x03\x94" + fields + since2 + "\x04\x09": {Tag: 7, After: 2, Rivalled: true, Restored: 3, Began: 4, Lasted: 9},
+		"\x04\x98\x19" + fields + since2 + "\x04\x09\x06\x08\xf5\xf5\x81\x83\x0b\x0c\xf6": {Tag: 7, After: 2, Rivalled: true, Restored: 3, Began: 4, Lasted: 9, Revised: 6, Adopted: 8, Late: true, Undated: true, Jumps: []Jump{{From: 11, To: 12}}},
 	} {
 		want.Epoch, want.Session, want.Members, want.End, want.Closed = 5, Session{1}, []string{"a"}, 40, true
 		for _, stored := range [][]byte{[]byte(stored), EncodeClaim(want)} {

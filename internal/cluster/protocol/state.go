@@ -55,12 +55,25 @@ type Claim struct {
 	Late bool
 	// Undated says that Epoch is by a clock that nobody could check, since its recorder died before it heard a node.
 	Undated bool
+	// Jumps are those of its gaps that another run has filled, in order. Nodes note them as the records around them expire.
+	Jumps []Jump
+}
+
+// Jump is a gap in a run.
+type Jump struct {
+	_        struct{} `cbor:",toarray"`
+	From, To history.Pos
+	Prev     history.ChainHash // before it
+}
+
+func (j Jump) compare(other Jump) int {
+	return cmp.Or(cmp.Compare(j.From, other.From), cmp.Compare(j.To, other.To), slices.Compare(j.Prev[:], other.Prev[:]))
 }
 
 // claimVersion leads a stored claim. Version 1 ends before Fencing, 2 before Began, and 3 before Revised.
 const claimVersion = 4
 
-var claimFields = [...]int{1: 9, 2: 18, 3: 20, 4: 24}
+var claimFields = [...]int{1: 9, 2: 18, 3: 20, 4: 25}
 
 // EncodeClaim returns a claim as it is stored.
 func EncodeClaim(c Claim) []byte {
@@ -102,6 +115,9 @@ func (c Claim) Merge(other Claim) Claim {
 		slices.Sort(c.Members)
 		c.Members = slices.Compact(c.Members)
 	}
+	if len(other.Jumps) > 0 {
+		c.Jumps = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(c.Jumps, other.Jumps)), Jump.compare))
+	}
 	// A run that is opened again finds its own records, which are no base for it.
 	if other.Base.Epoch < c.Epoch && other.Base.Pos > c.Base.Pos {
 		c.Base = other.Base
@@ -118,7 +134,7 @@ func (c Claim) Merge(other Claim) Claim {
 
 // ByRecorder leaves out what only a node or an operator may say of a run.
 func (c Claim) ByRecorder() Claim {
-	c.Sealed, c.Fencing, c.Unfenced, c.Spent = false, false, false, Spent{}
+	c.Sealed, c.Fencing, c.Unfenced, c.Spent, c.Jumps = false, false, false, Spent{}, nil
 	return c
 }
 

@@ -272,7 +272,12 @@ func (l *Log) Checkpoint(ctx context.Context, store Store, pos history.Pos) (his
 		} else if c.Pos == 0 {
 			continue
 		}
-		if c.Pos, c.Chain = c.Pos+g.Move.By, g.Move.Masked(c.Chain); c.Pos < l.pieceAt(c.Pos).trusted() || (c.Pos == l.Expired && l.changesSides(c.Pos)) {
+		c.Pos, c.Chain = c.Pos+g.Move.By, g.Move.Masked(c.Chain)
+		holds := c.Pos >= l.pieceAt(c.Pos).trusted()
+		if c.Rejoined {
+			holds, c.Rejoined, c.By = c.By == g.Move.By, false, 0
+		}
+		if !holds || (c.Pos == l.Expired && l.changesSides(c.Pos)) {
 			c.PassGap() // retention begins here, and nothing better is left
 		}
 		return c, nil

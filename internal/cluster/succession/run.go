@@ -68,7 +68,18 @@ func (r *Run) add(node string, held *protocol.Run) {
 			r.Last = e
 		}
 	}
+	for _, j := range held.Claim.Jumps {
+		r.gaps, r.links = append(r.gaps, Between(j.From, min(j.To, history.MaxPos))...), append(r.links, link{j.From - 1, j.Prev})
+	}
 	r.gaps = SetOf(r.gaps)
+}
+
+// linkAt returns the chain hash after one of its positions, if that is known with no reading.
+func (r *Run) linkAt(pos history.Pos) (chain history.ChainHash, known bool) {
+	if i := slices.IndexFunc(r.links, func(k link) bool { return k.pos == pos }); i >= 0 {
+		return r.links[i].chain, true
+	}
+	return chain, false
 }
 
 // begun reports whether the run's writer has done more than claim it.

@@ -116,8 +116,8 @@ func (l *Log) endOf(ctx context.Context, store Store, p Piece) (end protocol.Bas
 
 // chainAt returns a run's own chain hash after one of its own positions, or zero if nobody has that.
 func (l *Log) chainAt(ctx context.Context, store Store, run *Run, pos history.Pos) (chain history.ChainHash, err error) {
-	if i := slices.IndexFunc(run.links, func(k link) bool { return k.pos == pos }); i >= 0 {
-		return run.links[i].chain, nil
+	if chain, known := run.linkAt(pos); known {
+		return chain, nil
 	}
 	err = EachSpan(ctx, store, Need{l.Replica, run, Between(pos, pos+1).Intersect(run.Held)}, func(s *history.Span) error {
 		if chain = s.Prev; s.First() == pos {

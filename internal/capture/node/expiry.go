@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/capture/store"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
+	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// reviewExpiry is store.Options.Review.
+func reviewExpiry(ctx context.Context, x *store.Expiry) error {
+	several := slices.DeleteFunc(slices.Clone(x.Held.Logs), func(log store.Log) bool { return len(log.Runs) < 2 })
+	held, err := describeRoom(x.Store, x.Room, store.Room{Logs: several}, nil)
+	if err != nil {
+		return err
+	}
+	for _, log := range succession.Resolve([]succession.Answer{{Holding: held}}) {
+		if err := awaitLateTails(x, log); err != nil {
+			return err
+		}
+		if err := rejoinFloors(ctx, x, log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitLateTails has records wait for any that lie before them in the log, and came later.
+// Readers begin after the last position that has expired, so those would be lost before their time.
+func awaitLateTails(x *store.Expiry, log *succession.Log) error {
+	var latest time.Time
+	var unchecked []succession.Piece
+	id := func(p succession.Piece) store.RunID {
+		return store.RunID{Room: x.Room, Replica: log.Replica, Epoch: p.Run.Epoch}
+	}
+	for _, p := range log.Pieces {
+		if floors := x.Floors[id(p)]; len(floors) > 0 && floors[len(floors)-1].Pos+p.Move.By >= p.From {
+			for _, earlier := range unchecked {
+				arrived, err := x.Retained(id(earlier), log.Alone(earlier))
+				if err != nil {
+					return err
+				} else if arrived.After(latest) {
+					latest = arrived
+				}
+			}
+			if unchecked = nil; !latest.IsZero() {
+				x.Postpone(id(p), latest)
+			}
+		}
+		unchecked = append(unchecked, p)
+	}
+	return nil
+}
+
+// rejoinFloors keeps what a late tail has changed for the runs after it, before the records that show it go.
+func rejoinFloors(ctx context.Context, x *store.Expiry, log *succession.Log) error {
+	runs := localRuns{x.Store, x.Room}
+	if err := log.Settle(ctx, runs, x.Room); err != nil {
+		return unlessMissing(err)
+	}
+	for _, run := range log.Runs {
+		id := store.RunID{Room: x.Room, Replica: log.Replica, Epoch: run.Epoch}
+		floors := x.Floors[id]
+		if len(floors) == 0 {
+			continue
+		}
+		last := &floors[len(floors)-1]
+		if claim := (protocol.Claim{Epoch: run.Epoch, Jumps: log.FilledGaps(run, last.Pos)}); !run.Includes(claim) {
+			// A full disk must go on expiring, and the other nodes' claims come by repair.
+			_ = x.Store.Claim([]store.Claim{{RunID: id, Value: protocol.EncodeClaim(claim)}})
+		}
+		var err error
+		if *last, err = log.Rejoin(ctx, runs, run, *last); unlessMissing(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unlessMissing passes over records that can't be read, which must not stop retention. The floor is then blind.
+func unlessMissing(err error) error {
+	if errors.As(err, new(*source.MissingError)) || errors.Is(err, history.ErrMalformed) {
+		return nil
+	}
+	return err
+}
+
+// localRuns is a room's runs as one store holds them.
+type localRuns struct {
+	store *store.Store
+	room  string
+}
+
+// Spans implements succession.Store.
+func (l localRuns) Spans(_ context.Context, needs []succession.Need) (spans []history.Span, err error) {
+	var wants []store.Want
+	for _, n := range needs {
+		for _, part := range n.Left {
+			wants = append(wants, store.Want{Replica: n.Replica, Epoch: n.Run.Epoch, From: part.From, To: part.To})
+		}
+	}
+	blocks, err := l.store.Read(l.room, wants, math.MaxInt)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		var more []history.Span
+		more, err = block.Decode(blocks[i].Data)
+		spans = append(spans, more...)
+	}
+	return spans, err
+}
+
+// Checkpoint implements succession.Store.
+func (l localRuns) Checkpoint(_ context.Context, needs []succession.Need, exists bool) (history.Checkpoint, error) {
+	for _, n := range slices.Backward(needs) {
+		for _, part := range slices.Backward(n.Left) {
+			found, err := l.store.Checkpoint(store.RunID{Room: l.room, Replica: n.Replica, Epoch: n.Run.Epoch}, part.To)
+			if err != nil || found.Pos >= max(part.From, 1) {
+				return found, err
+			}
+		}
+	}
+	if exists {
+		return history.Checkpoint{}, &source.MissingError{Missing: []source.Missing{{Range: needs[0].Range(), Reason: source.Unavailable}}}
+	}
+	return history.Checkpoint{}, nil
+}

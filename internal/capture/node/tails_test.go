@@ -1,0 +1,102 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// standing returns where replica a's log stands after its last record, as a reader works that out.
+func (r *rig) standing() history.Checkpoint {
+	log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
+	progress := Must(history.Resume(new(history.Origins), Must(r.reader.Checkpoint(r.soon(), "r", "a", log.End))))
+	for pos := progress.Pos + 1; pos <= log.End; pos++ {
+		for _, s := range Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: pos, To: pos}})) {
+			if s.First() <= pos && pos <= s.Last() && progress.Pos < pos {
+				Must(progress.Advance(&s.Records[pos-s.First()]))
+			}
+		}
+	}
+	return progress.Checkpoint(log.Chain)
+}
+
+func TestExpiryAfterALateTailChangesNothingThatRemains(t *testing.T) {
+	for name, play := range map[string]func(*rig) (more func(n int)){
+		"by number": func(r *rig) func(int) {
+			r.record("r", 1, 10, "x")
+			next := r.recorder("next")
+			r.save(next, "r", 16, 40, "y")
+			r.record("r", 11, 15, "x")
+			return func(n int) { r.save(next, "r", n, n+19, "y") }
+		},
+		"with automatic positions": func(r *rig) func(int) {
+			old, next := r.recorder("old"), r.recorder("next")
+			step(old, 1, 10, "x")
+			r.flush(old)
+			r.cut("old", "*")
+			step(old, 11, 15, "x")
+			Check(Must(old.Log("r", "a")).Close())
+			time.Sleep(time.Second)
+			step(next, 16, 40, "y")
+			r.flush(next)
+			r.heal()
+			r.flush(old)
+			return func(n int) { step(next, n, n+19, "y"); r.flush(next) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				more := play(r)
+				for n := 41; n < 120; n += 20 {
+					more(n)
+					before := r.standing()
+					time.Sleep(retention * 2 / 3)
+					Equal(r.T, fmt.Sprint("the log's end at ", n+19), r.standing(), before)
+				}
+				r.expect("r", "expired1-100 y101-120 live")
+			})
+		})
+	}
+}
+
+func TestALateTailIsKeptForItsOwnRetention(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 50, "x")
+		r.record("r", 101, 150, "z")
+		time.Sleep(retention * 9 / 10)
+		r.record("r", 51, 100, "y")
+		time.Sleep(retention - time.Second)
+		r.expect("r", "expired1-50 y51-100 z101-150 closed")
+		r.kill(r.names()...)
+		r.start(r.names()...)
+		r.awaitWhole()
+		r.expect("r", "expired1-50 y51-100 z101-150 closed")
+		time.Sleep(retention / 4)
+		r.expect("r", "expired1-150 closed")
+		for _, name := range r.names() {
+			Equal(r.T, "the bytes in blocks", r.hosts[name].node.Store().Stats().BlockBytes, int64(0))
+		}
+	})
+}
+
+func TestRecordsThatExpireBesideAHoleAreNoDamage(t *testing.T) {
+	withCluster(t, 4, func(r *rig) {
+		order, rec := r.order("r"), r.recorder("recorder")
+		r.save(rec, "r", 1, 3, "x")
+		r.awaitWhole()
+		r.kill(order[1], order[2])
+		r.save(rec, "r", 4, 6, "x")
+		r.start(order[1])
+		r.outlive()
+		spare := r.hosts[order[3]].node
+		run := Must(spare.Store().Room("r")).Logs[0].Runs[0]
+		Equal(r.T, "what the spare can't read", fmt.Sprint(run.Damaged), "[{4 6}]")
+		verified := Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(order[3]), protocol.None{}))
+		Equal(r.T, "the damage that it reports", len(verified.Damage)+len(spare.Status().Damage), 0)
+	})
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/frame"
+)
+
+// Expiry is what a pass is about to do to a room. The store sees each run alone, so
+// Options.Review may amend that by what the runs make together.
+type Expiry struct {
+	Store  *Store
+	Room   string
+	Held   Room
+	Floors Floors
+
+	pass      *pass
+	postponed map[RunID]time.Time
+}
+
+// Retained returns when a run's record arrived, or the zero Time if it is past retention or can't be read.
+func (x *Expiry) Retained(id RunID, pos history.Pos) (arrived time.Time, err error) {
+	var found entry
+	err = x.Store.entries(id, pos, nil, func(e entry) bool { found = e; return false })
+	if err != nil || found.To == 0 || found.From > pos || found.at.file.period <= x.pass.past {
+		return arrived, err
+	}
+	b, err := x.Store.fetch(&x.pass.hand, id, found)
+	return b.Arrived, err
+}
+
+// Postpone keeps a run's records as if they had arrived at a later time. That takes a copy, so it needs room.
+func (x *Expiry) Postpone(id RunID, arrived time.Time) {
+	if !x.Store.crowded.Load() {
+		delete(x.Floors, id)
+		x.postponed[id] = arrived
+	}
+}
+
+// postpone copies a run's blocks that are due into the files of a later time.
+func (p *pass) postpone(run ending, arrived time.Time) error {
+	s := p.store
+	var due []entry
+	err := s.entries(run.RunID, 0, nil, func(e entry) bool {
+		if e.at.file.period <= p.due {
+			due = append(due, e)
+		}
+		return e.To < run.end
+	})
+	var moves []copied
+	defer func() {
+		for _, m := range moves {
+			s.shelf.filed(m.to)
+		}
+	}()
+	var framed []byte
+	for i := 0; i < len(due) && err == nil; i++ {
+		var b Block
+		if b, err = s.fetch(&p.hand, run.RunID, due[i]); b.Data != nil {
+			m := copied{room: run.Room, from: due[i].at, entries: map[RunID]Stretch{run.RunID: due[i].Stretch}}
+			framed = append(frame.Begin(framed[:0]), b.Data...)
+			m.to, err = s.shelf.put(framed, arrived)
+			moves, err = append(moves, m), errors.Join(s.fail(err), s.closing.Err())
+		}
+	}
+	if err == nil {
+		err = s.fail(s.shelf.sync())
+	}
+	for i := 0; i < len(moves) && err == nil; i++ {
+		err = s.repoint(moves[i])
+	}
+	return err
+}
