@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -115,16 +116,21 @@ func (c *Cut) Mention(d Dot) {
 	}
 }
 
-// Size counts the events in the cut.
+// Size counts the events in the cut, up to 2^63. That leaves room to count a log's further events.
 func (c *Cut) Size() uint64 {
-	var size uint64
+	var size, wraps, carry uint64
 	for _, top := range c.top {
-		size += top
+		size, carry = bits.Add64(size, top, 0)
+		wraps += carry
 	}
 	for first, last := range c.Holes() {
-		size -= last - first.Seq + 1
+		size, carry = bits.Sub64(size, last-first.Seq+1, 0)
+		wraps -= carry
 	}
-	return size
+	if wraps > 0 {
+		return 1 << 63
+	}
+	return min(size, 1<<63)
 }
 
 // HasHoles reports whether the cut has heard of an event that it lacks.

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // compareOwns compares the product's own hashes wherever both sides held the same events.
@@ -16,20 +15,21 @@ func (c *comparison) compareOwns() {
 		for len(theirs) > 0 && theirs[0].Size < x.Size {
 			theirs = theirs[1:]
 		}
-		if len(theirs) == 0 || theirs[0].Size != x.Size || theirs[0].Digest != x.Digest || c.sight() >= Attached {
+		if len(theirs) == 0 || theirs[0].Size != x.Size || theirs[0].Digest != x.Digest || c.sight() == Gapped {
 			continue
 		}
 		y, open := theirs[0], c.pair.on(ownKey)
 		at, seen := [2]history.Place{x.At, y.At}, [2]uint64{x.N, y.N}
-		switch {
+		switch agreed := c.pair.Agreed[0].Replica != ""; {
 		case len(open) > 0:
 			if open[0].Seen, open[0].By = seen, at; x.Hash == y.Hash {
 				c.healed = append(c.healed, open[0])
 				c.pair.damage(open[0], nil)
 			}
-		case x.Hash != y.Hash && x.Sum == y.Sum:
+		case x.Hash == y.Hash || !agreed && c.sight() == Attached: // nothing else says that they began with the same events
+		case x.Sum-y.Sum == c.pair.Offset || c.final && at == [2]history.Place{c.sides[0].At, c.sides[1].At} && !c.differs():
 			split := &Split{Kind: OwnDrift, Side: Neither, At: at, Witnessed: true}
-			if c.pair.Agreed[0].Replica == "" && c.sight() > Plain {
+			if !agreed && c.sight() > Plain {
 				split.Kind = Earlier
 			}
 			for side := range at {
@@ -38,9 +38,14 @@ func (c *comparison) compareOwns() {
 			c.open(split, []string{ownKey}, Incident{Seen: seen})
 		}
 		if x.Hash == y.Hash && (x.At != y.At || c.pair.Agreed[0].Replica == "") { // a record that both share comes before they parted
-			c.pair.Agreed = at
+			c.pair.Agreed, c.pair.Offset = at, x.Sum-y.Sum
 		}
 	}
+}
+
+// differs reports whether something that the records show may keep the two states apart.
+func (c *comparison) differs() bool {
+	return len(c.sides[0].Hidden)+len(c.sides[1].Hidden) > 0 || slices.ContainsFunc(c.pair.Incidents, func(i *Incident) bool { return !i.Healed() })
 }
 
 // compareHidden names the changes that only one side's checks have shown, and that no key explains.
@@ -108,7 +113,7 @@ func (c *comparison) agreedSince(side int, at history.Place) bool {
 // compareSums looks for a difference that is older than a blind root, in keys that no record has touched since.
 func (c *comparison) compareSums() {
 	lasting := func(i *Incident) bool { return !i.Healed() && !i.Splits[0].Aside && !c.provisional[i.Splits[0]] }
-	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || c.sight() >= Attached || !c.pair.Unseen && (c.sides[0].Root.At == c.sides[1].Root.At || !c.blind()) {
+	if slices.ContainsFunc(c.pair.Incidents, lasting) || slices.ContainsFunc(c.healed, lasting) || c.unsure || c.sides[0].Whole || c.sides[1].Whole || !c.gauged() || !c.pair.Unseen && (c.sides[0].Root.At == c.sides[1].Root.At || !c.blind()) {
 		for split, provisional := range c.provisional {
 			if provisional && (len(split.Keys) > 0 || !c.followsRoot(split)) {
 				split.Kind = Earlier
@@ -118,7 +123,7 @@ func (c *comparison) compareSums() {
 	}
 	sums := c.moved
 	for side, s := range c.sides {
-		sums[side] += s.Sum + c.pair.Drifted[side] + c.earlyDrifts(side) + c.hidden[side] - change(s.Steps)
+		sums[side] += s.Sum + s.Offset + c.pair.Drifted[side] + c.earlyDrifts(s.Lineage, c.sides[1-side].Lineage) + c.hidden[side] - change(s.Steps)
 	}
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
@@ -139,6 +144,52 @@ func (c *comparison) compareSums() {
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
 }
 
+// compareWholes is compareSums for whole states, which any event that both sides recorded compares otherwise.
+func (c *comparison) compareWholes() {
+	if !c.whole() || !c.blind() || c.sight() >= Attached || c.unmatched || c.differs() {
+		return
+	}
+	shared, held := c.sides[0].Cut.Intersect(c.sides[1].Cut), [2]uint64{c.sides[0].Last, c.sides[1].Last}
+	if c.Limit != nil {
+		shared = shared.Intersect(c.Limit)
+	}
+	for side, s := range c.sides {
+		if s.Lost != nil {
+			shared = shared.Without(s.Lost)
+		}
+		left := false // the events that both have
+		for _, step := range s.Steps {
+			switch {
+			case step.Floats():
+			case step.Kind != Applied || left && c.inRange(c.byDot[step.Dot]):
+				return // it never held just those
+			case !left && !c.inRange(c.byDot[step.Dot]) && step.Use(history.WholeKey) != nil:
+				left, held[side] = true, step.Use(history.WholeKey).Before
+			}
+		}
+	}
+	if shared.Size() > 0 || held[0] == 0 || held[1] == 0 || held[0] == held[1] {
+		return
+	}
+	roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
+	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{history.WholeKey}, Witnessed: true}
+	if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At && c.rooted(0) && c.rooted(1) {
+		split.Kind = UnequalStart
+	}
+	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: split.Keys})
+}
+
+// gauged reports whether the running hashes can be made to stand for the states. Where a check
+// is all that says how a lineage began, nothing says which of its drifts that takes in.
+func (c *comparison) gauged() bool {
+	for side, s := range c.sides {
+		if s.Root.Sight == Gapped || s.Root.Sight == Attached && (!s.Gauged || c.drifted[side] || c.pair.Drifted[side] != 0) {
+			return false
+		}
+	}
+	return true
+}
+
 // followsRoot reports whether a hidden change came after an event that the other side lacked at its root, and so can't be in that.
 func (c *comparison) followsRoot(split *Split) bool {
 	f, at, lost := c.forest(), split.At[split.Side], c.sides[1-split.Side].Lost
@@ -150,29 +201,44 @@ func (c *comparison) followsRoot(split *Split) bool {
 	return err == nil && since.Cut.Size() > 0 && (lost == nil || !lost.Contains(since.Cut))
 }
 
-// earlyDrifts adds up a side's drifts that came before events which the other has lost. That reads as much
-// as two logs' retention differs by. Any other root may begin very late, and by then a third has seen them.
-func (c *comparison) earlyDrifts(side int) (sum uint64) {
-	const late = 1 << 16
-	f, at, other := c.forest(), c.sides[side].At, c.sides[1-side]
-	if f == nil || other.Lost == nil || f.At(other.Root.At) == nil || f.At(at) == nil {
+// NoteEarly has a lineage remember its drifts before the events that a blind one has lost, once it has
+// all of those. To find them reads it from its root, which no later query then has to.
+func (j *Judge) NoteEarly(l, blind *Lineage) error {
+	if _, known := l.Early[blind.Root.At]; known || blind.Lost == nil || l.Root.At == blind.Root.At || !l.Cut.Filled().Contains(blind.Lost) {
+		return nil
+	}
+	if j.err = nil; l.Early == nil {
+		l.Early = map[history.Place]uint64{}
+	}
+	l.Early[blind.Root.At] = j.earlyDrifts(l, blind)
+	return j.err
+}
+
+// earlyDrifts adds up a lineage's drifts that came before events which another has lost.
+func (j *Judge) earlyDrifts(l, other *Lineage) (sum uint64) {
+	if sum, known := l.Early[other.Root.At]; known || other.Lost == nil || l.Root.Sight == Gapped || other.Root.Sight == Gapped || l.Whole {
+		return sum
+	}
+	ahead := other.Lost.Intersect(l.Cut)
+	if l.Lost != nil {
+		ahead = ahead.Without(l.Lost)
+	}
+	at, left := l.At, ahead.Size()
+	if left == 0 {
 		return 0
 	}
-	ahead := other.Lost.Intersect(c.sides[side].Cut)
-	if lost := c.sides[side].Lost; lost != nil {
-		ahead = ahead.Without(lost)
-	}
-	state, taken, left := f.Beginning(at), history.NewCut(c.Origins), ahead.Size()
-	if left > late && f.At(other.Root.At).Start != timeline.AfterExpiry {
+	f := j.forest()
+	if f == nil || f.At(other.Root.At) == nil || f.At(at) == nil {
 		return 0
 	}
+	state, taken := f.Beginning(at), history.NewCut(j.Origins)
 	shown := map[string]uint64{} // since each key's last event
 	for e, err := range f.Between(history.Place{}, at) {
-		if c.fail(err); err != nil || left == 0 {
+		if j.fail(err); err != nil || left == 0 {
 			break
 		}
 		state.Take(e, func(key string, was, found uint64) { shown[strings.Clone(key)] += found - was })
-		if e.Kind != history.Event || taken.Has(e.Dot) || c.sides[side].Lost != nil && c.sides[side].Lost.Has(e.Dot) {
+		if e.Kind != history.Event || taken.Has(e.Dot) || l.Lost != nil && l.Lost.Has(e.Dot) {
 			continue
 		}
 		if taken.Add(e.Dot); ahead.Has(e.Dot) {

@@ -24,6 +24,8 @@ type Incident struct {
 	Ended [2]bool          `cbor:"7,keyasint,omitzero"` // that lineage ended there, so it holds for no other
 	// Forked is the newest lineage.Link.Version when one ended. The copies known by then were judged for themselves.
 	Forked uint64 `cbor:"8,keyasint,omitzero"`
+	// Unpaired says that it is a Repeat.
+	Unpaired bool `cbor:"9,keyasint,omitzero"`
 }
 
 // Keys that stand for what no real key shows. Real ones are valid UTF-8.
@@ -31,6 +33,13 @@ const (
 	ownKey   = "\xffown"
 	stateKey = "\xffstate"
 )
+
+// Repeat notes that a record applied an event again, and changed some keys. It is no split until it is held against
+// another lineage. The judge does that within the events that both have; one that is behind may have ended by then.
+func Repeat(id history.ID, at history.Place, keys []string) *Incident {
+	split := &Split{Kind: Duplicate, ID: id, At: [2]history.Place{at}, Keys: keys, Witnessed: true}
+	return &Incident{Splits: []*Split{split}, Damage: keys, Unpaired: true}
+}
 
 // Healed reports whether the damage was seen to be gone.
 func (i *Incident) Healed() bool { return len(i.Damage) == 0 }
@@ -44,6 +53,7 @@ func (i *Incident) faint() bool {
 type Pair struct {
 	Incidents []*Incident      // that haven't healed
 	Agreed    [2]history.Place // where their own hashes were last equal
+	Offset    uint64           // between their running hashes there, which keep a trace of each drift
 	Drifted   [2]uint64        // what each side's drifts have added to its state, which its running hash misses
 	Unseen    bool             // a key's value had expired when it was needed, so only the state hashes can show a difference there
 
@@ -52,12 +62,12 @@ type Pair struct {
 
 // Empty reports whether the pair is as good as new.
 func (p *Pair) Empty() bool {
-	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted[0] == p.Drifted[1] && !p.Unseen
+	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted == [2]uint64{} && !p.Unseen
 }
 
 // Clone returns an independent copy.
 func (p *Pair) Clone() *Pair {
-	clone := &Pair{Agreed: p.Agreed, Drifted: p.Drifted, Unseen: p.Unseen}
+	clone := &Pair{Agreed: p.Agreed, Offset: p.Offset, Drifted: p.Drifted, Unseen: p.Unseen}
 	for _, incident := range p.Incidents {
 		copied := *incident
 		copied.Splits = slices.Clip(copied.Splits)
@@ -165,7 +175,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 	}
 	var spread []string // keys that have come to differ, with no split of their own
 	for _, k := range s.keys {
-		if k.end[0].differs(k.end[1]) && !claimed[k.name] && len(c.pair.on(k.name)) == 0 {
+		if c.novel(k) && !claimed[k.name] {
 			spread = append(spread, strings.Clone(k.name))
 		}
 	}
@@ -184,7 +194,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		}
 		return true
 	})
-	var resort *Split
+	var resorts []*Split
 	var unexplained []string
 	switch {
 	case len(spread) == 0 || c.sight() == Gapped || c.unmatched:
@@ -196,8 +206,7 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		spread = slices.DeleteFunc(spread, func(key string) bool { return !reached[key] })
 	}
 	if len(unexplained) > 0 {
-		resort = c.lastResort(s, v, unexplained)
-		v.splits = append(v.splits, resort)
+		resorts = c.lastResort(s, v, unexplained)
 	}
 	remaining := func(keys []string) []string {
 		keys = slices.DeleteFunc(slices.Clone(keys), func(name string) bool {
@@ -220,14 +229,16 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 			c.healed = append(c.healed, incident)
 		}
 	}
-	for _, split := range v.splits {
+	explained := len(v.splits)
+	v.splits = append(v.splits, resorts...)
+	for i, split := range v.splits {
 		c.excuse(split)
 		split.Witnessed = split.Witnessed || unequal
 		for i, key := range split.Keys {
 			split.Keys[i] = strings.Clone(key)
 		}
 		damage := slices.Concat(split.Keys, split.spoils, spread)
-		if split == resort {
+		if i >= explained {
 			damage = slices.Concat(damage, unexplained)
 		}
 		c.open(split, remaining(damage), seenOn(split.Keys, Incident{}))
@@ -298,7 +309,7 @@ func (c *comparison) explainStarts(s *stretch, v *verdicts) {
 		roots := [2]Root{c.sides[0].Root, c.sides[1].Root}
 		split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{roots[0].At, roots[1].At}, Keys: []string{k.name}, Witnessed: true}
 		// A lost event may have touched this key on one side alone, with no harm once both have the rest.
-		split.Shared = roots[0].Digest != roots[1].Digest
+		split.Shared = roots[0].Digest != roots[1].Digest || c.sight() == Attached
 		if c.sight() == Plain && roots[0].Digest == roots[1].Digest && roots[0].At != roots[1].At && c.rooted(0) && c.rooted(1) {
 			split.Kind = UnequalStart
 		}
@@ -335,15 +346,23 @@ func (c *comparison) explainRoots(k *key, split *Split) {
 	}
 }
 
-// lastResort explains an unequal end that no split does.
-func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
+// lastResort explains an unequal end that no split does: by the shared faults on its keys, or else by all of them.
+// Only their rank can tell which came first.
+func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) []*Split {
 	if len(v.shared) > 0 && !s.blind {
-		// Side by side, each log's first is a cause of its later ones, or concurrent with them.
-		split := slices.MinFunc(v.shared, (*Split).Compare)
-		if split.Shared = true; len(split.Keys) == 0 {
-			split.Keys = keys
+		slices.Sort(keys)
+		splits := slices.DeleteFunc(slices.Clone(v.shared), func(split *Split) bool {
+			return !slices.ContainsFunc(split.Keys, func(key string) bool { _, found := slices.BinarySearch(keys, key); return found })
+		})
+		if len(splits) == 0 {
+			splits = v.shared
 		}
-		return split
+		for _, split := range splits {
+			if split.Shared = true; len(split.Keys) == 0 {
+				split.Keys = slices.Clone(keys)
+			}
+		}
+		return splits
 	}
 	split := &Split{Kind: Unexplained, Side: Neither, Keys: keys}
 	if len(s.events) > 0 {
@@ -354,7 +373,7 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) *Split {
 	}
 	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.
 	split.Shared = split.Kind == Earlier || len(s.keys) > 1
-	return split
+	return []*Split{split}
 }
 
 // closed returns the incidents that have healed and, at the end, all the others.

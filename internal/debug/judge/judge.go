@@ -5,12 +5,12 @@
 // of events from one match to the next, and its splits are:
 //
 //  1. A fault that the other side doesn't share: an event misapplied, repeated or
-//     skipped, or a drift. It shares one if it got the same event wrong, repeated
-//     it too, or drifted too. Two outcomes from the same value are never shared.
+//     skipped, or a drift. It shares one if it got the same event wrong, or
+//     repeated it or drifted at about the same time. Two outcomes from the same value are never shared.
 //  2. An id with two payloads, whose effects differ.
-//  3. If it ends unequal, two events whose order differs and matters.
+//  3. For each key that ends unequal, the first two events whose order differs and matters.
 //  4. If it ends unequal on a key that none of these explains, nor any earlier
-//     split: its first shared fault.
+//     split: its shared faults on that key.
 //
 // A split has healed once all the keys that it left different, and those that
 // the difference spread to, have been equal at a later match.
@@ -90,6 +90,9 @@ type Side struct {
 	Later []*Step // that have been read, and belong to later matches
 	Owns  []Own
 	*Lineage
+
+	asked  int
+	firsts map[string]*Step // of Later
 }
 
 // Lineage is what the judge needs to know of one, apart from its steps.
@@ -99,14 +102,25 @@ type Lineage struct {
 	Sum     uint64        // the running state hash at At, which drifts and checks don't move
 	Stated  uint64        // the N just after its first check, which says how it began; zero before that
 	Whole   bool          // its reducer can't be split by key
+	Last    uint64        // then, the lineage.Hash of the whole state that its records last gave, or zero
 	Root    Root
 	// Held has its values, as of the last match, for keys on which lineages differed there, and some that are costly to recall.
 	Held   map[string]lineage.Value
 	Hidden []Hidden
+	// Early has, by the root of each blind lineage, what this one's drifts added to its state before events that the other has lost.
+	Early map[history.Place]uint64
+	// Gauged says that a check has shown what the running hash of an Attached lineage lacks, which is Offset.
+	Gauged bool
+	Offset uint64
 
 	Cut  *history.Cut `cbor:"-"` // the events applied through At
 	Lost *history.Cut `cbor:"-"` // those from before a blind root, or nil
+	// Stale has the events that an Attached lineage may have had before its records begin: they changed nothing, and follow none that did.
+	Stale *history.Cut `cbor:"-"`
 }
+
+// Fresh reports whether the lineage's record of an event is known to be its first delivery.
+func (l *Lineage) Fresh(dot history.Dot) bool { return l.Cut.Has(dot) && !l.Stale.Has(dot) }
 
 func (l *Lineage) blind() bool { return l.Root.Sight > Plain || l.Lost != nil }
 
@@ -161,6 +175,10 @@ type Judge struct {
 	Replayer *replay.Replayer
 	Limit    *history.Cut // the events in range; nil for all
 
+	// Widest is the most keys of a stretch that a replay is given at the first try, beyond its event's own.
+	// All of them would cost a long stretch its events times its keys, so that waits for a difference.
+	Widest int
+
 	// Cleared, if set, reports whether an earlier judge had a record in a stretch with no fault and no split.
 	Cleared func(history.Place) bool
 	// Hasty has it replay only for a new difference at a match, or to follow the damage of known splits. So it may miss others.
@@ -190,6 +208,7 @@ func (j *Judge) End(pair *Pair, sides [2]Side) ([]*Incident, error) {
 	c.compareOwns()
 	c.compareHidden()
 	c.compareSums()
+	c.compareWholes()
 	return c.closed(), j.err
 }
 

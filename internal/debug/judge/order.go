@@ -10,107 +10,254 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
-// stepwise is how many events the search goes back one by one. Past that it may leap over swaps whose effects cancel.
-const stepwise = 32
-
-// judgeOrder replays an unequal stretch in both sides' orders. If that gives
-// different values, it turns one order into the other, and bisects for a swap of
-// two neighbours that changes the outcome.
+// judgeOrder replays an unequal stretch in both sides' orders. For each key on which that gives
+// different values, it turns one order into the other, and bisects for the first swap of two
+// neighbours that changes the outcome.
 func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
-	var orders [2][]*event
+	o := &reordering{comparison: c, s: s}
 	cleared := (!s.last || c.Hasty) && !s.novel
 	for side, steps := range s.steps {
 		for _, step := range steps {
-			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && e.steps[0].Payload == e.steps[1].Payload {
-				orders[side], cleared = append(orders[side], e), cleared && c.Clears(step.At)
+			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && !e.altered {
+				o.orders[side], cleared = append(o.orders[side], e), cleared && c.Clears(step.At)
 			}
 		}
 	}
-	same := 0
-	for same < len(orders[0]) && orders[0][same] == orders[1][same] {
-		same++
-	}
-	if same == len(orders[0]) || cleared {
+	if cleared || slices.Equal(o.orders[0], o.orders[1]) {
 		return
 	}
 	// The side is picked by its events, so that the answer is the same for every pair with these two orders.
-	// That and the search go from the end, so that it is also the same however much has been thinned.
-	side, last := 0, len(orders[0])-1
-	for orders[0][last] == orders[1][last] {
+	// That goes from the end, so that it is also the same however much has been thinned.
+	last := len(o.orders[0]) - 1
+	for o.orders[0][last] == o.orders[1][last] {
 		last--
 	}
-	if c.Origins.ID(orders[0][last].dot).Compare(c.Origins.ID(orders[1][last].dot)) < 0 {
-		side = 1
+	if c.Origins.ID(o.orders[0][last].dot).Compare(c.Origins.ID(o.orders[1][last].dot)) < 0 {
+		o.side, o.orders = 1, [2][]*event{o.orders[1], o.orders[0]}
 	}
-	start := c.starts(s, side)
-	if k := s.keys[0]; k.name == history.WholeKey { // only one side may have a snapshot of it
-		theirs := c.starts(s, 1-side)[k]
-		if known, err := c.Replayer.Knows(c.load(k.name, start[k])); !known && err == nil && theirs.equals(start[k]) {
-			start[k] = theirs
-		}
+	o.start = c.starts(s, o.side)
+	if k := s.keys[0]; c.whole() {
+		o.start[k], _ = c.borrow(o.start[k], c.starts(s, 1-o.side)[k])
 	}
-	run := func(from map[*key]value, order ...*event) map[*key]value {
-		if k := s.keys[0]; k.name == history.WholeKey && len(s.keys) == 1 && len(order) > 0 {
-			return map[*key]value{k: c.replayWhole(from[k], order, side)}
-		}
-		state := maps.Clone(from)
-		for _, e := range order {
-			keys := s.replayKeys(e)
-			// A sound record answers for the input that it had.
-			if step := e.steps[side]; step.Sound && len(s.keys) == 1 && keys[0].name != history.WholeKey && e.lists(side) && state[keys[0]].equals(found(step, step.Use(keys[0].name))) {
-				state[keys[0]] = left(step, step.Use(keys[0].name))
-				continue
+	splits, complete := o.splits()
+	if !complete && s.widen() {
+		splits, _ = o.splits()
+	}
+	v.splits = append(v.splits, splits...)
+}
+
+// reordering is some events in two orders.
+type reordering struct {
+	*comparison
+	s      *stretch
+	side   int         // whose records are replayed
+	orders [2][]*event // that side's, and then the other's
+	start  map[*key]value
+	// alone says that only the keys of start are followed. An event finds its others as they were recorded.
+	alone bool
+}
+
+// splits reports too whether they account for every key on which the two orders differ.
+func (o *reordering) splits() (splits []*Split, complete bool) {
+	ends := o.ends()
+	open := slices.DeleteFunc(slices.Clone(o.s.keys), func(k *key) bool { return !ends[0][k].differs(ends[1][k]) })
+	// A search of all the stretch for each key would take their product. Most keys depend on no other.
+	if len(o.s.keys) > 1 {
+		var entangled []*key
+		for _, part := range o.parts(open) {
+			own := part.ends()
+			keys := slices.SortedFunc(maps.Keys(part.start), compareKeys)
+			if !slices.ContainsFunc(keys, func(k *key) bool { return !own[0][k].equals(ends[0][k]) || !own[1][k].equals(ends[1][k]) }) {
+				splits, keys = part.search(keys, own[1], splits)
 			}
-			for i, after := range c.replay(e.steps[side], keys, pick(state, keys)) {
+			entangled = append(entangled, keys...)
+		}
+		open = entangled
+	}
+	splits, open = o.search(open, ends[1], splits)
+	return splits, len(open) == 0 && (len(splits) > 0 || !o.s.novel)
+}
+
+func (o *reordering) ends() [2]map[*key]value {
+	same := o.same()
+	start := o.run(o.start, o.orders[0][:same]...)
+	return [2]map[*key]value{o.run(start, o.orders[0][same:]...), o.run(start, o.orders[1][same:]...)}
+}
+
+// same counts the events with which both orders begin.
+func (o *reordering) same() (n int) {
+	for n < len(o.orders[0]) && o.orders[0][n] == o.orders[1][n] {
+		n++
+	}
+	return n
+}
+
+// parts groups some keys by the events that list them, and returns each group with those events alone.
+func (o *reordering) parts(keys []*key) (parts []*reordering) {
+	uses := map[*key]*[2][]*event{}
+	for _, k := range keys {
+		uses[k] = new([2][]*event)
+	}
+	for i, order := range o.orders {
+		for _, e := range order {
+			for _, k := range e.keys {
+				if uses[k] != nil {
+					uses[k][i] = append(uses[k][i], e)
+				}
+			}
+		}
+	}
+	byFirst := map[*event][]*reordering{}
+	for _, k := range keys {
+		var first *event
+		if len(uses[k][0]) > 0 {
+			first = uses[k][0][0]
+		}
+		at := slices.IndexFunc(byFirst[first], func(part *reordering) bool { return slices.Equal(part.orders[0], uses[k][0]) })
+		if at < 0 {
+			part := &reordering{comparison: o.comparison, s: o.s, side: o.side, orders: *uses[k], start: map[*key]value{}, alone: true}
+			at, parts, byFirst[first] = len(byFirst[first]), append(parts, part), append(byFirst[first], part)
+		}
+		byFirst[first][at].start[k] = o.start[k]
+	}
+	return parts
+}
+
+// search adds the splits that move some keys off the values which the other side's order gives. It returns the keys that none does.
+func (o *reordering) search(open []*key, theirs map[*key]value, splits []*Split) ([]*Split, []*key) {
+	if len(open) == 0 {
+		return splits, nil
+	}
+	same := o.same()
+	start, a, b := o.run(o.start, o.orders[0][:same]...), o.orders[0][same:], o.orders[1][same:]
+	// front is a's first n events, and then the rest in b's order.
+	front := func(n int) []*event {
+		return append(slices.Clone(a[:n]), slices.DeleteFunc(slices.Clone(b), func(e *event) bool { return n > 0 && e.steps[o.side].N <= a[n-1].steps[o.side].N })...)
+	}
+	for len(open) > 0 && o.err == nil {
+		var changed map[*key]value // by the last order that departed
+		departs := func(order []*event) bool {
+			end := o.run(start, order...)
+			if !slices.ContainsFunc(open, func(k *key) bool { return end[k].differs(theirs[k]) }) {
+				return false
+			}
+			changed = end
+			return true
+		}
+		n := sort.Search(len(a), func(n int) bool { return departs(front(n + 1)) })
+		if n == len(a) {
+			break
+		}
+		from := front(n)
+		at := slices.Index(from, a[n])
+		at -= 1 + sort.Search(at-n-1, func(by int) bool {
+			return departs(slices.Insert(slices.Delete(slices.Clone(from), at, at+1), at-by-1, a[n]))
+		})
+		split := o.swap(a[n], from[at], o.run(start, from[:at]...))
+		if split == nil {
+			break
+		}
+		open = slices.DeleteFunc(open, func(k *key) bool { return changed[k].differs(theirs[k]) })
+		splits = o.add(splits, split)
+	}
+	return splits, open
+}
+
+// add makes one split of two events that don't commute on several keys.
+func (o *reordering) add(splits []*Split, split *Split) []*Split {
+	pair := [2]history.ID{split.ID, split.With}
+	if known := o.s.swaps[pair]; known != nil {
+		known.Keys = slices.Compact(slices.Sorted(slices.Values(append(known.Keys, split.Keys...))))
+		return splits
+	}
+	if o.s.swaps == nil {
+		o.s.swaps = map[[2]history.ID]*Split{}
+	}
+	o.s.swaps[pair] = split
+	return append(splits, split)
+}
+
+// swap returns the split of two events, or nil if they commute from a state.
+func (o *reordering) swap(x, y *event, state map[*key]value) *Split {
+	if o.Origins.ID(x.dot).Compare(o.Origins.ID(y.dot)) > 0 { // the search may come upon them either way round
+		x, y = y, x
+	}
+	followed, keys := slices.SortedFunc(maps.Keys(state), compareKeys), slices.Concat(x.keys, y.keys)
+	if !o.alone {
+		keys = append(keys, o.s.replayKeys(x)...)
+	}
+	slices.SortFunc(keys, compareKeys)
+	keys = slices.Compact(keys)
+	from := make([]value, len(keys))
+	for i, k := range keys {
+		if v, ok := state[k]; ok {
+			from[i] = v
+		} else if at, listed := slices.BinarySearchFunc(x.keys, k, compareKeys); listed {
+			from[i] = x.inputs[o.side][at]
+		} else {
+			at, _ = slices.BinarySearchFunc(y.keys, k, compareKeys)
+			from[i] = y.inputs[o.side][at]
+		}
+	}
+	both := func(first, second *event) []value {
+		return o.replay(second.steps[o.side], keys, o.replay(first.steps[o.side], keys, from))
+	}
+	apart := slices.DeleteFunc(differing(keys, both(x, y), both(y, x)), func(name string) bool {
+		_, found := slices.BinarySearchFunc(followed, o.keys[name], compareKeys)
+		return !found
+	})
+	if len(apart) == 0 {
+		return nil
+	}
+	split, with := o.about(x, Order, Neither, apart), o.about(y, Order, Neither, nil)
+	split.With, split.WithAt, split.From, split.Witnessed, split.Replayed = with.ID, with.At, o.given(keys, from), true, o.side
+	split.Lacking = o.lacking(o.s)
+	return split
+}
+
+// lacking reports for each side whether it had yet to get an event that the other applied in the range.
+func (c *comparison) lacking(s *stretch) [2]bool {
+	if s.lacking == nil {
+		s.lacking = new([2]bool)
+		for side, steps := range s.steps {
+			s.lacking[1-side] = slices.ContainsFunc(steps, func(step *Step) bool {
+				return step.Kind == Applied && step.N < c.ends[side] && !c.byDot[step.Dot].has(1-side)
+			})
+		}
+	}
+	return *s.lacking
+}
+
+// run replays some events in order, and leaves the state that it is given alone.
+func (o *reordering) run(from map[*key]value, order ...*event) map[*key]value {
+	if k := o.s.keys[0]; o.whole() && len(o.s.keys) == 1 && len(order) > 0 {
+		return map[*key]value{k: o.replayWhole(from[k], order)}
+	}
+	state := maps.Clone(from)
+	for _, e := range order {
+		keys, step := e.keys, e.steps[o.side]
+		if !o.alone {
+			keys = o.s.replayKeys(e)
+		}
+		// A sound record answers for the input that it had.
+		if k := keys[0]; step.Sound && len(keys) == 1 && e.lists(o.side) && state[k].equals(found(step, step.Use(k.name))) {
+			state[k] = left(step, step.Use(k.name))
+			continue
+		}
+		before := make([]value, len(keys))
+		for i, k := range keys {
+			var followed bool
+			if before[i], followed = state[k]; !followed {
+				before[i] = e.inputs[o.side][i]
+			}
+		}
+		for i, after := range o.replay(step, keys, before) {
+			if _, followed := state[keys[i]]; followed {
 				state[keys[i]] = after
 			}
 		}
-		return state
 	}
-	start = run(start, orders[side][:same]...)
-	a, b := orders[side][same:], orders[1-side][same:]
-	goal := pick(run(start, a...), s.keys)
-	reaches := func(order []*event) bool {
-		return len(differing(s.keys, goal, pick(run(start, order...), s.keys))) == 0
-	}
-	if reaches(b) {
-		return
-	}
-	// front is a's first n events, and then the rest in b's order.
-	front := func(n int) []*event {
-		return append(slices.Clone(a[:n]), slices.DeleteFunc(slices.Clone(b), func(e *event) bool { return n > 0 && e.steps[side].N <= a[n-1].steps[side].N })...)
-	}
-	n, stride := last+1-same, 1
-	for probes := 1; n > stride && reaches(front(n-stride)); probes++ {
-		if n -= stride; probes >= stepwise {
-			stride *= 2
-		}
-	}
-	n -= 1 + sort.Search(stride-1, func(by int) bool { return n-by <= 1 || !reaches(front(n-1-by)) })
-	from := front(n)
-	at := slices.Index(from, a[n])
-	moved := func(by int) []*event { return slices.Insert(slices.Delete(slices.Clone(from), at, at+1), at-by, a[n]) }
-	at -= sort.Search(at-n, func(by int) bool { return reaches(moved(by)) })
-	x, y, state := a[n], from[at], run(start, from[:at]...)
-	if c.Origins.ID(x.dot).Compare(c.Origins.ID(y.dot)) > 0 { // the search may come upon them either way round
-		x, y = y, x
-	}
-	keys := s.keys
-	if len(keys) > widest {
-		keys = slices.DeleteFunc(slices.Clone(keys), func(k *key) bool { return !slices.Contains(x.keys, k) && !slices.Contains(y.keys, k) })
-	}
-	split := c.about(x, Order, Neither, differing(keys, pick(run(state, x, y), keys), pick(run(state, y, x), keys)))
-	if len(split.Keys) == 0 {
-		return
-	}
-	with := c.about(y, Order, Neither, nil)
-	split.With, split.WithAt, split.From, split.Witnessed = with.ID, with.At, c.given(keys, pick(state, keys)), true
-	for side, steps := range s.steps {
-		split.Lacking[1-side] = slices.ContainsFunc(steps, func(step *Step) bool {
-			return step.Kind == Applied && step.N < c.ends[side] && !c.byDot[step.Dot].has(1-side)
-		})
-	}
-	split.Replayed, v.splits = side, append(v.splits, split)
+	return state
 }
 
 // starts returns a side's values where the order begins to matter.
@@ -134,44 +281,15 @@ func (c *comparison) starts(s *stretch, side int) map[*key]value {
 	return start
 }
 
-// commutes reports whether each side's records of a stretch give one outcome in both sides' orders.
-func (c *comparison) commutes(s *stretch) bool {
-	for side := 0; side < 2 && len(s.keys) <= widest; side++ {
-		var ends [2][]value
-		for order, steps := range s.steps {
-			for _, k := range s.keys {
-				ends[order] = append(ends[order], k.start[side])
-			}
-			for _, step := range steps {
-				if e := c.byDot[step.Dot]; step.Kind == Applied && c.inRange(e) && e.applied(side) {
-					ends[order] = c.replay(e.steps[side], s.keys, ends[order])
-				}
-			}
-		}
-		if !slices.EqualFunc(ends[0], ends[1], value.equals) {
-			return false
-		}
-	}
-	return len(s.keys) <= widest
-}
-
 // replayWhole gives the reducer all of an order at once, which spares it a call for each event.
-func (c *comparison) replayWhole(from value, order []*event, side int) value {
+func (o *reordering) replayWhole(from value, order []*event) value {
 	entries := make([]*timeline.Entry, len(order))
 	for i, e := range order {
-		if entries[i] = c.entry(e.steps[side], e.steps[side].At); entries[i] == nil {
+		if entries[i] = o.entry(e.steps[o.side], e.steps[o.side].At); entries[i] == nil {
 			return value{}
 		}
 	}
-	after, err := c.Replayer.ApplyWhole(c.load(history.WholeKey, from), entries...)
-	c.fail(err)
+	after, err := o.Replayer.ApplyWhole(o.load(history.WholeKey, from), entries...)
+	o.fail(err)
 	return made(history.WholeKey, &after)
-}
-
-func pick(state map[*key]value, keys []*key) []value {
-	values := make([]value, len(keys))
-	for i, k := range keys {
-		values[i] = state[k]
-	}
-	return values
 }

@@ -128,7 +128,13 @@ func (c *comparison) judge(s *stretch) {
 		c.begin(s, k)
 		c.assume(s, k)
 	}
+	moved := c.moved
+	s.narrow = len(s.keys) > c.Widest
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
+	if s.last && slices.ContainsFunc(s.keys, c.novel) && s.widen() { // a constructed end may have lacked a key
+		c.moved = moved
+		drifts = [2][]drift{c.walk(s, 0), c.walk(s, 1)}
+	}
 	for side := range drifts {
 		// Where a blind side's first record of a key finds the same, they begin alike, whatever led to that.
 		drifts[side] = slices.DeleteFunc(drifts[side], func(d drift) bool {
@@ -141,6 +147,7 @@ func (c *comparison) judge(s *stretch) {
 			return true
 		})
 		for _, d := range drifts[side] {
+			c.drifted[side] = true
 			// The pass may have gone by one that a lost event shows before the other lane began, so see earlyDrifts.
 			switch lost := c.sides[1-side].Lost; {
 			case lost != nil && (lost.Has(d.step.Dot) && d.step.Kind == Applied || slices.ContainsFunc(s.events, func(e *event) bool { return e.lost[1-side] && slices.Contains(e.floats[side], d.step) })):
@@ -153,7 +160,7 @@ func (c *comparison) judge(s *stretch) {
 		}
 	}
 	unequal := slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) })
-	s.novel = slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) && len(c.pair.on(k.name)) == 0 })
+	s.novel = slices.ContainsFunc(s.keys, c.novel)
 	var v verdicts
 	for _, e := range s.events {
 		c.judgeEvent(s, e, unequal, &v)
@@ -173,7 +180,7 @@ func (c *comparison) judge(s *stretch) {
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
 			return split.Kind != Misapplied || !slices.ContainsFunc(c.byDot[c.Origins.Dot(split.ID)].steps[split.Side].Uses, func(u Use) bool { return u.Before != u.After })
 		})
-	} else if c.judgeFloats(s, drifts, &v); unequal && !s.blind && !guessed {
+	} else if c.judgeFloats(s, drifts, &v); unequal && (!s.blind && !guessed || s.blind && c.placed()) {
 		c.judgeOrder(s, &v)
 	}
 	// What may have come before the other side's records counts only by the difference that it is seen to leave.
@@ -182,10 +189,6 @@ func (c *comparison) judge(s *stretch) {
 	}
 	if unequal && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
-		// Two payloads with the same effects can explain a difference only together with the order.
-		if content := func(split *Split) bool { return split.Kind == Content }; len(s.keys) > 1 && !s.last && slices.ContainsFunc(v.shared, content) && c.commutes(s) {
-			v.shared = slices.DeleteFunc(v.shared, content)
-		}
 	}
 	if c.sight() != Gapped {
 		c.setAside(drifts, &v)
@@ -231,6 +234,11 @@ func (c *comparison) judge(s *stretch) {
 	}
 }
 
+// novel reports whether a stretch leaves a key unequal that no incident has.
+func (c *comparison) novel(k *key) bool {
+	return k.end[0].differs(k.end[1]) && len(c.pair.on(k.name)) == 0
+}
+
 // firstListed reports whether a record is the root of a side, or the check by which it first knows a key.
 func (c *comparison) firstListed(side int, key string, at history.Place) bool {
 	if at == c.sides[side].Root.At || at.Replica == "" || !c.sides[side].blind() {
@@ -259,7 +267,7 @@ func (c *comparison) about(e *event, kind Kind, side int, keys []string) *Split 
 func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts) {
 	for side := range e.steps {
 		if !e.applied(side) {
-			if e.steps[side] != nil && e.applied(1-side) && !s.blind {
+			if e.steps[side] != nil && e.applied(1-side) && (!s.blind || c.follows(side, e.dot)) {
 				c.judgeSkip(s, e, side, v)
 			}
 			return
@@ -268,7 +276,8 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	c.recallUnlisted(e)
 	outputs := [2][]value{e.outputs(0), e.outputs(1)}
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
-	sameInputs := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	stale := c.sides[0].Stale.Has(e.dot) || c.sides[1].Stale.Has(e.dot)
+	sameInputs := samePayload && !stale && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
 	apart := differing(e.keys, outputs[0], outputs[1])
 	switch {
 	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
@@ -276,7 +285,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	case (!s.last || c.Hasty) && !s.novel && c.Clears(e.steps[0].At) && c.Clears(e.steps[1].At):
 		return
 	}
-	wrong := [2][]string{c.wrong(e, 0), c.wrong(e, 1)}
+	wrong := [2][]string{c.wrong(e, 0, sameInputs), c.wrong(e, 1, sameInputs)}
 	for side, keys := range wrong {
 		if len(keys) == 0 {
 			continue
@@ -289,6 +298,9 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		case !sameInputs:
 			v.splits = append(v.splits, split)
 		case len(wrong[1-side]) == 0 && c.steady(e, 1-side):
+			if _, borrowed := c.borrow(e.inputs[side][0], e.inputs[1-side][0]); borrowed {
+				split.From = c.given(e.keys, e.inputs[1-side])
+			}
 			split.Witnessed, split.SameInputs = true, true
 			v.splits = append(v.splits, split)
 			return
@@ -302,9 +314,9 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		v.splits = append(v.splits, split)
 	case !samePayload:
 		if split := c.contrast(e, Content); split != nil {
-			v.splits = append(v.splits, split)
+			v.splits, e.altered = append(v.splits, split), true
 		} else {
-			v.shared = append(v.shared, c.about(e, Content, Neither, apart))
+			v.hypothetical = v.hypothetical || s.last
 		}
 	case unequal && c.builds(e):
 		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
@@ -341,21 +353,35 @@ func (c *comparison) repeats(side int, key string, before *Step) bool {
 	return any && first < before.N
 }
 
-// judgeUnlisted looks for an event that should have touched a key which has come to differ, though neither side's record of it lists that key.
+// judgeUnlisted looks for an event that should have touched a key, though neither side's record of it lists
+// that. It tries the keys that have come to differ and then, if nothing else explains those, all the stretch's.
 func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
-	unexplained := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !k.end[0].differs(k.end[1]) || len(c.pair.on(k.name)) > 0 })
+	unexplained := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !c.novel(k) })
 	if len(v.splits) > 0 && len(unexplained) > 0 {
 		reached := c.reached(s, v.splits)
 		unexplained = slices.DeleteFunc(unexplained, func(k *key) bool { return reached[k.name] })
 	}
+	known := len(v.splits)
+	if c.judgeOn(s, unexplained, v); len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
+		c.judgeOn(s, s.keys, v)
+	}
+}
+
+// judgeOn judges a stretch's events again, as if their records had left some more keys unchanged.
+func (c *comparison) judgeOn(s *stretch, more []*key, v *verdicts) {
 	for _, e := range s.events {
+		if len(more) == 0 || !e.applied(0) || !e.applied(1) {
+			continue
+		}
 		narrow, inputs, known := e.keys, e.inputs, len(v.splits)
-		for _, k := range unexplained[:min(len(unexplained), widest)] {
-			at, listed := slices.BinarySearchFunc(e.keys, k, func(x, y *key) int { return strings.Compare(x.name, y.name) })
-			if !listed && e.applied(0) && e.applied(1) {
-				e.keys = slices.Insert(slices.Clip(e.keys), at, k)
-				for side, step := range e.steps {
-					e.inputs[side] = slices.Insert(slices.Clip(e.inputs[side]), at, value{Value: c.recall(k.name, step.At)})
+		e.keys = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(narrow, more)), compareKeys))
+		for side, step := range e.steps {
+			e.inputs[side] = make([]value, len(e.keys))
+			for i, k := range e.keys {
+				if at, listed := slices.BinarySearchFunc(narrow, k, compareKeys); listed {
+					e.inputs[side][i] = inputs[side][at]
+				} else {
+					e.inputs[side][i] = value{Value: c.recall(k.name, step.At)}
 				}
 			}
 		}
@@ -413,9 +439,10 @@ func (c *comparison) aside(side int, d drift) {
 }
 
 // wrong names the keys on which the reducer is seen not to give a side's record.
-func (c *comparison) wrong(e *event, side int) []string {
+// A hash may hide state, so the other side's stands in for one that is lost only where both found that hash, and part.
+func (c *comparison) wrong(e *event, side int, sameInputs bool) []string {
 	step := e.steps[side]
-	if step.Sound && e.lists(side) {
+	if step.Sound && e.lists(side) || c.sides[side].Stale.Has(e.dot) { // a repeat rightly does nothing
 		return nil
 	}
 	var keys []*key
@@ -424,6 +451,9 @@ func (c *comparison) wrong(e *event, side int) []string {
 		if input := e.inputs[side][i]; input.Known && !input.assumed { // a blind lineage may not show one that its record doesn't list
 			keys, inputs, outputs = append(keys, e.keys[i]), append(inputs, input), append(outputs, output)
 		}
+	}
+	if sameInputs && len(keys) == 1 && e.outputs(0)[0].differs(e.outputs(1)[0]) {
+		inputs[0], _ = c.borrow(inputs[0], e.inputs[1-side][0])
 	}
 	expected := c.replay(step, keys, inputs)
 	if rejected(expected) {
@@ -442,12 +472,8 @@ func names(keys []*key) []string {
 
 // steady reports whether the reducer gives a side's record time after time, so that it didn't by chance.
 func (c *comparison) steady(e *event, side int) bool {
-	inputs := e.inputs[side]
-	if len(e.keys) == 1 && e.keys[0].name == history.WholeKey { // only the other side may have a snapshot of it
-		if known, err := c.Replayer.Knows(c.load(history.WholeKey, inputs[0])); !known && err == nil {
-			inputs = e.inputs[1-side]
-		}
-	}
+	inputs := slices.Clone(e.inputs[side])
+	inputs[0], _ = c.borrow(inputs[0], e.inputs[1-side][0])
 	for range 2 {
 		if !slices.EqualFunc(c.replay(e.steps[side], e.keys, inputs), e.outputs(side), value.equals) {
 			return false
@@ -520,7 +546,7 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 		split.From, v.splits = c.given(e.keys, inputs), append(v.splits, split)
 	}
 	// Had it applied the event, it might have got it just as wrong.
-	if wrong := c.wrong(e, other); len(wrong) > 0 {
+	if wrong := c.wrong(e, other, false); len(wrong) > 0 {
 		v.shared = append(v.shared, c.about(e, Misapplied, other, wrong))
 	}
 }
@@ -534,150 +560,4 @@ func (c *comparison) given(keys []*key, values []value) []Given {
 		given[i] = Given{Key: strings.Clone(k.name), Value: slices.Clone(v.Seen), State: slices.Clone(state)}
 	}
 	return given
-}
-
-// judgeFloats weighs each key's drifts, and each event's repeats on it, against the other side's.
-func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
-	type subject struct {
-		key      *key
-		repeated history.Dot
-	}
-	var subjects []subject
-	changes := map[subject]*[2][]drift{}
-	note := func(side int, about subject, change drift) {
-		if changes[about] == nil {
-			changes[about], subjects = new([2][]drift), append(subjects, about)
-		}
-		changes[about][side] = append(changes[about][side], change)
-	}
-	for side, steps := range s.steps {
-		for _, d := range drifts[side] {
-			note(side, subject{key: d.key}, d)
-		}
-		for _, step := range steps {
-			if step.Kind == Repeated && !s.outside[step] {
-				k := c.keys[step.Uses[0].Key]
-				note(side, subject{k, step.Dot}, drift{k, step, step.Uses[0].Before, step.Uses[0].After})
-			}
-		}
-	}
-	for _, about := range subjects {
-		both, k := changes[about], about.key
-		blame := func(side int, d drift) *Split { return c.blame(s, side, d, about.repeated.Seq != 0) }
-		// What both sides did alike before the stretch's first event only moves its start.
-		for len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && both[0][0].found == both[1][0].found &&
-			both[0][0].step == k.first[0] && both[1][0].step == k.first[1] && both[0][0].left == both[1][0].left {
-			for side := range both {
-				step := both[side][0].step
-				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
-			}
-		}
-		if len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && c.startsApart(both[0][0], both[1][0]) {
-			for side := range both {
-				step := both[side][0].step
-				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
-			}
-		}
-		for side, own := range both {
-			// A log with no opening restore may have begun with what the other side's restore gave.
-			if len(own) > 0 && about.repeated.Seq == 0 && c.begins(side, own[0]) && k.start[1-side].Known && k.start[1-side].Hash == own[0].found && len(c.pair.on(stateKey)) > 0 && len(c.pair.on(k.name)) == 0 {
-				c.explainRoots(k, nil)
-				k.start[side], both[side] = found(own[0].step, own[0].step.Use(k.name)), own[1:]
-			}
-		}
-		for side, own := range both {
-			others := both[1-side]
-			for _, d := range own {
-				twins := func(o drift) bool { return o.found == d.found }
-				rivals := func(o drift) bool {
-					return o.left == d.left && !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
-				}
-				switch {
-				case about.repeated.Seq == 0 && !slices.ContainsFunc(others, twins) && (c.inherits(1-side, d.step.At) ||
-					slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })):
-					// The other side has it too, though none of its records in range shows it.
-					if end := k.end[1-side].step; !c.inherits(1-side, d.step.At) || end == nil || end.N <= d.step.N {
-						k.end[1-side] = value{}
-					}
-					if c.unsure = true; k.start[1-side].Hash == d.found {
-						k.start[side] = k.start[1-side] // or an earlier stretch showed it there
-					}
-				case slices.ContainsFunc(others, twins):
-					v.shared = append(v.shared, blame(side, d))
-				case len(own) > len(others) && !slices.ContainsFunc(others, func(o drift) bool {
-					return !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
-				}),
-					slices.ContainsFunc(others, rivals):
-					v.splits = append(v.splits, blame(side, d))
-				case len(own) >= len(others):
-					v.shared = append(v.shared, blame(side, d))
-				}
-			}
-		}
-	}
-}
-
-// inherits reports whether a side's lineage holds a record.
-func (c *comparison) inherits(side int, at history.Place) bool {
-	f, now := c.forest(), c.sides[side].At
-	return f != nil && f.At(now).Through(now.Pos, at)
-}
-
-func (c *comparison) restores(at history.Place) bool {
-	f := c.forest()
-	return f != nil && f.At(at) != nil && f.At(at).Begins == at
-}
-
-// startsApart reports whether two drifts are only what logs with no opening restore first found in a key.
-func (c *comparison) startsApart(x, y drift) bool {
-	return c.begins(0, x) && c.begins(1, y)
-}
-
-func (c *comparison) begins(side int, d drift) bool {
-	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At &&
-		(c.sides[side].Stated == 0 || d.step.N < c.sides[side].Stated)
-}
-
-// blame makes a split of a drift or a repeat.
-func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
-	split := &Split{Kind: Duplicate, Side: side, Keys: []string{d.key.name}, Witnessed: true}
-	if split.At[side] = d.step.At; d.step.Dot.Seq != 0 {
-		split.ID = c.Origins.ID(d.step.Dot)
-	}
-	// The other side may have done the same before its records begin.
-	guessed := d.key.start[1-side].assumed && c.sides[1-side].blind()
-	if c.provisional[split] = s.last && guessed; c.provisional[split] {
-		c.alleged += [2]uint64{d.found - d.left, d.left - d.found}[side]
-	}
-	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
-		split.Kind, split.Change = Earlier, d.found-d.left
-	} else if (s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known {
-		split.Kind = Earlier
-	} else if !repeat && !c.recall(k.name, d.step.At).Known {
-		split.Kind = Earlier
-	} else if !repeat {
-		split.Change, split.Again = d.found-d.left, d.step.Floats() && d.step.Dot.Seq != 0
-		split.Kind, split.Left = Drift, c.recall(k.name, d.step.At).At
-		split.Since[side] = c.since(split.Left, d.step.At)
-	}
-	return split
-}
-
-// since places an earlier record of a lineage in the log of a later one: if it lies in another, at the restore.
-func (c *comparison) since(earlier, later history.Place) history.Pos {
-	f := c.forest()
-	if f == nil || earlier.Replica == later.Replica {
-		return earlier.Pos
-	}
-	life := f.At(later)
-	if life == nil {
-		return 0
-	}
-	for life.Source != nil && life.From.Replica == later.Replica {
-		life = life.Source
-	}
-	if life.Base == later.Pos {
-		return life.Base - 1
-	}
-	return life.Base
 }

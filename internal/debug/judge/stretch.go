@@ -23,6 +23,7 @@ type comparison struct {
 	keys     map[string]*key
 	trailing []*key               // with floats that no event follows
 	repeated [2]map[string]uint64 // the N of each key's first repeat that waits, once that has been asked
+	cuts     map[history.Place]*history.Cut
 	healed   []*Incident
 	moot     []*Incident // to be dismissed once the other last stretches have seen them
 	moved    [2]uint64   // what the stretches added to each side's state hash
@@ -30,7 +31,8 @@ type comparison struct {
 	provisional map[*Split]bool
 	alleged     uint64    // what those would add to the difference between the hashes
 	hidden      [2]uint64 // what each side's checks have shown, in range
-	unsure      bool      // some end couldn't be worked out
+	drifted     [2]bool
+	unsure      bool // some end couldn't be worked out
 }
 
 // event is one id on both sides.
@@ -42,6 +44,8 @@ type event struct {
 	needs  []*event   // came before it on a shared key, on either side
 	lost   [2]bool
 	open   bool // it is in no match short of the end
+	// altered says that its two payloads have different effects.
+	altered bool
 
 	order, low int // for finding stretches
 	placed     bool
@@ -77,7 +81,14 @@ type stretch struct {
 	blind   bool
 	novel   bool       // it ends unequal on a key that no incident has
 	asides  [2][]drift // shown only out of range
+
+	narrow  bool // it has more keys than Widest
+	lost    map[*key]bool
+	swaps   map[[2]history.ID]*Split
+	lacking *[2]bool
 }
+
+func compareKeys(x, y *key) int { return strings.Compare(x.name, y.name) }
 
 func newComparison(j *Judge, pair *Pair, sides [2]Side) *comparison {
 	c := &comparison{Judge: j, pair: pair, sides: sides, byDot: map[history.Dot]*event{}, keys: map[string]*key{}, provisional: map[*Split]bool{}}
@@ -120,7 +131,7 @@ func (c *comparison) take(side int, step *Step) {
 		}
 	}
 	if merge {
-		slices.SortFunc(e.keys, func(x, y *key) int { return strings.Compare(x.name, y.name) })
+		slices.SortFunc(e.keys, compareKeys)
 		e.keys = slices.Compact(e.keys)
 	}
 }
@@ -228,7 +239,7 @@ func (c *comparison) gather(s *stretch, events []*event) *stretch {
 	for _, steps := range s.steps {
 		slices.SortStableFunc(steps, CompareSteps)
 	}
-	slices.SortFunc(s.keys, func(x, y *key) int { return strings.Compare(x.name, y.name) })
+	slices.SortFunc(s.keys, compareKeys)
 	s.blind = s.blind || c.unmatched
 	return s
 }
@@ -241,7 +252,15 @@ func (s *stretch) add(k *key) {
 
 // loses reports whether one side has lost an event of the stretch on a key.
 func (s *stretch) loses(k *key) bool {
-	return s.blind && slices.ContainsFunc(s.events, func(e *event) bool { return (e.lost[0] || e.lost[1]) && slices.Contains(e.keys, k) })
+	if s.blind && s.lost == nil {
+		s.lost = map[*key]bool{}
+		for _, e := range s.events {
+			for i := 0; i < len(e.keys) && (e.lost[0] || e.lost[1]); i++ {
+				s.lost[e.keys[i]] = true
+			}
+		}
+	}
+	return s.lost[k]
 }
 
 func (s *stretch) has(side int, step *Step) bool {
@@ -373,7 +392,7 @@ func (k *key) pass(s *stretch) {
 			k.uses[side] = k.uses[side][1:]
 		}
 		if lost {
-			k.begun, k.forgotten, k.now[side], k.first[side] = false, true, value{}, Side{Later: k.uses[side]}.Next(k.name)
+			k.begun, k.forgotten, k.now[side], k.first[side] = false, true, value{}, FirstUse(k.uses[side], k.name)
 		}
 	}
 }

@@ -10,10 +10,6 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 )
 
-// widest is the most keys of a stretch that a replay is given beyond its event's own.
-// Without a bound, a long stretch would cost its events times its keys.
-const widest = 256
-
 // value is a key's value: its hash, and where to find its bytes if a replay needs them.
 type value struct {
 	lineage.Value
@@ -45,12 +41,6 @@ func (s *Step) Use(key string) *Use {
 	return &s.Uses[i]
 }
 
-// Ties reports whether any record of the step's event lists the key.
-func (s *Step) Ties(key string) bool {
-	_, ok := s.find(key)
-	return ok
-}
-
 func (s *Step) find(key string) (int, bool) {
 	return slices.BinarySearchFunc(s.Uses, key, func(u Use, key string) int { return strings.Compare(u.Key, key) })
 }
@@ -74,7 +64,7 @@ func (c *comparison) begin(s *stretch, k *key) {
 			k.now[side] = cmp.Or(firsts[0], firsts[1])
 		default:
 			k.now[side] = c.before(s, side, k)
-			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && k.name != history.WholeKey && !c.rooted(side)
+			c.pair.Unseen = c.pair.Unseen || !k.now[side].Known && !c.blind() && !c.whole() && !c.rooted(side)
 		}
 	}
 }
@@ -136,17 +126,36 @@ func (c *comparison) assume(s *stretch, k *key) {
 
 func assumed(v value) bool { return v.assumed }
 
-// Next returns the first of the Later steps that lists a key, or nil.
-func (s Side) Next(key string) *Step {
-	if i := slices.IndexFunc(s.Later, func(step *Step) bool { return step.Use(key) != nil }); i >= 0 {
-		return s.Later[i]
+// FirstUse returns the first of some steps that lists a key, or nil.
+func FirstUse(steps []*Step, key string) *Step {
+	if i := slices.IndexFunc(steps, func(step *Step) bool { return step.Use(key) != nil }); i >= 0 {
+		return steps[i]
 	}
 	return nil
 }
 
+// next is FirstUse of the Later steps, for any number of keys.
+func (s *Side) next(key string) *Step {
+	const searches = 8 // that cost about as much as an index
+	if s.asked++; s.asked <= searches {
+		return FirstUse(s.Later, key)
+	}
+	if s.firsts == nil {
+		s.firsts = map[string]*Step{}
+		for _, step := range slices.Backward(s.Later) {
+			for _, use := range step.Uses {
+				if !use.Unlisted {
+					s.firsts[use.Key] = step
+				}
+			}
+		}
+	}
+	return s.firsts[key]
+}
+
 // Unused finds the value of a key that none of Steps lists.
-func (s Side) Unused(f *lineage.Forest, key string) (lineage.Value, error) {
-	next := s.Next(key)
+func (s *Side) Unused(f *lineage.Forest, key string) (lineage.Value, error) {
+	next := s.next(key)
 	if next == nil {
 		return f.Left(key, s.At)
 	}
@@ -156,7 +165,7 @@ func (s Side) Unused(f *lineage.Forest, key string) (lineage.Value, error) {
 // hasLost reports whether the first event that the other side applied to a key is one that this side has lost.
 func (c *comparison) hasLost(side int, k *key) bool {
 	step := k.first[1-side]
-	return step != nil && step.Kind == Applied && c.byDot[step.Dot].lost[side]
+	return step != nil && step.Kind == Applied && c.byDot[step.Dot].lost[side] && c.sides[side].Root.Sight != Attached
 }
 
 func (c *comparison) load(key string, v value) replay.Value {
@@ -215,10 +224,32 @@ func rejected(after []value) bool {
 // replayKeys returns the keys that an event is replayed on where its inputs are
 // not the recorded ones, since it may then touch others.
 func (s *stretch) replayKeys(e *event) []*key {
-	if len(s.keys) > widest {
+	if s.narrow {
 		return e.keys
 	}
 	return s.keys
+}
+
+// widen gives every later replay all the stretch's keys, and reports whether that is more than before.
+func (s *stretch) widen() bool {
+	narrow := s.narrow
+	s.narrow, s.swaps = false, nil
+	return narrow
+}
+
+// whole reports whether the lineages' one key is a whole state. A key of a keyed state may have the same name.
+func (c *comparison) whole() bool { return c.sides[0].Whole || c.sides[1].Whole }
+
+// borrow returns the other side's whole state for one with the same hash, if only that can be worked out.
+func (c *comparison) borrow(own, theirs value) (_ value, borrowed bool) {
+	if !c.whole() || !own.equals(theirs) {
+		return own, false
+	}
+	known, err := c.Replayer.Knows(c.load(history.WholeKey, own))
+	if c.fail(err); known {
+		return own, false
+	}
+	return theirs, true
 }
 
 // differing names the keys on which two lists of values are known to differ.
@@ -277,12 +308,13 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			bent++
 		}
 	}
+	s.asides[side] = nil
 	for _, k := range s.keys {
 		k.start[side], k.real[side], k.end[side] = k.now[side], k.now[side], k.now[side]
 	}
 	for _, e := range s.events {
 		for _, k := range e.keys {
-			if e.lost[side] {
+			if e.lost[side] && (c.sides[side].Root.Sight != Attached || k.now[side].assumed) { // its earlier records then had the event's effect
 				k.start[side], k.real[side], k.end[side] = value{}, value{}, value{}
 			}
 		}

@@ -21,9 +21,13 @@ type Link struct {
 	Size   uint64        // the events that it began with
 	// Sure says that the restore named From, or that From was picked by real states and not by running hashes.
 	Sure bool
+	// Guessed says that From is in another replica's log, and had the restore's cut but not its state.
+	Guessed bool
 	// Attached says that capture began in a running room, with no cut to say where.
 	Attached bool
 	Unheld   history.ID // then, an earlier event that no log holds. Any may yet apply it, however long it is.
+	Doubted  bool       // all its events are asked whether it is Attached, and not only its first
+	Occupied bool       // it finds a value in a key that none of its records has written
 	// Inferred links were worked out from the other logs, and are again when those gain a record of a cut as small as Near.
 	Inferred bool
 	Near     uint64
@@ -283,7 +287,7 @@ func (life *Life) lastHash(through history.Pos) (Value, error) {
 	for e, err := range life.Log.Backward(life.first(), through) {
 		if err != nil {
 			return Value{}, err
-		} else if states(e, history.WholeKey) {
+		} else if e.Whole() && len(e.Changes) > 0 {
 			return Value{Hash: Hash(history.WholeKey, e.Changes[0].After), Known: true}, nil
 		} else if e.Kind == history.Event {
 			return Value{}, nil
@@ -318,7 +322,7 @@ func (f *Forest) infer(life *Life) error {
 	if err := life.readRestore(); err != nil {
 		return err
 	}
-	life.From, life.Hider, life.Attached, life.Unheld = history.Place{}, history.Place{}, false, history.ID{}
+	life.From, life.Hider, life.Guessed, life.Attached, life.Unheld = history.Place{}, history.Place{}, false, false, history.ID{}
 	if life.cut.Size() == 0 {
 		attached, err := f.beganLate(life)
 		if life.Attached = attached; err != nil || attached || life.restore == nil {
@@ -355,13 +359,18 @@ func (f *Forest) infer(life *Life) error {
 			choices = append(choices, choice{donor, pos, fit, 0, fit.state})
 		}
 	}
-	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't.
-	for i := 0; i < len(choices) && (life.Sure || !slices.ContainsFunc(choices, func(c choice) bool { return c.state && c.cut > claimsMore })); i++ {
+	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't. See Doubt, for the drifts that a pass finds.
+	_, whole, err := life.wholeHash()
+	if err != nil {
+		return err
+	}
+	unwatched := len(choices) > 0 && size > 0 && !whole && !slices.ContainsFunc(f.Lives, func(other *Life) bool { return other.Log != choices[0].donor.Log && other.Size < size })
+	for i := 0; i < len(choices) && (life.Sure || unwatched || !slices.ContainsFunc(choices, func(c choice) bool { return c.state && c.cut > claimsMore })); i++ {
 		state, err := f.StateAt(choices[i].donor.Place(choices[i].pos))
 		if err != nil {
 			return err
 		}
-		if _, whole := state.Values[history.WholeKey]; state.Complete && !whole {
+		if state.Complete && !state.whole {
 			choices[i].state = state.MayHash(life.restore.Extra.State)
 		}
 		if !choices[i].state && len(choices) > 1 {
@@ -386,10 +395,10 @@ func (f *Forest) infer(life *Life) error {
 	// A restore can be held against its source only if no missing record could be the true one.
 	hidden, err := f.mayHide(life, best.donor.Log == life.Log)
 	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() })
-	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind) {
+	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind || unwatched && best.running) {
 		return err
 	}
-	life.From = best.donor.Place(best.pos)
+	life.From, life.Guessed = best.donor.Place(best.pos), !best.state && best.donor.Log != life.Log
 	return nil
 }
 
@@ -494,24 +503,42 @@ func (f *Forest) movedOn(end history.Place) bool {
 	return err == nil && (l.End > end.Pos || l.Tail == source.Closed || l.Tail == source.Sealed)
 }
 
-// beganLate reports whether a life's first event follows events that no log holds.
+// beganLate reports whether a life's first event follows events that no log holds or,
+// once it is Doubted, whether it has heard of an origin whose first event no log holds. Where
+// it plainly didn't begin empty, it is enough that its own log lacks that event.
 func (f *Forest) beganLate(life *Life) (bool, error) {
 	before, err := life.firstAncestors()
-	if err != nil || !before.HasHoles() {
+	if err != nil || !before.HasHoles() && !life.Doubted {
 		return false, err
 	}
 	life.Near = before.Filled().Size()
-	// What one log began after, another may hold, and yet have begun late itself.
+	if occupied, err := life.occupied(); err != nil || occupied {
+		if life.Unheld, err = life.lackedFirst(); err != nil || life.Unheld.Seq != 0 {
+			return true, err
+		}
+	}
 	held := history.NewCut(f.Room.Origins)
 	for _, other := range f.Lives {
-		last, err := other.Last()
+		recorded, err := other.recorded()
 		if err != nil {
 			return false, err
 		}
-		if held = held.Union(last.Cut); other.Start == timeline.Born {
+		// What one log began after, another may hold, and yet have begun late itself.
+		if held = held.Union(recorded); other.Start == timeline.Born {
 			more, err := other.firstAncestors()
 			if before = before.Union(more); err != nil {
 				return false, err
+			}
+		}
+	}
+	if life.Doubted {
+		last, err := life.Last()
+		if err != nil {
+			return false, err
+		}
+		for first := range last.Cut.Holes() {
+			if first.Seq == 1 {
+				before.Mention(first)
 			}
 		}
 	}
@@ -521,10 +548,69 @@ func (f *Forest) beganLate(life *Life) (bool, error) {
 	return life.Unheld.Seq != 0, nil
 }
 
+// occupied reports whether a life with no snapshot is known to have begun with some value.
+func (life *Life) occupied() (bool, error) {
+	if life.Start != timeline.Born || life.Occupied {
+		return life.Start == timeline.Born, nil
+	}
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		if err != nil || e.Kind == history.Event {
+			return err == nil && !e.Whole() && slices.ContainsFunc(e.Changes, func(c history.Change) bool { return len(c.Before) > 0 }), err
+		}
+	}
+	return false, nil
+}
+
+// lackedFirst returns an origin's first event that a life has heard of and lacks, or nothing.
+func (life *Life) lackedFirst() (history.ID, error) {
+	last, err := life.Last()
+	if err != nil {
+		return history.ID{}, err
+	}
+	for first := range last.Cut.Holes() {
+		if first.Seq == 1 {
+			return life.Log.Room.Origins.ID(first), nil
+		}
+	}
+	return history.ID{}, nil
+}
+
+// recorded returns the events that a life's log has or had records of, as far as this life shows. Those of its snapshot are another's, if any's.
+func (life *Life) recorded() (*history.Cut, error) {
+	last, err := life.Last()
+	if err != nil {
+		return nil, err
+	} else if life.Start != timeline.Restored || life.Base > 1 {
+		return last.Cut, nil
+	}
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	return last.Cut.Without(first.Cut), nil
+}
+
+// DoubtStart asks all of a root's events whether it began in a running room, which its first may not show. That reads the
+// end of every log, so it waits until a split rests on the empty start. It reports whether the answer has changed, as Doubt does.
+func (f *Forest) DoubtStart(root *Life, occupied bool, version uint64) (changed bool, err error) {
+	if root.Blind() || root.Start != timeline.Born && root.Start != timeline.Restored {
+		return false, nil
+	}
+	link := root.Link
+	root.Doubted, root.Occupied, root.Inferred, root.Version = true, occupied, true, version
+	if root.Attached, err = f.beganLate(root); !root.Attached || err != nil {
+		root.Link = link
+	}
+	return root.Attached, err
+}
+
 // Blind reports whether a root began from a state that no record explains.
 func (life *Life) Blind() bool {
-	return life.Attached || life.Start == timeline.AfterExpiry || life.Start == timeline.AfterGap || life.Start == timeline.Restored && life.Size > 0
+	return life.Attached || life.Start == timeline.AfterExpiry || life.Start == timeline.AfterGap || life.Restored()
 }
+
+// Restored reports whether the life began with a snapshot that holds events.
+func (life *Life) Restored() bool { return life.Start == timeline.Restored && life.Size > 0 }
 
 // Whole reports whether the life's first event is of a reducer that can't be split by key.
 func (life *Life) Whole() (bool, error) {

@@ -121,16 +121,23 @@ func (life *Life) first() history.Pos {
 
 // states reports whether a record says what a key held after it. In a log of
 // whole records only the product's own hashes count.
-func states(e *timeline.Entry, key string) bool {
-	if e.Kind == history.Event || key == history.WholeKey {
-		return e.Change(key) != nil && (e.Kind == history.Event || e.Whole())
+func states(e *timeline.Entry, key string, whole bool) bool {
+	if e.Kind == history.Event || e.Whole() {
+		return e.Change(key) != nil
 	}
-	return e.Extra.Listed && !e.Whole()
+	return e.Extra.Listed && !whole
 }
 
 func (life *Life) lastUse(key string, from, through history.Pos) (*timeline.Entry, error) {
 	if from > through {
 		return nil, nil
+	}
+	whole := false
+	if key == history.WholeKey { // a keyed state may have a key of that name
+		var err error
+		if whole, err = life.Whole(); err != nil {
+			return nil, err
+		}
 	}
 	// Many long searches cost more than one index.
 	if life.uses == nil && life.scanned > 4*(life.End-life.Base)+costlyRecall {
@@ -140,7 +147,7 @@ func (life *Life) lastUse(key string, from, through history.Pos) (*timeline.Entr
 	}
 	if life.uses != nil {
 		pos := lastThrough(life.uses.keys[key], through)
-		if key != history.WholeKey {
+		if !whole {
 			pos = max(pos, lastThrough(life.uses.listings, through))
 		}
 		if pos < max(from, 1) {
@@ -149,7 +156,7 @@ func (life *Life) lastUse(key string, from, through history.Pos) (*timeline.Entr
 		return life.Log.At(pos)
 	}
 	for e, err := range life.Log.BackwardFor(from, through, func() ([]string, history.Pos) { return []string{key}, 0 }) {
-		if life.scanned++; err != nil || states(e, key) {
+		if life.scanned++; err != nil || states(e, key, whole) {
 			return e, err
 		}
 	}
@@ -222,6 +229,7 @@ type State struct {
 	At       history.Place // the last record taken
 
 	sum, hidden uint64 // of Values, and what the last hash that listed no keys stated beyond that
+	whole       bool   // an event was of a reducer that can't be split by key
 	found       bool   // an event has shown a drift since, which may be that change
 }
 
@@ -255,6 +263,7 @@ func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uin
 		s.hidden, s.found = e.Extra.State.Lo-s.sum, false
 		return
 	}
+	s.whole = s.whole || e.Whole()
 	for _, c := range e.Changes {
 		left, known := s.Values[c.Key]
 		found := c.Before

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/reducer"
 )
@@ -134,7 +135,7 @@ func (x *Examiner) Wants() bool { return len(x.Exam.Calls) < examCalls && x.Exam
 // Settle adds the calls since the last Settle to the exam, if they decided something.
 func (x *Examiner) Settle(decisive bool, reach uint64) {
 	tooLarge := func(call Call) bool {
-		return len(call.Before) > 0 && call.Before[0].Key == history.WholeKey && x.Exam.Bytes+call.size() > examBytes
+		return len(call.Before) == 2 && call.Before[0].Key == history.WholeKey && call.Before[1].Key == replay.HashKey && x.Exam.Bytes+call.size() > examBytes
 	}
 	if decisive && (x.held || slices.ContainsFunc(x.recent, tooLarge)) && !slices.ContainsFunc(x.Exam.Calls, Call.blank) {
 		x.Exam.Calls = append(x.Exam.Calls, Call{Reach: reach})

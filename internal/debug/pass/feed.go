@@ -3,6 +3,7 @@ package pass
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -46,18 +47,27 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 			return err
 		}
 	}
-	l.Size, l.Digest = l.Size+1, l.Digest+xxh3.HashString(e.ID.Origin)
+	l.Size, l.Digest = l.Size+1, l.Digest+digest(e.ID, e.ID.Seq)
+	if l.Root.Sight == judge.Attached && !e.Changed() && !slices.ContainsFunc(parents(e), l.Fresh) {
+		l.Stale.Add(e.Dot)
+	}
 	step := l.push(judge.Step{Kind: judge.Applied, Dot: e.Dot, Payload: xxh3.Hash(e.Payload), Entry: e}, len(e.Changes))
 	for i := range e.Changes {
 		step.Uses[i] = l.use(&e.Changes[i])
 	}
 	if e.Extra != nil {
 		if e.Extra.Whole {
-			l.Whole, l.Sum = true, step.Uses[0].After
+			l.Whole, l.Sum, l.Last = true, step.Uses[0].After, step.Uses[0].After
 		}
 		p.own(l, e)
 	}
 	return nil
+}
+
+// digest stands for an origin's events from one through some number. Those of a cut's parts add up to its own.
+func digest(from history.ID, through uint64) uint64 {
+	origin := xxh3.HashString(from.Origin)
+	return mix(mix(origin, through), 1) - mix(mix(origin, from.Seq-1), 1)
 }
 
 func (l *lane) use(c *history.Change) judge.Use {
@@ -68,7 +78,7 @@ func (l *lane) use(c *history.Change) judge.Use {
 
 // own notes the product's own hash. Of those at one cut the last counts, since it may have drifted there.
 func (p *Pass) own(l *lane, e *timeline.Entry) {
-	if e.Extra == nil || e.Extra.OwnHash == "" || !l.decided() {
+	if e.Extra == nil || e.Extra.OwnHash == "" {
 		return
 	}
 	own := judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}
@@ -107,6 +117,10 @@ func (p *Pass) mention(l *lane, dot history.Dot, n uint64, at history.Place) err
 }
 
 func (p *Pass) repeat(l *lane, e *timeline.Entry) error {
+	var changed []string
+	if e.Whole() {
+		l.Last = lineage.Hash(history.WholeKey, e.Changes[0].After)
+	}
 	for i := range e.Changes {
 		use, kind := l.use(&e.Changes[i]), judge.Repeated
 		if use.Before == use.After {
@@ -116,8 +130,13 @@ func (p *Pass) repeat(l *lane, e *timeline.Entry) error {
 				continue
 			}
 			kind = judge.Seen
+		} else {
+			changed = append(changed, strings.Clone(use.Key))
 		}
 		l.push(judge.Step{Kind: kind, Dot: e.Dot, Entry: e}, 1).Uses[0] = use
+	}
+	if len(changed) > 0 {
+		p.Closed = append(p.Closed, judge.Repeat(p.Judge.Origins.ID(e.Dot), l.At, changed))
 	}
 	return nil
 }
@@ -140,8 +159,9 @@ func (p *Pass) left(l *lane, key string) (lineage.Value, error) {
 func (l *lane) see(key string, found, n uint64, at history.Place) {
 	step := l.push(judge.Step{Kind: judge.Seen}, 1)
 	step.N, step.At, step.Uses[0] = n, at, judge.Use{Key: strings.Clone(key), Before: found, After: found}
-	if n < l.N {
-		l.sort()
+	if rest := l.Steps[:len(l.Steps)-1]; n < l.N {
+		at := sort.Search(len(rest), func(i int) bool { return judge.CompareSteps(rest[i], step) > 0 })
+		l.Steps, l.owned, l.inside = slices.Insert(rest, at, step), min(l.owned, at), 0
 	}
 }
 
@@ -164,6 +184,7 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		if left.Known && left.Hash != found {
 			l.see(history.WholeKey, found, l.N, l.At)
 		}
+		l.Whole, l.Last = true, found
 		return err
 	}
 	skew := e.Extra.State.Lo - l.Sum
@@ -172,6 +193,9 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	l.dropNewFinds(&hidden)
 	if err := p.findTwice(l, hidden); err != nil {
 		return err
+	}
+	if hidden.Unsure && l.Root.Sight == judge.Attached {
+		l.Gauged, l.Offset = true, skew
 	}
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
 		l.Checked = l.At
@@ -248,7 +272,7 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			h := l.Hidden[i]
 			l.see(key, left+h.Change, h.N, h.At)
 			l.Skew, l.Residue = l.Skew+found-left-h.Change, l.Residue+found-left-h.Change
-			p.Loans = append(slices.Clip(p.Loans), []history.Place{l.At, p.Hints.Twice[redrift{h.At, l.At, found - left}]})
+			p.Loans = append(p.Loans, []history.Place{l.At, p.Hints.Twice[redrift{h.At, l.At, found - left}]})
 			l.Hidden, err = slices.Delete(l.Hidden, i, i+1), cmp.Or(err, p.revoke([]judge.Hidden{h}))
 		} else {
 			err = cmp.Or(err, p.addFind(l, key, left, found))
@@ -288,13 +312,20 @@ func (l *lane) takeHidden(change uint64) (taken []judge.Hidden) {
 				}
 				return part
 			})
+			return taken
+		}
+	}
+	for i, h := range slices.Backward(l.Hidden) {
+		if change -= h.Change; change == 0 {
+			taken, l.Hidden = slices.Clone(l.Hidden[i:]), l.Hidden[:i]
 			break
 		}
 	}
 	return taken
 }
 
-// mostFinds is how many drifts are tried as the parts of one hidden change, in every combination.
+// mostFinds is how many drifts are tried as the parts of one hidden change in every combination.
+// More are tried only all together. A change that none explains stays a drift with no key.
 const mostFinds = 12
 
 // find is a drift that an event has shown while a check's change was unexplained.
@@ -308,7 +339,7 @@ type find struct {
 
 // addFind takes a drift that may be one of several behind a hidden change. That shows only once they add up to it.
 func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
-	if l.Found += found - left; len(l.Hidden) == 0 || len(l.Finds) == mostFinds {
+	if l.Found += found - left; len(l.Hidden) == 0 {
 		return nil
 	}
 	for i := range l.Hidden {
@@ -316,12 +347,23 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 	}
 	err = p.revoke(l.Hidden)
 	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}].Replica != "" })
-	if l.Finds = append(slices.Clip(l.Finds), find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
+	if l.Finds = append(l.Finds, find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
 		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
-		p.Loans = append(slices.Clip(p.Loans), []history.Place{l.At, p.Hints.Telling[[2]history.Place{l.Hidden[dated].At, l.At}]})
+		p.Loans = append(p.Loans, []history.Place{l.At, p.Hints.Telling[[2]history.Place{l.Hidden[dated].At, l.At}]})
 	}
 	for i, h := range l.Hidden {
-		parts, rest := addUp(l.Finds, h.Change)
+		parts, rest := addUp(l.Finds[max(len(l.Finds)-mostFinds, 0):], h.Change)
+		if parts != nil {
+			rest = slices.Concat(l.Finds[:max(len(l.Finds)-mostFinds, 0)], rest)
+		} else if h.Later == h.Change {
+			for _, f := range l.Finds {
+				if f.N > h.N {
+					parts = append(parts, f)
+				} else {
+					rest = append(rest, f)
+				}
+			}
+		}
 		if l.Residue == 0 && parts == nil && i == len(l.Hidden)-1 { // together they explain all the checks
 			parts, rest = l.Finds, nil
 		} else if parts == nil {
@@ -348,9 +390,23 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 // dropNewFinds takes the finds since the previous check that add up to a check's change. They are no part of an older one.
 func (l *lane) dropNewFinds(h *judge.Hidden) {
 	recent := slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return f.Check != h.Since })
-	for ; len(recent) > 0 && h.Change != 0; recent = recent[:len(recent)-1] {
-		if parts, _ := addUp(recent, h.Change); parts != nil {
-			l.Finds, h.Found = slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return slices.Contains(parts, f) }), h.Change
+	var sum uint64
+	for _, f := range recent {
+		sum += f.Change
+	}
+	for ; len(recent) > 0 && h.Change != 0; sum, recent = sum-recent[len(recent)-1].Change, recent[:len(recent)-1] {
+		parts := recent
+		if sum != h.Change && len(recent) > mostFinds {
+			continue
+		} else if sum != h.Change {
+			parts, _ = addUp(recent, h.Change)
+		}
+		if parts != nil {
+			taken := map[find]bool{}
+			for _, f := range parts {
+				taken[f] = true
+			}
+			l.Finds, h.Found = slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return taken[f] }), h.Change
 			for i := range l.Hidden {
 				l.Hidden[i].Later -= h.Change
 			}
@@ -392,7 +448,7 @@ func addUp(finds []find, change uint64) (parts, rest []find) {
 			return parts, rest
 		}
 	}
-	return nil, finds
+	return nil, nil
 }
 
 // forgetHidden drops the changes that keys have now explained, and keeps those that had undone each other.

@@ -2,6 +2,7 @@ package pass
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -9,9 +10,6 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/timeline"
 )
-
-// keptMentions bounds what a lane remembers of one origin's holes, which no log may ever fill.
-const keptMentions = 4096
 
 // decideHoles gives a lane a step for each event that another has applied, and
 // that it has heard of and won't apply. An ended lane won't apply any.
@@ -27,11 +25,24 @@ func (p *Pass) decideHoles(ended func(*lane) bool) error {
 		if err := p.decideSkips(l, ended(l)); err != nil {
 			return err
 		}
-		for origin, mentions := range l.heard {
-			l.heard[origin] = mentions[max(len(mentions)-keptMentions, 0):]
-		}
+		l.forgetOld(int(p.Pace))
 	}
 	return nil
+}
+
+// forgetOld drops the mentions of holes that have been filled or decided, but for each origin's latest. A hole that no log ever fills would keep them all.
+func (l *lane) forgetOld(kept int) {
+	var open map[uint32][][2]uint64
+	for origin, mentions := range l.heard {
+		old := len(mentions) - kept
+		if old <= 0 {
+			continue
+		} else if open == nil {
+			open = holesOf(l.Cut.Union(l.skipped))
+		}
+		undecided := slices.DeleteFunc(mentions[:old], func(m mention) bool { return len(m.within(open[origin])) == 0 })
+		l.heard[origin] = append(undecided, mentions[old:]...)
+	}
 }
 
 // decided reports whether each of the lane's holes is known to be skipped. It is quick to say no, as it may have a million.
@@ -286,7 +297,7 @@ func (p *Pass) borrow(l *lane, dot history.Dot) {
 	}
 	same := func(x, y history.Place) bool { return x.Replica == y.Replica }
 	if len(loan) < len(p.lanes) && !slices.ContainsFunc(p.Loans, func(known []history.Place) bool { return slices.EqualFunc(known, loan, same) }) {
-		p.Loans = append(slices.Clip(p.Loans), loan)
+		p.Loans = append(p.Loans, loan)
 	}
 }
 
@@ -350,6 +361,25 @@ func (p *Pass) settleLost(blind *lane) {
 			}
 		}
 	}
+}
+
+// noteEarly has each lane look for its drifts before what a blind one has lost. It forgets those of lanes that have ended.
+func (p *Pass) noteEarly() error {
+	roots := map[history.Place]*lane{}
+	for _, l := range p.lanes {
+		if l.Lost != nil && l.Joined {
+			roots[l.Root.At] = l
+		}
+	}
+	for _, l := range p.lanes {
+		maps.DeleteFunc(l.Early, func(root history.Place, _ uint64) bool { return roots[root] == nil })
+		for _, blind := range roots {
+			if err := p.Judge.NoteEarly(l.Lineage, blind.Lineage); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // mayYetApply reports whether a lane lacks one of some events, and may yet apply it or hear of it.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -102,17 +100,18 @@ func (l *lane) release() {
 
 // settled reports whether the lane has nothing left to compare.
 func (l *lane) settled() bool {
-	return len(l.Steps)+len(l.Owns)+len(l.Hidden) == 0 && l.Lost == nil && l.Root.Sight != judge.Partial
+	return len(l.Steps)+len(l.Owns)+len(l.Hidden) == 0 && l.Lost == nil && l.Root.Sight != judge.Partial && l.Root.Sight != judge.Attached
 }
 
 func (l *lane) clone() *lane {
 	shared := *l.Lineage
 	shared.Held, shared.Hidden, shared.Cut = maps.Clone(l.Held), slices.Clone(l.Hidden), l.Cut.Clone()
+	shared.Stale, shared.Early = l.Stale.Clone(), maps.Clone(l.Early)
 	clone := &lane{
 		Side:     judge.Side{Steps: slices.Clone(l.Steps), Owns: slices.Clone(l.Owns), Lineage: &shared},
 		progress: l.progress, skipped: l.skipped.Clone(), heard: map[uint32][]mention{}, owned: l.owned,
 	}
-	clone.Watched, clone.Tied = maps.Clone(l.Watched), maps.Clone(l.Tied)
+	clone.Watched, clone.Tied, clone.Finds = maps.Clone(l.Watched), maps.Clone(l.Tied), slices.Clip(l.Finds)
 	for origin, mentions := range l.heard {
 		clone.heard[origin] = slices.Clone(mentions)
 	}
@@ -157,10 +156,14 @@ func (p *Pass) begin() error {
 	}
 	at, origins := life.Place(life.Base), first.Cut.Origins()
 	l := &lane{skipped: history.NewCut(origins), heard: map[uint32][]mention{}}
-	l.Lineage = &judge.Lineage{At: at, Sum: first.State.Lo, Cut: first.Cut.Clone()}
+	l.Lineage = &judge.Lineage{At: at, Sum: first.State.Lo, Cut: first.Cut.Clone(), Stale: history.NewCut(origins)}
 	l.Begun, l.Size, l.Checked, l.LastCheck = life.Base, life.Size, at, life.Base
 	for top := range first.Cut.Tops() {
-		l.Digest += top.Seq * xxh3.HashString(origins.ID(top).Origin)
+		l.Digest += digest(history.ID{Origin: origins.ID(top).Origin, Seq: 1}, top.Seq)
+	}
+	heard := l.Digest
+	for from, through := range first.Cut.Holes() {
+		l.Digest -= digest(origins.ID(from), through)
 	}
 	if l.Size > 0 {
 		if l.Lost, err = p.lost(life); err != nil {
@@ -178,7 +181,7 @@ func (p *Pass) begin() error {
 	if err != nil {
 		return err
 	}
-	l.Root = judge.Root{At: at, Digest: l.Digest, Sum: l.Sum}
+	l.Root = judge.Root{At: at, Digest: heard, Sum: l.Sum}
 	switch {
 	case life.FollowsGap():
 		l.Root.Sight = judge.Gapped
@@ -188,9 +191,18 @@ func (p *Pass) begin() error {
 		l.Root.Sight = judge.Partial
 	}
 	if life.Start == timeline.Restored {
-		l.Stated = 1
+		restore, err := life.Log.At(life.Base)
+		if err != nil {
+			return err
+		}
+		if l.Stated = 1; restore.Whole() && len(restore.Changes) > 0 {
+			l.Last = lineage.Hash(history.WholeKey, restore.Changes[0].After)
+			l.Sum = l.Last
+		}
+		p.own(l, restore)
 	}
 	l.Calibrated = life.Start == timeline.Restored || !life.Blind()
+	l.Gauged = l.Calibrated
 	l.bind(life)
 	p.add(l)
 	p.Records++

@@ -72,6 +72,7 @@ var tables = sync.Pool{New: func() any { return new(table) }}
 
 // Settle judges and forgets the greatest set of events on which all lanes match.
 func (p *Pass) Settle() error {
+	p.Judge.Widest = p.widest()
 	if err := p.decideHoles(func(*lane) bool { return false }); err != nil || len(p.lanes) == 0 {
 		return err
 	}
@@ -104,6 +105,9 @@ func (p *Pass) Settle() error {
 		return err
 	}
 	if err := p.holdIdle(); err != nil {
+		return err
+	}
+	if err := p.noteEarly(); err != nil {
 		return err
 	}
 	if err := p.thin(t); err != nil {
@@ -219,7 +223,7 @@ func (p *Pass) checkUnmatched(l *lane, index int, key string) error {
 	if err != nil {
 		return err
 	}
-	step, waiting := l.Steps[index], judge.Side{Later: l.Steps[index+1:]}.Next(key)
+	step, waiting := l.Steps[index], judge.FirstUse(l.Steps[index+1:], key)
 	if l.Tied[key] > step.N && !p.foreknown[step.Dot] {
 		return hint(&p.Hints.Tying, step.Dot, true)
 	}

@@ -259,16 +259,20 @@ func (p *Pass) judgeEach(pairs, steps int, do func(j *judge.Judge, pair int) err
 
 // hold has every lane remember the keys that the match left different on some.
 func (p *Pass) hold(sides []judge.Side) error {
-	ends := map[string][]lineage.Value{}
+	ends, tied := map[string][]lineage.Value{}, make([]map[string]bool, len(sides))
 	for i, side := range sides {
+		tied[i] = map[string]bool{}
 		for _, step := range side.Steps {
 			for _, use := range step.Uses {
+				if use.Unlisted {
+					tied[i][use.Key] = true
+				}
 				if ends[use.Key] == nil {
 					ends[use.Key] = make([]lineage.Value, len(sides))
 				}
 				if !use.Unlisted {
 					ends[use.Key][i] = lineage.Value{Hash: use.After, At: step.At, Known: true}
-				} else if step.Kind == judge.Lost && !ends[use.Key][i].Known {
+				} else if step.Kind == judge.Lost && side.Root.Sight != judge.Attached && !ends[use.Key][i].Known {
 					ends[use.Key][i].At = step.At
 				}
 			}
@@ -281,7 +285,7 @@ func (p *Pass) hold(sides []judge.Side) error {
 			held, ok := l.Held[key]
 			if values[i].At.Replica == "" && ok {
 				values[i] = held
-			} else if values[i].At.Replica == "" && slices.ContainsFunc(sides[i].Steps, func(s *judge.Step) bool { return s.Ties(key) }) {
+			} else if values[i].At.Replica == "" && tied[i][key] {
 				f, err := p.Judge.Forest()
 				if err == nil {
 					values[i], err = sides[i].Unused(f, key)
@@ -320,6 +324,10 @@ func (p *Pass) hold(sides []judge.Side) error {
 // holdIdle has every lane remember the key of a repeat or a check that no event has followed for a round.
 // None may for days, and each query would search all those for the other lanes' values.
 func (p *Pass) holdIdle() error {
+	waiting := make([]judge.Side, len(p.lanes))
+	for i, l := range p.lanes {
+		waiting[i] = judge.Side{Later: l.Steps, Lineage: l.Lineage}
+	}
 	for _, l := range p.lanes {
 		for _, step := range l.Steps {
 			if !step.Floats() || step.N+p.Pace > l.N || p.differing[step.Uses[0].Key] {
@@ -331,8 +339,8 @@ func (p *Pass) holdIdle() error {
 			}
 			key := strings.Clone(step.Uses[0].Key)
 			p.differing[key] = true
-			for _, other := range p.lanes {
-				if value, err := (judge.Side{Later: other.Steps, Lineage: other.Lineage}).Unused(f, key); err != nil {
+			for i, other := range p.lanes {
+				if value, err := waiting[i].Unused(f, key); err != nil {
 					return err
 				} else if value.Known && other.Lost == nil {
 					other.hold(key, value)

@@ -63,7 +63,7 @@ func NewState(origins *history.Origins) *State {
 // Clone returns an independent copy, which must be bound before it reads on.
 func (s *State) Clone() *State {
 	clone := &State{Tally: s.Tally, pairs: map[[2]uint32]*pairing{}, retired: s.retired, pageLane: s.pageLane, differing: maps.Clone(s.differing)}
-	clone.Closed, clone.Done = slices.Clip(s.Closed), maps.Clone(s.Done)
+	clone.Closed, clone.Loans, clone.Done = slices.Clip(s.Closed), slices.Clip(s.Loans), maps.Clone(s.Done)
 	for _, l := range s.lanes {
 		clone.lanes = append(clone.lanes, l.clone())
 	}
@@ -197,6 +197,7 @@ type storedLane struct {
 	Owns               []judge.Own
 	Steps              []storedStep
 	Cut, Lost, Skipped []byte
+	Stale              []byte
 	Heard              map[string][]mention
 }
 
@@ -220,7 +221,7 @@ func (s *State) Store() *Stored {
 	origins := s.retired.Origins()
 	stored := &Stored{Tally: s.Tally, Pairs: slices.Collect(maps.Values(s.pairs)), Retired: s.retired.Bytes()}
 	for _, l := range s.lanes {
-		lane := storedLane{Progress: l.progress, Lineage: l.Lineage, Owns: l.Owns, Cut: l.Cut.Bytes(), Skipped: l.skipped.Bytes(), Heard: map[string][]mention{}}
+		lane := storedLane{Progress: l.progress, Lineage: l.Lineage, Owns: l.Owns, Cut: l.Cut.Bytes(), Skipped: l.skipped.Bytes(), Stale: l.Stale.Bytes(), Heard: map[string][]mention{}}
 		if l.Lost != nil {
 			lane.Lost = l.Lost.Bytes()
 		}
@@ -273,7 +274,7 @@ func (stored *Stored) Load(origins *history.Origins) (*State, error) {
 	}
 	for _, from := range stored.Lanes {
 		l := &lane{Side: judge.Side{Owns: from.Owns, Lineage: from.Lineage}, progress: from.Progress, skipped: read(from.Skipped), heard: map[uint32][]mention{}, owned: len(from.Steps)}
-		if l.Cut = read(from.Cut); from.Lost != nil {
+		if l.Cut, l.Stale = read(from.Cut), read(from.Stale); from.Lost != nil {
 			l.Lost = read(from.Lost)
 		}
 		for origin, mentions := range from.Heard {

@@ -33,7 +33,7 @@ func (f *findings) apart() []history.Place {
 				}
 			}
 		}
-		if slices.ContainsFunc(c.Keys, func(key string) bool { return slices.Contains(incident.Damage, key) }) {
+		if slices.ContainsFunc(incident.Damage, func(key string) bool { _, named := slices.BinarySearch(c.Keys, key); return named }) {
 			own += 3
 		}
 		if len(sides) == 2 && sides[0].Replica != sides[1].Replica && own > merit {

@@ -9,9 +9,6 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 )
 
-// mostOpen bounds the splits that are weighed against each other, which takes their square.
-const mostOpen = 512
-
 // party is one side of a split that convicts neither by itself.
 type party struct {
 	*finding
@@ -29,36 +26,21 @@ func (f *findings) blame() {
 			open = append(open, found)
 		}
 	}
+	overlapping := f.overlapping(open)
 	// opponents yields the other sides of the splits that one side of a split has at the same time.
 	opponents := func(p party) (found []party) {
-		for _, other := range open {
-			for side := range other.At {
-				if other.Kind == p.Kind && (other.At[side] == p.At[p.side] || len(open) <= mostOpen && f.overlap(p, party{other, side})) {
-					found = append(found, party{other, 1 - side})
-				}
-			}
+		for _, other := range overlapping(p) {
+			found = append(found, party{other.finding, 1 - other.side})
 		}
 		return found
 	}
 	var convicted []party
-	for _, found := range open[:min(len(open), mostOpen)] {
+	for _, found := range open {
 		for side := range 2 {
-			// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
-			against, heard, voices := opponents(party{found, side}), map[history.Place]bool{}, 0
-			for _, other := range against[:min(len(against), 8)] {
-				if since := cmp.Or(other.Agreed[other.side], other.At[other.side]); !heard[since] {
-					voices, heard[since] = voices+f.voices(other), true
-				}
-				if !f.traced(other.Agreed[other.side], other.At[other.side]) || slices.ContainsFunc(opponents(other), func(third party) bool {
-					return !slices.ContainsFunc(against, func(p party) bool { return p.finding == third.finding })
-				}) {
-					voices = -len(f.extent.Lives)
-				}
-			}
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
-			if voices >= 2 && f.voices(party{found, side}) == 1 && !silent {
-				convicted = append(convicted, party{found, side})
+			if p := (party{found, side}); !silent && f.voices(p) == 1 && f.outvote(opponents(p), opponents) {
+				convicted = append(convicted, p)
 			}
 		}
 	}
@@ -68,14 +50,78 @@ func (f *findings) blame() {
 			p.sightings[j].side = slices.Index(s.At[:], p.blamed)
 		}
 	}
-	f.merge(convicted)
+	f.merge(convicted, overlapping)
 	var unsure []party
-	for _, found := range open[:min(len(open), mostOpen)] {
+	for _, found := range open {
 		if found.Kind == judge.OwnDrift && found.blamed.Replica == "" {
 			unsure = append(unsure, party{found, 0}, party{found, 1})
 		}
 	}
-	f.merge(unsure)
+	f.merge(unsure, overlapping)
+}
+
+// outvote reports whether some parties speak for two replicas or more, and have no other opponent than their common one.
+func (f *findings) outvote(against []party, opponents func(party) []party) bool {
+	splits := map[*finding]bool{}
+	for _, p := range against {
+		splits[p.finding] = true
+	}
+	// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
+	heard, voices := map[history.Place]bool{}, 0
+	for _, p := range against {
+		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] {
+			voices, heard[since] = voices+f.voices(p), true
+		}
+		if !f.traced(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
+			return false
+		}
+	}
+	return voices >= 2
+}
+
+// overlapping returns a function that lists the parties to some splits which overlap one, itself included.
+// It looks only at those that lie between a party's two records, so that many splits don't take their square.
+func (f *findings) overlapping(open []*finding) func(party) []party {
+	type record struct {
+		kind judge.Kind
+		at   history.Place
+	}
+	of := func(p party) record { return record{p.Kind, p.At[p.side]} }
+	shown, positions := map[record][]party{}, map[string][]history.Pos{}
+	for _, found := range open {
+		for side, at := range found.At {
+			if p := (party{found, side}); len(shown[of(p)]) == 0 {
+				positions[at.Replica] = append(positions[at.Replica], at.Pos)
+			}
+			shown[record{found.Kind, at}] = append(shown[record{found.Kind, at}], party{found, side})
+		}
+	}
+	for _, list := range positions {
+		slices.Sort(list)
+	}
+	others := map[party][]party{}
+	for _, found := range open {
+		for side := 0; side < 2 && found.Kind == judge.OwnDrift; side++ {
+			p, agreed := party{found, side}, found.Agreed[side]
+			for life, through := f.extent.At(p.At[side]), p.At[side].Pos; life != nil; life, through = life.Source, life.From.Pos {
+				from, list := life.Base, positions[life.Begins.Replica]
+				if life == f.extent.At(agreed) {
+					from = agreed.Pos
+				}
+				for i, _ := slices.BinarySearch(list, from); i < len(list) && list[i] <= through; i++ {
+					for _, q := range shown[record{judge.OwnDrift, life.Place(list[i])}] {
+						if of(q) != of(p) && f.overlap(p, q) {
+							others[p], others[q] = append(others[p], q), append(others[q], p)
+						}
+					}
+				}
+				if life == f.extent.At(agreed) {
+					break
+				}
+			}
+		}
+	}
+	return func(p party) []party { return append(slices.Clip(shown[of(p)]), others[p]...) }
 }
 
 // overlap reports whether two pairs may have seen one drift. Each shows that of an own hash at records of its own.
@@ -87,10 +133,17 @@ func (f *findings) overlap(p, q party) bool {
 }
 
 // merge makes one finding of each drift: the first to show it.
-func (f *findings) merge(parties []party) {
+func (f *findings) merge(parties []party, overlapping func(party) []party) {
 	slices.SortStableFunc(parties, func(p, q party) int { return judge.ComparePlaces(p.At[p.side], q.At[q.side]) })
+	ranks := map[party]int{}
 	for i, p := range parties {
-		if j := slices.IndexFunc(parties[:i], func(q party) bool { return q.finding != p.finding && len(q.sightings) > 0 && f.overlap(p, q) }); j >= 0 {
+		j := i
+		for _, q := range overlapping(p) {
+			if rank, earlier := ranks[q]; earlier && q.finding != p.finding && len(q.sightings) > 0 {
+				j = min(j, rank)
+			}
+		}
+		if ranks[p] = i; j < i {
 			for _, s := range p.sightings {
 				f.bySplit[s.Split] = parties[j].finding
 			}

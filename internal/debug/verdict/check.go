@@ -246,7 +246,7 @@ func (k *checker) contrast(from, expected, actual state, ifNone string) (values 
 			values = append(values, Value{Key: key, Before: raw(from[key].Seen), Expected: raw(x.Seen), Actual: raw(y.Seen)})
 		}
 	}
-	if len(values) == 0 && (!k.Faint || k.Kind == Misapplied) {
+	if len(values) == 0 && (!k.Faint || k.Kind == Misapplied || k.Kind == Content) {
 		return nil, unproved(ifNone)
 	}
 	return values, nil

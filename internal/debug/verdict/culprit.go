@@ -39,11 +39,17 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 	if c.Evidence.Reproduced, err = f.tryReducer(f.extent.Room, claim, c.Witnessed); err != nil {
 		return nil, err
 	}
+	if err := f.tryOnOthers(cmp.Or(found.cause, found)); err != nil {
+		return nil, err
+	}
 	return c, f.prove(f.extent.Room, claim, c)
 }
 
 // trace takes a drift that a snapshot may have held back to the snapshot's source, if that later found the very same change. Otherwise it returns nil.
 func (f *findings) trace(found *finding) *finding {
+	if found.Kind == judge.OwnDrift {
+		return f.recordedDrift(found)
+	}
 	life := f.extent.At(found.blamed)
 	if found.Kind != judge.Drift || life == nil || life.Source == nil {
 		return nil
@@ -52,10 +58,12 @@ func (f *findings) trace(found *finding) *finding {
 	if !restored && (len(found.Keys) == 0 || life.Restarts() || found.Left.Replica != "" && !life.Source.Through(life.From.Pos, found.Left)) {
 		return nil
 	}
+	changes := map[uint64]bool{}
+	for _, s := range found.sightings {
+		changes[s.Change] = true
+	}
+	same := func(s sighting) bool { return changes[s.Change] }
 	for _, other := range f.all {
-		same := func(s sighting) bool {
-			return slices.ContainsFunc(found.sightings, func(mine sighting) bool { return mine.Change == s.Change })
-		}
 		at := other.blamed
 		if other == found || other.Kind != judge.Drift || !restored && at.Replica != life.From.Replica || !slices.ContainsFunc(other.sightings, same) || f.extent.expired(at) || f.leadsTo(found.blamed, at) {
 			continue
@@ -223,11 +231,15 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 	case judge.UnequalStart:
 		return f.describeStart(c, claim)
 	}
+	if f.unconvicted(found) {
+		c.Replica = ""
+	}
 	var shown []*judge.Split // one for each key
+	keys := map[string]bool{}
 	for _, s := range found.sightings {
 		// One check can show many keys to have changed, each at any time since its last use.
-		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !slices.ContainsFunc(shown, func(o *judge.Split) bool { return o.Keys[0] == s.Keys[0] }) {
-			shown = append(shown, s.Split)
+		if c.Between[0] = min(c.Between[0], s.Since[s.Side]); len(s.Keys) > 0 && !keys[s.Keys[0]] {
+			shown, keys[s.Keys[0]] = append(shown, s.Split), true
 		}
 	}
 	for _, check := range f.all {

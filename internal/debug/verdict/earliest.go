@@ -53,7 +53,15 @@ func (in *inquiry) decide(f *findings) (err error) {
 	}
 	if first == nil {
 		r.Outcome = Agree
-		return cmp.Or(f.checkPlaced(), f.checkCompared())
+		if err := cmp.Or(f.checkPlaced(), f.checkCompared()); err != nil {
+			return err
+		}
+		return f.checkLastWords()
+	}
+	if f.healed(first) && lasting == nil {
+		if err := f.checkLastWords(); err != nil {
+			return err
+		}
 	}
 	r.Outcome = Split
 	if r.Culprit, err = f.name(first); err == nil && lasting != nil {

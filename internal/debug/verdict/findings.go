@@ -19,6 +19,8 @@ type findings struct {
 	hidden    []*finding // those of all that are drifts with no key
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
+	drifts    *driftIndex
+	unsourced map[*lineage.Life]map[string]bool
 	inUse     []*end
 	frontier  *frontier // nil unless the judge made haste
 	endsOf    map[*lineage.Life][]*end
@@ -35,6 +37,7 @@ type finding struct {
 	cause   *finding
 	effects []*finding
 	alike   map[*end]bool
+	byKey   map[string][]sighting
 	lasts   bool // whatever the other lineages say
 }
 
@@ -89,7 +92,10 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	}
 	known := map[identity]*finding{}
 	var own []*judge.Incident // between two lives of one replica
-	for _, incident := range closed {
+	for incident, err := range f.withLateRepeats(closed, known) {
+		if err != nil {
+			return nil, err
+		}
 		x, y := f.owners(incident, 0), f.owners(incident, 1)
 		if x.count == 0 || y.count == 0 {
 			continue
@@ -303,6 +309,9 @@ func (f *findings) doubtLinks() (bool, error) {
 	}
 	f.book.Linked++
 	changed, err := f.extent.Doubt(drifts, f.book.Linked)
+	if !changed && err == nil {
+		changed, err = f.doubtStarts()
+	}
 	if changed {
 		f.book.Links = f.extent.Links()
 	}

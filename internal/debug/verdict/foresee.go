@@ -109,7 +109,9 @@ func foreseeSplits(logs []*timeline.Log, incidents []*judge.Incident, since, unt
 	}
 	earliest, earliestLasting, seen := history.Pos(history.MaxPos), history.Pos(history.MaxPos), 0
 	for _, incident := range incidents {
-		if seen += len(incident.Splits); seen > foreseenSplits {
+		if incident.Unpaired {
+			continue
+		} else if seen += len(incident.Splits); seen > foreseenSplits {
 			return 0, nil
 		}
 		for _, split := range incident.Splits {

@@ -20,7 +20,7 @@ func (f *findings) lasts(found *finding) bool {
 		switch {
 		case s.incident.Healed() || s.Aside || f.overwritten(found, s.Split, s.incident):
 			return false
-		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found):
+		case s.Kind == judge.Drift && len(s.Keys) == 0 && f.driftsOn(found), f.carriedOver(s):
 			return true
 		case s.side == judge.Neither:
 			return f.inSight(s.incident, 0) && f.inSight(s.incident, 1) || f.carriedOn(s)
@@ -98,7 +98,7 @@ func (f *findings) seekAlike(wrong *end, found *finding) bool {
 	}
 	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
-			return s.side != judge.Neither && f.holds(e, s.incident, 1-s.side)
+			return s.side != judge.Neither && !s.Aside && f.holds(e, s.incident, 1-s.side)
 		}) && reached(e)
 	})
 }
@@ -117,7 +117,18 @@ func (f *findings) mended(e *end, found *finding, part *judge.Split, past uint64
 		}
 		return false
 	}
-	return slices.ContainsFunc(found.sightings, mends) || slices.ContainsFunc(found.private, mends)
+	if found.Kind != judge.Drift && found.Kind != judge.Duplicate || len(part.Keys) == 0 {
+		return slices.ContainsFunc(found.sightings, mends) || slices.ContainsFunc(found.private, mends)
+	}
+	if found.byKey == nil {
+		found.byKey = map[string][]sighting{}
+		for _, s := range slices.Concat(found.sightings, found.private) {
+			if len(s.Keys) > 0 {
+				found.byKey[s.Keys[0]] = append(found.byKey[s.Keys[0]], s)
+			}
+		}
+	}
+	return slices.ContainsFunc(found.byKey[part.Keys[0]], mends)
 }
 
 // keepUnequalEnds makes sure that two lineages in use which end unequal have a split that hasn't healed.

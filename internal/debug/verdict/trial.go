@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -18,8 +19,8 @@ const (
 	trialFailures = 3
 )
 
-// tryReducer makes sure that the reducer is the replicas' own, on the events
-// before a culprit that both sides recorded alike. It returns how many it reproduces.
+// tryReducer makes sure that the reducer is the replicas' own, on the events before a culprit that both
+// sides recorded alike or, if those are too few, on those after it too. It returns how many it reproduces.
 func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool) (int, error) {
 	var logs [2]*timeline.Log
 	var near [2][]*timeline.Entry
@@ -29,34 +30,20 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool)
 			return 0, nil //nolint:nilerr // as above
 		}
 		logs[side] = log
-		from, to := at.Pos-min(at.Pos, trialReach)+1, min(at.Pos+history.Pos((1-side)*trialReach/2), log.End)
-		for _, m := range log.Lacks(from, to) {
-			if m.To != 0 && m.To < at.Pos {
-				from = m.To + 1
-			} else {
-				to = min(to, m.From-1)
-			}
-		}
-		if near[side], err = log.Range(from, min(to, at.Pos-1+history.Pos((1-side)*trialReach))); err != nil {
+		if near[side], err = around(log, at.Pos, history.Pos((1-side)*trialReach/2)); err != nil {
 			return 0, err
 		}
 	}
-	mates := map[history.Dot]*timeline.Entry{}
-	for _, e := range slices.Backward(near[0]) {
-		mates[e.Dot] = e
-	}
-	var twins []*timeline.Entry
-	for _, e := range near[1] {
-		mate := mates[e.Dot]
-		delete(mates, e.Dot) // so that a repeat, which may rightly do nothing, finds none
-		if e.Kind == history.Event && mate != nil && (mate.Log != e.Log || mate.Pos != e.Pos) && e.ID != claim.ID && e.Changed() && bytes.Equal(e.Payload, mate.Payload) &&
-			slices.EqualFunc(e.Changes, mate.Changes, func(x, y history.Change) bool {
-				return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
-			}) {
-			twins = append(twins, e)
+	before := slices.DeleteFunc(slices.Clone(near[1]), func(e *timeline.Entry) bool { return e.Pos >= claim.At[1].Pos })
+	twins := twinsOf(before, near[0], claim.ID)
+	if twins = twins[max(len(twins)-trialEvents, 0):]; len(twins) < trialEvents {
+		var err error
+		if near[1], err = around(logs[1], claim.At[1].Pos, trialReach/2); err != nil {
+			return 0, err
 		}
+		twins = twinsOf(near[1], near[0], claim.ID)
+		twins = twins[:min(len(twins), trialEvents)]
 	}
-	twins = twins[max(len(twins)-trialEvents, 0):]
 	var failed []history.ID
 	reproduced := 0
 	for _, e := range twins {
@@ -70,19 +57,100 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool)
 	}
 	if len(failed) >= trialFailures || 2*len(failed) > len(twins) || len(failed) > 0 && !witnessed {
 		return 0, &refusal{reason: source.Reducer, detail: fmt.Sprintf(
-			"reducer %q is not the replicas': it fails to reproduce %d of the %d events before the suspect that %q and %q recorded alike, such as %q",
+			"reducer %q is not the replicas': it fails to reproduce %d of the %d events near the suspect that %q and %q recorded alike, such as %q",
 			in.Reducer.Name(), len(failed), len(twins), claim.At[0].Replica, claim.At[1].Replica, failed[0])}
 	}
+	others := slices.DeleteFunc(slices.Concat(near[:]...), func(e *timeline.Entry) bool { return e.Log == logs[1] && e.Pos == claim.At[1].Pos })
+	if reproduced == 0 && (claim.Kind == Misapplied || claim.Kind == Order) { // a constructed end that witnesses it is the reducer's work too
+		if err := in.tryOnAny(others); err != nil {
+			return 0, err
+		}
+	}
 	if !witnessed && claim.Kind == Misapplied {
-		return reproduced, in.tryOnWholeState(logs, claim, slices.Concat(near[:]...))
+		return reproduced, in.tryOnWholeState(room, claim.At, others)
 	}
 	return reproduced, nil
 }
 
+// tryOnOthers is tryOnWholeState against every replica that a misapplied event was held against. Unless
+// one had the same inputs, the records show only that something is wrong, and not that this event is.
+func (f *findings) tryOnOthers(found *finding) error {
+	if found.Kind != judge.Misapplied || slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.SameInputs }) {
+		return nil
+	}
+	for _, s := range found.sightings {
+		if other := s.At[1-s.Side]; other.Replica != "" && !f.extent.expired(other) {
+			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// around reads a log from trialReach before a position to some way past it, as far as it is whole.
+func around(log *timeline.Log, at, past history.Pos) ([]*timeline.Entry, error) {
+	from, to := at-min(at, trialReach)+1, min(at+past, log.End)
+	for _, m := range log.Lacks(from, to) {
+		if m.To != 0 && m.To < at {
+			from = m.To + 1
+		} else {
+			to = min(to, m.From-1)
+		}
+	}
+	return log.Range(from, to)
+}
+
+// twinsOf returns the events, apart from the suspect, that changed the state and that another log recorded alike.
+func twinsOf(records, others []*timeline.Entry, suspect history.ID) (twins []*timeline.Entry) {
+	mates := map[history.Dot]*timeline.Entry{}
+	for _, e := range slices.Backward(others) {
+		mates[e.Dot] = e
+	}
+	for _, e := range records {
+		mate := mates[e.Dot]
+		delete(mates, e.Dot) // so that a repeat, which may rightly do nothing, finds none
+		if e.Kind == history.Event && mate != nil && (mate.Log != e.Log || mate.Pos != e.Pos) && e.ID != suspect && e.Changed() && bytes.Equal(e.Payload, mate.Payload) &&
+			slices.EqualFunc(e.Changes, mate.Changes, func(x, y history.Change) bool {
+				return x.Key == y.Key && bytes.Equal(x.Before, y.Before) && bytes.Equal(x.After, y.After)
+			}) {
+			twins = append(twins, e)
+		}
+	}
+	return twins
+}
+
+// tryOnAny refuses a reducer that fails on some records which changed the state, and reproduces none.
+func (in *inquiry) tryOnAny(records []*timeline.Entry) error {
+	var failed *timeline.Entry
+	for _, e := range records {
+		if e.Kind != history.Event || !e.Changed() {
+			continue
+		}
+		if verdict, err := in.replayer.Verify(e); err != nil || verdict == replay.Right {
+			return err
+		} else if verdict == replay.Wrong {
+			failed = e
+		}
+	}
+	if failed == nil {
+		return nil
+	}
+	return &refusal{reason: source.Reducer, detail: fmt.Sprintf(
+		"reducer %q is not the replicas': it reproduces no change near the suspect, and fails on event %q of %q too", in.Reducer.Name(), failed.ID, failed.Log.Replica)}
+}
+
 // tryOnWholeState guards a culprit whose record on the other side can't be replayed. A wrong reducer loses a whole
 // state at its first mistake after each snapshot, so it is seen to fail on one side alone, just as a faulty replica is.
-func (in *inquiry) tryOnWholeState(logs [2]*timeline.Log, claim *claim, near []*timeline.Entry) error {
-	other, err := logs[0].At(claim.At[0].Pos)
+// With no snapshot on that side it must reproduce one of the records near the culprit, if any are given.
+func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry) (err error) {
+	var logs [2]*timeline.Log
+	for side := range logs {
+		if logs[side], err = room.Log(at[side].Replica); err != nil {
+			return err
+		}
+	}
+	other, err := logs[0].At(at[0].Pos)
 	if err != nil || !other.Whole() {
 		return err
 	}
@@ -90,7 +158,7 @@ func (in *inquiry) tryOnWholeState(logs [2]*timeline.Log, claim *claim, near []*
 		return err
 	}
 	lost, err := in.stateLostAt(other)
-	if err != nil {
+	if err != nil || lost == nil && near == nil {
 		return err
 	}
 	detail := "it reproduces no record around the suspect"
@@ -98,8 +166,8 @@ func (in *inquiry) tryOnWholeState(logs [2]*timeline.Log, claim *claim, near []*
 		return refuse(expired)
 	}
 	if lost != nil { // that is the other side's own fault only if the suspect's side got it right
-		detail = fmt.Sprintf("it reproduces event %q on neither %q nor %q", lost.ID, lost.Log.Replica, claim.At[1].Replica)
-		if near, err = recordsOf(logs[1], claim.At[1].Pos, lost.ID); err != nil {
+		detail = fmt.Sprintf("it reproduces event %q on neither %q nor %q", lost.ID, lost.Log.Replica, at[1].Replica)
+		if near, err = recordsOf(logs[1], at[1].Pos, lost.ID); err != nil {
 			return err
 		}
 	}

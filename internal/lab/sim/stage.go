@@ -352,3 +352,24 @@ func (a *actor) commit(m *Moment) {
 	}
 	a.Moments[a.Replica] = append(a.Moments[a.Replica], m)
 }
+
+// Opening returns the restore with which a log would open, if its capture began after some record.
+func (r *Reality) Opening(after history.Place) history.Record {
+	var path []*Moment
+	for m := r.At(after); m != nil; m = m.Prev {
+		path = append(path, m)
+	}
+	s := &stage{Reality: r}
+	a := s.cast(Part{})
+	for _, m := range slices.Backward(path) {
+		if a.state.Write(m.Writes); m.Record != nil && m.Record.Kind == history.Event {
+			a.cut.Add(s.origins.Dot(m.Record.ID))
+			for _, parent := range m.Record.Parents {
+				a.cut.Mention(s.origins.Dot(parent))
+			}
+		}
+	}
+	restore := history.Record{Kind: history.Restore, Pos: after.Pos, Time: path[0].Record.Time, Extra: &history.Extra{Cut: a.statedCut()}}
+	a.describe(&restore)
+	return restore
+}

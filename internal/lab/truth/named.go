@@ -308,7 +308,9 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		{"no split, though drift", func(f *fault) bool {
 			return h.divides(f) || len(c.Keys) == 0 && h.twinIsLost(f) || slices.ContainsFunc(h.faults(func(g *fault) bool { return g.planted == f.planted }), func(g *fault) bool {
 				return g.mingled(f, h.seesAll()) && (g.masks(g.step) || !h.seesAll()) ||
-					slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool { return h.mayCopy(m, c.Replica) })
+					slices.ContainsFunc(g.carriers, func(m *sim.Moment) bool {
+						return slices.ContainsFunc(slices.Collect(maps.Keys(c.Positions)), func(shown string) bool { return c.Replica == "" && h.mayCopy(m, shown) }) || h.mayCopy(m, c.Replica)
+					})
 			})
 		}},
 	} {

@@ -43,6 +43,7 @@ type View struct {
 	States       []history.Place        // a page's two, on different replicas, with nothing missing on the way to either
 	Expired      map[string]history.Pos // the last position that is gone
 	Gaps         []source.Range         // in order of replica and position, and none at a log's end
+	Unplaced     bool                   // nothing says which events the Expired records held, or what state they left
 }
 
 // Mistake is a way in which a report is wrong.
@@ -223,7 +224,7 @@ func (h *hearing) checkRefusal() *Mistake {
 	case source.Gap:
 		due = len(h.Gaps) > 0
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 || !h.seesStart() && !h.provablySound()
+		due = len(h.Gaps) > 0 || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
 	case "disjoint":
 		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":
@@ -234,6 +235,23 @@ func (h *hearing) checkRefusal() *Mistake {
 		return mistake("a needless refusal as "+string(r.Reason), "%s", r.Detail)
 	}
 	return nil
+}
+
+// onlyFaultIsVisible reports whether a room has one fault and no merge bug, and the view shows that. No difference is then older.
+func (h *hearing) onlyFaultIsVisible() bool {
+	planted := 0
+	for _, l := range h.compared {
+		for _, s := range l.steps {
+			if s.Moment == nil || s.Fault != "" {
+				planted++
+			}
+		}
+	}
+	visible := h.visible()
+	return planted == 1 && len(visible) == 1 && h.anyPair(func(p *pair) bool {
+		f := visible[0].fault
+		return p.sides[0] == f.lineage && h.wellInside(f, p.sides[1]) && h.shows(f, p.sides[1]) || p.sides[1] == f.lineage && h.wellInside(f, p.sides[0]) && h.shows(f, p.sides[0])
+	}) && !h.anyPair(h.orderMatters)
 }
 
 // beliesReducer reports whether a misapplied event is recorded alike on two replicas, as if the reducer were wrong.

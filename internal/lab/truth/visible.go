@@ -51,11 +51,31 @@ func (h *hearing) visible() (found []split) {
 			if h.seesAll() && s.differs() {
 				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
 					found[len(found)-1].span = &s.events
+					found = append(found, h.keyByKey(p, s)...)
 				}
 			}
 		}
 		return false
 	})
+	return found
+}
+
+// keyByKey ranks an unequal stretch by the events on each key that differs, where no key depends on another.
+func (h *hearing) keyByKey(p *pair, s *stretch) (found []split) {
+	if h.room.Product != (sim.KV{}) || h.room.Whole > 0 {
+		return nil
+	}
+	for _, c := range s.cells {
+		span := new(events)
+		for _, e := range s.events.list() {
+			if c.differs() && slices.Contains(p.keys(e), c.key) {
+				span.add(e)
+			}
+		}
+		if !span.empty() {
+			found = append(found, split{span: span})
+		}
+	}
 	return found
 }
 
@@ -74,7 +94,12 @@ func (p *pair) plain(s *stretch) bool {
 
 // shows reports whether another lineage has come far enough to be compared with a fault, and doesn't share it.
 func (h *hearing) shows(f *fault, other *lineage) bool {
-	if other.hasLike(f) || other.has(f) || !h.seesAll() && (f.kind != verdict.Misapplied || h.room.Whole > 0) {
+	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) {
+		return false
+	}
+	if f.kind == verdict.Drift && h.driftsAlone(f, other) {
+		return true
+	} else if other.hasLike(f) {
 		return false
 	}
 	if f.kind == verdict.Drift {
@@ -96,7 +121,7 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 	case verdict.Duplicate:
 		// A copy that says nothing but its cut may as well have been taken after the repeat.
 		blank := other.unstated() && other.counted.equal(f.held) && twin.Replica != other.replica
-		return other.counted.covers(f.held) && !blank
+		return (other.counted.covers(f.held) || other.inUse) && !blank
 	case verdict.Skipped:
 		// With some replicas left out, the compared logs may lack the events that link it to a farther descendant.
 		linked := h.seesEveryLog() || ours.ID.Origin == theirs.ID.Origin || slices.Contains(ours.Parents, theirs.ID)
@@ -107,6 +132,68 @@ func (h *hearing) shows(f *fault, other *lineage) bool {
 		listed := slices.ContainsFunc(f.keys, func(key string) bool { return ours.Change(key) != nil || theirs.Change(key) != nil && h.seesStart() })
 		return listed && (sameInputs(ours, theirs) || !h.room.TwoBuilds) && h.inView(f.planted) && h.inView(twin)
 	}
+}
+
+// lastUse returns the step before a drift's that gave its key, and the events that its lineage had by then.
+func (f *fault) lastUse() (last step, held *events) {
+	so := new(events)
+	for _, s := range f.lineage.steps[:f.step] {
+		if s.event != none {
+			so.add(s.event)
+		}
+		if s.Moment != nil && s.Record != nil && (!isEvent(s.Moment) || s.Record.Change(f.keys[0]) != nil) {
+			last, held = s, so.clone()
+		}
+	}
+	return last, held
+}
+
+// plainly reports whether two events of one log, each a first delivery, show a drift between them.
+func (f *fault) plainly() bool {
+	last, _ := f.lastUse()
+	return f.kind == verdict.Drift && len(f.carriers) == 0 && f.lineage.steps[f.step].event != none && last.Moment != nil && last.event != none
+}
+
+// driftsAlone reports whether another lineage has the event that showed a drift, and drifted on that key only well before or after.
+func (h *hearing) driftsAlone(f *fault, other *lineage) bool {
+	if h.room.Product != (sim.KV{}) || !f.plainly() || !other.held.has(f.lineage.steps[f.step].event) {
+		return false
+	}
+	_, sound := f.lastUse()
+	return all(other.steps, func(s step) bool {
+		return s.Moment == nil || s.Fault != sim.Drift || s.Wrong[0] != f.keys[0] || h.seesAll() && slices.ContainsFunc(other.faults, func(g *fault) bool {
+			if g.planted != s.Moment || !g.plainly() {
+				return false
+			}
+			_, theirs := g.lastUse()
+			return sound.covers(g.held) || theirs.covers(f.held)
+		})
+	})
+}
+
+// wellInside reports whether nothing is lost but two lineages' first records, and a fault came after all their events.
+func (h *hearing) wellInside(f *fault, other *lineage) bool {
+	if !h.Since.IsZero() || !h.Until.IsZero() || len(h.Gaps) > 0 || h.Unplaced || h.room.Product != (sim.KV{}) {
+		return false
+	}
+	lost := new(events)
+	for _, l := range []*lineage{f.lineage, other} {
+		for _, s := range l.steps {
+			if s.Moment != nil && isRestore(s.Moment) {
+				return false
+			} else if s.Moment != nil && s.event != none && !h.kept(s) {
+				lost.join(h.ancestors(s.event)).add(s.event)
+			}
+		}
+	}
+	if !f.lineage.held.covers(lost) || !other.held.covers(lost) {
+		return false
+	}
+	if f.kind != verdict.Drift {
+		return !lost.has(f.event)
+	}
+	last, held := f.lastUse()
+	return f.plainly() && held.covers(lost) && !lost.has(last.event)
 }
 
 // mayRestart returns the record before a restore that has no "from", if its log stood at the same cut there.

@@ -1,0 +1,216 @@
+package judge
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/splitpoint/history"
+)
+
+// judgeFloats weighs each key's drifts, and each event's repeats on it, against the other side's.
+func (c *comparison) judgeFloats(s *stretch, drifts [2][]drift, v *verdicts) {
+	type subject struct {
+		key      *key
+		repeated history.Dot
+	}
+	var subjects []subject
+	changes := map[subject]*[2][]drift{}
+	note := func(side int, about subject, change drift) {
+		if changes[about] == nil {
+			changes[about], subjects = new([2][]drift), append(subjects, about)
+		}
+		changes[about][side] = append(changes[about][side], change)
+	}
+	for side, steps := range s.steps {
+		for _, d := range drifts[side] {
+			note(side, subject{key: d.key}, d)
+		}
+		for _, step := range steps {
+			if step.Kind == Repeated && !s.outside[step] {
+				k := c.keys[step.Uses[0].Key]
+				note(side, subject{k, step.Dot}, drift{k, step, step.Uses[0].Before, step.Uses[0].After})
+			}
+		}
+	}
+	for _, about := range subjects {
+		both, k := changes[about], about.key
+		blame := func(side int, d drift) *Split { return c.blame(s, side, d, about.repeated.Seq != 0) }
+		// What both sides did alike before the stretch's first event only moves its start.
+		for len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && both[0][0].found == both[1][0].found &&
+			both[0][0].step == k.first[0] && both[1][0].step == k.first[1] && both[0][0].left == both[1][0].left {
+			for side := range both {
+				step := both[side][0].step
+				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
+			}
+		}
+		if len(both[0]) > 0 && len(both[1]) > 0 && about.repeated.Seq == 0 && c.startsApart(both[0][0], both[1][0]) {
+			for side := range both {
+				step := both[side][0].step
+				k.start[side], both[side] = found(step, step.Use(k.name)), both[side][1:]
+			}
+		}
+		for side, own := range both {
+			// A log with no opening restore may have begun with what the other side's restore gave.
+			if len(own) > 0 && about.repeated.Seq == 0 && c.begins(side, own[0]) && k.start[1-side].Known && k.start[1-side].Hash == own[0].found && len(c.pair.on(stateKey)) > 0 && len(c.pair.on(k.name)) == 0 {
+				c.explainRoots(k, nil)
+				k.start[side], both[side] = found(own[0].step, own[0].step.Use(k.name)), own[1:]
+			}
+		}
+		for side, own := range both {
+			for _, d := range own {
+				others := c.beside(d, both[1-side])
+				twins := func(o drift) bool { return o.found == d.found }
+				rivals := func(o drift) bool {
+					return o.left == d.left && !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
+				}
+				switch {
+				case about.repeated.Seq == 0 && !slices.ContainsFunc(others, twins) && (c.inherits(1-side, d.step.At) ||
+					slices.ContainsFunc(s.asides[1-side], func(o drift) bool { return o.key == k && twins(o) })):
+					// The other side has it too, though none of its records in range shows it.
+					if end := k.end[1-side].step; !c.inherits(1-side, d.step.At) || end == nil || end.N <= d.step.N {
+						k.end[1-side] = value{}
+					}
+					if c.unsure = true; k.start[1-side].Hash == d.found {
+						k.start[side] = k.start[1-side] // or an earlier stretch showed it there
+					}
+				case slices.ContainsFunc(others, twins):
+					v.shared = append(v.shared, blame(side, d))
+				case len(own) > len(others) && !slices.ContainsFunc(others, func(o drift) bool {
+					return !slices.ContainsFunc(own, func(mine drift) bool { return mine.found == o.found })
+				}),
+					slices.ContainsFunc(others, rivals):
+					v.splits = append(v.splits, blame(side, d))
+				case len(own) >= len(others):
+					v.shared = append(v.shared, blame(side, d))
+				}
+			}
+		}
+	}
+}
+
+// beside returns those of the other side's drifts or repeats, which are in order, that may have come at the same time as one.
+// On a busy key a stretch may be the whole room, so to be in one stretch says nothing of that.
+func (c *comparison) beside(d drift, others []drift) []drift {
+	others = others[sort.Search(len(others), func(i int) bool { return !c.after(d, others[i]) }):]
+	return others[:sort.Search(len(others), func(i int) bool { return c.after(others[i], d) })]
+}
+
+// after reports whether x's side had yet to go wrong at an event that came after y had shown.
+func (c *comparison) after(x, y drift) bool {
+	sound := c.kept(c.recall(x.key.name, x.step.At).At)
+	if sound == nil || sound.Kind != history.Event {
+		return false
+	}
+	mine, theirs := c.cutAt(history.Place{Replica: sound.Log.Replica, Pos: sound.Pos}), c.cutAt(y.step.At)
+	return mine != nil && theirs != nil && mine.Contains(theirs) && (!theirs.Has(sound.Dot) || y.step.Kind == Applied && y.step.Dot == sound.Dot)
+}
+
+// cutAt returns the events that a lineage had heard of at a record, or nil if that has expired.
+func (c *comparison) cutAt(at history.Place) *history.Cut {
+	if cut, known := c.cuts[at]; known {
+		return cut
+	}
+	f := c.forest()
+	if f == nil || f.At(at) == nil {
+		return nil
+	}
+	progress, err := f.At(at).Log.ProgressAt(at.Pos)
+	if c.fail(err); err != nil {
+		return nil
+	}
+	if c.cuts == nil || len(c.cuts) == keptCuts {
+		c.cuts = map[history.Place]*history.Cut{}
+	}
+	c.cuts[at] = progress.Cut.Filled()
+	return c.cuts[at]
+}
+
+// keptCuts bounds the memory that cutAt takes.
+const keptCuts = 4096
+
+// placed reports whether both sides' cuts are known from their roots on, and they have a match.
+func (c *comparison) placed() bool { return !c.unmatched && c.sight() <= Partial }
+
+// follows reports whether a side had yet to hear of an event where its records begin.
+func (c *comparison) follows(side int, dot history.Dot) bool {
+	return c.placed() && (c.sides[side].Lost == nil || !c.sides[side].Lost.Reaches(dot))
+}
+
+// sighted reports whether a drift or a repeat came after all that the other side has lost, whose records would then show the same.
+func (c *comparison) sighted(side int, d drift, repeat bool) bool {
+	if repeat || !c.placed() {
+		return c.follows(1-side, d.step.Dot)
+	}
+	sound, lost := c.recall(d.key.name, d.step.At), c.sides[1-side].Lost
+	if !sound.Known || sound.At.Replica == "" {
+		return false
+	}
+	e, mine := c.kept(sound.At), c.cutAt(sound.At)
+	return e != nil && mine != nil && (lost == nil || mine.Contains(lost) && !lost.Contains(mine) && (e.Kind != history.Event || !lost.Has(e.Dot)))
+}
+
+// inherits reports whether a side's lineage holds a record.
+func (c *comparison) inherits(side int, at history.Place) bool {
+	f, now := c.forest(), c.sides[side].At
+	return f != nil && f.At(now).Through(now.Pos, at)
+}
+
+func (c *comparison) restores(at history.Place) bool {
+	f := c.forest()
+	return f != nil && f.At(at) != nil && f.At(at).Begins == at
+}
+
+// startsApart reports whether two drifts are only what logs with no opening restore first found in a key.
+func (c *comparison) startsApart(x, y drift) bool {
+	return c.begins(0, x) && c.begins(1, y)
+}
+
+func (c *comparison) begins(side int, d drift) bool {
+	return d.left == 0 && d.step == d.key.first[side] && d.key.now[side].At.Replica == "" && c.sides[0].Root.At != c.sides[1].Root.At &&
+		(c.sides[side].Stated == 0 || d.step.N < c.sides[side].Stated)
+}
+
+// blame makes a split of a drift or a repeat.
+func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
+	split := &Split{Kind: Duplicate, Side: side, Keys: []string{d.key.name}, Witnessed: true}
+	if split.At[side] = d.step.At; d.step.Dot.Seq != 0 {
+		split.ID = c.Origins.ID(d.step.Dot)
+	}
+	// The other side may have done the same before its records begin.
+	sighted := s.blind && c.sighted(side, d, repeat)
+	guessed := !sighted && d.key.start[1-side].assumed && c.sides[1-side].blind()
+	if c.provisional[split] = s.last && guessed; c.provisional[split] {
+		c.alleged += [2]uint64{d.found - d.left, d.left - d.found}[side]
+	}
+	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
+		split.Kind, split.Change = Earlier, d.found-d.left
+	} else if !sighted && ((s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known) {
+		split.Kind = Earlier
+	} else if !repeat && !c.recall(k.name, d.step.At).Known {
+		split.Kind = Earlier
+	} else if !repeat {
+		split.Change, split.Again = d.found-d.left, d.step.Floats() && d.step.Dot.Seq != 0
+		split.Kind, split.Left = Drift, c.recall(k.name, d.step.At).At
+		split.Since[side] = c.since(split.Left, d.step.At)
+	}
+	return split
+}
+
+// since places an earlier record of a lineage in the log of a later one: if it lies in another, at the restore.
+func (c *comparison) since(earlier, later history.Place) history.Pos {
+	f := c.forest()
+	if f == nil || earlier.Replica == later.Replica {
+		return earlier.Pos
+	}
+	life := f.At(later)
+	if life == nil {
+		return 0
+	}
+	for life.Source != nil && life.From.Replica == later.Replica {
+		life = life.Source
+	}
+	if life.Base == later.Pos {
+		return life.Base - 1
+	}
+	return life.Base
+}

@@ -1,0 +1,160 @@
+package verdict
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/canon"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// This file is the last check on "agree", and on "all has healed": the replicas' own last records
+// must not differ. It replays nothing, and uses nothing of packages judge and pass. It is a net
+// under those, and can't see a difference that healed, or one on a key that has long been idle.
+
+// lastRecords is how far it reads a log, beyond the spacing of the checkpoints.
+const lastRecords = 8 * history.DefaultInterval
+
+// lastWords is what a lineage's last records say of the events that it shares with another.
+type lastWords struct {
+	at      *timeline.Entry            // its last record at just those events, if it passed through them
+	writers map[string]*timeline.Entry // each key's last record; nil where another event has touched it
+	tied    bool                       // some event lists several keys
+}
+
+// checkLastWords fails if two lineages in use end with records that contradict each other.
+func (f *findings) checkLastWords() error {
+	ends := slices.DeleteFunc(slices.Clone(f.inUse), func(e *end) bool { return e.life.Root().FollowsGap() })
+	if err := each(ends, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+		return err
+	}
+	// Neighbours in this order share the most.
+	slices.SortStableFunc(ends, func(x, y *end) int { return cmp.Compare(x.cut.Filled().Size(), y.cut.Filled().Size()) })
+	var pairs []int
+	for i := 1; i < len(ends); i++ {
+		pairs = append(pairs, i-1)
+	}
+	differences := make([]string, len(pairs))
+	if err := each(pairs, func(i int) (err error) {
+		differences[i], err = f.lastDifference(ends[i], ends[i+1])
+		return err
+	}); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(differences, func(what string) bool { return what != "" })
+	if i < 0 {
+		return nil
+	}
+	detail := fmt.Sprintf("the last records of replicas %q and %q differ %s, and no split in the range accounts for that", ends[i].life.Begins.Replica, ends[i+1].life.Begins.Replica, differences[i])
+	if ends[i].life.Root().Blind() || ends[i+1].life.Root().Blind() {
+		return f.blameRetention(&refusal{reason: source.Earlier, detail: detail})
+	}
+	return unproved(detail)
+}
+
+// lastDifference says in what two lineages end unequal, or nothing.
+func (f *findings) lastDifference(x, y *end) (string, error) {
+	heard := [2]*history.Cut{x.cut.Filled(), y.cut.Filled()}
+	common := heard[0].Intersect(heard[1])
+	if f.extent.until != nil {
+		common = common.Intersect(f.extent.until)
+	}
+	ours, err := x.lastWords(common)
+	if err != nil {
+		return "", err
+	}
+	theirs, err := y.lastWords(common)
+	if err != nil {
+		return "", err
+	}
+	level := common.Contains(heard[0]) && common.Contains(heard[1])
+	// With other events, one that lists several keys may have done otherwise.
+	for _, key := range slices.Sorted(maps.Keys(ours.writers)) {
+		if a, b := ours.writers[key], theirs.writers[key]; a != nil && b != nil && (level || !ours.tied && !theirs.tied) && !sameValue(a, b, key) {
+			return fmt.Sprintf("on key %q", key), nil
+		}
+	}
+	a, b := ours.at, theirs.at
+	switch {
+	case a == nil || b == nil || a.Extra == nil || b.Extra == nil || x.skips(y, common) || y.skips(x, common):
+	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
+		return "in the product's own hash", nil
+	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),
+		a.Kind != history.Event && b.Kind != history.Event && !a.Whole() && !b.Whole() && a.Rounded == b.Rounded && a.Extra.State != b.Extra.State:
+		return "in the hash of the state", nil
+	}
+	return "", nil
+}
+
+// skips reports whether a lineage has gone on without one of some events that another has, which a hash may count.
+// What a log with no opening restore lacks of an origin's first events came before it.
+func (e *end) skips(other *end, events *history.Cut) bool {
+	before := history.NewCut(events.Origins())
+	for first, last := range e.cut.Holes() {
+		if e.life.Root().Attached && first.Seq == 1 {
+			before.AddThrough(history.Dot{Origin: first.Origin, Seq: last})
+		}
+	}
+	return !e.cut.Union(before).Contains(other.cut.Intersect(events))
+}
+
+// sameValue allows for the numbers that the first release rounded.
+func sameValue(a, b *timeline.Entry, key string) bool {
+	x, y := a.Change(key).After, b.Change(key).After
+	return bytes.Equal(x, y) || a.Rounded != b.Rounded && canon.RoundAlike(x, y)
+}
+
+// lastWords reads a lineage's last life from its last checkpoint short of some events.
+func (e *end) lastWords(common *history.Cut) (w lastWords, _ error) {
+	from, err := e.life.Seek(min(e.pos, e.life.Base+history.Pos(common.Size()-min(common.Size(), e.life.Size))), func(c *history.Cut) bool {
+		return !common.Contains(c) || c.Contains(e.cut.Intersect(common))
+	})
+	if err != nil || !common.Contains(from.Cut) {
+		return w, err
+	}
+	applied, lacking, beyond := from.Cut.Clone(), e.cut.Intersect(common).CountOutside(from.Cut), false
+	through := min(e.pos, from.Pos+history.Pos(lastRecords+from.Spacing(history.DefaultInterval)))
+	if lacking == 0 && from.Pos == e.life.Base && e.life.Start == timeline.Restored {
+		if w.at, err = e.life.Log.At(from.Pos); err != nil {
+			return w, err
+		}
+	}
+	w.writers = map[string]*timeline.Entry{}
+	foreign := map[string]bool{}
+	for r, err := range e.life.Log.Scan(from.Pos+1, through) {
+		if err != nil {
+			return w, err
+		}
+		if r.Kind != history.Event {
+			clear(w.writers) // it may show a drift
+		} else {
+			first, shared := applied.Add(r.Dot), common.Has(r.Dot)
+			if beyond = beyond || !shared; first && shared {
+				lacking--
+			}
+			for _, c := range r.Changes {
+				// A repeat that does nothing may show a drift too.
+				if foreign[c.Key] = foreign[c.Key] || !shared; foreign[c.Key] || !first && bytes.Equal(c.Before, c.After) {
+					delete(w.writers, c.Key)
+				} else {
+					w.writers[c.Key] = r
+				}
+			}
+			w.tied = w.tied || len(r.Changes) > 1
+		}
+		if lacking == 0 && !beyond {
+			w.at = r
+		}
+	}
+	if through < e.pos {
+		if w.writers = nil; !beyond {
+			w.at = nil
+		}
+	}
+	return w, nil
+}

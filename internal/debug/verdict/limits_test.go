@@ -1,0 +1,110 @@
+package verdict_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// No constant decides an answer, and no ordinary fault takes time by its square.
+
+func TestASweeperKeepsItsFirstSkipsHoweverManyFollow(t *testing.T) {
+	p, a, b := newPlay()
+	for i := range 12_001 {
+		if d := a.make("k%d<%d", i/2%10, i+1); i%2 == 0 {
+			b.apply(d)
+		}
+	}
+	src := p.capture()
+	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	Equal(t, "the culprit", Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()})).Culprit.ID.String(), "a:2")
+}
+
+func TestAHashKeepsItsRankHoweverManyKeysDrifted(t *testing.T) {
+	for _, keys := range []int{12, 13, 40} {
+		p, a, b := newPlay()
+		for i := range keys {
+			run(1, fmt.Sprintf("k%02d=1", i), a, b)
+			b.secretly(fmt.Sprintf("k%02d=7", i))
+		}
+		b.log("check", "hash")
+		b.botch(a.make("n+1"), "n+5")
+		for i := range keys {
+			run(1, fmt.Sprintf("k%02d=2", i), a, b)
+		}
+		p.want(t, fmt.Sprintf("drift on b [k00 k01 k02] between [1 %d] healed; lasting misapplied a:1 on b [n]", keys+1))
+	}
+}
+
+func TestTheLastOfManyOwnHashDriftsNamesItsReplica(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	for n := 1; n <= 1804; n++ {
+		run(1, "n+1", a, b, c)
+		a.own("h%d", n)
+		c.own("h%d", n)
+		b.own("h%d%s", n, map[bool]string{true: "-off"}[n%3 == 0 || n > 1802])
+	}
+	p.want(t, "drift on b [] between [2 3] healed; lasting drift on b [] between [1802 1803]")
+}
+
+func TestCutsOfMoreEventsThanAWordCounts(t *testing.T) {
+	p, a, b := newPlay()
+	for _, replica := range p.actors {
+		for i := range 4 {
+			replica.cut[fmt.Sprint("o", i)] = history.MaxPos - 1
+		}
+		replica.log("restore", "state")
+	}
+	run(3, "n+1", a, b)
+	b.botch(a.make("n+1"), "n+2")
+	p.want(t, "misapplied a:1 on b [n]")
+}
+
+// Eight times the keys take about eight times the work, and by their square sixty-four.
+func TestFaultsOnManyKeysTakeLinearTime(t *testing.T) {
+	for name, fault := range map[string]func(b *actor, deeds []deed){
+		"drift": func(b *actor, deeds []deed) {
+			for _, d := range deeds {
+				b.secretly(d.payload)
+			}
+			b.log("restore", "state")
+		},
+		"duplicate": func(b *actor, deeds []deed) { b.apply(deeds...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var work [2]time.Duration
+			for i, keys := range []int{8_000, 64_000} {
+				p, a, b := newPlay()
+				var deeds []deed
+				for key := range keys {
+					deeds = append(deeds, a.make("k%d+1", key))
+				}
+				b.apply(deeds...)
+				fault(b, deeds)
+				src, began := p.capture(), cpuTime()
+				report := Must(verdict.Bisect(context.Background(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+				if work[i] = cpuTime() - began; !strings.HasPrefix(gist(report), name) {
+					t.Fatal(gist(report))
+				}
+			}
+			if t.Log(work); work[1] > 30*work[0] {
+				t.Errorf("the work rose from %v to %v", work[0], work[1])
+			}
+		})
+	}
+}
+
+// cpuTime is this process's, which other work on the machine hardly moves.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano())
+}
