@@ -44,7 +44,7 @@ them. It also holds the records around the range that a verdict rests on. With
 		}
 		defer src.Close()
 		bar := app.startProgress("exporting")
-		summary, err := archive.Export(cmd.Context(), out, src, archive.Request{Room: args[0], Since: since, Until: until, Progress: bar.Update})
+		summary, err := archive.Export(cmd.Context(), out, src, archive.Request{Room: args[0], Since: since, Until: until, Reducer: app.Reducer, Progress: bar.Update})
 		bar.Stop()
 		if err == nil {
 			app.printExport(out, summary)

@@ -136,10 +136,10 @@ func bringAll(forest *lineage.Forest, logs []*timeline.Log, ends []history.Pos, 
 }
 
 // unreachableError says that no lineage of a replica passes around a cut.
-type unreachableError struct{ replica string }
+type unreachableError struct{ replica, why string }
 
 func (e unreachableError) Error() string {
-	return fmt.Sprintf("replica %q can't be brought to that cut: its saved history starts after it, or never holds all of it", e.replica)
+	return fmt.Sprintf("replica %q can't be brought to that cut: %s", e.replica, e.why)
 }
 
 // bring finds a log's state at a cut, in the last of its lineages up to end that passes around it.
@@ -174,14 +174,15 @@ func bring(forest *lineage.Forest, log *timeline.Log, end history.Pos, cut *hist
 	if err := Lacking(log.Lacks(1, end)); err != nil {
 		return nil, err
 	}
-	if life := forest.At(history.Place{Replica: log.Replica, Pos: end}); life != nil {
-		if root := life.Root(); root.Start == timeline.AfterExpiry {
-			return nil, Lacking(root.Log.Lacks(1, 1))
-		} else if err := lostSource(forest, root); err != nil {
-			return nil, err
-		}
+	life := forest.At(history.Place{Replica: log.Replica, Pos: end})
+	if life == nil {
+		return nil, unreachableError{log.Replica, "its log begins later"}
+	} else if root := life.Root(); root.Start == timeline.AfterExpiry {
+		return nil, Lacking(root.Log.Lacks(1, 1))
+	} else if err := lostSource(forest, root); err != nil {
+		return nil, err
 	}
-	return nil, unreachableError{log.Replica}
+	return nil, unreachableError{log.Replica, "its saved history starts after it, or never holds all of it"}
 }
 
 // lostSource names what is missing of the records that a root's snapshot was taken from, if it says.

@@ -29,11 +29,12 @@ type gatherer struct {
 	next     history.Pos // the newest position still to read
 	stride   history.Pos
 	unproven bool            // the running hash may lack keys from before the log, since no check has been met
+	unsplit  bool            // the reducer can't be split by key
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
 	complete bool            // a wanted key that is not in values is absent
 }
 
-func newGatherer(p *Point, keys []string) *gatherer {
+func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
@@ -44,8 +45,16 @@ func newGatherer(p *Point, keys []string) *gatherer {
 	for key, value := range p.Keys {
 		g.meet(key, value.Seen)
 	}
+	for life := p.life; life != nil && !g.unsplit && err == nil; life = life.Source {
+		if g.unsplit, err = life.Whole(); life.End > life.Base {
+			break
+		}
+	}
 	g.judge()
-	return g
+	if g.unsplit && g.done() && err == nil {
+		err = g.takeFirstBefore()
+	}
+	return g, err
 }
 
 func (g *gatherer) meet(key string, value []byte) {
@@ -62,6 +71,9 @@ func (g *gatherer) unsure(key string) bool {
 
 func (g *gatherer) judge() {
 	life := g.life
+	if g.unsplit {
+		return // only a record of the product's own hash tells
+	}
 	g.complete = g.complete || g.next == 0 && !life.Blind() ||
 		g.wanted != nil && len(g.values) == len(g.wanted) ||
 		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash
@@ -79,6 +91,9 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		return err
 	}
 	for _, e := range slices.Backward(entries) {
+		if g.unsplit && !e.Whole() && e.Kind != history.Event {
+			continue
+		}
 		for _, c := range e.Changes {
 			g.meet(c.Key, c.After)
 		}
@@ -95,8 +110,25 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 	if progress != nil && g.life == g.point.life {
 		progress(int64(g.point.Pos-g.next), int64(g.point.Pos+1-g.life.FirstRecord()))
 	}
+	if g.unsplit && !g.complete && g.done() {
+		return g.takeFirstBefore()
+	}
 	if !g.complete && g.next < g.life.FirstRecord() && g.life.Start == timeline.Restored {
 		return g.follow(entries[0])
+	}
+	return nil
+}
+
+// takeFirstBefore finds a whole state of which no record so far gave the hash. The next event does.
+func (g *gatherer) takeFirstBefore() error {
+	for e, err := range g.life.Log.Scan(g.point.Pos+1, g.life.End) {
+		if err == nil && e.Kind == history.Event && e.Whole() {
+			g.meet(history.WholeKey, e.Changes[0].Before)
+			g.whole, g.complete = e, true
+		}
+		if err != nil || e.Kind == history.Event {
+			return err
+		}
 	}
 	return nil
 }
@@ -139,6 +171,8 @@ func (g *gatherer) expandWhole() error {
 		value = projected.Value
 	} else if g.whole == nil {
 		return nil
+	} else if g.whole.Pos > g.point.Pos && g.life == g.point.life {
+		value = replay.BeforeKey(g.whole, 0)
 	} else if value, err = g.point.replayer.AfterKey(g.whole, 0); err != nil {
 		return err
 	}

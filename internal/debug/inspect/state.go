@@ -31,7 +31,10 @@ type Difference struct {
 // State returns the keys at a point, in order. Where the log can't supply
 // them all, it returns those that it can, and an error.
 func State(p *Point, q StateQuery) ([]Value, error) {
-	g := newGatherer(p, q.Keys)
+	g, err := newGatherer(p, q.Keys)
+	if err != nil {
+		return nil, err
+	}
 	for !g.done() {
 		if err := g.step(q.Progress); err != nil {
 			return nil, err
@@ -52,9 +55,16 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 // Diff returns the keys that differ between two points, in order. Where the
 // logs can't supply every key, it returns the differences that are certain, and an error.
 func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
-	a, b := newGatherer(x, q.Keys), newGatherer(y, q.Keys)
+	a, err := newGatherer(x, q.Keys)
+	if err != nil {
+		return nil, err
+	}
+	b, err := newGatherer(y, q.Keys)
+	if err != nil {
+		return nil, err
+	}
 	for round := 0; !a.done() || !b.done(); round++ {
-		if q.Quick && round&(round-1) == 0 && x.Sure && y.Sure {
+		if q.Quick && !a.unsplit && round&(round-1) == 0 && x.Sure && y.Sure {
 			hash, found := x.Hash, differences(a, b)
 			for _, d := range found {
 				hash = hash.Replace(d.Key, d.Values[0], d.Values[1])

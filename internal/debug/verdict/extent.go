@@ -297,6 +297,9 @@ func (x *extent) endAtStops(until Bound) error {
 			e := &end{life: life}
 			e.pos, _ = l.stopIn(life)
 			continued := e.pos == life.End && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.Needed && next.From.Pos == life.End })
+			if w := x.Room.Window; w != nil && e.pos == l.End && w.Continued[l.Replica] != "" {
+				continued = continued || slices.Contains(x.replicas, w.Continued[l.Replica])
+			}
 			if listed, said := current(l); i < len(lives)-1 {
 				e.inUse = false
 			} else if l.Tail == source.Live || l.Tail == source.Excerpt {

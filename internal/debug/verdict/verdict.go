@@ -292,9 +292,8 @@ func (in *inquiry) judge() error {
 	return err
 }
 
-func (in *inquiry) judgeFully() error {
-	in.foreseePlaces()
-	stopScout := in.scout()
+// find passes over the range, and again if that changes a lineage.
+func (in *inquiry) find() (*findings, error) {
 	found, err := in.examine()
 	for again := true; again && err == nil; {
 		if again, err = found.doubtLinks(); again && err == nil {
@@ -303,10 +302,17 @@ func (in *inquiry) judgeFully() error {
 			}
 		}
 	}
-	if stopScout(err != nil); err != nil {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	if err := found.dropLateParents(); err != nil {
+	return found, found.dropLateParents()
+}
+
+func (in *inquiry) judgeFully() error {
+	in.foreseePlaces()
+	stopScout := in.scout()
+	found, err := in.find()
+	if stopScout(err != nil); err != nil {
 		return err
 	}
 	if settled, err := found.settled(); err != nil {

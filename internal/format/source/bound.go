@@ -33,9 +33,11 @@ type Window struct {
 	// Since and Until are those that it was made with, and its readers' defaults.
 	Since Bound `json:"since,omitzero"`
 	Until Bound `json:"until,omitzero"`
-	// With Since, it has every record from the time From on, and every record of an event that is not in the cut Before.
+	// With Since, a range may begin at the time From or later, or at a cut that holds the events Before.
 	From   time.Time `json:"from,omitzero"`
 	Before []byte    `json:"before,omitempty"`
+	// Continued maps a replica to the one whose restore, before the range, went on from its last record.
+	Continued map[string]string `json:"continued,omitempty"`
 	// It has every record through this time and, with Until, every record of an event in the cut Events.
 	// The time is zero if it was made from a file that doesn't say.
 	Through time.Time `json:"through"`

@@ -1,0 +1,299 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// excerpt works out which records a range rests on.
+type excerpt struct {
+	*scope.Range
+	forest *lineage.Forest
+	window *source.Window
+	parts  map[string]*scope.Part
+	kept   map[string]*source.Range
+}
+
+// keep returns the positions to keep of each log, and fills in the window that they make.
+func keep(bounds *scope.Range, window *source.Window) (ranges []source.Range, err error) {
+	x := &excerpt{Range: bounds, window: window, parts: map[string]*scope.Part{}, kept: map[string]*source.Range{}}
+	if x.forest, err = bounds.Lineages(); err != nil {
+		return nil, err
+	}
+	for _, l := range x.Room.Logs {
+		part, err := x.On(l)
+		if err != nil {
+			return nil, err
+		}
+		if tail := scope.Tail(l, 0); l.Tail == source.Excerpt && slices.Contains(part.Missing, tail) {
+			return nil, &source.MissingError{Missing: []source.Missing{tail}}
+		}
+		x.parts[l.Replica], x.kept[l.Replica] = part, &source.Range{Replica: l.Replica, From: 1, To: history.MaxPos}
+	}
+	if !x.Until.IsZero() {
+		err = x.findEnds()
+	}
+	if !x.Since.IsZero() && err == nil {
+		err = x.findStarts()
+	}
+	for _, l := range x.Room.Logs {
+		ranges = append(ranges, *x.kept[l.Replica])
+	}
+	return ranges, err
+}
+
+// findEnds keeps every record of the range's events, also on the bound's own log and on one that lags, and the snapshots' sources.
+func (x *excerpt) findEnds() error {
+	events := x.Events
+	if events == nil {
+		events = history.NewCut(x.Room.Origins)
+		for _, l := range x.Room.Logs {
+			cut, err := x.CutAt(l.Replica, x.parts[l.Replica].Stop)
+			if err != nil {
+				return err
+			}
+			events = events.Union(cut)
+		}
+	}
+	vouched := events
+	for _, l := range x.Room.Logs {
+		holding, err := x.Holding(l, events)
+		if err != nil {
+			return err
+		}
+		kept := x.kept[l.Replica]
+		kept.To = 0
+		for _, part := range []*scope.Part{x.parts[l.Replica], holding} {
+			kept.To = max(kept.To, part.Last())
+			for _, m := range part.Missing {
+				kept.To = max(kept.To, m.From, m.To)
+			}
+			if part.Open && l.Tail != source.Live && l.Tail != source.Closed {
+				kept.To = history.MaxPos
+			}
+		}
+		if holding.Open && l.Tail == source.Excerpt && x.window.Through.IsZero() {
+			vouched = history.NewCut(x.Room.Origins)
+		}
+		if err := x.keepLateParents(l, events); err != nil {
+			return err
+		}
+	}
+	if outer := x.Room.Window; outer != nil && !outer.Until.IsZero() {
+		cut, err := history.ReadCut(x.Room.Origins, outer.Events)
+		if err != nil {
+			return err
+		}
+		vouched = vouched.Intersect(cut)
+	}
+	x.window.Events = vouched.Bytes()
+	x.keepSources()
+	return x.closeLogs()
+}
+
+// keepLateParents goes on through the records that show a log not to have skipped an event.
+func (x *excerpt) keepLateParents(l *timeline.Log, events *history.Cut) error {
+	kept := x.kept[l.Replica]
+	for _, life := range x.forest.Of(l.Replica) {
+		if life.Base <= kept.To || !life.Restarts() {
+			continue
+		}
+		first, err := life.First()
+		if err != nil || first.Cut.Contains(events) {
+			return err
+		}
+		last, err := life.Last()
+		if err != nil {
+			return err
+		}
+		if late := last.Cut.Intersect(events); !first.Cut.Contains(late) {
+			if kept.To, _, err = life.LastInside(late, life.Base); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepSources goes on through the places that the snapshots in the range were taken from.
+func (x *excerpt) keepSources() {
+	for grew := true; grew; {
+		grew = false
+		for _, life := range x.forest.Lives {
+			for _, from := range []history.Place{life.From, life.Awaits} {
+				if kept := x.kept[from.Replica]; kept != nil && life.Base <= x.kept[life.Begins.Replica].To && kept.To < from.Pos {
+					kept.To, grew = from.Pos, true
+				}
+			}
+		}
+	}
+}
+
+// closeLogs adds one saved record to each, which shows that the replica went on, and finds the time through which the file is whole.
+func (x *excerpt) closeLogs() error {
+	if !x.Until.Time.IsZero() && x.Until.Time.Before(x.window.Through) {
+		x.window.Through = x.Until.Time
+	}
+	for _, l := range x.Room.Logs {
+		kept := x.kept[l.Replica]
+		later := l.Saved(min(kept.To, l.End)+1, l.End)
+		if len(later) == 0 || later[0].From == l.End {
+			kept.To = history.MaxPos
+			continue
+		}
+		if kept.To = later[0].From; x.Events == nil {
+			continue
+		}
+		last, err := l.At(kept.To)
+		if err != nil {
+			return err
+		}
+		through, err := seekClock(last, -1, func(t time.Time) (bool, error) {
+			pos, err := l.LastBy(t)
+			return pos < kept.To, err
+		})
+		if err != nil {
+			return err
+		} else if through.Before(x.window.Through) {
+			x.window.Through = through
+		}
+	}
+	return nil
+}
+
+// findStarts begins every log at one cut, so that the file has all the records of each event that any log has in the range.
+func (x *excerpt) findStarts() error {
+	before := x.Before
+	for _, life := range x.forest.Lives {
+		first, err := x.FirstIn(life)
+		if err != nil {
+			return err
+		} else if first > life.End || life.Base > x.parts[life.Begins.Replica].Last() {
+			continue
+		}
+		held, err := life.Log.ProgressAt(max(first-1, life.Base))
+		if err != nil {
+			return err
+		} else if before == nil {
+			before = held.Cut.Filled()
+		}
+		before = before.Intersect(held.Cut.Filled())
+	}
+	for _, l := range x.Room.Logs {
+		first, err := x.firstNeeded(l, before)
+		if err != nil {
+			return err
+		}
+		// The record before it proves where the range begins.
+		if earlier := l.Saved(l.Expired+1, first-1); len(earlier) > 0 {
+			x.kept[l.Replica].From = earlier[len(earlier)-1].To
+		}
+	}
+	for _, life := range x.forest.Lives {
+		if kept := x.kept[life.From.Replica]; kept != nil && life.Base >= x.kept[life.Begins.Replica].From {
+			kept.From = min(kept.From, life.From.Pos)
+		}
+	}
+	x.noteMoves()
+	return x.openWindow()
+}
+
+// noteMoves keeps the word that a replica went on under another name, since the restore that says so may be left out.
+func (x *excerpt) noteMoves() {
+	for _, life := range x.forest.Lives {
+		if life.Source == nil || life.From.Pos < life.Source.Log.End || life.Base >= x.kept[life.Begins.Replica].From {
+			continue
+		}
+		if x.window.Continued == nil {
+			x.window.Continued = map[string]string{}
+		}
+		x.window.Continued[life.From.Replica] = life.Begins.Replica
+	}
+}
+
+// firstNeeded returns the position of a log's first record that lies in the range or outside a cut, or of the first that is missing from it.
+func (x *excerpt) firstNeeded(l *timeline.Log, before *history.Cut) (history.Pos, error) {
+	first, err := x.First(l)
+	if err != nil {
+		return 0, err
+	}
+	part := x.parts[l.Replica]
+	if first = min(first, max(part.Stop, 1)); len(part.Missing) > 0 {
+		first = min(first, part.Missing[0].From)
+	}
+	for _, life := range x.forest.Of(l.Replica) {
+		if before == nil || life.Base >= first {
+			break
+		}
+		if outside, err := scope.FirstOutside(life, before); outside <= life.End || err != nil {
+			return min(first, outside), err
+		}
+	}
+	return first, nil
+}
+
+// openWindow says which bounds of the other kind lie inside this one: those that come after every record before the range.
+func (x *excerpt) openWindow() error {
+	before, from := x.Before, x.Since.Time
+	if before == nil {
+		before = history.NewCut(x.Room.Origins)
+	}
+	if outer := x.Room.Window; outer != nil && outer.From.After(from) {
+		from = outer.From
+	}
+	lasts := map[*timeline.Log]history.Pos{}
+	for _, life := range x.forest.Lives {
+		first, err := x.FirstIn(life)
+		if err != nil {
+			return err
+		} else if first == life.FirstRecord() {
+			continue
+		}
+		if lasts[life.Log] = first - 1; x.Before == nil {
+			cut, err := x.CutAt(life.Log.Replica, first-1)
+			if err != nil {
+				return err
+			}
+			before = before.Union(cut)
+		}
+	}
+	for l, pos := range lasts {
+		if x.Before == nil {
+			break
+		}
+		last, err := l.At(pos)
+		if err != nil {
+			return err
+		}
+		after, err := seekClock(last, 1, func(t time.Time) (bool, error) {
+			first, err := l.SeekTime(t)
+			return first > pos, err
+		})
+		if err != nil {
+			return err
+		} else if after.After(from) {
+			from = after
+		}
+	}
+	x.window.Before, x.window.From = before.Bytes(), from
+	return nil
+}
+
+// seekClock moves away from a record's time, in growing steps, until a test holds. With right clocks the first step does.
+func seekClock(e *timeline.Entry, step time.Duration, test func(time.Time) (bool, error)) (time.Time, error) {
+	const longest = 10 * 365 * 24 * time.Hour
+	for t := time.Unix(0, e.Time).UTC().Add(step); ; t = t.Add(step) {
+		if holds, err := test(t); holds || err != nil {
+			return t, err
+		}
+		if step.Abs() < longest {
+			step *= 8
+		}
+	}
+}
