@@ -31,7 +31,8 @@ type model struct {
 	vouched    map[protocol.Session]time.Time
 	issued     map[uint64]time.Time
 	violations []string
-	recorders  int // that it claims to serve
+	partly     bool // it counts a vouch that leaves out partitions, too
+	recorders  int  // that it claims to serve
 }
 
 type fault int
@@ -147,7 +148,7 @@ func (c *model) vouch(node string, body []byte) (echoes bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var request protocol.VouchRequest
-	if protocol.Decode(body, &request) == nil && len(request.Behind) == 0 && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
+	if protocol.Decode(body, &request) == nil && (len(request.Behind) == 0 || c.partly && len(request.Behind) < cluster.Partitions) && c.faults[node] == healthy && c.issued[request.Echo.Serial].After(c.vouched[request.Session]) {
 		c.vouched[request.Session] = c.issued[request.Echo.Serial]
 	}
 	return request.Echo != protocol.Token{}

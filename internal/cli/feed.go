@@ -33,20 +33,22 @@ type feeder struct {
 type logName struct{ room, replica string }
 
 type fedLog struct {
-	log    *recorder.Log // nil unless the recorder has it open
-	last   history.Pos   // the highest that the input gave
-	sound  uint64        // the line that gave it, or 0 if a bad one of this log has come since
-	failed bool          // the nodes have refused its run, and it waits for a restore
+	log       *recorder.Log // nil unless the recorder has it open
+	last      history.Pos   // the highest that the input gave
+	sound     uint64        // the line that gave it, or 0 if a bad one of this log has come since
+	announced bool          // it has a members line since the last line that ended all logs
+	failed    bool          // the nodes have refused its run, and it waits for a restore
 }
 
 // run appends lines to their logs until the input ends.
 func (f *feeder) run() error {
 	for {
 		line, err := f.in.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
 		f.turn <- struct{}{}
+		if errors.Is(err, io.EOF) {
+			defer func() { <-f.turn }()
+			return f.stopAnnounced()
+		}
 		if err == nil {
 			err = f.take(line)
 		}
@@ -70,6 +72,7 @@ func (f *feeder) take(line *lines.Line) error {
 	}
 	l := f.find(name)
 	if line.Members != nil {
+		l.announced = true
 		return f.use(name, l, line.Members, nil)
 	}
 	l.failed = l.failed && line.Record.Kind != history.Restore
@@ -152,8 +155,19 @@ func (f *feeder) close(name logName, l *fedLog, how func(*recorder.Log) error) e
 // closeAll closes the logs whose records the input gave.
 func (f *feeder) closeAll() (err error) {
 	for name, l := range f.logs {
-		if l.last > 0 {
+		if l.announced = false; l.last > 0 {
 			err = errors.Join(err, f.close(name, l, (*recorder.Log).Close))
+		}
+	}
+	return err
+}
+
+// stopAnnounced leaves open the logs that live input has only listed members for. Their replicas had
+// loaded the room, so they must not pass for what an earlier recorder closed.
+func (f *feeder) stopAnnounced() (err error) {
+	for name, l := range f.logs {
+		if f.live && l.announced && l.last == 0 && l.log != nil {
+			err = errors.Join(err, f.stop(name, l))
 		}
 	}
 	return err
@@ -195,7 +209,7 @@ func (f *feeder) whyOpen() (notes []string) {
 	for _, l := range f.logs {
 		if f.inDoubt(l) {
 			doubted++
-		} else if l.last > 0 {
+		} else if l.last > 0 || l.announced {
 			unended++
 		}
 	}

@@ -138,11 +138,14 @@ func (p *planner) needs(i int) bool {
 	} else if p.choice(i) == lastHome { // the waits of nodes that work off a backlog swing by seconds
 		patience += minBehind
 	}
+	// A node that is being emptied would never be, if it got each run whose homes are far away.
+	leaving := isSpare && p.m.Nodes[p.places[i].node].State != cluster.Active
 	likely := 0
 	for j, other := range p.places {
+		o := &p.outlooks[other.node]
 		awaited := other.state == sent || (other.state == unsent && isSpare && j < p.homes)
-		awaited = awaited && (p.choice(i) != lastHome || !p.outlooks[other.node].failing)
-		if other.state == synced || (awaited && p.outlooks[other.node].late <= patience) {
+		awaited = awaited && (p.choice(i) != lastHome || !o.failing)
+		if other.state == synced || (awaited && (o.late <= patience || leaving && !o.failing && o.late < minStall)) {
 			likely++
 		}
 	}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/capture/folder"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+// pipe gives record some live input, and returns all that it printed.
+func (c capture) pipe(input string) string {
+	var printed strings.Builder
+	app := App{Stdin: strings.NewReader(input), Stdout: &printed, Stderr: io.Discard}
+	app.Run(c.Context(), []string{"record", "--local", c.dir})
+	return printed.String()
+}
+
+func TestARepeatDoesNotClearADoubt(t *testing.T) {
+	writer := Must(folder.OpenWriter(t.Context(), t.TempDir()))
+	rec := Must(recorder.Open(recorder.Options{Destination: uplink.Single(writer.ID(), writer), Spool: t.TempDir()}))
+	defer rec.Close(t.Context())
+	f := &feeder{live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
+	f.in = newInput(io.MultiReader(strings.NewReader(likes(1, 5)+"{\n"), readerFunc(func() {
+		Check(f.stopDoubted(t.Context()))
+	}), strings.NewReader(likes(5, 5))))
+	Check(f.run())
+	Check(f.stopDoubted(t.Context()))
+	Equal(t, "the log is stopped", f.logs[logName{"r", "a"}].log == nil, true)
+}
+
+// readerFunc is an empty input that tells when it is reached.
+type readerFunc func()
+
+func (f readerFunc) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
+func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
+	for input, want := range map[string]string{
+		likes(5, 5):         "closed",
+		likes(5, 5) + "{\n": "silent",
+		`{"room":"r","replica":"a","members":["a"]}` + "\n":                  "silent",
+		`{"room":"r","replica":"a","members":["a"]}` + "\n" + `{"end":true}`: "closed",
+	} {
+		c := capture{t, t.TempDir()}
+		c.run(likes(1, 5), 0, "saved", "record")
+		c.pipe(input)
+		c.run("", 0, want, "replicas", "r")
+	}
+}
+
+func TestAcknowledgementsEscapeControls(t *testing.T) {
+	c := capture{t, t.TempDir()}
+	c.run(strings.ReplaceAll(likes(1, 1), `"r"`, "\"r\u009b\u202e\""), 0, `{"room":"r\u009b\u202e"`, "record")
+}
+
+func TestRecordOutlivesItsHost(t *testing.T) {
+	const folderVariable = "SPLITPOINT_TEST_RECORD_TO"
+	if dir := os.Getenv(folderVariable); dir != "" {
+		app := App{Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
+		os.Exit(app.Run(context.Background(), []string{"record", "--local", dir, "--stop-grace", "10m"}))
+	}
+	for name, strike := range map[string]func(*os.Process, io.Closer) error{
+		"its output is closed": func(_ *os.Process, stdout io.Closer) error { return stdout.Close() },
+		"SIGQUIT":              func(p *os.Process, _ io.Closer) error { return p.Signal(syscall.SIGQUIT) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := capture{t, t.TempDir()}
+			child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestRecordOutlivesItsHost$")
+			child.Env = append(os.Environ(), folderVariable+"="+c.dir)
+			stdin, stdout := Must(child.StdinPipe()), Must(child.StdoutPipe())
+			Check(child.Start())
+			Must(io.WriteString(stdin, likes(1, 1)))
+			Must(bufio.NewReader(stdout).ReadString('\n'))
+			Check(strike(child.Process, stdout))
+			_, _ = io.WriteString(stdin, likes(2, 100)+`{"end":true}`+"\n")
+			_ = stdin.Close()
+			if _ = child.Wait(); !child.ProcessState.Exited() {
+				t.Errorf("it ended with %v", child.ProcessState)
+			}
+			c.holds("r", "a", likes(1, 100))
+		})
+	}
+}
