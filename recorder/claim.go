@@ -140,7 +140,6 @@ func (r *round) open(w *writer, n *news) bool {
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
 	w.told.roster, w.told.life = n.roster, w.life()
-	w.blank = w.blank || n.last == 0
 	unvouched := bit(w.recovered)
 	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
 }
@@ -197,7 +196,8 @@ func (w *writer) overtakenBy(epoch uint64, clock *uplink.Clock) bool {
 func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	w.epoch, w.base, w.after, w.found, w.unended = opened.Epoch, opened.Base, opened.After, opened.End, opened.Unended
 	w.told.numbered, w.told.based = asked.First > 0, opened.After == 0 && opened.Base.Pos == 0
-	if asked.Based {
+	if w.basedFor = asked.First; asked.Based {
+		w.basedFor = 0 // nothing tells any more
 		w.after = history.Pos(w.log.recall(wordOffset) - 1)
 		passed := w.log.recall(wordPassed)
 		if opened.Partial && (w.after != opened.After || (passed > 0 && opened.Tail.Pos < w.position(passed))) {

@@ -17,17 +17,17 @@ const (
 	failed         // it has dropped all its records, and only has to stop being vouched for
 	failing        // likewise, but its log goes on at the next restore, in a new run
 	dropping       // and the nodes have been told
-	misplaced      // it was based before its first position was known, which lies in a gap that a new run may fill
+	misplaced      // it has written nothing, and has come to a gap that a run which begins there may fill
 )
 
 // fail ends a run that can't go on. After a conflict w.unread is past the record at fault.
 func (p *pump) fail(w *writer, err *Error) {
-	l, n := w.log, w.log.look()
+	l := w.log
 	inGap := errors.Is(err, ErrInGap)
 	defer p.resume(w)
 	switch p.hurry = true; {
-	case inGap && w.blank && err.Pos == n.first && !w.wrote && w.end == 0:
-		w.fate, w.unread = misplaced, 0
+	case inGap && err.Pos != w.basedFor && !w.wrote && w.end == 0:
+		w.fate, w.rejoin = misplaced, err.Pos
 		return
 	case (inGap || errors.Is(err, ErrConflict)) && (w.recovered || p.recorder.options.Input == hook.Live):
 		l.mu.Lock()
@@ -90,7 +90,7 @@ func (r *round) windUp(w *writer, n *news) bool {
 func (p *pump) woundUp(w *writer) {
 	switch w.fate {
 	case misplaced:
-		p.renew(w, w.log.look().first)
+		p.renew(w, w.rejoin)
 	case failing:
 		w.fate = dropping
 		p.resume(w)

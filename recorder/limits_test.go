@@ -190,3 +190,27 @@ func TestADrainingNodeGetsRecordsOnlyWhenHomesFail(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatAPowerCutTookFromTheMiddleCanBeGivenAgain(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		give := func(rec *recorder.Recorder, from int) {
+			for n := from; n <= 30; n++ {
+				e := padded(n, 4000)
+				e.Pos = history.Pos(n)
+				w.must(w.open(rec, "r").Append(e))
+			}
+		}
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{})
+		give(rec, 1)
+		crash(rec)
+		w.spoil("<10><10>")
+		w.spoil("<20><20>")
+		w.sendSpool()
+		w.expect("r", "1-9 11-19 21-30 closed")
+		rec = w.start(recorder.Options{})
+		give(rec, 8)
+		w.must(rec.Close(w.soon()))
+		w.expect("r", "1-30 closed")
+	})
+}

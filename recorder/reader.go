@@ -49,7 +49,7 @@ func (r *reader) takeFlaws() (flaws []flaw) {
 // false. An entry is valid only during the call, and one not taken stays unread.
 // It stops before a large one that it has no allowance for, and notes that in w.large.
 func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
-	for more := true; more; {
+	for more := w.rejoin == 0; more; {
 		view, last := w.log.view(w.unread)
 		if view.Size() > largeEntry {
 			if size := view.FirstSize(); size > max(largeEntry, r.allowance) {
@@ -66,7 +66,11 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 			pos := w.position(e.number)
 			if e.end = next - after; skipped {
 				w.unread, skipped = next-uint64(len(read)), false
-				r.noteLoss(w, pos-1)
+				// After a power cut the host may give them again, and only a gap that a run begins with can be filled.
+				if r.noteLoss(w, pos-1) && w.recovered && w.told.numbered && w.fate == sound {
+					w.rejoin = pos
+					return
+				}
 			}
 			if !take(pos, e) {
 				return
@@ -81,11 +85,13 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 }
 
 // noteLoss tells of the records up to a position that the spool has lost, unless they were saved before.
-func (r *reader) noteLoss(w *writer, last history.Pos) {
-	if before := max(w.seen, w.progress.Pos, history.Pos(w.offset())); before < last {
+func (r *reader) noteLoss(w *writer, last history.Pos) (lost bool) {
+	before := max(w.seen, w.progress.Pos, history.Pos(w.offset()))
+	if before < last {
 		err := fmt.Errorf("%w, so the positions up to %d are a gap", ErrSpoolDamaged, last)
 		r.flaws, w.seen = append(r.flaws, flaw{w.errorAt(before+1, 0, err), uint64(last - before)}), last
 	}
+	return before < last
 }
 
 // decode leaves an entry's record in r.record, and returns its content, which

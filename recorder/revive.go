@@ -97,7 +97,7 @@ func restoreLog(r *Recorder, id protocol.LogID, q *spool.Queue, members []string
 		}
 	}
 	w := &l.writer
-	if w.recovered, w.blank = true, true; flags&flagDropping != 0 {
+	if w.recovered = true; flags&flagDropping != 0 {
 		w.fate = failing
 	}
 	if q.Start() == q.End() && w.based() { // it has nothing to send but its end

@@ -61,7 +61,12 @@ func (r *round) step(w *writer) bool {
 		return r.open(w, &n)
 	case w.owes(&n):
 		return r.declare(w, &n, protocol.Claim{})
+	case w.rejoin > 0 && w.wrote:
+		w.release(w.unread, 0)
+		r.renew(w, w.rejoin)
+		return true
 	}
+	w.rejoin = 0
 	if backlog := n.end - max(w.unread, n.start); backlog > 0 {
 		return r.write(w, backlog)
 	}

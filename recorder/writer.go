@@ -27,7 +27,6 @@ type writer struct {
 	herald    *writer // the run before it, while that waits for this one to claim the log
 	claimed   bool    // it has done so
 	overtaken bool    // as in protocol.Opening
-	blank     bool    // it may have been based before its first position was known
 	waits     uint8   // how often it has waited for the run before it to end
 
 	fate     fate
@@ -41,6 +40,7 @@ type writer struct {
 	base     protocol.Base
 	after    history.Pos // as in protocol.Claim
 	restored history.Pos // likewise
+	basedFor history.Pos // the first position that the nodes knew of when they gave it its base
 	told     told
 	found    history.Pos // where the earlier runs ended when it began
 	unended  bool        // and they might have had more
@@ -57,6 +57,7 @@ type writer struct {
 	wrote   bool
 
 	seen     history.Pos // the highest of the entries before it
+	rejoin   history.Pos // unless zero, the next entry is at this position, and needs a new run
 	compared history.Pos // up to here the log holds nothing but what the run gives
 
 	checkpointed time.Time // when it last wrote one, or else its first record
