@@ -119,6 +119,7 @@ func Open(options Options) (_ *Recorder, err error) {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
 	r.pump = newPump(r)
+	r.pump.link.Spool = spoolID(r.options.Spool)
 	r.pump.start()
 	return r, nil
 }
@@ -293,6 +294,7 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 		if err = errors.Join(err, r.pump.settle(ctx, nil)); ctx.Err() == nil {
 			_ = r.pump.settle(ctx, r.pump.closeAllInherited) // or else the next recorder does
 			r.pump.link.Linger(ctx)
+			r.pump.link.Leave(ctx)
 		}
 		all := []error{err, r.release(ctx)}
 		for failure := r.pump.takeError(); failure != nil; failure = r.pump.takeError() {

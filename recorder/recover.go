@@ -2,8 +2,12 @@ package recorder
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -17,6 +21,13 @@ const turnPatience = time.Second / 2
 // A killed process keeps its spool's lock until its memory is freed, which may take seconds. So
 // spools that had an owner at our start are looked at again, ever more seldom, for dyingPatience.
 const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
+
+// spoolID tells a spool folder from those of other machines and paths. If it fails to, a dead recorder is only waited for longer, or less long.
+func spoolID(folder string) uint64 {
+	host, _ := os.Hostname()
+	path, _ := filepath.Abs(folder)
+	return xxh3.HashString(host + "\x00" + path)
+}
 
 // recovery is the sending of what dead recorders left in the spool folder.
 // Each run goes on under its own epoch, so two recorders that send it send the same.
@@ -143,6 +154,7 @@ func (w *writer) sentByAnother() bool { return w.recovered && !w.inherited && w.
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.
 func (p *pump) endRecovery() {
 	r := &p.recovery
+	p.link.Inherited.Store(r.left == 0)
 	if r.left > 0 || (r.orphans == nil && r.turn == nil) {
 		return
 	}

@@ -64,6 +64,7 @@ type session struct {
 	backlog    time.Duration
 	connection context.Context // nil if it has never called
 	changed    chan struct{}   // closed when a proof or poked moves
+	attendance
 }
 
 func newVouches(wall func() time.Time) *vouches {
@@ -171,6 +172,7 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
 	s.connection, s.backlog = from.Context(), request.Backlog
+	s.note(&request, s.touched)
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		s.heard = time.Now().Add(s.vouched - s.touched)
@@ -277,12 +279,13 @@ func (v *vouches) forget() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
+	v.excuseSucceeded()
 	var backlogs []time.Duration
 	for id, s := range v.sessions {
 		if s.connected() {
 			backlogs = append(backlogs, s.backlog)
 		}
-		if idle := now - s.touched; idle > forgetAfter && (!s.connected() || idle > time.Hour) {
+		if idle := now - s.touched; idle > forgetAfter && (s.first == 0 || idle > absentFor) && (!s.connected() || idle > time.Hour) {
 			delete(v.sessions, id)
 		}
 	}

@@ -112,7 +112,9 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 		if holdings[i], err = n.holding(c.Log.Room, &c.Log.Replica); err != nil {
 			return nil, err
 		}
-		holdings[i].Incarnations = incarnations
+		if holdings[i].Incarnations = incarnations; c.Claim.Sealed {
+			n.vouches.excuseSealed(findRun(holdings[i], c.Log.Replica, c.Claim.Epoch))
+		}
 	}
 	return holdings, nil
 }

@@ -28,7 +28,7 @@ type view struct {
 
 // Head implements source.Source.
 func (c *Client) Head(ctx context.Context, room string) (source.Head, error) {
-	v, err := c.look(ctx, room, whole)
+	v, err := c.lookTwice(ctx, room)
 	if err != nil {
 		return source.Head{}, err
 	}
@@ -150,7 +150,7 @@ func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) 
 	const maxRounds = 3 // each further one takes a log that changed hands meanwhile
 	fresh := map[protocol.Session]bool{}
 	for round := 0; ; round++ {
-		v, err := c.look(ctx, room, whole)
+		v, err := c.lookTwice(ctx, room)
 		if err != nil {
 			return source.Head{}, err
 		}
@@ -159,9 +159,9 @@ func (c *Client) FreshHead(ctx context.Context, room string, replicas []string) 
 			if len(replicas) > 0 && !slices.Contains(replicas, log.Replica) {
 				continue
 			}
-			// A run that the log has gone on from is waited for only if it lives.
-			for _, run := range log.Unended() {
-				if _, asked := fresh[run.Session]; !asked && (v.live[run.Session] || slices.Contains(log.Open, run)) {
+			// A run that is sealed, or that the log has gone on from, is waited for only if it lives.
+			for _, run := range log.Runs {
+				if _, asked := fresh[run.Session]; !asked && !run.Closed && (v.live[run.Session] || slices.Contains(log.Open, run)) {
 					fresh[run.Session], unasked = false, append(unasked, run.Session)
 				}
 			}

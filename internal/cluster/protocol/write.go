@@ -200,6 +200,10 @@ type VouchRequest struct {
 	Echo    Token
 	Behind  []cluster.Partition // those that the echo says nothing about
 	Backlog time.Duration       // how long its records have lately waited to be sent
+	// Spool stands for its spool's folder, and Inherited says that it has sent all that earlier recorders left there.
+	Spool     uint64
+	Inherited bool
+	Leaving   bool // it has saved all, and stops
 }
 
 // VouchReply carries the next token.

@@ -103,15 +103,20 @@ func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
 	defer stop()
 	in := newInquiry(ctx, src, q)
 	return in.conclude(func() error {
-		err := in.run()
-		for try := 1; try < overtakenTries && overtaken(err); try++ {
-			err = in.run()
-		}
+		err := in.awaitUnheard(in.runUntilSteady())
 		if refused := new(*refusal); errors.As(err, refused) && len((*refused).missing) > 0 {
 			in.seekLead(*refused)
 		}
 		return err
 	})
+}
+
+func (in *inquiry) runUntilSteady() error {
+	err := in.run()
+	for try := 1; try < overtakenTries && overtaken(err); try++ {
+		err = in.run()
+	}
+	return err
 }
 
 // overtaken reports whether a read failed only because its records have expired or moved since the head was read.
@@ -147,6 +152,8 @@ func (in *inquiry) conclude(run func() error) (*Report, error) {
 		}
 	case errors.Is(err, source.ErrErased):
 		refused = &refusal{reason: source.Erased}
+	case errors.Is(err, source.ErrUnheard): // nothing says whose records it has
+		refused = &refusal{reason: source.Unflushed, detail: err.Error()}
 	case errors.Is(err, source.ErrUnavailable):
 		refused = &refusal{reason: source.Unavailable, detail: err.Error()}
 		for _, replica := range in.report.Replicas {
@@ -276,7 +283,7 @@ func (in *inquiry) judge() error {
 		return refuse(x.missing)
 	}
 	if len(x.replicas) < 2 && len(in.States) == 0 {
-		return fmt.Errorf("room %q: a verdict compares two replicas or more, and there is only %q", in.Room, x.replicas)
+		return fmt.Errorf("room %q: %w, and there is only %q", in.Room, errOneReplica, x.replicas)
 	}
 	if in.Quick {
 		if found, err := in.bisect(true); found || err != nil {

@@ -205,6 +205,10 @@ func (room *liveRoom) checkError(err error) {
 	}
 }
 
+func (r *replica) unsavedAt(moment time.Time) bool {
+	return len(r.records) == 0 || !before(r.records[0].acked, moment)
+}
+
 func (room *liveRoom) ask(ctx context.Context, src source.Source) { room.bisect(ctx, src) }
 
 // bisect asks for the verdict, and checks it. It returns nil after an error.
@@ -233,7 +237,7 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 		}
 		return report
 	case source.Gap, source.Chain, source.Unflushed:
-		if len(report.Missing) == 0 {
+		if len(report.Missing) == 0 && (!namesUnknown(report) || !slices.ContainsFunc(room.replicas, func(r *replica) bool { return r.unsavedAt(asked) })) {
 			room.violate(promise4, "a refusal names no range: %s", answer)
 		}
 	case source.Unavailable, source.Expired:

@@ -205,12 +205,18 @@ func (q *question) cutShort(l *ledger) bool {
 	return due > 0 && !slices.ContainsFunc(q.report.Logs, func(log verdict.Log) bool { return log.Replica == l.replica && log.To >= due })
 }
 
+// namesUnknown reports whether a refusal stands for the word that a name is unknown so far, and so has no log to name.
+func namesUnknown(r *verdict.Report) bool {
+	return r.Reason == source.Unflushed && strings.Contains(r.Detail, ", but "+source.ErrUnheard.Error())
+}
+
 // checkRefusal is the checker of promise 4 for a refusal: it names ranges, and they are true.
 func (q *question) checkRefusal() {
 	r := q.report
 	switch r.Reason {
 	case source.Gap, source.Chain, source.Unflushed:
-		if len(r.Missing) == 0 {
+		unsaved := func(l *ledger) bool { return l.highest(ackedBefore(q.asked)) == 0 }
+		if len(r.Missing) == 0 && (!namesUnknown(r) || !slices.ContainsFunc(q.room.logs, unsaved)) {
 			q.violate(promise4, "a refusal names no range: %v", q)
 		}
 	case source.Unavailable:

@@ -80,6 +80,10 @@ const (
 
 // Link is safe for concurrent use.
 type Link struct {
+	// Spool and Inherited are as in protocol.VouchRequest. The first is set before Vouch is called.
+	Spool     uint64
+	Inherited atomic.Bool
+
 	Clock *Clock
 
 	to      Destination

@@ -45,6 +45,23 @@ func (l *Link) Vouch(ctx context.Context, raise Barrier, changed func()) {
 	}
 }
 
+// Leave tells the nodes that the recorder has saved all, so that they won't take it for one that is cut off.
+// One of a room's nodes is enough, so it passes over those that don't answer.
+func (l *Link) Leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, minStall/2)
+	defer cancel()
+	body := protocol.Encode(protocol.VouchRequest{Session: l.Session(), Spool: l.Spool, Inherited: l.Inherited.Load(), Leaving: true})
+	var calls sync.WaitGroup
+	l.mu.Lock()
+	for _, node := range l.to.Map().Nodes {
+		if h := l.health(node.Name); !h.answering || h.responsive(time.Now()) {
+			calls.Go(func() { _, _ = l.to.Call(ctx, node.Name, protocol.Vouch.Method, body) })
+		}
+	}
+	l.mu.Unlock()
+	calls.Wait()
+}
+
 // NoteBacklog tells the nodes, in time, how long records have waited to be sent.
 func (l *Link) NoteBacklog(waited time.Duration) { l.backlog.Store(int64(waited)) }
 
@@ -71,7 +88,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 	repeats := 0
 	for request := (protocol.VouchRequest{Session: l.Session()}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
-		request.Backlog = time.Duration(l.backlog.Load())
+		request.Backlog, request.Spool, request.Inherited = time.Duration(l.backlog.Load()), l.Spool, l.Inherited.Load()
 		sent := l.Clock.host()
 		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {

@@ -1,0 +1,71 @@
+package verdict
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// errOneReplica reports a room that has nothing to compare.
+var errOneReplica = errors.New("a verdict compares two replicas or more")
+
+// awaitUnheard has the last word on an outcome that a run which no node knows would change.
+// No log shows such a run, but its recorder then fails to answer a roll call.
+func (in *inquiry) awaitUnheard(outcome error) error {
+	caller, can := in.src.(source.RollCaller)
+	var doubts []source.Missing
+	if outcome == nil {
+		doubts = in.doubts()
+	}
+	if !can || (len(doubts) == 0 && !errors.Is(outcome, timeline.ErrNoReplica) && !errors.Is(outcome, errOneReplica)) {
+		return outcome
+	}
+	err := caller.CallRoll(in.ctx, in.Room)
+	switch {
+	case errors.Is(err, source.ErrUnheard) && outcome == nil:
+		return &refusal{reason: source.Unflushed, detail: fmt.Sprintf("replica %q may have gone on elsewhere: %v", doubts[0].Replica, err), missing: doubts}
+	case errors.Is(err, source.ErrUnheard):
+		return fmt.Errorf("%w, but %w", outcome, err)
+	case err != nil:
+		return err
+	case outcome == nil:
+		head, err := in.src.Head(in.ctx, in.Room)
+		if err != nil || !slices.ContainsFunc(doubts, func(m source.Missing) bool { return in.hasChanged(m.Replica, head) }) {
+			return err
+		}
+	}
+	in.report = &Report{Replicas: in.Replicas}
+	return in.runUntilSteady()
+}
+
+func (in *inquiry) hasChanged(replica string, head source.Head) bool {
+	log, err := in.extent.Log(replica)
+	return err != nil || !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica && l.Epoch == log.Epoch })
+}
+
+// doubts lists where such a run would lie: after the closed log of a replica that is in use
+// and lacks events, or before a restore that begins a run and shows a drift.
+func (in *inquiry) doubts() (doubts []source.Missing) {
+	doubt := func(replica string, from history.Pos) {
+		doubts = append(doubts, source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed})
+	}
+	r := in.report
+	for _, b := range r.Behind {
+		if log, err := in.extent.Log(b.Replica); err == nil && r.Outcome == Agree && len(in.States) == 0 && log.Tail == source.Closed {
+			doubt(b.Replica, log.End+1)
+		}
+	}
+	for _, c := range []*Culprit{r.Culprit, r.Lasting} {
+		if c == nil || c.Kind != Drift || c.Between == nil || len(doubts) > 0 {
+			continue
+		}
+		if log, err := in.extent.Log(c.Replica); err == nil && slices.Contains(log.Resumes, c.Between[1]) {
+			doubt(c.Replica, c.Between[1])
+		}
+	}
+	return doubts
+}
