@@ -50,7 +50,8 @@ export class Splitpoint implements Extension {
       recorder,
       onError,
       start: (await fetch(room)) ?? undefined,
-      isClient: (origin) => origin instanceof Connection,
+      // Hocuspocus applies, with no origin, any document that a hook returns for the load.
+      isClient: (origin) => origin instanceof Connection || (document.isLoading && !origin),
       send: (event) => {
         send(event);
       },

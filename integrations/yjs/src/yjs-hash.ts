@@ -149,6 +149,9 @@ function lostOf(content: Y.Item["content"], offset: number): string {
   if (content instanceof Y.ContentAny) return lostInBinary(content.arr[offset]);
   if (content instanceof Y.ContentEmbed) return lostInJSON(content.embed);
   if (content instanceof Y.ContentFormat) return lostInBinary(content.key) + lostInJSON(content.value);
-  if (content instanceof Y.ContentDoc) return lostInBinary([content.doc.guid, content.opts]);
+  if (isSubdocument(content)) return lostInBinary([content.doc.guid, content.opts]);
   return "";
 }
+
+/** Yjs 13.6.8 doesn't export the class. */
+const isSubdocument = (content: Y.Item["content"]): content is Y.ContentDoc => "doc" in content;

@@ -189,8 +189,8 @@ export function recordUnder(origin: unknown, doc: Y.Doc, options: YjsOptions): R
   if (!(doc instanceof Y.Doc)) {
     throw new TypeError(`room ${options.room}: the document is not from the copy of Yjs that splitpoint-yjs has; install one copy, and load it with import, not require`);
   }
+  recorded.add(doc); // before its start is loaded, which its parent sees
   const replica = new Replica(new YjsDocument(doc, { replaying: false, isClient: options.isClient, origin }), options);
-  recorded.add(doc);
   doc.once("destroy", () => {
     replica.close();
   });

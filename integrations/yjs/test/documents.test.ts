@@ -266,6 +266,14 @@ test("a room whose name no log can have is edited, but not recorded, and says so
   }
 });
 
+test("a subdocument that starts from a snapshot leaves its parent no gap", () => {
+  const [lines, errors] = [new Lines(), [] as Error[]];
+  const [a] = join(lines, "folder", [1], { onError: (error) => errors.push(error) }) as [Member];
+  const page = a.doc.getMap<Y.Doc>("map").set("page", new Y.Doc());
+  join(lines, "page", [2], { start: { state: typed("stored")[0] as Uint8Array } }, [page]);
+  assert.deepEqual([textOf(page), errors], ["stored", []]);
+});
+
 test("a log that release 34e9928 wrote replays to its hashes", () => {
   const text = gunzipSync(readFileSync(new URL("../../test/34e9928.jsonl.gz", import.meta.url))).toString();
   const lines = new Lines();

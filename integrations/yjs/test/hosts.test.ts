@@ -1,0 +1,43 @@
+// Other ways in which a host may have set Yjs and Hocuspocus up.
+import assert from "node:assert/strict";
+import { cpSync, mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { Hocuspocus } from "@hocuspocus/server";
+import { Splitpoint } from "../src/hocuspocus.js";
+import type { Recorder } from "../src/index.js";
+import { assertReplays, Lines } from "./lines.js";
+import type * as rooms from "./rooms.js";
+
+test("the oldest Yjs that the package admits writes logs that the newest replays", async (t) => {
+  const app = mkdtempSync(join(tmpdir(), "splitpoint-yjs-"));
+  t.after(() => {
+    rmSync(app, { recursive: true });
+  });
+  cpSync(fileURLToPath(new URL("..", import.meta.url)), app, { recursive: true });
+  writeFileSync(join(app, "package.json"), '{"type":"module"}');
+  mkdirSync(join(app, "node_modules"));
+  symlinkSync(fileURLToPath(new URL("../../node_modules/yjs-oldest", import.meta.url)), join(app, "node_modules", "yjs"));
+  const oldest = (await import(join(app, "test", "rooms.js"))) as typeof rooms;
+  const lines = new Lines();
+  oldest.editConcurrently(oldest.join(lines, "room", [1, 2, 3]), 1, 150);
+  assert.equal(lines.lastHash("a"), lines.lastHash("b"));
+  assertReplays(lines.of("a"));
+});
+
+test("a Hocuspocus hook that returns its document leaves no gap", async () => {
+  const [lines, errors] = [new Lines(), [] as Error[]];
+  const recorder = lines as unknown as Recorder;
+  const splitpoint = new Splitpoint({ recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve(), onError: (error) => errors.push(error) });
+  const hocuspocus = new Hocuspocus({
+    extensions: [splitpoint],
+    onLoadDocument({ document }) {
+      document.getText("title").insert(0, "Untitled");
+      return Promise.resolve(document);
+    },
+  });
+  await (await hocuspocus.openDirectConnection("notes")).disconnect();
+  assert.deepEqual([errors, lines.all.filter(({ payload }) => payload).length], [[], 1]);
+});
