@@ -12,7 +12,7 @@ import (
 // Code that reaches the state only through it can be both run by [Track] and
 // replayed by [Func], so that no key goes undeclared.
 type State interface {
-	// Get returns a value, which the caller must not change.
+	// Get returns a value, which the caller must not change. Under Track and Func a null reads as absent, as it is recorded.
 	Get(key string) []byte
 	// Set keeps the value that it is given.
 	Set(key string, value []byte)
@@ -35,6 +35,7 @@ func (m Map) Set(key string, value []byte) {
 // read or written, in order, with copies of its values. They are the event's
 // Changes for the recorder, also if apply fails half way.
 func Track(state State, event Event, apply func(Event, State) error) ([]history.Change, error) {
+	state = withoutNulls{state}
 	t := tracked{state: state, before: map[string][]byte{}}
 	err := apply(event, t)
 	changes := make([]history.Change, 0, len(t.before))
@@ -43,6 +44,16 @@ func Track(state State, event Event, apply func(Event, State) error) ([]history.
 	}
 	slices.SortFunc(changes, func(a, b history.Change) int { return strings.Compare(a.Key, b.Key) })
 	return changes, err
+}
+
+// withoutNulls shows a replica what a replay will see.
+type withoutNulls struct{ State }
+
+func (s withoutNulls) Get(key string) []byte {
+	if value := s.State.Get(key); string(bytes.TrimSpace(value)) != "null" {
+		return value
+	}
+	return nil
 }
 
 type tracked struct {
@@ -79,7 +90,7 @@ func (f function) Apply(event Event, keys []history.Change) error {
 	for _, key := range keys {
 		state.Set(key.Key, key.Before)
 	}
-	err := f.apply(event, state)
+	err := f.apply(event, withoutNulls{state})
 	for i := range keys {
 		keys[i].After = state[keys[i].Key]
 	}
