@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/reducer"
+	"example.com/splitpoint/reducer/kv"
 	"example.com/splitpoint/reducer/process"
 )
 
@@ -42,7 +43,7 @@ func addReducerFlags(cmd *cobra.Command, app *App) *reducerFlags {
 // open returns the reducer. Its answers stand only if finish returns nil.
 func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish func() error, err error) {
 	var processes []*process.Reducer
-	run := func(command string) reducer.Reducer {
+	run := func(command string) *process.Reducer {
 		p := process.New(ctx, process.Options{Command: command, Timeout: r.timeout, Shared: r.shared, Unflushed: func() {
 			fmt.Fprintf(r.app.Stderr, "note: %q answers only when its input ends, so every event starts a process; flushing each line is much faster\n", command)
 		}})
@@ -55,8 +56,11 @@ func (r *reducerFlags) open(ctx context.Context) (chosen reducer.Reducer, finish
 		}
 		return err
 	}
+	_, builtIn := r.app.Reducer.(kv.Reducer)
 	if chosen = r.app.Reducer; r.command != "" {
 		chosen = run(r.command)
+	} else if r.shared && !builtIn {
+		chosen = namedProcess{run(ownReducerCommand()), chosen.Name()}
 	}
 	if len(r.builds) == 0 {
 		return chosen, finish, nil

@@ -124,7 +124,7 @@ Exit codes: 0 success or agreement, 1 a split, 2 a wrong call or an error,
 
 		newBench(app),
 	})
-	root.AddCommand(newVersion(app))
+	root.AddCommand(newVersion(app), newServeReducer(app))
 	root.InitDefaultCompletionCmd()
 	rejectWrongCalls(root)
 	return root

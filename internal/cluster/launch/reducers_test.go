@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -19,13 +20,16 @@ import (
 	"example.com/splitpoint/reducer/kv"
 )
 
-// touchyReducer is kv, but for payloads that tell it to hang, crash or fail.
+// touchyReducer is kv, but for payloads that tell it to hang, overflow its stack, crash or fail.
 type touchyReducer struct{ kv.Reducer }
 
 func (r touchyReducer) Apply(event reducer.Event, keys []history.Change) error {
 	switch {
 	case bytes.Contains(event.Payload, []byte("hang")):
 		select {}
+	case bytes.Contains(event.Payload, []byte("overflow")):
+		debug.SetMaxStack(1 << 20)
+		return r.Apply(event, keys)
 	case bytes.Contains(event.Payload, []byte("crash")):
 		panic(string(event.Payload))
 	case bytes.Contains(event.Payload, []byte("fail")):
@@ -40,7 +44,7 @@ const touchyCommand = `while read -r l; do
 	n=${l#*a:}; printf '{"after":{"k":{"count":%d}}}\n' "${n%%\"*}"
 done`
 
-var touchyReducers = map[string][]string{"in process": nil, "command": {"--reducer-cmd", touchyCommand, "--reducer-timeout", "1h"}}
+var touchyReducers = map[string][]string{"built in": nil, "command": {"--reducer-cmd", touchyCommand, "--reducer-timeout", "1h"}}
 
 // noted adds a note to each payload.
 func noted(lines, note string) string {

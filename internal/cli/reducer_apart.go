@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/splitpoint/internal/debug/render"
+	"example.com/splitpoint/reducer/process"
+)
+
+// A sweeper runs a team's Go reducer in copies of its own program. Go can't catch an overflow
+// of the stack or an exit, nor stop a loop, so one room could otherwise end the sweeping of all.
+const (
+	serveReducer = "serve-reducer"
+	// answersFD keeps the answers apart from whatever the program prints.
+	answersFD = 3
+)
+
+func newServeReducer(app *App) *cobra.Command {
+	return &cobra.Command{
+		Use:    serveReducer,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return process.Serve(app.Reducer, app.Stdin, os.NewFile(answersFD, "answers"))
+		},
+	}
+}
+
+// ownReducerCommand runs the very program of this process, even after an upgrade has replaced
+// its file, with whatever came before the sweeper's command in its arguments.
+func ownReducerCommand() string {
+	before := os.Args[1:max(slices.Index(os.Args, "sweeper"), 1)]
+	words := slices.Concat([]string{fmt.Sprintf("/proc/%d/exe", os.Getpid())}, before, []string{serveReducer})
+	return fmt.Sprintf("exec %s %d>&1 >&2", render.Command(words...), answersFD)
+}
+
+// namedProcess is a command under the name of the reducer that it runs.
+type namedProcess struct {
+	*process.Reducer
+	name string
+}
+
+func (p namedProcess) Name() string { return p.name }

@@ -1,0 +1,16 @@
+package launch_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/internal/cluster/launch"
+)
+
+func TestARoomThatEndsAGoReducerEndsNoSweeper(t *testing.T) {
+	t.Parallel()
+	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 1, Sweepers: 1})
+	run(t, 0, noted(splitRoom("deep"), "overflow"), "record", "--complete", "--cluster", c.File)
+	eventually(t, "splits names the room", func() bool { return len(survey(t, c).Failing) == 1 })
+	run(t, 0, splitRoom("other"), "record", "--complete", "--cluster", c.File)
+	eventually(t, "the other room is listed", func() bool { return len(survey(t, c, "other").Splits) == 1 })
+}

@@ -1,0 +1,66 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/reducer"
+)
+
+// teller writes all that it is given into the first key, on several lines, and removes the others.
+type teller struct{}
+
+func (teller) Name() string { return "teller" }
+
+func (teller) Apply(event reducer.Event, keys []history.Change) error {
+	switch string(event.Payload) {
+	case `"reject"`:
+		return reducer.ErrRejected
+	case `"fail"`:
+		return errors.New("failed")
+	}
+	keys[0].After = fmt.Appendf(nil, "[\n%q]", fmt.Sprintf("%s %s %s %s", event.ID, event.Payload, event.Build, keys[0].Before))
+	for i := range keys[1:] {
+		if keys[i+1].After = nil; keys[i+1].Key == hashKey {
+			keys[i+1].After = fmt.Appendf(nil, " %d\n", event.ID.Seq)
+		}
+	}
+	return nil
+}
+
+func TestServe(t *testing.T) {
+	id := history.ID{Origin: "a", Seq: 4}
+	requests := string(request(reducer.Event{ID: id, Payload: []byte("1e+21")}, []history.Change{{Key: "k"}, {Key: "l\n", Before: []byte("1")}})) +
+		string(request(reducer.Event{ID: id, Payload: []byte(`"reject"`), Build: "v2"}, nil)) +
+		`{"handle":1,"load":7,"build":"v2"}
+{"handle":1,"events":[{"id":"a:5","payload":null}],"build":"v2"}
+{"handle":1,"save":true}
+{"handle":1,"drop":true}
+{"id":"a:6","payload":"fail","before":{}}
+`
+	var answers bytes.Buffer
+	err := Serve(reducer.ByBuild{Default: teller{}}, strings.NewReader(requests), &answers)
+	expect.Equal(t, "the error", fmt.Sprint(err), "failed")
+	expect.Equal(t, "the answers", strings.ReplaceAll(answers.String(), `,"holds":true`, "!"), `{"after":{"k":["a:4 1e+21 kv "],"l\n":null}!}
+{"rejected":"the reducer rejects the event"!}
+{"after":{}!}
+{"after":{"hashes":[5]}!}
+{"after":{"*":["a:5 null v2 7"]}!}
+{"after":{}!}
+`)
+}
+
+func FuzzServe(f *testing.F) {
+	f.Add(`{"id":"a:1","payload":1,"before":{"k":2}}` + "\n" + `{"handle":1,"load":7}` + "\n" + `{"handle":1,"events":[{"id":"a:5","payload":0}]}` + "\n")
+	f.Fuzz(func(t *testing.T, requests string) {
+		var answers bytes.Buffer
+		if Serve(reducer.Func("idle", func(reducer.Event, reducer.State) error { return nil }), strings.NewReader(requests), &answers) == nil {
+			expect.Equal(t, "answers", strings.Count(answers.String(), "\n"), strings.Count(requests, "\n"))
+		}
+	})
+}
