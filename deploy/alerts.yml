@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The sweeper {{ $labels.instance }} has another reducer than some rooms' replicas. See `splitpoint splits`."
+      - alert: SplitpointUnexplainedDifference
+        expr: splitpoint_sweeper_unexplained_rooms > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of some rooms differ, and no split can be named. See `splitpoint splits`."
       - alert: SplitpointWebhookStuck
         expr: splitpoint_sweeper_webhook_queue_age_seconds > 60
         for: 5m

@@ -38,10 +38,11 @@ tests:
         eval_time: 50m
         exp_samples: *ten_minutes
 
-  - name: a wrong reducer, a stuck webhook and a filling disk
+  - name: a wrong reducer, an unexplained difference, a stuck webhook and a filling disk
     interval: 1m
     input_series:
       - {series: splitpoint_sweeper_wrong_reducer_rooms, values: 3x20}
+      - {series: splitpoint_sweeper_unexplained_rooms, values: 1x20}
       - {series: splitpoint_sweeper_webhook_queue_age_seconds, values: 0+60x20}
       - {series: splitpoint_node_disk_free_bytes, values: 10x20}
       - {series: splitpoint_node_disk_size_bytes, values: 100x20}
@@ -50,5 +51,6 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="SplitpointWrongReducer"}', value: 1}
+          - {labels: '{alertname="SplitpointUnexplainedDifference"}', value: 1}
           - {labels: '{alertname="SplitpointWebhookStuck"}', value: 1}
           - {labels: '{alertname="SplitpointDiskFilling"}', value: 1}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +78,11 @@ func (b *Board) checkIn(_ context.Context, _ *wire.Session, c checkIn) (roster, 
 			maps.DeleteFunc(notices, func(_ string, n heard[notice]) bool { return now.Sub(n.at) > reportTTL })
 		}
 	}
-	return roster{b.life, slices.Collect(maps.Keys(b.live()))}, nil
+	sweepers := reaches{}
+	for name, sweeper := range b.live() {
+		sweepers[name] = sweeper.value.Unreached
+	}
+	return roster{b.life, sweepers}, nil
 }
 
 // forgetErased needs b.mu.

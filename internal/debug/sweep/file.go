@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -119,12 +120,12 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 		}
 	}
 	r.laggards = lagging
-	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer {
+	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer || swept.Unexplained != "" {
 		f := s.open(r.name)
 		if swept.WrongReducer && !f.WrongReducer {
 			s.warnings.Do(func() { s.options.Log.Warn("the reducer is not the one that a room's replicas ran", "room", r.name) })
 		}
-		f.Behind, f.WrongReducer, f.Failure = listed, swept.WrongReducer, ""
+		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained}
 		if s.publish(f); !f.empty() {
 			return revisit
 		}
@@ -136,9 +137,9 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 }
 
 // fail reports that a room can't be swept. It needs s.mu.
-func (s *Sweeper) fail(room, why string) {
+func (s *Sweeper) fail(room, why string, outage bool) {
 	f := s.open(room)
-	f.Failure = why[:min(len(why), maxFailureBytes)]
+	f.Failure, f.Outage = strings.ToValidUTF8(why[:min(len(why), maxFailureBytes)], ""), outage
 	s.publish(f)
 }
 
@@ -147,13 +148,15 @@ func (s *Sweeper) inherit(notices []notice) {
 	var rooms []string
 	for _, n := range notices {
 		var report Report
-		if protocol.Decode(n.Report, &report) != nil {
-			continue
-		}
+		listed := protocol.Decode(n.Report, &report) == nil
 		s.mu.Lock()
-		if s.owned[cluster.PartitionOf(n.Room)] && s.files[n.Room] == nil {
-			f := s.open(n.Room)
+		switch f := s.files[n.Room]; {
+		case !s.owned[cluster.PartitionOf(n.Room)]:
+		case f == nil && listed:
+			f = s.open(n.Room)
 			f.Report, f.notice, rooms = report, n, append(rooms, n.Room)
+		case f != nil && n.Issued > f.notice.Issued:
+			f.notice, rooms = n, append(rooms, n.Room)
 		}
 		s.mu.Unlock()
 	}
@@ -178,7 +181,7 @@ func (s *Sweeper) noticesSince(serial uint64, m *cluster.Map, node string) (news
 // countFiles updates the gauges that come from files, and drops those that are erased or have long been empty. It needs s.mu.
 func (s *Sweeper) countFiles(now time.Time) {
 	status := &s.status
-	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0
+	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unexplained, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0, 0
 	count := func(rooms *int, holds bool) {
 		if holds {
 			*rooms++
@@ -193,7 +196,8 @@ func (s *Sweeper) countFiles(now time.Time) {
 		count(&status.Splits, len(f.Splits) > 0)
 		count(&status.Behind, len(f.Behind) > 0)
 		count(&status.WrongReducer, f.WrongReducer)
-		count(&status.Broken, f.Failure != "")
+		count(&status.Broken, f.Failure != "" && !f.Outage)
+		count(&status.Unexplained, f.Unexplained != "")
 		for i := range f.Splits {
 			status.NewestSplit = later(status.NewestSplit, f.Splits[i].Found)
 		}

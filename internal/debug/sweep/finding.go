@@ -19,10 +19,12 @@ type Report struct {
 	Behind       []Laggard
 	WrongReducer bool
 	Failure      string // why it can't be swept
+	Outage       bool   // that is the nodes' failure, and not the room's or its reducer's
+	Unexplained  string // as in verdict.Listing
 }
 
 func (r Report) empty() bool {
-	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == ""
+	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == ""
 }
 
 // Laggard is a replica that has lacked an event for minutes.
@@ -51,7 +53,8 @@ type Incident struct {
 	Kind    verdict.Kind `json:"kind"`
 	ID      string       `json:"id,omitempty"` // empty for drift
 	Replica string       `json:"replica,omitempty"`
-	Pos     history.Pos  `json:"pos,omitempty"` // drift: where it showed
+	Pos     history.Pos  `json:"pos,omitempty"`           // drift: where it showed
+	Logs    string       `cbor:"logs,omitempty" json:"-"` // drift: in which
 }
 
 // Cause is what the findings of one bug tend to share, besides their kind.
@@ -62,7 +65,7 @@ type Cause struct {
 	Payload string   `json:"payload,omitempty"` // its shape
 }
 
-const maxFindingKeys = 4
+const maxFindingKeys, maxFindingBuilds = 4, 16
 
 func findingOf(room string, c *verdict.Culprit) Finding {
 	f := Finding{
@@ -72,7 +75,7 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 	if c.ID != nil {
 		f.ID = c.ID.String()
 	} else if c.Between != nil {
-		f.Pos = c.Between[1]
+		f.Pos, f.Logs = c.Between[1], fmt.Sprintf("%q", slices.Sorted(maps.Keys(c.Positions)))
 	}
 	if c.With != nil {
 		f.With = c.With.String()
@@ -88,6 +91,7 @@ func causeOf(c *verdict.Culprit) Cause {
 	slices.Sort(cause.Builds)
 	cause.Builds = slices.Compact(cause.Builds)
 	cause.Group = fmt.Sprintf("%012x", xxh3.Hash(fmt.Appendf(nil, "%q %q %q %q", c.Kind, cause.Build, cause.Builds, cause.Payload))>>16)
+	cause.Builds = cause.Builds[:min(len(cause.Builds), maxFindingBuilds)]
 	return cause
 }
 
@@ -97,8 +101,15 @@ func (f Finding) restates(old Incident) bool {
 	if old.ID != "" {
 		return old.ID == f.ID || old.ID == f.With
 	}
-	// The first version of the ledger kept no position.
-	return f.ID == "" && (old.Pos == f.Pos || old.Pos == 0 && old.Replica == f.Replica)
+	switch {
+	case f.ID != "":
+		return false
+	case old.Pos == 0: // the first format of the ledger kept no position
+		return old.Replica == f.Replica
+	case old.Logs == "": // and the second no logs
+		return old.Pos == f.Pos && (old.Replica == f.Replica || old.Replica == "")
+	}
+	return old.Pos == f.Pos && old.Logs == f.Logs
 }
 
 // Group is the findings of one kind and cause.

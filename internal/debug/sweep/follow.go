@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 
 // follower is a sweeper's dealings with one node. Sweeper.mu guards it.
 type follower struct {
-	roster heard[[]string]
+	roster heard[reaches]
 	listed uint64 // the takeover since which the node has listed all its rooms
 	// Its feed has told of every change between these times.
 	unbrokenSince, fed time.Time
@@ -78,7 +77,7 @@ func (s *Sweeper) keepCheckingIn(ctx context.Context, f *follower, peer *wire.Pe
 		}
 		life, sent = reply.Life, serial
 		s.mu.Lock()
-		f.roster = heard[[]string]{reply.Sweepers, time.Now()}
+		f.roster = heard[reaches]{reply.Sweepers, time.Now()}
 		s.mu.Unlock()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
@@ -105,62 +104,6 @@ func checkInWith(ctx context.Context, peer *wire.Peer, status Status, news []not
 	return first, nil
 }
 
-// shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
-func (s *Sweeper) shareOut() {
-	roster := s.tallyRoster()
-	if roster == nil || slices.Equal(roster, s.roster) {
-		return
-	}
-	self := s.Status().Name
-	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", roster)
-	var ours share
-	gains := false
-	for p := range cluster.Partition(cluster.Partitions) {
-		own := p.Weight(self)
-		ours[p] = !slices.ContainsFunc(roster, func(name string) bool { return p.Weight(name) > own })
-		gains = gains || ours[p] && !s.owned[p]
-	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.roster, s.owned = roster, ours; gains {
-		if s.takeovers++; len(roster) > 1 {
-			s.contested = time.Now()
-		}
-	}
-	for _, r := range s.rooms {
-		s.reassign(r)
-	}
-	maps.DeleteFunc(s.files, func(room string, _ *file) bool { return !ours[cluster.PartitionOf(room)] })
-}
-
-// tallyRoster lists the sweepers at work, or none if no node answers. One counts only if
-// most of the nodes that answer us hear from it: one that reaches few can't do its share.
-func (s *Sweeper) tallyRoster() []string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	votes, voters := map[string]int{}, 0
-	for _, f := range s.followers {
-		if f.answers() {
-			voters++
-			for _, name := range f.roster.value {
-				votes[name]++
-			}
-		}
-	}
-	if voters == 0 {
-		return nil
-	}
-	roster := []string{s.status.Name}
-	for name, count := range votes {
-		if name != s.status.Name && count > voters/2 {
-			roster = append(roster, name)
-		}
-	}
-	slices.Sort(roster)
-	return roster
-}
-
 // followChanges reads a node's feed. After a takeover it has the node list all
 // its rooms again, since nobody knows how far the last owner had got.
 func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Peer) {
@@ -168,6 +111,7 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 		cursor   protocol.Cursor
 		takeover uint64
 		take     func(rooms []string)
+		inherit  []time.Time // when to read the Board
 	)
 	for {
 		s.mu.Lock()
@@ -175,7 +119,11 @@ func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Pee
 		s.mu.Unlock()
 
 		if takeover != latest {
-			takeover, cursor = latest, protocol.Cursor{}
+			// The last owner goes on filing reports until it notices.
+			takeover, cursor, inherit = latest, protocol.Cursor{}, []time.Time{{}, time.Now().Add(rosterTTL)}
+		}
+		if len(inherit) > 0 && time.Now().After(inherit[0]) {
+			inherit = inherit[1:]
 			if board, err := readBoard(ctx, peer, ""); err == nil { // or else what is stale there has to age
 				s.inherit(board.Notices)
 			}

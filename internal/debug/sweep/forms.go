@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"text/template"
 	"time"
@@ -101,7 +102,7 @@ func Template(document []byte) (Form, error) {
 	if !json.Valid(document) {
 		return Form{}, errors.New("it is not JSON")
 	}
-	form := Form{Groups: true, body: func(findings []Finding) (any, error) {
+	body := func(findings []Finding, execute func(*template.Template, io.Writer, any) error) (any, error) {
 		var value any
 		decoder := json.NewDecoder(bytes.NewReader(document))
 		decoder.UseNumber()
@@ -109,32 +110,37 @@ func Template(document []byte) (Form, error) {
 			return nil, err
 		}
 		g := groupsOf(findings)[0]
-		return expand(value, &templateData{
+		return expand(value, execute, &templateData{
 			Summary: fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)),
 			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: findings,
 		})
-	}}
-	_, err := form.body([]Finding{{Cause: Cause{Builds: []string{""}}}}) // a mistake should show now, and not in an incident
+	}
+	form := Form{Groups: true, body: func(findings []Finding) (any, error) { return body(findings, (*template.Template).Execute) }}
+	// A mistake should show now, and not in an incident.
+	_, err := form.body([]Finding{{Cause: Cause{Builds: []string{""}}}})
+	if err == nil {
+		_, err = body(sampleFindings(), rehearse)
+	}
 	return form, err
 }
 
-func expand(value any, data *templateData) (_ any, err error) {
+func expand(value any, execute func(*template.Template, io.Writer, any) error, data *templateData) (_ any, err error) {
 	switch value := value.(type) {
 	case string:
 		var text strings.Builder
 		t, err := template.New("template").Parse(value)
 		if err == nil {
-			err = t.Execute(&text, data)
+			err = execute(t, &text, data)
 		}
 		return text.String(), err
 	case []any:
 		for i := 0; i < len(value) && err == nil; i++ {
-			value[i], err = expand(value[i], data)
+			value[i], err = expand(value[i], execute, data)
 		}
 	case map[string]any:
 		for name := range value {
-			if value[name], err = expand(value[name], data); err != nil {
+			if value[name], err = expand(value[name], execute, data); err != nil {
 				break
 			}
 		}

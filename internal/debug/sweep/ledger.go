@@ -13,14 +13,14 @@ import (
 const (
 	// ledgerKey is the mark that holds a storedLedger, in package protocol's encoding.
 	ledgerKey    = "announced"
-	ledgerFormat = 2
+	ledgerFormat = 3
 	// maxEntries is far more than a room lists. Past it, the oldest that are no longer listed are forgotten.
 	maxEntries = 4096
 )
 
 type storedLedger struct {
 	Format  int     // absent in the first
-	Entries []entry // since format 2
+	Entries []entry // since format 2; a drift has its logs since format 3
 }
 
 // entry is also the whole of a ledger in the first format.
@@ -43,25 +43,28 @@ type ledger struct {
 
 // enter sets Found in each finding, and returns those that no sweeper had found.
 func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fresh []Finding, err error) {
-	if l.unsaved || slices.ContainsFunc(found, func(f Finding) bool { return l.entries[f.Incident] == nil }) {
-		if err := l.load(ctx, nodes); err != nil {
-			return nil, err
+	if len(found)+len(l.entries) == 0 {
+		return nil, nil
+	}
+	if err := l.load(ctx, nodes); err != nil {
+		return nil, err
+	}
+	unlisted := maps.Clone(l.entries)
+	for _, f := range found {
+		delete(unlisted, f.Incident)
+	}
+	for _, f := range found {
+		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
+			fresh = append(fresh, f)
 		}
-		unlisted := maps.Clone(l.entries)
-		for _, f := range found {
-			delete(unlisted, f.Incident)
-		}
-		for _, f := range found {
-			if l.entries[f.Incident] == nil && l.add(f, unlisted) {
-				fresh = append(fresh, f)
-			}
-		}
+	}
+	if excess := len(l.entries) - maxEntries; excess > 0 {
 		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })
-		for _, e := range oldest[:min(len(oldest), max(0, len(l.entries)-maxEntries))] {
+		for _, e := range oldest[:min(len(oldest), excess)] {
 			delete(l.entries, e.Incident)
 		}
-		err = l.save(ctx, nodes)
 	}
+	err = l.save(ctx, nodes)
 	for i := range found {
 		found[i].Found = l.entries[found[i].Incident].Found
 	}
@@ -84,6 +87,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 }
 
 // load adds what the mark knows, since two sweepers may own a room for a moment.
+// It notes if the mark lacks anything: nodes acknowledge marks before they are durable.
 func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	mark, err := nodes.Mark(ctx, l.room, ledgerKey, 0)
 	if err != nil {
@@ -99,12 +103,14 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	}
 	for _, e := range stored.Entries {
 		if known := l.entries[e.Incident]; known != nil {
+			l.unsaved = l.unsaved || known.Announced && !e.Announced
 			known.Announced = known.Announced || e.Announced
 		} else {
 			e.inherited = true
 			l.entries[e.Incident] = &e
 		}
 	}
+	l.unsaved = l.unsaved || len(l.entries) > len(stored.Entries)
 	return nil
 }
 

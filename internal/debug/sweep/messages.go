@@ -4,8 +4,8 @@
 // A [Sweeper] follows each node's feed of changed rooms, and visits those in its
 // share. Sweepers don't talk to each other. Each checks in with every node twice
 // a second, and the node's [Board] answers with those that have done so lately.
-// Rendezvous hashing over that roster shares the partitions out. Two sweepers
-// that disagree on it for a moment do some work twice, which is harmless.
+// Rendezvous hashing gives each partition to one of those that reach its homes. Two
+// sweepers that disagree on it for a moment do some work twice, which is harmless.
 //
 // Check-ins also carry a report on each room in which something is amiss, for
 // [Survey] to list. A Board keeps them only in memory: sweepers send them again,
@@ -57,8 +57,11 @@ type checkIn struct {
 
 type roster struct {
 	Life     uint64 // changes when the Board has lost its memory
-	Sweepers []string
+	Sweepers reaches
 }
+
+// reaches lists sweepers, each with the nodes that don't answer it.
+type reaches map[string][]string
 
 type surveyRequest struct {
 	Room string // empty for all
@@ -84,6 +87,8 @@ type changes struct {
 type Status struct {
 	Name    string `json:"name"` // new in each life
 	Reducer string `json:"reducer"`
+	// Unreached lists the nodes that don't answer it.
+	Unreached []string `json:"unreached,omitempty"`
 
 	// Starting says that its list of splits may be incomplete: it has taken rooms over, and not yet looked at each.
 	Starting bool `json:"starting"`
@@ -97,6 +102,7 @@ type Status struct {
 	Failing      int `json:"failing"`       // whose last visit failed or hangs
 	Broken       int `json:"broken"`        // of those, the ones that no outage of nodes explains
 	WrongReducer int `json:"wrong_reducer"` // as in verdict.Swept
+	Unexplained  int `json:"unexplained"`   // likewise
 	Splits       int `json:"splits"`
 	Behind       int `json:"behind"` // with a Laggard
 

@@ -54,6 +54,7 @@ type room struct {
 	inLane   bool        // waiting there, or being visited
 	began    time.Time   // of the visit under way, if any
 	failures int         // in a row
+	failing  time.Time   // since when
 	slices   int         // visits in a row that left a backlog
 }
 
@@ -221,7 +222,7 @@ func (s *Sweeper) takeStock() {
 		switch {
 		case s.owned[r.partition] && !r.began.IsZero() && now.Sub(r.began) > hungAfter:
 			status.Failing++
-			s.fail(name, fmt.Sprintf("its visit has lasted over %v: the reducer may hang", hungAfter))
+			s.fail(name, fmt.Sprintf("its visit has lasted over %v: the reducer may hang", hungAfter), false)
 		case r.failures > 0:
 			status.Failing++
 		case !r.unswept.IsZero():

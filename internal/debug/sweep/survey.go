@@ -27,7 +27,7 @@ type Summary struct {
 	Sweepers     []Status  `json:"sweepers"` // those at work, by name
 }
 
-// Failure is why a room can't be swept, where that is no outage of nodes.
+// Failure is why a room can't be swept, or says that its replicas differ for no reason on record.
 type Failure struct {
 	Room  string `json:"room"`
 	Error string `json:"error"`
@@ -66,8 +66,8 @@ func summarize(notices map[string]notice, sweepers map[string]Status, newestFirs
 		if report.WrongReducer {
 			s.WrongReducer = append(s.WrongReducer, room)
 		}
-		if report.Failure != "" {
-			s.Failing = append(s.Failing, Failure{room, report.Failure})
+		if why := cmp.Or(report.Failure, report.Unexplained); why != "" {
+			s.Failing = append(s.Failing, Failure{room, why})
 		}
 	}
 	if s.Groups = groupsOf(s.Splits); newestFirst {

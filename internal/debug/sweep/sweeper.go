@@ -54,7 +54,9 @@ type Sweeper struct {
 	status    Status
 	rooms     map[string]*room     // those that changed lately, ours or not, and those of ours that need visits
 	followers map[string]*follower // by node
-	roster    []string
+	roster    reaches
+	sharedBy  *cluster.Map // the map under which owned was worked out
+	tallied   time.Time    // when it last had a roster
 	owned     share
 	takeovers uint64           // how often it has gained partitions
 	pace      time.Duration    // between visits to a quiet room
@@ -91,6 +93,7 @@ func New(options Options) *Sweeper {
 func (s *Sweeper) Status() Status {
 	s.mu.Lock()
 	status := s.status
+	status.Unreached = s.unreached()
 	s.mu.Unlock()
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {

@@ -88,7 +88,9 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		return
 	case err != nil:
 		s.status.Failures++
-		r.failures++
+		if r.failures++; r.failures == 1 {
+			r.failing = now
+		}
 		pace := backoff(r.failures)
 		if errors.Is(err, source.ErrUnavailable) || errors.As(err, new(*source.MissingError)) && r.failures < int(maxRetry/outageRetry) {
 			pace = min(pace, outageRetry)
@@ -96,7 +98,9 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 		lane := &s.quiet
 		if !isOutage(err) {
 			lane = &s.broken
-			s.fail(r.name, err.Error())
+			s.fail(r.name, err.Error(), false)
+		} else if now.Sub(r.failing) > hungAfter && s.mostAnswer() { // or else it is plain that no list can be trusted
+			s.fail(r.name, err.Error(), true)
 		}
 		s.schedule(r, lane, now.Add(pace).Truncate(beat))
 		return

@@ -52,3 +52,19 @@ func TestATemplateKeepsNamesInTheirStrings(t *testing.T) {
 		}
 	}
 }
+
+func TestAMistakeInAnyBranchOfATemplateShowsAtTheStart(t *testing.T) {
+	for _, text := range []string{
+		`{{if .Build}}{{.X}}{{end}}`, `{{if gt .Splits 5000}}{{.X}}{{end}}`, `{{if .Summary}}{{else if eq .Kind \"drift\"}}{{else}}{{.X}}{{end}}`,
+		`{{range .Findings}}{{range .Keys}}{{$.X}}{{end}}{{end}}`, `{{range .Servers}}{{else}}{{.X}}{{end}}`, `{{with .Build}}{{$.X}}{{end}}`,
+		`{{with $s := .Summary}}{{else}}{{$s}}{{.X}}{{end}}`, `{{if or .Summary .X}}{{end}}`, `{{if and (eq .Kind \"drift\") .X}}{{end}}`,
+		`{{range .Findings}}{{if .Healed}}{{continue}}{{end}}{{if .ID}}{{.X}}{{end}}{{end}}`, `{{define \"d\"}}{{if .Build}}{{.X}}{{end}}{{end}}{{template \"d\" .}}`,
+		`{{if gt (len .Servers) 1}}{{(index .Servers 1).X}}{{end}}`,
+	} {
+		for field, sound := range map[string]bool{".Room": true, ".Rooom": false} {
+			if _, err := Template([]byte(`"` + strings.ReplaceAll(text, ".X", field) + `"`)); (err == nil) != sound {
+				t.Errorf("%s with %s: %v", text, field, err)
+			}
+		}
+	}
+}

@@ -20,13 +20,13 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// world is three nodes with real Boards, on a fake clock, over rooms that are only counters.
+// world is some nodes with real Boards, on a fake clock, over rooms that are only counters.
 type world struct {
 	t       *testing.T
 	network wiretest.Network
 	admin   *cluster.Config
 	nodes   []*cluster.Config
-	stop    [3]func()
+	stop    []func()
 
 	mu     sync.Mutex
 	serial uint64
@@ -53,9 +53,11 @@ type counters struct {
 
 const slice = 12000 // events in a visit
 
-func withWorld(t *testing.T, test func(*world)) {
+func withWorld(t *testing.T, test func(*world)) { withNodes(t, 3, test) }
+
+func withNodes(t *testing.T, nodes int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{t: t, rooms: map[string]*counters{}, marks: map[string]source.Mark{}}
+		w := &world{t: t, stop: make([]func(), nodes), rooms: map[string]*counters{}, marks: map[string]source.Mark{}}
 		var first cluster.Map
 		for i := range w.stop {
 			first.Nodes = append(first.Nodes, cluster.Node{Name: fmt.Sprint("n", i), Addr: fmt.Sprintf("n%d:1", i)})
@@ -170,8 +172,10 @@ func (w *world) startSweeper() (s *Sweeper, crash func()) {
 	return s, crash
 }
 
-func (w *world) startStoppable() (s *Sweeper, crash, stop func()) {
-	nodes := client.New(w.connect())
+func (w *world) startStoppable() (s *Sweeper, crash, stop func()) { return w.startOn(w.connect()) }
+
+func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()) {
+	nodes := client.New(connection)
 	s = New(Options{
 		Cluster: fakeMarks{nodes, w},
 		Visit: func(_ context.Context, name string) (verdict.Swept, error) {

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -17,8 +21,12 @@ import (
 const (
 	// relistAfter is how stale the listing of a live room may get.
 	relistAfter = 10 * time.Second
+	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
+	quickListing = time.Second
 	// listedSplits is the most that are listed of one room: its earliest, and its newest.
 	listedSplits = 64
+	// Every query reads the book, so a listed split has only so many keys, and names of so many bytes.
+	listedKeys, listedNameBytes = 64, 256
 )
 
 // Listing is what the sweeper has to say of a room.
@@ -26,17 +34,23 @@ type Listing struct {
 	Splits       []*Culprit `json:",omitempty"` // the first split of each of the room's incidents, the earliest first
 	Lagging      []Behind   `json:",omitempty"` // as in Report.Behind
 	WrongReducer bool       `json:",omitempty"` // the reducer doesn't reproduce what the replicas agree on, so Splits rests on the records alone
+	Unexplained  string     `json:",omitempty"` // says which replicas still differ, where no split can be named for it
+}
+
+func (l Listing) empty() bool {
+	return len(l.Splits)+len(l.Lagging) == 0 && !l.WrongReducer && l.Unexplained == ""
 }
 
 // listed is a listing, and what it was made from.
 type listed struct {
 	Listing
-	Stir uint64 // as pass.State.Stir gave it
-	Read int64  // records
+	Stir  uint64 // as pass.State.Stir gave it
+	Holes []hole `json:",omitempty"`
 
-	at           time.Time
+	at, visited  time.Time
 	took         time.Duration
 	oldest       []history.Place // the steps that had waited longest at the last visit
+	lanes        []history.Place // where the pass stood then
 	owed         bool
 	savedPending int
 	named        map[identity]*Culprit
@@ -59,29 +73,35 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	oldest := r.Oldest()
 	stuck := !grew || slices.ContainsFunc(oldest, func(at history.Place) bool { return slices.Contains(l.oldest, at) })
 	stranger := r.Failed >= trialFailures && 2*r.Failed > r.Tried
-	unsettled := suspense && stuck || len(l.Lagging) > 0 || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return !c.Healed })
-	l.oldest, l.owed = oldest, stir != l.Stir || stranger && !l.WrongReducer || unsettled && r.Read() != l.Read || suspense && grew
+	defer func() { l.lanes, l.visited = r.Lanes(), time.Now() }()
+	// More than records decides a listing: a close, a list of members, expiry and the reducer do too. So only a room with nothing to show is spared.
+	news := stir != l.Stir || stranger && !l.WrongReducer
+	due := news || stir != 0 || suspense && stuck || !l.empty() || len(l.Holes) > 0
+	l.oldest, l.owed = oldest, due || suspense && grew
 	switch since := time.Since(l.at); {
-	case stir == l.Stir && (!stranger || l.WrongReducer) && (!unsettled || r.Read() == l.Read):
+	case !due:
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case grew && (since < 10*l.took || since < relistAfter && stir == l.Stir):
+	case (grew || !news && l.took > quickListing) && since < 10*l.took, grew && since < relistAfter && stir == l.Stir:
 		return false, nil
 	}
-	began, before := time.Now(), l.Listing
+	began, before := time.Now(), r.book.Listing
 	if err := r.listAgain(stranger, behind); errors.Is(err, pass.ErrWrongGuess) {
 		r.logs, r.dirty, l.owed = nil, true, true
 		return false, nil // the next visit's pass goes back, with the hint
 	} else if err != nil {
 		return false, err
 	}
-	l.Stir, l.Read, l.at, l.took, l.owed = stir, r.Read(), time.Now(), time.Since(began), false
+	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)
+	l.owed = slices.ContainsFunc(l.Holes, func(h hole) bool { return began.Sub(h.Since) < holeGrace })
 	if behind {
 		l.Stir++ // so that it is listed again
 	}
+	was := readListed(before)
 	r.book.Listing, err = json.Marshal(l)
-	return !reflect.DeepEqual(before, l.Listing), err
+	now := readListed(r.book.Listing)
+	return !reflect.DeepEqual(was.Listing, now.Listing) || !reflect.DeepEqual(was.Holes, now.Holes), err
 }
 
 func (r *sweptRoom) listAgain(stranger, behind bool) error {
@@ -113,9 +133,9 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	if changed, err := f.doubtLinks(); changed || err != nil {
 		return cmp.Or(err, pass.ErrWrongGuess)
 	}
-	current, _, err := f.sortOut()
+	current, older, err := f.sortOut()
 	if err == nil {
-		err = r.listSplits(f, current, stranger)
+		err = r.listSplits(f, r.withoutYoungHoles(current), older, stranger)
 	}
 	if err == nil && !behind {
 		r.listed.Lagging, err = f.lagging()
@@ -124,9 +144,12 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 }
 
 // listSplits leaves out what only a wrong reducer shows before it chooses, since that would crowd out the real splits.
-func (r *sweptRoom) listSplits(f *findings, current []*finding, stranger bool) error {
+func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, stranger bool) error {
 	l, firsts := &r.listed, map[*finding]bool{}
 	current = slices.DeleteFunc(current, func(found *finding) bool {
+		if found.Kind == judge.Unexplained {
+			unnamed = append(unnamed, found)
+		}
 		needsReducer := !found.SameInputs && (found.Kind == judge.Misapplied || found.Kind == judge.Order || !found.Witnessed)
 		return found.Kind == judge.Unexplained || stranger && needsReducer
 	})
@@ -158,7 +181,7 @@ func (r *sweptRoom) listSplits(f *findings, current []*finding, stranger bool) e
 		c := known[identify(found.Split)]
 		if c == nil || stranger {
 			if c, err = f.describeBriefly(found, stranger); !stranger && errors.As(err, new(*refusal)) {
-				return r.listSplits(f, current, true)
+				return r.listSplits(f, current, unnamed, true)
 			} else if err != nil {
 				return err
 			}
@@ -167,7 +190,15 @@ func (r *sweptRoom) listSplits(f *findings, current []*finding, stranger bool) e
 			again := *c
 			again.Healed = f.healed(found)
 			l.Splits, l.named[identify(found.Split)] = append(l.Splits, &again), c
+		} else {
+			unnamed = append(unnamed, found)
 		}
+	}
+	// A doubt about the first release's rounding is no difference.
+	if i := slices.IndexFunc(unnamed, func(found *finding) bool { return !found.Rounded && !f.healed(found) }); i >= 0 && !stranger &&
+		!slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return !c.Healed }) {
+		sides := unnamed[i].sightings[0].incident.Sides
+		l.Unexplained = fmt.Sprintf("replicas %q and %q differ, and the records don't show why: bisect says what is missing", shorten(sides[0].Replica), shorten(sides[1].Replica))
 	}
 	return nil
 }
@@ -184,10 +215,14 @@ func (f *findings) describeBriefly(found *finding, stranger bool) (*Culprit, err
 	} else if err != nil {
 		return nil, err
 	}
-	// Every query reads the book, so it must stay small.
-	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: c.Evidence.Builds, Shape: c.Evidence.shape()}, nil
+	builds := maps.Clone(c.Evidence.Builds)
+	for replica, build := range builds {
+		builds[replica] = shorten(build)
+	}
+	c.Evidence, c.Proof = Evidence{Pair: c.Evidence.Pair, Builds: builds, Shape: shorten(c.Evidence.shape())}, nil
+	c.Keys = shortenAll(c.Keys[:min(len(c.Keys), listedKeys)])
 	for i := range c.Outcomes {
-		c.Outcomes[i].After = nil
+		c.Outcomes[i].After, c.Outcomes[i].Builds = nil, shortenAll(c.Outcomes[i].Builds)
 	}
 	// Its text may lie in the blocks that it was read from.
 	text, err := json.Marshal(c)
@@ -195,4 +230,20 @@ func (f *findings) describeBriefly(found *finding, stranger bool) (*Culprit, err
 		return nil, err
 	}
 	return c, json.Unmarshal(text, c)
+}
+
+// shorten cuts a long name, and ends it with a digest, so that those which differ still do.
+func shorten(name string) string {
+	if len(name) <= listedNameBytes {
+		return name
+	}
+	return fmt.Sprintf("%s...%016x", strings.ToValidUTF8(name[:listedNameBytes], ""), xxh3.HashString(name))
+}
+
+func shortenAll(names []string) []string {
+	names = slices.Clone(names)
+	for i := range names {
+		names[i] = shorten(names[i])
+	}
+	return names
 }

@@ -1,0 +1,178 @@
+package sweep
+
+import (
+	"context"
+	"encoding/hex"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// driftIn shows at position 1 of a log.
+func driftIn(log, blamed string) *verdict.Culprit {
+	c := drift(blamed, 1)
+	c.Positions = map[string]history.Pos{log: 1}
+	return c
+}
+
+func TestDriftsAtOnePositionOfOtherLogsAreEachPosted(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		for _, found := range [][]*verdict.Culprit{
+			{driftIn("monday", "")},
+			{driftIn("monday", "monday")},
+			{driftIn("tuesday", "tuesday")},
+			{driftIn("x", ""), driftIn("y", "")},
+		} {
+			w.change("r", func(r *counters) { r.found.Splits = found })
+			time.Sleep(promise)
+		}
+		w.wantPosted("r ", "r ", "r ", "r ")
+	})
+}
+
+func TestLedgersOfLaterFormats(t *testing.T) {
+	for _, value := range []string{
+		"01a266466f726d61740267456e747269657382a5646b696e64656472696674677265706c696361616263706f730165666f756e641903e869416e6e6f756e636564f5a5646b696e646a6d69736170706c69656462696463613a31677265706c696361616265666f756e641903e869416e6e6f756e636564f5",
+		"01a266466f726d61740367456e747269657382a6646b696e64656472696674677265706c696361616263706f7301646c6f6773655b2262225d65666f756e641903e869416e6e6f756e636564f5a5646b696e646a6d69736170706c69656462696463613a31677265706c696361616265666f756e641903e869416e6e6f756e636564f5",
+	} {
+		withWorld(t, func(w *world) {
+			w.marks["r/"+ledgerKey] = source.Mark{Key: ledgerKey, Version: 2, Value: Must(hex.DecodeString(value))}
+			w.split("r")
+			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{driftIn("c", "c"), driftIn("b", "b")} })
+			w.startSweeper()
+			time.Sleep(promise)
+			w.wantPosted("r ")
+			Equal(t, "the replica posted", w.posts[0][0].Replica, "c")
+		})
+	}
+}
+
+func TestALedgerThatTheNodesLoseIsWrittenAgain(t *testing.T) {
+	withWorld(t, func(w *world) {
+		_, _, stop := w.startStoppable()
+		w.split("r")
+		time.Sleep(promise)
+		w.mu.Lock()
+		clear(w.marks)
+		w.mu.Unlock()
+		for i, stop := range w.stop {
+			stop()
+			w.startNode(i)
+		}
+		time.Sleep(promise)
+		stop()
+		w.startSweeper()
+		time.Sleep(promise)
+		w.wantPosted("r a:1")
+	})
+}
+
+// link is a sweeper's way to the nodes.
+type link struct {
+	mu    sync.Mutex
+	cut   []cluster.Node
+	conns []net.Conn
+}
+
+func (l *link) connect(w *world) *wire.Client {
+	return wire.NewClient(cluster.NewView(w.admin), wire.ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := w.network.Dial(ctx, addr)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err == nil && slices.ContainsFunc(l.cut, func(n cluster.Node) bool { return n.Addr == addr }) {
+			conn.Close()
+			return nil, syscall.ECONNREFUSED
+		} else if err == nil {
+			l.conns = append(l.conns, conn)
+		}
+		return conn, err
+	}})
+}
+
+func (l *link) cutFrom(nodes ...cluster.Node) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, conn := range l.conns {
+		conn.Close()
+	}
+	l.cut, l.conns = nodes, nil
+}
+
+func TestARoomGoesToASweeperThatReachesItsHomes(t *testing.T) {
+	withNodes(t, 5, func(w *world) {
+		m, way := w.admin.Map, new(link)
+		crippled, _, _ := w.startOn(way.connect(w))
+		sound, _ := w.startSweeper()
+		time.Sleep(promise)
+		way.cutFrom(m.Nodes[:2]...)
+		time.Sleep(promise)
+		for _, name := range roomNames(200) {
+			w.write(name, 3)
+		}
+		time.Sleep(promise)
+		kept := 0
+		for _, name := range roomNames(200) {
+			p, visits := cluster.PartitionOf(name), w.room(name).visits
+			if kept += min(visits[crippled], 1); m.IsHome(p, m.Nodes[0].Name) && m.IsHome(p, m.Nodes[1].Name) && (visits[sound] == 0 || visits[crippled] > 0) {
+				t.Fatalf("%s had %d visits by the sweeper that can read it, and %d by the other", name, visits[sound], visits[crippled])
+			}
+		}
+		if kept == 0 {
+			t.Error("it kept none of the rooms that it can read")
+		}
+	})
+}
+
+func TestASweeperThatReturnsWithdrawsWhatAnotherListedMeanwhile(t *testing.T) {
+	withWorld(t, func(w *world) {
+		way := new(link)
+		w.startOn(way.connect(w))
+		other, _ := w.startSweeper()
+		time.Sleep(promise)
+		way.cutFrom(w.admin.Map.Nodes...)
+		time.Sleep(promise)
+		for _, name := range roomNames(50) {
+			w.change(name, func(r *counters) {
+				r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
+			})
+		}
+		time.Sleep(promise)
+		Equal(t, "listed by the other", other.Status().Behind, 50)
+		w.mu.Lock()
+		for _, r := range w.rooms {
+			r.found.Lagging = nil // after the other's last visit
+		}
+		w.mu.Unlock()
+		way.cutFrom()
+		time.Sleep(promise)
+		Equal(t, "still listed", len(w.survey().Behind), 0)
+	})
+}
+
+func TestRoomsWithNoVerdictAreListedButSpoilNoHealth(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		w.change("cut off", func(r *counters) { r.failure = source.ErrUnavailable })
+		w.change("differs", func(r *counters) { r.found.Unexplained = "they differ" })
+		time.Sleep(2 * hungAfter)
+		if failing := w.survey().Failing; len(failing) != 2 || s.Status().Unexplained != 1 || s.Healthy() != nil {
+			t.Errorf("it lists %+v, and its health is %v", failing, s.Healthy())
+		}
+		for _, name := range []string{"cut off", "differs"} {
+			w.change(name, func(r *counters) { r.failure, r.found = nil, verdict.Swept{} })
+		}
+		time.Sleep(promise)
+		Equal(t, "still listed", len(w.survey().Failing), 0)
+	})
+}

@@ -1,0 +1,100 @@
+package sweep
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// lapseAfter is how long a sweeper may stand still before the others may have taken its rooms.
+const lapseAfter = rosterTTL - 2*checkInEvery
+
+// shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
+func (s *Sweeper) shareOut() {
+	roster, m := s.tallyRoster(), s.options.Cluster.Map()
+	if roster == nil {
+		s.tallied = time.Time{}
+		return
+	}
+	// After a pause or a cut its share looks the same, but another may have had it meanwhile.
+	gains := time.Since(s.tallied) > lapseAfter && len(roster) > 1
+	if s.tallied = time.Now(); !gains && m == s.sharedBy && maps.EqualFunc(roster, s.roster, slices.Equal) {
+		return
+	}
+	self := s.Status().Name
+	var ours share
+	for p := range cluster.Partition(cluster.Partitions) {
+		ours[p] = roster.owner(m, p) == self
+		gains = gains || ours[p] && !s.owned[p]
+	}
+	if s.roster, s.sharedBy = roster, m; !gains && ours == s.owned {
+		return
+	}
+	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", slices.Sorted(maps.Keys(roster)))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owned = ours; gains {
+		if s.takeovers++; len(roster) > 1 {
+			s.contested = time.Now()
+		}
+	}
+	for _, r := range s.rooms {
+		s.reassign(r)
+	}
+	maps.DeleteFunc(s.files, func(room string, _ *file) bool { return !ours[cluster.PartitionOf(room)] })
+}
+
+// owner returns the heaviest of the sweepers that reach most of a partition's homes, or of all if none does.
+func (r reaches) owner(m *cluster.Map, p cluster.Partition) (owner string) {
+	ownerIsAble := false
+	for name, unreached := range r {
+		reached := m.HomeCount()
+		for _, node := range unreached {
+			if m.IsHome(p, node) {
+				reached--
+			}
+		}
+		if able := reached >= m.Majority(); owner == "" || able && !ownerIsAble || able == ownerIsAble && p.Weight(name) > p.Weight(owner) {
+			owner, ownerIsAble = name, able
+		}
+	}
+	return owner
+}
+
+// tallyRoster lists the sweepers at work, or none if no node answers. One counts only if
+// most of the nodes that answer us hear from it: one that reaches few can't do its share.
+func (s *Sweeper) tallyRoster() reaches {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	answering := slices.DeleteFunc(slices.Collect(maps.Values(s.followers)), func(f *follower) bool { return !f.answers() })
+	if len(answering) == 0 {
+		return nil
+	}
+	slices.SortFunc(answering, func(a, b *follower) int { return a.roster.at.Compare(b.roster.at) })
+	roster, votes := reaches{}, map[string]int{}
+	for _, f := range answering {
+		for name, unreached := range f.roster.value {
+			roster[name] = unreached
+			votes[name]++
+		}
+	}
+	maps.DeleteFunc(roster, func(name string, _ []string) bool { return votes[name] <= len(answering)/2 })
+	roster[s.status.Name] = s.unreached()
+	return roster
+}
+
+// unreached lists the nodes that don't answer. It needs s.mu.
+func (s *Sweeper) unreached() (names []string) {
+	for _, node := range s.options.Cluster.Map().Nodes {
+		if f := s.followers[node.Name]; f == nil || !f.answers() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// mostAnswer needs s.mu.
+func (s *Sweeper) mostAnswer() bool { return 2*len(s.unreached()) < len(s.options.Cluster.Map().Nodes) }

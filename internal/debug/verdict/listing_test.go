@@ -1,0 +1,108 @@
+package verdict_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/reducer"
+)
+
+func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
+	for name, c := range map[string]struct {
+		comes, restarts bool
+		want            int
+	}{"it comes": {true, false, 0}, "it doesn't": {false, false, 1}, "nor do sweepers last": {false, true, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+			w.SetTail(room, "b", source.Live)
+			s := w.sweeper(w)
+			visit := func() verdict.Swept {
+				if time.Sleep(time.Second); c.restarts {
+					s = w.sweeper(w)
+					Must(s.Sweep(t.Context(), room))
+				}
+				return Must(s.Sweep(t.Context(), room))
+			}
+			for second := range 9 {
+				if swept := visit(); len(swept.Splits) > 0 || !swept.Again {
+					t.Fatalf("%s: after %d s: %+v", name, second, swept)
+				}
+			}
+			if c.comes {
+				w.play("b", "p:1 x+1")
+			}
+			for range 3 {
+				visit()
+			}
+			if swept := visit(); len(swept.Splits) != c.want || swept.Again {
+				t.Errorf("%s: %+v", name, swept)
+			}
+		})
+	}
+}
+
+func TestTheRightReducerListsWhatAWrongOneSwept(t *testing.T) {
+	w := newWorld("a: p:1 x=1, q:1 x=2\nb: q:1 x=2, p:1 x=1")
+	wrong := verdict.NewSweeper(w, w, reducer.Func("wrong", func(reducer.Event, reducer.State) error { return reducer.ErrRejected }))
+	wrong.Pace = pace
+	Equal(t, "listed under the wrong reducer", len(sweep(t, wrong).Splits), 0)
+	if swept := sweep(t, w.sweeper(w)); swept.WrongReducer || len(swept.Splits) != 1 || swept.Splits[0].Kind != verdict.Order {
+		t.Errorf("got %+v", swept)
+	}
+}
+
+func TestACloseWithNoRecordChangesTheListing(t *testing.T) {
+	w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:1 x+1, check")
+	w.SetTail(room, "b", source.Live)
+	s := w.sweeper(w)
+	Equal(t, "behind while it is open", len(sweep(t, s).Lagging), 1)
+	w.SetTail(room, "b", source.Closed)
+	Equal(t, "behind once it has left", len(sweep(t, s).Lagging), 0)
+}
+
+func TestADifferenceIsListedAfterItsCulpritHasExpired(t *testing.T) {
+	for _, heals := range []bool{false, true} {
+		w := newWorld("").count(1, 100, only(3))
+		if heals {
+			w.play("a", "q:1 n=0")
+			w.play("b", "q:1 n=0")
+		}
+		s := w.count(101, 200, only(0)).sweeper(w)
+		Equal(t, "splits at first", len(sweep(t, s).Splits), 1)
+		w.Expire(room, "a", 150)
+		w.Expire(room, "b", 150)
+		if swept := sweep(t, s); len(swept.Splits) > 0 || (swept.Unexplained == "") != heals {
+			t.Errorf("where it heals is %t: %+v", heals, swept)
+		}
+	}
+}
+
+func TestADifferenceThatNoReplayCanExplainIsListed(t *testing.T) {
+	w := newWorld("")
+	for replica, order := range map[string]string{"a": "pq", "b": "qp"} {
+		for i := range order {
+			line := fmt.Sprintf(`{"room":"r","replica":%q,"pos":%d,"id":"%c:1","payload":0,"whole":{"before":"h%s","after":"h%s"}}`, replica, i+1, order[i], order[:i], order[:i+1])
+			Check(w.Append(room, replica, Must(new(lines.Parser).Parse([]byte(line))).Record))
+		}
+	}
+	if swept := sweep(t, w.sweeper(w)); !strings.Contains(swept.Unexplained, `"a" and "b" differ`) {
+		t.Errorf("got %+v", swept)
+	}
+}
+
+func TestLongNamesAreListedShort(t *testing.T) {
+	key, build := strings.Repeat("k", 100_000), strings.Repeat("v", 100_000)
+	w := newWorld(fmt.Sprintf("a: p:1 %[1]s+1 build %[2]s1\nb: p:1 %[1]s+1 as %[1]s+2 build %[2]s2", key, build))
+	swept := sweep(t, w.sweeper(w))
+	if builds, size := swept.Splits[0].Evidence.Builds, len(Must(json.Marshal(swept.Listing))); size > 4000 || builds["a"] == builds["b"] {
+		t.Errorf("the listing takes %d bytes, and has the builds %.300q", size, builds)
+	}
+}
