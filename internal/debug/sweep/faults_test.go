@@ -137,18 +137,22 @@ func TestARoomGoesToASweeperThatReachesItsHomes(t *testing.T) {
 func TestASweeperThatReturnsWithdrawsWhatAnotherListedMeanwhile(t *testing.T) {
 	withWorld(t, func(w *world) {
 		way := new(link)
-		w.startOn(way.connect(w))
+		first, _, _ := w.startOn(way.connect(w))
 		other, _ := w.startSweeper()
+		its := slices.DeleteFunc(roomNames(100), func(name string) bool {
+			p := cluster.PartitionOf(name)
+			return p.Weight(first.Status().Name) < p.Weight(other.Status().Name)
+		})
 		time.Sleep(promise)
 		way.cutFrom(w.admin.Map.Nodes...)
 		time.Sleep(promise)
-		for _, name := range roomNames(50) {
+		for _, name := range its {
 			w.change(name, func(r *counters) {
 				r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
 			})
 		}
 		time.Sleep(promise)
-		Equal(t, "listed by the other", other.Status().Behind, 50)
+		Equal(t, "listed by the other", other.Status().Behind, len(its))
 		w.mu.Lock()
 		for _, r := range w.rooms {
 			r.found.Lagging = nil // after the other's last visit
