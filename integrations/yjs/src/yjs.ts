@@ -67,6 +67,10 @@ class YjsDocument implements Document {
     return this.#hash.content;
   }
 
+  ownHash(): string {
+    return this.#hash.layout;
+  }
+
   save(): Uint8Array {
     // An application can change a stored object in place, which no transaction reports.
     if (!this.#options.replaying) this.#hash = new YjsHash(this.#doc);

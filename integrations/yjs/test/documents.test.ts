@@ -274,6 +274,46 @@ test("a subdocument that starts from a snapshot leaves its parent no gap", () =>
   assert.deepEqual([textOf(page), errors], ["stored", []]);
 });
 
+test("own hashes are equal on healthy replicas, kept up or from scratch, with or without garbage", () => {
+  for (let seed = 1; seed <= 60; seed++) {
+    const lines = new Lines();
+    const members = join(lines, "room", [1, 2, 3]);
+    editConcurrently(members, seed, 120);
+    const hashes = members.flatMap(({ replica }, i) => [lines.of("abc".charAt(i)).at(-1)?.own_hash, yjs.load(replica.save().state).ownHash?.()]);
+    assert.deepEqual(hashes, hashes.map(() => hashes[0] ?? "none"), `seed ${seed}`);
+  }
+});
+
+test("replicas with equal hashes stay equal under common events, though writers shared a client id", () => {
+  let equal = 0;
+  for (let seed = 1; seed <= 1500; seed++) {
+    const below = seeded(seed * 7919);
+    const lines = new Lines();
+    const members = join(lines, "room", [7, 7, 9]);
+    const [a, b, c] = members as [Member, Member, Member];
+    const someList = ({ doc }: Member) => doc.getArray<string>(`list ${below(2)}`);
+    for (const name of ["list 0", "list 1"]) {
+      c.doc.getArray(name).insert(0, ["old", "kept"]);
+      c.doc.getArray(name).delete(0, 1);
+    }
+    settle(members);
+    for (const list of [a, b].map(someList)) {
+      const at = below(2);
+      list.insert(at, ["x", "y"]);
+      list.delete(at, 1 + below(2));
+    }
+    settle(members);
+    const hashesOf = (name: string) => [lines.lastHash(name), lines.of(name).at(-1)?.own_hash].join();
+    if (hashesOf("a") !== hashesOf("b")) continue;
+    equal++;
+    for (const list of [c, c, c].map(someList)) list.insert(below(list.length + 1), ["later"]);
+    settle(members);
+    const [here, there] = [a, b].map(({ doc }) => ["list 0", "list 1"].map((name) => doc.getArray<string>(name).toArray()));
+    assert.deepEqual(here, there, `seed ${seed}`);
+  }
+  assert.ok(equal > 100);
+});
+
 test("a log that release 34e9928 wrote replays to its hashes", () => {
   const text = gunzipSync(readFileSync(new URL("../../test/34e9928.jsonl.gz", import.meta.url))).toString();
   const lines = new Lines();

@@ -190,3 +190,21 @@ test("a replica goes on from a stored snapshot, and one that isn't what it claim
   assert.equal(brief(await verdictOn("restart", restart("restart", (_, stored) => stored))), "agree");
   assert.equal(brief(await verdictOn("stale", restart("stale", (state, { place }) => ({ state, place })))), "split drift a2");
 });
+
+test("writers that share a client id split, though each deletes what it wrote", async () => {
+  const report = await verdictOn("tombstones", (recorder) => {
+    const members = join(recorder, "tombstones", [7, 7, 9]);
+    const [a, b, c] = members.map(({ doc }) => doc.getArray("rows")) as [Y.Array<string>, Y.Array<string>, Y.Array<string>];
+    c.insert(0, ["old", "keep"]);
+    c.delete(0, 1);
+    settle(members);
+    for (const [at, rows] of [a, b].entries()) {
+      rows.insert(at, ["draft", "new"]);
+      rows.delete(at, 1);
+    }
+    settle(members);
+    assert.notDeepEqual(a.toJSON(), b.toJSON());
+  });
+  assert.equal(report.outcome, "split");
+  assert.doesNotMatch(report.culprit?.id ?? "", /^c:/);
+});
