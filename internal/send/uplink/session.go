@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"context"
 	"crypto/rand"
 	"maps"
 
@@ -11,13 +12,33 @@ import (
 // That is no longer known once as many nodes have lost their disks as save a record, so a new session
 // begins then. Only the runs that are declared again under it, with their ends, read as live.
 type session struct {
-	id           protocol.Session
+	id, replaced protocol.Session
+	ctx          context.Context // it ends with the session
+	end          context.CancelFunc
 	began, known protocol.Incarnations // nil until a node has answered
 }
 
-func newSessionID() (id protocol.Session) {
-	rand.Read(id[:])
-	return id
+func (s *session) begin() {
+	if s.replaced = s.id; s.end != nil {
+		s.end()
+	}
+	s.ctx, s.end = context.WithCancel(context.Background())
+	rand.Read(s.id[:])
+}
+
+// vouch makes a request's call, which ends early if the session does: a node holds it for seconds.
+// It has the request name the present session, and drops its echo if that was for another.
+func (l *Link) vouch(ctx context.Context, node string, request *protocol.VouchRequest, reply *protocol.VouchReply) error {
+	l.mu.Lock()
+	s := l.session
+	l.mu.Unlock()
+	if request.Session != s.id {
+		*request = protocol.VouchRequest{Session: s.id}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	return l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(*request), reply)
 }
 
 // Session returns the present one.
@@ -45,7 +66,7 @@ func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
 		}
 	}
 	if ended = lost >= enough; ended {
-		s.id = newSessionID()
+		s.begin()
 	}
 	if ended || s.began == nil {
 		s.began = maps.Clone(s.known)

@@ -113,7 +113,9 @@ type Link struct {
 func New(to Destination, now time.Time) *Link {
 	ctx, stop := context.WithCancel(context.Background())
 	heard := make(chan struct{})
-	return &Link{Clock: newClock(now), to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), session: session{id: newSessionID()}, nodes: map[string]*health{}}
+	l := &Link{Clock: newClock(now), to: to, ctx: ctx, stop: stop, heard: heard, hear: sync.OnceFunc(func() { close(heard) }), nodes: map[string]*health{}}
+	l.session.begin()
+	return l
 }
 
 // Trouble returns why a call last failed, or nil if a pack was saved since.

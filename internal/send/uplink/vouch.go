@@ -86,11 +86,11 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 		l.Clock.settle()
 	}
 	repeats := 0
-	for request := (protocol.VouchRequest{Session: l.Session()}); ctx.Err() == nil; {
+	for request := (protocol.VouchRequest{}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		request.Backlog, request.Spool, request.Inherited = time.Duration(l.backlog.Load()), l.Spool, l.Inherited.Load()
 		sent := l.Clock.host()
-		err := l.call(ctx, node, protocol.Vouch.Method, protocol.Encode(request), &reply)
+		err := l.vouch(ctx, node, &request, &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
@@ -98,7 +98,6 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 		if l.noteIncarnations(reply.Incarnations) {
 			changed()
 		}
-		request.Session = l.Session()
 		// An answer that was held up says little of the time, and the first one costs nothing to ask for again.
 		if held := l.Clock.host().Sub(sent) > RetryDelay; held && reply.Answered != 0 && request.Echo == (protocol.Token{}) && repeats < 3 {
 			repeats++
