@@ -85,7 +85,9 @@ func (f *feeder) take(line *lines.Line) error {
 }
 
 func (f *feeder) skip(bad *lines.Error) error {
-	if bad.Room == "" {
+	if bad.Stray {
+		return nil
+	} else if bad.Room == "" {
 		f.broken, f.doubted = bad.Line, true
 		return nil
 	}

@@ -47,6 +47,7 @@ func (f readerFunc) Read([]byte) (int, error) {
 
 func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
 	for input, want := range map[string]string{
+		likes(5, 5) + strings.Replace(likes(1, 1), `"r"`, `""`, 1): "closed",
 		likes(5, 5):         "closed",
 		likes(5, 5) + "{\n": "silent",
 		`{"room":"r","replica":"a","members":["a"]}` + "\n":                  "silent",

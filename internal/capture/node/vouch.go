@@ -173,6 +173,9 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	s := v.session(request.Session)
 	s.connection, s.backlog = from.Context(), request.Backlog
 	s.note(&request, s.touched)
+	if replaced := v.sessions[request.Replaces]; replaced != nil && replaced.first > 0 {
+		replaced.connection, replaced.left, replaced.excused = nil, true, true
+	}
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		s.heard = time.Now().Add(s.vouched - s.touched)

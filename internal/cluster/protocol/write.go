@@ -204,6 +204,8 @@ type VouchRequest struct {
 	Spool     uint64
 	Inherited bool
 	Leaving   bool // it has saved all, and stops
+	// Replaces is the recorder's session before this one, if any, for which nobody need wait any more.
+	Replaces Session
 }
 
 // VouchReply carries the next token.

@@ -36,6 +36,7 @@ type Error struct {
 	// tell, and Pos is zero then, or if the input ended inside the line.
 	Room, Replica string
 	Pos           history.Pos
+	Stray         bool // it surely was for no log
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
@@ -126,6 +127,7 @@ func (r *Reader) reject(text []byte, cause error) *Error {
 	// A line that was cut short may have run into the next, which is then lost with it.
 	if s.scan(text); s.balanced() || r.overlong == nil && !namesTwoLogs(text) {
 		failure.Room, failure.Replica, failure.Pos = s.place()
+		failure.Stray = s.stray()
 	}
 	if r.overlong = nil; r.cut {
 		failure.Pos = 0 // its writer may yet give it whole

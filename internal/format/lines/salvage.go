@@ -62,6 +62,12 @@ func (s *salvage) endMember() {
 // balanced reports whether the line has the outline of one whole object.
 func (s *salvage) balanced() bool { return s.objects == 1 && s.depth == 0 && !s.inString }
 
+// stray reports whether the line is whole, and gives both names as texts of which one can be no log's.
+func (s *salvage) stray() bool {
+	room, _, _ := s.place()
+	return room == "" && s.balanced() && !s.ambiguous && canon.IsText(s.found.room) && canon.IsText(s.found.replica)
+}
+
 // place returns no names unless the line gave both, and no position unless it gave one too.
 func (s *salvage) place() (room, replica string, pos history.Pos) {
 	room, roomErr := parseName("", s.found.room)

@@ -33,7 +33,7 @@ func (l *Link) vouch(ctx context.Context, node string, request *protocol.VouchRe
 	s := l.session
 	l.mu.Unlock()
 	if request.Session != s.id {
-		*request = protocol.VouchRequest{Session: s.id}
+		request.Session, request.Replaces, request.Echo, request.Behind = s.id, s.replaced, protocol.Token{}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
