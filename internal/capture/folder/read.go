@@ -117,7 +117,7 @@ func (v view) fetch(n succession.Need, s span) (*block.Block, []byte, error) {
 
 // Spans implements succession.Store.
 func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []history.Span, _ error) {
-	seen := map[location]bool{}
+	seen, weight := map[location]bool{}, 0
 	for _, n := range needs {
 		for _, s := range v.spans(n) {
 			if seen[s.at] {
@@ -132,7 +132,9 @@ func (v view) Spans(ctx context.Context, needs []succession.Need) (spans []histo
 			if err != nil {
 				return nil, err
 			}
-			spans = append(spans, decoded...)
+			if spans, weight = append(spans, decoded...), weight+b.Weight(); weight >= source.ReadBytes {
+				return spans, nil
+			}
 		}
 	}
 	return spans, nil

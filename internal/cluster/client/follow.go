@@ -62,13 +62,14 @@ type followMemory struct {
 	blocks  block.Memory
 	records []*history.Record // those that came in no block; each keeps the room in its lists
 	used    int
+	weight  int // of the blocks
 }
 
 var followMemories = sync.Pool{New: func() any { return new(followMemory) }}
 
 func (b *followMemory) recycle() {
 	b.blocks.Reset()
-	b.used = 0
+	b.used, b.weight = 0, 0
 	followMemories.Put(b)
 }
 
@@ -104,6 +105,9 @@ func (b *followMemory) fill(sequels []source.Sequel, runs []uint64, room string,
 		opened, err := block.Open(encoded)
 		if err != nil || opened.Room != room {
 			return errors.Join(protocol.ErrMalformed, err)
+		}
+		if b.weight += opened.Weight(); b.weight > source.ReadBytes {
+			return source.ErrNotPlain
 		}
 		spans, err := opened.SpansIn(&b.blocks)
 		if err != nil {

@@ -84,10 +84,19 @@ func (s roomStore) Spans(ctx context.Context, needs []succession.Need) ([]histor
 	decoders.SetLimit(runtime.GOMAXPROCS(0))
 	var decoded []*[]history.Span
 	var err error
-	for len(needs) > 0 && err == nil {
+	if len(needs) == 0 {
+		return nil, nil
+	}
+	first, begun := needs[0], false
+	for weight := 0; len(needs) > 0 && err == nil && (weight < source.ReadBytes || !begun); {
 		var blocks []fetched
 		blocks, needs, err = s.fetch(ctx, s.room, needs)
-		for _, b := range blocks {
+		for i, b := range blocks {
+			begins := !begun && covered(first, blocks[i:i+1]).Has(first.Left[0].From)
+			if weight >= source.ReadBytes && !begins {
+				continue
+			}
+			weight, begun = weight+b.Weight(), begun || begins
 			into := new([]history.Span)
 			decoded = append(decoded, into)
 			decoders.Go(func() (err error) {

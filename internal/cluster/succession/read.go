@@ -14,7 +14,8 @@ import (
 
 // Store reads one room's runs as their recorders wrote them.
 type Store interface {
-	// Spans returns spans that cover the needs, in any order, and may return more.
+	// Spans returns spans that cover the needs, in any order, and may return more. Once they
+	// take source.ReadBytes it may stop short, with at least the first need's first record.
 	Spans(ctx context.Context, needs []Need) ([]history.Span, error)
 	// Checkpoint returns the last one within the needs, which are in order and of
 	// one log, or the zero Checkpoint. If it is known to exist, finding none is an error.
@@ -193,6 +194,13 @@ func EachSpan(ctx context.Context, store Store, need Need, visit func(*history.S
 		}
 		spans = slices.DeleteFunc(spans, func(s history.Span) bool { return s.Replica != need.Replica || s.Epoch != need.Run.Epoch })
 		slices.SortFunc(spans, func(a, b history.Span) int { return int(a.First() - b.First()) })
+		rest := next
+		for i := range spans {
+			rest = rest.Without(Between(spans[i].First(), spans[i].Last()))
+		}
+		if len(rest) > 0 && rest[0].From > next[0].From { // it has stopped short
+			next = next.Intersect(Between(0, rest[0].From-1))
+		}
 		need.Left = need.Left.Without(next)
 		for i := range spans {
 			whole := Between(spans[i].First(), spans[i].Last())

@@ -251,8 +251,10 @@ func TestLargeRecordsAreSplitAmongBlocks(t *testing.T) {
 	}
 	f := open(t, export(t, src, Plan{}))
 	var lengths []int
-	for _, span := range Must(f.Read(t.Context(), room, []source.Range{{Replica: "a", From: 1, To: 5}})) {
-		lengths = append(lengths, len(span.Records))
+	for next := history.Pos(1); next <= 5; {
+		for _, span := range Must(f.Read(t.Context(), room, []source.Range{{Replica: "a", From: next, To: 5}})) {
+			lengths, next = append(lengths, len(span.Records)), span.Last()+1
+		}
 	}
 	if want := []int{2, 1, 2}; !slices.Equal(lengths, want) {
 		t.Errorf("spans have %v records, want %v", lengths, want)

@@ -151,6 +151,9 @@ func (c *copier) fetchRecords(ctx context.Context, r source.Range) error {
 			ranges = append(ranges, source.Range{Replica: l.Replica, From: part.From, To: part.To})
 		}
 	}
+	if i := slices.IndexFunc(ranges, func(other source.Range) bool { return other.Replica == r.Replica }); i > 0 {
+		ranges[0], ranges[i] = ranges[i], ranges[0] // the read may stop short
+	}
 	spans, err := c.src.Read(ctx, c.room, ranges)
 	if err != nil {
 		return err

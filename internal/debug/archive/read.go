@@ -22,15 +22,19 @@ func (f *File) Read(ctx context.Context, room string, ranges []source.Range) ([]
 		return nil, err
 	}
 	var spans []history.Span
-	decoded := map[int64]bool{}
-	for _, r := range ranges {
-		err := f.walk(ctx, room, r, func(e indexEntry) (bool, error) {
+	decoded, weight := map[int64]bool{}, 0
+	for i := 0; i < len(ranges) && weight < source.ReadBytes; i++ {
+		err := f.walk(ctx, room, ranges[i], func(e indexEntry) (bool, error) {
 			if decoded[e.Offset] {
 				return true, nil
 			}
-			more, err := f.spans(e)
-			spans, decoded[e.Offset] = append(spans, more...), true
-			return true, err
+			b, err := f.block(e)
+			if err != nil {
+				return false, err
+			}
+			more, err := b.Spans()
+			spans, decoded[e.Offset], weight = append(spans, more...), true, weight+b.Weight()
+			return weight < source.ReadBytes, err
 		})
 		if err != nil {
 			return nil, err

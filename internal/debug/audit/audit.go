@@ -75,17 +75,25 @@ func paginate(log source.Log) (pages []page) {
 func (p *page) breaks() { p.flaws = []source.Missing{{Range: p.Range, Reason: source.Chain}} }
 
 // read computes the chain across the page, and checks what each span says of it.
-func (p *page) read(ctx context.Context, src source.Source, room string) error {
-	spans, err := src.Read(ctx, room, []source.Range{p.Range})
+func (p *page) read(ctx context.Context, src source.Source, room string) (err error) {
+	for next := p.From; next <= p.To && len(p.flaws) == 0 && err == nil; {
+		next, err = p.readFrom(ctx, src, room, next)
+	}
+	return err
+}
+
+// readFrom takes as much of the page as one read gives, and returns where to go on.
+func (p *page) readFrom(ctx context.Context, src source.Source, room string, from history.Pos) (history.Pos, error) {
+	spans, err := src.Read(ctx, room, []source.Range{{Replica: p.Replica, From: from, To: p.To}})
 	if missing := new(source.MissingError); errors.As(err, &missing) {
 		p.flaws = missing.Missing
-		return nil
+		return from, nil
 	} else if err != nil {
-		return err
+		return from, err
 	}
 	slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
 	var chainer history.Chainer
-	next := p.From
+	next := from
 	for _, s := range spans {
 		if s.Replica != p.Replica || next > p.To || next < s.First() || next > s.Last() {
 			continue
@@ -105,10 +113,10 @@ func (p *page) read(ctx context.Context, src source.Source, room string) error {
 			p.breaks()
 		}
 	}
-	if next <= p.To {
+	if next == from {
 		p.breaks()
 	}
-	return nil
+	return next, nil
 }
 
 // link checks that neighbouring pages join, and that the last ends where the head says.

@@ -17,6 +17,9 @@ import (
 // ErrLateStart is the refusal for a state that goes back to before its log.
 var ErrLateStart = errors.New("capture began in a running room")
 
+// longestStride is the most records that a gatherer asks for at once.
+const longestStride = 1 << 16
+
 // gatherer reads a log backwards, keeping the first value that it meets for
 // each key. No snapshot is stored, but the state hash is a sum over the keys,
 // so it can stop as soon as those that it has add up to it.
@@ -86,7 +89,7 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		return nil
 	}
 	from := g.next + 1 - min(g.stride, g.next+1-g.life.FirstRecord())
-	entries, err := g.life.Log.Range(from, g.next)
+	entries, err := g.life.Log.Suffix(from, g.next)
 	if err != nil {
 		return err
 	}
@@ -105,7 +108,7 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 			break
 		}
 	}
-	g.next, g.stride = from-1, nextStride(g.stride, entries)
+	g.next, g.stride = entries[0].Pos-1, min(4*g.stride, longestStride)
 	g.judge()
 	if progress != nil && g.life == g.point.life {
 		progress(int64(g.point.Pos-g.next), int64(g.point.Pos+1-g.life.FirstRecord()))
@@ -151,16 +154,6 @@ func (g *gatherer) follow(start *timeline.Entry) error {
 		g.judge()
 	}
 	return err
-}
-
-// nextStride lengthens the reads for as long as the records are small.
-func nextStride(stride history.Pos, read []*timeline.Entry) history.Pos {
-	const mostBytes, recordBytes = 16 << 20, 256
-	size := 0
-	for _, e := range read {
-		size += recordBytes + 2*len(e.Payload)
-	}
-	return min(4*stride, history.Pos(max(1, mostBytes*len(read)/size)))
 }
 
 // expandWhole puts the state itself in place of the hash that the log records for it.

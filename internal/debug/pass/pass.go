@@ -36,6 +36,8 @@ import (
 const (
 	// DefaultPace is the usual Options.Pace. A round that ends with a lane still takes leastRound events.
 	DefaultPace, leastRound = 4096, 32
+	// roundBytes ends a round early on a lane whose records are large, since they are all held until its end.
+	roundBytes = 16 << 20
 	// parallelEvents is the least round in which lanes read at the same time.
 	parallelEvents = 512
 	// idleLanes is how many lanes may wait at their ends before one is judged, whatever the patience.
@@ -316,7 +318,7 @@ func (p *Pass) readAll(size, records uint64, together bool) (err error) {
 
 // read returns how many records it took. Alone, it stops at the first that concerns more than its lane.
 func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, err error) {
-	for ; err == nil; taken++ {
+	for weight := 0; err == nil; taken++ {
 		if l.At.Pos >= l.life.End || len(l.copies) > 0 && l.copies[0].From.Pos <= l.At.Pos || p.atPage(l) {
 			if alone {
 				break
@@ -324,7 +326,7 @@ func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, er
 				return taken, err
 			}
 		}
-		if taken == records || l.Size >= size || l.At.Pos == l.life.Stop {
+		if taken == records || weight >= roundBytes || l.Size >= size || l.At.Pos == l.life.Stop {
 			break
 		}
 		var e *timeline.Entry
@@ -332,7 +334,7 @@ func (p *Pass) read(l *lane, size, records uint64, alone bool) (taken uint64, er
 			break
 		}
 		l.cursor.Skip()
-		err = p.feed(l, e)
+		err, weight = p.feed(l, e), weight+int(e.Weight)
 	}
 	return taken, err
 }

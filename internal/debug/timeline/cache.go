@@ -2,18 +2,21 @@ package timeline
 
 import (
 	"cmp"
+	"errors"
+	"math"
 	"slices"
 	"sort"
 	"sync"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/source"
 )
 
-// What a decoded record takes apart from its text, and what each of its keys and parents does.
-const recordBytes, keyBytes, parentBytes = 224, 64, 40
+// errUnread is the end of a chunk that a read stopped short of.
+var errUnread = errors.New("not read")
 
-// chunk is a range of one log that has been asked for. A log's chunks never overlap.
+// chunk is a range of one log that has been asked for. A log's chunks never overlap. One that is read only in part shrinks to that.
 type chunk struct {
 	log      *Log
 	from, to history.Pos
@@ -47,7 +50,7 @@ func (l *Log) chunkAt(pos, through history.Pos) (*chunk, error) {
 		l.Room.load(claimed)
 		<-c.ready
 		// Another caller's read may have failed on a range that isn't needed here.
-		if c.err == nil || claimed != nil {
+		if c.err == nil && pos <= c.to || claimed != nil {
 			c.number.Do(c.numberEntries)
 			return c, l.explain(c.err)
 		}
@@ -126,9 +129,21 @@ func (r *Room) load(claimed []*chunk) {
 	}
 	spans, err := r.src.Read(r.ctx, r.Name, ranges)
 	slices.SortFunc(spans, func(x, y history.Span) int { return cmp.Compare(x.First(), y.First()) })
-	for _, c := range claimed {
-		if c.err = err; err == nil {
-			c.take(spans)
+	for i, c := range claimed {
+		if c.err = err; err != nil {
+			continue
+		}
+		switch last := c.take(spans); {
+		case c.err != nil:
+		case last < c.from && i == 0:
+			c.err = c.log.lost(c.from, c.to)
+		case last < c.from:
+			c.err = errUnread
+		default:
+			r.mu.Lock()
+			c.to = last
+			r.mu.Unlock()
+			r.recordWeight.Store(int64(c.weight / c.len()))
 			c.number.Do(c.numberEntries)
 		}
 	}
@@ -161,26 +176,23 @@ func (r *Room) load(claimed []*chunk) {
 	}
 }
 
-// take keeps the spans that cover the chunk, from a list in order of position.
-func (c *chunk) take(spans []history.Span) {
+// take keeps the spans that cover the chunk, from a list in order of position. It returns how far they go.
+func (c *chunk) take(spans []history.Span) history.Pos {
 	next := c.from
 	for i := range spans {
 		if span := &spans[i]; span.Replica == c.log.Replica && span.First() <= next && next <= min(span.Last(), c.to) {
 			last := min(span.Last(), c.to)
 			for j := next - span.First(); j <= last-span.First(); j++ {
-				r := &span.Records[j]
-				c.weight += recordBytes + keyBytes*len(r.Changes) + parentBytes*len(r.Parents) + 2*len(r.Payload)
+				c.weight += block.Weight(&span.Records[j])
 			}
 			if c.replaced(span) {
 				c.err = c.log.Inconsistent(span.First(), span.Last())
-				return
+				break
 			}
 			c.spans, next = append(c.spans, span), last+1
 		}
 	}
-	if next <= c.to {
-		c.err = c.log.lost(next, c.to)
-	}
+	return next - 1
 }
 
 // replaced reports whether a span belongs to another chain than the one being
@@ -224,7 +236,7 @@ func (c *chunk) numberEntries() {
 		for _, span := range c.spans {
 			for ; next <= min(span.Last(), c.to); next++ {
 				e := &c.entries[next-c.from]
-				e.Rounded = history.RoundedIn(span.Epoch)
+				e.Rounded, e.Weight = history.RoundedIn(span.Epoch), int32(min(c.weight/len(c.entries), math.MaxInt32))
 				e.Log, parents = c.log, e.number(&span.Records[next-span.First()], parents, dot)
 			}
 		}

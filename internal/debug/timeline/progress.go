@@ -65,12 +65,11 @@ func (l *Log) follow(progress *history.Progress, pos history.Pos) error {
 		if lacking := l.Lacks(progress.Pos+1, last); len(lacking) > 0 {
 			last, resume = lacking[0].From-1, min(cmp.Or(lacking[0].To, pos), pos)
 		}
-		entries, err := l.Range(progress.Pos+1, last)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries {
-			if err := e.Advance(progress); err != nil {
+		for e, err := range l.short(progress.Pos+1, last) {
+			if err == nil {
+				err = e.Advance(progress)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -37,10 +37,11 @@ type Room struct {
 	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
 	CacheBytes int
 
-	ctx     context.Context
-	src     source.Source
-	spacing atomic.Uint64              // of checkpoints, if known
-	skips   wait.Memo[string, []named] // by segment and keys
+	ctx          context.Context
+	src          source.Source
+	spacing      atomic.Uint64              // of checkpoints, if known
+	recordWeight atomic.Int64               // on average, in the last read
+	skips        wait.Memo[string, []named] // by segment and keys
 
 	mu       sync.Mutex
 	together []*Log
@@ -65,7 +66,8 @@ type Entry struct {
 	Log        *Log
 	Dot        history.Dot
 	ParentDots []history.Dot
-	Rounded    bool // as history.RoundedIn says of its run
+	Rounded    bool  // as history.RoundedIn says of its run
+	Weight     int32 // in bytes, on average among those that were read with it
 	// Reproduced is for package replay to note that the reducer gives this record.
 	Reproduced atomic.Bool
 }

@@ -12,6 +12,8 @@ import (
 const (
 	firstRead = 1024
 	readBytes = 4 << 20
+	// heldBytes bounds the records that are read ahead in one go, or handed over together.
+	heldBytes = 64 << 20
 	longRead  = 16384
 	// scanRead is short enough that a scan's reads keep many cores busy, and ends where blocks do.
 	scanRead = longRead / 2
@@ -95,8 +97,7 @@ func (l *Log) Scan(from, to history.Pos) iter.Seq2[*Entry, error] {
 func (l *Log) Backward(from, to history.Pos) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
 		for step := history.Pos(firstRead / 4); to >= from; step = min(4*step, longRead/4*history.Pos(runtime.GOMAXPROCS(0))) {
-			first := to + 1 - min(step, to+1-from)
-			entries, err := l.Range(first, to)
+			entries, err := l.Suffix(to+1-min(step, to+1-from), to)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -106,30 +107,65 @@ func (l *Log) Backward(from, to history.Pos) iter.Seq2[*Entry, error] {
 					return
 				}
 			}
-			to = first - 1
+			to -= history.Pos(len(entries))
 		}
 	}
 }
 
-// Range reads a short range of the log, all at once.
+// Suffix reads the end of a range, all at once: as much as is light enough to hold, and at least its last record.
+func (l *Log) Suffix(from, to history.Pos) (entries []*Entry, _ error) {
+	weight := 0
+	for e, err := range l.short(max(from, to+1-min(to, l.Room.affordable())), to) {
+		if err != nil {
+			return nil, err
+		}
+		for entries, weight = append(entries, e), weight+int(e.Weight); weight > heldBytes && len(entries) > 1; {
+			weight -= int(entries[0].Weight)
+			entries[0], entries = nil, entries[1:]
+		}
+	}
+	return entries, nil
+}
+
+// affordable is about how many records take heldBytes.
+func (r *Room) affordable() history.Pos {
+	return history.Pos(max(1, heldBytes/max(1, r.recordWeight.Load())))
+}
+
+// Range reads a few records, all at once.
 func (l *Log) Range(from, to history.Pos) ([]*Entry, error) {
 	if from > to {
 		return nil, nil
 	}
-	if to-from >= longRead/4 {
-		l.readAhead(from, to, longRead/4)
-	}
 	entries := make([]*Entry, 0, to+1-from)
-	for from <= to {
-		loaded, err := l.chunkAt(from, to)
+	for e, err := range l.short(from, to) {
 		if err != nil {
 			return nil, err
 		}
-		for ; from <= min(loaded.to, to); from++ {
-			entries = append(entries, &loaded.entries[from-loaded.from])
-		}
+		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// short is Scan for a range that is best asked for all at once.
+func (l *Log) short(from, to history.Pos) iter.Seq2[*Entry, error] {
+	return func(yield func(*Entry, error) bool) {
+		if from <= to && to-from >= longRead/4 {
+			l.readAhead(from, to, longRead/4)
+		}
+		for from <= to {
+			loaded, err := l.chunkAt(from, to)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for ; from <= min(loaded.to, to); from++ {
+				if !yield(&loaded.entries[from-loaded.from], nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Expect starts reading all of a range that is about to be scanned, if it is short. A cursor would take several round trips.
@@ -141,7 +177,7 @@ func (l *Log) Expect(from, to history.Pos) {
 
 // readAhead ends its reads where blocks do, so that scans which share logs share reads, and no block is decoded twice.
 func (l *Log) readAhead(from, to, step history.Pos) {
-	for from <= to {
+	for to = min(to, from+l.Room.affordable()); from <= to; {
 		last := min(((from-1)/step+1)*step, to)
 		l.prefetch(from, last, true)
 		from = last + 1

@@ -85,12 +85,13 @@ func (l *Log) lookAhead(s search) {
 // passesBy reports whether the life's cut has passed some point by a position, from an earlier progress.
 // The records are at hand, and the next checkpoint would take another round trip.
 func (life *Life) passesBy(from *history.Progress, pos history.Pos, passed func(*history.Cut) bool) bool {
-	entries, err := life.Log.Range(from.Pos+1, pos)
 	cut := from.Cut.Clone()
-	for _, e := range entries {
-		if e.Kind == history.Event {
+	for e, err := range life.Log.short(from.Pos+1, pos) {
+		if err != nil {
+			return false
+		} else if e.Kind == history.Event {
 			cut.Apply(e.Dot, e.ParentDots)
 		}
 	}
-	return err == nil && passed(cut)
+	return passed(cut)
 }

@@ -32,7 +32,8 @@ type Source interface {
 
 	// Read returns spans that cover all the ranges, in any order. They may
 	// overlap, and may reach past the ranges or hold other replicas where that
-	// costs nothing, but never hold a superseded or forked record.
+	// costs nothing, but never hold a superseded or forked record. Once they take
+	// ReadBytes it may stop short, with at least the first range's first record.
 	Read(ctx context.Context, room string, ranges []Range) ([]history.Span, error)
 
 	// Checkpoint returns a log's last checkpoint at or before pos, or the zero
@@ -52,6 +53,9 @@ type Source interface {
 	// BytesRead counts what the source has fetched so far, hedged reads included.
 	BytesRead() int64
 }
+
+// ReadBytes is how much memory the records of one read may take, apart from its last block.
+const ReadBytes = 32 << 20
 
 // MarkWriter stores the sweeper's work.
 type MarkWriter interface {
