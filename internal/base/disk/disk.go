@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -74,7 +73,7 @@ func MakeDir(fs FS, dir string) error {
 	if _, err := fs.Stat(dir); err == nil {
 		// Its maker may have stopped short of this. If the parent can't be opened, that wasn't us.
 		// A full disk must stay readable.
-		if err = SyncDir(fs, parent); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.ENOSPC) {
+		if err = SyncDir(fs, parent); errors.Is(err, os.ErrPermission) || Full(err) {
 			return nil
 		}
 		return err

@@ -40,9 +40,15 @@ func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packe
 	}
 	defer s.leave()
 	// A later version's pack would stop every start, since only a later release may have logged one.
-	if _, err := pack.Measure(packed); err != nil {
+	expanded, err := pack.Measure(packed)
+	if err != nil {
 		return nil, err
 	}
+	done, err := s.book(int64(len(packed)+expanded), false)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	// A pack is checked after its commit, so that it waits for the disk
 	// compressed and is sorted while still in the cache. Replay checks it again.
 	var invalid error

@@ -18,9 +18,8 @@ const recordCost = 300
 // A draft comes due by a clock that arriving records advance, or else time,
 // so that a restart has a bounded amount to replay at any load.
 type backlog struct {
-	limit   int64         // bytes: appends wait above it, and drafts come due early above seven eighths of it
-	horizon int64         // how far the clock may run before a draft is due, in bytes of records and their recordCost
-	maxAge  time.Duration // how long that takes if no record arrives
+	limit   int64 // bytes: appends wait above it, and drafts come due early above seven eighths of it
+	horizon int64 // how far the clock may run before a draft is due, in bytes of records and their recordCost
 	ticked  time.Time
 	read    int64 // from the clock then
 
@@ -42,16 +41,16 @@ type backlog struct {
 
 func newBacklog(options Options) *backlog {
 	return &backlog{
-		limit: options.Memory / 2, horizon: options.Memory * 4, maxAge: min(time.Minute, options.Retention/8), ticked: time.Now(),
+		limit: options.Memory / 2, horizon: options.Memory * 4, ticked: time.Now(),
 		wake: make(chan struct{}, 1), pins: map[uint64]int{}, freed: make(chan struct{}), jitter: rand.New(rand.NewPCG(1, 1)),
 	}
 }
 
 // tick advances the clock by the time since the last tick, unless records have moved it further. Only the regrouper calls it.
-func (b *backlog) tick() {
-	now := time.Now()
+func (b *backlog) tick(retention time.Duration) {
+	now, maxAge := time.Now(), min(time.Minute, retention/8) // how long the horizon takes if no record arrives
 	if elapsed := now.Sub(b.ticked); elapsed >= regroupEvery/2 {
-		least := b.read + int64(float64(elapsed)/float64(b.maxAge)*float64(b.horizon))
+		least := b.read + int64(float64(elapsed)/float64(maxAge)*float64(b.horizon))
 		b.read, b.ticked = b.clock.Add(max(least-b.clock.Load(), 0)), now
 	}
 }

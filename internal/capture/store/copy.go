@@ -26,6 +26,15 @@ func (s *Store) Import(blocks []Block) (err error) {
 		return err
 	}
 	defer s.leave()
+	var size int64
+	for _, b := range blocks {
+		size += int64(len(b.Data))
+	}
+	done, err := s.book(size, false)
+	if err != nil {
+		return err
+	}
+	defer done()
 	imported := make([]shelved, 0, len(blocks))
 	defer func() {
 		for i := range imported {
@@ -48,7 +57,7 @@ func (s *Store) Import(blocks []Block) (err error) {
 			b.Arrived = now
 		}
 		framed = append(frame.Begin(framed[:0]), b.Data...)
-		at, err := s.shelf.put(framed, b.Arrived)
+		at, err := s.shelf.put(framed, b.Arrived, 0)
 		if err != nil {
 			return s.fail(err)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/porch"
 	"example.com/splitpoint/internal/format/field"
 )
 
@@ -23,7 +24,7 @@ const (
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
 	journalKeys = 'h' // a serial number: a block's header and location (journal.go)
-	fileKeys    = 'i' // a block file's name: its durable size, and how much of it is bad, is waste, and is missing from its end
+	fileKeys    = 'i' // a block file's name: its durable size; how much of it is bad, is waste, and is missing from its end; its earliest arrival
 	clockKey    = "k" // readings of the two clocks (clock.go)
 	replayKey   = "l" // the first commit of the write-ahead log that isn't wholly in the index
 	markKeys    = 'm' // room, key: version, value
@@ -47,6 +48,7 @@ const (
 type index struct {
 	db      *pebble.DB
 	closing chan struct{}
+	brake   *brake
 }
 
 func (s *Store) openIndex() error {
@@ -55,8 +57,9 @@ func (s *Store) openIndex() error {
 	options := &pebble.Options{
 		FS: indexFS{s.options.FS, s}, Cache: cache, Logger: indexLogger{s}, DisableWAL: true,
 		FormatMajorVersion: indexFormat,
-		// Writers hold a room's lock, so they must not be stalled for the sake of compactions.
-		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 32, L0StopWritesThreshold: 1000,
+		MaxOpenFiles:       min(porch.FileLimit()/8, 1000),
+		// Writers hold a room's lock, so they must not be stalled for the sake of compactions. See brake.
+		MemTableSize: uint64(max(s.options.Memory/64, 1<<18)), MemTableStopWritesThreshold: 1 << 20, L0StopWritesThreshold: 1 << 20,
 		L0CompactionThreshold:   16,
 		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{latestSecond.collector, oldestPeriod.collector},
 		EventListener: &pebble.EventListener{
@@ -74,6 +77,7 @@ func (s *Store) openIndex() error {
 		}
 	}
 	s.index.closing = make(chan struct{})
+	s.index.brake = &brake{failed: s.failed, batch: max(s.options.Memory/16, 1<<20), turn: newTurn()}
 	db, err := pebble.Open(s.path(indexDir), options)
 	if s.index.db = db; s.fatal() != nil {
 		return s.Err()
@@ -185,13 +189,19 @@ func (x index) get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
-func (x index) set(key, value []byte) error { return x.db.Set(key, value, pebble.NoSync) }
+func (x index) set(key, value []byte) error {
+	return x.write(func(batch *pebble.Batch) { _ = batch.Set(key, value, nil) })
+}
 
 // write commits what fill puts in a batch. A batch that isn't indexed can't fail to take a write.
 func (x index) write(fill func(*pebble.Batch)) error {
 	batch := x.db.NewBatch()
 	defer batch.Close()
+	const keyCost = 48 // in a memtable
 	fill(batch)
+	if err := x.awaitRoom(batch.Len() + keyCost*int(batch.Count())); err != nil {
+		return err
+	}
 	return batch.Commit(pebble.NoSync)
 }
 
@@ -224,15 +234,18 @@ func (x index) walk(w walk, visit func(key, value []byte) bool) error {
 // list is a forward walk on a caller's behalf. It reads a page at a time, so
 // that a slow caller holds up neither compactions nor Close.
 func (s *Store) list(w walk, visit func(key, value []byte) bool) error {
-	const pageSize = 256
+	const pageKeys, pageBytes = 256, 4 << 20
 	for {
 		if err := s.enter(); err != nil {
 			return err
 		}
 		var page [][2][]byte
+		size, more := 0, false
 		err := s.index.walk(w, func(key, value []byte) bool {
 			page = append(page, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
-			return len(page) < pageSize
+			size += len(value)
+			more = len(page) == pageKeys || size >= pageBytes
+			return !more
 		})
 		s.leave()
 		for _, pair := range page {
@@ -240,10 +253,10 @@ func (s *Store) list(w walk, visit func(key, value []byte) bool) error {
 				return nil
 			}
 		}
-		if err != nil || len(page) < pageSize {
+		if err != nil || !more {
 			return err
 		}
-		w.start = append(page[pageSize-1][0], 0)
+		w.start = append(page[len(page)-1][0], 0)
 	}
 }
 

@@ -32,7 +32,7 @@ func (s *Store) regroup() {
 	ticker := time.NewTicker(regroupEvery)
 	defer ticker.Stop()
 	for s.Err() == nil && s.stopped.Err() == nil {
-		s.backlog.tick()
+		s.backlog.tick(time.Duration(s.retention.Load()))
 		s.sealDue(false)
 		if drafts := s.backlog.takeReady(s.options.Memory / 32); len(drafts) > 0 {
 			if batch, err := s.shelveDrafts(drafts); s.fail(err) == nil {
@@ -115,7 +115,7 @@ func (w *blockWriter) shelve(to *shelf, d *draft, now time.Time) (m made, err er
 	if err := w.heading.ReadBlock(w.framed[frame.HeadSize:]); err != nil {
 		return m, err
 	}
-	at, err := to.put(w.framed, now)
+	at, err := to.put(w.framed, now, 0)
 	return made{d, at, slices.Clone(w.heading.Header)}, err
 }
 

@@ -61,7 +61,7 @@ func (p *pass) postpone(run ending, arrived time.Time) error {
 		if b, err = s.fetch(&p.hand, run.RunID, due[i]); b.Data != nil {
 			m := copied{room: run.Room, from: due[i].at, entries: map[RunID]Stretch{run.RunID: due[i].Stretch}}
 			framed = append(frame.Begin(framed[:0]), b.Data...)
-			m.to, err = s.shelf.put(framed, arrived)
+			m.to, err = s.shelf.put(framed, arrived, 0)
 			moves, err = append(moves, m), errors.Join(s.fail(err), s.closing.Err())
 		}
 	}

@@ -49,8 +49,11 @@ type blockFile struct {
 	bad     int64 // bytes whose loss the index already knows of
 	waste   int64 // bytes of rooms that were dropped
 	short   int64 // bytes that are missing from its end, and whose loss the index already knows of
-	unfiled int   // blocks between put and filed
-	idle    int   // syncs since its last write
+	// earliest is the second in which its oldest block arrived, and latest the time of its newest. Zero is unknown.
+	earliest int64
+	latest   time.Time
+	unfiled  int // blocks between put and filed
+	idle     int // syncs since its last write
 }
 
 func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
@@ -74,7 +77,7 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 	err = x.walk(walk{prefix: []byte{fileKeys}}, func(name, value []byte) bool {
 		id, _ := parseFileID(string(name))
 		in := field.NewReader(value)
-		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint()), short: int64(in.Uint())}
+		sh.files[id] = &blockFile{id: id, durable: int64(in.Uint()), bad: int64(in.Uint()), waste: int64(in.Uint()), short: int64(in.Uint()), earliest: int64(in.Uint())}
 		return true
 	})
 	for id, f := range sh.files {
@@ -85,11 +88,15 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 
 func (sh *shelf) path(id fileID) string { return sh.fs.PathJoin(sh.dir, id.String()) }
 
-// put writes a frame from frame.Begin, which is durable after the next
-// sync. The caller owes a call of filed.
-func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
+func (sh *shelf) periodOf(arrived time.Time) int64 {
 	length := sh.period.Load()
-	period := (max(arrived.Unix(), 0)/length + 1) * length
+	return (max(arrived.Unix(), 0)/length + 1) * length
+}
+
+// put writes a frame from frame.Begin, which is durable after the next
+// sync. Its file is of no period before the one given. The caller owes a call of filed.
+func (sh *shelf) put(framed []byte, arrived time.Time, least int64) (location, error) {
+	period := max(sh.periodOf(arrived), least)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	f := sh.writing[period]
@@ -106,6 +113,7 @@ func (sh *shelf) put(framed []byte, arrived time.Time) (location, error) {
 	at := location{file: f.id, offset: f.size, size: len(framed) - frame.HeadSize}
 	frame.Seal(framed, at.offset, uint64(arrived.UnixNano()))
 	f.size, f.unfiled, f.idle = f.size+int64(len(framed)), f.unfiled+1, 0
+	f.earliest = min(cmp.Or(f.earliest, arrived.Unix()), arrived.Unix())
 	if _, err := f.buffer.Write(framed); err != nil {
 		return location{}, err
 	}
@@ -185,6 +193,22 @@ func (sh *shelf) syncFound(found blockFile) (int64, error) {
 	return size, disk.Rewrite(sh.fs, sh.path(found.id), max(found.durable, size-mostUnsynced), size)
 }
 
+// link gives a file that takes no more writes a second name, of another period.
+func (sh *shelf) link(f blockFile, period int64) (fileID, error) {
+	sh.mu.Lock()
+	sh.serial++
+	id := fileID{period, sh.serial}
+	sh.mu.Unlock()
+	if err := errors.Join(sh.fs.Link(sh.path(f.id), sh.path(id)), disk.SyncDir(sh.fs, sh.dir)); err != nil {
+		return id, err
+	}
+	sh.mu.Lock()
+	f.id, f.handle, f.buffer = id, nil, nil
+	sh.files[id] = &f
+	sh.mu.Unlock()
+	return id, sh.update(id, func(*blockFile) {})
+}
+
 // finish stops writes to a file, and reports whether the index has heard of them all.
 func (sh *shelf) finish(id fileID) bool {
 	sh.mu.Lock()
@@ -217,7 +241,7 @@ func (sh *shelf) update(id fileID, change func(*blockFile)) error {
 	}
 	change(f)
 	f.size = max(f.size, f.durable)
-	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste), uint64(f.short)))
+	return sh.index.set(namedKey(fileKeys, id.String()), field.Uints(nil, uint64(f.durable), uint64(f.bad), uint64(f.waste), uint64(f.short), uint64(f.earliest)))
 }
 
 // list returns the files, oldest first.

@@ -22,7 +22,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -111,7 +110,8 @@ type Store struct {
 	stopped context.Context
 	stop    context.CancelFunc
 	opened  atomic.Bool
-	full    atomic.Bool
+	space   space
+	full    atomic.Bool // less than the reserve is free
 	crowded atomic.Bool // less than a quarter of the disk is free
 	workers sync.WaitGroup
 
@@ -152,13 +152,14 @@ func Open(options Options) (*Store, error) {
 	s.every(regroupEvery, s.trimIfDue)
 	s.every(regroupEvery, s.saveRoomsIfDue)
 	s.every(time.Second, s.checkSpace)
+	s.every(regroupEvery, s.payIfPinched)
 	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
 	s.every(evictEvery, s.evict)
 	s.every(expireEvery, func() {
 		if err := s.checkLengths(); err != nil && s.closing.Err() == nil {
 			s.options.Logger.Error("can't check the block files' lengths", "error", err)
 		}
-		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim()); err != nil && s.closing.Err() == nil {
+		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim(), s.refile()); err != nil && s.closing.Err() == nil {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
 	})
@@ -249,21 +250,8 @@ func (s *Store) Err() error { return context.Cause(s.failed) }
 // Failed is closed when Err is no longer nil.
 func (s *Store) Failed() <-chan struct{} { return s.failed.Done() }
 
-// Mendable reports whether the store has failed, and opening it again is likely to end that.
-func (s *Store) Mendable() bool {
-	if !errors.Is(s.Err(), ErrFull) {
-		return errors.Is(s.Err(), ErrIndex) || errors.Is(s.Err(), ErrStale)
-	}
-	// Enough to make blocks of the log and to expire old ones, though not yet to take packs.
-	usage, err := s.options.FS.GetDiskUsage(s.options.Dir)
-	return err == nil && usage.AvailBytes > s.reserve(usage.TotalBytes)/4
-}
-
 // Saturated reports whether packs have lately kept it so busy that it is what they wait for, not the disk or the network.
 func (s *Store) Saturated() bool { return s.saturated.Load() }
-
-// Full reports whether writes are refused until disk space is freed.
-func (s *Store) Full() bool { return s.full.Load() }
 
 // Fail stops all writes, for a cause that lies outside the store.
 func (s *Store) Fail(cause error) { _ = s.fail(cause) }
@@ -273,7 +261,7 @@ func (s *Store) fail(err error) error {
 	if err == nil {
 		return nil
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if disk.Full(err) {
 		err = fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if s.Err() == nil {
@@ -282,20 +270,6 @@ func (s *Store) fail(err error) error {
 	}
 	return s.Err()
 }
-
-// checkSpace stops writes while there is still room to regroup and to expire,
-// so that a full disk mends itself.
-func (s *Store) checkSpace() {
-	if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); err == nil {
-		s.crowded.Store(usage.AvailBytes < usage.TotalBytes/4)
-		full := usage.AvailBytes < s.reserve(usage.TotalBytes)
-		if s.full.Swap(full) != full {
-			s.options.Logger.Warn("disk space", "full", full, "free", usage.AvailBytes)
-		}
-	}
-}
-
-func (s *Store) reserve(diskBytes uint64) uint64 { return min(uint64(s.options.Memory), diskBytes/10) }
 
 func (s *Store) path(name string) string { return s.options.FS.PathJoin(s.options.Dir, name) }
 

@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"example.com/splitpoint/internal/base/bulk"
-	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/node"
+	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/membership"
@@ -32,6 +34,9 @@ type NodeOptions struct {
 // nodeMemory leaves room under 2 GB for what the collector doesn't count, and for its overshoot.
 const nodeMemory = 1500 << 20
 
+// A store that fails again and again is opened ever less often, and serves reads meanwhile.
+const leastPause, mostPause = time.Second, time.Minute
+
 var (
 	errRemoved = errors.New("this node has been removed or replaced")
 	errReopen  = errors.New("the store has to be opened again")
@@ -40,15 +45,26 @@ var (
 // RunNode runs the node in Dir, until ctx ends or the node is removed from the cluster.
 func RunNode(ctx context.Context, options NodeOptions) error {
 	options.OnReady = sync.OnceFunc(options.OnReady)
-	for {
-		if err := runNode(ctx, options); !errors.Is(err, errReopen) || ctx.Err() != nil {
+	for pause := leastPause; ; {
+		began := time.Now()
+		err := runNode(ctx, options, began.Add(pause))
+		if errors.Is(err, store.ErrFull) && !errors.Is(err, errReopen) {
+			options.Log.Warn("can't start until the disk has room", "error", err)
+			_ = wait.For(ctx, pause)
+		} else if !errors.Is(err, errReopen) {
 			return err
 		}
-		time.Sleep(time.Second) // should it happen again and again
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // it was told to stop, and the failure is in its log
+		}
+		if pause = min(2*pause, mostPause); time.Since(began) > 2*mostPause {
+			pause = leastPause
+		}
 	}
 }
 
-func runNode(ctx context.Context, options NodeOptions) (err error) {
+// runNode is one life of the node, which doesn't end for a reopening before the time given.
+func runNode(ctx context.Context, options NodeOptions, lasts time.Time) (err error) {
 	// Checked before the claim, which would leave files in any folder named by mistake.
 	if _, err := os.Stat(filepath.Join(options.Dir, clusterdir.NodeFile)); err != nil {
 		return fmt.Errorf("%s is no node's folder: %w", options.Dir, err)
@@ -58,7 +74,8 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 		return err
 	}
 	defer release()
-	view, err := openView(options.Dir)
+	var opened atomic.Pointer[node.Node]
+	view, err := openView(options.Dir, &opened)
 	if err != nil {
 		return err
 	}
@@ -79,6 +96,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	if err != nil {
 		return err
 	}
+	opened.Store(n)
 	var reopen bool
 	defer func() {
 		if err = errors.Join(err, n.Close()); reopen {
@@ -112,7 +130,7 @@ func runNode(ctx context.Context, options NodeOptions) (err error) {
 	}
 	watching.Go(func() {
 		defer stop()
-		reopen = running.watch(ctx, options.Options)
+		reopen = running.watch(ctx, options.Options, lasts)
 	})
 	return running.server.Serve(ctx, listener)
 }
@@ -126,7 +144,7 @@ type runningNode struct {
 }
 
 // watch tells of readiness and of new maps, and returns once the node should stop or be opened again.
-func (r *runningNode) watch(ctx context.Context, options Options) (reopen bool) {
+func (r *runningNode) watch(ctx context.Context, options Options, lasts time.Time) (reopen bool) {
 	var recheck <-chan time.Time
 	for ready, failed := r.node.Ready(), r.node.Store().Failed(); ; {
 		_, replaced := r.view.Watch()
@@ -134,7 +152,7 @@ func (r *runningNode) watch(ctx context.Context, options Options) (reopen bool) 
 			options.Log.Warn("stopping", "reason", err)
 			return false
 		}
-		if r.node.Store().Mendable() {
+		if time.Now().After(lasts) && r.node.Store().Mendable() && r.hasStoredMap() {
 			return true
 		}
 		select {
@@ -152,20 +170,43 @@ func (r *runningNode) watch(ctx context.Context, options Options) (reopen bool) 
 	}
 }
 
-func openView(dir string) (*cluster.View, error) {
+var storing sync.Mutex // orders the writes of the node's map
+
+// openView takes a map that it can't store, or no caller that has it could connect. It then
+// fails the store, so that nothing is acknowledged or deleted under a map that a restart forgets.
+func openView(dir string, opened *atomic.Pointer[node.Node]) (*cluster.View, error) {
 	config, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile))
 	if err != nil {
 		return nil, err
 	}
 	view := cluster.NewView(config)
+	_ = storeMap(dir, config, config.Map) // which sets room aside, if there is any
 	view.Persist(func(m *cluster.Map) error {
-		// After `admin replace` the file may be the successor's.
-		if now, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && now.ID != config.ID {
+		err := storeMap(dir, config, m)
+		if n := opened.Load(); err != nil && n != nil {
+			n.Store().Fail(fmt.Errorf("storing map %d: %w", m.Version, err))
 			return nil
 		}
-		return clusterdir.SaveNode(dir, config.WithMap(m))
+		return err
 	})
 	return view, nil
+}
+
+func storeMap(dir string, config *cluster.Config, m *cluster.Map) error {
+	storing.Lock()
+	defer storing.Unlock()
+	// After `admin replace` the file may be the successor's.
+	if now, err := cluster.Load(filepath.Join(dir, clusterdir.NodeFile)); err == nil && (now.ID != config.ID || now.Map.Version > m.Version) {
+		return nil
+	}
+	return clusterdir.Keep(dir, clusterdir.NodeFile, config.WithMap(m).Marshal(), m)
+}
+
+// hasStoredMap sees that the next life begins with this one's map.
+func (r *runningNode) hasStoredMap() bool {
+	m := r.view.Map()
+	stored, err := cluster.Load(filepath.Join(r.dir, clusterdir.NodeFile))
+	return (err == nil && stored.Map.Version >= m.Version) || storeMap(r.dir, r.view.Config(), m) == nil
 }
 
 func findSelf(view *cluster.View) (cluster.Node, error) {
@@ -186,7 +227,11 @@ func openVoter(dir string, view *cluster.View) (*membership.Voter, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return membership.NewVoter(view, saved, func(vote []byte) error { return disk.WriteFile(path, vote) })
+	voter, err := membership.NewVoter(view, saved, func(vote []byte) error { return clusterdir.Keep(dir, clusterdir.VoteFile, vote, view.Map()) })
+	if err == nil {
+		_ = voter.Save() // a full disk must stay readable
+	}
+	return voter, err
 }
 
 // listen defaults to every interface: the address that others dial may be a

@@ -10,7 +10,8 @@
 //	    node.json   its credential, and the newest map that it has seen
 //	    pending.json  that credential, while an admin has yet to see it in the map
 //	    vote.json its part in choosing the next map
-//	    data/       what it has captured
+//	    *.spare     by which those two are replaced on a full disk
+//	    data/  what it has captured
 //	    data.wear   by which it notices that data/ was emptied or rolled back
 //	    pid, lock   of the process that runs it
 //	    metrics     the address of that process's metrics
@@ -176,8 +177,19 @@ func Refresh(path string, newest *cluster.Config) error {
 
 // rewrite follows a link, so that no second copy of a key takes the link's place.
 func rewrite(path string, config *cluster.Config) error {
+	return disk.WriteFile(followed(path), config.Marshal())
+}
+
+func followed(path string) string {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+		return target
 	}
-	return disk.WriteFile(path, config.Marshal())
+	return path
+}
+
+// Keep writes a file of a running node that holds a map. A full disk must not keep
+// the node from revoking a credential or from shortening the retention.
+func Keep(nodeDir, name string, content []byte, m *cluster.Map) error {
+	const growth = 32 << 10
+	return disk.Spared{Path: followed(filepath.Join(nodeDir, name)), Room: 2*len(m.Signed()) + growth}.Write(content)
 }

@@ -82,6 +82,13 @@ func NewVoter(view *cluster.View, saved []byte, save func([]byte) error) (*Voter
 	return v, nil
 }
 
+// Save stores the vote as it is, which sets room aside for the next.
+func (v *Voter) Save() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.save(encode(v.vote))
+}
+
 // Register has server take ballots.
 func (v *Voter) Register(server *wire.Server) {
 	server.HandleOrdered(ping, func(r *wire.Request) { r.Reply(nil, nil) })

@@ -1,0 +1,33 @@
+package launch_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/launch"
+)
+
+func TestANodeThatCannotStoreAMapServesReadsAndThenMendsItself(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := start(t, launch.Options{Dir: dir})
+	run(t, 0, events("r", "a", 10), "record", "--cluster", c.File)
+	run(t, 0, "", "status", "--wait", "--cluster", c.File)
+	file := filepath.Join(c.Nodes[0].Dir, "node.json")
+	Check(os.Rename(file, file+".away"))
+	Check(os.Mkdir(file, 0o700))
+	run(t, 0, "", "admin", "issue", filepath.Join(dir, "alice.json"), "--role", "reader", "--cluster", filepath.Join(dir, "admin.json"))
+	eventually(t, "the node says why it takes no writes", func() bool {
+		out, _ := command(t, "status", "--cluster", c.File).Output()
+		return strings.Contains(string(out), "storing map 2")
+	})
+	c.Nodes[1].Kill()
+	wantSaved(t, c.File, "r", 10)
+
+	Check(os.Remove(file))
+	Check(os.Rename(file+".away", file))
+	run(t, 0, events("later", "a", 10), "record", "--cluster", c.File)
+}
