@@ -134,8 +134,8 @@ class YjsDocument implements Document {
     this.#doc.on("update", (update, _origin, _doc, transaction) => {
       if (this.#isUnreported(transaction)) this.#updates.set(transaction, update);
     });
-    this.#doc.on("afterAllTransactions", (_, transactions) => {
-      if (this.#updates.size > 0) this.#report(transactions, Y.mergeUpdates([...this.#updates.values()]));
+    this.#doc.on("afterAllTransactions", () => {
+      if (this.#updates.size > 0) this.#report([...this.#updates.keys()], Y.mergeUpdates([...this.#updates.values()]));
     });
   }
 

@@ -314,6 +314,17 @@ test("replicas with equal hashes stay equal under common events, though writers 
   assert.ok(equal > 100);
 });
 
+test("a handler that edits after all transactions hides no deletion from the hash", () => {
+  const [lines, doc] = [new Lines(), new Y.Doc()];
+  doc.on("afterAllTransactions", () => {
+    if (doc.getMap("map").get("length") !== doc.getText("text").length) doc.getMap("map").set("length", doc.getText("text").length);
+  });
+  join(lines, "room", [1], {}, [doc]);
+  doc.getText("text").insert(0, "hello");
+  doc.getText("text").delete(1, 2);
+  assertReplays(lines.of("a"));
+});
+
 test("a log that release 34e9928 wrote replays to its hashes", () => {
   const text = gunzipSync(readFileSync(new URL("../../test/34e9928.jsonl.gz", import.meta.url))).toString();
   const lines = new Lines();

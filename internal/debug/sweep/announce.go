@@ -20,8 +20,8 @@ const (
 	gatherFor  = 2 * time.Second
 	groupEvery = 10 * time.Second
 	maxPosted  = 5000 // findings in one post
-	// lastPostsFor is how long posts under way may delay a stop.
-	lastPostsFor = 5 * time.Second
+	// lastPostsFor is how long posts under way may delay a stop: until each has been answered and noted, or its next owner would repeat it.
+	lastPostsFor = callTimeout + 5*time.Second
 )
 
 // posting is a finding that awaits the webhook. Sweeper.mu guards it.

@@ -180,3 +180,18 @@ func TestRoomsWithNoVerdictAreListedButSpoilNoHealth(t *testing.T) {
 		Equal(t, "still listed", len(w.survey().Failing), 0)
 	})
 }
+
+func TestAStopWaitsForASlowReceiver(t *testing.T) {
+	withWorld(t, func(w *world) {
+		begun := make(chan struct{}, 2)
+		w.hook = func([]Finding) error { begun <- struct{}{}; return nil }
+		w.answerAfter = callTimeout - time.Second
+		_, _, stop := w.startStoppable()
+		w.split("r")
+		<-begun
+		stop()
+		w.startSweeper()
+		time.Sleep(2 * promise)
+		w.wantPosted("r a:1")
+	})
+}

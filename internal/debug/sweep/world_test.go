@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -28,16 +29,17 @@ type world struct {
 	nodes   []*cluster.Config
 	stop    []func()
 
-	mu     sync.Mutex
-	serial uint64
-	rooms  map[string]*counters
-	marks  map[string]source.Mark
-	posts  [][]Finding           // as the webhook took them
-	hook   func([]Finding) error // what it does first
-	groups bool                  // it takes groups
-	down   bool                  // visits fail
-	delay  time.Duration         // that a visit waits for nodes
-	cores  chan struct{}         // if set, a visit takes one for its time
+	mu          sync.Mutex
+	serial      uint64
+	rooms       map[string]*counters
+	marks       map[string]source.Mark
+	posts       [][]Finding           // as the webhook took them
+	hook        func([]Finding) error // what it does first
+	groups      bool                  // it takes groups
+	down        bool                  // visits fail
+	delay       time.Duration         // that a visit waits for nodes
+	answerAfter time.Duration         // the webhook has taken a post
+	cores       chan struct{}         // if set, a visit takes one for its time
 }
 
 type counters struct {
@@ -188,15 +190,18 @@ func (w *world) startOn(connection *wire.Client) (s *Sweeper, crash, stop func()
 			return w.visit(s, name)
 		},
 		PostGroups: w.groups,
-		Post: func(_ context.Context, post []Finding) error {
+		Post: func(ctx context.Context, post []Finding) error {
 			if w.hook != nil {
 				if err := w.hook(post); err != nil {
 					return err
 				}
 			}
 			w.mu.Lock()
-			defer w.mu.Unlock()
 			w.posts = append(w.posts, post)
+			w.mu.Unlock()
+			if w.answerAfter > 0 {
+				return wait.For(ctx, w.answerAfter)
+			}
 			return nil
 		},
 	})

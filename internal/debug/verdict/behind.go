@@ -80,7 +80,7 @@ func (f *findings) brought(e *end) (*history.Cut, error) {
 	return brought, nil
 }
 
-// lagging is behind, without the replicas that have unloaded the room: each checked
+// lagging is behind, without the replicas that have left the room: each was sealed, or checked
 // its state and closed its log before it had lacked an event for long.
 func (f *findings) lagging() (lagging []Behind, err error) {
 	behind, err := f.behind()
@@ -89,7 +89,9 @@ func (f *findings) lagging() (lagging []Behind, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if log.Tail == source.Closed && log.End > log.Expired {
+		if log.Tail == source.Sealed {
+			continue
+		} else if log.Tail == source.Closed && log.End > log.Expired {
 			if last, err := log.At(log.End); err != nil {
 				return nil, err
 			} else if last.Kind == history.Check && timeOf(last).Before(b.Since.Add(inFlight)) {

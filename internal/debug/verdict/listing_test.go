@@ -106,3 +106,9 @@ func TestLongNamesAreListedShort(t *testing.T) {
 		t.Errorf("the listing takes %d bytes, and has the builds %.300q", size, builds)
 	}
 }
+
+func TestASealedReplicaIsNotListedAsLagging(t *testing.T) {
+	w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:1 x+1, p:2 x+1\nc: p:1 x+1")
+	w.SetTail(room, "c", source.Sealed)
+	Equal(t, "replicas behind", len(sweep(t, w.sweeper(w)).Lagging), 0)
+}

@@ -1,0 +1,15 @@
+# If a room's nodes are killed just after a post, the next restart of the sweeper posts the split again
+
+**Found by.** A model tester of the connectors.
+
+**How it showed.** After all nodes were killed, the next restart of a sweeper posted its splits again.
+
+**Cause.** Nodes acknowledge marks before they are durable, and the sweeper looked at the stored ledger only for a new incident.
+
+**Fix.** Each visit to a room with incidents reads the ledger, and writes it again if it lacks anything. A node's restart brings such a visit.
+
+**Test.** `internal/debug/sweep/faults_test.go`, `TestALedgerThatTheNodesLoseIsWrittenAgain`. It failed without the fix, and the find's script now passes.
+
+**Cost.** One small read for each such visit. If the sweeper is killed together with all the room's nodes, just after a post, that post can still be repeated.
+
+**What failed on the way.** Nothing.
