@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,4 +145,20 @@ func FuzzOpen(f *testing.F) {
 			_, _ = file.Read(t.Context(), room, []source.Range{{Replica: log.Replica, From: 16, To: log.End}})
 		}
 	})
+}
+
+// Rot on the medium changes none of a file's times, so nothing but its bytes can say that it is sound.
+func TestALargeFileIsCheckedAtEveryOpening(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	value := make([]byte, 8<<20)
+	var marks []source.Mark
+	for i := range 25 {
+		marks = append(marks, source.Mark{Key: string(rune('a' + i)), Value: value})
+	}
+	path := export(t, newRoom(t, 30), Plan{Marks: marks})
+	for range 2 {
+		var checked atomic.Bool
+		Must(Open(t.Context(), path, func(_, _ int64) { checked.Store(true) })).Close()
+		Equal(t, "it was checked", checked.Load(), true)
+	}
 }
