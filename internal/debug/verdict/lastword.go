@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
@@ -63,6 +64,15 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	common := heard[0].Intersect(heard[1])
 	if f.extent.until != nil {
 		common = common.Intersect(f.extent.until)
+	}
+	for _, e := range []*end{x, y} {
+		if !f.Until.IsZero() && e.cut.HasHoles() {
+			late, err := scope.Late(e.life, e.pos)
+			if err != nil {
+				return "", err
+			}
+			common = common.Without(late)
+		}
 	}
 	ours, err := x.lastWords(common)
 	if err != nil {
