@@ -12,6 +12,9 @@ type Event struct {
 	ID      history.ID
 	Payload []byte // canonical JSON
 	Build   string // the build that applied it on the replica being replayed
+	// Beyond, if it isn't nil, is for Apply to set if the event writes to a key that wasn't given.
+	// On inputs that no replica had, the outcome then counts as unknown.
+	Beyond *bool `cbor:"-" json:"-"`
 }
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.

@@ -93,6 +93,10 @@ func (f function) Apply(event Event, keys []history.Change) error {
 	err := f.apply(event, withoutNulls{state})
 	for i := range keys {
 		keys[i].After = state[keys[i].Key]
+		delete(state, keys[i].Key)
+	}
+	if event.Beyond != nil {
+		*event.Beyond = len(state) > 0
 	}
 	return err
 }

@@ -40,8 +40,8 @@ func appendValue(line, value []byte) []byte {
 	return canon.AppendSpeltOut(line, value)
 }
 
-// readAnswer sets After in each key that the answer names, as canonical JSON.
-func (c *child) readAnswer(line []byte, keys []history.Change) error {
+// readAnswer sets After in each key that the answer names, as canonical JSON. It sets beyond as a reducer does an event's.
+func (c *child) readAnswer(line []byte, keys []history.Change, beyond *bool) error {
 	answer, err := canon.Append(nil, line)
 	if err != nil {
 		return private.Hide("its answer is not JSON", fmt.Errorf("%.200q: %w", line, err))
@@ -51,24 +51,29 @@ func (c *child) readAnswer(line []byte, keys []history.Change) error {
 	case canon.IsText(rejected) && canon.IsNull(after):
 		return private.Hide("it rejects the event", fmt.Errorf("%w: %.200q", reducer.ErrRejected, canon.Text(rejected)))
 	case canon.IsObject(after) && canon.IsNull(rejected):
-		return readAfter(after, keys)
+		if others := readAfter(after, keys); beyond != nil {
+			*beyond = others || string(canon.Member(answer, "beyond")) == "true"
+		}
+		return nil
 	}
 	return private.Hide(`its answer has another form: want {"after":{...}}`, fmt.Errorf("%.200q", line))
 }
 
-func readAfter(after []byte, keys []history.Change) error {
+// readAfter reports whether the answer gives a value to any other key.
+func readAfter(after []byte, keys []history.Change) (others bool) {
 	asked := make(map[string]*history.Change, len(keys))
 	for i := range keys {
 		asked[keys[i].Key] = &keys[i]
 	}
 	for name, value := range canon.Members(after) {
-		key := asked[string(name)]
-		if key == nil {
-			return private.Hide(`it wrote to a key that is not in "before"`, fmt.Errorf("%.200q", name))
+		if canon.IsNull(value) {
+			value = nil
 		}
-		if key.After = value; canon.IsNull(value) {
-			key.After = nil
+		if key := asked[string(name)]; key != nil {
+			key.After = value
+		} else {
+			others = others || value != nil
 		}
 	}
-	return nil
+	return others
 }

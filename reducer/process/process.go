@@ -130,7 +130,7 @@ func (r *Reducer) apply(event reducer.Event, keys []history.Change) error {
 	if err != nil {
 		return err
 	}
-	err = r.ask(c, request(event, keys), keys, wait, leaveSlot)
+	err = r.ask(c, request(event, keys), keys, event.Beyond, wait, leaveSlot)
 	if err == nil || errors.Is(err, reducer.ErrRejected) {
 		r.release(c, wait)
 	}

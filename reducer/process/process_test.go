@@ -119,7 +119,6 @@ func TestFailuresAreErrorsAndNotRejections(t *testing.T) {
 		"garbage":       {answering("hello"), "not JSON"},
 		"no after":      {answering(`{"error":"oops"}`), `want {"after":{...}}`},
 		"null after":    {answering(`{"after":null}`), `want {"after":{...}}`},
-		"foreign key":   {answering(`{"after":{"other":1}}`), `not in "before": "other"`},
 		"two answers":   {answering(`{"after":{}}` + "\n" + `{"after":{}}`), "more"},
 		"a late answer": {answering(`{"after":{}}`) + `; echo '{"after":{}}'`, "more"},
 		"fails at exit": {answering(`{"after":{}}`) + "; exit 3", "exit status 3"},
@@ -145,7 +144,6 @@ func TestNoErrorQuotesWhatTheCommandWrote(t *testing.T) {
 		`read -r l; printf '{"after":{}}\n%s\n' "$l"`,
 		`read -r l; echo '{"after":{}}'; cat; echo "$l"`,
 		`read -r l; echo '{"after":{}}'; cat; echo "$l" >&2; exit 1`,
-		`sed 's/.*"payload":\(.*\),"before".*/{"after":{\1:1}}/'`,
 		`sed 's/.*"payload":\(.*\),"before".*/{"rejected":\1}/'`,
 	} {
 		r := New(t.Context(), Options{Command: command, Timeout: 2 * time.Second})
@@ -229,11 +227,11 @@ func FuzzReadAnswer(f *testing.F) {
 	f.Add([]byte(`{"rejected":"no"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		first, second := []history.Change{{Key: "k"}}, []history.Change{{Key: "k"}}
-		if new(child).readAnswer(line, first) != nil {
+		if new(child).readAnswer(line, first, nil) != nil {
 			return
 		}
 		again := fmt.Appendf(nil, `{"after":{"k":%s}}`, appendValue(nil, first[0].After))
-		if err := new(child).readAnswer(again, second); err != nil || string(first[0].After) != string(second[0].After) {
+		if err := new(child).readAnswer(again, second, nil); err != nil || string(first[0].After) != string(second[0].After) {
 			t.Errorf("%s is not canonical: it becomes %s, %v", first[0].After, second[0].After, err)
 		}
 	})

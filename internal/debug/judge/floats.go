@@ -128,25 +128,26 @@ func (c *comparison) cutAt(at history.Place) *history.Cut {
 // keptCuts bounds the memory that cutAt takes.
 const keptCuts = 4096
 
-// placed reports whether both sides' cuts are known from their roots on, and they have a match.
-func (c *comparison) placed() bool { return !c.unmatched && c.sight() <= Partial }
-
-// follows reports whether a side had yet to hear of an event where its records begin.
+// follows reports whether a side had yet to hear of an event where its records begin, as far as its root's cut says.
 func (c *comparison) follows(side int, dot history.Dot) bool {
-	return c.placed() && (c.sides[side].Lost == nil || !c.sides[side].Lost.Reaches(dot))
+	return c.sides[side].Lost == nil || !c.sides[side].Lost.Reaches(dot)
 }
 
 // sighted reports whether a drift or a repeat came after all that the other side has lost, whose records would then show the same.
 func (c *comparison) sighted(side int, d drift, repeat bool) bool {
-	if repeat || !c.placed() {
-		return c.follows(1-side, d.step.Dot)
+	other := c.sides[1-side]
+	if c.unmatched || repeat {
+		return !c.unmatched && c.follows(1-side, d.step.Dot) && (other.Root.Sight != Attached || other.Fresh(d.step.Dot))
 	}
-	sound, lost := c.recall(d.key.name, d.step.At), c.sides[1-side].Lost
-	if !sound.Known || sound.At.Replica == "" {
+	sound := c.recall(d.key.name, d.step.At).At
+	e, mine := c.kept(sound), c.cutAt(sound)
+	switch {
+	case e == nil || mine == nil:
 		return false
+	case other.Root.Sight == Attached:
+		return e.Kind == history.Event && other.Fresh(e.Dot)
 	}
-	e, mine := c.kept(sound.At), c.cutAt(sound.At)
-	return e != nil && mine != nil && (lost == nil || mine.Contains(lost) && !lost.Contains(mine) && (e.Kind != history.Event || !lost.Has(e.Dot)))
+	return other.Lost == nil || mine.Contains(other.Lost) && !other.Lost.Contains(mine) && (e.Kind != history.Event || !other.Lost.Has(e.Dot))
 }
 
 // inherits reports whether a side's lineage holds a record.
@@ -186,14 +187,31 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 		split.Kind, split.Change = Earlier, d.found-d.left
 	} else if !sighted && ((s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() || !k.start[1-side].Known) {
 		split.Kind = Earlier
-	} else if !repeat && !c.recall(k.name, d.step.At).Known {
-		split.Kind = Earlier
 	} else if !repeat {
-		split.Change, split.Again = d.found-d.left, d.step.Floats() && d.step.Dot.Seq != 0
-		split.Kind, split.Left = Drift, c.recall(k.name, d.step.At).At
-		split.Since[side] = c.since(split.Left, d.step.At)
+		c.place(split, d)
 	}
 	return split
+}
+
+// place makes a split the drift between two records, or Earlier if there is no first.
+func (c *comparison) place(split *Split, d drift) {
+	at, left := &split.At[split.Side], c.recall(d.key.name, d.step.At)
+	split.Again = d.step.Floats() && d.step.Dot.Seq != 0
+	// The pass doesn't read a listing whose hash says nothing new, though it may be the first to show the drift.
+	for left.Known && left.Hash == d.found && c.lists(left.At) {
+		*at, split.ID, split.Again = left.At, history.ID{}, false
+		left = c.recall(d.key.name, *at)
+	}
+	if split.Kind = Earlier; left.Known {
+		split.Kind, split.Change, split.Left = Drift, d.found-d.left, left.At
+		split.Since[split.Side] = c.since(left.At, *at)
+	}
+}
+
+// lists reports whether a record is a check or a restore.
+func (c *comparison) lists(at history.Place) bool {
+	e := c.kept(at)
+	return e != nil && e.Kind != history.Event
 }
 
 // since places an earlier record of a lineage in the log of a later one: if it lies in another, at the restore.

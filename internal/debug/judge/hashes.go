@@ -27,7 +27,7 @@ func (c *comparison) compareOwns() {
 				c.pair.damage(open[0], nil)
 			}
 		case x.Hash == y.Hash || !agreed && c.sight() == Attached: // nothing else says that they began with the same events
-		case x.Sum-y.Sum == c.pair.Offset || c.final && at == [2]history.Place{c.sides[0].At, c.sides[1].At} && !c.differs():
+		case x.Sum-y.Sum == c.pair.Offset || c.final && (agreed || !c.blind()) && at == [2]history.Place{c.sides[0].At, c.sides[1].At} && !c.differs():
 			split := &Split{Kind: OwnDrift, Side: Neither, At: at, Witnessed: true}
 			if !agreed && c.sight() > Plain {
 				split.Kind = Earlier
@@ -183,7 +183,7 @@ func (c *comparison) compareWholes() {
 // is all that says how a lineage began, nothing says which of its drifts that takes in.
 func (c *comparison) gauged() bool {
 	for side, s := range c.sides {
-		if s.Root.Sight == Gapped || s.Root.Sight == Attached && (!s.Gauged || c.drifted[side] || c.pair.Drifted[side] != 0) {
+		if s.Root.Sight == Gapped || s.Root.Sight == Attached && (!s.Gauged || s.Stated > c.ends[side] || c.drifted[side] || c.pair.Drifted[side] != 0) {
 			return false
 		}
 	}

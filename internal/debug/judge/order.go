@@ -18,7 +18,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 	cleared := (!s.last || c.Hasty) && !s.novel
 	for side, steps := range s.steps {
 		for _, step := range steps {
-			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && !e.altered {
+			if e := c.byDot[step.Dot]; step.Kind == Applied && !step.settled() && c.inRange(e) && e.applied(1-side) && !e.altered && !c.stale(e) {
 				o.orders[side], cleared = append(o.orders[side], e), cleared && c.Clears(step.At)
 			}
 		}
@@ -60,7 +60,7 @@ type reordering struct {
 // splits reports too whether they account for every key on which the two orders differ.
 func (o *reordering) splits() (splits []*Split, complete bool) {
 	ends := o.ends()
-	open := slices.DeleteFunc(slices.Clone(o.s.keys), func(k *key) bool { return !ends[0][k].differs(ends[1][k]) })
+	open := slices.DeleteFunc(slices.Clone(o.s.keys), func(k *key) bool { return !ends[0][k].differs(ends[1][k]) || k.end[0].equals(k.end[1]) })
 	// A search of all the stretch for each key would take their product. Most keys depend on no other.
 	if len(o.s.keys) > 1 {
 		var entangled []*key
@@ -166,8 +166,8 @@ func (o *reordering) search(open []*key, theirs map[*key]value, splits []*Split)
 // add makes one split of two events that don't commute on several keys.
 func (o *reordering) add(splits []*Split, split *Split) []*Split {
 	pair := [2]history.ID{split.ID, split.With}
-	if known := o.s.swaps[pair]; known != nil {
-		known.Keys = slices.Compact(slices.Sorted(slices.Values(append(known.Keys, split.Keys...))))
+	if first := o.s.swaps[pair]; first != nil {
+		first.Keys = slices.Compact(slices.Sorted(slices.Values(append(first.Keys, split.Keys...))))
 		return splits
 	}
 	if o.s.swaps == nil {
@@ -184,7 +184,7 @@ func (o *reordering) swap(x, y *event, state map[*key]value) *Split {
 	}
 	followed, keys := slices.SortedFunc(maps.Keys(state), compareKeys), slices.Concat(x.keys, y.keys)
 	if !o.alone {
-		keys = append(keys, o.s.replayKeys(x)...)
+		keys = append(keys, known(o.s.replayKeys(x), state, x)...)
 	}
 	slices.SortFunc(keys, compareKeys)
 	keys = slices.Compact(keys)
@@ -237,7 +237,7 @@ func (o *reordering) run(from map[*key]value, order ...*event) map[*key]value {
 	for _, e := range order {
 		keys, step := e.keys, e.steps[o.side]
 		if !o.alone {
-			keys = o.s.replayKeys(e)
+			keys = known(o.s.replayKeys(e), state, e)
 		}
 		// A sound record answers for the input that it had.
 		if k := keys[0]; step.Sound && len(keys) == 1 && e.lists(o.side) && state[k].equals(found(step, step.Use(k.name))) {
@@ -258,6 +258,15 @@ func (o *reordering) run(from map[*key]value, order ...*event) map[*key]value {
 		}
 	}
 	return state
+}
+
+// known leaves out the keys that a blind lineage has yet to show, and that an event doesn't list. They are no reason to give up on it.
+func known(keys []*key, state map[*key]value, e *event) []*key {
+	unknown := func(k *key) bool { return !state[k].Known && !slices.Contains(e.keys, k) }
+	if !slices.ContainsFunc(keys, unknown) {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), unknown)
 }
 
 // starts returns a side's values where the order begins to matter.

@@ -131,7 +131,7 @@ func (c *comparison) judge(s *stretch) {
 	moved := c.moved
 	s.narrow = len(s.keys) > c.Widest
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
-	if s.last && slices.ContainsFunc(s.keys, c.novel) && s.widen() { // a constructed end may have lacked a key
+	if s.last && (s.lacked || slices.ContainsFunc(s.keys, c.novel)) && s.widen() { // a constructed end may have lacked a key
 		c.moved = moved
 		drifts = [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	}
@@ -165,11 +165,10 @@ func (c *comparison) judge(s *stretch) {
 	for _, e := range s.events {
 		c.judgeEvent(s, e, unequal, &v)
 	}
-	guessed := false
 	for _, k := range s.keys {
 		for side, end := range k.end {
 			shown := func(split *Split) bool { return slices.Contains(split.Keys, k.name) }
-			if guessed = guessed || k.start[side].assumed; end.assumed && len(s.events) > 0 && !slices.ContainsFunc(v.splits, shown) && len(c.pair.on(k.name)) == 0 {
+			if end.assumed && len(s.events) > 0 && !slices.ContainsFunc(v.splits, shown) && len(c.pair.on(k.name)) == 0 {
 				k.end[side] = value{}
 			}
 		}
@@ -180,7 +179,7 @@ func (c *comparison) judge(s *stretch) {
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
 			return split.Kind != Misapplied || !slices.ContainsFunc(c.byDot[c.Origins.Dot(split.ID)].steps[split.Side].Uses, func(u Use) bool { return u.Before != u.After })
 		})
-	} else if c.judgeFloats(s, drifts, &v); unequal && (!s.blind && !guessed || s.blind && c.placed()) {
+	} else if c.judgeFloats(s, drifts, &v); unequal && !c.unmatched {
 		c.judgeOrder(s, &v)
 	}
 	// What may have come before the other side's records counts only by the difference that it is seen to leave.
@@ -267,7 +266,7 @@ func (c *comparison) about(e *event, kind Kind, side int, keys []string) *Split 
 func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts) {
 	for side := range e.steps {
 		if !e.applied(side) {
-			if e.steps[side] != nil && e.applied(1-side) && (!s.blind || c.follows(side, e.dot)) {
+			if e.steps[side] != nil && e.applied(1-side) && !c.unmatched && (!s.blind || c.follows(side, e.dot)) {
 				c.judgeSkip(s, e, side, v)
 			}
 			return
@@ -276,8 +275,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	c.recallUnlisted(e)
 	outputs := [2][]value{e.outputs(0), e.outputs(1)}
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
-	stale := c.sides[0].Stale.Has(e.dot) || c.sides[1].Stale.Has(e.dot)
-	sameInputs := samePayload && !stale && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	sameInputs := samePayload && !c.stale(e) && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
 	apart := differing(e.keys, outputs[0], outputs[1])
 	switch {
 	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
@@ -326,6 +324,11 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 			v.hypothetical = v.hypothetical || s.last
 		}
 	}
+}
+
+// stale reports whether either side's record of an event may be a repeat.
+func (c *comparison) stale(e *event) bool {
+	return c.sides[0].Stale.Has(e.dot) || c.sides[1].Stale.Has(e.dot)
 }
 
 // recallUnlisted mends the inputs that an event's record doesn't list. A repeat may have changed one, and wait for the key's next use.

@@ -83,6 +83,7 @@ type stretch struct {
 	asides  [2][]drift // shown only out of range
 
 	narrow  bool // it has more keys than Widest
+	lacked  bool // a replay towards its end wrote to a key that it wasn't given
 	lost    map[*key]bool
 	swaps   map[[2]history.ID]*Split
 	lacking *[2]bool

@@ -416,7 +416,12 @@ func (c *comparison) construct(s *stretch, side int, e *event) ([]*key, []value)
 	case !c.reproduces(e, side): // nobody can say what a bug does from another input
 		return e.keys, make([]value, len(e.keys))
 	}
-	return keys, c.replay(e.steps[side], keys, inputs)
+	ends := c.replay(e.steps[side], keys, inputs)
+	if len(ends) > 0 && ends[0].made != nil && ends[0].made.Partial { // no replica had these inputs, so nothing says what it lacked
+		s.lacked = true
+		return e.keys, make([]value, len(e.keys))
+	}
+	return keys, ends
 }
 
 // reproduces reports whether the reducer is seen to give a side's record of an event.

@@ -505,7 +505,7 @@ func (f *Forest) movedOn(end history.Place) bool {
 
 // beganLate reports whether a life's first event follows events that no log holds or,
 // once it is Doubted, whether it has heard of an origin whose first event no log holds. Where
-// it plainly didn't begin empty, it is enough that its own log lacks that event.
+// it plainly didn't begin empty, it is enough that its own log lacks an event.
 func (f *Forest) beganLate(life *Life) (bool, error) {
 	before, err := life.firstAncestors()
 	if err != nil || !before.HasHoles() && !life.Doubted {
@@ -513,7 +513,7 @@ func (f *Forest) beganLate(life *Life) (bool, error) {
 	}
 	life.Near = before.Filled().Size()
 	if occupied, err := life.occupied(); err != nil || occupied {
-		if life.Unheld, err = life.lackedFirst(); err != nil || life.Unheld.Seq != 0 {
+		if life.Unheld, err = life.lacked(); err != nil || life.Unheld.Seq != 0 {
 			return true, err
 		}
 	}
@@ -561,16 +561,14 @@ func (life *Life) occupied() (bool, error) {
 	return false, nil
 }
 
-// lackedFirst returns an origin's first event that a life has heard of and lacks, or nothing.
-func (life *Life) lackedFirst() (history.ID, error) {
+// lacked returns an event that a life has heard of and lacks, or nothing.
+func (life *Life) lacked() (history.ID, error) {
 	last, err := life.Last()
 	if err != nil {
 		return history.ID{}, err
 	}
 	for first := range last.Cut.Holes() {
-		if first.Seq == 1 {
-			return life.Log.Room.Origins.ID(first), nil
-		}
+		return life.Log.Room.Origins.ID(first), nil
 	}
 	return history.ID{}, nil
 }
@@ -580,7 +578,7 @@ func (life *Life) recorded() (*history.Cut, error) {
 	last, err := life.Last()
 	if err != nil {
 		return nil, err
-	} else if life.Start != timeline.Restored || life.Base > 1 {
+	} else if life.Start != timeline.Restored || len(life.Log.Lacks(1, life.Base)) > 0 {
 		return last.Cut, nil
 	}
 	first, err := life.First()

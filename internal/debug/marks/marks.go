@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
@@ -58,6 +59,7 @@ type Book struct {
 	// Suspects has the records that the reducer didn't give, and those of stretches with a fault or a split.
 	Suspects    map[string][]pass.Span
 	Exam        Exam
+	Reducers    []uint64     // hashes of the names of those that did the work
 	Late, Tying []history.ID // as in pass.Hints
 	Replayed    int64
 	Listing     []byte // what the sweeper last reported, in its own form
@@ -379,6 +381,18 @@ func (b *Book) Discard() {
 
 // Unsaved reports whether any entry waits for Save.
 func (b *Book) Unsaved() bool { return len(b.pending) > 1 }
+
+// Sign notes that a reducer has done some of the work. To tell whether another has, two names are enough.
+func (b *Book) Sign(reducer string) {
+	if name := xxh3.HashString(reducer); len(b.Reducers) < 2 && !slices.Contains(b.Reducers, name) {
+		b.Reducers = append(b.Reducers, name)
+	}
+}
+
+// SignedOnlyBy reports whether no reducer of another name has done any of the work.
+func (b *Book) SignedOnlyBy(reducer string) bool {
+	return !slices.ContainsFunc(b.Reducers, func(name uint64) bool { return name != xxh3.HashString(reducer) })
+}
 
 // Weight is about the bytes that the book takes in memory.
 func (b *Book) Weight() int {

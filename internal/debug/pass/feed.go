@@ -194,10 +194,11 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	if err := p.findTwice(l, hidden); err != nil {
 		return err
 	}
-	if hidden.Unsure && l.Root.Sight == judge.Attached {
+	gauges := hidden.Unsure && l.Root.Sight == judge.Attached
+	if gauges {
 		l.Gauged, l.Offset = true, skew
 	}
-	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || hidden.Unsure && l.Root.Sight >= judge.Attached {
+	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || gauges && !e.Extra.Listed || hidden.Unsure && l.Root.Sight == judge.Gapped {
 		l.Checked = l.At
 		return nil
 	}
@@ -221,7 +222,9 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	if err != nil {
 		return err
 	}
-	l.Checked, l.values.At = l.At, l.At
+	if l.Checked, l.values.At = l.At, l.At; gauges { // the rest is what it held before its records begin
+		return nil
+	}
 	if l.Residue += hidden.Change; hidden.Change != 0 && hidden.Change != hidden.Found && (!e.Extra.Listed || l.Residue != 0) {
 		l.Hidden = append(l.Hidden, hidden)
 	}

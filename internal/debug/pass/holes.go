@@ -120,7 +120,7 @@ func (p *Pass) decideSkips(l *lane, ended bool) error {
 		}
 		step, witness := l.push(judge.Step{Kind: judge.Skipped, Dot: e.Dot}, 0), l.witness(e.Dot)
 		// In a log that began late, what follows none of its own records came before them.
-		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Root.Sight == judge.Attached && !slices.ContainsFunc(parents(e), l.Cut.Has) {
+		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Root.Sight == judge.Attached && !slices.ContainsFunc(parents(e), l.Fresh) {
 			step.Kind = judge.Lost
 		}
 		l.skipped.Add(e.Dot)

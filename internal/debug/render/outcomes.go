@@ -17,7 +17,9 @@ func outcomes(c *verdict.Culprit, width int) (facts []fact) {
 		}
 		var values []string
 		for _, key := range c.Keys[:min(len(c.Keys), 3)] {
-			if value, listed := result.After[key]; listed {
+			if slices.Contains(result.Replicas, c.Replica) && slices.Contains(assumed(c), key) {
+				values = append(values, Name(key)+" is not listed")
+			} else if value, listed := result.After[key]; listed {
 				values = append(values, Name(key)+" is "+Value(value, width/2))
 			} else {
 				values = append(values, Name(key)+" is untouched")
@@ -32,6 +34,16 @@ func outcomes(c *verdict.Culprit, width int) (facts []fact) {
 		facts = append(facts, fact{Name: "outcome", Text: "and " + Count(more, "other") + ", which --json lists"})
 	}
 	return facts
+}
+
+// assumed returns the keys whose values the culprit's record doesn't give.
+func assumed(c *verdict.Culprit) (keys []string) {
+	for _, value := range c.Evidence.Values {
+		if value.Assumed {
+			keys = append(keys, value.Key)
+		}
+	}
+	return keys
 }
 
 // minority warns where most replicas are against the reducer, since it may be the reducer that has the bug.

@@ -93,6 +93,11 @@ func describe(c *verdict.Culprit, width int) split {
 	if !c.Witnessed {
 		s.Doubts = append(s.Doubts, "Only the reducer shows this split: the records alone don't. It is only as sure as the reducer is.")
 	}
+	if keys := assumed(c); len(keys) > 0 {
+		s.Actual.Means += ", or is assumed to have held"
+		s.Doubts = append(s.Doubts, fmt.Sprintf("The record of %s doesn't list %s, so the value that was last recorded there is assumed. "+
+			"A drift that took a key out of the event's reach leaves the same records, and then the event is innocent. A check that lists the state decides it.", Name(c.Replica), Names(keys)))
+	}
 	if warning := minority(c); warning != "" {
 		s.Doubts = append(s.Doubts, warning)
 	}

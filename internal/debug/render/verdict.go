@@ -144,7 +144,7 @@ var reasons = map[source.Reason]string{
 	source.Unflushed:   "The range reaches past what is flushed, or a recorder went silent without closing its log.",
 	source.Unavailable: "The nodes that hold this part can't be reached. Try again when they are back.",
 	source.Expired:     "What is needed lies before the start of retention.",
-	source.Earlier:     "The replicas already differed at --since, and no later culprit was found.",
+	source.Earlier:     "What is needed lies before the range: before --since, or before a log begins. No later culprit was found.",
 	source.Reducer:     "This reducer is not the replicas': it fails to reproduce them even where they agree.",
 	source.Erased:      "An admin has erased it for good, and nothing of it is kept.",
 	source.Disjoint:    "There is nothing to compare. Check that they are replicas of one room, and give an event the same id.",
@@ -166,7 +166,7 @@ func refusal(report *verdict.Report) (headline string, lead []string) {
 	case report.Reason == source.Reducer:
 		headline = "the reducer " + Name(report.Reducer) + " doesn't reproduce these replicas"
 	case report.Reason == source.Earlier || report.Reason == source.Expired:
-		headline = "the replicas already differ where the range begins"
+		headline = "the replicas aren't known to be equal where the range begins"
 	default:
 		headline = "the history can't be read whole"
 	}

@@ -24,7 +24,9 @@ type Value struct {
 	Seen []byte // what a replica would record: canonical JSON, or nothing for an absent key
 	// Status is Sure unless some replay on the way to this value failed.
 	Status Status
-	whole  *wholeState
+	// Partial says that the event also wrote to a key that it wasn't given, and so may have needed that.
+	Partial bool
+	whole   *wholeState
 }
 
 // Status says how far a Value can be trusted.
@@ -153,7 +155,7 @@ func (r *Replayer) reproduces(e *timeline.Entry) (bool, error) {
 		keys[i].After = keys[i].Before
 	}
 	*spare = keys
-	understood, err := r.call(e, keys)
+	understood, err := r.call(e, keys, nil)
 	return understood && slices.EqualFunc(keys, e.Changes, func(x, y history.Change) bool { return bytes.Equal(x.After, y.After) }), err
 }
 
@@ -201,12 +203,13 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	for i, value := range before {
 		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
 	}
-	if understood, err := r.call(e, keys); !understood {
+	var beyond bool
+	if understood, err := r.call(e, keys, &beyond); !understood {
 		return failed(len(before), Rejected), err
 	}
 	after := make([]Value, len(keys))
 	for i := range keys {
-		after[i].Seen = keys[i].After
+		after[i].Seen, after[i].Partial = keys[i].After, beyond
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
@@ -222,9 +225,11 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	return after, nil
 }
 
-func (r *Replayer) call(e *timeline.Entry, keys []history.Change) (understood bool, err error) {
+func (r *Replayer) call(e *timeline.Entry, keys []history.Change, beyond *bool) (understood bool, err error) {
 	r.calls.Add(1)
-	return guard(e.ID, func() error { return r.reducer.Apply(eventOf(e), keys) })
+	event := eventOf(e)
+	event.Beyond = beyond
+	return guard(e.ID, func() error { return r.reducer.Apply(event, keys) })
 }
 
 func eventOf(e *timeline.Entry) reducer.Event {

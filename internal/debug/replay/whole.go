@@ -97,7 +97,7 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 		return Value{Status: Unsure}, err
 	}
 	keys := []history.Change{{Key: history.WholeKey, Before: text, After: text}, {Key: HashKey}}
-	if understood, err := r.call(e, keys); !understood {
+	if understood, err := r.call(e, keys, nil); !understood {
 		return Value{Status: Rejected}, err
 	}
 	hash, err := canonical(e.ID, keys[1].After)

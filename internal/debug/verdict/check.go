@@ -265,7 +265,11 @@ func (k *checker) misapplied() ([]Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	return k.contrast(from, expected, recorded(from, e), "the reducer gives what the replica recorded")
+	values, err := k.contrast(from, expected, recorded(from, e), "the reducer gives what the replica recorded")
+	for i := range values {
+		values[i].Assumed = e.Change(values[i].Key) == nil
+	}
+	return values, err
 }
 
 func (k *checker) disputed() ([]Value, error) {

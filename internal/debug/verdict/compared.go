@@ -30,10 +30,17 @@ func (f *findings) checkTied() error {
 	if err := each(f.inUse, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
 		return err
 	}
+	all := history.NewCut(f.origins)
 	for _, e := range f.inUse {
-		for i := 0; i < min(len(f.inUse), donors) && e.lost != nil; i++ {
-			if err := f.checkOrphans(e, f.inUse[i]); err != nil {
-				return err
+		all = all.Union(e.cut)
+	}
+	for _, e := range f.inUse {
+		for i, asked := 0, e.cut.Filled(); e.lost != nil && !asked.Contains(all); i++ {
+			if donor := f.inUse[i]; !asked.Contains(donor.cut) {
+				if err := f.checkOrphans(e, donor); err != nil {
+					return err
+				}
+				asked = asked.Union(donor.cut)
 			}
 		}
 	}

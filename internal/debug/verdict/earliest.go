@@ -15,6 +15,9 @@ import (
 func (in *inquiry) decide(f *findings) (err error) {
 	r := in.report
 	r.Culprit, r.Lasting = nil, nil
+	if r.Background.Examined > 0 && !in.book.SignedOnlyBy(in.Reducer.Name()) {
+		r.Notes = append(r.Notes, "the room was swept with a reducer of another name. Records which that reproduced, and which ended equal, are assumed to hold no split under this one: --exhaustive replays them")
+	}
 	current, older, err := f.sortOut()
 	if err != nil {
 		return err
@@ -145,12 +148,22 @@ func (f *findings) refuseOlder(older []*finding) error {
 		r.detail = fmt.Sprintf("position %d of replica %q differs from records of the first release, perhaps only in numbers which that rounded", at.Pos, at.Replica)
 	} else if len(found.Keys) > 0 {
 		r.detail += fmt.Sprintf(", on key %q", found.Keys[0])
+	} else if found.Kind == judge.Earlier && found.Side == judge.Neither {
+		r.detail = fmt.Sprintf("the hashes of replicas %q and %q differ, and no record in the range says in which key. "+
+			"Either they already differed, or a drift that has healed since has left its trace in a hash: a check on each settles it", sides[0].Replica, sides[1].Replica)
 	}
 	return f.blameRetention(r)
 }
 
 // blameRetention turns a refusal for what came before the range into one for what has expired, if that is where the range begins.
+// It blames a gap if a lineage rests on a snapshot whose log was never captured.
 func (f *findings) blameRetention(r *refusal) error {
+	for _, e := range f.inUse {
+		from := e.life.Root().Awaits
+		if _, err := f.extent.Log(from.Replica); err != nil && from.Pos > 0 && f.Since.IsZero() && f.extent.Intact() && r.reason == source.Earlier {
+			r.reason, r.missing = source.Gap, []source.Missing{{Range: source.Range{Replica: from.Replica, From: 1, To: from.Pos}, Reason: source.Gap}}
+		}
+	}
 	for _, l := range f.extent.logs {
 		if l.Expired > 0 && f.Since.IsZero() {
 			r.missing = append(r.missing, l.Lacks(1, 1)[0])

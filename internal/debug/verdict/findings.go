@@ -9,6 +9,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -20,6 +21,7 @@ type findings struct {
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
 	drifts    *driftIndex
+	atSince   map[[2]*lineage.Life][2]replay.AtCut
 	unsourced map[*lineage.Life]map[string]bool
 	inUse     []*end
 	frontier  *frontier // nil unless the judge made haste
@@ -82,7 +84,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)
 		}
-		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) || root.Start == timeline.AfterExpiry && slices.ContainsFunc(tally.Blind, in.extent.expired) {
+		if root := e.life.Root(); slices.Contains(tally.Blind, root.Begins) || root.Start == timeline.AfterExpiry && root.Size > 0 {
 			first, err := root.First()
 			if err != nil {
 				return nil, err

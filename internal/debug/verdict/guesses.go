@@ -50,7 +50,7 @@ func (f *findings) occupied() map[*lineage.Life]bool {
 			switch {
 			case s.Kind == judge.Skip:
 				note(skipped, s.Shown(), s.Keys)
-			case s.Kind == judge.Drift && s.Left.Replica == "" && s.ID.Seq != 0:
+			case s.Kind == judge.Drift && s.Left.Replica == "":
 				note(found, s.Shown(), s.Keys)
 			case s.Kind == judge.UnequalStart || s.Kind == judge.Earlier:
 				note(found, s.At[0], s.Keys)
@@ -59,8 +59,9 @@ func (f *findings) occupied() map[*lineage.Life]bool {
 		}
 	}
 	roots := map[*lineage.Life]bool{}
-	for use := range skipped {
-		roots[use.root] = roots[use.root] || found[use]
+	for use := range found {
+		whole, _ := use.root.Whole() // then any event that it lacks has the key. DoubtStart meets an error again.
+		roots[use.root] = roots[use.root] || skipped[use] || whole
 	}
 	return roots
 }

@@ -197,4 +197,6 @@ type Value struct {
 	Before   json.RawMessage `json:"before"`
 	Expected json.RawMessage `json:"expected"`
 	Actual   json.RawMessage `json:"actual"`
+	// Assumed says that a misapplied event's record doesn't list the key, so Before and Actual are what an earlier one left.
+	Assumed bool `json:"assumed,omitempty"`
 }

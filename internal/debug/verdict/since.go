@@ -97,8 +97,10 @@ func (f *findings) apartAtStart(s sighting) (bool, error) {
 		if by.Replica == "" {
 			continue
 		}
-		if before, err := f.beforeRange(by); !before || err != nil {
-			return err == nil, err
+		if before, err := f.beforeRange(by); err != nil {
+			return false, err
+		} else if !before {
+			return f.apartBeforeHealing(s)
 		}
 	}
 	return false, nil

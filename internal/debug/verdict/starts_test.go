@@ -278,3 +278,52 @@ func TestAResyncFromAHashOnlyCheckHeals(t *testing.T) {
 	}
 	p.want(t, "drift on a [k] between [0 2] healed")
 }
+
+func TestAFaultOnABusyKeyIsNamedInLogsWithNoRestore(t *testing.T) {
+	for want, fault := range map[string]func(b *actor, d deed) bool{
+		"skipped a:50 on b [n]":          func(*actor, deed) bool { return true },
+		"duplicate a:50 on b [n]":        func(b *actor, d deed) bool { b.apply(d); return false },
+		"drift on b [n] between [80 81]": func(b *actor, _ deed) bool { b.secretly("n+5"); return false },
+	} {
+		p, a, b := newPlay()
+		exchange(a, b, 100, func(int) string { return "n+1" }, func(round int, d deed) bool {
+			if round == 10 {
+				beginCapture(a, b)
+			}
+			return round == 50 && fault(b, d)
+		})
+		p.want(t, want)
+	}
+}
+
+func TestALateLogsFirstCheckShowsADrift(t *testing.T) {
+	p, a, b := newPlay()
+	run(5, "n+1", a, b)
+	beginCapture(a, b)
+	run(1, "n+1", a, b)
+	b.secretly("n=9")
+	b.log("check", "state")
+	run(1, "n+1", a, b)
+	p.want(t, "drift on b [n] between [1 2]")
+}
+
+func TestARestoreThatUndoesASharedDriftIsTheDrift(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	a.secretly("n=9")
+	b.secretly("n=9")
+	run(1, "n<0", a, b)
+	b.secretly("n=1")
+	b.log("restore", "state")
+	run(1, "n+1", a, b)
+	p.want(t, "drift on b [n] between [2 3]")
+}
+
+func TestASnapshotFromALogThatWasNeverCapturedIsAGap(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	b.makeAs("x", "n+1")
+	beginCapture(b)
+	b.log("restore", "state")["from"] = object{"replica": "x", "pos": 3}
+	Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "gap x:1-3")
+}

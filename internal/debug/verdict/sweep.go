@@ -392,6 +392,7 @@ func (s *Sweeper) save(r *sweptRoom) error {
 	}
 	r.book.Late, r.book.Tying, r.book.Replayed = ids(r.Hints.Late), ids(r.Hints.Tying), r.book.Replayed+r.replays
 	r.saved, r.dirty, r.replays, r.listed.savedPending = r.Tally, false, 0, r.Pending()
+	r.book.Sign(r.Reducer.Name())
 	return r.book.Save(r.ctx, s.writer)
 }
 

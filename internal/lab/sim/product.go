@@ -235,7 +235,9 @@ func (w whole) Apply(event reducer.Event, keys []history.Change) error {
 func (s State) text() []byte {
 	text := []byte{'{'}
 	for _, c := range s.listed() {
-		text = append(append(append(canon.AppendText(text, c.Key), ':'), c.After...), ',')
+		if c.Key != history.WholeKey {
+			text = append(append(append(canon.AppendText(text, c.Key), ':'), c.After...), ',')
+		}
 	}
 	return append(bytes.TrimSuffix(text, []byte{','}), '}')
 }
@@ -245,7 +247,7 @@ func (s State) wholeHash() []byte { return fmt.Appendf(nil, `"%x"`, xxh3.Hash(s.
 // listed returns the keys that a replica records, as a check lists them.
 func (s State) listed() (changes []history.Change) {
 	for key, value := range s {
-		if key != Unrecorded && key != history.WholeKey {
+		if key != Unrecorded {
 			changes = append(changes, history.Change{Key: key, After: value})
 		}
 	}

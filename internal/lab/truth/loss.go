@@ -61,11 +61,49 @@ func (h *hearing) unsourced(f *fault) bool {
 	return slices.ContainsFunc(h.carriers(f), func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
 }
 
+// beganApart reports whether a drift may be how an opening restore shows what went wrong before the capture.
+// It names a replica only if that is where it went wrong, or all the others share it.
+func (h *hearing) beganApart(c *verdict.Culprit) bool {
+	lost := new(events)
+	for replica, pos := range h.Expired {
+		lost.join(h.cutAt(verdict.Bound{Replica: replica, Pos: pos}))
+	}
+	uncaptured := func(l *lineage) bool {
+		return slices.ContainsFunc(l.faults, func(f *fault) bool {
+			return f.planted.After < h.Expired[f.planted.Replica] || c.Replica == "" && (lost.covers(f.held) || lost.has(f.event))
+		})
+	}
+	if c.Between == nil || c.Between[0] > 1 || !slices.ContainsFunc(h.lineages, uncaptured) && !h.anyPair(h.orderMatters) {
+		return false
+	}
+	return c.Replica == "" || h.anyPair(h.orderMatters) || all(h.lineages, func(l *lineage) bool { return l.replica == c.Replica || uncaptured(l) }) ||
+		slices.ContainsFunc(h.lineages, func(l *lineage) bool { return l.replica == c.Replica && uncaptured(l) })
+}
+
+// passesForBehind reports whether a lineage had an event before its records begin, of which they never hear, and that another's hold.
+// They are then also the records of one that is behind by that event, and already differed.
+func (h *hearing) passesForBehind() bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		heard := map[string]uint64{}
+		for _, s := range l.steps {
+			if h.kept(s) && isEvent(s.Moment) {
+				for _, id := range append(slices.Clip(s.Record.Parents), s.Record.ID) {
+					heard[id.Origin] = max(heard[id.Origin], id.Seq)
+				}
+			}
+		}
+		return slices.ContainsFunc(l.held.list(), func(e int) bool {
+			id := h.events[e].id
+			return heard[id.Origin] < id.Seq && slices.ContainsFunc(h.events[e].moments, func(m *sim.Moment) bool { return h.kept(step{m, e}) })
+		})
+	})
+}
+
 // lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
 func (h *hearing) lossHides(p *pair) bool {
 	hidden := func(key string) bool {
 		compared := h.gives(p.sides[0].steps, key) && h.gives(p.sides[1].steps, key)
-		return !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+		return !compared && h.Unplaced || !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
 			return h.lostDrift(f) && f.keys[0] == key && !h.room.OwnHash && all(f.lineage.steps[f.step:], func(s step) bool {
 				return s.Moment == nil || s.Record == nil || isEvent(s.Moment)
 			})

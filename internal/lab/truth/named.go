@@ -145,7 +145,7 @@ func (h *hearing) divides(f *fault) bool {
 			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
 		case f.kind == verdict.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
-		case !other.hasLike(f) || h.endsEarly(): // a bound may fall between like faults
+		case !other.hasLike(f) || h.endsEarly() || h.Unplaced: // a bound may fall between like faults, and a log's first record of an event may be its repeat
 			return true
 		case f.kind == verdict.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
@@ -286,6 +286,9 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
 	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c.Replica) || h.outvoted(c.Replica)) {
+		return []split{{}}, nil
+	}
+	if h.Late && h.beganApart(c) {
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })

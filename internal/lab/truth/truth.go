@@ -43,7 +43,8 @@ type View struct {
 	States       []history.Place        // a page's two, on different replicas, with nothing missing on the way to either
 	Expired      map[string]history.Pos // the last position that is gone
 	Gaps         []source.Range         // in order of replica and position, and none at a log's end
-	Unplaced     bool                   // nothing says which events the Expired records held, or what state they left
+	// Late says that the Expired records were never captured. Each log then opens with a restore, unless it is Unplaced.
+	Late, Unplaced bool
 }
 
 // Mistake is a way in which a report is wrong.
@@ -224,7 +225,7 @@ func (h *hearing) checkRefusal() *Mistake {
 	case source.Gap:
 		due = len(h.Gaps) > 0
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
+		due = len(h.Gaps) > 0 || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
 	case "disjoint":
 		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":
@@ -354,7 +355,7 @@ func (h *hearing) checkEnds() *Mistake {
 	}
 	var m *Mistake
 	h.anyPair(func(p *pair) bool {
-		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() && !h.lossHides(p) || h.seesAll() && p.endsUnequal()) {
+		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() && !h.lossHides(p) && (!h.Unplaced || !h.passesForBehind()) || h.seesAll() && p.endsUnequal()) {
 			m = mistake(map[bool]string{true: "agree", false: "all healed"}[r.Culprit == nil]+", though they end unequal", "%s and %s", a.replica, b.replica)
 		}
 		return m != nil
@@ -365,7 +366,7 @@ func (h *hearing) checkEnds() *Mistake {
 // checkBehind demands the events that a replica in use lacks and another in use holds. It also
 // allows those that were skipped, and those that only a lineage which is no longer in use holds.
 func (h *hearing) checkBehind() *Mistake {
-	if !h.seesEnd() {
+	if !h.seesEnd() || h.Unplaced || h.Late && h.room.Members == nil { // a log may have had an event before it began, or go on from another's end
 		return nil
 	}
 	listed := 0

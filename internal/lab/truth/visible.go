@@ -190,7 +190,7 @@ func (h *hearing) wellInside(f *fault, other *lineage) bool {
 		return false
 	}
 	if f.kind != verdict.Drift {
-		return !lost.has(f.event)
+		return !lost.has(f.event) && all(f.keys, func(key string) bool { return h.gives(f.lineage.steps[:f.step], key) })
 	}
 	last, held := f.lastUse()
 	return f.plainly() && held.covers(lost) && !lost.has(last.event)

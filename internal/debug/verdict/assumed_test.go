@@ -1,0 +1,90 @@
+package verdict_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
+)
+
+// Where no log can decide, the report says what it assumed.
+
+func linesOf(p *play) string {
+	var records [][]object
+	for _, a := range p.actors {
+		records = append(records, a.records)
+	}
+	return string(Must(json.Marshal(records)))
+}
+
+// sweepList is compute, but "sweep" deletes the card if that is in list 1.
+func sweepList(event reducer.Event, state reducer.State) error {
+	if words(event)[0] != "sweep" {
+		return compute(event, state)
+	}
+	if state.Set("list", nil); string(state.Get("card")) == "1" {
+		state.Set("card", nil)
+	}
+	return nil
+}
+
+func TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed(t *testing.T) {
+	var twins []string
+	for _, drifts := range []bool{false, true} {
+		p, a, b := newPlay()
+		p.rule = sweepList
+		run(1, "list=1 card=1", a, b)
+		if d := a.make("sweep"); drifts {
+			b.secretly("card=2")
+			b.apply(d)
+		} else {
+			b.apply(d)
+			b.secretly("card=1") // the cascade stopped short
+		}
+		for _, side := range []string{"before", "after"} { // an index finds a list's cards, so only those are listed
+			delete(b.records[1][side].(object), "card")
+		}
+		twins = append(twins, linesOf(p))
+		c := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Culprit
+		Equal(t, "the culprit", fmt.Sprint(c.Kind, c.Evidence.Values[0].Key, c.Evidence.Values[0].Assumed), fmt.Sprint(verdict.Misapplied, "card", true))
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
+}
+
+// Either c has the bug and so has the reducer, or a and b have it. The reducer and the records are the same.
+func TestAMinorityThatTheReducerSidesWithIsInTheReport(t *testing.T) {
+	var twins []string
+	for _, right := range []string{"k+-7", "k+0"} {
+		p, a, b := newPlay()
+		c := p.cast("c")
+		run(5, "k+1", a, b, c)
+		d := deed{id: history.ID{Origin: "kim", Seq: 6}, payload: "negative"}
+		p.rule = func(event reducer.Event, state reducer.State) error {
+			return compute(reducer.Event{Payload: bytes.ReplaceAll(event.Payload, []byte("negative"), []byte(right))}, state)
+		}
+		a.botch(d, "k+-7")
+		b.botch(d, "k+-7")
+		c.botch(d, "k+0")
+		twins = append(twins, linesOf(p))
+		given := reducer.Func("given", compute)
+		Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: given})), "misapplied kim:6 on a [k] at [a:6 b:6 c:6] a+b/kv{k:-2} c/kv{k:5}")
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
+}
+
+func TestAReportSaysThatItRestsOnAnotherReducersMarks(t *testing.T) {
+	p, a, b := newPlay()
+	run(40, "n+1", a, b)
+	src := p.capture()
+	p.sweep(t, src)
+	for name, want := range map[string]bool{p.reducer().Name(): false, "other": true} {
+		notes := ask(t, src, verdict.Query{Reducer: reducer.Func(name, compute)}).Notes
+		Equal(t, "a note for "+name, strings.Contains(strings.Join(notes, ""), "--exhaustive"), want)
+	}
+}

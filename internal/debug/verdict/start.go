@@ -1,0 +1,125 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+)
+
+// apartBeforeHealing reports whether an older split had two lineages apart where the range begins, given that the
+// match which healed it lies inside the range. On a busy key that match may come long after they were equal again.
+func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
+	var lives [2]*lineage.Life
+	for side, at := range s.incident.Sides {
+		if lives[side] = f.extent.At(at); lives[side] == nil && len(f.extent.Of(at.Replica)) > 0 { // it has expired, and the log has gone on
+			lives[side] = f.extent.Of(at.Replica)[0]
+		} else if lives[side] == nil {
+			return true, nil
+		}
+	}
+	if !f.Since.IsZero() {
+		equal, err := f.equalAtSince(s, lives)
+		return !equal, err
+	}
+	// Only marks know of a split that has expired. The records show it only if both begin at one cut, and the answer goes by them.
+	if s.Kind == judge.Earlier || !f.extent.expired(s.Shown()) {
+		return true, nil
+	}
+	var cuts [2]*history.Cut
+	for side, life := range lives {
+		first, err := life.Root().First()
+		if err != nil {
+			return false, err
+		}
+		cuts[side] = first.Cut.Filled()
+	}
+	return cuts[0].Contains(cuts[1]) && cuts[1].Contains(cuts[0]) && !slices.ContainsFunc(s.incident.By[:], f.extent.expired), nil
+}
+
+// equalAtSince reports whether two lineages are seen to be rid of a split at the events that both had before --since.
+func (f *findings) equalAtSince(s sighting, lives [2]*lineage.Life) (bool, error) {
+	states, known := f.atSince[lives]
+	if !known {
+		var err error
+		if states, err = f.constructSince(lives); err != nil {
+			return false, err
+		}
+		if f.atSince == nil {
+			f.atSince = map[[2]*lineage.Life][2]replay.AtCut{}
+		}
+		f.atSince[lives] = states
+	}
+	// A running hash misses a drift, and keeps a trace of it once it has healed.
+	if !states[0].Sure || !states[1].Sure || len(s.Keys) == 0 || s.Kind != judge.Drift && states[0].Hash != states[1].Hash {
+		return false, nil
+	}
+	if s.Side != judge.Neither && s.Shown() != states[s.Side].Place && !f.leadsTo(s.Shown(), states[s.Side].Place) {
+		return false, nil
+	}
+	for _, key := range s.Keys {
+		var values [2]lineage.Value
+		for side, state := range states {
+			var err error
+			if projected := state.Keys[key]; projected != nil {
+				values[side] = lineage.Value{Hash: lineage.Hash(key, projected.Seen), Known: true}
+			} else if values[side], err = f.extent.Left(key, state.Place); err != nil {
+				return false, err
+			}
+		}
+		if !values[0].Known || !values[1].Known || values[0].Hash != values[1].Hash {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// constructSince leaves the states unsure if a lineage begins inside the range, or doesn't say where it stands.
+func (f *findings) constructSince(lives [2]*lineage.Life) (states [2]replay.AtCut, _ error) {
+	var lasts [2]history.Pos
+	cut := f.extent.since
+	for side, life := range lives {
+		through := life.Stop
+		for ; life != nil; life, through = life.Source, life.From.Pos {
+			first, err := f.extent.bounds.FirstIn(life)
+			if err != nil {
+				return states, err
+			} else if first > life.Base {
+				lasts[side] = min(first-1, through)
+				break
+			}
+		}
+		if lives[side] = life; life == nil || life.Root().FollowsGap() || life.Root().Attached {
+			return states, nil
+		}
+		heard, err := f.extent.cutAt(life.Begins.Replica, lasts[side])
+		if err != nil {
+			return states, err
+		}
+		if cut == nil {
+			cut = heard
+		} else if f.extent.since == nil {
+			cut = cut.Intersect(heard)
+		}
+	}
+	for side, life := range lives {
+		last, err := life.Last()
+		if err != nil || !last.Cut.Filled().Contains(cut) {
+			return [2]replay.AtCut{}, err
+		}
+		// It starts short of the cut, so that where it ends doesn't depend on where the checkpoints lie.
+		from, err := life.Seek(lasts[side], func(c *history.Cut) bool { return !cut.Contains(c) || c.Contains(cut.Intersect(last.Cut)) })
+		if err != nil {
+			return states, err
+		}
+		if states[side], err = f.replayer.HashAlong(life.Log, from, life.Log.Scan(from.Pos+1, life.End), last.Cut, cut); err == nil {
+			err = states[side].Rebase(life.Life)
+		}
+		if err != nil {
+			return states, err
+		}
+	}
+	return states, nil
+}

@@ -1,0 +1,222 @@
+package truth_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// A scenario is about one thing. Here each of its rooms also gets any of the features
+// that should change no culprit, drawn one by one, and a capture that begins late.
+
+// anyFeatures edits a story that is ready to be enacted.
+func (t *trial) anyFeatures() *trial {
+	keyed := t.style.Product == nil
+	if keyed && t.IntN(3) == 0 {
+		t.annotate(t.story)
+	}
+	if keyed && t.IntN(3) == 0 && t.Events < 1000 {
+		t.rewritePayloads(tie)
+	}
+	if t.style.Whole == 0 && t.IntN(4) == 0 {
+		t.rewritePayloads(func(a sim.Act, payload []byte) []byte {
+			return bytes.ReplaceAll(payload, []byte(`"key":"k0"`), []byte(`"key":"*"`))
+		})
+	}
+	t.style.OwnHash = t.style.OwnHash || t.style.Whole == 0 && t.Events < 1000 && t.IntN(5) == 0
+	return t
+}
+
+// tie has every event count in one more key, so that a busy room is a single stretch.
+func tie(a sim.Act, payload []byte) []byte {
+	const count = `{"key":"edits","n":1,"op":"add"}`
+	if a.Kind != sim.Apply {
+		return payload
+	} else if rest, isBatch := bytes.CutSuffix(payload, []byte("]}")); isBatch {
+		return fmt.Appendf(nil, "%s,%s]}", rest, count)
+	}
+	return fmt.Appendf(nil, `{"op":"batch","ops":[%s,%s]}`, payload, count)
+}
+
+func (t *trial) rewritePayloads(rewrite func(sim.Act, []byte) []byte) {
+	for _, part := range t.story {
+		for i, a := range part.Acts {
+			for _, payload := range []*[]byte{&part.Acts[i].Payload, &part.Acts[i].Other} {
+				if *payload != nil {
+					*payload = rewrite(a, *payload)
+				}
+			}
+		}
+	}
+}
+
+// lateCapture is a room whose logs lack their first records, and are numbered from 1 all the same.
+type lateCapture struct {
+	*memory.Source
+	shift map[string]history.Pos // what a position is short by
+}
+
+// captureLate has each log open with a restore of what its replica then held, unless the view is Unplaced.
+func (t *trial) captureLate(view truth.View) (c lateCapture, _ error) {
+	c = lateCapture{&memory.Source{Interval: t.anyInterval()}, maps.Clone(view.Expired)}
+	for replica := range c.shift {
+		if !view.Unplaced {
+			c.shift[replica]--
+		}
+	}
+	for _, replica := range t.room.Replicas {
+		gone := view.Expired[replica]
+		log := t.room.Log(replica)[gone:]
+		if gone > 0 && !view.Unplaced {
+			log = slices.Insert(log, 0, t.room.Opening(history.Place{Replica: replica, Pos: gone}))
+		}
+		for i := range log {
+			r := &log[i]
+			if r.Pos -= c.shift[replica]; r.Kind == history.Restore {
+				extra := *r.Extra
+				if r.Extra = &extra; extra.From.Pos > view.Expired[extra.From.Replica] {
+					extra.From.Pos -= c.shift[extra.From.Replica]
+				} else {
+					extra.From = history.Place{}
+				}
+			}
+		}
+		if err := c.Append(roomName, replica, log...); err != nil {
+			return c, err
+		}
+		c.SetTail(roomName, replica, source.Closed)
+	}
+	c.SetMembers(roomName, t.room.Members...)
+	return c, nil
+}
+
+// unshift gives a report the positions of the whole logs.
+func (c lateCapture) unshift(r *verdict.Report) {
+	for _, named := range []*verdict.Culprit{r.Culprit, r.Lasting, r.Lead} {
+		if named == nil {
+			continue
+		}
+		for replica := range named.Positions {
+			named.Positions[replica] += c.shift[replica]
+		}
+		for i := 0; named.Between != nil && i < 2; i++ {
+			if named.Between[i] > 1 || i == 1 {
+				named.Between[i] += c.shift[named.Evidence.Pair[1]]
+			}
+		}
+	}
+}
+
+// awaitsParent reports whether some log's capture begins between an event and its parent.
+func (t *trial) awaitsParent(view truth.View) bool {
+	return slices.ContainsFunc(t.room.Replicas, func(replica string) bool {
+		log, origins := t.room.Log(replica), new(history.Origins)
+		cut := history.NewCut(origins)
+		for _, r := range log[:view.Expired[replica]] {
+			if r.Kind == history.Restore {
+				cut = expect.Must(history.ReadCut(origins, r.Extra.Cut))
+			}
+			if r.Kind == history.Event {
+				cut.AddEvent(&r)
+			}
+		}
+		return cut.HasHoles()
+	})
+}
+
+// plainlyLate reports whether each log that begins late hears of an origin whose first event no log holds,
+// and changes nothing by an event that it had before.
+func (t *trial) plainlyLate(view truth.View) bool {
+	held := map[history.ID]bool{}
+	for _, replica := range t.room.Replicas {
+		for _, r := range t.room.Log(replica)[view.Expired[replica]:] {
+			held[r.ID] = true
+		}
+	}
+	for replica, gone := range view.Expired {
+		log, late := t.room.Log(replica), false
+		for _, r := range log[gone:] {
+			if r.Kind == history.Restore {
+				break
+			} else if r.Kind == history.Event && r.Changed() && slices.ContainsFunc(log[:gone], func(old history.Record) bool { return old.ID == r.ID }) {
+				return false
+			}
+			late = late || r.Kind == history.Event && slices.ContainsFunc(append(slices.Clip(r.Parents), r.ID), func(id history.ID) bool { return !held[history.ID{Origin: id.Origin, Seq: 1}] })
+		}
+		if !late {
+			return false
+		}
+	}
+	return true
+}
+
+// examineLate demands one answer, that the judge accepts, of a room whose capture began while it ran.
+func (t *trial) examineLate(ctx context.Context) *failure {
+	view := t.retained()
+	maps.DeleteFunc(view.Expired, func(_ string, pos history.Pos) bool { return pos == 0 })
+	view.Late, view.Unplaced = true, t.IntN(3) == 0
+	if (view.Unplaced || t.style.Unaware) && t.awaitsParent(view) || view.Unplaced && !t.plainlyLate(view) {
+		return noRoom // those are also the records of a skip, or of a duplicate
+	}
+	var first string
+	for _, how := range []circumstance{oracle, unswept, swept} {
+		src, err := t.captureLate(view)
+		q := query(t.room, view)
+		if q.Oracle, q.Pace = how == oracle, t.anyPace(); err == nil && how == swept {
+			sweeper := verdict.NewSweeper(src, src, t.room.Reducer)
+			sweeper.Pace = t.anyPace()
+			err = sweep(ctx, sweeper)
+		}
+		var report *verdict.Report
+		if err == nil {
+			report, err = verdict.Bisect(ctx, src, q)
+		}
+		if err != nil {
+			return fail(t.room, view, "begun late: an error", "%v\nasked: %s, unplaced %v", err, how, view.Unplaced)
+		}
+		src.unshift(report)
+		if m := t.judge.Check(report, view); m != nil {
+			return fail(t.room, view, "begun late: "+m.Class, "%s\nreport: %s\nasked: %s, unplaced %v", m.Detail, answer(report), how, view.Unplaced)
+		}
+		if how == oracle {
+			first = answer(report)
+		} else if answer(report) != first {
+			return fail(t.room, view, "begun late: another answer "+string(how), "\n%s: %s\n%s: %s\nunplaced %v", oracle, first, how, answer(report), view.Unplaced)
+		}
+	}
+	return nil
+}
+
+func TestFeatures(t *testing.T) {
+	all := newTally(t)
+	for _, s := range scenarios {
+		all.eachSeed(t, s.testName(), func(seed uint64) *failure {
+			room := newTrial(s, seed).anyStyle().anyFeatures()
+			return room.shrink(t.Context(), fmt.Sprint("features-", s.testName(), "-", seed), room.examine(t.Context()))
+		})
+	}
+}
+
+func TestLateCaptures(t *testing.T) {
+	all := newTally(t)
+	for _, s := range scenarios {
+		all.eachSeed(t, s.testName(), func(seed uint64) *failure {
+			room := newTrial(s, seed).anyStyle().anyFeatures()
+			if room.gaps || !room.enact() {
+				return noRoom
+			}
+			return room.examineLate(t.Context())
+		})
+	}
+}
