@@ -28,6 +28,8 @@ type silence struct {
 	claimed map[string]bool // rooms whose claims have changed since they were reviewed
 
 	holders map[protocol.Session]*holder // only watchSilence uses these
+	// unowned has when each log was noticed that came open from a dead recorder's spool. Those share the zero session.
+	unowned map[protocol.LogID]time.Time
 	found   atomic.Pointer[silent]
 }
 
@@ -60,7 +62,7 @@ func (s *silence) takeClaimed() []string {
 }
 
 func newSilence() *silence {
-	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}}
+	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}, unowned: map[protocol.LogID]time.Time{}}
 	s.found.Store(new(silent))
 	return s
 }
@@ -120,8 +122,13 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 				delete(h.rooms, room)
 			}
 		}
+		if id := (protocol.LogID{Room: room, Replica: log.Replica}); !slices.ContainsFunc(log.Unsealed(), isUnowned) {
+			delete(n.silence.unowned, id)
+		} else if _, noticed := n.silence.unowned[id]; !noticed {
+			n.silence.unowned[id] = time.Now()
+		}
 		for _, run := range log.Unsealed() {
-			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); run.Session != (protocol.Session{}) && !slices.Contains(open, silent) {
+			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); !slices.Contains(open, silent) {
 				open = append(open, silent)
 			}
 		}
@@ -135,6 +142,8 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 	return open, err
 }
 
+func isUnowned(run *succession.Run) bool { return run.Session == protocol.Session{} }
+
 func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
 	found := &silent{at: time.Now()}
 	for session, silence := range n.silentHolders(ctx, m) {
@@ -147,7 +156,10 @@ func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
 				n.silence.noteClaim(room)
 			}
 			for _, log := range open {
-				if log.For = silence; log.Session == session {
+				if log.For = silence; session == (protocol.Session{}) {
+					log.For = time.Since(n.silence.unowned[log.Log])
+				}
+				if log.Session == session && log.For > protocol.MaxLag {
 					found.logs = append(found.logs, log)
 				}
 			}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -102,5 +103,25 @@ func TestALogThatHasMovedOnIsStillSilent(t *testing.T) {
 		r.save(next, "continued", 11, 20, "x")
 		time.Sleep(15 * time.Second)
 		r.expectSilent(1, 10*time.Second, 20*time.Second)
+	})
+}
+
+func TestAnOpenLogFromADeadRecordersSpoolIsSilent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		for i, room := range []string{"first", "second"} {
+			spool := r.TempDir()
+			dead := r.recorderOn("dead", spool)
+			r.cut("dead", "*")
+			give(dead, room, 1, 10, "x")
+			ended, cancel := context.WithCancel(r.Context())
+			cancel()
+			_ = dead.Stop(ended) // which leaves the log unclosed
+			r.heal()
+			Check(r.recorderOn("heir", spool).Close(r.soon()))
+			time.Sleep(5 * time.Second)
+			r.expectSilent(i, time.Minute, 2*time.Minute)
+			time.Sleep(time.Minute)
+		}
+		r.expectSilent(2, time.Minute, 3*time.Minute)
 	})
 }
