@@ -108,6 +108,8 @@ func TestAimedSchedules(t *testing.T) { runSchedules(t, firstAimed-1+*firstSeed)
 
 func TestErasingSchedules(t *testing.T) { runSchedules(t, firstErasing-1+*firstSeed) }
 
+func TestRunSchedules(t *testing.T) { runSchedules(t, firstRuns-1+*firstSeed) }
+
 func runSchedules(t *testing.T, first uint64) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -117,7 +119,7 @@ func runSchedules(t *testing.T, first uint64) {
 	named := func(k kind) bool { return strings.Contains(k.name, *onlyWith) }
 	known := kinds
 	if first >= firstAimed {
-		known = slices.Concat(kinds, aimedKinds)
+		known = slices.Concat(kinds, aimedKinds, runKinds)
 	}
 	if !slices.ContainsFunc(known, named) {
 		t.Fatalf("no kind of fault in these schedules is named %q", *onlyWith)

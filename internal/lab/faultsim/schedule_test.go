@@ -19,6 +19,8 @@ const (
 	firstAimed = 100_000_001
 	// firstErasing is the first whose schedule also erases a room.
 	firstErasing = 200_000_001
+	// firstRuns is the first whose schedule is aimed at a log's runs.
+	firstRuns = 300_000_001
 )
 
 // schedule is all that a seed decides in advance.
@@ -48,7 +50,9 @@ type fault struct {
 }
 
 func newSchedule(seed uint64) *schedule {
-	if seed >= firstErasing {
+	if seed >= firstRuns {
+		return newRunsSchedule(seed)
+	} else if seed >= firstErasing {
 		return newErasingSchedule(seed)
 	} else if seed >= firstAimed {
 		return newAimedSchedule(seed)
@@ -117,7 +121,7 @@ func (s *schedule) add(random *rand.Rand, k *kind) {
 }
 
 func (k *kind) aimed() bool {
-	return slices.ContainsFunc(aimedKinds, func(other kind) bool { return other.name == k.name })
+	return slices.ContainsFunc(slices.Concat(aimedKinds, runKinds), func(other kind) bool { return other.name == k.name })
 }
 
 func (s *schedule) String() string {

@@ -210,9 +210,13 @@ func (s *server) tearSpool(random *rand.Rand, written, running map[string][]byte
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.torn = true; !lost {
-		return
+	if s.torn = true; lost {
+		s.markTorn()
 	}
+}
+
+// markTorn notes which records may be lost while later ones are kept. It needs world.mu.
+func (s *server) markTorn() {
 	unsaved := func(e *entry) bool { return e.accepted && unacked(e) }
 	for _, w := range s.own() {
 		for pos := w.highest(unsaved); pos > 1; pos-- {
