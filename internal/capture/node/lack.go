@@ -46,13 +46,13 @@ func lacking(room string, here, there protocol.Holding) (l lack) {
 			if spent {
 				continue
 			}
-			expired := mine.Expired
+			expired := mine.Expired // and of a run before the oldest, nothing up to that one's floor is needed
 			for _, past := range []*protocol.Past{&myPast, &theirPast} {
 				if epoch < past.Oldest && !merged.Rivalled {
 					expired = max(expired, past.Floor)
 				}
 			}
-			l.floors = l.floors || wantsFloor(theirs.Expired, mine, max(myPast.Oldest, theirPast.Oldest))
+			l.floors = l.floors || (theirs.Expired > expired && wantsFloor(theirs.Expired, mine, max(myPast.Oldest, theirPast.Oldest)))
 			l.parts = append(l.parts, succession.Readable(theirs).Without(succession.Readable(mine)).Without(succession.Between(0, expired)).Parts(id, epoch)...)
 		}
 	}
