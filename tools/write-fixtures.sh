@@ -2,7 +2,7 @@
 # Writes a few rooms in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v3    # with splitpoint on the PATH
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v5    # with splitpoint on the PATH
 set -euo pipefail
 mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)
@@ -23,7 +23,17 @@ cat >> lines << 'EOF'
 {"room":"moved","replica":"a","pos":2,"check":{"cut":{"u":1},"state":{"k":{"count":1}}}}
 {"room":"moved","replica":"b","pos":1,"restore":{"cut":{"u":1},"state":{"k":{"count":1}},"from":{"replica":"a","pos":2}}}
 EOF
-splitpoint record --local "$out/folder" < lines > /dev/null
+# One more room has three runs, of which the last fills a gap.
+record() {
+	splitpoint record "$@" < lines
+	for pos in 1 3 2; do
+		splitpoint record --complete "$@" <<- EOF
+			{"room":"runs","replica":"a","members":["a"]}
+			{"room":"runs","replica":"a","pos":$pos,"id":"u:$pos","parents":[],"payload":{"op":"add","key":"k$pos","n":1},"before":{"k$pos":null},"after":{"k$pos":{"count":1}}}
+		EOF
+	done
+}
+record --local "$out/folder" > /dev/null
 rmdir "$out/folder/spool"
 
 # Each kind's proof has fields of its own.
@@ -35,7 +45,7 @@ done
 
 # A clean stop leaves blocks, an index and marks.
 up
-splitpoint record --cluster cluster/cluster.json < lines > /dev/null
+record --cluster cluster/cluster.json > /dev/null
 until [[ $(splitpoint splits --cluster cluster/cluster.json 2>&1 || true) == *misapplied* ]]; do sleep 0.2; done
 splitpoint export doc --cluster cluster/cluster.json --out "$out/doc.split"
 splitpoint bisect doc --cluster cluster/cluster.json --case "$out/doc.case" || [ $? = 1 ]
