@@ -105,7 +105,13 @@ func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
 			}
 		}
-		return r.store.Expire(room, floors)
+		if err := r.store.Expire(room, floors); err != nil {
+			return err
+		}
+		if mine, err = r.holding(room, nil); err != nil {
+			return err
+		}
+		return r.forgetSpent(room, mine) // the oldest run's floor is what the runs before it were kept for
 	})
 }
 
