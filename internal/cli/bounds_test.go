@@ -258,7 +258,7 @@ func TestBounds(t *testing.T) {
 			export r --until a:9 => 3 6-9`},
 		"an old gap": {"a: x1-38 \n b: x1-4 x5~ x6-8 check x9-40", `
 			diff r a b => 0 no key differs
-			state r b --at a:10 => 0 "count":10\}`},
+			state r b --at a:8 => 0 "count":8\}`},
 		"logs that began in a running room": {"a: y1-3_ x1-5_ y4 x6-20 \n b: y1-4_ x1-10_ x11-20", `
 			diff r a b => 3 ^[^{]*running room
 			state r b => 3 "count":20.*running room`},
@@ -326,10 +326,10 @@ func TestReplayGivesCatsHashesOnALogThatBeganLate(t *testing.T) {
 }
 
 func TestAWholeLogThatEndsWithACheck(t *testing.T) {
-	story := Must(sim.Tell(sim.Config{Replicas: 2, Events: 5}))
-	story[0].Acts = append(story[0].Acts, sim.Act{Kind: sim.Inspect})
-	r := &boundedRoom{Reality: sim.Enact(story, sim.Style{Whole: 8}), t: t}
-	file := r.write(r.load(map[string][]history.Record{"a": r.Log("a"), "b": r.Log("b")}))
+	r := &boundedRoom{Reality: sim.Enact(Must(sim.Tell(sim.Config{Replicas: 1, Events: 5})), sim.Style{Whole: 8}), t: t}
+	log := r.Log("a")
+	check := fmt.Appendf(nil, `{"room":"r","replica":"a","pos":6,"time":"2026-01-01T00:01:00Z","check":{"whole":{"hash":%s}}}`, log[4].Changes[0].After)
+	file := r.write(r.load(map[string][]history.Record{"a": append(log, Must(new(lines.Parser).Parse(check)).Record)}))
 	output := func(args ...string) string {
 		_, out, _ := r.run(file, args...)
 		return out
