@@ -64,6 +64,7 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [A value at rest](value-at-rest.md) | Left to the compressor, or stored once? |
 | [The local folder](local-folder.md) | How does a single copy show that it was shortened? |
 | [The exported file](exported-file.md) | How is a huge file written at disk speed, and refused for one bad byte? |
+| [One range for every reader](ranges.md) | What does a bound mean on each log, and what must a bounded export keep? |
 | [Cases](cases.md) | What must a small file hold to prove a culprit again? |
 
 | Checking and measuring | The question |

@@ -7,7 +7,7 @@ flipped byte, or any end cut off, must give no verdict and name what it lost.
 the source hands over whole blocks. It has no call that lists them, because on a cluster each node cuts its own. The
 copier instead keeps the set of positions that it still wants: a block that is wholly wanted is copied, one that isn't
 wanted is dropped, and one on an edge is cut down and encoded again. Each record then lies in the file once, so the
-index is a sorted list, and a file never holds more of a document than its range and a checkpoint's lead-in.
+index is a sorted list, and a file holds no more of a document than its plan. A plan now reaches [past the range](ranges.md).
 
 **The plan goes in front.** With only a manifest at the end, a shortened file can say that it is broken but not what
 it lacks. Frames carry their own offset in their checksum, so a scan finds the surviving blocks with no index, and the
