@@ -208,3 +208,15 @@ test("writers that share a client id split, though each deletes what it wrote", 
   assert.equal(report.outcome, "split");
   assert.doesNotMatch(report.culprit?.id ?? "", /^c:/);
 });
+
+test("such a value is its writer's fault also if the next server only loads it", async () => {
+  const report = await verdictOn("alone", (recorder) => {
+    const [a] = join(recorder, "alone", [1]) as [Member];
+    a.doc.getMap("map").set("title", "plain");
+    a.doc.getMap("map").set("task", { due: new Date(0) });
+    for (let i = 0; i < 300; i++) a.doc.getText("text").insert(0, "x");
+    const [b] = join(recorder, "alone", [2], { name: "b", start: a.replica.save() }) as [Member];
+    b.doc.getText("text").insert(0, "y");
+  });
+  assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied a", "a:2"]);
+});

@@ -27,6 +27,7 @@ type findings struct {
 	frontier  *frontier // nil unless the judge made haste
 	endsOf    map[*lineage.Life][]*end
 	below     map[*lineage.Life]owners
+	spoilers  map[history.Place]*timeline.Entry // see whereItArose
 }
 
 // finding is one split of the room, which any number of pairs of lineages may have seen.
@@ -115,13 +116,17 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			} else if early {
 				continue
 			}
+			shown := split
+			if split, err = f.whereItArose(shown, incident); err != nil {
+				return nil, err
+			}
 			id := identify(split)
 			if known[id] == nil {
 				known[id] = &finding{Split: split}
 				f.all = append(f.all, known[id])
 			}
 			found := known[id]
-			if found.sightings, f.bySplit[split] = append(found.sightings, sighting{split, incident, split.Side}), found; compareSightings(split, found.Split) < 0 {
+			if found.sightings, f.bySplit[shown] = append(found.sightings, sighting{split, incident, split.Side}), found; compareSightings(split, found.Split) < 0 {
 				found.Split = split
 			}
 		}

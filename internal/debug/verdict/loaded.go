@@ -1,0 +1,107 @@
+package verdict
+
+import (
+	"bytes"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// replayedAtOnce is how many events of a whole state are given to the reducer together.
+const replayedAtOnce = 256
+
+// whereItArose returns a split as it is, unless it is the drift of a whole state at a restore, and the loader
+// holds just what the reducer makes of its source's events. Then the source misapplied one, and its snapshot
+// left that out. Both lineages share those records, so the judge had no reason to replay them.
+func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
+	if split.Kind != judge.Drift || f.extent.expired(split.Shown()) {
+		return split, nil
+	}
+	shown := split.Shown()
+	life := f.extent.At(shown)
+	if life == nil || life.Source == nil || !life.Sure || shown.Pos > life.Base+1 || f.extent.expired(life.From) {
+		return split, nil
+	}
+	wrong, known := f.spoilers[shown]
+	if !known {
+		var err error
+		if wrong, err = f.spoiler(life, shown); err != nil {
+			return nil, err
+		}
+		if f.spoilers == nil {
+			f.spoilers = map[history.Place]*timeline.Entry{}
+		}
+		f.spoilers[shown] = wrong
+	}
+	if wrong == nil {
+		return split, nil
+	}
+	at := history.Place{Replica: wrong.Log.Replica, Pos: wrong.Pos}
+	arose := &judge.Split{Kind: judge.Misapplied, Side: split.Side, ID: wrong.ID, Keys: []string{history.WholeKey}, Witnessed: true, Aside: split.Aside}
+	if other := incident.Sides[1-split.Side]; f.extent.At(other).Through(other.Pos, at) {
+		arose.Side = 1 - split.Side
+	}
+	arose.At[arose.Side] = at
+	return arose, nil
+}
+
+// spoiler returns the source's event that explains what a record found after a restore, or nil.
+func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.Entry, error) {
+	e, err := f.extent.Entry(shown)
+	if err != nil || !e.Whole() || len(e.Changes) == 0 {
+		return nil, err
+	}
+	loaded := e.Changes[0].After
+	if e.Kind == history.Event {
+		loaded = e.Changes[0].Before
+	}
+	wrong, err := f.firstUnreproduced(life.Source, life.From.Pos)
+	if wrong == nil {
+		return nil, err
+	}
+	state := replay.BeforeKey(wrong, 0)
+	var events []*timeline.Entry
+	for e, err := range wrong.Log.Scan(wrong.Pos, life.From.Pos) {
+		if err != nil {
+			return nil, err
+		} else if e.Kind == history.Event && e.Changed() {
+			events = append(events, e)
+		}
+		if len(events) == replayedAtOnce || e.Pos == life.From.Pos {
+			if state, err = f.replayer.ApplyWhole(state, events...); err != nil {
+				return nil, err
+			}
+			events = nil
+		}
+	}
+	if state.Status != replay.Sure || !bytes.Equal(state.Seen, loaded) {
+		return nil, nil
+	}
+	return wrong, nil
+}
+
+// firstUnreproduced returns the event since which replay hasn't known a life's state up to a position, if that event is at fault.
+func (f *findings) firstUnreproduced(life *lineage.Life, through history.Pos) (*timeline.Entry, error) {
+	for e, err := range life.Log.Backward(life.Base+1, through) {
+		if err != nil {
+			return nil, err
+		} else if e.Kind != history.Event || !e.Changed() {
+			continue
+		}
+		verdict, err := f.replayer.Verify(e)
+		if err != nil || verdict == replay.Right {
+			return nil, err
+		} else if verdict == replay.Unknown {
+			continue
+		}
+		if doubts, err := f.replayer.Doubts(e); err != nil {
+			return nil, err
+		} else if !doubts {
+			return e, nil
+		}
+	}
+	return nil, nil
+}

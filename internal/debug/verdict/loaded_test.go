@@ -1,0 +1,64 @@
+package verdict_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/reducer"
+)
+
+// adder's whole state is a sum, and so is its hash.
+var adder = reducer.Func("adder", func(event reducer.Event, state reducer.State) error {
+	sum := Must(strconv.Atoi(string(state.Get(history.WholeKey)))) + Must(strconv.Atoi(string(event.Payload)))
+	state.Set(history.WholeKey, fmt.Append(nil, sum))
+	state.Set("hash", fmt.Appendf(nil, `"%d"`, sum))
+	return nil
+})
+
+func (w *world) write(replica string, pos int, format string, args ...any) {
+	line := fmt.Sprintf(`{"room":%q,"replica":%q,"pos":%d,%s}`, room, replica, pos, fmt.Sprintf(format, args...))
+	Check(w.Append(room, replica, Must(new(lines.Parser).Parse([]byte(line))).Record))
+}
+
+// addOnes logs events p:1 to p:20, with a snapshot at every fifth. From lossyAt on, the hash covers something that no snapshot holds.
+func (w *world) addOnes(replica string, lossyAt int) (lastHash string) {
+	hash := func(n int) string { return strconv.Itoa(n) + strings.Repeat("!", min(max(n-lossyAt+1, 0), 1)) }
+	for n := 1; n <= 20; n++ {
+		snapshot := ""
+		if n%5 == 1 {
+			snapshot = fmt.Sprint(`,"state":`, n-1)
+		}
+		w.write(replica, n, `"id":"p:%d","payload":1,"whole":{"before":%q,"after":%q%s}`, n, hash(n-1), hash(n), snapshot)
+	}
+	return hash(20)
+}
+
+func TestALoaderIsNotBlamedForWhatItsSourceMisapplied(t *testing.T) {
+	for _, c := range []struct {
+		lossyAt, loaded int
+		third           bool
+		want            string
+	}{
+		{3, 20, false, "misapplied p:3 on a"}, {18, 20, false, "misapplied p:18 on a"}, {6, 20, false, "misapplied p:6 on a"}, {3, 20, true, "misapplied p:3 on a"},
+		{99, 19, false, "drift <nil> on b"}, {3, 19, false, "drift <nil> on b"},
+	} {
+		w := newWorld("")
+		w.write("a", 21, `"check":{"cut":{"p":20},"whole":{"hash":%q}}`, w.addOnes("a", c.lossyAt))
+		w.write("b", 1, `"restore":{"cut":{"p":20},"from":{"replica":"a","pos":21},"whole":{"hash":"%d"}}`, c.loaded)
+		w.write("b", 2, `"id":"p:21","payload":1,"whole":{"before":"%d","after":"%d","state":%[1]d}`, c.loaded, c.loaded+1)
+		w.write("a", 22, `"check":{"cut":{"p":20}, "whole":{}}`)
+		if c.third {
+			w.addOnes("c", 99)
+		}
+		s := verdict.NewSweeper(w, w, adder)
+		for _, culprit := range append([]*verdict.Culprit{ask(t, w, verdict.Query{Reducer: adder}).Culprit}, sweep(t, s).Splits...) {
+			Equal(t, fmt.Sprintf("the culprit in %+v", c), fmt.Sprintf("%s %v on %s", culprit.Kind, culprit.ID, culprit.Replica), c.want)
+		}
+	}
+}
