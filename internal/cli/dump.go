@@ -42,7 +42,7 @@ cat leaves out because they are superseded or on one side of a fork.`,
 			return err
 		}
 		defer c.Close()
-		logs, err := c.Logs(cmd.Context(), args[0])
+		logs, all, err := c.Copies(cmd.Context(), args[0])
 		if err != nil {
 			return fmt.Errorf("room %q: %w", args[0], err)
 		}
@@ -56,7 +56,7 @@ cat leaves out because they are superseded or on one side of a fork.`,
 			err = dumpRun(cmd.Context(), out, c, args[0], logs[0], epoch)
 		} else {
 			for _, log := range logs {
-				describeRuns(out, log)
+				describeRuns(out, log, all)
 			}
 		}
 		if flushErr := out.Flush(); err == nil {
@@ -67,9 +67,9 @@ cat leaves out because they are superseded or on one side of a fork.`,
 	return cmd
 }
 
-func describeRuns(w io.Writer, log *succession.Log) {
+func describeRuns(w io.Writer, log *succession.Log, allAnswered bool) {
 	fmt.Fprintf(w, "replica %s: ends at %d, expired up to %d\n", render.Name(log.Replica), log.End, log.Expired)
-	for _, m := range log.Missing(false) {
+	for _, m := range log.Missing(allAnswered) {
 		fmt.Fprintf(w, "  lacks %d-%d (%s)\n", m.From, m.To, m.Reason)
 	}
 	for _, run := range log.Runs {

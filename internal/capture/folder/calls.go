@@ -2,6 +2,7 @@ package folder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
 )
 
 const (
@@ -56,20 +58,40 @@ func (w *Writer) openLogs(request protocol.OpenRequest) (reply protocol.OpenRepl
 	reply.Logs = make([]protocol.Opened, len(request.Logs))
 	for i := range request.Logs {
 		o, opened := &request.Logs[i], &reply.Logs[i]
-		v := w.resolve(o.Log.Room, o.Log.Replica)
-		l := succession.Find(v.logs, o.Log.Replica)
-		if opened.Outcome.Later = l.Admit(o); !opened.Outcome.Done() {
-			continue
-		}
-		if opened.Epoch = o.Epoch; l != nil {
-			if *opened, _, err = l.Begin(w.failed, v, o, false, 1); err != nil {
-				w.fail(fmt.Errorf("a damaged log can't be continued: %w", err))
-				return reply, err
+		err := w.despiteDamage(o.Log, func(v view) (err error) {
+			l := succession.Find(v.logs, o.Log.Replica)
+			if *opened = (protocol.Opened{Epoch: o.Epoch, Outcome: protocol.Outcome{Later: l.Admit(o)}}); l != nil && opened.Outcome.Done() {
+				*opened, _, err = l.Begin(w.failed, v, o, true, 1)
 			}
+			return err
+		})
+		if isDamage(err) {
+			opened.Outcome.Refused = "the folder's copy is too damaged to be continued: " + err.Error()
+		} else if err != nil {
+			return reply, err
 		}
-		items = appendClaim(items, o.Log, o.Claim(request.Session))
+		if opened.Outcome.Done() {
+			items = appendClaim(items, o.Log, o.Claim(request.Session))
+		}
 	}
 	return reply, w.commit(nil, items)
+}
+
+func isDamage(err error) bool { return errors.As(err, new(*source.MissingError)) }
+
+// despiteDamage reads a log. If that meets a damaged block, it has all the room's damage noted and
+// reads again, around it. Any other failure is the disk's, and ends the writer.
+func (w *Writer) despiteDamage(log protocol.LogID, read func(view) error) error {
+	err := read(w.resolve(log.Room, log.Replica))
+	if isDamage(err) {
+		if _, err = w.check(w.failed, log.Room, true); err == nil {
+			err = read(w.resolve(log.Room, log.Replica))
+		}
+	}
+	if err != nil && !isDamage(err) {
+		w.fail(fmt.Errorf("room %q, replica %q can't be read: %w", log.Room, log.Replica, err))
+	}
+	return err
 }
 
 func (w *Writer) declare(request protocol.DeclareRequest) (protocol.DeclareReply, error) {
@@ -81,15 +103,17 @@ func (w *Writer) declare(request protocol.DeclareRequest) (protocol.DeclareReply
 }
 
 func (w *Writer) compare(request protocol.CompareRequest) (reply protocol.CompareReply, err error) {
-	v := w.resolve(request.Log.Room, request.Log.Replica)
-	if len(v.logs) == 0 {
+	if len(w.resolve(request.Log.Room, request.Log.Replica).logs) == 0 {
 		return reply, fmt.Errorf("no log of replica %q", request.Log.Replica)
 	}
-	if err = v.logs[0].Settle(w.failed, v, v.room); err == nil {
-		reply, err = v.logs[0].Compare(w.failed, v, request, true)
-	}
-	if err != nil {
-		w.fail(fmt.Errorf("a damaged log can't be compared with: %w", err))
+	err = w.despiteDamage(request.Log, func(v view) (err error) {
+		if err = v.logs[0].Settle(w.failed, v, v.room); err == nil {
+			reply, err = v.logs[0].Compare(w.failed, v, request, true)
+		}
+		return err
+	})
+	if isDamage(err) {
+		return protocol.CompareReply{InGap: true}, nil
 	}
 	return reply, err
 }

@@ -139,7 +139,7 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 	if err != nil {
 		return head, err
 	}
-	damaged, err := f.check(ctx, room)
+	damaged, err := f.check(ctx, room, false)
 	if err != nil {
 		return head, err
 	}
@@ -160,15 +160,17 @@ func (f *Folder) head(ctx context.Context, room string, vouched func(status) boo
 	return head, nil
 }
 
-// check reads the blocks of a room's spans that it hasn't yet, and notes the damaged.
+// check reads the blocks of a room's spans that it hasn't yet, or again all, and notes the damaged.
 // It reports whether the catalog itself is.
-func (f *Folder) check(ctx context.Context, room string) (damaged bool, _ error) {
+func (f *Folder) check(ctx context.Context, room string, again bool) (damaged bool, _ error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var runs []*run
 	for _, l := range f.catalog.rooms[room] {
 		for i := range l {
-			runs = append(runs, &l[i])
+			if runs = append(runs, &l[i]); again {
+				l[i].checked = 0
+			}
 		}
 	}
 	verdicts := map[location]*error{}

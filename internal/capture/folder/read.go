@@ -148,6 +148,9 @@ func (v view) Checkpoint(_ context.Context, needs []succession.Need, _ bool) (hi
 			if s.checkpoint == 0 || s.checkpoint > last {
 				continue
 			}
+			if !n.Run.Held.Has(s.checkpoint) { // it is known to be damaged, which whoever reads on from an earlier one meets
+				continue
+			}
 			b, _, err := v.fetch(n, s)
 			if err != nil {
 				return history.Checkpoint{}, err

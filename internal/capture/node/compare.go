@@ -17,6 +17,7 @@ const (
 
 // compare saves the claims that the node lacks, and lists the records.
 func (r *round) compare(ctx context.Context) error {
+	filling := r.wear.behind.Load() || !r.standing.isSettled(r.m)
 	var offered [groups][]protocol.Summary
 	for more := true; more; more = r.cursor.From != "" {
 		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
@@ -31,6 +32,10 @@ func (r *round) compare(ctx context.Context) error {
 		for _, summary := range reply.Rooms {
 			g := groupOf(cluster.PartitionOf(summary.Room))
 			offered[g] = append(offered[g], summary)
+			// It may have the records and not the marks: its index is new, or the records have expired.
+			if filling && r.isHome(summary.Room) {
+				r.copied[g] = append(r.copied[g], summary.Room)
+			}
 		}
 	}
 	// Damage is in no peer's feed, and nor is the expiry that may end it. Any peer may have a copy, which it is handing off.

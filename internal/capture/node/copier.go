@@ -155,12 +155,7 @@ func (c *copier) stillLacking(parts []protocol.Part) (lacking []protocol.Part, e
 				return nil, err
 			}
 		}
-		run := &store.Run{}
-		for _, log := range held.Logs {
-			if at := slices.IndexFunc(log.Runs, func(r store.Run) bool { return r.Epoch == p.Epoch }); at >= 0 && log.Replica == p.Log.Replica {
-				run = &log.Runs[at]
-			}
-		}
+		run := new(held.Run(p.Log.Replica, p.Epoch))
 		lacking = append(lacking, lackedOf(run, p.From, p.To).Parts(p.Log, p.Epoch)...)
 	}
 	return lacking, nil

@@ -128,7 +128,8 @@ func (r *round) recheck(ctx context.Context, g int) error {
 
 // copyMarks does its best: marks can be recomputed, so repair goes on without them.
 func (r *round) copyMarks(ctx context.Context, rooms []string) {
-	err := askInPages(ctx, r, protocol.ListMarks, rooms, func(room string, theirs protocol.RoomMarks) error {
+	slices.Sort(rooms)
+	err := askInPages(ctx, r, protocol.ListMarks, slices.Compact(rooms), func(room string, theirs protocol.RoomMarks) error {
 		if len(theirs.Marks) == 0 {
 			return nil
 		}

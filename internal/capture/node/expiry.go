@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -101,19 +100,35 @@ type localRuns struct {
 
 // Spans implements succession.Store.
 func (l localRuns) Spans(_ context.Context, needs []succession.Need) (spans []history.Span, err error) {
-	var wants []store.Want
-	for _, n := range needs {
-		for _, part := range n.Left {
-			wants = append(wants, store.Want{Replica: n.Replica, Epoch: n.Run.Epoch, From: part.From, To: part.To})
+	for weight := 0; len(needs) > 0 && weight < source.ReadBytes; {
+		n := needs[0]
+		if len(n.Left) == 0 {
+			needs = needs[1:]
+			continue
+		}
+		// A block at a time, since only its header tells what it weighs.
+		first := n.Left[0].From
+		blocks, err := l.store.Read(l.room, []store.Want{{Replica: n.Replica, Epoch: n.Run.Epoch, From: first, To: first}}, 1)
+		if err != nil {
+			return nil, err
+		} else if len(blocks) == 0 {
+			return nil, &source.MissingError{Missing: []source.Missing{{Range: n.Range(), Reason: source.Unavailable}}}
+		}
+		opened, err := block.Open(blocks[0].Data)
+		if err != nil {
+			return nil, err
+		}
+		more, err := opened.Spans()
+		if err != nil {
+			return nil, err
+		}
+		spans, weight, needs = append(spans, more...), weight+opened.Weight(), slices.Clone(needs)
+		covered := coverageOf([]store.Block{{Opened: opened}})
+		for i, n := range needs {
+			needs[i].Left = n.Left.Without(covered[store.RunID{Room: l.room, Replica: n.Replica, Epoch: n.Run.Epoch}])
 		}
 	}
-	blocks, err := l.store.Read(l.room, wants, math.MaxInt)
-	for i := 0; i < len(blocks) && err == nil; i++ {
-		var more []history.Span
-		more, err = block.Decode(blocks[i].Data)
-		spans = append(spans, more...)
-	}
-	return spans, err
+	return spans, nil
 }
 
 // Checkpoint implements succession.Store.

@@ -46,7 +46,13 @@ func runID(log protocol.LogID, epoch uint64) store.RunID {
 func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
 	// The standing comes first: it must not vouch for a catch-up that the rest predates.
 	standing := n.standing.in(cluster.PartitionOf(room))
-	stored, err := n.store.Room(room)
+	var stored store.Room
+	var err error
+	if only != nil {
+		stored, err = n.store.Log(room, *only)
+	} else {
+		stored, err = n.store.Room(room)
+	}
 	if err != nil {
 		return protocol.Holding{}, err
 	}
@@ -121,10 +127,7 @@ func sizeOf(holding protocol.Holding) (bytes int) {
 		bytes += len(log.Replica)
 		for i := range log.Runs {
 			run := &log.Runs[i]
-			bytes += 128 + 64*len(run.Extents) + 16*len(run.Damaged) + 8*len(run.Restores)
-			for _, member := range run.Claim.Members {
-				bytes += 2 + len(member)
-			}
+			bytes += 128 + 64*len(run.Extents) + 16*len(run.Damaged) + 8*len(run.Restores) + run.Claim.Members.Bytes()
 		}
 	}
 	return bytes

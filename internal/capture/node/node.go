@@ -93,6 +93,7 @@ func Open(options Options) (*Node, error) {
 		options.FS = disk.OS()
 	}
 	n.cluster = client.New(wire.NewClient(n.view, wire.ClientOptions{Dial: options.Dial}))
+	n.cluster.BoundReads(heavyReads)
 	n.vouches, n.standing, n.copier = newVouches(n.now), newStanding(n), newCopier(n, options.Dial)
 	n.serving, n.tending, n.following = newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, brisk), newLeisure(&n.pressure, briskWhileFollowing)
 	n.importing = newLeisure(&n.pressure, briskWhileImporting)

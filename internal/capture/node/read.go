@@ -17,6 +17,8 @@ import (
 const (
 	replyBytes   = 8 << 20 // a reply of blocks or marks ends once it has passed this
 	roomsPerPage = 8192
+	// heavyReads is how many openings and comparisons may decode source.ReadBytes at once.
+	heavyReads = 8
 )
 
 func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadRequest) (reply protocol.HeadReply, err error) {

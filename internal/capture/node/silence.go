@@ -127,8 +127,9 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 		} else if _, noticed := n.silence.unowned[id]; !noticed {
 			n.silence.unowned[id] = time.Now()
 		}
+		others := len(open)
 		for _, run := range log.Unsealed() {
-			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); !slices.Contains(open, silent) {
+			if silent := (protocol.SilentLog{Log: protocol.LogID{Room: room, Replica: log.Replica}, Session: run.Session}); !slices.Contains(open[others:], silent) {
 				open = append(open, silent)
 			}
 		}
@@ -146,6 +147,10 @@ func isUnowned(run *succession.Run) bool { return run.Session == protocol.Sessio
 
 func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
 	found := &silent{at: time.Now()}
+	if n.store.Refuses() { // it can't have stored the latest closes, so it leaves this to the other homes
+		n.silence.found.Store(found)
+		return nil
+	}
 	for session, silence := range n.silentHolders(ctx, m) {
 		h, before := n.silence.holders[session], len(found.logs)
 		// Records too can end a run, so the rooms are reviewed again.

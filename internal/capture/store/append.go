@@ -129,7 +129,9 @@ func (s *Store) acceptInRoom(arrived *pack.Run, log, pin uint64, replayed bool) 
 	} else if last == nil && replayed {
 		s.notePassed(r, arrived, log)
 	}
-	s.checkTips(r)
+	if len(r.runs) < crowd {
+		s.checkTips(r)
+	}
 	if later := r.successor(arrived.Replica, arrived.Epoch); refusal == nil && later != nil {
 		warning := Refusal{Err: ErrSucceeded, For: s.uptime() - later.heldBy}
 		if slices.ContainsFunc(r.runs, func(o run) bool { return o.replica == later.replica && o.epoch >= later.epoch && o.held.Expired > 0 }) {

@@ -119,8 +119,10 @@ func (s *Store) extendAlone(p *piece, run *pack.Run, pin uint64) bool {
 // A run that reaches a milestone takes the long way too.
 func (s *Store) extend(p *piece, run *pack.Run, pin uint64) bool {
 	r := p.room
-	if r.disturbed {
+	if r.disturbed && len(r.runs) < crowd {
 		s.checkTips(r)
+	} else if r.disturbed && p.isTip && !p.ahead && !r.endsWith(p) { // one that is ahead has been checked since
+		s.tips.unset(p)
 	}
 	if !p.isTip || run.First != p.to+1 || run.Last() > p.to|(milestonePositions-1) || run.Prev != p.chain || run.Epoch != p.epoch ||
 		run.Gap > 0 || len(run.Restores) > 0 {

@@ -1,24 +1,24 @@
 package store
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // floorFinder finds where to cut one room's runs. It works out a checkpoint
 // where the recorder wrote none, or a log's last records would never expire.
 type floorFinder struct {
-	store   *Store
-	held    Room
-	memory  *block.Memory
-	hand    *hand
-	decoded map[string]bool          // by the blocks' headers
-	spans   map[RunID][]history.Span // of those blocks: replicas share them, so most runs need no read of their own
+	store  *Store
+	held   Room
+	memory *block.Memory
+	hand   *hand
+	spans  map[RunID][]history.Span // of the last blocks: replicas share them, so most runs need no read of their own
+	weight int                      // of those
 }
 
 var floorMemory = sync.Pool{New: func() any { return new(block.Memory) }}
@@ -74,57 +74,62 @@ func (w *floorFinder) at(id RunID, pos history.Pos) (_ history.Checkpoint, ok bo
 			return start, false, err
 		}
 	}
-	if err := w.load(id, start.Pos+1, pos); err != nil {
-		return start, false, err
+	progress, err := history.Resume(new(history.Origins), start)
+	if err != nil {
+		return start, false, nil //nolint:nilerr // one writer's malformed cut must not stop retention for all
 	}
-	floor, ok := advance(start, w.spans[id], pos)
-	return floor, ok, nil
+	for held := w.held.run(id); ; {
+		next := held.reaching(progress.Pos + 1)
+		if next == len(held.Extents) {
+			return start, false, nil
+		}
+		span, err := w.spanAt(id, max(progress.Pos+1, held.Extents[next].From))
+		if err != nil || span == nil || !advance(progress, span, pos) {
+			return start, false, err
+		} else if progress.Pos == pos {
+			return progress.Checkpoint(span.ChainAt(pos)), true, nil
+		}
+	}
 }
 
-// load decodes whatever is held of a run's range and isn't among the spans yet.
-func (w *floorFinder) load(id RunID, from, to history.Pos) error {
-	if w.spans == nil {
-		w.decoded, w.spans = map[string]bool{}, map[RunID][]history.Span{}
-	}
-	var wants []Want
-	slices.SortFunc(w.spans[id], byFirst)
-	for _, span := range w.spans[id] {
-		if end := min(span.First()-1, to); from <= end {
-			wants = append(wants, Want{id.Replica, id.Epoch, from, end})
+// spanAt returns a span that holds a run's record, or nil. It is valid until the next call.
+func (w *floorFinder) spanAt(id RunID, pos history.Pos) (*history.Span, error) {
+	find := func() *history.Span {
+		for i, span := range slices.Backward(w.spans[id]) {
+			if span.First() <= pos && pos <= span.Last() {
+				return &w.spans[id][i]
+			}
 		}
-		from = max(from, span.Last()+1)
-	}
-	if from <= to {
-		wants = append(wants, Want{id.Replica, id.Epoch, from, to})
-	}
-	if len(wants) == 0 {
 		return nil
 	}
-	blocks, err := w.store.read(id.Room, wants, math.MaxInt)
+	if span := find(); span != nil {
+		return span, nil
+	}
+	if w.spans == nil || w.weight > source.ReadBytes {
+		w.memory.Reset()
+		w.spans, w.weight = map[RunID][]history.Span{}, 0
+	}
+	blocks, err := w.store.read(id.Room, []Want{{id.Replica, id.Epoch, pos, pos}}, math.MaxInt)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, b := range blocks {
 		opened, err := block.Open(b.Data)
 		if err != nil {
-			return err
-		} else if w.decoded[string(opened.Header())] {
-			continue
+			return nil, err
 		}
 		spans, err := opened.SpansIn(w.memory)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		w.decoded[string(opened.Header())] = true
+		w.weight += opened.Weight()
 		for _, span := range spans {
 			of := RunID{id.Room, span.Replica, span.Epoch}
 			w.spans[of] = append(w.spans[of], span)
 		}
 	}
-	return nil
+	return find(), nil
 }
-
-func byFirst(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) }
 
 // base returns the checkpoint that a run begins from.
 func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
@@ -147,30 +152,19 @@ func (w *floorFinder) base(id RunID) (history.Checkpoint, bool, error) {
 	return history.Checkpoint{}, false, nil
 }
 
-// advance follows one log from a checkpoint to the record at pos. The
-// spans may be in any order and overlap. It reports false if they leave a hole,
-// or hold a malformed cut: one writer's bug must not stop retention for all.
-func advance(start history.Checkpoint, spans []history.Span, pos history.Pos) (history.Checkpoint, bool) {
-	progress, err := history.Resume(new(history.Origins), start)
-	if err != nil {
-		return start, false
+// advance follows a log through a span, up to the record at pos. It reports false
+// if that gets no further, as at a hole, or meets a malformed cut.
+func advance(progress *history.Progress, span *history.Span, pos history.Pos) bool {
+	before := progress.Pos
+	if span.First()-history.Pos(span.Gap) > before+1 {
+		return false
 	}
-	slices.SortFunc(spans, byFirst)
-	for i := range spans {
-		span := &spans[i]
-		if span.First()-history.Pos(span.Gap) > progress.Pos+1 {
-			break
-		}
-		for n := range span.Records {
-			if r := &span.Records[n]; r.Pos > progress.Pos && r.Pos <= pos {
-				if _, err := progress.Advance(r); err != nil {
-					return start, false
-				}
+	for n := range span.Records {
+		if r := &span.Records[n]; r.Pos > progress.Pos && r.Pos <= pos {
+			if _, err := progress.Advance(r); err != nil {
+				return false
 			}
 		}
-		if progress.Pos == pos {
-			return progress.Checkpoint(span.ChainAt(pos)), true
-		}
 	}
-	return start, false
+	return progress.Pos > before
 }

@@ -47,6 +47,9 @@ func (s *Store) Forget(room, replica string, spent map[uint64]history.Pos) error
 	return s.save(r, append(changes, func(batch *pebble.Batch) {
 		_ = batch.Delete(namedKey(pastKeys, room), nil)
 		for _, old := range gone {
+			if old.apart != nil {
+				_ = batch.Delete(runPrefix(claimKeys, RunID{room, replica, old.epoch}), nil)
+			}
 			if prefix := runPrefix(floorKeys, RunID{room, replica, old.epoch}); old.held.Expired > 0 {
 				// One key at a time, since range tombstones slow every read until they are compacted.
 				_ = s.index.walk(walk{prefix: prefix}, func(pos, _ []byte) bool { // one that is missed only takes space

@@ -20,6 +20,7 @@ import (
 // The index's keys. Names inside a key have their length in front, and
 // numbers are 8 bytes, big-endian.
 const (
+	claimKeys = 'c' // room, replica, epoch: a long claim (runs.go)
 	entryKeys = 'e' // room, replica, epoch, last position, latest second, oldest period: a row of entries (entry.go)
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.
@@ -102,7 +103,7 @@ func (s *Store) indexFailed(err error) {
 // splitTables ends a table where the kind of key changes. Saving a few rooms would
 // otherwise give one that spans the index, and compacting that rewrites all between.
 func splitTables(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, border := range []byte{journalKeys, pastKeys, floorKeys} {
+	for _, border := range []byte{entryKeys, journalKeys, pastKeys, floorKeys} {
 		if len(start) == 0 || start[0] < border {
 			return pebble.SpanPolicy{}, []byte{border}, nil
 		}

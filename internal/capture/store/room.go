@@ -62,6 +62,7 @@ type run struct {
 	replica string
 	epoch   uint64
 	claim   []byte
+	apart   []byte  // the claim as it lies under its own key, if it does
 	held    Holding // all that is durable
 	filed   Holding // the part that is in blocks, as the index has it
 	recent  []entry // its last entries
@@ -210,6 +211,45 @@ func (s *Store) RoomIn(m *RoomMemory, name string) (Room, error) {
 	return s.summaryIn(m, name)
 }
 
+// crowd is the number of runs from which going over all of a room's is too dear to do for each.
+const crowd = 64
+
+// Log is Room with one replica's log at most, at a cost that doesn't grow with the others.
+func (s *Store) Log(name, replica string) (Room, error) {
+	if err := s.enter(); err != nil {
+		return Room{}, err
+	}
+	defer s.leave()
+	if s.options.Erased(name) {
+		return Room{}, nil
+	}
+	return s.logOf(name, replica)
+}
+
+func (s *Store) logOf(name, replica string) (_ Room, err error) {
+	r := s.resident(name, false)
+	if r == nil {
+		r = new(room)
+		if r.runs, err = s.index.runs(name); err != nil || len(r.runs) < crowd {
+			return r.log(replica), err
+		}
+		if r, err = s.lock(name); err != nil { // its other logs are likely to be asked for too
+			return Room{}, err
+		}
+	}
+	defer r.mu.Unlock()
+	return r.log(replica), nil
+}
+
+func (r *room) log(replica string) Room {
+	first, _ := r.find(replica, 0)
+	end := first
+	for end < len(r.runs) && r.runs[end].replica == replica {
+		end++
+	}
+	return new(RoomMemory).summarize(r.runs[first:end])
+}
+
 func (s *Store) summary(name string) (Room, error) { return s.summaryIn(new(RoomMemory), name) }
 
 func (s *Store) summaryIn(m *RoomMemory, name string) (Room, error) {
@@ -240,10 +280,8 @@ func (m *RoomMemory) summarize(runs []run) Room {
 
 // runs returns a replica's runs.
 func (r Room) runs(replica string) []Run {
-	for _, log := range r.Logs {
-		if log.Replica == replica {
-			return log.Runs
-		}
+	if i, found := slices.BinarySearchFunc(r.Logs, replica, func(l Log, name string) int { return strings.Compare(l.Replica, name) }); found {
+		return r.Logs[i].Runs
 	}
 	return nil
 }
@@ -256,6 +294,11 @@ func (r Room) run(id RunID) Run {
 		}
 	}
 	return Run{}
+}
+
+// Run returns one run, or the zero Run.
+func (r Room) Run(replica string, epoch uint64) Run {
+	return r.run(RunID{Replica: replica, Epoch: epoch})
 }
 
 // Rooms lists the rooms from the given name on, in order.

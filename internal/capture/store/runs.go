@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -11,11 +12,17 @@ import (
 	"example.com/splitpoint/internal/format/field"
 )
 
+// longClaim is the size above which a claim gets a key of its own for good, or every save of its room would write it again.
+const longClaim = 1 << 10
+
 // putRuns writes a locked room's runs. Each restart of a recorder adds one. So
 // those that have been succeeded lie apart, and are written only when they change.
 func (r *room) putRuns(batch *pebble.Batch) {
 	newest, past := make([]byte, 0, 640), []byte(nil)
 	for i := range r.runs {
+		if run := &r.runs[i]; (len(run.claim) > longClaim || run.apart != nil) && !bytes.Equal(run.claim, run.apart) {
+			run.apart, _ = run.claim, batch.Set(runPrefix(claimKeys, RunID{r.name, run.replica, run.epoch}), run.claim, nil)
+		}
 		if r.isNewest(i) {
 			newest = appendRuns(newest, r.runs[i:i+1])
 		} else {
@@ -38,8 +45,10 @@ func (r *room) isNewest(i int) bool {
 func (x index) runs(room string) (runs []run, err error) {
 	for _, kind := range []byte{roomKeys, pastKeys} {
 		encoded, err := x.get(namedKey(kind, room))
-		if encoded == nil {
-			return runs, err
+		if err != nil {
+			return nil, err
+		} else if encoded == nil {
+			break
 		}
 		more, err := readRuns(encoded)
 		if err != nil {
@@ -48,14 +57,24 @@ func (x index) runs(room string) (runs []run, err error) {
 		runs = append(more, runs...)
 	}
 	slices.SortStableFunc(runs, func(a, b run) int { return a.compare(b.replica, b.epoch) })
-	return slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 }), nil
+	runs = slices.CompactFunc(runs, func(a, b run) bool { return a.compare(b.replica, b.epoch) == 0 })
+	for i := 0; i < len(runs) && err == nil; i++ {
+		if r := &runs[i]; r.claim == nil {
+			r.claim, err = x.get(runPrefix(claimKeys, RunID{room, r.replica, r.epoch}))
+			r.apart = r.claim
+		}
+	}
+	return runs, err
 }
 
 // appendRuns writes, for each run, its replica, epoch, last checkpoint, claim and holding.
 func appendRuns(b []byte, runs []run) []byte {
 	for i := range runs {
-		r := &runs[i]
-		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch, uint64(r.checkpointed)), r.claim))
+		r, claim := &runs[i], runs[i].claim
+		if r.apart != nil {
+			claim = nil
+		}
+		b = r.filed.append(field.Text(field.Uints(field.Text(b, r.replica), r.epoch, uint64(r.checkpointed)), claim))
 	}
 	return b
 }

@@ -57,7 +57,7 @@ func (s *Store) lastCheckpoint(id RunID, pos history.Pos) (best history.Checkpoi
 			}
 		}
 	}
-	room, err := s.summary(id.Room)
+	room, err := s.logOf(id.Room, id.Replica)
 	held = room.run(id)
 	after := best.Pos
 	if pos >= held.Expired { // the floor there beats any earlier checkpoint

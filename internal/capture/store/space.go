@@ -78,6 +78,9 @@ func (s *Store) Full() bool {
 	return s.full.Load() || (!s.space.lastShort.IsZero() && time.Since(s.space.lastShort) < 2*time.Second)
 }
 
+// Refuses reports whether the store takes no writes, for now or for good.
+func (s *Store) Refuses() bool { return s.Err() != nil || s.Full() }
+
 // payIfPinched makes blocks of the drafts and frees the log, which gives back most of what they had booked.
 func (s *Store) payIfPinched() {
 	if s.Full() && s.backlog.bytes.Load()+s.wal.Size() > 0 {

@@ -27,6 +27,9 @@ type Client struct {
 	// coordinating admits openings and declarations by their logs: see admit.
 	coordinating *semaphore.Weighted
 
+	// heavy, if set, has a place for each read that decodes over heavyBytes.
+	heavy *semaphore.Weighted
+
 	couriers sync.Map // of node to *courier
 }
 
@@ -42,6 +45,12 @@ func New(connections *wire.Client) *Client {
 	c.views, _ = lru.New[string, *view](rememberedRooms) // fails only for a size below one
 	return c
 }
+
+const heavyBytes = 1 << 20
+
+// BoundReads lets only so many reads of large records decode at once, for a client that works for any number of callers.
+// It is called before any other method.
+func (c *Client) BoundReads(atOnce int) { c.heavy = semaphore.NewWeighted(int64(atOnce)) }
 
 // Load returns a client for the cluster that a file describes.
 func Load(path string) (*Client, error) {

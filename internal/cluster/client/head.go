@@ -37,11 +37,17 @@ func (c *Client) Head(ctx context.Context, room string) (source.Head, error) {
 
 // Logs returns a room's runs and copies, from as many nodes as will answer.
 func (c *Client) Logs(ctx context.Context, room string) ([]*succession.Log, error) {
+	logs, _, err := c.Copies(ctx, room)
+	return logs, err
+}
+
+// Copies is Logs, and also reports whether every node that may hold any has answered.
+func (c *Client) Copies(ctx context.Context, room string) (logs []*succession.Log, all bool, err error) {
 	v, err := c.look(ctx, room, everyone)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return v.logs, nil
+	return v.logs, v.level == everyone, nil
 }
 
 func (v *view) head(live map[protocol.Session]bool) source.Head {

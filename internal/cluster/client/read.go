@@ -87,7 +87,7 @@ func (s roomStore) Spans(ctx context.Context, needs []succession.Need) ([]histor
 	if len(needs) == 0 {
 		return nil, nil
 	}
-	first, begun := needs[0], false
+	first, begun, placed := needs[0], false, false
 	for weight := 0; len(needs) > 0 && err == nil && (weight < source.ReadBytes || !begun); {
 		var blocks []fetched
 		blocks, needs, err = s.fetch(ctx, s.room, needs)
@@ -97,6 +97,13 @@ func (s roomStore) Spans(ctx context.Context, needs []succession.Need) ([]histor
 				continue
 			}
 			weight, begun = weight+b.Weight(), begun || begins
+			if s.heavy != nil && weight > heavyBytes && !placed {
+				if err := s.heavy.Acquire(ctx, 1); err != nil {
+					return nil, errors.Join(err, decoders.Wait())
+				}
+				defer s.heavy.Release(1)
+				placed = true
+			}
 			into := new([]history.Span)
 			decoded = append(decoded, into)
 			decoders.Go(func() (err error) {

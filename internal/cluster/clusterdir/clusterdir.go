@@ -9,9 +9,9 @@
 //	NAME/           all that the node NAME needs, on whichever host it runs
 //	    node.json   its credential, and the newest map that it has seen
 //	    pending.json  that credential, while an admin has yet to see it in the map
-//	    vote.json its part in choosing the next map
-//	    *.spare     by which those two are replaced on a full disk
-//	    data/  what it has captured
+//	    vote.json   its part in choosing the next map
+//	    *.spare     by which node.json and vote.json are replaced on a full disk
+//	    data/       what it has captured
 //	    data.wear   by which it notices that data/ was emptied or rolled back
 //	    pid, lock   of the process that runs it
 //	    metrics     the address of that process's metrics

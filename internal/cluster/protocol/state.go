@@ -16,7 +16,7 @@ type Claim struct {
 	_       struct{} `cbor:",toarray"`
 	Epoch   uint64
 	Session Session
-	Members []string
+	Members Members
 	Base    Base
 	End     history.Pos // the run has positions up to this one, captured or not
 	Closed  bool        // and no more, by its recorder's word

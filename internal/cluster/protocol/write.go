@@ -82,7 +82,7 @@ type Opening struct {
 	Epoch     uint64
 	Tag       uint64
 	Began     uint64
-	Members   []string    // the room's replicas, if the recorder knows them
+	Members   Members     // the room's replicas, if the recorder knows them
 	Revised   uint64      // as in Claim
 	First     history.Pos // the first position that the host gave, if the run is known to be Numbered
 	Overtaken bool        // the run takes its place before any of a higher epoch
@@ -105,10 +105,12 @@ type Outcome struct {
 	Later uint64
 	// Retry, unless empty, says why the call could not be completed for now.
 	Retry string
+	// Refused, unless empty, says why it never can be. The other logs go on.
+	Refused string
 }
 
 // Done reports whether the call took effect.
-func (o Outcome) Done() bool { return o.Later == 0 && o.Retry == "" }
+func (o Outcome) Done() bool { return o.Later == 0 && o.Retry == "" && o.Refused == "" }
 
 // Opened is the answer for one log. The rest counts only if Outcome.Done.
 type Opened struct {

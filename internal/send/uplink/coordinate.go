@@ -23,6 +23,9 @@ type Result[Answer any] struct {
 // Open asks once for each log. A call that fails is a Retry for all of them.
 func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[protocol.Opened] {
 	return askFor(l, request.Logs, func(logs []protocol.Opening) ([]protocol.Opened, error) {
+		if isBulky(logs, func(o *protocol.Opening) protocol.Members { return o.Members }) {
+			return nil, wire.ErrTooLarge
+		}
 		reply, err := coordinate(ctx, l, protocol.Open, logs[0].Log.Room, len(logs), protocol.OpenRequest{Session: request.Session, Logs: logs})
 		return reply.Logs, err
 	}, func(o *protocol.Opened) *protocol.Outcome { return &o.Outcome })
@@ -31,6 +34,9 @@ func (l *Link) Open(ctx context.Context, request protocol.OpenRequest) []Result[
 // Declare tries once for each log. A call that fails is a Retry for all of them.
 func (l *Link) Declare(ctx context.Context, request protocol.DeclareRequest) []Result[protocol.Outcome] {
 	return askFor(l, request.Logs, func(logs []protocol.LogClaim) ([]protocol.Outcome, error) {
+		if isBulky(logs, func(c *protocol.LogClaim) protocol.Members { return c.Claim.Members }) {
+			return nil, wire.ErrTooLarge
+		}
 		reply, err := coordinate(ctx, l, protocol.Declare, logs[0].Log.Room, len(logs), protocol.DeclareRequest{Logs: logs})
 		return reply.Logs, err
 	}, func(o *protocol.Outcome) *protocol.Outcome { return o })
@@ -52,6 +58,15 @@ func (l *Link) Compare(ctx context.Context, request protocol.CompareRequest) (pr
 	}
 }
 
+// isBulky reports whether a call should be split for its lists of members, each of which the nodes copy many times.
+func isBulky[Request any](logs []Request, members func(*Request) protocol.Members) bool {
+	left := 4 << 20
+	for i := 0; i < len(logs) && left >= 0; i++ {
+		left -= members(&logs[i]).Bytes()
+	}
+	return left < 0 && len(logs) > 1
+}
+
 // askFor makes a call about some logs. If that or its reply is too large, it makes one for each half.
 func askFor[Request, Answer any](l *Link, logs []Request, call func([]Request) ([]Answer, error), outcome func(*Answer) *protocol.Outcome) []Result[Answer] {
 	answers, err := call(logs)
@@ -67,6 +82,8 @@ func askFor[Request, Answer any](l *Link, logs []Request, call func([]Request) (
 	for i := range results {
 		if err != nil {
 			outcome(&results[i].Answer).Retry = err.Error()
+		} else if refused := outcome(&answers[i]).Refused; refused != "" {
+			results[i].Err = errors.New(refused)
 		} else {
 			results[i].Answer = answers[i]
 		}

@@ -1,0 +1,86 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+)
+
+func allocatedBy(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestAClaimCostsNoMoreInACrowdedRoom(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		claims := make([]protocol.LogClaim, 3000)
+		for i := range claims {
+			claims[i] = protocol.LogClaim{Log: protocol.LogID{Room: "r", Replica: fmt.Sprint(i)}, Claim: protocol.Claim{Epoch: 1}}
+		}
+		bytes := allocatedBy(func() { Must(protocol.PutClaims.Call(r.soon(), r.reader.Wire().Peer("n0"), claims)) })
+		Equal(t, fmt.Sprint(bytes, " bytes are under 30 KB a claim"), bytes < uint64(len(claims))*30<<10, true)
+	})
+}
+
+func TestEqualLongListsOfMembersShareTheirMemory(t *testing.T) {
+	var claim protocol.Claim
+	for i := range 1500 {
+		claim.Members = append(claim.Members, fmt.Sprintf("%036d", i))
+	}
+	stored := protocol.EncodeClaim(claim)
+	first, second := Must(protocol.DecodeClaim(stored)), Must(protocol.DecodeClaim(stored))
+	Equal(t, "members", first.Members, claim.Members)
+	Equal(t, "shared", &first.Members[0] == &second.Members[0], true)
+}
+
+func TestOnlyReadsOfLargeRecordsWaitForAPlace(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		r.record("small", 1, 3, "x")
+		r.record("large", 1, 3, strings.Repeat("x", 1<<20))
+		crowded := r.client(r.admin)
+		crowded.BoundReads(0)
+		for room, waits := range map[string]bool{"small": false, "large": true} {
+			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			_, err := crowded.Read(ctx, room, []source.Range{{Replica: "a", From: 1, To: 3}})
+			cancel()
+			Equal(t, "a read of room "+room+" waits", err != nil, waits)
+		}
+	})
+}
+
+func TestAFullNodeListsNoClosedLogAsSilent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole()
+		r.hosts["n0"].full.Store(true)
+		time.Sleep(2 * time.Second)
+		Check(rec.Close(r.soon()))
+		time.Sleep(30 * time.Second)
+		r.expectSilent(0, 0, 0)
+	})
+}
+
+func TestANewIndexGetsTheMarksOfRoomsWhoseRecordsItHas(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		mark := source.Mark{Key: "k", Version: 1, Value: []byte("swept")}
+		Check(r.reader.PutMarks(r.soon(), "r", []source.Mark{mark}))
+		time.Sleep(3 * time.Minute)
+		r.kill("n0")
+		Check(r.hosts["n0"].fs.RemoveAll("data/index"))
+		r.start("n0")
+		r.awaitWhole()
+		Equal(t, "mark", Must(r.hosts["n0"].node.Store().Mark("r", "k")), mark)
+	})
+}
