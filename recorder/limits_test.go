@@ -214,3 +214,22 @@ func TestWhatAPowerCutTookFromTheMiddleCanBeGivenAgain(t *testing.T) {
 		w.expect("r", "1-30 closed")
 	})
 }
+
+func TestALargeRecordThatIsStuckHoldsUpNoOther(t *testing.T) {
+	inWorld(t, 12, func(w *world) {
+		rec, large := w.start(recorder.Options{}), padded(1, 48<<20)
+		stuck, fine := protocol.Candidates(w.Map(), cluster.PartitionOf("stuck")), ""
+		for n := 0; fine == ""; n++ {
+			if room := fmt.Sprint(n); !slices.ContainsFunc(stuck, func(node cluster.Node) bool { return w.Map().IsHome(cluster.PartitionOf(room), node.Name) }) {
+				fine = room
+			}
+		}
+		w.must(errors.Join(w.open(rec, "stuck").Append(counted(1)), w.open(rec, fine).Append(counted(1)), rec.Flush(w.soon())))
+		w.set(paused, stuck...)
+		w.must(w.open(rec, "stuck").Append(large))
+		time.Sleep(time.Second)
+		w.must(w.open(rec, fine).Append(padded(2, 4<<20)))
+		time.Sleep(5 * time.Second)
+		Equal(w.T, "saved", w.open(rec, fine).Saved(), history.Pos(2))
+	})
+}

@@ -47,6 +47,7 @@ type pump struct {
 	streams              atomic.Int64        // in progress; they read it too
 	streamed             atomic.Int64        // the bytes of the runs that they have made, and that aren't saved yet
 	largeBytes           *semaphore.Weighted // for the entries that are larger than a stream's share
+	largeTurns           atomic.Int64        // how often some of that was given back
 
 	mu      sync.Mutex
 	errs    []*Error // that Flush has not returned

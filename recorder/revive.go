@@ -45,10 +45,11 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 		report(fmt.Errorf("%w, and its last records of this log are lost", ErrSpoolDamaged))
 		p.recorder.lost.Add(l.last - max(l.passed, numberOf(q.Newest)))
 	}
-	if l.ending == going {
-		if l.ending = stopped; q.Whole && q.Word(wordFlags)&flagComplete != 0 {
-			l.ending = drained
-		}
+	switch {
+	case l.ending == going && q.Whole && q.Word(wordFlags)&flagComplete != 0:
+		l.ending = drained
+	case l.ending == going, l.ending == left && !q.Whole, l.ending == closed && q.Word(wordClosed) == 0:
+		l.ending = stopped // nothing says where it ends, or that it added nothing
 	}
 	p.recovery.left++
 	p.admit(&l.writer, time.Now())

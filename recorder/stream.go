@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"example.com/splitpoint/internal/send/uplink"
@@ -15,6 +16,8 @@ const (
 	// streamTurn is how many runs or comparisons a stream makes before other
 	// logs get a chance at its place.
 	streamTurn = 64
+	// roomPatience is how long large entries may hold their room before they are taken to be stuck.
+	roomPatience = 2 * time.Second
 )
 
 // startStream gives a log a goroutine of its own, for work that would hold up
@@ -132,7 +135,10 @@ func (s *stream) read(bytes int, use func(*reader)) (done func()) {
 		allowance, *large = max(*large, bytes), 0
 	}
 	room := int64(min(allowance, streamBytes))
-	if room > 0 && p.largeBytes.Acquire(p.ctx, room) != nil {
+	if room > 0 && !s.awaitRoom(room) {
+		room = 0
+	}
+	if p.ctx.Err() != nil {
 		return func() {}
 	}
 	r := newReader()
@@ -142,7 +148,25 @@ func (s *stream) read(bytes int, use func(*reader)) (done func()) {
 	if r.close(); flaws != nil {
 		p.post(func() { p.reportFlaws(flaws) })
 	}
-	return func() { p.largeBytes.Release(room) }
+	return func() {
+		if room > 0 {
+			p.largeBytes.Release(room)
+			p.largeTurns.Add(1)
+		}
+	}
+}
+
+// awaitRoom reports false if it gives up, since logs whose nodes are down have all the room while this one's answer.
+func (s *stream) awaitRoom(bytes int64) bool {
+	for p := s.pump; p.ctx.Err() == nil; {
+		turns := p.largeTurns.Load()
+		ctx, cancel := context.WithTimeout(p.ctx, roomPatience)
+		err := p.largeBytes.Acquire(ctx, bytes)
+		if cancel(); err == nil || turns == p.largeTurns.Load() && p.link.Reaches(s.writer.partition) {
+			return err == nil
+		}
+	}
+	return false
 }
 
 func (s *stream) acknowledge(r receipt) {

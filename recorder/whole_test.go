@@ -213,3 +213,16 @@ func TestLogsThatAllNodesHaveLostPartOfAreNotWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoppedRunWhoseRecordsAreLostIsNotTakenForEmpty(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		rec := w.start(recorder.Options{})
+		w.must(errors.Join(w.open(rec, "r").Append(counted(1)), w.open(rec, "r").Close(), rec.Flush(w.soon())))
+		w.set(down, w.Map().Nodes...)
+		w.must(w.open(rec, "r").Append(padded(2, 100)))
+		_ = rec.Stop(w.soon())
+		w.spoil("<2><2>")
+		w.sendSpool()
+		w.expect("r", "1-1 silent")
+	})
+}

@@ -182,7 +182,7 @@ func (w *writer) position(number uint64) history.Pos { return history.Pos(number
 // reach is the position of the last record that the host had given, if that says anything
 // new: it is the run's own, or shows that a run before it, which didn't close, lost nothing.
 func (w *writer) reach(n *news) history.Pos {
-	if last := w.position(n.last); n.last > 0 && (w.wrote || last > w.found || (last == w.found && w.unended)) {
+	if last := w.position(n.last); n.last > 0 && (w.end > 0 || last > w.found || (last == w.found && w.unended)) {
 		return last
 	}
 	return 0

@@ -159,6 +159,19 @@ func (l *Link) Interval() time.Duration {
 	return min(minInterval+perFurther*time.Duration(max(l.recorders.Load()-few, 0)), maxInterval)
 }
 
+// Reaches reports whether enough of a partition's nodes answer promptly to save its records.
+func (l *Link) Reaches(partition cluster.Partition) bool {
+	m, prompt := l.to.Map(), 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, node := range protocol.Candidates(m, partition) {
+		if h := l.health(node.Name); h.responsive(time.Now()) && h.takesPacks(time.Now()) {
+			prompt++
+		}
+	}
+	return prompt >= m.SaveCount()
+}
+
 // Erased reports whether the cluster is known to have erased a room.
 func (l *Link) Erased(room string) bool { return l.to.Map().Erased.Has(room) }
 

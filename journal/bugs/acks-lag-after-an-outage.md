@@ -1,0 +1,11 @@
+# After an outage of all nodes, new records wait over 10 s behind the backlog
+
+Status: open
+
+**Found by:** a model tester who reproduced the project's known limits
+
+**How it showed:** With the nodes at 70 to 80% of their core, a pause of 60 s put new records 14 to over 20 s behind.
+
+**Cause:** An acknowledgement covers all earlier positions, so a new record waits for its log's backlog, and the nodes work that off only with what capacity they have to spare.
+
+**Why it is open:** No attempt was made: it takes more capacity, or acknowledging records ahead of unsaved ones, which `saved` rules out. Queries are refused as `unflushed` meanwhile, and nothing is lost.

@@ -1,0 +1,11 @@
+# `bisect` agrees while a split waits in the buffer of the program that writes to `record`
+
+Status: open
+
+**Found by:** a model tester who reproduced the project's known limits
+
+**How it showed:** A Python server with default buffering went idle with ten lines unwritten, and the room agreed with that replica `behind`.
+
+**Cause:** `record` vouches once its pipe is empty at a line's end.
+
+**Why it is open:** Two pasts give `record` the same bytes at the same times. In one, b has applied ten more events, wrongly, and holds their lines. In the other, b never received them. The first needs a refusal, and the second needs `agree` with b behind. Only the writer can tell them apart, by flushing or by a new kind of line that every idle writer would have to send, without which all existing writers' rooms would be refused.

@@ -1,0 +1,15 @@
+# A neighbouring pod took a killed server's file without its memory
+
+**Found by:** a model tester who followed up leads in capture
+
+**How it showed:** About 800 accepted events stayed in a segment that nothing led to.
+
+**Cause:** The file was the only way to the segment.
+
+**Fix:** A starting recorder gives an empty file to each dead segment of its folder that has none, and sends it. Two bytes of a segment's key stand for its folder, so others aren't attached. A recorder that has borrowed a spool adopts it once the lender lets go.
+
+**Test:** `TestASegmentOutlivesAFileThatAStrangerHasSent` in `internal/send/spool`.
+
+**Cost:** Deleting a killed recorder's file no longer discards what its memory holds.
+
+**What failed on the way:** Nothing.

@@ -1,0 +1,15 @@
+# After a broken line, a repeated position made the log pass for up to date
+
+**Found by:** a model tester of the clients
+
+**How it showed:** `bisect` refused until the repeat, and then agreed.
+
+**Cause:** The repeat opened the log anew, and the note that some log in doubt is open was set only for `members` lines.
+
+**Fix:** It is set where logs are opened. Logs in doubt are also stopped when the input ends.
+
+**Test:** `TestARepeatDoesNotClearADoubt` in `internal/cli`.
+
+**Cost:** None.
+
+**What failed on the way:** Nothing.
