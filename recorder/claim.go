@@ -101,7 +101,7 @@ func (p *pump) date(w *writer) bool {
 	_, correction, set := p.link.Clock.Read()
 	if !set { // a recovered run has its epoch, but overtakenBy needs the present too
 		return false
-	} else if w.hostTime {
+	} else if p.keepDate(w); w.hostTime {
 		w.ask(protocol.EpochPlus(w.epoch, correction))
 		w.hostTime = false
 	}
@@ -109,6 +109,21 @@ func (p *pump) date(w *writer) bool {
 		w.ask(protocol.NextEpoch(w.follows))
 	}
 	return true
+}
+
+// keepDate corrects the spool's epoch of a run that our host opened before the nodes
+// had told the time. The next recorder's clock may be wrong by another amount.
+func (p *pump) keepDate(w *writer) {
+	if !w.hostTime || w.recovered {
+		return
+	}
+	if _, correction, set := p.link.Clock.Read(); set {
+		l := w.log
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.queue.SetWord(wordEpoch, protocol.EpochPlus(w.epoch, correction))
+		l.setFlag(flagHostTime, false)
+	}
 }
 
 // ask changes the epoch that a run asks for. One of the first release stays known as such.

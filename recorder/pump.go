@@ -71,7 +71,12 @@ func (p *pump) start() {
 	p.running.Go(func() {
 		select {
 		case <-p.link.Clock.Set():
-			p.post(func() { p.hurry = true })
+			p.post(func() {
+				p.hurry = true
+				for _, w := range p.unsettled {
+					p.keepDate(w)
+				}
+			})
 		case <-p.ctx.Done():
 		}
 	})
@@ -174,6 +179,7 @@ func (p *pump) admit(w *writer, now time.Time) {
 	p.unsettled.add(w)
 	if !w.admitted {
 		w.admitted = true
+		p.keepDate(w)
 		p.admitLent(w.log.id, w.late)
 		if earlier := p.first[w.line()]; earlier == nil {
 			p.first[w.line()] = w
