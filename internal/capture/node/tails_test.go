@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 // standing returns where replica a's log stands after its last record, as a reader works that out.
@@ -99,4 +102,48 @@ func TestRecordsThatExpireBesideAHoleAreNoDamage(t *testing.T) {
 		verified := Must(protocol.Verify.Call(r.soon(), r.reader.Wire().Peer(order[3]), protocol.None{}))
 		Equal(r.T, "the damage that it reports", len(verified.Damage)+len(spare.Status().Damage), 0)
 	})
+}
+
+func TestAnOpeningReadsLittleOfALongMovedRun(t *testing.T) {
+	for _, checkAt := range []int{0, 100, 30_000} {
+		withCluster(t, 3, func(r *rig) {
+			const end = 60_000
+			old, next := r.recorder("old"), r.recorder("next")
+			step(old, 1, 10, "x")
+			r.flush(old)
+			r.cut("old", "*")
+			step(old, 11, 15, "x")
+			Check(Must(old.Log("r", "a")).Close())
+			time.Sleep(time.Second)
+			if step(next, 16, checkAt, "y"); checkAt > 0 {
+				Check(Must(next.Log("r", "a")).Check(&recorder.State{Values: map[string][]byte{"k": fmt.Append(nil, checkAt), "drifted": []byte("1")}}))
+			}
+			step(next, max(checkAt, 15)+1, end, "y")
+			Check(next.Close(r.soon()))
+			r.heal()
+			r.flush(old)
+			r.awaitWhole()
+
+			before := r.reader.BytesRead()
+			opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Tag: 1}
+			opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
+			read := r.reader.BytesRead() - before
+
+			log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
+			spans := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 1, To: log.End}}))
+			slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+			progress := Must(history.Resume(new(history.Origins), history.Checkpoint{}))
+			for _, s := range spans {
+				for i := range s.Records {
+					if s.Records[i].Pos > progress.Pos {
+						Must(progress.Advance(&s.Records[i]))
+					}
+				}
+			}
+			Equal(r.T, "where the run begins", opened.Tail, progress.Checkpoint(log.Chain))
+			if all := r.reader.BytesRead() - before - read; read > all/2 {
+				r.Errorf("the opening reads %d bytes of a log of %d", read, all)
+			}
+		})
+	}
 }

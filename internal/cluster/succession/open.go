@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/format/source"
 )
 
 // Admit says whether an opening may claim the log, which may be nil. If its run
@@ -104,31 +103,4 @@ func (r *Run) beforeLostTail(copies int) history.Pos {
 		return last
 	}
 	return end
-}
-
-// progressAt returns where the log stands after a position, all but its chain.
-// Records that are lost make it Blind, and don't keep the log from going on.
-func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, everyone bool) (history.Checkpoint, error) {
-	last, err := l.Checkpoint(ctx, store, max(pos, l.Expired))
-	if err != nil {
-		return last, err
-	}
-	progress, err := history.Resume(new(history.Origins), last)
-	if err != nil {
-		return last, err
-	}
-	unread := Between(max(last.Pos, l.Expired)+1, pos)
-	for _, m := range l.Missing(everyone) {
-		if m.Reason != source.Unavailable {
-			unread = unread.Without(Between(m.From, m.To))
-		}
-	}
-	err = l.eachOwn(ctx, store, unread, everyone, func(r *history.Record) error {
-		_, err := progress.Advance(r)
-		return err
-	})
-	if progress.Pos < pos {
-		progress.PassGap()
-	}
-	return progress.Checkpoint(history.ChainHash{}), err
 }

@@ -1,0 +1,91 @@
+package succession
+
+import (
+	"context"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// progressAt returns where the log stands after a position, all but its chain.
+// Records that are lost make it Blind, and don't keep the log from going on.
+func (l *Log) progressAt(ctx context.Context, store Store, pos history.Pos, everyone bool) (history.Checkpoint, error) {
+	last, err := l.Checkpoint(ctx, store, max(pos, l.Expired))
+	if err != nil {
+		return last, err
+	}
+	progress, err := history.Resume(new(history.Origins), last)
+	if err != nil {
+		return last, err
+	}
+	unread := Between(max(last.Pos, l.Expired)+1, pos)
+	for _, m := range l.Missing(everyone) {
+		if m.Reason != source.Unavailable {
+			unread = unread.Without(Between(m.From, m.To))
+		}
+	}
+	readTo := func(to history.Pos) error {
+		return l.eachOwn(ctx, store, unread.Intersect(Between(progress.Pos+1, to)), everyone, func(r *history.Record) error {
+			_, err := progress.Advance(r)
+			return err
+		})
+	}
+	for _, p := range l.Pieces {
+		for _, stretch := range unread.Intersect(p.Positions()).Intersect(p.Run.supplies) {
+			first, last, err := l.outerCheckpoints(ctx, store, p, stretch.From, stretch.To)
+			if err == nil && first.Pos > 0 {
+				if err = readTo(first.Pos + p.Move.By); err == nil && progress.Pos == first.Pos+p.Move.By {
+					err = leap(progress, first, last)
+				}
+			}
+			if err != nil {
+				return last, err
+			}
+		}
+	}
+	if err = readTo(pos); progress.Pos < pos {
+		progress.PassGap()
+	}
+	return progress.Checkpoint(history.ChainHash{}), err
+}
+
+// outerCheckpoints returns an early one and the last of those that a moved run's recorder
+// wrote in a long stretch. They are zero if it is short, or has a restore, from which they hold anyway.
+func (l *Log) outerCheckpoints(ctx context.Context, store Store, p Piece, from, to history.Pos) (first, last history.Checkpoint, err error) {
+	within := func(to history.Pos) (history.Checkpoint, error) {
+		return store.Checkpoint(ctx, []Need{{l.Replica, p.Run, p.Stored(Between(from, to))}}, false)
+	}
+	for span := history.Pos(history.DefaultInterval); span < (to-from)/2 && to < p.trusted() && first.Pos == 0 && err == nil; span *= 2 {
+		first, err = within(from + span)
+	}
+	if first.Pos > 0 && err == nil {
+		last, err = within(to)
+	}
+	if err != nil || last.Pos <= first.Pos || first.Rejoined || last.Rejoined {
+		return history.Checkpoint{}, history.Checkpoint{}, err
+	}
+	return first, last, nil
+}
+
+// leap takes progress from one of a moved run's checkpoints to a later one, if those show what the records between did.
+// Events add to the state hash and the cut whatever came before. A check sets the hash, and so ends blindness.
+func leap(progress *history.Progress, first, last history.Checkpoint) error {
+	before, err := history.ReadCut(progress.Cut.Origins(), first.Cut)
+	if err != nil {
+		return err
+	}
+	after, err := history.ReadCut(progress.Cut.Origins(), last.Cut)
+	if err != nil || !progress.Cut.Contains(before) || (!first.Blind && (progress.Blind || first.State != progress.State)) || (progress.Gapped && !first.Gapped) {
+		return err
+	}
+	state := last.State
+	if last.Blind {
+		state = state.Sub(first.State).Add(progress.State)
+	}
+	if last.Gapped || !progress.Gapped {
+		after = after.Union(progress.Cut)
+	}
+	sight := history.Sight{Blind: progress.Blind && last.Blind, Gapped: progress.Gapped && last.Gapped}
+	*progress = history.Progress{Pos: progress.Pos + last.Pos - first.Pos, State: state, Cut: after, Sight: sight}
+	return nil
+}
