@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 )
 
 // join starts the next node, under a map that an edit makes for it. One whose disk is full can't fill.
-func (r *rig) join(edit func(cluster.Node) membership.Edit, full bool) {
+func (r *rig) join(edit func(cluster.Node) membership.Edit, full bool, prepare ...func(*host)) {
 	name := name(len(r.hosts))
 	config := Must(r.admin.Authority.Issue(name, cluster.RoleNode, r.admin.Map))
 	r.change(func(m *cluster.Map) {
@@ -24,7 +26,20 @@ func (r *rig) join(edit func(cluster.Node) membership.Edit, full bool) {
 	r.hosts[name] = &host{config: config.WithMap(r.reader.Map()), fs: vfs.NewCrashableMem()}
 	r.mu.Unlock()
 	r.hosts[name].full.Store(full)
+	for _, do := range prepare {
+		do(r.hosts[name])
+	}
 	r.start(name)
+}
+
+// roomOfNewNode returns a room that the next node to join is a home to.
+func (r *rig) roomOfNewNode() string {
+	grown, room := r.reader.Map().Next(), "r"
+	Check(membership.Add(cluster.Node{Name: name(len(r.hosts))})(grown))
+	for !grown.IsHome(cluster.PartitionOf(room), name(len(r.hosts))) {
+		room += "r"
+	}
+	return room
 }
 
 func TestASecondNodeAnswersForNothingUntilItHasFilled(t *testing.T) {
@@ -82,16 +97,51 @@ func TestAFirstFolderFindsThatItsClusterHasGrown(t *testing.T) {
 	})
 }
 
+func TestANewNodeVotesWhileItFillsThoughAnotherDiedBeforeItStarted(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		room := r.roomOfNewNode()
+		r.record(room, 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n2")
+		r.join(membership.Add, false, func(h *host) {
+			h.wrap = func(fs vfs.FS) vfs.FS { return slowBlocks{fs, r.Context()} }
+		})
+		time.Sleep(5 * time.Second)
+		r.expect(room, "x1-10 closed")
+		r.record(room, 11, 20, "y")
+		r.expect(room, "x1-10 y11-20 closed")
+	})
+}
+
+// slowBlocks is a disk on which syncing a block file takes until the test ends.
+type slowBlocks struct {
+	vfs.FS
+	test context.Context
+}
+
+func (s slowBlocks) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := s.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".blocks") {
+		file = slowSync{file, s.test}
+	}
+	return file, err
+}
+
+type slowSync struct {
+	vfs.File
+	test context.Context
+}
+
+func (f slowSync) SyncData() error {
+	<-f.test.Done()
+	return f.File.SyncData()
+}
+
 func TestOneOfTwoHomesMayDieWhileTheOtherFills(t *testing.T) {
 	withCluster(t, 5, func(r *rig) {
 		r.change(func(m *cluster.Map) { m.Copies = 2 })
 		r.awaitWhole()
-		grown := r.reader.Map().Next()
-		Check(membership.Add(cluster.Node{Name: "n5"})(grown))
-		room := "r"
-		for !grown.IsHome(cluster.PartitionOf(room), "n5") {
-			room += "r"
-		}
+		room := r.roomOfNewNode()
 		r.record(room, 1, 10, "x")
 		r.awaitWhole()
 		r.join(membership.Add, true)

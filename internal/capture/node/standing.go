@@ -245,7 +245,9 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	if len(m.Nodes) == 1 && (w.atStart.Generation == 0 || w.behind.Load()) && time.Since(s.serving) < peerPatience {
 		return false
 	}
-	if heardAll && !s.isNewcomer() && w.unused() && w.renew() == nil {
+	// One peer may be down. Should it alone know of an earlier life, it belies the node when it returns.
+	heardMost := !s.heardSince(m, max(len(m.Nodes)-1, 1)).IsZero() && s.isCredible(m) && time.Since(s.serving) > peerPatience
+	if (heardAll || heardMost) && !s.isNewcomer() && w.unused() && w.renew() == nil {
 		s.joined.Store(m.Version)
 	}
 	behind := w.behind.Load()
