@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"example.com/splitpoint/internal/capture/store"
@@ -40,7 +41,7 @@ func (r *round) compare(ctx context.Context) error {
 	}
 	// Damage is in no peer's feed, and nor is the expiry that may end it. Any peer may have a copy, which it is handing off.
 	var damaged [groups][]string
-	for _, d := range r.damage(true) {
+	for _, d := range r.damage(true, math.MaxInt) {
 		if g := groupOf(cluster.PartitionOf(d.Room)); r.isHome(d.Room) {
 			damaged[g] = append(damaged[g], d.Room)
 			r.compared++

@@ -17,6 +17,9 @@ const (
 	// A store of at most this many bytes is checked outright when the node starts.
 	smallStore = 256 << 20
 
+	// shownDamage is how many ranges a status lists, about. A backup may lack millions.
+	shownDamage = 1000
+
 	scrubRate     = 32 << 20 // bytes a second, for about a tenth of the time
 	scrubRest     = 9
 	minScrubPause = time.Minute
@@ -53,12 +56,15 @@ func (n *Node) superseded(room, replica string, epoch uint64) succession.Set {
 	return log.Superseded(log.Run(epoch))
 }
 
-// damage lists what is still damaged in the rooms that the survey found.
-func (n *Node) damage(lapsed bool) (damage []protocol.Damage) {
+// damage lists what is still damaged in the rooms that the survey found, until it has enough.
+func (n *Node) damage(lapsed bool, enough int) (damage []protocol.Damage) {
 	n.upkeep.mu.Lock()
 	damaged := n.upkeep.damaged
 	n.upkeep.mu.Unlock()
 	for _, name := range damaged {
+		if len(damage) >= enough {
+			break
+		}
 		if room, err := n.store.Room(name); err == nil { // the survey reports an unreadable store
 			damage = append(damage, n.damageIn(name, room, lapsed)...)
 		}

@@ -63,16 +63,18 @@ func TestASecondNodeAnswersForNothingUntilItHasFilled(t *testing.T) {
 	})
 }
 
-// Earlier releases didn't mark the map that added the second node.
+// addAsEarlierReleases doesn't mark the map that adds the second node.
+func addAsEarlierReleases(node cluster.Node) membership.Edit {
+	return func(m *cluster.Map) error {
+		defer func() { m.Lost = 0 }()
+		return membership.Add(node)(m)
+	}
+}
+
 func TestAFirstFolderFindsThatItsClusterHasGrown(t *testing.T) {
 	withCluster(t, 1, func(r *rig) {
 		first := r.hosts["n0"].config
-		r.join(func(node cluster.Node) membership.Edit {
-			return func(m *cluster.Map) error {
-				defer func() { m.Lost = 0 }()
-				return membership.Add(node)(m)
-			}
-		}, false)
+		r.join(addAsEarlierReleases, false)
 		r.awaitWhole()
 		r.record("r", 1, 10, "x")
 		r.kill("n0")

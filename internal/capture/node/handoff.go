@@ -34,7 +34,25 @@ type receipt struct {
 	all bool
 	// shared lets a room that goes on spilling shed what it had before.
 	shared records
-	homes  int // that have answered
+	// checked is what the homes had just read from their disks, which is all that may go.
+	checked records
+	homes   int // that have answered
+}
+
+// allows returns those of a room's records that the next receipt may let go: all, or the stretches that this one covers wholly.
+func (r receipt) allows(held records) records {
+	if r.all && held.within(r.held) {
+		return held
+	}
+	allowed := records{}
+	for id, set := range held {
+		for _, stretch := range set {
+			if r.shared[id].Covers(stretch.From, stretch.To) {
+				allowed[id] = append(allowed[id], stretch)
+			}
+		}
+	}
+	return allowed
 }
 
 // records are positions of one room's runs.
@@ -105,13 +123,13 @@ func (n *Node) handOff(ctx context.Context, m *cluster.Map, strays strays) error
 }
 
 // askHomes returns a receipt for each room, from those homes that have this map. They will keep what they show until
-// they get receipts in turn. They answer from their indexes, so they first read what the receipt before has covered.
+// they get receipts in turn. They answer from their indexes, so they first read what the receipt before lets go.
 func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, before strays, failures map[string]error) (map[string]*receipt, error) {
 	receipts, byHome := map[string]*receipt{}, map[string][]string{}
 	err := inSteps(ctx, n.tending, rooms, func(room string) error {
 		stored, err := n.store.Room(room)
 		held := recordsOf(room, stored)
-		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held)}
+		receipts[room] = &receipt{held: held, claims: digestRuns(stored), all: true, shared: maps.Clone(held), checked: before[room].allows(held)}
 		if homes := m.Homes(cluster.PartitionOf(room)); !slices.ContainsFunc(homes, func(h cluster.Node) bool { return failures[h.Name] != nil }) {
 			for _, home := range homes {
 				byHome[home.Name] = append(byHome[home.Name], room)
@@ -126,7 +144,7 @@ func (n *Node) askHomes(ctx context.Context, m *cluster.Map, rooms []string, bef
 		peer := n.cluster.Wire().Peer(home)
 		var parts []protocol.Part
 		for _, room := range rooms {
-			parts = append(parts, before[room].shared.parts()...)
+			parts = append(parts, receipts[room].checked.parts()...)
 		}
 		err := haveChecked(ctx, peer, parts)
 		if err == nil {
@@ -192,16 +210,16 @@ func (n *Node) letGo(m *cluster.Map, room string, first, second receipt) (gone b
 	}
 	if keepsClaims := isCandidate(m, room, n.name); first.all && second.all {
 		gone, err = n.store.Drop(room, keepsClaims, func(now store.Room) bool {
-			return recordsOf(room, now).within(first.held) && (keepsClaims || digestRuns(now) == first.claims) && n.view.Map().Version == m.Version
+			return recordsOf(room, now).within(second.checked) && (keepsClaims || digestRuns(now) == first.claims) && n.view.Map().Version == m.Version
 		})
 		if gone {
 			n.upkeep.handedOff.Add(1)
 		}
 	}
-	if gone || err != nil || len(first.shared) == 0 || len(second.shared) == 0 {
+	if gone || err != nil || len(second.checked) == 0 || len(second.shared) == 0 {
 		return gone, err
 	}
 	return false, n.store.Shed(room, func(id store.RunID, s store.Stretch) bool {
-		return first.shared[id].Covers(s.From, s.To) && second.shared[id].Covers(s.From, s.To) && n.view.Map().Version == m.Version
+		return second.checked[id].Covers(s.From, s.To) && second.shared[id].Covers(s.From, s.To) && n.view.Map().Version == m.Version
 	})
 }

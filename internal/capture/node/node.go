@@ -190,7 +190,7 @@ func (n *Node) Store() *store.Store { return n.store }
 // Status returns the node's account of itself.
 func (n *Node) Status() protocol.NodeStatus {
 	status := protocol.NodeStatus{
-		Behind: n.wear.behind.Load(), Damage: n.damage(false),
+		Behind: n.wear.behind.Load(), Damage: n.damage(false, shownDamage),
 		RepairedBytes: n.copier.bytes.Load(), PackTime: n.pressure.felt(),
 		Strays: int(n.upkeep.strayCount.Load()), HandedOff: n.upkeep.handedOff.Load(),
 	}

@@ -90,6 +90,27 @@ func TestAWitnessThatComesLateStillCounts(t *testing.T) {
 	})
 }
 
+func TestABackupFromWhenANodeWasAloneFindsThatItsClusterHasGrown(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		r.record("early", 1, 10, "x")
+		first, backup := r.hosts["n0"].config, r.snapshot("n0")
+		r.join(addAsEarlierReleases, false)
+		r.awaitWhole()
+		r.record("r", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		Must(vfs.Clone(r.hosts["n0"].fs, backup, "data.wear", "data.wear", vfs.CloneSync)) // so that it knows itself for old
+		r.kill("n0")
+		r.cut("n1", "*")
+		r.hosts["n0"].config = first
+		r.rollBack("n0", backup)
+		r.awaitReady("n0")
+		r.expect("r", "unavailable")
+		r.heal()
+		time.Sleep(20 * time.Second)
+		Equal(t, "it is to be opened again", r.hosts["n0"].node.Store().Mendable(), true)
+	})
+}
+
 func TestBlocksFromBeforeAnErasureAreErasedAgain(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.recordDoomed(r.recorder("recorder"))

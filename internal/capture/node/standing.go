@@ -95,10 +95,10 @@ func (s *standing) overall() (ready, mended bool) {
 }
 
 // isCredible reports whether the node has the witnesses that a map calls for, and none has belied it. Only a witness
-// can tell a new node from a new machine, also one whose first map had no peers. One with a past needs none if it has but one peer.
+// can tell a new node from a new machine, also one whose first map had no peers. One that has kept its disk needs none if it has but one peer.
 func (s *standing) isCredible(m *cluster.Map) bool {
 	w, others := s.node.wear, len(m.Nodes)-1
-	return !w.belied.Load() && (s.witnesses.Load() > 0 || others == 0 || (others == 1 && w.atStart.Generation > 0))
+	return !w.belied.Load() && (s.witnesses.Load() > 0 || others == 0 || (others == 1 && w.atStart.Generation > 0 && !s.reborn.Load()))
 }
 
 // mayAcknowledge reports whether the node knows the map, the incarnations and the claims well enough. One with

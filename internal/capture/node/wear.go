@@ -122,7 +122,7 @@ func (w *wear) learn(witness string, shown protocol.Wear) error {
 	}
 	if !w.judged {
 		return w.fallBehind()
-	} else if first && w.reborn.Less(shown) {
+	} else if first && shown != w.reborn { // which a new peer may have from the others
 		return w.belie()
 	}
 	return nil

@@ -74,8 +74,17 @@ func (s *Store) awaitMemory() error {
 	return s.backlog.await(context.Background(), s.failed, roomy)
 }
 
+// largePack is in expanded bytes.
+const largePack = 8 << 20
+
 // admit checks a durable pack, and makes its runs readable.
 func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refusal, invalid, err error) {
+	// A small pack may hold a large record, and each core could expand one at once.
+	expanded, _ := pack.Measure(packed) // Decode meets the same error
+	if expanded > largePack {
+		_ = s.expanding.Acquire(context.Background(), int64(expanded)) // it can't be cancelled
+		defer s.expanding.Release(int64(expanded))
+	}
 	// A commit wakes hundreds of calls. Those that wait here take no memory, and
 	// aren't ahead of a reader in the scheduler's queue.
 	defer s.admitting.take()()
@@ -84,7 +93,9 @@ func (s *Store) admit(packed []byte, pin uint64, replayed bool) (refused []Refus
 		return nil, nil, err
 	}
 	in := intakes.Get().(*intake)
-	defer intakes.Put(in)
+	if expanded <= largePack {
+		defer intakes.Put(in)
+	}
 	in.Memo = s.memo
 	runs, invalid := in.Decode(packed)
 	if invalid != nil {

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -82,4 +84,40 @@ func TestATipOfACrowdedRoomIsCheckedToo(t *testing.T) {
 	}()))
 	refused := Must(s.Append(t.Context(), packtest.Pack(other.Run(1, 2, 2))))
 	Equal(t, "the earlier writer is warned", len(refused) == 1 && refused[0].Err == ErrSucceeded, true) //nolint:errorlint // it is not wrapped
+}
+
+func TestABusyRoomLeavesItsIdleLogsBehind(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s, busy := openOn(t, vfs.NewMem()), packtest.NewLog("r", "busy", 1, 60)
+		for round := range busy.End() {
+			for i := range crowd / 4 {
+				put(t, s, packtest.NewLog("r", fmt.Sprint(round, " ", i), 1, 1).Run(1, 1, 1))
+			}
+			put(t, s, busy.Run(1, round+1, round+1))
+			time.Sleep(10 * time.Second)
+		}
+		r := s.resident("r", false)
+		pieces := 0
+		for _, d := range r.drafts {
+			pieces = max(pieces, len(d.pieces))
+		}
+		r.mu.Unlock()
+		Equal(t, fmt.Sprint(pieces, " pieces are those of the last rounds"), pieces < 4*crowd, true)
+		wantWhole(t, s, busy, 1)
+	})
+}
+
+func TestALargePackWaitsForMemoryToExpandIn(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		s := openOn(t, vfs.NewMem())
+		Check(s.expanding.Acquire(t.Context(), pack.MaxBytes))
+		var large sync.WaitGroup
+		large.Go(func() { Must(s.Append(t.Context(), noisy(0, largePack))) })
+		time.Sleep(time.Second)
+		Must(s.Append(t.Context(), noisy(1, 100)))
+		taken := s.Stats().Records
+		s.expanding.Release(pack.MaxBytes)
+		large.Wait()
+		Equal(t, "records before and after", []int64{taken, s.Stats().Records}, []int64{1, 2})
+	})
 }

@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/capture/store/wal"
@@ -97,7 +99,8 @@ type Store struct {
 
 	retention   atomic.Int64
 	admitting   turn
-	admitted    atomic.Int64 // the time that its turns have taken
+	expanding   *semaphore.Weighted // the bytes of large packs
+	admitted    atomic.Int64        // the time that its turns have taken
 	saturated   atomic.Bool
 	trimming    turn
 	trimDue     int64

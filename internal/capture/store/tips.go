@@ -89,7 +89,8 @@ func (s *Store) handOn(d *draft) {
 	*d.copies = slices.Grow((*d.copies)[:0], len(d.pieces))[:len(d.pieces)]
 	copies := *d.copies
 	for i, p := range d.pieces {
-		if !p.isTip {
+		// A crowd's idle logs are left behind, or their pieces would outgrow their numbers.
+		if !p.isTip || (p.from > p.to && len(d.pieces) >= crowd) {
 			continue
 		}
 		if next == nil {

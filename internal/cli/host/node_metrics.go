@@ -34,7 +34,7 @@ func (r *runningNode) Measure(m monitor.Sample) {
 	m.Flag("node_disk_failing", "Its disk takes no writes.", status.Failure != "")
 	m.Gauge("node_repair_lag_seconds", "Time since it last knew that it holds all that its peers have for it.", status.Lag.Seconds())
 	m.Gauge("node_missing_records", "Records that it is about to copy from its peers.", float64(status.Missing))
-	m.Gauge("node_damaged_ranges", "Ranges that it holds but can't read.", float64(len(status.Damage)))
+	m.Gauge("node_damaged_ranges", "Ranges that it holds but can't read, up to about 1,000.", float64(len(status.Damage)))
 	m.Gauge("node_stray_rooms", "Rooms that it has yet to hand off; -1 until counted.", float64(status.Strays))
 	m.Counter("node_repaired_bytes_total", "Bytes copied from its peers.", float64(status.RepairedBytes))
 	m.Gauge("node_recorders", "Recorders that have vouched lately.", float64(status.Recorders))

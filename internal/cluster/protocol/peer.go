@@ -135,7 +135,7 @@ type NodeStatus struct {
 	// Missing counts the records that it is about to copy from its peers.
 	Missing uint64 `json:"missing"`
 	Strays  int    `json:"strays"` // rooms whose records it holds, but is no home to; -1 until counted
-	// Damage is what it holds but can't read, and has not yet mended.
+	// Damage is what it holds but can't read, and has not yet mended: the first thousand ranges or so.
 	Damage []Damage `json:"damage,omitempty"`
 
 	Recorders int `json:"recorders"` // those that have vouched within MaxLag
