@@ -53,7 +53,8 @@ func (w *wear) reincarnate() {
 
 // exchange shows a peer this node's wear, and takes in what the peer knows.
 func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
-	reply, err := ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
+	shown, withheld := w.shown(peer.Name())
+	reply, err := ask(ctx, peer, protocol.Witness, shown)
 	if err != nil {
 		return err
 	}
@@ -63,7 +64,10 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 			err = errors.Join(err, unreadable)
 		}
 	}
-	return errors.Join(err, w.learn(peer.Name(), reply.Most))
+	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && withheld {
+		return w.exchange(ctx, peer) // it must know of the rebirth before the node copies from it
+	}
+	return err
 }
 
 func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.WitnessReply, error) {

@@ -165,15 +165,18 @@ func (w *wear) unused() bool {
 	return w.atStart == protocol.Wear{} && !w.behind.Load()
 }
 
-// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
-// new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
-func (w *wear) shown(peer string) protocol.Wear {
+// shown is what to tell a peer. That is nothing before its first answer, which has to be about the
+// disk as it was found, and then only a rebirth until the node has caught up.
+func (w *wear) shown(peer string) (_ protocol.Wear, withheld bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.caughtUp || !w.answered[peer] {
-		return w.reborn
+	switch {
+	case !w.answered[peer]:
+		return protocol.Wear{}, w.reborn != protocol.Wear{}
+	case !w.caughtUp:
+		return w.reborn, false
 	}
-	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
+	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}, false
 }
 
 // note updates the file. It needs no fsync: a file that lags only notices less.
