@@ -100,6 +100,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	lapped := now.Sub(w.checkpointed) >= w.log.recorder.pump.link.Lap()
 	// A node that expires the run can't work out where it began, if that record lies elsewhere.
 	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
+	lapped = lapped || (!w.wrote && w.atEnd) // so that the next opening needn't look further back
 	w.jumps, w.large = false, 0
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {

@@ -92,7 +92,7 @@ const maxWaits = 3
 // log would read as complete while the host is already giving it more.
 func (p *pump) announce(w *writer) {
 	w.busy, w.next.herald, p.hurry = true, w, true
-	w.next.follows = w.epoch
+	w.next.follows, w.next.atEnd = w.epoch, w.wrote && !w.recovered && w.end > w.found
 	p.resume(w.next)
 }
 
@@ -151,7 +151,7 @@ func (r *round) open(w *writer, n *news) bool {
 	}
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
-		First: n.first, Overtaken: w.overtaken, Based: w.based(),
+		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
 	w.told.roster, w.told.life = n.roster, w.life()

@@ -37,6 +37,7 @@ type writer struct {
 	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
 	hostTime bool      // as flagHostTime
 	follows  uint64    // the epoch of this recorder's run before it
+	atEnd    bool      // that one has gone past all that it found
 	base     protocol.Base
 	after    history.Pos // as in protocol.Claim
 	restored history.Pos // likewise

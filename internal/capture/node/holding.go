@@ -44,6 +44,11 @@ func runID(log protocol.LogID, epoch uint64) store.RunID {
 
 // holding returns what the node holds of a room, or of one replica's log.
 func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
+	return n.holdingSince(room, only, 0)
+}
+
+// holdingSince leaves out the runs before an epoch.
+func (n *Node) holdingSince(room string, only *string, epoch uint64) (protocol.Holding, error) {
 	// The standing comes first: it must not vouch for a catch-up that the rest predates.
 	standing := n.standing.in(cluster.PartitionOf(room))
 	var stored store.Room
@@ -55,6 +60,9 @@ func (n *Node) holding(room string, only *string) (protocol.Holding, error) {
 	}
 	if err != nil {
 		return protocol.Holding{}, err
+	}
+	for i, log := range stored.Logs {
+		stored.Logs[i].Runs = slices.DeleteFunc(log.Runs, func(r store.Run) bool { return r.Epoch < epoch })
 	}
 	holding, err := describeRoom(n.store, room, stored, only)
 	holding.Standing = standing

@@ -36,7 +36,11 @@ func (n *Node) head(ctx context.Context, _ *wire.Session, request protocol.HeadR
 		if i < len(request.Replicas) {
 			only = &request.Replicas[i]
 		}
-		if reply.Rooms[i], err = n.holding(room, only); err != nil || ctx.Err() != nil {
+		var since uint64
+		if i < len(request.Since) {
+			since = request.Since[i]
+		}
+		if reply.Rooms[i], err = n.holdingSince(room, only, since); err != nil || ctx.Err() != nil {
 			return reply, cmp.Or(err, ctx.Err())
 		}
 		budget -= sizeOf(reply.Rooms[i])

@@ -109,7 +109,7 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 	}
 	holdings := make([]protocol.Holding, len(claims))
 	for i, c := range claims {
-		if holdings[i], err = n.holding(c.Log.Room, &c.Log.Replica); err != nil {
+		if holdings[i], err = n.holdingSince(c.Log.Room, &c.Log.Replica, c.Since); err != nil {
 			return nil, err
 		}
 		if holdings[i].Incarnations = incarnations; c.Claim.Sealed {

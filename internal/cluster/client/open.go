@@ -48,7 +48,7 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	results := make([]claimed, len(claims))
 	for i, t := range tallies {
 		r := &results[i]
-		r.view, r.answers = &view{room: p.rooms[i], logs: succession.Resolve(t.answers), level: t.level}, t.answers
+		r.view, r.answers = &view{room: p.rooms[i], logs: succession.ResolveSince(t.answers, claims[i].Since), level: t.level}, t.answers
 		if t.level < accept || len(r.view.logs) == 0 {
 			r.Retry = t.err().Error()
 		}
@@ -65,7 +65,7 @@ func (c *Client) Declare(ctx context.Context, request protocol.DeclareRequest) (
 	defer done()
 	claims := make([]protocol.LogClaim, len(request.Logs))
 	for i, d := range request.Logs {
-		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder()}
+		claims[i] = protocol.LogClaim{Log: d.Log, Claim: d.Claim.ByRecorder(), Since: d.Claim.Epoch}
 	}
 	results, err := c.putClaims(ctx, claims, stored, stored)
 	var reply protocol.DeclareReply
@@ -89,6 +89,10 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	}
 	defer done()
 	logs, levels, err := c.screen(ctx, request.Logs, reply.Logs)
+	if err == nil && widen(request.Logs, logs) {
+		clear(reply.Logs)
+		logs, levels, err = c.screen(ctx, request.Logs, reply.Logs)
+	}
 	if err != nil {
 		return reply, err
 	}
@@ -100,10 +104,10 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 			continue
 		}
 		claim := o.Claim(request.Session)
-		if logs[i] != nil && levels[i] >= whole && logs[i].Newest().Epoch < o.Epoch && logs[i].Settle(ctx, roomStore{c, o.Log.Room}, o.Log.Room) == nil {
+		if logs[i] != nil && o.Follows == 0 && levels[i] >= whole && logs[i].Newest().Epoch < o.Epoch && logs[i].Settle(ctx, roomStore{c, o.Log.Room}, o.Log.Room) == nil {
 			claim.Spent = logs[i].Spent()
 		}
-		claims, indexes = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim}), append(indexes, i)
+		claims, indexes = append(claims, protocol.LogClaim{Log: o.Log, Claim: claim, Since: o.Follows}), append(indexes, i)
 	}
 	results, err := c.putClaims(ctx, claims, whole, majority)
 	if err != nil {
@@ -127,15 +131,25 @@ func (c *Client) Open(ctx context.Context, request protocol.OpenRequest) (protoc
 	return reply, readers.Wait()
 }
 
+// widen has the openings look at all of their logs for which the last runs won't do, and reports whether there are any.
+func widen(openings []protocol.Opening, logs []*succession.Log) (widened bool) {
+	for i := range openings {
+		if o := &openings[i]; o.Follows != 0 && !logs[i].Suffices(o) {
+			o.Follows, widened = 0, true
+		}
+	}
+	return widened
+}
+
 // screen looks at the logs before anything is claimed. One that doesn't exist is nil.
 func (c *Client) screen(ctx context.Context, openings []protocol.Opening, answers []protocol.Opened) (logs []*succession.Log, levels []level, err error) {
 	p := poll{want: whole, accept: majority}
-	replicas := make([]string, len(openings))
+	replicas, since := make([]string, len(openings)), make([]uint64, len(openings))
 	for i, o := range openings {
-		p.rooms, replicas[i] = append(p.rooms, o.Log.Room), o.Log.Replica
+		p.rooms, replicas[i], since[i] = append(p.rooms, o.Log.Room), o.Log.Replica, o.Follows
 	}
 	p.ask = func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error) {
-		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes)})
+		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: pick(p.rooms, indexes), Replicas: pick(replicas, indexes), Since: pick(since, indexes)})
 		return reply.Rooms, err
 	}
 	tallies, err := p.run(ctx, c)
@@ -143,7 +157,7 @@ func (c *Client) screen(ctx context.Context, openings []protocol.Opening, answer
 		if t.level < majority {
 			answers[i].Outcome.Retry = t.err().Error()
 		}
-		logs, levels = append(logs, succession.Find(succession.Resolve(t.answers), replicas[i])), append(levels, t.level)
+		logs, levels = append(logs, succession.Find(succession.ResolveSince(t.answers, since[i]), replicas[i])), append(levels, t.level)
 	}
 	return logs, levels, err
 }

@@ -8,22 +8,37 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // begin says where a run that has just claimed its log goes on from.
 func (c *Client) begin(ctx context.Context, r claimed, o *protocol.Opening) (protocol.Opened, error) {
-	log, level := r.view.logs[0], r.view.level
-	if len(log.Holes()) > 0 && level < everyone {
-		wider, err := c.look(ctx, r.view.room, everyone)
+	log, heard, partial := r.view.logs[0], r.view.level, o.Follows != 0
+	widen := func(want level) error {
+		wider, err := c.look(ctx, r.view.room, want)
 		if err != nil {
+			return err
+		}
+		same := succession.Find(wider.logs, log.Replica)
+		if same != nil && wider.level >= heard {
+			log, heard, partial = same, wider.level, false
+		} else if partial {
+			return source.ErrUnavailable
+		}
+		return nil
+	}
+	if len(log.Holes()) > 0 && heard < everyone {
+		if err := widen(everyone); err != nil {
 			return protocol.Opened{}, err
 		}
-		if same := succession.Find(wider.logs, log.Replica); same != nil && wider.level >= level {
-			log, level = same, wider.level
+	}
+	opened, tail, err := log.Begin(ctx, roomStore{c, r.view.room}, o, heard == everyone, c.Map().SaveCount())
+	if partial && (err != nil || opened.Tail.Gapped) { // the last checkpoint may lie in an earlier run
+		if err = widen(heard); err == nil {
+			opened, tail, err = log.Begin(ctx, roomStore{c, r.view.room}, o, heard == everyone, c.Map().SaveCount())
 		}
 	}
-	opened, tail, err := log.Begin(ctx, roomStore{c, r.view.room}, o, level == everyone, c.Map().SaveCount())
-	if opened.Partial = level < whole; err != nil || tail.Run == nil {
+	if opened.Partial = heard < whole; err != nil || tail.Run == nil {
 		return opened, err
 	}
 	return opened, c.secureTail(ctx, r, tail)

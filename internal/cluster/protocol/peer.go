@@ -37,6 +37,7 @@ type LogClaim struct {
 	_     struct{} `cbor:",toarray"`
 	Log   LogID
 	Claim Claim
+	Since uint64 // the answer to PutClaims leaves out the runs before this epoch
 }
 
 // RunFloors has the checkpoints that outlive a run's records, in order: those

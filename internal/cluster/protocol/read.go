@@ -29,6 +29,7 @@ const MaxLag = 10 * time.Second
 type HeadRequest struct {
 	Rooms    []string
 	Replicas []string // if given, the one log that is wanted of each room
+	Since    []uint64 `cbor:",omitempty"` // and the epoch of its first run that is
 	// Some lets the node answer for only as many of the first rooms as fit in some megabytes.
 	Some bool `cbor:",omitempty"`
 }

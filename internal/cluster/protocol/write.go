@@ -88,6 +88,9 @@ type Opening struct {
 	Overtaken bool        // the run takes its place before any of a higher epoch
 	Based     bool        // the run has its Base, even if that is the log's start
 	Undated   bool        // as in Claim
+	// Follows, unless zero, is the run that its recorder has only just written, past all the earlier ones.
+	// The opening may then look no further back, so a log that is opened again and again keeps up.
+	Follows uint64
 }
 
 // Claim returns what the opening says of its run.

@@ -27,6 +27,14 @@ func (l *Log) Admit(o *protocol.Opening) (later uint64) {
 	return newest
 }
 
+// Suffices reports whether a log from ResolveSince, which may be nil, shows where an opening goes on from.
+func (l *Log) Suffices(o *protocol.Opening) bool {
+	if l == nil || l.Run(o.Follows) == nil || o.Based || o.Overtaken {
+		return false
+	}
+	return len(l.Run(o.Follows).Held) > 0 && l.oldest == o.Follows && (o.First == 0 || o.First > l.End)
+}
+
 // Holds reports whether an opening's claim stands.
 func (l *Log) Holds(o *protocol.Opening) bool {
 	run := l.Run(o.Epoch)

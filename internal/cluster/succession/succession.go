@@ -81,7 +81,11 @@ func (p Piece) Stored(positions Set) Set { return positions.Intersect(p.Position
 func (p Piece) moved() bool { return p.Move != history.Move{} }
 
 // Resolve merges the nodes' answers into logs, in order of replica. It does no I/O.
-func Resolve(answers []Answer) []*Log {
+func Resolve(answers []Answer) []*Log { return ResolveSince(answers, 0) }
+
+// ResolveSince is Resolve for answers that begin with the run of an epoch, which it takes to lie where it was
+// written. That is enough to go on from: if it has moved, readers move what is built on it alike.
+func ResolveSince(answers []Answer, epoch uint64) []*Log {
 	var logs []*Log
 	for _, answer := range answers {
 		for _, held := range answer.Logs {
@@ -99,6 +103,7 @@ func Resolve(answers []Answer) []*Log {
 	}
 	for _, log := range logs {
 		log.dropVoid()
+		log.oldest = max(log.oldest, epoch)
 		log.layOut()
 	}
 	return logs

@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/recorder"
+)
+
+func TestRunsThatWaitInLineCostNoMoreForTheirNumber(t *testing.T) {
+	for _, numbered := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			const runs = 150
+			rec := r.recorder("recorder")
+			for n := 1; n <= runs; n++ {
+				if numbered {
+					give(rec, "r", n, n, "x")
+				} else {
+					step(rec, n, n, "x")
+				}
+				Check(Must(rec.Log("r", "a")).Close())
+			}
+			r.flush(rec)
+			if each := (r.bytesServed(protocol.Head.Method, r.names()...) + r.bytesServed(protocol.PutClaims.Method, r.names()...)) / runs; each > 20_000 {
+				r.Errorf("a run takes %d bytes of answers", each)
+			}
+			r.expectSound(fmt.Sprintf("x1-%d closed", runs))
+		})
+	}
+}
+
+func TestARunThatWaitsBehindOneThatFillsAGapIsStillCompared(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.record("r", 21, 30, "x")
+		rec := r.recorder("recorder")
+		give(rec, "r", 11, 20, "x")
+		Check(Must(rec.Log("r", "a")).Close())
+		give(rec, "r", 21, 25, "y")
+		if err := rec.Close(r.soon()); !errors.Is(err, recorder.ErrConflict) {
+			r.Errorf("other content gives %v", err)
+		}
+		Equal(r.T, "what is missing", len(Must(r.reader.Head(r.soon(), "r")).Logs[0].Missing), 0)
+	})
+}
