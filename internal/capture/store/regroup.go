@@ -115,8 +115,9 @@ func (w *blockWriter) shelve(to *shelf, d *draft, now time.Time) (m made, err er
 	if err := w.heading.ReadBlock(w.framed[frame.HeadSize:]); err != nil {
 		return m, err
 	}
+	header := slices.Clone(w.heading.Header) // a file may write on what it is given
 	at, err := to.put(w.framed, now, 0)
-	return made{d, at, slices.Clone(w.heading.Header)}, err
+	return made{d, at, header}, err
 }
 
 // fileBatch makes blocks durable, and only then lets the index point at them.
