@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -60,7 +59,11 @@ func adminCommand(app *App, cmd *cobra.Command, run func(a *admin, args []string
 		if err := membership.Sync(a.ctx, a.nodes); err != nil {
 			return err
 		}
-		return errors.Join(run(a, args), clusterdir.Refresh(from.cluster, a.config.WithMap(c.Map())))
+		err = run(a, args)
+		if err := clusterdir.Refresh(from.cluster, a.config.WithMap(c.Map())); err != nil { // which undoes no change
+			fmt.Fprintln(app.Stderr, "The cluster files keep an older map:", render.Line(err.Error()))
+		}
+		return err
 	}
 	return cmd
 }

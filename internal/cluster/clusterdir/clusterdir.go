@@ -25,6 +25,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/cluster"
@@ -175,9 +176,21 @@ func Refresh(path string, newest *cluster.Config) error {
 	return errors.Join(errs...)
 }
 
-// rewrite follows a link, so that no second copy of a key takes the link's place.
+// rewrite follows a link, so that no second copy of a key takes the link's place. The file keeps its owner.
 func rewrite(path string, config *cluster.Config) error {
-	return disk.WriteFile(followed(path), config.Marshal())
+	draft, err := disk.NewDraft(followed(path))
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	if old, err := os.Stat(path); err == nil {
+		owner := old.Sys().(*syscall.Stat_t)
+		_ = draft.Chown(int(owner.Uid), int(owner.Gid)) // only root could take a file from its owner
+	}
+	if _, err := draft.Write(config.Marshal()); err != nil {
+		return err
+	}
+	return draft.Publish()
 }
 
 func followed(path string) string {

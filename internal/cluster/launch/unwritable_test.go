@@ -4,9 +4,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/launch"
 )
 
@@ -30,4 +32,18 @@ func TestANodeThatCannotStoreAMapServesReadsAndThenMendsItself(t *testing.T) {
 	Check(os.Remove(file))
 	Check(os.Rename(file+".away", file))
 	run(t, 0, events("later", "a", 10), "record", "--cluster", c.File)
+}
+
+func TestAChangeSucceedsThoughAFileCannotBeRefreshed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	start(t, launch.Options{Dir: dir, Nodes: 1})
+	// The longest name that a file can have leaves none for its draft.
+	admin, recorder := filepath.Join(dir, strings.Repeat("a", 255)), filepath.Join(dir, "recorder.json")
+	Check(os.Rename(filepath.Join(dir, "admin.json"), admin))
+	_ = os.Chown(recorder, 12345, 12345) // which only root can
+	owner := func() uint32 { return Must(os.Stat(recorder)).Sys().(*syscall.Stat_t).Uid }
+	before := owner()
+	wantText(t, run(t, 0, "", "admin", "set", "--retention", "30d", "--cluster", admin), "720h")
+	Equal(t, "the owner and the map of a refreshed file", []any{owner(), Must(cluster.Load(recorder)).Map.Version}, []any{before, uint64(2)})
 }

@@ -72,7 +72,8 @@ type proposer struct {
 // ours or not, if one may already have been chosen; otherwise it is base with
 // edit, or nil where edit changes nothing.
 func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (chosen *cluster.Map, ours bool, err error) {
-	const randomBits = 48 // no two admins may use one number
+	// No two admins may use one number. The rest counts up with every command under one map, also one that changes nothing.
+	const randomBits = 32
 	b := ballot{Format: format, Version: base.Version + 1, Number: (p.highest>>randomBits+1)<<randomBits | rand.Uint64N(1<<randomBits)}
 	p.highest = b.Number
 	latest, err := p.poll(ctx, base, b)
