@@ -48,20 +48,25 @@ func eachBoundedRoom(t *testing.T, faults int, check func(*boundedRoom)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := newBoundedRoom(t, seed, faults)
+			defer r.keepIfFailed(seed)
 			if len(r.Replicas) > 1 {
 				check(r)
 			}
-			if t.Failed() && *boundedKeep != "" {
-				var text []byte
-				for _, replica := range r.Replicas {
-					for _, record := range r.logs[replica] {
-						text = lines.Append(text, "r", replica, &record, nil)
-					}
-				}
-				Check(os.WriteFile(filepath.Join(*boundedKeep, fmt.Sprint(seed, ".jsonl")), text, 0o600))
-			}
 		})
 	}
+}
+
+func (r *boundedRoom) keepIfFailed(seed uint64) {
+	if !r.t.Failed() || *boundedKeep == "" {
+		return
+	}
+	var text []byte
+	for _, replica := range r.Replicas {
+		for _, record := range r.logs[replica] {
+			text = lines.Append(text, "r", replica, &record, nil)
+		}
+	}
+	Check(os.WriteFile(filepath.Join(*boundedKeep, fmt.Sprint(seed, ".jsonl")), text, 0o600))
 }
 
 func newBoundedRoom(t *testing.T, seed uint64, faults int) *boundedRoom {
@@ -297,6 +302,11 @@ func TestAnExportGivesItsSourcesAnswerOrRefuses(t *testing.T) {
 			mayRefuse := func(got *verdict.Report) bool {
 				return !own.Since.IsZero() && refused(got) && (got.Reason == source.Earlier || got.Reason == source.Expired || refused(want))
 			}
+			some := own
+			some.Replicas = []string{r.Replicas[0], r.Replicas[1+r.IntN(len(r.Replicas)-1)]}
+			if got, want := r.bisect(file, some), r.bisect(from, some); reportGist(got) != reportGist(want) && !refused(got) {
+				r.t.Errorf("the export of %v, asked about %v: %s; its source: %s", boundArgs(own), some.Replicas, reportGist(got), reportGist(want))
+			}
 			for _, q := range []verdict.Query{own, {}} {
 				if got := r.bisect(file, q); reportGist(got) != reportGist(want) && !mayRefuse(got) {
 					r.t.Errorf("the export of %v, asked %v: %s; its source: %s", boundArgs(own), boundArgs(q), reportGist(got), reportGist(want))
@@ -459,6 +469,8 @@ func TestSuggestedCommandsDoWhatTheySay(t *testing.T) {
 				holds = culpritGist(next.Culprit) == culpritGist(first.Lead)
 			case strings.Contains(step.Why, "whole range"):
 				holds = code != 2 && len(next.Missing) == 0
+			case strings.Contains(step.Why, "that are whole"):
+				holds = code != 2 && (len(next.Missing) == 0 || next.Reason == source.Expired)
 			case args[0] == "diff":
 				holds = out != "" || code == 3 && file != r.whole || code == 2 && !r.Listed
 			default:

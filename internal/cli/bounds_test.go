@@ -235,6 +235,9 @@ func TestBounds(t *testing.T) {
 			state r b --at a:12 => 3 a"? lacks positions 8-15
 			cat r b --until a:12 => 3 a"? lacks positions 8-15
 			replay r b --until a:18 => 3 a"? lacks positions 8-15`},
+		"an --until in a gap before --since": {"a: x1-4 x5-6~ x7-8 check x9-20 \n b: x1-20", `
+			bisect r --since b:15 --until a:5 => 2 later than --until
+			bisect r --since T6 --until a:6 => 3 5-6`},
 		"a --since in a gap": {"a: x1-20 \n b: x1-7 x8-15~ x16-20", `
 			cat r b --since a:10 => 3 lacks positions 8-15.*\[16 17 18 19 20\]
 			cat r b --since T9 --until T12 => 3 lacks positions 8-15.*\[\]
@@ -289,6 +292,14 @@ func TestBounds(t *testing.T) {
 		"a drift whose key was last used long before": {"a: x1 y1-40 x2 z1 \n b: x1 y1-40 drift x2 z1!", `
 			export r --since a:38 => 0
 			bisect r => 1 replica b's state drifted`},
+		"a later resync from a replica that isn't named": {"a: x1-30 \n b: x1-4 x5! x6-30 \n c: x1-25 from=b:25 x26-30", `
+			bisect r a c --until a:10 => 1 b misapplied event x:5
+			export r --until a:10 => 0
+			bisect r a c => 1 b misapplied event x:5`},
+		"whole replicas that rest on a gap": {"a: x1-20 \n b: x1-4 x5~ x6-20 \n c: from=b:10 x11-20", `
+			bisect r => 3 Next\n[^#]*# the newest whole range[^#]*# what is saved`},
+		"a repeat at the cut of a replica that is behind": {"a: x1-10 \n b: x1-10 x5 x11-12", `
+			diff r a b => 1 "count":11`},
 		"a late parent": {"a: x1-4 \n b: x1 x3 x2 x4", `
 			bisect r --until b:2 => 0
 			diff r a b --at b:2 => 0 no key differs

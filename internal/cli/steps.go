@@ -104,14 +104,9 @@ func (b *bisectCall) stepsAfterRefusal(v *render.Verdict) (steps []render.Step) 
 	if v.Reason == source.Earlier && !b.query.Since.IsZero() {
 		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, &verdict.Range{Until: b.asked().Since}))
 	}
-	lacking := map[string]bool{}
-	for _, m := range v.Missing {
-		lacking[m.Replica] = true
-	}
 	const mostNamed = 16 // a longer command is of no use to a reader
-	whole := slices.DeleteFunc(slices.Clone(v.Replicas), func(replica string) bool { return lacking[replica] })
-	if len(whole) >= 2 && len(whole) < len(v.Replicas) && len(whole) <= mostNamed && len(b.query.States) == 0 {
-		steps = append(steps, b.bisectStep(fmt.Sprintf("only the %d replicas that are whole", len(whole)), whole, b.asked()))
+	if n := len(v.Others); n > 0 && n < len(v.Replicas) && n <= mostNamed {
+		steps = append(steps, b.bisectStep(fmt.Sprintf("only the %d replicas that are whole", n), v.Others, b.asked()))
 	}
 	if len(v.Missing) > 0 || v.Reason == source.Disjoint {
 		steps = append(steps, b.step("what is saved of each replica", "replicas", []string{v.Room}))

@@ -94,7 +94,38 @@ func (x *excerpt) findEnds() error {
 	}
 	x.window.Events = vouched.Bytes()
 	x.keepSources()
-	return x.closeLogs()
+	if err := x.closeLogs(); err != nil {
+		return err
+	}
+	x.noteSources()
+	return nil
+}
+
+// noteSources keeps the word of which lineages a replica went on to load. A question about some replicas compares those too.
+func (x *excerpt) noteSources() {
+	x.window.Sources = map[string][]history.Place{}
+	note := func(replica string, life *lineage.Life, through history.Pos) {
+		for life != nil && life.Base > x.kept[life.Begins.Replica].To {
+			life, through = life.Source, life.From.Pos
+		}
+		if life == nil || life.Begins.Replica == replica {
+			return
+		}
+		if at := life.Place(min(through, x.kept[life.Begins.Replica].To)); !slices.Contains(x.window.Sources[replica], at) {
+			x.window.Sources[replica] = append(x.window.Sources[replica], at)
+		}
+	}
+	for _, life := range x.forest.Lives {
+		if life.Source != nil && (life.Base > x.kept[life.Begins.Replica].To || life.From.Pos > x.kept[life.From.Replica].To) {
+			note(life.Begins.Replica, life.Source, life.From.Pos)
+		}
+	}
+	for i := 0; i < len(x.Room.Logs) && x.Room.Window != nil; i++ {
+		replica := x.Room.Logs[i].Replica
+		for _, at := range x.Room.Window.Sources[replica] {
+			note(replica, x.forest.At(at), at.Pos)
+		}
+	}
 }
 
 // keepLateParents goes on through the records that show a log not to have skipped an event.

@@ -28,7 +28,7 @@ func (q Request) widen(ctx context.Context, src source.Source, head source.Head,
 			return err
 		}
 		if margin == firstMargin {
-			if want, err = verdict.Survey(ctx, newFixed(src, head, marks), query); errors.As(err, new(*source.MissingError)) {
+			if want, err = survey(ctx, newFixed(src, head, marks), &query); errors.As(err, new(*source.MissingError)) {
 				return nil // and the file refuses for the same ranges
 			} else if err != nil {
 				return err
@@ -43,6 +43,24 @@ func (q Request) widen(ctx context.Context, src source.Source, head source.Head,
 		}
 	}
 	return nil
+}
+
+// survey is verdict.Survey. If the range isn't whole, it narrows the query to the replicas that lack nothing.
+func survey(ctx context.Context, src fixed, q *verdict.Query) ([]string, error) {
+	lines, err := verdict.Survey(ctx, src, *q)
+	lack, ok := errors.AsType[*source.MissingError](err)
+	if !ok {
+		return lines, err
+	}
+	for _, l := range src.head.Logs {
+		if !slices.ContainsFunc(lack.Missing, func(m source.Missing) bool { return m.Replica == l.Replica }) {
+			q.Replicas = append(q.Replicas, l.Replica)
+		}
+	}
+	if len(q.Replicas) < 2 {
+		return nil, err
+	}
+	return verdict.Survey(ctx, src, *q)
 }
 
 // starting returns a head whose logs begin where the plan's would, and reports whether any of them is the shorter for it.

@@ -204,11 +204,17 @@ func lostSource(forest *lineage.Forest, root *lineage.Life) error {
 // along constructs a cut's state in the lineage of a position of a life, from one of its lives that begins inside the cut.
 func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *lineage.Life, cut *history.Cut, r *replay.Replayer) (*Point, error) {
 	p := &Point{Events: cut.Size(), forest: forest, life: life, replayer: r}
+	if life == start { // this takes in the repeats and checks after the cut's last event
+		var err error
+		if end, _, err = scope.LastInside(life, end, cut); err != nil {
+			return nil, err
+		}
+	}
 	last, err := life.Log.ProgressAt(end)
 	if err != nil {
 		return nil, err
 	}
-	if cut.Contains(last.Cut) { // this takes in the repeats and checks after the cut's last event
+	if cut.Contains(last.Cut) {
 		p.Place, p.Hash, p.Sure = life.Place(end), last.State, !last.Blind
 		return p, nil
 	}

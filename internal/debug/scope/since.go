@@ -62,6 +62,9 @@ func (r *Range) Precedes(at history.Place) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if lacking := l.Lacks(at.Pos, at.Pos); at.Pos > l.Expired && len(lacking) > 0 && r.Since.Replica != at.Replica {
+		return r.Follows(l, lacking[0], at.Pos)
+	}
 	if r.Before == nil || r.Since.Replica == at.Replica {
 		first, err := r.First(l)
 		return at.Pos < first, err

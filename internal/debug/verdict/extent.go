@@ -323,7 +323,14 @@ func (x *extent) endAtSources(until Bound) error {
 	for i := 0; i < len(x.logs) && !until.IsZero() && len(x.logs) < len(x.Room.Logs); i++ {
 		for _, life := range x.Of(x.logs[i].Replica) {
 			if !life.Compared {
-				if err := x.endAtSource(life); err != nil {
+				if err := x.endAtSource(life.Source, life.From.Pos); err != nil {
+					return err
+				}
+			}
+		}
+		if w := x.Room.Window; w != nil {
+			for _, at := range w.Sources[x.logs[i].Replica] {
+				if err := x.endAtSource(x.At(at), at.Pos); err != nil {
 					return err
 				}
 			}
@@ -332,9 +339,9 @@ func (x *extent) endAtSources(until Bound) error {
 	return nil
 }
 
-func (x *extent) endAtSource(life *lineage.Life) error {
-	for through := life.From.Pos; life.Source != nil; through = life.From.Pos {
-		if life = life.Source; life.Compared || slices.Contains(x.replicas, life.Begins.Replica) {
+func (x *extent) endAtSource(life *lineage.Life, through history.Pos) error {
+	for ; life != nil; life, through = life.Source, life.From.Pos {
+		if life.Compared || slices.Contains(x.replicas, life.Begins.Replica) {
 			return nil
 		}
 		pos, inside, err := x.bounds.StopIn(life, through)

@@ -68,6 +68,30 @@ func (in *inquiry) seekLead(r *refusal) {
 	}
 }
 
+// tryOthers finds out whether the replicas that lack nothing have a whole range. Their lineages, or a bound, may rest on those that do.
+func (in *inquiry) tryOthers(r *refusal) {
+	if in.extent == nil || len(in.States) > 0 {
+		return
+	}
+	lacking := map[string]bool{}
+	for _, m := range r.missing {
+		lacking[m.Replica] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(in.report.Replicas), func(replica string) bool { return lacking[replica] })
+	if len(others) < 2 {
+		return
+	}
+	if r.reason != source.Unavailable && countGaps(in.extent.logs) <= leadGaps {
+		refused, extent, replicas := in.report, in.extent, in.Replicas
+		in.Replicas = others
+		whole := in.measureWhole(extent.Room.Head(), false)
+		if in.report, in.extent, in.Replicas = refused, extent, replicas; !whole {
+			return
+		}
+	}
+	in.report.Others = others
+}
+
 // measureWhole measures the range, and reports whether it is whole. If its end may move, that
 // goes back to the last position whose events the other logs have before what they lack.
 func (in *inquiry) measureWhole(head source.Head, movable bool) bool {

@@ -43,6 +43,8 @@ type Report struct {
 	Lead *Culprit `json:"lead,omitempty"`
 	// Whole is the range that gave Lead or, with no lead, the newest whole one.
 	Whole *Range `json:"whole,omitempty"`
+	// Others has the replicas that lack nothing, if they can be compared by themselves.
+	Others []string `json:"-"`
 
 	Logs   []Log    `json:"logs,omitempty"`
 	Probes []Probe  `json:"probes,omitempty"`

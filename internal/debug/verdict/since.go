@@ -1,19 +1,50 @@
 package verdict
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
+
+// decideAcrossSince is decide. But it says that the replicas already differed only if the range before doesn't agree.
+func (in *inquiry) decideAcrossSince(f *findings) error {
+	in.agreedBefore = false
+	err := in.decide(f)
+	if refused, ok := errors.AsType[*refusal](err); !ok || refused.reason != source.Earlier || len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
+		return err
+	}
+	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace}
+	if q.Until.Replica == "" {
+		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
+	} else {
+		q.Until.Pos--
+	}
+	before := newInquiry(in.ctx, in.src, q)
+	before.replayer, before.asked = in.replayer, in.asked
+	_ = before.readBook(nil) // it can do without marks
+	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil || before.judge() != nil || before.report.Outcome != Agree {
+		return err
+	}
+	in.agreedBefore = true
+	return in.decide(f)
+}
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
 // there would hold all that shows it, so that no split falls between two ranges.
 func (f *findings) precedes(found *finding) (bool, error) {
 	if f.Since.IsZero() {
 		return false, nil
+	}
+	if f.agreedBefore {
+		if differed, err := f.differedAtStart(found); differed || err != nil {
+			return false, err
+		}
 	}
 	// Where no side is wrong, a later record may be the wrong one. And an event that the bound's log applies again is in the range.
 	every := found.Kind == judge.Disputed || found.Kind == judge.Content || found.Kind == judge.Misapplied && f.extent.since != nil

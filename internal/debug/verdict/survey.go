@@ -47,7 +47,12 @@ func (in *inquiry) survey() (lines []string, err error) {
 	for _, found := range current {
 		lines = append(lines, fmt.Sprint(identify(found.Split), found.blamed, f.healed(found)))
 	}
+	// An older split is named if all those in the range have healed.
+	mayBeNamed := len(current) > 0 && !slices.ContainsFunc(current, func(found *finding) bool { return !f.healed(found) })
 	for _, found := range older {
+		if mayBeNamed && !f.healed(found) {
+			lines = append(lines, fmt.Sprint(identify(found.Split), found.blamed, f.blind(found)))
+		}
 		if differed, err := f.differedAtStart(found); err != nil {
 			return nil, err
 		} else if differed {

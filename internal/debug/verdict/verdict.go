@@ -77,6 +77,8 @@ type inquiry struct {
 	sat      int64          // calls of the reducer that it took to tell
 	extent   *extent
 	report   *Report
+	// agreedBefore says that the range before --since has no split, so whatever has the replicas apart there straddles it.
+	agreedBefore bool
 }
 
 // refusal is an error that ends in a report.
@@ -106,6 +108,7 @@ func Bisect(ctx context.Context, src source.Source, q Query) (*Report, error) {
 		err := in.awaitUnheard(in.runUntilSteady())
 		if refused := new(*refusal); errors.As(err, refused) && len((*refused).missing) > 0 {
 			in.seekLead(*refused)
+			in.tryOthers(*refused)
 		}
 		return err
 	})
@@ -328,7 +331,7 @@ func (in *inquiry) judgeFully() error {
 		in.lasting = 0
 		return in.judgeFully()
 	}
-	if err := in.decide(found); err != nil {
+	if err := in.decideAcrossSince(found); err != nil {
 		return err
 	}
 	if in.report.Outcome == Agree {

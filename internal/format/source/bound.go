@@ -42,4 +42,6 @@ type Window struct {
 	// The time is zero if it was made from a file that doesn't say.
 	Through time.Time `json:"through"`
 	Events  []byte    `json:"events,omitempty"`
+	// Sources has, for a replica whose later restores are left out, the last places in the file that they go back to.
+	Sources map[string][]history.Place `json:"sources,omitempty"`
 }
