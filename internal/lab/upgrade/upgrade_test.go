@@ -209,3 +209,41 @@ func (s site) upgradeFolder(old, now release) {
 	s.run(now, 0, "bisect", "old", "--local", "folder")
 	s.run(now, 0, "bisect", "new", "--local", "folder")
 }
+
+func TestAnOldSpoolAfterEmptyRunsIsStillRounded(t *testing.T) {
+	t.Parallel()
+	old := build(t, "fb16ec3")
+	s, now := site{t, t.TempDir()}, build(t, "")
+	line := func(replica string) string {
+		const long = "12345678901234567890123"
+		return `{"room":"r","replica":"` + replica + `","pos":1,"id":"u:1","payload":{"op":"set","key":"k","ts":1,"value":` + long +
+			`},"before":{"k":null},"after":{"k":{"id":"u:1","ts":1,"value":` + long + "}}}\n"
+	}
+	record := func(r release, spool, input string, args ...string) *exec.Cmd {
+		cmd := s.command(r, "splitpoint", append([]string{"record", "--spool", spool}, args...)...)
+		cmd.Stdin = strings.NewReader(input)
+		return cmd
+	}
+	s.up(old)()
+	s.up(now)
+	spooling := record(old, "old", "")
+	spooling.Stdin = nil
+	in := Must(spooling.StdinPipe())
+	Check(spooling.Start())
+	Must(io.WriteString(in, line("b")))
+	for began := time.Now(); shell(s.dir, `grep -rq '"op":"set"' old`) != nil; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("the old recorder spools nothing")
+		}
+	}
+	time.Sleep(time.Second) // for the rest of that entry
+	Check(spooling.Process.Kill())
+	_ = spooling.Wait() // it tells of the kill
+	Check(record(now, "new", line("a"), "--complete").Run())
+	for range 3 {
+		Check(record(now, "new", `{"room":"r","replica":"b","members":["a","b"]}`+"\n", "--complete").Run())
+	}
+	Check(record(now, "old", "", "--complete").Run())
+	Check(record(now, "new", `{"room":"r","replica":"b","end":true}`+"\n", "--complete").Run())
+	s.run(now, 0, "bisect", "r")
+}
