@@ -14,7 +14,6 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/debug/render"
 )
 
@@ -76,8 +75,8 @@ type sealer struct {
 	output sync.Mutex
 }
 
-func (s *sealer) seal(ctx context.Context, id protocol.LogID) error {
-	end, err := s.client.Seal(ctx, id)
+func (s *sealer) seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) error {
+	end, err := s.client.Seal(ctx, id, only...)
 	outcome := "sealed"
 	if errors.Is(err, client.ErrClosed) {
 		outcome, err = "already closed", nil
@@ -102,7 +101,9 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 		return err
 	}
 	recent := map[protocol.LogID]bool{} // one log may have several silent recorders
+	silent := map[protocol.LogID][]protocol.Session{}
 	for _, log := range logs {
+		silent[log.Log] = append(silent[log.Log], log.Session)
 		recent[log.Log] = recent[log.Log] || log.For <= longerThan
 	}
 	if logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] }); len(logs) == 0 {
@@ -122,7 +123,7 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 			continue
 		}
 		workers.Go(func() error {
-			if err := s.seal(working, log.Log); !errors.Is(err, client.ErrAlive) {
+			if err := s.seal(working, log.Log, silent[log.Log]...); !errors.Is(err, client.ErrAlive) {
 				return err
 			}
 			return s.tell(log.Log, "left open, since its recorder is back")
@@ -133,15 +134,15 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 
 // sealServer leaves the named log for last, so that a run that fails can be repeated.
 func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
-	logs, err := s.client.Logs(ctx, named.Room)
-	if err != nil {
-		return fmt.Errorf("room %q: %w", named.Room, err)
-	}
-	log := succession.Find(logs, named.Replica)
-	if log == nil || len(log.Unsealed()) == 0 {
+	session, err := s.client.LastGone(ctx, named)
+	switch {
+	case errors.Is(err, client.ErrClosed):
 		return fmt.Errorf("room %q has no open log of replica %q, by which to tell the server", named.Room, named.Replica)
+	case err != nil:
+		return fmt.Errorf("room %q, replica %q: %w", named.Room, named.Replica, err)
+	case session == protocol.Session{}: // all that came open from a spool have this one
+		return s.seal(ctx, named)
 	}
-	session := log.Unsealed()[0].Session
 	workers, working := errgroup.WithContext(ctx)
 	workers.SetLimit(sealWorkers)
 	for room, err := range s.client.Rooms(working) {
@@ -152,7 +153,7 @@ func (s *sealer) sealServer(ctx context.Context, named protocol.LogID) error {
 			replicas, err := s.client.OpenLogs(working, room, session)
 			for _, replica := range replicas {
 				if id := (protocol.LogID{Room: room, Replica: replica}); id != named {
-					err = errors.Join(err, s.seal(working, id))
+					err = errors.Join(err, s.seal(working, id, session))
 				}
 			}
 			return err

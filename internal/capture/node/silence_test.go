@@ -125,3 +125,21 @@ func TestAnOpenLogFromADeadRecordersSpoolIsSilent(t *testing.T) {
 		r.expectSilent(2, time.Minute, 3*time.Minute)
 	})
 }
+
+func TestASealForOneRecorderSparesTheOthers(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		first, second := r.recorder("first"), r.recorder("second")
+		count(first, false, 5, "x")
+		r.flush(first)
+		crash(first)
+		count(second, true, 5, "y")
+		r.flush(second)
+		runs := Must(r.reader.Logs(r.soon(), "r"))[0].Runs
+		Equal(r.T, "the recorder that is gone", Must(r.reader.LastGone(r.soon(), logA)), runs[0].Session)
+		r.cut("second", "*")
+		Equal(r.T, "the later of two", Must(r.reader.LastGone(r.soon(), logA)), runs[1].Session)
+		Must(r.reader.Seal(r.soon(), logA, runs[0].Session))
+		time.Sleep(protocol.MaxLag)
+		r.expect("r", "x1-5 restore6-6 y7-11 silent")
+	})
+}

@@ -20,7 +20,8 @@ var (
 
 // Seal ends those of a log's runs whose recorders are gone for good, each at its last
 // position known, and returns where the log then ends. It stops no recorder: a run that brings more is open again.
-func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, error) {
+// If any sessions are given it ends only their runs.
+func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) (history.Pos, error) {
 	log, err := c.wholeLog(ctx, id, everyone)
 	if err != nil {
 		return 0, err
@@ -31,7 +32,7 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, erro
 	}
 	var claims []protocol.LogClaim
 	for _, run := range open {
-		if run.Abandoned || !c.alive(ctx, id.Room, run.Session) {
+		if (len(only) == 0 || slices.Contains(only, run.Session)) && c.isGone(ctx, id.Room, run) {
 			claims = append(claims, protocol.LogClaim{Log: id, Claim: protocol.Claim{Epoch: run.Epoch, End: run.Last.To, Sealed: true}})
 		}
 	}
@@ -51,6 +52,26 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID) (history.Pos, erro
 		return 0, err
 	}
 	return log.End, nil
+}
+
+func (c *Client) isGone(ctx context.Context, room string, run *succession.Run) bool {
+	return run.Abandoned || !c.alive(ctx, room, run.Session)
+}
+
+// LastGone returns the latest of the recorders that have left a log open, and don't answer for it.
+func (c *Client) LastGone(ctx context.Context, id protocol.LogID) (protocol.Session, error) {
+	log, err := c.wholeLog(ctx, id, whole)
+	if err != nil {
+		return protocol.Session{}, err
+	} else if len(log.Unsealed()) == 0 {
+		return protocol.Session{}, ErrClosed
+	}
+	for _, run := range slices.Backward(log.Unsealed()) {
+		if c.isGone(ctx, id.Room, run) {
+			return run.Session, nil
+		}
+	}
+	return protocol.Session{}, ErrAlive
 }
 
 // wholeLog returns a log with all that is saved of it, and whatever else the nodes that answer have.
