@@ -40,7 +40,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		o.start[k], _ = c.borrow(o.start[k], c.starts(s, 1-o.side)[k])
 	}
 	splits, complete := o.splits()
-	if !complete && s.widen() {
+	if s.narrow && (!complete || len(splits) == 0 && s.varies() && len(c.unexplained(s, v)) > 0) && s.widen() {
 		splits, _ = o.splits()
 	}
 	v.splits = append(v.splits, splits...)
@@ -75,7 +75,7 @@ func (o *reordering) splits() (splits []*Split, complete bool) {
 		open = entangled
 	}
 	splits, open = o.search(open, ends[1], splits)
-	return splits, len(open) == 0 && (len(splits) > 0 || !o.s.novel)
+	return splits, len(open) == 0
 }
 
 func (o *reordering) ends() [2]map[*key]value {

@@ -131,7 +131,7 @@ func (c *comparison) judge(s *stretch) {
 	moved := c.moved
 	s.narrow = len(s.keys) > c.Widest
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
-	if s.last && (s.lacked || slices.ContainsFunc(s.keys, c.novel)) && s.widen() { // a constructed end may have lacked a key
+	if s.last && (s.lacked || slices.ContainsFunc(s.keys, c.novel) && s.varies()) && s.widen() { // a constructed end may have lacked a key
 		c.moved = moved
 		drifts = [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	}
@@ -359,15 +359,20 @@ func (c *comparison) repeats(side int, key string, before *Step) bool {
 // judgeUnlisted looks for an event that should have touched a key, though neither side's record of it lists
 // that. It tries the keys that have come to differ and then, if nothing else explains those, all the stretch's.
 func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
-	unexplained := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !c.novel(k) })
-	if len(v.splits) > 0 && len(unexplained) > 0 {
-		reached := c.reached(s, v.splits)
-		unexplained = slices.DeleteFunc(unexplained, func(k *key) bool { return reached[k.name] })
-	}
-	known := len(v.splits)
+	unexplained, known := c.unexplained(s, v), len(v.splits)
 	if c.judgeOn(s, unexplained, v); len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
 		c.judgeOn(s, s.keys, v)
 	}
+}
+
+// unexplained returns the keys that have come to differ, and that no split so far can have spread to.
+func (c *comparison) unexplained(s *stretch, v *verdicts) []*key {
+	keys := slices.DeleteFunc(slices.Clone(s.keys), func(k *key) bool { return !c.novel(k) })
+	if len(v.splits) == 0 || len(keys) == 0 {
+		return keys
+	}
+	reached := c.reached(s, v.splits)
+	return slices.DeleteFunc(keys, func(k *key) bool { return reached[k.name] })
 }
 
 // judgeOn judges a stretch's events again, as if their records had left some more keys unchanged.

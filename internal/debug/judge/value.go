@@ -237,6 +237,11 @@ func (s *stretch) widen() bool {
 	return narrow
 }
 
+// varies reports whether the two records of some event list different keys, as happens where those depend on the state.
+func (s *stretch) varies() bool {
+	return slices.ContainsFunc(s.events, func(e *event) bool { return e.applied(0) && e.applied(1) && (!e.lists(0) || !e.lists(1)) })
+}
+
 // whole reports whether the lineages' one key is a whole state. A key of a keyed state may have the same name.
 func (c *comparison) whole() bool { return c.sides[0].Whole || c.sides[1].Whole }
 

@@ -363,19 +363,22 @@ func (p *Pass) settleLost(blind *lane) {
 	}
 }
 
-// noteEarly has each lane look for its drifts before what a blind one has lost. It forgets those of lanes that have ended.
+// noteEarly has each lane look for its drifts before what a blind one has lost, where that is more than a round reads.
+// It forgets those of lanes that have ended.
 func (p *Pass) noteEarly() error {
-	roots := map[history.Place]*lane{}
+	roots, sizes := map[history.Place]*lane{}, map[history.Place]uint64{}
 	for _, l := range p.lanes {
-		if l.Lost != nil && l.Joined {
-			roots[l.Root.At] = l
+		if l.Lost != nil && roots[l.Root.At] == nil {
+			roots[l.Root.At], sizes[l.Root.At] = l, l.Lost.Size()
 		}
 	}
 	for _, l := range p.lanes {
 		maps.DeleteFunc(l.Early, func(root history.Place, _ uint64) bool { return roots[root] == nil })
-		for _, blind := range roots {
-			if err := p.Judge.NoteEarly(l.Lineage, blind.Lineage); err != nil {
-				return err
+		for root, blind := range roots {
+			if blind.Joined && sizes[root] > sizes[l.Root.At]+p.Pace {
+				if err := p.Judge.NoteEarly(l.Lineage, blind.Lineage); err != nil {
+					return err
+				}
 			}
 		}
 	}

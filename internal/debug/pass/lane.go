@@ -161,7 +161,6 @@ func (p *Pass) begin() error {
 	for top := range first.Cut.Tops() {
 		l.Digest += digest(history.ID{Origin: origins.ID(top).Origin, Seq: 1}, top.Seq)
 	}
-	heard := l.Digest
 	for from, through := range first.Cut.Holes() {
 		l.Digest -= digest(origins.ID(from), through)
 	}
@@ -181,7 +180,7 @@ func (p *Pass) begin() error {
 	if err != nil {
 		return err
 	}
-	l.Root = judge.Root{At: at, Digest: heard, Sum: l.Sum}
+	l.Root = judge.Root{At: at, Digest: l.Digest, Sum: l.Sum}
 	switch {
 	case life.FollowsGap():
 		l.Root.Sight = judge.Gapped

@@ -34,7 +34,7 @@ func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		cuts[side] = first.Cut.Filled()
+		cuts[side] = first.Cut
 	}
 	return cuts[0].Contains(cuts[1]) && cuts[1].Contains(cuts[0]) && !slices.ContainsFunc(s.incident.By[:], f.extent.expired), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
 )
 
 // A guess about how a log began may refuse. It neither convicts nor acquits.
@@ -326,4 +327,31 @@ func TestASnapshotFromALogThatWasNeverCapturedIsAGap(t *testing.T) {
 	beginCapture(b)
 	b.log("restore", "state")["from"] = object{"replica": "x", "pos": 3}
 	Equal(t, "the answer", answer(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "gap x:1-3")
+}
+
+func TestRestoresWithOtherHolesAreAtOtherCuts(t *testing.T) {
+	p, a, b := newPlay()
+	author := &actor{play: p, state: reducer.Map{}, cut: map[string]uint64{}}
+	deeds := []deed{author.makeAs("kim", "title+1"), author.makeAs("kim", "body+1"), author.makeAs("kim", "n+1")}
+	for i, replica := range []*actor{a, b} {
+		replica.apply(deeds[1-i], deeds[2])
+		beginCapture(replica)
+		replica.log("restore", "state")["except"] = [][]string{{deeds[i].id.String(), deeds[i].id.String()}}
+		replica.apply(deeds[i])
+	}
+	p.want(t, "agree")
+}
+
+func TestReplicasThatBeginUnequalConvictNoHealthyOne(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	run(40, "n+1", a, b, c)
+	c.secretly("n+1")
+	beginCapture(a, b, c)
+	for _, replica := range p.actors {
+		replica.log("restore", "state")
+	}
+	c.log("check", "state")
+	run(5, "n+1", a, b, c)
+	p.want(t, "drift [n] between [0 1]")
 }
