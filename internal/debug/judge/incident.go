@@ -272,6 +272,7 @@ func (c *comparison) reached(s *stretch, splits []*Split) map[string]bool {
 			for _, key := range begins[step.At] {
 				tainted[key] = true
 			}
+			delete(begins, step.At) // a restore is a step for each of its keys
 			if e := c.byDot[step.Dot]; e != nil && slices.ContainsFunc(e.keys, func(k *key) bool { return tainted[k.name] }) {
 				for _, k := range e.keys {
 					tainted[k.name], reached[k.name] = true, true

@@ -7,6 +7,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // Split is one split between two lineages. It is never changed once it has been returned.
@@ -120,6 +121,8 @@ type verdicts struct {
 	shared []*Split // faults that count only if nothing else explains an unequal end
 	// hypothetical says that the end was constructed, and differs by what a build or a skipped event would do to inputs that it never had.
 	hypothetical bool
+	// untried says that two payloads couldn't be tried, on a whole state that another reducer may not lose.
+	untried bool
 }
 
 // judge finds a stretch's splits, and moves its keys to its end.
@@ -173,7 +176,7 @@ func (c *comparison) judge(s *stretch) {
 			}
 		}
 	}
-	suspect := len(v.splits)+len(v.shared) > 0
+	suspect := len(v.splits)+len(v.shared) > 0 || v.untried
 	if c.sight() == Gapped {
 		// Any event may be a repeat there, and any difference older. Only a wrong change is sure.
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
@@ -310,11 +313,11 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		c.unlisted(split, e, 0)
 		split.Witnessed, split.SameInputs = true, true
 		v.splits = append(v.splits, split)
-	case !samePayload:
+	case !samePayload && !c.onlyBuildsDiffer(e):
 		if split := c.contrast(e, Content); split != nil {
 			v.splits, e.altered = append(v.splits, split), true
 		} else {
-			v.hypothetical = v.hypothetical || s.last
+			v.hypothetical, v.untried = v.hypothetical || s.last, v.untried || c.whole() && !c.knows(e.inputs[0][0])
 		}
 	case unequal && c.builds(e):
 		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
@@ -420,15 +423,21 @@ func (c *comparison) unlisted(split *Split, e *event, inputs int) {
 // one: on a key that a split's event left alone, or in the source of the other side's snapshot.
 func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
 	for side := range drifts {
+		named := map[history.Place]bool{}
+		for _, split := range v.splits {
+			named[split.At[side]] = named[split.At[side]] || split.Kind == Drift
+		}
 		for _, d := range drifts[side] {
+			if named[d.step.At] {
+				continue
+			}
 			unlisted := func(split *Split) bool { return slices.Contains(split.Unlisted[side], d.key.name) }
-			named := func(split *Split) bool { return split.Kind == Drift && split.At[side] == d.step.At }
 			suspected := slices.ContainsFunc(v.splits, unlisted) ||
 				slices.ContainsFunc(c.pair.on(d.key.name), func(i *Incident) bool { return slices.ContainsFunc(i.Splits, unlisted) })
 			restored := func(o drift) bool {
 				return o.key == d.key && o.found == d.found && o.step.Kind == Seen && c.restores(o.step.At) && !c.inherits(side, o.step.At)
 			}
-			if (suspected || slices.ContainsFunc(drifts[1-side], restored)) && !slices.ContainsFunc(v.splits, named) {
+			if suspected || slices.ContainsFunc(drifts[1-side], restored) {
 				c.aside(side, d)
 			}
 		}
@@ -467,7 +476,26 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool) []string {
 	if rejected(expected) {
 		return names(keys)
 	}
-	return differing(keys, expected, outputs)
+	wrong := differing(keys, expected, outputs)
+	if len(wrong) > 0 && !sameInputs && c.doubts(e, side) {
+		return nil
+	}
+	return wrong
+}
+
+// doubts reports whether a side's record of a whole state is replayed from a snapshot that may be at fault itself.
+// If the reducer has lost the other side too, it is the likelier fault, and is left to its trial.
+func (c *comparison) doubts(e *event, side int) bool {
+	if !c.whole() || !c.knows(e.inputs[1-side][0]) {
+		return false
+	}
+	entry := c.entry(e.steps[side], e.steps[side].At)
+	if entry == nil {
+		return false
+	}
+	doubts, err := c.Replayer.Doubts(entry)
+	c.fail(err)
+	return doubts
 }
 
 func names(keys []*key) []string {
@@ -494,6 +522,23 @@ func (c *comparison) steady(e *event, side int) bool {
 func (c *comparison) builds(e *event) bool {
 	x, y := c.entry(e.steps[0], e.steps[0].At), c.entry(e.steps[1], e.steps[1].At)
 	return x != nil && y != nil && x.Build() != y.Build()
+}
+
+// onlyBuildsDiffer reports whether two builds applied an event, and each does the same with the other's payload as with its own.
+func (c *comparison) onlyBuildsDiffer(e *event) bool {
+	if c.whole() || !c.builds(e) {
+		return false
+	}
+	for side, step := range e.steps {
+		own, other := c.entry(step, step.At), c.entry(e.steps[1-side], e.steps[1-side].At)
+		swapped := *own.Record
+		swapped.Payload = other.Payload
+		theirs := c.replayEntry(&timeline.Entry{Record: &swapped, Log: own.Log, Dot: own.Dot}, e.keys, e.inputs[side])
+		if !slices.EqualFunc(c.replayEntry(own, e.keys, e.inputs[side]), theirs, value.equals) {
+			return false
+		}
+	}
+	return true
 }
 
 // contrast replays both records of an event on each side's inputs, and returns a split if their effects differ.

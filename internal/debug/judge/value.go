@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // value is a key's value: its hash, and where to find its bytes if a replay needs them.
@@ -195,8 +196,11 @@ func (c *comparison) load(key string, v value) replay.Value {
 
 // replay applies a step's event to some keys' values. The result is unknown if the reducer can't say.
 func (c *comparison) replay(step *Step, keys []*key, before []value) []value {
+	return c.replayEntry(c.entry(step, step.At), keys, before)
+}
+
+func (c *comparison) replayEntry(e *timeline.Entry, keys []*key, before []value) []value {
 	after := make([]value, len(keys))
-	e := c.entry(step, step.At)
 	if e == nil {
 		return after
 	}
@@ -247,14 +251,17 @@ func (c *comparison) whole() bool { return c.sides[0].Whole || c.sides[1].Whole 
 
 // borrow returns the other side's whole state for one with the same hash, if only that can be worked out.
 func (c *comparison) borrow(own, theirs value) (_ value, borrowed bool) {
-	if !c.whole() || !own.equals(theirs) {
-		return own, false
-	}
-	known, err := c.Replayer.Knows(c.load(history.WholeKey, own))
-	if c.fail(err); known {
+	if !c.whole() || !own.equals(theirs) || c.knows(own) {
 		return own, false
 	}
 	return theirs, true
+}
+
+// knows reports whether a whole state can be worked out.
+func (c *comparison) knows(state value) bool {
+	known, err := c.Replayer.Knows(c.load(history.WholeKey, state))
+	c.fail(err)
+	return known
 }
 
 // differing names the keys on which two lists of values are known to differ.

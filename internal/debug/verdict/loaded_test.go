@@ -62,3 +62,15 @@ func TestALoaderIsNotBlamedForWhatItsSourceMisapplied(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotThatNoReplayBearsOutConvictsNoEvent(t *testing.T) {
+	w := newWorld("")
+	w.addOnes("a", 3)
+	w.addOnes("b", 99)
+	Equal(t, "the culprit", ask(t, w, verdict.Query{Reducer: adder}).Culprit.ID.String(), "p:3")
+	for _, since := range []string{"a:4", "a:6", "a:12"} {
+		if report := ask(t, w, verdict.Query{Reducer: adder, Since: at(since)}); report.Outcome != verdict.Refused {
+			t.Errorf("since %s: %s", since, answer(report))
+		}
+	}
+}
