@@ -30,12 +30,12 @@ func TestMarksDontClearPayloadsThatTheirReducerCouldNotTry(t *testing.T) {
 	for range 5 {
 		b.apply(a.make("n+1"))
 	}
-	x, y := a.make("k=1"), b.make("m+1")
-	x.payload = "k=2"
-	b.apply(x)
-	a.apply(y)
+	altered, overwrite, concurrent := a.make("k=1"), a.make("k=3"), b.make("m+1")
+	altered.payload = "k=2"
+	b.apply(altered, overwrite)
+	a.apply(concurrent)
 	for range 5 {
-		b.apply(a.make("k=3"))
+		b.apply(a.make("n+1"))
 	}
 	src := p.capture()
 	want := gist(ask(t, src, verdict.Query{Reducer: p.reducer()}))

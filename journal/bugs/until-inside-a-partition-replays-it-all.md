@@ -1,0 +1,13 @@
+# An `--until` inside a partition replays all of it
+
+Status: open
+
+**Found by.** A model tester, from a limit that the docs stated.
+
+**How it showed.** In a swept room of 3 million events, such a query replayed 107,000 events for a partition of 5 minutes, and 680,000 for one of 20. It took 1.5 and 4.7 s.
+
+**Cause.** No replica held the range's last cut, so its states are constructed by replay, in both orders. The marks say only that the whole stretch ended equal, which rules out no `order` split in a part of it.
+
+**Fix.** None. The code was read and the script run again, but no fix was written. The sweeper would have to record which events commute.
+
+**Test.** None in the project. The find's script still shows it, with the same counts.
