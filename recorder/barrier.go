@@ -94,11 +94,15 @@ func (b *barrier) behind() (partitions []cluster.Partition) {
 
 // settle waits until all that was accepted before the call is saved or declared lost.
 func (p *pump) settle(ctx context.Context, before func()) error {
-	select {
-	case <-p.newBarrier(ctx, true, before).passed:
-		return nil
-	case <-ctx.Done():
-	case <-p.ctx.Done():
+	for adopted, passed := p.adopted, chan struct{}(nil); ctx.Err() == nil && p.ctx.Err() == nil; {
+		select {
+		case <-adopted:
+			adopted, passed = nil, p.newBarrier(ctx, true, before).passed
+		case <-passed:
+			return nil
+		case <-ctx.Done():
+		case <-p.ctx.Done():
+		}
 	}
 	if ctx.Err() == nil {
 		return ErrClosed

@@ -143,3 +143,19 @@ func TestTheHostStartsAndIsKilledOnAFrozenDisk(t *testing.T) {
 	_ = server.Wait()
 	(&world{T: t, model: nodes}).expect("r", "1-20000 closed")
 }
+
+func TestTheHostSavesWhileItsDiskIsFrozenFromTheStart(t *testing.T) {
+	dir, nodes := mountBtrfs(t), newModel(3)
+	dead := Must(recorder.Open(recorder.Options{Destination: frozen{nodes, nil}, Spool: dir}))
+	Check(Must(dead.Log("r", "a")).Append(event(1)))
+	crash(dead)
+	thaw := freeze(t, dir)
+	rec := Must(recorder.Open(recorder.Options{Destination: nodes, Spool: dir}))
+	log := Must(rec.Log("r", "a"))
+	for Check(log.Append(event(2))); log.Saved() < 2; {
+		time.Sleep(10 * time.Millisecond)
+	}
+	thaw()
+	Check(rec.Close(t.Context()))
+	(&world{T: t, model: nodes}).expect("r", "1-2 closed")
+}

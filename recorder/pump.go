@@ -29,6 +29,7 @@ type pump struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	stopped  chan struct{} // closed once its goroutine has ended
+	adopted  chan struct{} // closed once it has what dead recorders had left at its start
 	running  sync.WaitGroup
 	wakeups  chan struct{}
 	results  chan func()
@@ -58,7 +59,7 @@ type pump struct {
 func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
-		stopped: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
+		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
 		first: map[line]*writer{}, suspects: map[*writer]*Error{}, largeBytes: semaphore.NewWeighted(streamBytes),
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())

@@ -18,6 +18,9 @@ import (
 // folder to send what the dead have left. After that it borrows what it needs.
 const turnPatience = time.Second / 2
 
+// diskPatience is how much longer than Open the pump waits for a disk that doesn't answer.
+const diskPatience = 2 * time.Second
+
 // A killed process keeps its spool's lock until its memory is freed, which may take seconds. So
 // spools that had an owner at our start are looked at again, ever more seldom, for dyingPatience.
 const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
@@ -44,10 +47,24 @@ type recovery struct {
 	lent     map[protocol.LogID][]spool.Leftover
 }
 
-// recover runs before anything else, so that recovered runs are first in line.
+// recover runs before anything else, so that recovered runs are first in line, unless the disk seems frozen.
 func (p *pump) recover() {
-	options, r := &p.recorder.options, &p.recovery
-	<-p.recorder.spool.Named()
+	options, own, r := &p.recorder.options, p.recorder.spool, &p.recovery
+	select {
+	case <-own.Named():
+	case <-time.After(diskPatience):
+		p.running.Go(func() {
+			select {
+			case <-own.Named():
+				if p.adoptLate(spool.Adopt(options.Spool, options.Destination.ID())) {
+					close(p.adopted)
+					p.watch(own.Neighbours())
+				}
+			case <-p.ctx.Done():
+			}
+		})
+		return
+	}
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
 		if r.turn, ours = spool.TryTurn(options.Spool); ours || wait.For(p.ctx, 2*time.Millisecond) != nil {
@@ -56,7 +73,8 @@ func (p *pump) recover() {
 	}
 	orphans, err := spool.Adopt(options.Spool, options.Destination.ID())
 	p.adopt(orphans, err, false)
-	if neighbours := p.recorder.spool.Neighbours(); len(neighbours) > 0 {
+	close(p.adopted)
+	if neighbours := own.Neighbours(); len(neighbours) > 0 {
 		p.running.Go(func() { p.watch(neighbours) })
 	}
 }
@@ -67,24 +85,28 @@ func (p *pump) watch(neighbours []string) {
 		if wait.For(p.ctx, pause) != nil {
 			return
 		}
-		orphans, left, _ := spool.AdoptAmong(neighbours, p.recorder.options.Destination.ID())
-		adopted := make(chan struct{})
-		p.post(func() {
-			p.adopt(orphans, nil, true)
-			close(adopted)
-		})
-		select {
-		case <-adopted:
-			neighbours = left
-		case <-p.stopped:
-			select {
-			case <-adopted:
-			default:
-				_ = closeAll(orphans) // they stay for the next recorder
-			}
-			return
-		}
+		var orphans []spool.Orphan
+		orphans, neighbours, _ = spool.AdoptAmong(neighbours, p.recorder.options.Destination.ID()) // the first look has told of any failure
+		p.adoptLate(orphans, nil)
 	}
+}
+
+// adoptLate hands orphans to the pump, and reports false if that has stopped.
+func (p *pump) adoptLate(orphans []spool.Orphan, err error) (taken bool) {
+	done := make(chan struct{})
+	p.post(func() {
+		p.adopt(orphans, err, true)
+		taken = true
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-p.stopped:
+	}
+	if !taken {
+		_ = closeAll(orphans) // they stay for the next recorder
+	}
+	return taken
 }
 
 func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
