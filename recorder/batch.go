@@ -101,7 +101,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 	// A node that expires the run can't work out where it began, if that record lies elsewhere.
 	lapped = lapped || (!w.wrote && w.base.Pos > 0 && w.base.Epoch == 0)
 	lapped = lapped || (!w.wrote && w.atEnd) // so that the next opening needn't look further back
-	w.jumps, w.large = false, 0
+	w.jumps, w.large = false, false
 	r.scan(w, func(pos history.Pos, e entry) bool {
 		if pos <= w.resumed && (pos > w.base.Pos || !w.told.numbered) {
 			return true
@@ -141,7 +141,7 @@ func (b *batch) add(r *reader, w *writer, maxBytes int) (added bool) {
 }
 
 // halted reports whether the run's next entry can't go on with its last batch, and so needs a stream.
-func (w *writer) halted() bool { return w.repeats || w.jumps || w.large > 0 }
+func (w *writer) halted() bool { return w.repeats || w.jumps || w.large }
 
 // chain fills in the runs' chain hashes. It is apart from add so that it can run
 // on another goroutine.

@@ -43,7 +43,7 @@ func (r *reader) comparison(w *writer) (c comparison) {
 		return true
 	})
 	if c.Filling { // they will be read again
-		w.unread, w.seen, w.large, w.rejoin, r.flaws = unread, seen, 0, 0, nil
+		w.unread, w.seen, w.large, w.rejoin, r.flaws = unread, seen, false, 0, nil
 	}
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/spool"
 )
 
 // fate is what is left to do for a run that writes no more.
@@ -60,7 +61,7 @@ func (r *round) windUp(w *writer, n *news) bool {
 		return r.declare(w, n, protocol.Claim{Abandoned: true})
 	}
 	var restore history.Pos
-	r.reader.allowance = history.MaxRecordBytes
+	r.reader.allowance = spool.MaxEntry
 	r.reader.scan(w, func(pos history.Pos, e entry) bool {
 		if record := &r.reader.record; record.ReadContent(e.content) == nil && record.Kind == history.Restore {
 			restore = pos
@@ -75,8 +76,8 @@ func (r *round) windUp(w *writer, n *news) bool {
 	switch {
 	case restore > 0:
 		r.renew(w, restore)
-	case w.large > 0: // the rest is for the next round
-		w.large, r.hurry = 0, true
+	case w.large: // the rest is for the next round
+		w.large, r.hurry = false, true
 		return false
 	case n.ending != going:
 		r.finish(w)

@@ -53,7 +53,7 @@ func (r *reader) scan(w *writer, take func(pos history.Pos, e entry) bool) {
 		view, last := w.log.view(w.unread)
 		if view.Size() > largeEntry {
 			if size := view.FirstSize(); size > max(largeEntry, r.allowance) {
-				w.large = size
+				w.large = true
 				return
 			} else if size > largeEntry {
 				r.allowance -= size

@@ -131,9 +131,11 @@ func (s *stream) ship() {
 // waits for room for that one, or for so many bytes of such entries, which is taken until done.
 func (s *stream) read(bytes int, use func(*reader)) (done func()) {
 	allowance, p := 0, s.pump
-	if large := &s.writer.large; *large > 0 {
-		allowance, *large = max(*large, bytes), 0
+	view, _ := s.writer.log.view(s.writer.unread)
+	if size := view.FirstSize(); size > largeEntry {
+		allowance = max(size, bytes)
 	}
+	s.writer.large = false
 	room := int64(min(allowance, streamBytes))
 	if room > 0 && !s.awaitRoom(room) {
 		room = 0

@@ -52,7 +52,7 @@ type writer struct {
 	tracker
 	chain   history.ChainHash
 	unread  uint64 // the spool offset of the next entry
-	large   int    // that entry's size, if it was left for being large
+	large   bool   // that entry was left for being large
 	repeats bool   // it is at a position that the log may hold
 	jumps   bool   // it comes after a gap
 	wrote   bool

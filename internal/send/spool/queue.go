@@ -90,7 +90,7 @@ func (v View) FirstSize() int {
 	if len(read) < frameHeader {
 		return 0
 	}
-	return int(min(uint64(binary.LittleEndian.Uint32(read)), v.end-v.from))
+	return int(min(uint64(binary.LittleEndian.Uint32(read)), v.end-v.from, MaxEntry))
 }
 
 // Entries yields each entry that View.Read returned, with the number of bytes
