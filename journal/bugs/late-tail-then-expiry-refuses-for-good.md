@@ -11,3 +11,5 @@
 **Test.** `TestExpiryAfterALateTailChangesNothingThatRemains` and `TestMovedRunsExpireAndKeepTheirPositions` in `internal/capture/node`.
 
 **Cost.** A pass lays out each log of several runs, and reads some of a moved one. Floors have an optional field. A node that lacks part of the log keeps a blind floor, as before. Floors that older releases stored stay blind.
+
+**What failed on the way.** At first a floor was also worked out across a fork, whose positions count as a gap, so the side that went on stayed blind (seed 100053437). It now keeps its own: `TestTheSideOfAForkThatGoesOnKeepsItsOwnFloor`.

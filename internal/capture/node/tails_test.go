@@ -147,3 +147,17 @@ func TestAnOpeningReadsLittleOfALongMovedRun(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSideOfAForkThatGoesOnKeepsItsOwnFloor(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		first, second := r.recorder("first"), r.recorder("second")
+		Must(first.Log("r", "a"))
+		r.flush(first)
+		r.save(second, "r", 1, 40, "y")
+		r.save(first, "r", 1, 30, "x")
+		Check(first.Close(r.soon()))
+		r.outlive()
+		r.save(second, "r", 41, 45, "y")
+		Equal(r.T, "what the floor hides", Must(r.reader.Checkpoint(r.soon(), "r", "a", 40)).Sight, history.Sight{})
+	})
+}

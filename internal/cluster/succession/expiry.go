@@ -28,6 +28,9 @@ func (l *Log) Rejoin(ctx context.Context, store Store, r *Run, floor history.Che
 	if p.Run != r || p.To != pos || pos <= l.Expired || pos >= p.trusted() {
 		return floor, nil
 	}
+	if len(l.broken.Intersect(Between(l.Expired+1, pos))) > 0 { // the side of a fork that is left goes on from its own records
+		return floor, nil
+	}
 	at, err := l.progressAt(ctx, store, pos, true)
 	if err != nil || at.Pos != pos {
 		return floor, err
