@@ -49,6 +49,9 @@ func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, last bool)
 		return nil, cmp.Or(err, ctx.Err())
 	}
 	if unfound == nil {
+		if err := alert.AddUnshown(ctx, src, b.query, report); err != nil {
+			return nil, err
+		}
 		moved := alert.CheckPlaces(ctx, src, b.query.Room)
 		if moved == nil || report.Outcome == verdict.Refused && !errors.Is(moved, timeline.ErrRearranged) {
 			alert.Settle(report)

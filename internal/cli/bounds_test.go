@@ -300,6 +300,10 @@ func TestBounds(t *testing.T) {
 			bisect r => 3 Next\n[^#]*# the newest whole range[^#]*# what is saved`},
 		"a repeat at the cut of a replica that is behind": {"a: x1-10 \n b: x1-10 x5 x11-12", `
 			diff r a b => 1 "count":11`},
+		"a restore from a lost tail, before --since": {"a: x1-30 \n b: x1-4 x5-6~ sealed \n c: from=b:6 x7-30", `
+			bisect r a c --since a:25 => 3 b lacks positions 5-6
+			export r --since a:25 => 0
+			bisect r a c => 3 b lacks positions 5-6`},
 		"a late parent": {"a: x1-4 \n b: x1 x3 x2 x4", `
 			bisect r --until b:2 => 0
 			diff r a b --at b:2 => 0 no key differs
@@ -325,6 +329,10 @@ func TestAStateHashIsFoundAfterADrift(t *testing.T) {
 	}
 	newShell(t, newCounters("a: x1-9 y1-3 \n b: x1-4 drift x5-9 y1-3")).expect(
 		fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 1 b's state drifted.*is b at position 11", hash(9, 2), hash(16, 2)))
+	for _, later := range []string{"x5-9", "check x5-9"} {
+		newShell(t, newCounters("a: x1-4 y1-3 x5-9 \n b: x1-4 y1 drift y2-3 "+later)).expect(
+			fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 1 split: replica b's state drifted.*is b at position 6", hash(4, 2), hash(11, 2)))
+	}
 }
 
 func TestReplayGivesCatsHashesOnALogThatBeganLate(t *testing.T) {

@@ -69,7 +69,7 @@ func (b *bisectCall) stepsAfter(v *render.Verdict) (steps []render.Step) {
 			pair[i] = state.Replica
 		}
 		var flags []string
-		if v.Alert != nil {
+		if v.Alert != nil && (v.Quick || v.Apart != nil) {
 			for i, state := range v.Alert.Hashes { // either may have been resynced since
 				pair[i] = state.Replica
 				flags = append(flags, "--at", (&boundFlag{Replica: state.Replica, Pos: state.Pos}).String())

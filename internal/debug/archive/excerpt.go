@@ -231,8 +231,28 @@ func (x *excerpt) findStarts() error {
 			kept.From = min(kept.From, life.From.Pos)
 		}
 	}
+	if err := x.keepSevered(); err != nil {
+		return err
+	}
 	x.noteMoves()
 	return x.openWindow()
+}
+
+// keepSevered keeps each restore whose source is missing from the range, since its lineage can't be compared.
+func (x *excerpt) keepSevered() error {
+	for _, life := range x.forest.Lives {
+		l, err := x.Room.Log(life.Awaits.Replica)
+		if err != nil || life.Source != nil || life.Awaits.Pos <= l.Expired {
+			continue
+		}
+		lacking := append(l.Lacks(life.Awaits.Pos, life.Awaits.Pos), scope.Tail(l, 0))
+		if before, err := x.Follows(l, lacking[0], life.End); err != nil {
+			return err
+		} else if kept := x.kept[life.Begins.Replica]; !before {
+			kept.From = min(kept.From, life.Base)
+		}
+	}
+	return nil
 }
 
 // noteMoves keeps the word that a replica went on under another name, since the restore that says so may be left out.

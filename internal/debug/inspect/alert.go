@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ type Alert struct {
 	Hashes  [2]Sighting `json:"hashes"`
 
 	epochs, records [2]uint64 // of each one's log and record, when it was found
+	unshown         [2]history.Place
 }
 
 // Sighting is where a replica had a hash. Pos is zero if none did.
@@ -119,7 +121,7 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 }
 
 func (s *search) alert(x, y sighting) *Alert {
-	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}}
+	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}, unshown: [2]history.Place{x.unshown, y.unshown}}
 	for i, seen := range a.Hashes {
 		if log, err := s.room.Log(seen.Replica); err == nil {
 			a.epochs[i] = log.Epoch
@@ -206,6 +208,37 @@ func (s *search) lacks(hashes ...*wanted) (missing []source.Missing) {
 // States is the alert as a question for the verdict.
 func (a *Alert) States() []history.Place {
 	return []history.Place{{Replica: a.Hashes[0].Replica, Pos: a.Hashes[0].Pos}, {Replica: a.Hashes[1].Replica, Pos: a.Hashes[1].Pos}}
+}
+
+// AddUnshown puts in the verdict on the two states a drift that one of them had, and that only a later record shows.
+func (a *Alert) AddUnshown(ctx context.Context, src source.Source, q verdict.Query, report *verdict.Report) error {
+	at := cmp.Or(a.unshown[:]...)
+	if a.unshown[0] == a.unshown[1] || report.Outcome == verdict.Refused || report.Lasting != nil || report.Culprit != nil && !report.Culprit.Healed {
+		return nil
+	}
+	bound := source.Bound{Replica: at.Replica, Pos: at.Pos}
+	q.States, q.Replicas, q.Since, q.Until, q.Quick, q.Lead, q.Progress = nil, nil, bound, bound, false, nil, nil
+	if a.Hashes[0].Replica != a.Hashes[1].Replica {
+		q.Replicas = []string{a.Hashes[0].Replica, a.Hashes[1].Replica, at.Replica}
+	}
+	there, err := verdict.Bisect(ctx, src, q)
+	if err != nil {
+		return err
+	}
+	drift := there.Culprit
+	if report.Replayed += there.Replayed; len(there.Missing) > 0 {
+		*report = *there
+		return nil
+	} else if drift == nil || drift.Kind != verdict.Drift {
+		return fmt.Errorf("one hash is of a state that had drifted, as position %d of replica %q shows, but that makes no split there yet", at.Pos, at.Replica)
+	}
+	if drift.Healed, report.Outcome = false, verdict.Split; report.Culprit == nil {
+		report.Culprit = drift
+	} else {
+		report.Lasting = drift
+	}
+	report.Notes = append(report.Notes, fmt.Sprintf("the drift is in a reported hash, but the first record to show it is position %d of replica %q", at.Pos, at.Replica))
+	return nil
 }
 
 // Settle says what the verdict on its two states means for the alert.

@@ -30,7 +30,11 @@ type term struct {
 	anchors int
 }
 
-func (h *trueHash) take(e *timeline.Entry) {
+// take returns what the drifts that a record is the first to show have added to the state's hash.
+func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash) {
+	if e.Kind == history.Check && !h.blind {
+		shown = e.Extra.State.Sub(h.running.Add(h.missed))
+	}
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
 		if e.Extra.Listed {
@@ -40,7 +44,7 @@ func (h *trueHash) take(e *timeline.Entry) {
 	for _, c := range e.Changes {
 		left, known := h.terms[c.Key]
 		if drift := history.KeyHash(c.Key, c.Before).Sub(left.hash); e.Kind == history.Event && !e.Whole() && (known || h.complete) {
-			if h.missed = h.missed.Add(drift); left.anchors < h.anchors {
+			if h.missed, shown = h.missed.Add(drift), shown.Add(drift); left.anchors < h.anchors {
 				h.unsure = h.unsure.Add(drift)
 			}
 		}
@@ -50,41 +54,84 @@ func (h *trueHash) take(e *timeline.Entry) {
 		}
 		h.terms[key] = term{history.KeyHash(c.Key, c.After), h.anchors}
 	}
+	return shown
 }
 
 func (h *trueHash) is(hash history.StateHash) bool {
 	held := h.running.Add(h.missed)
-	return !h.blind && (hash == held || hash == held.Sub(h.unsure))
+	return hash == held || hash == held.Sub(h.unsure)
 }
 
-// seekPastDrifts reads every lineage in which a state hash that wasn't found may lie.
+// driftSearch looks for the state hashes that no running hash is.
+type driftSearch struct {
+	*search
+	forest  *lineage.Forest
+	unfound []*wanted
+	shown   map[history.StateHash][]history.Place // the records that showed a drift, by what it added
+}
+
+// seekPastDrifts reads every lineage in which a state hash that wasn't found may lie. A state
+// that had drifted before any record showed it takes a second reading, once the drifts are known.
 func (s *search) seekPastDrifts() error {
-	unfound := slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || w.nearest[0].Pos != 0 })
-	if len(unfound) == 0 {
-		return nil
+	d := &driftSearch{search: s, shown: map[history.StateHash][]history.Place{}}
+	for reading := 0; reading == 0 || reading == 1 && len(d.shown) > 0; reading++ {
+		d.unfound = slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || w.nearest[0].Pos != 0 })
+		if len(d.unfound) == 0 {
+			return nil
+		}
+		if err := d.read(); err != nil {
+			return err
+		}
 	}
-	forest, err := lineage.Grow(s.room, nil, 0)
-	if err != nil {
-		return err
+	return nil
+}
+
+func (d *driftSearch) read() (err error) {
+	if d.forest == nil {
+		if d.forest, err = lineage.Grow(d.room, nil, 0); err != nil {
+			return err
+		}
 	}
-	for _, life := range forest.Lives {
-		if slices.ContainsFunc(unfound, func(w *wanted) bool { return s.looksOn(w, life.Log.Replica) }) {
+	for _, life := range d.forest.Lives {
+		if slices.ContainsFunc(d.unfound, func(w *wanted) bool { return d.looksOn(w, life.Log.Replica) }) {
 			life.Need(life.End)
 		}
 	}
-	for _, root := range forest.Lives {
+	for _, root := range d.forest.Lives {
 		if root.Needed && root.Source == nil {
 			first, err := root.First()
 			if err != nil {
 				return err
 			}
 			h := &trueHash{terms: map[string]term{}, complete: !root.Blind() && first.State == history.StateHash{}, running: first.State, blind: first.Blind}
-			if err := s.follow(root, h, unfound); err != nil {
+			if err := d.follow(root, h); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// look notes the hashes that a lineage has after a record, also by a drift that a later record shows.
+func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
+	at := history.Place{Replica: e.Log.Replica, Pos: e.Pos}
+	if drift := h.take(e); drift != (history.StateHash{}) && !slices.Contains(d.shown[drift], at) {
+		d.shown[drift] = append(d.shown[drift], at)
+	}
+	for _, w := range d.unfound {
+		if h.blind || !d.looksOn(w, at.Replica) {
+			continue
+		}
+		later := d.shown[w.ours.Sub(h.running.Add(h.missed))]
+		i := slices.IndexFunc(later, func(shown history.Place) bool { return shown != at && d.forest.At(shown).Through(shown.Pos, at) })
+		if h.is(*w.ours) {
+			w.note(d.sighting(w, e))
+		} else if i >= 0 {
+			seen := d.sighting(w, e)
+			seen.unshown = later[i]
+			w.note(seen)
+		}
+	}
 }
 
 func (s *search) looksOn(w *wanted, replica string) bool {
@@ -93,19 +140,14 @@ func (s *search) looksOn(w *wanted, replica string) bool {
 }
 
 // follow looks through a life, and those that go on from it.
-func (s *search) follow(life *lineage.Life, h *trueHash, unfound []*wanted) error {
+func (d *driftSearch) follow(life *lineage.Life, h *trueHash) error {
 	next := life.FirstRecord()
 	scan := func(through history.Pos) error {
 		for e, err := range life.Log.Scan(next, through) {
 			if err != nil {
 				return err
 			}
-			h.take(e)
-			for _, w := range unfound {
-				if h.is(*w.ours) && s.looksOn(w, life.Log.Replica) {
-					w.note(s.sighting(w, e))
-				}
-			}
+			d.look(e, h)
 		}
 		next = max(next, through+1)
 		return nil
@@ -119,7 +161,7 @@ func (s *search) follow(life *lineage.Life, h *trueHash, unfound []*wanted) erro
 		if i < len(copies)-1 || next <= life.Stop {
 			branch.terms = maps.Clone(h.terms)
 		}
-		if err := s.follow(copied, &branch, unfound); err != nil {
+		if err := d.follow(copied, &branch); err != nil {
 			return err
 		}
 	}

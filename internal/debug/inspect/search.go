@@ -37,8 +37,9 @@ type wanted struct {
 
 type sighting struct {
 	Sighting
-	distance uint64 // from the search's moment
-	record   uint64 // a hash of what lies there
+	distance uint64        // from the search's moment
+	record   uint64        // a hash of what lies there
+	unshown  history.Place // the later record that shows a drift which the state already had, if any
 }
 
 func (x sighting) compare(y sighting) int {
@@ -211,7 +212,7 @@ func (s *search) advance(f *front) (read int64, err error) {
 }
 
 func (s *search) sighting(w *wanted, e *timeline.Entry) sighting {
-	return sighting{Sighting{Hash: w.text, Replica: e.Log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time), digest(e)}
+	return sighting{Sighting{Hash: w.text, Replica: e.Log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time), digest(e), history.Place{}}
 }
 
 func digest(e *timeline.Entry) uint64 { return xxh3.Hash(e.AppendContent(nil)) + uint64(e.Time) }

@@ -27,7 +27,7 @@ func Open(room *timeline.Room, queries ...Query) ([]*Range, error) {
 func open(room *timeline.Room, queries []Query, asked time.Time) (ranges []*Range, awaited []string, err error) {
 	forest := grower(room, nil)
 	for _, q := range queries {
-		q.Asked = asked
+		q.Asked, q.shows = asked, true
 		r, err := read(room, q, forest)
 		if ranges = append(ranges, r); err != nil {
 			return nil, nil, err

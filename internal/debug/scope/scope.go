@@ -37,6 +37,8 @@ type Query struct {
 	Asked time.Time
 	// Forest, if set, is the room's. Otherwise it is grown when a bound needs it.
 	Forest *lineage.Forest
+
+	shows bool // the records are wanted even if some of the range is missing
 }
 
 // Range is a query's bounds in one room. It is safe for concurrent use.
@@ -143,7 +145,7 @@ func (r *Range) CutAt(replica string, pos history.Pos) (*history.Cut, error) {
 
 // clip moves positions onto the one log that is asked about, so that the rest of the range can be read.
 func (r *Range) clip() {
-	if len(r.Replicas) != 1 {
+	if !r.shows || len(r.Replicas) != 1 {
 		return
 	}
 	l, err := r.Room.Log(r.Replicas[0])
