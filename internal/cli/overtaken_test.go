@@ -103,6 +103,21 @@ func TestAnExportOfALogThatMovesMeanwhileIsNotWritten(t *testing.T) {
 	}
 }
 
+// unheard is a room of which a recorder fails the roll call.
+type unheard struct{ *counters }
+
+func (unheard) CallRoll(context.Context, string) error { return source.ErrUnheard }
+
+func TestAnExportKeepsWordOfARecorderThatIsUnheard(t *testing.T) {
+	s := &shell{t, filepath.Join(t.TempDir(), "room")}
+	Must(archive.Export(t.Context(), s.file, unheard{newCounters("a: x1-5 \n b: x1-20")}, archive.Request{Room: "r"}))
+	s.expect(`
+		bisect r => 3 a lacks positions from 6 on \(unflushed\)
+		bisect other => 2 no such room
+		export r => 0
+		bisect r => 3 may have gone on elsewhere`)
+}
+
 // expiring lets the logs' first records go just before one of them is read.
 type expiring struct {
 	*counters

@@ -63,12 +63,14 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	if window.Until.IsZero() {
 		plan.Marks = marks
 	}
-	var replicas []string
-	for _, log := range head.Logs {
-		replicas = append(replicas, log.Replica)
-	}
 	asked := window.Through
-	if plan.Head, err = src.FreshHead(ctx, q.Room, replicas); err != nil {
+	if caller, can := src.(source.RollCaller); can {
+		err := caller.CallRoll(ctx, q.Room)
+		if window.Unheard = errors.Is(err, source.ErrUnheard); err != nil && !window.Unheard {
+			return plan, err
+		}
+	}
+	if plan.Head, err = src.FreshHead(ctx, q.Room, nil); err != nil {
 		return plan, err
 	}
 	if head.Window != nil {
@@ -78,6 +80,10 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	}
 	if plan.Head.Window = window; window.Since.IsZero() && window.Until.IsZero() {
 		return plan, nil
+	}
+	var replicas []string
+	for _, log := range plan.Head.Logs {
+		replicas = append(replicas, log.Replica)
 	}
 	whole := plan.Head
 	whole.Window, whole.Logs = head.Window, slices.Clone(whole.Logs)

@@ -102,6 +102,18 @@ func (f *File) FreshHead(ctx context.Context, room string, _ []string) (source.H
 	return f.Head(ctx, room)
 }
 
+// CallRoll implements source.RollCaller, with the answer that the file's source gave.
+func (f *File) CallRoll(_ context.Context, room string) error {
+	err := f.admit(room)
+	if err == nil && f.manifest.Window != nil && f.manifest.Window.Unheard {
+		return fmt.Errorf("when the file was made, %w", source.ErrUnheard)
+	}
+	if errors.Is(err, source.ErrNoRoom) {
+		return nil
+	}
+	return err
+}
+
 // BytesRead counts what questions have read. The check in Open is not among it.
 func (f *File) BytesRead() int64 { return f.read.Load() }
 

@@ -27,7 +27,7 @@ type Source interface {
 	Head(ctx context.Context, room string) (Head, error)
 
 	// FreshHead is Head, once capture has passed the moment of the call for
-	// the named replicas. One that doesn't get there in time is Silent.
+	// the named replicas, or for all if none is. One that doesn't get there in time is Silent.
 	FreshHead(ctx context.Context, room string, replicas []string) (Head, error)
 
 	// Read returns spans that cover all the ranges, in any order. They may
