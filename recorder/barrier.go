@@ -70,6 +70,11 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 	}
 }
 
+// isPast reports whether the barrier need wait no longer for a run. A flush gets an error for one that is adrift.
+func (b *barrier) isPast(w *awaited) bool {
+	return w.writer.covers(&w.news) && (b.flush || !w.writer.adrift || w.writer.phase == finished)
+}
+
 // behind lists the partitions of the logs that the barrier still waits for.
 func (b *barrier) behind() (partitions []cluster.Partition) {
 	if b.waits == nil { // what the host has yet to append may be for any log
@@ -83,7 +88,7 @@ func (b *barrier) behind() (partitions []cluster.Partition) {
 		if listed[w.partition] { // which spares a cache miss for most of 300,000 logs
 			return false
 		}
-		if w.writer.covers(&w.news) {
+		if b.isPast(&w) {
 			return true
 		}
 		listed[w.partition], partitions = true, append(partitions, w.partition)
@@ -133,7 +138,7 @@ func (p *pump) flushing() bool {
 
 func (p *pump) passBarriers() {
 	p.barriers = slices.DeleteFunc(p.barriers, func(b *barrier) bool {
-		for len(b.waits) > 0 && b.waits[0].writer.covers(&b.waits[0].news) {
+		for len(b.waits) > 0 && b.isPast(&b.waits[0]) {
 			b.waits = b.waits[1:]
 		}
 		if len(b.waits) == 0 {

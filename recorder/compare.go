@@ -64,7 +64,7 @@ func (s *stream) compare() *Error {
 	if reply.Expired > 0 {
 		w.unread = max(w.unread, c.ends[reply.Expired-1])
 		suspected, passed := w.errorAt(c.From, c.tags[0], ErrExpired), receipt{writer: w, offset: c.ends[reply.Expired-1], repeat: true}
-		s.pump.post(func() { s.pump.suspect(w, suspected) })
+		s.pump.post(func() { s.pump.suspect(w, suspected, c.From+history.Pos(reply.Expired)-1) })
 		s.acknowledge(passed)
 	}
 	switch {

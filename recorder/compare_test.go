@@ -179,3 +179,26 @@ func holdsRoom(request protocol.OpenRequest, room string) bool {
 	}
 	return false
 }
+
+func TestALogThatStartsOverInItsExpiredPartIsNotVouchedFor(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		var told []error
+		rec := w.start(recorder.Options{CheckpointInterval: 5, OnError: func(err error) { told = append(told, err) }})
+		for _, room := range []string{"ends there", "goes on"} {
+			w.must(errors.Join(w.write(rec, room, 1, 12).Close(), rec.Flush(w.soon())))
+			w.expire(room, 10)
+		}
+		for n := 1; n <= 5; n++ {
+			w.write(rec, "goes on", n, n)
+			time.Sleep(10 * time.Second)
+		}
+		w.expect("goes on", "1-12 silent")
+		w.write(rec, "goes on", 6, 13)
+		w.must(w.write(rec, "ends there", 1, 5).Close())
+		time.Sleep(time.Minute)
+		w.expect("goes on", "1-13 live")
+		w.expect("ends there", "1-12 silent")
+		_ = rec.Close(w.soon())
+		Equal(w.T, "errors", len(told), 2)
+	})
+}

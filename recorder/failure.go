@@ -3,8 +3,10 @@ package recorder
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/spool"
@@ -133,12 +135,28 @@ func (p *pump) dropErased(w *writer) {
 	}
 }
 
-// suspect notes that a position was given which has expired. That is an error unless
-// a later one proves equal to what is saved, and so shows that the input is only sent again.
-func (p *pump) suspect(w *writer, err *Error) {
-	if p.suspects[w] == nil {
-		p.suspects[w] = err
+// proofPatience is how long a host that is still running may give expired positions before it is told.
+const proofPatience = 5 * time.Second
+
+// suspect notes that expired positions were given, up to a last one. That is an error unless a
+// later one proves equal to what is saved, and so shows that the input is only sent again.
+func (p *pump) suspect(w *writer, err *Error, last history.Pos) {
+	known := w.adrift || p.suspects[w] != nil
+	if w.adrift = last < w.found; known {
+		return
 	}
+	if p.suspects[w] = err; p.recorder.options.Input == hook.Complete {
+		return
+	}
+	p.running.Go(func() {
+		if wait.For(p.ctx, proofPatience) == nil {
+			p.post(func() {
+				if p.suspects[w] == err {
+					p.reportExpired(w)
+				}
+			})
+		}
+	})
 }
 
 // reportExpired gives up waiting for that proof.

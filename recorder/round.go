@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 )
 
@@ -74,6 +75,9 @@ func (r *round) step(w *writer) bool {
 		w.release(n.end, n.last)
 	}
 	reach := w.reach(&n)
+	if w.adrift && n.ending != going && r.recorder.options.Input != hook.Complete {
+		n.ending = stopped
+	}
 	switch {
 	case n.ending == closed && w.next != nil && !w.next.claimed && !w.next.recovered:
 		r.announce(w)
@@ -90,7 +94,7 @@ func (r *round) step(w *writer) bool {
 		return r.declare(w, &n, protocol.Claim{Abandoned: true})
 	case n.ending != going:
 		r.finish(w)
-	default:
+	case !w.adrift: // or else it must hold back the vouches
 		r.unsettled.remove(w)
 	}
 	return true
@@ -185,7 +189,7 @@ func (p *pump) acknowledge(r receipt) {
 	if w.restored == 0 {
 		w.restored = r.restore
 	}
-	if !r.repeat {
+	if w.adrift = w.adrift && r.pos == 0; !r.repeat {
 		w.end = max(w.end, r.pos)
 		p.reportExpired(w)
 	} else if r.pos > 0 {

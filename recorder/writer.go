@@ -27,6 +27,7 @@ type writer struct {
 	herald    *writer // the run before it, while that waits for this one to claim the log
 	claimed   bool    // it has done so
 	overtaken bool    // as in protocol.Opening
+	adrift    bool    // its last record was dropped as expired, short of the log's end, so the replica may have started over
 	waits     uint8   // how often it has waited for the run before it to end
 
 	fate     fate

@@ -44,11 +44,10 @@ type fedLog struct {
 func (f *feeder) run() error {
 	for {
 		line, err := f.in.Next()
-		f.turn <- struct{}{}
 		if errors.Is(err, io.EOF) {
-			defer func() { <-f.turn }()
-			return f.stopAnnounced()
+			return nil
 		}
+		f.turn <- struct{}{}
 		if err == nil {
 			err = f.take(line)
 		}
@@ -164,16 +163,9 @@ func (f *feeder) closeAll() (err error) {
 	return err
 }
 
-// stopAnnounced leaves open the logs that live input has only listed members for. Their replicas had
-// loaded the room, so they must not pass for what an earlier recorder closed.
-func (f *feeder) stopAnnounced() (err error) {
-	for name, l := range f.logs {
-		if f.live && l.announced && l.last == 0 && l.log != nil {
-			err = errors.Join(err, f.stop(name, l))
-		}
-	}
-	return err
-}
+// endLive leaves open the logs that may have lost a line, and those whose members the input has listed. Their
+// replicas had loaded the room, so even if nothing was added they must not pass for what an earlier recorder closed.
+func (f *feeder) endLive(ctx context.Context) error { return f.stopDoubted(ctx, true) }
 
 // catchUp is the recorder's Options.CatchUp. The logs that a broken line has put
 // in doubt are stopped only here, since the busy ones have gone on by then.
@@ -181,21 +173,21 @@ func (f *feeder) catchUp(ctx context.Context) error {
 	if err := f.in.drained(ctx); err != nil {
 		return err
 	}
-	return f.stopDoubted(ctx)
+	return f.stopDoubted(ctx, false)
 }
 
-func (f *feeder) stopDoubted(ctx context.Context) error {
+func (f *feeder) stopDoubted(ctx context.Context, announcedToo bool) error {
 	select {
 	case f.turn <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 	defer func() { <-f.turn }()
-	if !f.doubted {
+	if !f.doubted && !announcedToo {
 		return nil
 	}
 	for name, l := range f.logs {
-		if l.log != nil && f.inDoubt(l) {
+		if l.log != nil && (f.inDoubt(l) || announcedToo && l.announced) {
 			if err := f.stop(name, l); err != nil {
 				return err
 			}
@@ -205,15 +197,20 @@ func (f *feeder) stopDoubted(ctx context.Context) error {
 	return nil
 }
 
-// whyOpen says why live input that has ended leaves logs open, if it does.
+// whyOpen says why input that has ended leaves logs open, if it does.
 func (f *feeder) whyOpen() (notes []string) {
-	var unended, doubted int
+	var unended, doubted, empty int
 	for _, l := range f.logs {
 		if f.inDoubt(l) {
 			doubted++
 		} else if l.last > 0 || l.announced {
 			unended++
+		} else {
+			empty++
 		}
+	}
+	if empty > 0 {
+		notes = append(notes, fmt.Sprintf(`logs with only a members line: %d. A new one stays open until a line {"room":R,"replica":A,"end":true} names it`, empty))
 	}
 	if unended > 0 {
 		notes = append(notes, fmt.Sprintf(`logs left open: %d. A pipe also ends when its writer dies, so to close them end it with {"end":true}, or give --complete`, unended))

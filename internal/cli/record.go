@@ -126,7 +126,7 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 		}
 	}
 	if feed.live {
-		err = cmp.Or(err, feed.stopDoubted(saving))
+		err = cmp.Or(err, feed.endLive(saving))
 	}
 	stopErr := unreported(feed.rec.Stop(saving))
 	stopWarning()
@@ -138,7 +138,7 @@ func (app *App) record(ctx context.Context, options recorder.Options, complete b
 	if errors.As(err, new(*lines.Error)) && stopErr == nil && acks.count.Load() > 0 {
 		err = fmt.Errorf("%w; the lines before it are saved, and their logs stay unclosed until a later record continues them", err)
 	}
-	if err == nil && feed.live {
+	if err == nil {
 		for _, note := range feed.whyOpen() {
 			fmt.Fprintln(app.Stderr, "note:", note)
 		}

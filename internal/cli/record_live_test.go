@@ -30,10 +30,10 @@ func TestARepeatDoesNotClearADoubt(t *testing.T) {
 	defer rec.Close(t.Context())
 	f := &feeder{live: true, warn: func(error) {}, rec: rec, turn: make(chan struct{}, 1), logs: map[logName]*fedLog{}}
 	f.in = newInput(io.MultiReader(strings.NewReader(likes(1, 5)+"{\n"), readerFunc(func() {
-		Check(f.stopDoubted(t.Context()))
+		Check(f.stopDoubted(t.Context(), false))
 	}), strings.NewReader(likes(5, 5))))
 	Check(f.run())
-	Check(f.stopDoubted(t.Context()))
+	Check(f.stopDoubted(t.Context(), false))
 	Equal(t, "the log is stopped", f.logs[logName{"r", "a"}].log == nil, true)
 }
 
@@ -47,7 +47,8 @@ func (f readerFunc) Read([]byte) (int, error) {
 
 func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
 	for input, want := range map[string]string{
-		likes(5, 5) + strings.Replace(likes(1, 1), `"r"`, `""`, 1): "closed",
+		likes(5, 5) + strings.Replace(likes(1, 1), `"r"`, `""`, 1):        "closed",
+		`{"room":"r","replica":"a","members":["a"]}` + "\n" + likes(5, 5): "silent",
 		likes(5, 5):         "closed",
 		likes(5, 5) + "{\n": "silent",
 		`{"room":"r","replica":"a","members":["a"]}` + "\n":                  "silent",
@@ -92,4 +93,8 @@ func TestRecordOutlivesItsHost(t *testing.T) {
 			c.holds("r", "a", likes(1, 100))
 		})
 	}
+}
+
+func TestRecordTellsOfLogsWithOnlyMembers(t *testing.T) {
+	capture{t, t.TempDir()}.run(likes(1, 1)+`{"room":"r","replica":"b","members":["a","b"]}`+"\n", 0, "logs with only a members line", "record")
 }
