@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -31,9 +32,10 @@ func newServeReducer(app *App) *cobra.Command {
 }
 
 // ownReducerCommand runs the very program of this process, even after an upgrade has replaced
-// its file, with whatever came before the sweeper's command in its arguments.
+// its file, with any words that led to the sweeper's command in its arguments.
 func ownReducerCommand() string {
-	before := os.Args[1:max(slices.Index(os.Args, "sweeper"), 1)]
+	args := os.Args[1:]
+	before := args[:max(slices.IndexFunc(args, func(arg string) bool { return arg == "sweeper" || strings.HasPrefix(arg, "-") }), 0)]
 	words := slices.Concat([]string{fmt.Sprintf("/proc/%d/exe", os.Getpid())}, before, []string{serveReducer})
 	return fmt.Sprintf("exec %s %d>&1 >&2", render.Command(words...), answersFD)
 }

@@ -6,10 +6,10 @@
 
 **Cause.** Nodes acknowledge marks before they are durable, and the sweeper looked at the stored ledger only for a new incident.
 
-**Fix.** Each visit to a room with incidents reads the ledger, and writes it again if it lacks anything. A node's restart brings such a visit.
+**Fix.** Each visit to a room with incidents reads the ledger, and writes it again if it lacks anything. A node's restart brings such a visit, and a sweeper that loses a room sees to its ledger first.
 
 **Test.** `internal/debug/sweep/faults_test.go`, `TestALedgerThatTheNodesLoseIsWrittenAgain`. It failed without the fix, and the find's script now passes.
 
 **Cost.** One small read for each such visit. If the sweeper is killed together with all the room's nodes, just after a post, that post can still be repeated.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** With two sweepers, rooms changed hands as the nodes returned, before that visit: a tester of the fix saw 37 of 282 splits posted twice. Hence the step at a handover, with `TestALostLedgerIsWrittenAgainAlsoIfItsRoomChangesHands`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each trial of whether it flushes waited 300 ms, on a copy that was still starting. The sweeper also cut off copies that were only starting.
 
-**Fix.** A trial waits twice as long as any closed copy has taken. Once trusted, a copy gets half the timeout, and only running out of that ends the trust. The watch allows for the start-up, and until that is known it spares the oldest copy.
+**Fix.** A trial waits twice as long as any closed copy has taken. Once trusted, a copy gets two seconds more than that, and only running out of it ends the trust. The watch allows for the start-up, and until that is known it spares the oldest copy.
 
 **Test.** `TestASlowStarterIsStartedABoundedNumberOfTimes` in `reducer/process`. It failed without the fix, and the find's script now passes.
 

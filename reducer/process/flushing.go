@@ -5,6 +5,8 @@ import "time"
 const (
 	// leastTrial is how long a trial waits beyond what the command is known to need.
 	leastTrial = 300 * time.Millisecond
+	// leastTrust is the same for a command that has flushed. It is short, since a long answer may only have overflowed a buffer.
+	leastTrust = 2 * time.Second
 	// trialsApart is the factor by which the requests grow between two rounds of trials.
 	trialsApart = 4
 	// unflushedAfter is in requests.
@@ -33,7 +35,7 @@ func (f *flushing) next(timeout time.Duration) patience {
 	p := patience{trusting: f.trusted}
 	trial := min(leastTrial, timeout/2) + 2*f.longest
 	if f.trusted {
-		p.open = max(timeout/2, trial)
+		p.open = min(leastTrust, timeout/2) + 2*f.longest
 	} else if f.requests++; f.requests >= f.trialAt {
 		p.open, p.informed = trial, f.longest > 0
 	}

@@ -132,3 +132,16 @@ func TestASlowCopyKeepsItsStateAndDropsThoseGivenUp(t *testing.T) {
 		t.Errorf("the command read\n%s", log)
 	}
 }
+
+func TestAnAnswerThatOverflowsABufferEarnsLittleTrust(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	r := New(ctx, Options{Timeout: time.Hour, Command: `while read -r l; do case $l in *long*) ;; *) cat >/dev/null;; esac; echo '{"after":{}}'; done`})
+	defer r.Close()
+	for _, payload := range []string{`"long"`, `"long"`, `"long"`, `"long"`, "0"} {
+		if _, err := apply(r, payload); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

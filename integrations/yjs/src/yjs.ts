@@ -54,6 +54,8 @@ class YjsDocument implements Document {
    * the stored document. No event has held those, so they must not take effect in a peer's, or get into a snapshot.
    */
   #leftByEvents = noneWaiting;
+  /** What the document had waiting, while a peer's event and its handlers run. */
+  #setAside: Uint8Array[] = [];
   #destroyed = false;
 
   constructor(doc: Y.Doc, options: DocumentOptions) {
@@ -72,13 +74,18 @@ class YjsDocument implements Document {
   }
 
   save(): Uint8Array {
+    const saved = this.#encode();
+    return this.#setAside.length > 0 ? Y.mergeUpdates([saved, ...this.#setAside.map(Y.convertUpdateFormatV2ToV1)]) : saved;
+  }
+
+  #encode(): Uint8Array {
     // An application can change a stored object in place, which no transaction reports.
     if (!this.#options.replaying) this.#hash = new YjsHash(this.#doc);
     return Y.encodeStateAsUpdate(this.#doc);
   }
 
   snapshot(): Uint8Array {
-    return this.#withWaiting(this.#leftByEvents, () => this.save());
+    return this.#withWaiting(this.#leftByEvents, () => this.#encode());
   }
 
   matches(snapshot: Uint8Array): boolean {
@@ -93,6 +100,7 @@ class YjsDocument implements Document {
     this.flush();
     const { replaying, origin = this } = this.#options;
     const all = this.#swapWaiting(this.#leftByEvents);
+    if (!replaying) this.#setAside = [all.pendingStructs?.update, all.pendingDs].filter((part) => part instanceof Uint8Array);
     try {
       this.#doc.transact((transaction) => {
         this.#applied.add(transaction);
@@ -108,7 +116,11 @@ class YjsDocument implements Document {
         applied();
       }, origin);
     } finally {
-      if (!replaying) for (const part of [all.pendingStructs?.update, all.pendingDs]) if (part) Y.applyUpdateV2(this.#doc, part, retried);
+      if (this.#setAside.length > 0) {
+        const parts = Y.mergeUpdatesV2(this.#setAside);
+        this.#setAside = [];
+        Y.applyUpdateV2(this.#doc, parts, retried);
+      }
     }
   }
 
@@ -143,7 +155,7 @@ class YjsDocument implements Document {
   flush(): void {
     const doc = this.#doc;
     const transactions = [...this.#updates.keys(), ...doc._transactionCleanups].filter((transaction) => this.#isUnreported(transaction));
-    if (transactions.length === 0 || this.#destroyed) return;
+    if (transactions.length === 0) return;
     const known = this.#hash.clocks;
     const grown = [...doc.store.clients.keys()].some((client) => Y.getState(doc.store, client) !== known.get(client));
     if (!grown && transactions.every(({ deleteSet }) => deleteSet.clients.size === 0)) return;

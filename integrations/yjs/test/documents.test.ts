@@ -325,6 +325,32 @@ test("a handler that edits after all transactions hides no deletion from the has
   assertReplays(lines.of("a"));
 });
 
+test("a save during a peer's event keeps an early update", () => {
+  const [one, two] = typed("one ", "two") as [Uint8Array, Uint8Array];
+  const members = join(new Lines(), "room", [1, 2], asClient);
+  const [a, b] = members as [Member, Member];
+  Y.applyUpdate(a.doc, two, "client");
+  const loaded = new Y.Doc();
+  a.doc.on("update", () => {
+    Y.applyUpdate(loaded, a.replica.save().state);
+  });
+  b.doc.getMap("map").set("k", 1);
+  settle(members);
+  Y.applyUpdate(loaded, one);
+  assert.equal(textOf(loaded), "one two");
+});
+
+test("an observer that destroys the document loses no edit", () => {
+  const members = join(new Lines(), "room", [1, 2]);
+  const [a, b] = members as [Member, Member];
+  a.doc.getMap("map").observe(() => {
+    a.doc.destroy();
+  });
+  a.doc.getMap("map").set("archived", true);
+  settle(members);
+  assert.equal(b.doc.getMap("map").get("archived"), true);
+});
+
 test("a log that release 34e9928 wrote replays to its hashes", () => {
   const text = gunzipSync(readFileSync(new URL("../../test/34e9928.jsonl.gz", import.meta.url))).toString();
   const lines = new Lines();

@@ -19,15 +19,16 @@ import (
 type Examiner struct {
 	Name string // of its reducers
 
-	src      source.Source
-	prefixes []string // sorted, so of those that match a room the longest is the last
+	unaided  *verdict.Sweeper // has no reducer and stores nothing, which leaves its work to be done again with the reducer
+	prefixes []string         // sorted, so of those that match a room the longest is the last
 	sweepers map[string]*verdict.Sweeper
 }
 
 // NewExaminer takes reducers by a prefix of rooms' names. There must be one for "".
 // They share memoryBytes, as in verdict.Sweeper.
 func NewExaminer(src source.Source, writer source.MarkWriter, reducers map[string]reducer.Reducer, memoryBytes uint64) *Examiner {
-	e := &Examiner{Name: reducers[""].Name(), src: src, prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*verdict.Sweeper{}}
+	e := &Examiner{Name: reducers[""].Name(), unaided: verdict.NewSweeper(src, nil, noReducer{}), prefixes: slices.Sorted(maps.Keys(reducers)), sweepers: map[string]*verdict.Sweeper{}}
+	e.unaided.MemoryBytes = memoryBytes / uint64(len(reducers))
 	for _, prefix := range e.prefixes {
 		e.sweepers[prefix] = verdict.NewSweeper(src, writer, reducers[prefix])
 		e.sweepers[prefix].MemoryBytes = memoryBytes / uint64(len(reducers))
@@ -50,10 +51,8 @@ func (e *Examiner) Visit(ctx context.Context, room string) (verdict.Swept, error
 	}
 	swept, err := sweeper.Sweep(ctx, room)
 	if errors.As(err, new(*private.Error)) { // only a reducer's errors are private
-		unaided := verdict.NewSweeper(e.src, noMarks{}, noReducer{})
-		unaided.MemoryBytes = sweeper.MemoryBytes
-		found, _ := unaided.Sweep(ctx, room) // the room is failing already
-		swept.Splits = found.Splits
+		found, _ := e.unaided.Sweep(ctx, room) // the room is failing already
+		swept.Splits, swept.Behind = found.Splits, found.Behind
 	}
 	return swept, err
 }
@@ -62,8 +61,3 @@ type noReducer struct{}
 
 func (noReducer) Name() string                                { return "none" }
 func (noReducer) Apply(reducer.Event, []history.Change) error { return reducer.ErrRejected }
-
-// noMarks drops work, which leaves it to be done again with the reducer.
-type noMarks struct{}
-
-func (noMarks) PutMarks(context.Context, string, []source.Mark) error { return nil }

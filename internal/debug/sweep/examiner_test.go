@@ -4,9 +4,13 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
 	"example.com/splitpoint/reducer"
@@ -48,4 +52,25 @@ func TestUnderAnyWrongReducerItListsWhatTheRecordsShow(t *testing.T) {
 		Equal(t, name, strings.Join(listed, "; "), "disputed x; skipped y; duplicate z")
 		Equal(t, name+": it says so", swept.WrongReducer || err != nil, true)
 	}
+}
+
+func TestASkipOnALiveReplicaIsListedThoughTheReducerFails(t *testing.T) {
+	logs, _, err := sim.Generate(sim.Config{Seed: 7, Events: 500, Rate: 100, Keys: 100, Faults: []sim.Fault{{Kind: sim.Skipped, Event: 100, Replicas: []int{1}, Key: "y"}}})
+	Check(err)
+	synctest.Test(t, func(t *testing.T) {
+		var src memory.Source
+		for i, log := range logs {
+			Check(src.Append("r", string(rune('a'+i)), log...))
+		}
+		src.SetTail("r", "b", source.Live)
+		examiner := NewExaminer(&src, &src, map[string]reducer.Reducer{"": wrongReducer(func([]history.Change) error { return errors.New("no") })}, 0)
+		var swept verdict.Swept
+		for range 4 {
+			swept, err = examiner.Visit(t.Context(), "r")
+			time.Sleep(10 * time.Second)
+		}
+		if err == nil || len(swept.Splits) != 1 || swept.Splits[0].Kind != verdict.Skipped {
+			t.Errorf("got %+v, %v", swept, err)
+		}
+	})
 }

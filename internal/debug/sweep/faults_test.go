@@ -44,7 +44,7 @@ func TestDriftsAtOnePositionOfOtherLogsAreEachPosted(t *testing.T) {
 func TestLedgersOfLaterFormats(t *testing.T) {
 	for _, value := range []string{
 		"01a266466f726d61740267456e747269657382a5646b696e64656472696674677265706c696361616263706f730165666f756e641903e869416e6e6f756e636564f5a5646b696e646a6d69736170706c69656462696463613a31677265706c696361616265666f756e641903e869416e6e6f756e636564f5",
-		"01a266466f726d61740367456e747269657382a6646b696e64656472696674677265706c696361616263706f7301646c6f6773655b2262225d65666f756e641903e869416e6e6f756e636564f5a5646b696e646a6d69736170706c69656462696463613a31677265706c696361616265666f756e641903e869416e6e6f756e636564f5",
+		"01a266466f726d61740367456e747269657382a6646b696e64656472696674677265706c696361616263706f7301646c6f6773703537356130623163343464383834336665666f756e641903e869416e6e6f756e636564f5a5646b696e646a6d69736170706c69656462696463613a31677265706c696361616265666f756e641903e869416e6e6f756e636564f5",
 	} {
 		withWorld(t, func(w *world) {
 			w.marks["r/"+ledgerKey] = source.Mark{Key: ledgerKey, Version: 2, Value: Must(hex.DecodeString(value))}
@@ -193,5 +193,56 @@ func TestAStopWaitsForASlowReceiver(t *testing.T) {
 		w.startSweeper()
 		time.Sleep(2 * promise)
 		w.wantPosted("r a:1")
+	})
+}
+
+func TestADriftIsPostedOnceWhateverItIsHeldAgainst(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		for _, other := range []string{"n", "c", "b"} {
+			c := driftIn("m", map[bool]string{false: "m"}[other == "n"])
+			c.Positions[other] = 1
+			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+			time.Sleep(promise)
+		}
+		w.wantPosted("r ")
+	})
+}
+
+func TestASweeperThatReturnsAloneWithdrawsWhatAnotherListed(t *testing.T) {
+	withWorld(t, func(w *world) {
+		way := new(link)
+		w.startOn(way.connect(w))
+		time.Sleep(promise)
+		way.cutFrom(w.admin.Map.Nodes...)
+		_, _, stop := w.startStoppable()
+		w.change("r", func(r *counters) {
+			r.found.Lagging = []verdict.Behind{{Replica: "b", Events: 1, Since: time.Unix(1, 0)}}
+		})
+		time.Sleep(promise)
+		stop()
+		Equal(t, "listed by the other", len(w.survey().Behind), 1)
+		w.change("r", func(r *counters) { r.found.Lagging = nil })
+		way.cutFrom()
+		time.Sleep(promise)
+		Equal(t, "still listed", len(w.survey().Behind), 0)
+	})
+}
+
+func TestALostLedgerIsWrittenAgainAlsoIfItsRoomChangesHands(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		var want []string
+		for _, name := range roomNames(20) {
+			w.split(name)
+			want = append(want, name+" a:1")
+		}
+		time.Sleep(promise)
+		w.mu.Lock()
+		clear(w.marks)
+		w.mu.Unlock()
+		w.startSweeper()
+		time.Sleep(promise)
+		w.wantPosted(want...)
 	})
 }

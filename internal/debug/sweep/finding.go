@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -54,7 +55,7 @@ type Incident struct {
 	ID      string       `json:"id,omitempty"` // empty for drift
 	Replica string       `json:"replica,omitempty"`
 	Pos     history.Pos  `json:"pos,omitempty"`           // drift: where it showed
-	Logs    string       `cbor:"logs,omitempty" json:"-"` // drift: in which
+	Logs    string       `cbor:"logs,omitempty" json:"-"` // drift: see logsOf
 }
 
 // Cause is what the findings of one bug tend to share, besides their kind.
@@ -75,12 +76,24 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 	if c.ID != nil {
 		f.ID = c.ID.String()
 	} else if c.Between != nil {
-		f.Pos, f.Logs = c.Between[1], fmt.Sprintf("%q", slices.Sorted(maps.Keys(c.Positions)))
+		f.Pos, f.Logs = c.Between[1], logsOf(c)
 	}
 	if c.With != nil {
 		f.With = c.With.String()
 	}
 	return f
+}
+
+// logsOf lists digests of the names of the logs that may be at fault for a drift. The one that it was held against changes as replicas join.
+func logsOf(c *verdict.Culprit) string {
+	var logs []string
+	for replica := range c.Positions {
+		if c.Replica == "" || replica == c.Replica {
+			logs = append(logs, fmt.Sprintf("%016x", xxh3.HashString(replica)))
+		}
+	}
+	slices.Sort(logs)
+	return strings.Join(logs, " ")
 }
 
 func causeOf(c *verdict.Culprit) Cause {
@@ -109,7 +122,7 @@ func (f Finding) restates(old Incident) bool {
 	case old.Logs == "": // and the second no logs
 		return old.Pos == f.Pos && (old.Replica == f.Replica || old.Replica == "")
 	}
-	return old.Pos == f.Pos && old.Logs == f.Logs
+	return old.Pos == f.Pos && slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
 }
 
 // Group is the findings of one kind and cause.

@@ -108,19 +108,22 @@ func checkInWith(ctx context.Context, peer *wire.Peer, status Status, news []not
 // its rooms again, since nobody knows how far the last owner had got.
 func (s *Sweeper) followChanges(ctx context.Context, f *follower, peer *wire.Peer) {
 	var (
-		cursor   protocol.Cursor
-		takeover uint64
-		take     func(rooms []string)
-		inherit  []time.Time // when to read the Board
+		cursor          protocol.Cursor
+		takeover, lapse uint64
+		take            func(rooms []string)
+		inherit         []time.Time // when to read the Board
 	)
 	for {
 		s.mu.Lock()
-		latest, pause := s.takeovers, min(s.pace/2, time.Second)
+		latest, lapses, pause := s.takeovers, s.lapses, min(s.pace/2, time.Second)
 		s.mu.Unlock()
 
-		if takeover != latest {
+		if takeover != latest || lapse != lapses {
 			// The last owner goes on filing reports until it notices.
-			takeover, cursor, inherit = latest, protocol.Cursor{}, []time.Time{{}, time.Now().Add(rosterTTL)}
+			lapse, inherit = lapses, []time.Time{{}, time.Now().Add(rosterTTL)}
+		}
+		if takeover != latest {
+			takeover, cursor = latest, protocol.Cursor{}
 		}
 		if len(inherit) > 0 && time.Now().After(inherit[0]) {
 			inherit = inherit[1:]

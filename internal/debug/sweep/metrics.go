@@ -9,6 +9,9 @@ import (
 
 // Measure implements monitor.Subject.
 func (s *Sweeper) Measure(m monitor.Sample) {
+	s.mu.Lock()
+	s.takeStock() // or the gauges could lag behind what `splits` lists
+	s.mu.Unlock()
 	status := s.Status()
 	m.Flag("sweeper_starting", "It has taken rooms over, and not yet looked at each.", status.Starting)
 	m.Gauge("sweeper_lag_seconds", "Age of the oldest change that it has not swept.", status.Lag.Seconds())

@@ -1,10 +1,14 @@
 package sweep
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster"
 )
 
@@ -12,25 +16,31 @@ import (
 const lapseAfter = rosterTTL - 2*checkInEvery
 
 // shareOut settles which partitions are ours. Only Run calls it, and only it changes them.
-func (s *Sweeper) shareOut() {
+// It returns the files of the rooms that no longer are.
+func (s *Sweeper) shareOut() (lost []*file) {
 	roster, m := s.tallyRoster(), s.options.Cluster.Map()
 	if roster == nil {
 		s.tallied = time.Time{}
-		return
+		return nil
 	}
 	// After a pause or a cut its share looks the same, but another may have had it meanwhile.
-	gains := time.Since(s.tallied) > lapseAfter && len(roster) > 1
-	if s.tallied = time.Now(); !gains && m == s.sharedBy && maps.EqualFunc(roster, s.roster, slices.Equal) {
-		return
+	if time.Since(s.tallied) > lapseAfter {
+		s.mu.Lock()
+		s.lapses++
+		s.mu.Unlock()
+	}
+	if s.tallied = time.Now(); m == s.sharedBy && maps.EqualFunc(roster, s.roster, slices.Equal) {
+		return nil
 	}
 	self := s.Status().Name
 	var ours share
+	gains := false
 	for p := range cluster.Partition(cluster.Partitions) {
 		ours[p] = roster.owner(m, p) == self
 		gains = gains || ours[p] && !s.owned[p]
 	}
 	if s.roster, s.sharedBy = roster, m; !gains && ours == s.owned {
-		return
+		return nil
 	}
 	s.options.Log.Info("sharing the rooms", "self", self, "sweepers", slices.Sorted(maps.Keys(roster)))
 
@@ -44,7 +54,41 @@ func (s *Sweeper) shareOut() {
 	for _, r := range s.rooms {
 		s.reassign(r)
 	}
-	maps.DeleteFunc(s.files, func(room string, _ *file) bool { return !ours[cluster.PartitionOf(room)] })
+	for room, f := range s.files {
+		if !ours[cluster.PartitionOf(room)] {
+			lost = append(lost, f)
+			delete(s.files, room)
+		}
+	}
+	return lost
+}
+
+// bequeath sees that the nodes have the ledgers of rooms that have changed hands. After an outage
+// they may have lost what was posted just before it, which the new owner would then post again.
+func (s *Sweeper) bequeath(ctx context.Context, files []*file) {
+	ctx, cancel := context.WithTimeout(ctx, maxRetry)
+	defer cancel()
+	var writing errgroup.Group
+	writing.SetLimit(postsAtOnce)
+	for _, f := range files {
+		writing.Go(func() error {
+			f.lock()
+			defer f.unlock()
+			for l := &f.ledger; len(l.entries) > 0; {
+				err := l.load(ctx, s.options.Cluster)
+				if err == nil && !l.unsaved {
+					break
+				} else if err == nil {
+					_ = l.save(ctx, s.options.Cluster) // the next load tells, also if the new owner wrote at the same time
+				}
+				if wait.For(ctx, checkInEvery) != nil {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	_ = writing.Wait() // they return no error
 }
 
 // owner returns the heaviest of the sweepers that reach most of a partition's homes, or of all if none does.

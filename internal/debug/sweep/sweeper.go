@@ -59,6 +59,7 @@ type Sweeper struct {
 	tallied   time.Time    // when it last had a roster
 	owned     share
 	takeovers uint64           // how often it has gained partitions
+	lapses    uint64           // how often it has been paused, or cut off from all nodes
 	pace      time.Duration    // between visits to a quiet room
 	nextFirst time.Time        // when the next listed room may have its first visit
 	nextCheck time.Time        // and the next that is only checked
@@ -118,7 +119,9 @@ func (s *Sweeper) Run(ctx context.Context) {
 	})
 	running.Go(func() { s.options.Cluster.EachNode(following, s.follow) })
 	for wait.For(ctx, checkInEvery) == nil {
-		s.shareOut()
+		if lost := s.shareOut(); len(lost) > 0 {
+			running.Go(func() { s.bequeath(ctx, lost) })
+		}
 		s.mu.Lock()
 		s.takeStock()
 		s.mu.Unlock()

@@ -6,6 +6,8 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // holeGrace is how long a hole at a live end must last to be listed, since the event may only be late.
@@ -15,44 +17,83 @@ const holeGrace = 10 * time.Second
 type hole struct {
 	At    history.Place
 	Since time.Time
+	// Through is where the log ended once the grace was over, on its recorder's word.
+	Through history.Place `json:",omitzero"`
+	Lasted  bool          `json:",omitempty"` // the pass has read that far
 }
 
-// withoutYoungHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
-func (r *sweptRoom) withoutYoungHoles(current []*finding) []*finding {
+// sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
+// It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
+func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, err error) {
 	l, now := &r.listed, time.Now()
-	known := l.Holes
-	l.Holes = nil
-	live := func(s sighting) bool {
-		log, err := r.extent.Log(s.incident.Sides[s.Side].Replica)
-		return err == nil && !ended(log)
+	var holes []hole
+	fresh := map[string]source.Log{}
+	l.awaitsHoles = false
+	for _, found := range current {
+		log := r.openLogOf(found)
+		if log == nil {
+			kept = append(kept, found)
+			continue
+		}
+		h := l.holeAt(found.Shown(), now)
+		old := now.Sub(h.Since) >= holeGrace
+		if old && h.Through.Pos == 0 && log.Tail == source.Live {
+			if _, asked := fresh[log.Replica]; !asked {
+				head, err := r.src.FreshHead(r.ctx, r.Room, []string{log.Replica})
+				if err != nil {
+					return nil, nil, err
+				}
+				if i := slices.IndexFunc(head.Logs, func(l source.Log) bool { return l.Replica == log.Replica }); i >= 0 {
+					fresh[log.Replica] = head.Logs[i]
+				}
+			}
+			if vouched := fresh[log.Replica]; vouched.Tail == source.Live {
+				h.Through = history.Place{Replica: log.Replica, Pos: vouched.End}
+			}
+		}
+		switch h.Lasted = h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
+		case h.Lasted:
+			kept = append(kept, found)
+		case old && log.Tail != source.Live:
+			unheard = append(unheard, found)
+		default:
+			l.awaitsHoles = true
+		}
+		holes = append(holes, h)
 	}
-	defer func() { l.Holes = mergeOld(l.Holes, now) }()
-	return slices.DeleteFunc(current, func(found *finding) bool {
-		if found.Kind != judge.Skip || !slices.ContainsFunc(found.sightings, live) {
-			return false
-		}
-		at := found.Shown()
-		covers := func(p history.Place) bool { return p.Replica == at.Replica && p.Pos >= at.Pos }
-		h := hole{At: at, Since: now}
-		if i := slices.IndexFunc(known, func(h hole) bool { return covers(h.At) && !h.Since.After(now) }); i >= 0 {
-			h = known[i]
-		} else if slices.ContainsFunc(l.lanes, covers) {
-			h.Since = l.visited
-		}
-		if i := slices.IndexFunc(l.Holes, func(other hole) bool { return other.At.Replica == at.Replica && other.Since.Equal(h.Since) }); i < 0 {
-			l.Holes = append(l.Holes, h)
-		} else {
-			l.Holes[i].At.Pos = max(l.Holes[i].At.Pos, h.At.Pos)
-		}
-		return now.Sub(h.Since) < holeGrace
-	})
+	l.Holes = merged(holes)
+	return kept, unheard, nil
 }
 
-// mergeOld sorts holes by place, and keeps one for all of a log's that have outlasted the grace.
-func mergeOld(holes []hole, now time.Time) (kept []hole) {
+// openLogOf returns the log that may yet get the event of a skip, or nil.
+func (r *sweptRoom) openLogOf(found *finding) *timeline.Log {
+	for i := 0; i < len(found.sightings) && found.Kind == judge.Skip; i++ {
+		s := found.sightings[i]
+		if log, err := r.extent.Log(s.incident.Sides[s.Side].Replica); err == nil && !ended(log) {
+			return log
+		}
+	}
+	return nil
+}
+
+// holeAt returns what is known of a hole that shows at some place.
+func (l *listed) holeAt(at history.Place, now time.Time) hole {
+	covers := func(p history.Place) bool { return p.Replica == at.Replica && p.Pos >= at.Pos }
+	h := hole{Since: now}
+	if i := slices.IndexFunc(l.Holes, func(h hole) bool { return covers(h.At) && !h.Since.After(now) }); i >= 0 {
+		h = l.Holes[i]
+	} else if slices.ContainsFunc(l.lanes, covers) {
+		h.Since = l.visited
+	}
+	h.At = at
+	return h
+}
+
+// merged sorts holes by place, and keeps one for a log's neighbours that are as old, or have lasted.
+func merged(holes []hole) (kept []hole) {
 	slices.SortFunc(holes, func(x, y hole) int { return judge.ComparePlaces(x.At, y.At) })
 	for _, h := range holes {
-		if last := len(kept) - 1; last >= 0 && kept[last].At.Replica == h.At.Replica && now.Sub(h.Since) >= holeGrace {
+		if last := len(kept) - 1; last >= 0 && kept[last].At.Replica == h.At.Replica && (h.Lasted || h.Since.Equal(kept[last].Since)) {
 			kept = kept[:last]
 		}
 		kept = append(kept, h)

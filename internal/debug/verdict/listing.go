@@ -16,6 +16,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 const (
@@ -52,6 +53,7 @@ type listed struct {
 	oldest       []history.Place // the steps that had waited longest at the last visit
 	lanes        []history.Place // where the pass stood then
 	owed         bool
+	awaitsHoles  bool
 	savedPending int
 	named        map[identity]*Culprit
 }
@@ -94,7 +96,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, err
 	}
 	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)
-	l.owed = slices.ContainsFunc(l.Holes, func(h hole) bool { return began.Sub(h.Since) < holeGrace })
+	l.owed = l.awaitsHoles
 	if behind {
 		l.Stir++ // so that it is listed again
 	}
@@ -134,8 +136,12 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 		return cmp.Or(err, pass.ErrWrongGuess)
 	}
 	current, older, err := f.sortOut()
+	var unheard []*finding
 	if err == nil {
-		err = r.listSplits(f, r.withoutYoungHoles(current), older, stranger)
+		current, unheard, err = r.sortOutHoles(current)
+	}
+	if err == nil {
+		err = r.listSplits(f, current, append(older, unheard...), stranger)
 	}
 	if err == nil && !behind {
 		r.listed.Lagging, err = f.lagging()
@@ -194,9 +200,12 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 			unnamed = append(unnamed, found)
 		}
 	}
+	deserted := !slices.ContainsFunc(r.extent.Room.Logs, func(log *timeline.Log) bool { return !ended(log) || log.End > log.Expired })
+	if stranger || deserted || slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return !c.Healed }) {
+		return nil
+	}
 	// A doubt about the first release's rounding is no difference.
-	if i := slices.IndexFunc(unnamed, func(found *finding) bool { return !found.Rounded && !f.healed(found) }); i >= 0 && !stranger &&
-		!slices.ContainsFunc(l.Splits, func(c *Culprit) bool { return !c.Healed }) {
+	if i := slices.IndexFunc(unnamed, func(found *finding) bool { return !found.Rounded && !f.healed(found) }); i >= 0 {
 		sides := unnamed[i].sightings[0].incident.Sides
 		l.Unexplained = fmt.Sprintf("replicas %q and %q differ, and the records don't show why: bisect says what is missing", shorten(sides[0].Replica), shorten(sides[1].Replica))
 	}

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -111,4 +112,38 @@ func TestASealedReplicaIsNotListedAsLagging(t *testing.T) {
 	w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:1 x+1, p:2 x+1\nc: p:1 x+1")
 	w.SetTail(room, "c", source.Sealed)
 	Equal(t, "replicas behind", len(sweep(t, w.sweeper(w)).Lagging), 0)
+}
+
+// stalled is a source whose live logs' recorders don't answer.
+type stalled struct{ source.Source }
+
+func (s stalled) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	head, err := s.Head(ctx, room)
+	for i := range head.Logs {
+		head.Logs[i].Tail = source.Silent
+	}
+	return head, err
+}
+
+func TestAHoleLastsOnlyOnItsRecordersWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+		s := w.sweeper(stalled{w})
+		for second := range 30 {
+			w.SetTail(room, "b", map[bool]source.Tail{true: source.Live, false: source.Silent}[second < 15])
+			time.Sleep(time.Second)
+			if swept := Must(s.Sweep(t.Context(), room)); len(swept.Splits) > 0 || (swept.Unexplained == "") != (second < 15) {
+				t.Fatalf("after %d s: %+v", second, swept)
+			}
+		}
+	})
+}
+
+func TestARoomThatIsWhollyGoneIsInNoList(t *testing.T) {
+	w := newWorld("").count(1, 32, only(3))
+	s := w.sweeper(w)
+	sweep(t, s)
+	w.Expire(room, "a", 32)
+	w.Expire(room, "b", 32)
+	Equal(t, "what is unexplained", sweep(t, s).Unexplained, "")
 }

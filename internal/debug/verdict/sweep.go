@@ -72,7 +72,7 @@ type Swept struct {
 	Examined, Replayed int64
 }
 
-// NewSweeper returns a sweeper that reads from src and stores its work through writer.
+// NewSweeper returns a sweeper that reads from src and stores its work through writer. With no writer it keeps its work in memory.
 func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) *Sweeper {
 	return &Sweeper{src: src, writer: writer, reducer: r, heavy: semaphore.NewWeighted(heavyVisits), rooms: map[string]*sweptRoom{}}
 }
@@ -144,7 +144,9 @@ func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
 	// A large state is saved only after as much work as that takes.
 	unsaved := r.Examined - r.saved.Examined + int64(r.Pending()-r.listed.savedPending)
 	due := (unsaved >= unsavedEvents || r.replays >= unsavedReplays || !followed) && unsaved >= int64(r.Weight()/4) || r.book.Due(r.State)
-	if changed || r.dirty && (due || !grew) || r.book.Unsaved() && !followed {
+	if s.writer == nil {
+		r.dirty = true // so that the stored book doesn't replace it
+	} else if changed || r.dirty && (due || !grew) || r.book.Unsaved() && !followed {
 		err = s.save(r)
 	}
 	r.Unbind()
