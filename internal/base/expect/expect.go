@@ -2,6 +2,7 @@
 package expect
 
 import (
+	"os"
 	"reflect"
 	"testing"
 )
@@ -24,5 +25,14 @@ func Equal(t *testing.T, what string, got, want any) {
 	t.Helper()
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("%s: got %+v, want %+v", what, got, want)
+	}
+}
+
+// OpenBug marks a test as expected to fail: it asks for the right behaviour where the bug of that
+// name in journal/bugs is still open. It runs only with SPLITPOINT_OPEN_BUGS=1 in the environment.
+func OpenBug(t *testing.T, name string) {
+	t.Helper()
+	if os.Getenv("SPLITPOINT_OPEN_BUGS") != "1" {
+		t.Skipf("expected to fail: journal/bugs/%s.md", name)
 	}
 }
