@@ -81,6 +81,7 @@ func (c *comparison) compareHidden() {
 			return twin >= 0
 		})
 	}
+	mended := totals[0] != totals[1] && c.mend(hidden)
 	for side, own := range hidden {
 		for _, h := range own {
 			explained := func(step *Step) bool { return step.Kind == Seen && step.At == h.At }
@@ -91,11 +92,14 @@ func (c *comparison) compareHidden() {
 			if split.At[side], split.Since[side] = h.At, h.Since; h.Unsure || c.sides[1-side].blind() && !c.rooted(side) {
 				split.Kind = Earlier
 			}
+			if mended && split.Kind == Earlier {
+				break
+			}
 			c.excuse(split)
 			c.provisional[split] = c.sides[1-side].blind()
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
-			if totals[side] == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
+			if mended || totals[side] == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
 				incident.Damage = nil
 			}
 			c.healed = append(c.healed, &incident)
@@ -121,10 +125,7 @@ func (c *comparison) compareSums() {
 		}
 		return
 	}
-	sums := c.moved
-	for side, s := range c.sides {
-		sums[side] += s.Sum + s.Offset + c.pair.Drifted[side] + c.earlyDrifts(s.Lineage, c.sides[1-side].Lineage) + c.hidden[side] - change(s.Steps)
-	}
+	sums := c.sums()
 	split := &Split{Kind: Earlier, Side: Neither, At: [2]history.Place{c.sides[0].Root.At, c.sides[1].Root.At}, Witnessed: true}
 	provisional := func(i *Incident) bool { return len(i.Splits) > 0 && c.provisional[i.Splits[0]] }
 	// The hashes convict a side only if they differ by just what it did.
@@ -142,6 +143,40 @@ func (c *comparison) compareSums() {
 		return
 	}
 	c.healed = append(c.healed, &Incident{Splits: []*Split{split}, Damage: []string{stateKey}})
+}
+
+// sums returns the state hashes at the end, with every drift that is known.
+func (c *comparison) sums() [2]uint64 {
+	sums := c.moved
+	for side, s := range c.sides {
+		sums[side] += s.Sum + s.Offset + c.pair.Drifted[side] + c.earlyDrifts(s.Lineage, c.sides[1-side].Lineage) + c.hidden[side] - change(s.Steps)
+	}
+	return sums
+}
+
+// mend heals the pair's incidents if changes that only checks have shown undo just what those left.
+func (c *comparison) mend(hidden [2][]Hidden) (mended bool) {
+	keyed := func(i *Incident) bool { return !i.Healed() && i.Damage[0] != ownKey }
+	if !slices.ContainsFunc(c.pair.Incidents, keyed) || c.unsure || c.whole() || !c.gauged() {
+		return false
+	} else if sums := c.sums(); sums[0] != sums[1] {
+		return false
+	}
+	for _, incident := range c.pair.Incidents {
+		if !keyed(incident) {
+			continue
+		}
+		// Without marks nothing is known of an expired split, so its end is no part of the range either.
+		f, shown := c.forest(), incident.Splits[0].Shown()
+		for side, own := range hidden {
+			if len(own) > 0 && f != nil && f.At(shown) != nil {
+				incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
+			}
+		}
+		c.pair.damage(incident, nil)
+		c.healed = append(c.healed, incident)
+	}
+	return true
 }
 
 // compareWholes is compareSums for whole states, which any event that both sides recorded compares otherwise.

@@ -314,7 +314,8 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 	}
-	c.unsure = c.Hasty
+	hasty := c.Hasty && len(c.sides[0].Hidden)+len(c.sides[1].Hidden) == 0 // or only the sum of all can show that a split has healed
+	c.unsure = hasty
 	for _, g := range groups {
 		s := c.gather(&g.stretch, g.members)
 		floats := false
@@ -329,7 +330,7 @@ func (c *comparison) judgeLast(open []*event) {
 			}
 		}
 		c.findIdle(s)
-		if floats || len(s.events) > 0 && (!c.Hasty || len(c.pair.on(stateKey)) > 0) || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
+		if floats || len(s.events) > 0 && (!hasty || len(c.pair.on(stateKey)) > 0) || slices.ContainsFunc(s.keys, func(k *key) bool { return len(c.pair.on(k.name)) > 0 }) {
 			c.judge(s)
 		}
 	}

@@ -67,10 +67,11 @@ func (f *findings) outvote(against []party, opponents func(party) []party) bool 
 		splits[p.finding] = true
 	}
 	// Lineages that parted only since the hashes were last equal may have one drift between them, and so have one voice.
-	heard, voices := map[history.Place]bool{}, 0
+	// So have two of one replica, whose snapshots may both be from before its records.
+	heard, replicas, voices := map[history.Place]bool{}, map[string]bool{}, 0
 	for _, p := range against {
-		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] {
-			voices, heard[since] = voices+f.voices(p), true
+		if since := cmp.Or(p.Agreed[p.side], p.At[p.side]); !heard[since] && !replicas[p.At[p.side].Replica] {
+			voices, heard[since], replicas[p.At[p.side].Replica] = voices+f.voices(p), true, true
 		}
 		if !f.traced(p.Agreed[p.side], p.At[p.side]) || slices.ContainsFunc(opponents(p), func(third party) bool { return !splits[third.finding] }) {
 			return false

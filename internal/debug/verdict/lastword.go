@@ -91,6 +91,7 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	}
 	a, b := ours.at, theirs.at
 	switch {
+	case !level && len(f.all) > 0: // one may have stopped before a split healed
 	case a == nil || b == nil || a.Extra == nil || b.Extra == nil || x.skips(y, common) || y.skips(x, common):
 	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
 		return "in the product's own hash", nil

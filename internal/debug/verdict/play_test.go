@@ -208,15 +208,20 @@ func (p *play) reducer() reducer.Reducer {
 // capture leaves out the records that are nil.
 func (p *play) capture() *memory.Source {
 	src := &memory.Source{Interval: 16, SpanSize: 64}
+	p.captureMore(src, 0)
+	return src
+}
+
+// captureMore adds each replica's records past a position.
+func (p *play) captureMore(src *memory.Source, past int) {
 	for _, a := range p.actors {
 		for i, line := range a.records {
-			if line != nil {
+			if line != nil && i >= past {
 				line["room"], line["replica"], line["pos"] = room, a.name, i+1
 				Check(src.Append(room, a.name, Must(new(lines.Parser).Parse(Must(json.Marshal(line)))).Record))
 			}
 		}
 	}
-	return src
 }
 
 // gist is an answer without positions, outcomes and who is behind.

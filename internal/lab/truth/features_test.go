@@ -220,3 +220,14 @@ func TestLateCaptures(t *testing.T) {
 		})
 	}
 }
+
+// One replica has drifted before its log begins, and then goes back to a snapshot from before that too.
+func TestTwoLineagesOfOneReplicaOutvoteNobody(t *testing.T) {
+	room := newTrial(scenarioNamed("state_that_only_own_hashes_cover"), 309).anyStyle().anyFeatures()
+	if !room.enact() {
+		t.Fatal("the seed gives no room")
+	}
+	if failed := room.examineLate(t.Context()); failed != nil {
+		t.Fatal(failed.String())
+	}
+}
