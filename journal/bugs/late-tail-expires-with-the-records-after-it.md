@@ -10,6 +10,6 @@
 
 **Test.** `TestALateTailIsKeptForItsOwnRetention` and `TestATailWhosePlaceHasExpiredIsNotAcknowledged` in `internal/capture/node`.
 
-**Cost.** The later records are kept for up to twice the retention, and their blocks are written again. A node that is short of space doesn't do it.
+**Cost.** The later records are kept for up to twice the retention, and their blocks are written again. A node whose disk is full doesn't do it.
 
-**What failed on the way.** On paper: letting readers begin at the tail, with an expired range after it, would refuse a sound room for as long as the tail was late.
+**What failed on the way.** On paper: letting readers begin at the tail, with an expired range after it, would refuse a sound room for as long as the tail was late. The first version made no copy once a disk was three quarters full, and the script showed the bug again on such a disk.

@@ -51,7 +51,9 @@ func awaitLateTails(x *store.Expiry, log *succession.Log) error {
 				}
 			}
 			if unchecked = nil; !latest.IsZero() {
-				x.Postpone(id(p), latest)
+				if err := x.Postpone(id(p), latest); err != nil {
+					return err
+				}
 			}
 		}
 		unchecked = append(unchecked, p)

@@ -18,6 +18,7 @@ type attendance struct {
 	spool       uint64 // as in protocol.VouchRequest
 	inherited   bool   // likewise
 	left        bool   // it has taken leave
+	behind      int    // the partitions that its last vouch left out
 	excused     bool   // it has nothing more to bring
 }
 
@@ -26,7 +27,7 @@ func (a *attendance) note(request *protocol.VouchRequest, now moment) {
 		a.first = now
 	}
 	a.left = a.left || request.Leaving // a call that was under way may come after that one
-	a.spool, a.inherited, a.excused = request.Spool, request.Inherited, a.left
+	a.spool, a.inherited, a.excused, a.behind = request.Spool, request.Inherited, a.left, len(request.Behind)
 }
 
 // excuseSucceeded excuses the sessions whose spools a later one has sent. It needs v.mu.
@@ -67,7 +68,10 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 		}
 	}
 	for id, s := range roll {
-		answered := func() bool { return s.excused || s.proofFor(&partition).vouched > called }
+		// One that is behind in every partition waits for its host's input. It answers, so the nodes know its runs.
+		answered := func() bool {
+			return s.excused || s.proofFor(&partition).vouched > called || (s.vouched > called && s.behind == cluster.Partitions)
+		}
 		for !answered() && ctx.Err() == nil {
 			now := v.now()
 			if gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag; now-called >= protocol.MaxLag || (gone && !s.connected()) {

@@ -1,14 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -108,5 +111,37 @@ func TestARepeatOnARecorderThatIsCutOffIsNoDrift(t *testing.T) {
 		r.heal()
 		r.flush(middle)
 		Equal(r.T, "after it", r.answer(r.reader), "duplicate on a")
+	})
+}
+
+func TestAReplicaMayHaveFailedOverToARecorderThatIsCutOff(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		dead, next, peer := r.recorderOn("dead", spool), r.recorder("next"), r.recorder("peer")
+		addOne(Must(dead.Log("r", "a")), 1, 1)
+		addOne(Must(peer.Log("r", "b")), 1, 1)
+		addOne(Must(peer.Log("r", "b")), 2, 2)
+		r.flush(dead, peer)
+		crash(dead)
+		r.flush(r.recorderOn("heir", spool))
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "while all are heard", r.answer(r.reader), "agree ")
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestARecorderThatWaitsForItsHostKeepsNoOtherRoomFromItsVerdict(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		config := Must(r.admin.Authority.Issue("stuck", cluster.RoleRecorder, r.admin.Map))
+		stuck := Must(recorder.Open(recorder.Options{
+			Destination: uplink.Cluster(config, r.dialer("stuck")), Spool: r.TempDir(),
+			CatchUp: func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+		}))
+		defer crash(stuck)
+		r.leaveBehind()
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 	})
 }

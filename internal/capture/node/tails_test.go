@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -67,8 +69,21 @@ func TestExpiryAfterALateTailChangesNothingThatRemains(t *testing.T) {
 	}
 }
 
+// mostlyUsed is a disk of which a tenth is free.
+type mostlyUsed struct{ vfs.FS }
+
+func (mostlyUsed) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 10 << 40, AvailBytes: 1 << 40}, nil
+}
+
 func TestALateTailIsKeptForItsOwnRetention(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
+		r.kill(r.names()...)
+		for _, h := range r.hosts {
+			h.wrap = func(fs vfs.FS) vfs.FS { return mostlyUsed{fs} }
+		}
+		r.start(r.names()...)
+		r.awaitReady(r.names()...)
 		r.record("r", 1, 50, "x")
 		r.record("r", 101, 150, "z")
 		time.Sleep(retention * 9 / 10)

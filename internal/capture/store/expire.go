@@ -134,7 +134,8 @@ func (p *pass) cutRoom(runs []ending) error {
 			floors[run.RunID] = cuts
 		}
 	}
-	x := Expiry{Store: s, Room: room, Held: held, Floors: floors, pass: p, postponed: map[RunID]time.Time{}}
+	x := Expiry{Store: s, Room: room, Held: held, Floors: floors, pass: p, postponed: map[RunID]postponement{}}
+	defer x.close()
 	if s.options.Review != nil {
 		if err := s.options.Review(s.closing, &x); err != nil {
 			return err
@@ -144,8 +145,8 @@ func (p *pass) cutRoom(runs []ending) error {
 		return err
 	}
 	for _, run := range runs {
-		if arrived, later := x.postponed[run.RunID]; later {
-			err = p.postpone(run, arrived)
+		if later, postponed := x.postponed[run.RunID]; postponed {
+			err = p.postpone(run, later)
 		} else if cuts := floors[run.RunID]; len(cuts) == 0 || cuts[len(cuts)-1].Pos < run.end {
 			err = p.loseRest(run)
 		}

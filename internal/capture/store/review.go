@@ -17,7 +17,14 @@ type Expiry struct {
 	Floors Floors
 
 	pass      *pass
-	postponed map[RunID]time.Time
+	postponed map[RunID]postponement
+}
+
+// postponement is a run's blocks that are due, and room for their copies.
+type postponement struct {
+	arrived time.Time
+	due     []entry
+	unbook  func()
 }
 
 // Retained returns when a run's record arrived, or the zero Time if it is past retention or can't be read.
@@ -31,24 +38,34 @@ func (x *Expiry) Retained(id RunID, pos history.Pos) (arrived time.Time, err err
 	return b.Arrived, err
 }
 
-// Postpone keeps a run's records as if they had arrived at a later time. That takes a copy, so it needs room.
-func (x *Expiry) Postpone(id RunID, arrived time.Time) {
-	if !x.Store.crowded.Load() {
+// Postpone keeps a run's records as if they had arrived at a later time. That takes a copy, so a full disk lets them go.
+func (x *Expiry) Postpone(id RunID, arrived time.Time) error {
+	later, bytes := postponement{arrived: arrived}, 0
+	err := x.Store.entries(id, 0, nil, func(e entry) bool {
+		if e.at.file.period <= x.pass.due {
+			later.due, bytes = append(later.due, e), bytes+frame.HeadSize+e.at.size
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if later.unbook, err = x.Store.book(int64(bytes), true); err == nil {
 		delete(x.Floors, id)
-		x.postponed[id] = arrived
+		x.postponed[id] = later
+	}
+	return nil
+}
+
+func (x *Expiry) close() {
+	for _, later := range x.postponed {
+		later.unbook()
 	}
 }
 
 // postpone copies a run's blocks that are due into the files of a later time.
-func (p *pass) postpone(run ending, arrived time.Time) error {
-	s := p.store
-	var due []entry
-	err := s.entries(run.RunID, 0, nil, func(e entry) bool {
-		if e.at.file.period <= p.due {
-			due = append(due, e)
-		}
-		return e.To < run.end
-	})
+func (p *pass) postpone(run ending, later postponement) (err error) {
+	s, due := p.store, later.due
 	var moves []copied
 	defer func() {
 		for _, m := range moves {
@@ -61,7 +78,7 @@ func (p *pass) postpone(run ending, arrived time.Time) error {
 		if b, err = s.fetch(&p.hand, run.RunID, due[i]); b.Data != nil {
 			m := copied{room: run.Room, from: due[i].at, entries: map[RunID]Stretch{run.RunID: due[i].Stretch}}
 			framed = append(frame.Begin(framed[:0]), b.Data...)
-			m.to, err = s.shelf.put(framed, arrived, 0)
+			m.to, err = s.shelf.put(framed, later.arrived, 0)
 			moves, err = append(moves, m), errors.Join(s.fail(err), s.closing.Err())
 		}
 	}

@@ -87,7 +87,7 @@ func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log
 	case slices.ContainsFunc(l.Open, func(r *Run) bool { return r.Abandoned || !live[r.Session] }):
 		log.Tail = source.Silent
 	case len(l.Open) > 0:
-		log.Tail = source.Live
+		log.Tail, log.Inherited = source.Live, !slices.ContainsFunc(l.Open, func(r *Run) bool { return !r.Drained })
 	case l.sealed:
 		log.Tail = source.Sealed
 	default:

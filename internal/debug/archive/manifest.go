@@ -28,18 +28,19 @@ type manifest struct {
 
 // logEntry is a source.Log, in a form that doesn't change when that type does.
 type logEntry struct {
-	Replica  string            `json:"replica"`
-	Expired  history.Pos       `json:"expired"`
-	End      history.Pos       `json:"end"`
-	Chain    history.ChainHash `json:"chain"`
-	Time     time.Time         `json:"time"`
-	Tail     string            `json:"tail"`
-	Missing  []hole            `json:"missing,omitempty"`
-	Restores []history.Pos     `json:"restores,omitempty"`
-	Resumes  []history.Pos     `json:"resumes,omitempty"`
-	Members  []string          `json:"members,omitempty"`
-	Bases    [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
-	Pages    []indexPage       `json:"pages,omitempty"`
+	Replica   string            `json:"replica"`
+	Expired   history.Pos       `json:"expired"`
+	End       history.Pos       `json:"end"`
+	Chain     history.ChainHash `json:"chain"`
+	Time      time.Time         `json:"time"`
+	Tail      string            `json:"tail"`
+	Missing   []hole            `json:"missing,omitempty"`
+	Restores  []history.Pos     `json:"restores,omitempty"`
+	Resumes   []history.Pos     `json:"resumes,omitempty"`
+	Inherited bool              `json:"inherited,omitempty"`
+	Members   []string          `json:"members,omitempty"`
+	Bases     [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
+	Pages     []indexPage       `json:"pages,omitempty"`
 
 	bases []history.Checkpoint // Bases, decoded
 }
@@ -58,7 +59,7 @@ var tailNames = map[source.Tail]string{
 }
 
 func (l *logEntry) log() source.Log {
-	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent, Members: l.Members}
+	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent, Members: l.Members, Inherited: l.Inherited}
 	for tail, name := range tailNames {
 		if name == l.Tail && tail != source.Live {
 			log.Tail = tail

@@ -27,7 +27,7 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 	err := caller.CallRoll(in.ctx, in.Room)
 	switch {
 	case errors.Is(err, source.ErrUnheard) && outcome == nil:
-		return &refusal{reason: source.Unflushed, detail: fmt.Sprintf("replica %q may have gone on elsewhere: %v", doubts[0].Replica, err), missing: doubts}
+		return &refusal{reason: source.Unflushed, detail: fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", doubts[0].Replica, err), missing: doubts}
 	case errors.Is(err, source.ErrUnheard):
 		return fmt.Errorf("%w, but %w", outcome, err)
 	case err != nil:
@@ -47,15 +47,15 @@ func (in *inquiry) hasChanged(replica string, head source.Head) bool {
 	return err != nil || !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica && l.Epoch == log.Epoch })
 }
 
-// doubts lists where such a run would lie: after the closed log of a replica that is in use
-// and lacks events, or before a restore that begins a run and shows a drift.
+// doubts lists where such a run would lie: after the log of a replica that is in use, lacks
+// events and has no writer, or before a restore that begins a run and shows a drift.
 func (in *inquiry) doubts() (doubts []source.Missing) {
 	doubt := func(replica string, from history.Pos) {
 		doubts = append(doubts, source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed})
 	}
 	r := in.report
 	for _, b := range r.Behind {
-		if log, err := in.extent.Log(b.Replica); err == nil && r.Outcome == Agree && len(in.States) == 0 && log.Tail == source.Closed {
+		if log, err := in.extent.Log(b.Replica); err == nil && r.Outcome == Agree && len(in.States) == 0 && (log.Tail == source.Closed || log.Inherited) {
 			doubt(b.Replica, log.End+1)
 		}
 	}

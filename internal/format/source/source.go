@@ -102,6 +102,9 @@ type Log struct {
 	// Resumes are those of them that begin a run with automatic positions. No gap
 	// would show that a run just before one has yet to reach a node.
 	Resumes []history.Pos
+	// Inherited says that its writer has died, and is vouched for only by the recorder that sent its spool.
+	// As after a close, the replica may have gone on elsewhere.
+	Inherited bool
 }
 
 // Rearranged reports whether what a read of a log lacked may be no damage or loss, since the
