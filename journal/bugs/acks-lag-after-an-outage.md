@@ -9,3 +9,5 @@ Status: open
 **Cause:** An acknowledgement covers all earlier positions, so a new record waits for its log's backlog, and the nodes work that off only with what capacity they have to spare.
 
 **Why it is open:** The script still shows it, at 20 s. Each of its 15,000 logs gets a new record at once, so the whole backlog of 4.2 million events would have to be saved in 10 s, by a core that is three quarters full at 70,000 a second. No attempt was made: it takes more capacity, or acknowledging records ahead of unsaved ones, which `saved` rules out. Queries are refused as `unflushed` meanwhile, and nothing is lost.
+
+**Test:** None in the project. To see it, pin three nodes to one core, give them 70,000 events a second in 5,000 rooms of three replicas, pause all for 60 s, and time the next acknowledgements.

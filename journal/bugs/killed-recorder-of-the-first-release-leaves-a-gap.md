@@ -9,3 +9,5 @@ Status: open
 **Cause:** A spool of version 1 doesn't say how its run ended.
 
 **Why it is open:** In that release `Recorder.Stop`, for a server that had missed events, wrote just what a kill leaves: `wordClosed` at zero, and no flag. So one file stands for a whole run and for one with a hole at its end, and taking it for whole would give verdicts over the second. Close such recorders before the upgrade, or seal their logs after it.
+
+**Test:** `TestOpenBugAKilledRecorderOfTheFirstReleaseLeavesWholeLogs` in `recorder`, which is expected to fail.

@@ -1,5 +1,7 @@
 # After a broken line, a repeated position made the log pass for up to date
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the clients
 
 **How it showed:** `bisect` refused until the repeat, and then agreed.
@@ -13,3 +15,5 @@
 **Cost:** None.
 
 **What failed on the way:** Nothing.
+
+**Residue:** The feeder knows only the positions of its own input. If a log's very first line is the broken one, and its writer then goes back to a saved position and stops, that counts as going on. A fix needs the recorder to tell the feeder whether a position was new, and was not tried. `TestOpenBugAnInputsFirstLineThatRepeatsClearsNoDoubt` shows it, and is expected to fail.

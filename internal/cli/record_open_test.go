@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+func TestOpenBugASplitInTheWritersBufferIsNoAgreement(t *testing.T) {
+	OpenBug(t, "agree-while-the-split-waits-in-the-writers-buffer")
+	c, asB := capture{t, t.TempDir()}, strings.NewReplacer(`"replica":"a"`, `"replica":"b"`)
+	c.run(likes(1, 5), 0, "saved", "record")
+	stdin, pipe, err := os.Pipe()
+	Check(err)
+	acks, stdout := io.Pipe()
+	app, done := App{Stdin: stdin, Stdout: stdout, Stderr: io.Discard}, make(chan int)
+	go func() { done <- app.Run(t.Context(), []string{"record", "--local", c.dir}) }()
+	defer func() { _, _ = pipe.Close(), acks.Close(); <-done }()
+	buffer := bufio.NewWriter(pipe)
+	Must(buffer.WriteString(asB.Replace(likes(1, 4))))
+	Check(buffer.Flush())
+	Must(bufio.NewReader(acks).ReadString('\n'))
+	Must(buffer.WriteString(strings.Replace(asB.Replace(likes(5, 5)), `"count":5`, `"count":99`, 1)))
+	c.run("", 3, "unflushed", "bisect", "r", "--json")
+}
+
+func TestOpenBugAnInputsFirstLineThatRepeatsClearsNoDoubt(t *testing.T) {
+	OpenBug(t, "repeat-after-broken-line-vouches")
+	c := capture{t, t.TempDir()}
+	c.run(likes(1, 5), 0, "saved", "record")
+	c.pipe(likes(6, 6)[:5] + "\n" + likes(5, 5) + `{"end":true}`)
+	c.run("", 0, "silent", "replicas", "r")
+}
