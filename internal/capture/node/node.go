@@ -171,6 +171,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.Floors.Handle(server, n.floors)
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
+	protocol.ListRoll.Handle(server, n.listRoll)
 	protocol.Witness.Handle(server, n.witness)
 	protocol.Hurry.Handle(server, n.hurry)
 	protocol.Heard.Handle(server, n.heard)

@@ -52,6 +52,7 @@ type follower struct {
 	// outOfTouch says that the node may have missed marks, as well as records.
 	outOfTouch bool
 	unheard    atomic.Bool // the peer has failed to witness since the round began
+	hasRoll    atomic.Bool
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -171,6 +172,12 @@ func ask[Request, Reply any](ctx context.Context, peer *wire.Peer, method protoc
 }
 
 func (f *follower) showWear(ctx context.Context) error {
+	if !f.hasRoll.Load() {
+		if err := f.copyRoll(ctx, f.peer); err != nil {
+			return err
+		}
+		f.hasRoll.Store(true)
+	}
 	asked := f.store.Now()
 	err := f.wear.exchange(ctx, f.peer)
 	if err == nil {

@@ -1,0 +1,15 @@
+# A rolling restart made the nodes forget a recorder that was cut off
+
+**Found by:** a model tester of this round's fixes to the logs
+
+**How it showed:** A refusal over a cut-off server's split turned into `agree` once the last node had restarted.
+
+**Cause:** The [roll](agree-over-unheard-move.md) was only in each node's memory.
+
+**Fix:** A node that starts copies each peer's roll before it counts that peer as heard, with who is excused and how long each has been idle.
+
+**Test:** `TestTheRollOutlastsARestartOfEachNode` and `TestARestartBringsBackNoRecorderThatHasLeft` in `internal/capture/node`.
+
+**Cost:** One call to each peer at a start. The roll is still lost if all nodes stop at once.
+
+**What failed on the way:** Keeping it on disk was rejected on paper: a kill just after a recorder's leave would bring that back on every node, and refuse sound rooms.
