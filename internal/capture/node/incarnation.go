@@ -47,14 +47,14 @@ func (w *wear) reincarnate() {
 	defer w.mu.Unlock()
 	if w.reborn == (protocol.Wear{}) {
 		w.reborn = protocol.Born(w.most.Incarnation() + 1)
+		w.rebornAlone = len(w.answered) == 1 // the file beside the data
 		w.saw(w.reborn)
 	}
 }
 
 // exchange shows a peer this node's wear, and takes in what the peer knows.
 func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
-	shown, withheld := w.shown(peer.Name())
-	reply, err := ask(ctx, peer, protocol.Witness, shown)
+	reply, err := ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
 	if err != nil {
 		return err
 	}
@@ -64,10 +64,7 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 			err = errors.Join(err, unreadable)
 		}
 	}
-	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && withheld {
-		return w.exchange(ctx, peer) // it must know of the rebirth before the node copies from it
-	}
-	return err
+	return errors.Join(err, w.learn(peer.Name(), reply.Most))
 }
 
 func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.WitnessReply, error) {

@@ -48,16 +48,17 @@ type wear struct {
 	// unpurged says that it has fallen behind since the erased rooms were last looked for.
 	unpurged atomic.Bool
 
-	mu         sync.Mutex
-	file       disk.File
-	atStart    protocol.Wear
-	generation uint64
-	most       protocol.Wear            // that any witness has seen
-	reborn     protocol.Wear            // see reincarnate
-	judged     bool                     // to have caught up
-	caughtUp   bool                     // and the disk has a new generation
-	peers      map[string]protocol.Wear // the most that each has shown
-	answered   map[string]bool          // the peers that have said, in this life, how worn they knew the disk
+	mu          sync.Mutex
+	file        disk.File
+	atStart     protocol.Wear
+	generation  uint64
+	most        protocol.Wear            // that any witness has seen
+	reborn      protocol.Wear            // see reincarnate
+	rebornAlone bool                     // with no peer to ask
+	judged      bool                     // to have caught up
+	caughtUp    bool                     // and the disk has a new generation
+	peers       map[string]protocol.Wear // the most that each has shown
+	answered    map[string]bool          // the peers that have said, in this life, how worn they knew the disk
 }
 
 func encodeWear(w protocol.Wear) []byte {
@@ -122,7 +123,7 @@ func (w *wear) learn(witness string, shown protocol.Wear) error {
 	}
 	if !w.judged {
 		return w.fallBehind()
-	} else if first && shown != w.reborn { // which a new peer may have from the others
+	} else if first && (shown != w.reborn || w.rebornAlone) { // a rebirth spreads, and hides whatever a peer knew before
 		return w.belie()
 	}
 	return nil
@@ -165,18 +166,15 @@ func (w *wear) unused() bool {
 	return w.atStart == protocol.Wear{} && !w.behind.Load()
 }
 
-// shown is what to tell a peer. That is nothing before its first answer, which has to be about the
-// disk as it was found, and then only a rebirth until the node has caught up.
-func (w *wear) shown(peer string) (_ protocol.Wear, withheld bool) {
+// shown is what to tell a peer. Until the node has caught up and that peer has answered, it is nothing
+// new but a rebirth, so that the peer's answer can be compared with the disk as it was found.
+func (w *wear) shown(peer string) protocol.Wear {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case !w.answered[peer]:
-		return protocol.Wear{}, w.reborn != protocol.Wear{}
-	case !w.caughtUp:
-		return w.reborn, false
+	if !w.caughtUp || !w.answered[peer] {
+		return w.reborn
 	}
-	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}, false
+	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
 // note updates the file. It needs no fsync: a file that lags only notices less.
