@@ -28,7 +28,7 @@ func (s *Store) Drop(name string, keepClaims bool, still func(Room) bool) (dropp
 	}
 	// One key at a time, since each range tombstone slows every read until it is compacted.
 	keys, waste := [][]byte{namedKey(pastKeys, name)}, map[location]bool{}
-	for _, kind := range []byte{claimKeys, entryKeys, floorKeys, markKeys} {
+	for _, kind := range []byte{claimKeys, lostKeys, entryKeys, floorKeys, markKeys} {
 		prefix := roomPrefix(kind, name)
 		err := s.index.walk(walk{prefix: prefix}, func(key, value []byte) bool {
 			if keys = append(keys, slices.Concat(prefix, key)); kind == entryKeys {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/format/block"
@@ -76,6 +78,9 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 		} else if unread == nil {
 			unread = err // the other files are still done
 		}
+	}
+	if unread == nil {
+		s.awaitedRepair.Store(0)
 	}
 	return errors.Join(unread, s.compactIndex(ctx))
 }
@@ -164,19 +169,31 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 	return errors.Join(err, file.SyncData())
 }
 
-// spareNeeded is for a file that can't be read, perhaps only for now. It has repair replace the
-// blocks that fail again, and once that is done returns the gaps less the blocks that don't.
+// repairPatience is how long an erasure waits for repair to replace blocks that can't be read. It can then write
+// over whole bad sectors. But no peer may have them, and after that it writes around them.
+const repairPatience = 30 * time.Second
+
+// spareNeeded is for a file that can't be read, perhaps only for now. It returns the gaps, less the blocks that other rooms need.
 func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap, error) {
 	if _, err := s.checkEntries(map[fileID]int64{id: 0}, pace); err != nil {
 		return nil, err
 	}
-	damaged := false
+	spare := func(at location) {
+		from, end := at.offset, at.offset+frame.HeadSize+int64(at.size)
+		if i := slices.IndexFunc(gaps, func(g gap) bool { return at.file == id && g.from <= from && from < g.end }); i >= 0 {
+			gaps = slices.Replace(gaps, i, i+1, gap{gaps[i].from, from}, gap{end, gaps[i].end})
+		}
+	}
+	s.awaitedRepair.CompareAndSwap(0, int64(s.uptime())+1)
+	patient, waits := s.uptime()-time.Duration(s.awaitedRepair.Load()) < repairPatience, false
 	err := s.list(walk{prefix: []byte{roomKeys}}, func(name, _ []byte) bool {
 		runs, err := s.index.runs(string(name))
-		damaged = err != nil || slices.ContainsFunc(runs, func(r run) bool { return len(r.held.Damaged) > 0 })
-		return !damaged
+		waits = err != nil || slices.ContainsFunc(runs, func(r run) bool {
+			return len(r.held.Damaged) > 0 && (patient || !s.placeDamage(RunID{string(name), r.replica, r.epoch}, &r.held, spare))
+		})
+		return !waits
 	})
-	if damaged {
+	if waits {
 		err = fmt.Errorf("part of %s can't be read, and repair has yet to replace it", s.shelf.path(id))
 	}
 	if err = errors.Join(err, s.saveRooms()); err != nil {
@@ -184,14 +201,26 @@ func (s *Store) spareNeeded(id fileID, gaps []gap, pace func(int) error) ([]gap,
 	}
 	err = s.listRows(nil, func(_ RunID, row []entry) bool {
 		for _, e := range row {
-			from, end := e.at.offset, e.at.offset+frame.HeadSize+int64(e.at.size)
-			if i := slices.IndexFunc(gaps, func(g gap) bool { return e.at.file == id && g.from <= from && from < g.end }); i >= 0 {
-				gaps = slices.Replace(gaps, i, i+1, gap{gaps[i].from, from}, gap{end, gaps[i].end})
-			}
+			spare(e.at)
 		}
 		return true
 	})
 	return gaps, err
+}
+
+// placeDamage visits the blocks in which a run's damaged ranges lay, and reports whether it knows of them all.
+func (s *Store) placeDamage(id RunID, held *Holding, visit func(location)) bool {
+	unplaced := without(held.Damaged, Stretch{1, held.Lapsed})
+	err := s.index.walk(walk{prefix: runPrefix(lostKeys, id)}, func(key, value []byte) bool {
+		at, first := field.NewReader(key[8:]), field.NewReader(value)
+		lost := Stretch{history.Pos(first.Uint()), history.Pos(binary.BigEndian.Uint64(key))}
+		if slices.ContainsFunc(held.Damaged, func(d Stretch) bool { return d.From <= lost.To && d.To >= lost.From }) {
+			visit(readLocation(&at))
+			unplaced = without(unplaced, lost)
+		}
+		return true
+	})
+	return err == nil && len(unplaced) == 0
 }
 
 // openToChange returns nil if the file has gone.

@@ -21,6 +21,7 @@ import (
 // numbers are 8 bytes, big-endian.
 const (
 	claimKeys = 'c' // room, replica, epoch: a long claim (runs.go)
+	lostKeys  = 'd' // room, replica, epoch, last position, location: the first position of an entry that was lost
 	entryKeys = 'e' // room, replica, epoch, last position, latest second, oldest period: a row of entries (entry.go)
 
 	// These change all the time. As neighbours they give tables that overlap none of the others.

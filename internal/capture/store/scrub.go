@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/format/block"
+	"example.com/splitpoint/internal/format/field"
 	"example.com/splitpoint/internal/format/frame"
 )
 
@@ -150,8 +153,15 @@ func (s *Store) unlist(id RunID, e entry, lapsed bool) error {
 	run.filed.lose(e.Stretch)
 	s.feed.note(r)
 	defer s.unflushed.Store(true)
+	changes := []func(*pebble.Batch){remove}
+	// Its bytes may be readable again some day, so an erasure must know that they are another room's.
+	if length, _ := s.shelf.length(e.at.file); !lapsed && length > e.at.offset {
+		changes = append(changes, func(batch *pebble.Batch) {
+			_ = batch.Set(e.at.append(appendPos(runPrefix(lostKeys, id), e.To)), field.Uints(nil, uint64(e.From)), nil)
+		})
+	}
 	return errors.Join(
-		s.save(r, remove),
+		s.save(r, changes...),
 		s.shelf.update(e.at.file, func(f *blockFile) { f.bad = max(f.bad, 1) }),
 	)
 }

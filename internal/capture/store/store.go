@@ -96,6 +96,8 @@ type Store struct {
 
 	noteSerial atomic.Uint64 // of the journal's last note
 	noteCount  atomic.Int64
+	// awaitedRepair is the uptime since which an erasure has met a file that it can't read, or zero.
+	awaitedRepair atomic.Int64
 
 	retention   atomic.Int64
 	admitting   turn
