@@ -176,6 +176,9 @@ func TestBounds(t *testing.T) {
 			bisect r --until T8 => 3 \(expired\)
 			bisect r --since T2 --until T8 => 3 \(expired\)
 			cat r b --until T8 => 3 \(expired\)`},
+		"a room that has expired": {"a: x1-20 expire=20 \n b: x1-20 expire=20", `
+			bisect r => 3 \(expired\)
+			bisect r --since T5 => 3 \(expired\)`},
 		"a live replica that no list has": {"a: x1-20 expire=10 live members=b \n b: x1-4 x5! x6-20 expire=10 live", `
 			bisect r => 3 \(expired\)`},
 		"a resync after --since": {"a: x1-40 \n b: x1-4 x5! x6-30 from=a:30 x31-40", `

@@ -12,4 +12,4 @@
 
 **Cost.** None known.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** At first that took an `--until`, and a third tester saw a room whose closed logs had all expired still agree. It is refused too ("a room that has expired").

@@ -151,8 +151,18 @@ func (f *findings) checkSealed() error {
 // checkCompared refuses to agree where a replica wasn't really compared.
 func (f *findings) checkCompared() error {
 	x := f.extent
-	if len(x.ends) == 0 || !f.Until.IsZero() && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.pos > e.life.Log.Expired }) {
-		return f.blameRetention(&refusal{reason: source.Disjoint, detail: "no replica has a record in the range, so nothing was compared"})
+	if !slices.ContainsFunc(x.ends, func(e *end) bool { return e.pos > e.life.Log.Expired }) {
+		var expired []source.Missing
+		for _, l := range x.logs {
+			if l.Expired > 0 {
+				expired = append(expired, l.Lacks(1, 1)[0])
+			}
+		}
+		if len(expired) > 0 {
+			return &refusal{reason: source.Expired, missing: expired, detail: "all of the range has expired, so nothing was compared"}
+		} else if len(x.ends) == 0 || !f.Until.IsZero() {
+			return &refusal{reason: source.Disjoint, detail: "no replica has a record in the range, so nothing was compared"}
+		}
 	}
 	if err := f.checkSealed(); err != nil {
 		return err
