@@ -1,5 +1,7 @@
 # A node's first folder voted from an empty disk
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the operator's tools
 
 **How it showed:** In a cluster that began with one node, that node was brought back from its first folder. It was ready at once, and most answers were wrong while it filled.
@@ -13,3 +15,5 @@
 **Cost:** The first start of a cluster of one node takes a second longer.
 
 **What failed on the way:** Nothing.
+
+**Residue:** A node that began a cluster alone, and is brought back from its first folder, answers a client whose file is as old from its empty disk until a peer reaches it. It is shown by `TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld` in `internal/capture/node`. Its disk and all that it hears are those of a first start, which must be answered.

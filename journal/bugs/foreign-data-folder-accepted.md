@@ -1,5 +1,7 @@
 # A node started on another node's data
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the operator's tools
 
 **How it showed:** On another cluster's data a node spread foreign runs to its peers. On a peer's data it voted without catching up.
@@ -13,3 +15,5 @@
 **Cost:** A backup from before this release has no such file, and so is taken for the node's own.
 
 **What failed on the way:** Nothing.
+
+**Residue:** A backup of a node's data from before this release doesn't say whose it is, so any node starts on it. It is shown by `TestOpenBugAnEarlierReleasesBackupPassesForAnyNodes` in `internal/capture/node`.

@@ -1,5 +1,7 @@
 # A node filled its own disk, and then never expired anything
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the storage
 
 **How it showed:** On a small disk all nodes ran through the reserve, failed with ENOSPC, and stayed so.
@@ -13,3 +15,5 @@
 **Cost:** A nearly full disk takes less at a time, and makes smaller blocks.
 
 **What failed on the way:** Nothing.
+
+**Residue:** A node whose disk something else has filled completely expires nothing, and saves nothing, until some space is freed for it. It is shown by `TestOpenBugADiskThatOthersHaveFilledExpiresNothing` in `internal/capture/store`. A floor must be durable before its file goes, and whatever filled the disk would take the room of a ballast file too.

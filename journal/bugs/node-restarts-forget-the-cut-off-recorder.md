@@ -1,5 +1,7 @@
 # A rolling restart made the nodes forget a recorder that was cut off
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of this round's fixes to the logs
 
 **How it showed:** A refusal over a cut-off server's split turned into `agree` once the last node had restarted.
@@ -13,3 +15,5 @@
 **Cost:** One call to each peer at a start. The roll is still lost if all nodes stop at once.
 
 **What failed on the way:** Keeping it on disk was rejected on paper: a kill just after a recorder's leave would bring that back on every node, and refuse sound rooms.
+
+**Residue:** If all nodes stop at once, they forget a recorder that is cut off, and `bisect` can agree over a replica that has moved to it. It is shown by `TestOpenBugTheRollIsLostIfAllNodesStopAtOnce` in `internal/capture/node`.

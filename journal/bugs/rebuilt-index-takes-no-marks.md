@@ -1,5 +1,7 @@
 # A rebuilt index took no marks from its peers
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the operator's tools
 
 **How it showed:** After each home had lost its index in turn, the sweep was lost and an old split was posted again.
@@ -13,3 +15,5 @@
 **Cost:** After a move each node reads its rooms' marks from its peers once. Marks that were written while a node was merely down, with no records, still reach it only with the next.
 
 **What failed on the way:** Nothing.
+
+**Residue:** Marks that a sweeper writes while a node is down reach that node only with the room's next repaired records or the next move, though the other homes have them. It is shown by `TestOpenBugANodeMissesTheMarksOfWhenItWasDown` in `internal/capture/node`. No fix was tried.

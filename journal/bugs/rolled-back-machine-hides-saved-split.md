@@ -1,5 +1,7 @@
 # A node whose whole folder was put back hid a saved split
 
+Status: fixed, with a residue
+
 **Found by:** a model tester who checked recorded histories
 
 **How it showed:** With the other holder down, and the third node away since before the snapshot, `bisect` agreed.
@@ -15,3 +17,5 @@ A rollback beneath the file system, as of a virtual machine's disk, leaves no su
 **Cost:** A node whose folder was moved to another disk needs all its peers at its next start.
 
 **What failed on the way:** The time of change alone was rejected on paper: a recursive `chown`, which some hosts do at every mount, would make each restart wait for every peer.
+
+**Residue:** If a node's disk is rolled back beneath the file system, as from a volume's snapshot, while a record's other holder is down and no peer that is up has heard from the node since, queries can miss that record until the holder returns. It is shown by `TestOpenBugARollbackBeneathTheFileSystemWithNoWitnessUp` in `internal/capture/node`.

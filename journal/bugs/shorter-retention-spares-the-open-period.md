@@ -1,5 +1,7 @@
 # `--delete-older` spared the records of the open period
 
+Status: fixed, with a residue
+
 **Found by:** a model tester of the storage
 
 **How it showed:** After the retention went from 30 days to 4 s, the records stayed for hours.
@@ -13,3 +15,5 @@
 **Cost:** After a shortening, what is still retained is copied once. With no room for that, a file's older records stay until its newest are due.
 
 **What failed on the way:** Nothing.
+
+**Residue:** On a disk with no room to copy a block file, a shorter retention deletes that file's older records only when its newest are due. It is shown by `TestOpenBugWithNoRoomAFilesOlderRecordsWaitForItsNewest` in `internal/capture/store`.
