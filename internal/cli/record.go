@@ -20,12 +20,16 @@ import (
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
 // savingGrace is how long an interrupted `record` goes on saving, once it has stopped reading.
 const savingGrace = 5 * time.Second
+
+// busyDiskTime is how long a disk may take over the spool's file before that is worth a warning. Saving doesn't wait for it.
+const busyDiskTime = time.Minute
 
 func newRecord(app *App) *cobra.Command {
 	options := recorder.Options{WaitWhenFull: true}
@@ -180,7 +184,7 @@ func (app *App) warnWhileStuck(rec *recorder.Recorder, acks *ackPrinter) (stop f
 	done := make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() {
-		var troubled bool
+		troubled, began := false, time.Now()
 		for printed, waiting, pause := uint64(0), false, 2*time.Second; ; {
 			select {
 			case <-done:
@@ -191,6 +195,9 @@ func (app *App) warnWhileStuck(rec *recorder.Recorder, acks *ackPrinter) (stop f
 			if waiting && now == printed && stats.Trouble != nil {
 				fmt.Fprintln(app.Stderr, "warning: nothing is being saved, still trying:", render.Line(stats.Trouble.Error()))
 				pause = min(2*pause, time.Minute)
+			}
+			if errors.Is(stats.SpoolTrouble, spool.ErrSilent) && time.Since(began) < busyDiskTime {
+				stats.SpoolTrouble = nil
 			}
 			if stats.SpoolTrouble != nil && !troubled {
 				fmt.Fprintln(app.Stderr, "warning:", render.Line(stats.SpoolTrouble.Error()))

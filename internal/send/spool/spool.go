@@ -72,6 +72,9 @@ const (
 // ErrFull says that the spool is at its limit, or that its memory is full and its disk takes no more.
 var ErrFull = errors.New("the spool is full")
 
+// ErrSilent is the Trouble of a spool whose disk has yet to make its file. The disk may only be busy.
+var ErrSilent = errors.New("it doesn't answer")
+
 // storage is what the spool needs of its file once that is open. Tests make it fail.
 type storage interface {
 	ReadAt(b []byte, offset int64) (int, error)
@@ -131,7 +134,7 @@ func createIn(dir string, makeDir func(string) error, destination string, limitB
 	case err = <-named:
 	case <-time.After(namingPatience):
 		if s.segment.markNameless(true) {
-			s.note(errors.New("it doesn't answer"))
+			s.note(ErrSilent)
 			go s.runOnceNamed(named, makeDir)
 			return s, nil
 		}
