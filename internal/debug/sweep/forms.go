@@ -116,13 +116,23 @@ func Template(document []byte) (Form, error) {
 			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: findings,
 		})
 	}
-	form := Form{Groups: true, body: func(findings []Finding) (any, error) { return body(findings, (*template.Template).Execute) }}
+	form := Form{Groups: true, body: func(findings []Finding) (any, error) { return body(findings, executeOrSummarize) }}
 	// A mistake should show now, and not in an incident.
-	_, err := form.body([]Finding{{Cause: Cause{Builds: []string{""}}}})
+	_, err := body([]Finding{{Cause: Cause{Builds: []string{""}}}}, (*template.Template).Execute)
 	if err == nil {
 		_, err = body(sampleFindings(), rehearse)
 	}
 	return form, err
+}
+
+var summary = template.Must(template.New("summary").Parse("{{html .Summary}}. Start with: {{html .Command}} (the webhook's template failed on this incident)"))
+
+// executeOrSummarize gives up a template that fails on some data, as one that slices a name can. The post would otherwise never be made.
+func executeOrSummarize(t *template.Template, w io.Writer, data any) error {
+	if t.Execute(io.Discard, data) != nil {
+		t = summary
+	}
+	return t.Execute(w, data)
 }
 
 func expand(value any, execute func(*template.Template, io.Writer, any) error, data *templateData) (_ any, err error) {

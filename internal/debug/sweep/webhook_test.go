@@ -68,3 +68,11 @@ func TestAMistakeInAnyBranchOfATemplateShowsAtTheStart(t *testing.T) {
 		}
 	}
 }
+
+func TestATemplateThatFailsOnOneIncidentStillPostsIt(t *testing.T) {
+	form := Must(Template([]byte(`{"to":"on-call","text":"{{if .Build}}{{slice .Build 0 7}}{{end}}"}`)))
+	body := Must(form.body([]Finding{{Room: "r", Incident: Incident{Kind: "order"}, Cause: Cause{Build: "v2"}}})).(map[string]any)
+	if text := body["text"].(string); body["to"] != "on-call" || !strings.Contains(text, "splitpoint bisect r") {
+		t.Errorf("got %v", body)
+	}
+}

@@ -1,0 +1,13 @@
+# Past its capacity, capture falls further and further behind
+
+Status: open
+
+**Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
+
+**How it showed.** Offered 1.25 million records a second, three nodes of four cores saved at most 950,000. Acknowledgements took 46 s and growing, and with a node killed all 40 live rooms that were asked about were refused. Nodes took 2.3 to 5 GB against a target of 2, and up to 35 s to restart against 5.
+
+**Cause.** A node opens, checks and regroups every record, and one that keeps missing packs holds an extent for each hole. See [node-capacity.md](../node-capacity.md).
+
+**Fix.** None was tried: it takes work on speed. Nothing is lost, and no answer is wrong.
+
+**Test.** `splitpoint bench load --rate 1250000 --duration 10m`, with the nodes on four cores each. Acknowledgements should stay under 10 s.

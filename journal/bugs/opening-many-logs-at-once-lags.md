@@ -1,0 +1,13 @@
+# Opening a fleet's logs at once lags by more than 10 s
+
+Status: open
+
+**Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
+
+**How it showed.** Waits reached 13 s on twelve nodes, and 14.7 s on fifty as 2.4 million logs opened.
+
+**Cause.** Each opening is a claim on a quorum. See [sharding.md](../sharding.md).
+
+**Fix.** None was tried: it takes work on speed. Nothing is lost, and no answer is wrong.
+
+**Test.** `splitpoint bench load --small --replicas 3,4,5 --warm-up 0s`, at 250,000 records a second for each node. The longest acknowledgement should be under 10 s.

@@ -1,0 +1,13 @@
+# Some splits are listed later than 30 s
+
+Status: open
+
+**Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
+
+**How it showed.** The drift of a long unused key took about a minute, a split in a partition of an hour 35 to 70 s after that healed, and 60,000 rooms that split at once 52 s. A restarted sweeper needs 100 s to open 60,000 rooms.
+
+**Cause.** A cold key is traced back through the whole history, and a partition is compared only once it has healed. See [big-room.md](../big-room.md).
+
+**Fix.** None was tried: it takes work on speed. Nothing is lost, and no answer is wrong.
+
+**Test.** `splitpoint bench room big --shape long-partition --events 4000000 --live 5m`, while watching `splitpoint splits`. The split should be listed within 30 s.
