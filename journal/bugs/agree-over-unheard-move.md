@@ -15,3 +15,5 @@ Status: open
 **Test.** `TestAReplicaMayHaveMovedToARecorderThatIsCutOff` and `TestARecorderThatHasNothingMoreToBringIsNotWaitedFor` in `internal/capture/node`.
 
 **Cost.** Such a query has the whole fleet vouch once, and waits up to 10 s for a recorder that is connected. After a kill with no successor on its spool folder, those rooms are refused until its logs are sealed, or for ten minutes if it had none open. Stopping a recorder waits up to half a second for a node that hangs.
+
+**Expected to fail.** `TestOpenBugAMoveToAServerThatNoNodeHasHeard` in `internal/capture/node`.

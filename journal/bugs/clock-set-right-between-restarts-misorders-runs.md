@@ -1,5 +1,7 @@
 # A clock that was set right between a crash and the restart misplaced a run
 
+Status: fixed, with a residue
+
 **Found by** a model tester that reproduced the project's known issues.
 
 **How it showed.** A server with a fast clock died before it reached any node. Its spool was sent with the clock set right, its run went after the next one, and `bisect` named a `drift`.
@@ -11,3 +13,5 @@
 **Test.** `TestARunThatNoClockDatesIsNotJoinedWhereItDoesNotFit` in `internal/capture/node`, and `TestTheSpoolKeepsWhatARecorderHasLearntOfItsClock` in `recorder`.
 
 **Cost.** The run stays in the wrong place: the room is refused, and not put right. Runs that begin with restores aren't compared, and may read in the wrong order.
+
+**Expected to fail.** `TestOpenBugAnUndatedRunLiesInTheWrongPlace` in `internal/capture/node`.

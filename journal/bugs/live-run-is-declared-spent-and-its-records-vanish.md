@@ -12,4 +12,4 @@
 
 **Cost.** One claim stays for good for each run that never closes. A node that missed a close may bring such a claim back after the others have forgotten it. A reader that hears only most of the homes gets `unavailable` for a log that has one.
 
-**What failed on the way.** Repair first copied no records of such runs below the checkpoint, but still wanted their floors. A draining node with an old floor then waited for ever (seed 300000085).
+**What failed on the way.** Repair first copied no records of such runs below the checkpoint, but still wanted their floors. A draining node with an old floor then waited for ever (seed 300000085). So did one with a stale claim that the homes had forgotten (seed 304000405), so a node now offers a room again for as long as its homes lack some of it.

@@ -1,5 +1,7 @@
 # The opening after a long moved run read all of it
 
+Status: fixed, with a residue
+
 **Found by** a model tester that followed up the others' leads.
 
 **How it showed.** After a late tail had moved a run of 50 million events, the next event waited over 10 s to be saved.
@@ -11,3 +13,5 @@
 **Test.** `TestAnOpeningReadsLittleOfALongMovedRun` in `internal/capture/node`.
 
 **Cost.** A run that began with no gap before it, and was moved by a run that nobody knew of, is still read whole: nothing shows whether it has a check.
+
+**Expected to fail.** `TestOpenBugAnOpeningReadsAllOfARunThatAnUnheardOneMoved` in `internal/capture/node`.

@@ -1,5 +1,7 @@
 # Two writers that overlapped for half a second gave a false `duplicate`
 
+Status: fixed, with a residue
+
 **Found by** a model tester that reproduced the project's known issues.
 
 **How it showed.** A second server, which was cut off, applied three events that the first applied half a second later. The log read as one run after the other.
@@ -13,3 +15,5 @@
 **Cost.** Each head reads up to 1,024 records on each side of such a seam. Writers that touch no common key within those, or overlap by less than their clocks' error, are still joined.
 
 **What failed on the way.** Comparing at every seam would cost each head two reads a run, and would refuse a real drift at a plain restart.
+
+**Expected to fail.** `TestOpenBugWritersThatOverlapBrieflyOnOtherKeys` in `internal/capture/node`.

@@ -10,8 +10,10 @@ Status: open
 
 **Fix.** Before naming a `drift` at a restore that begins a counted run, the debugger [calls the roll](agree-over-unheard-move.md).
 
-**What is left.** The same servers that no node remembers. The records are then those of a bad load after a plain restart, which is a `drift`. The find's script cuts its server off as it starts, and so still shows the bug. With a second's pause before the cut it passes.
+**What is left.** The same servers that no node remembers. The records are then those of a bad load after a plain restart, which is a `drift`. The find's script cuts its server off as it starts, and so shows the bug unless that server's first call has got through. With a second's pause before the cut it passes.
 
 **Test.** `TestARepeatOnARecorderThatIsCutOffIsNoDrift` in `internal/capture/node`.
 
 **Cost.** Such a drift is refused while any recorder is silent.
+
+**Expected to fail.** `TestOpenBugARepeatOnAServerThatNoNodeHasHeard` in `internal/capture/node`.

@@ -198,7 +198,10 @@ func (n *Node) addAnswer(m *cluster.Map, room string, r *receipt, home protocol.
 			delete(r.shared, id)
 		}
 	}
-	return nil
+	if r.all {
+		return nil
+	}
+	return n.store.Offer(room) // the home may have forgotten a claim since it looked, and expiry is in no feed
 }
 
 // letGo drops a room that has gained nothing since its first receipt, and otherwise

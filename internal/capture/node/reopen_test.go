@@ -10,6 +10,11 @@ import (
 	"example.com/splitpoint/recorder"
 )
 
+// answerBytes is what the nodes have sent of their holdings.
+func (r *rig) answerBytes() uint64 {
+	return r.bytesServed(protocol.Head.Method, r.names()...) + r.bytesServed(protocol.PutClaims.Method, r.names()...)
+}
+
 func TestRunsThatWaitInLineCostNoMoreForTheirNumber(t *testing.T) {
 	for _, numbered := range []bool{false, true} {
 		withCluster(t, 3, func(r *rig) {
@@ -24,7 +29,7 @@ func TestRunsThatWaitInLineCostNoMoreForTheirNumber(t *testing.T) {
 				Check(Must(rec.Log("r", "a")).Close())
 			}
 			r.flush(rec)
-			if each := (r.bytesServed(protocol.Head.Method, r.names()...) + r.bytesServed(protocol.PutClaims.Method, r.names()...)) / runs; each > 20_000 {
+			if each := r.answerBytes() / runs; each > 20_000 {
 				r.Errorf("a run takes %d bytes of answers", each)
 			}
 			r.expectSound(fmt.Sprintf("x1-%d closed", runs))

@@ -91,22 +91,9 @@ func TestARoomThatIsOnItsWayIsNoWrongCall(t *testing.T) {
 
 func TestARepeatOnARecorderThatIsCutOffIsNoDrift(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		first, middle := r.recorder("first"), r.recorder("middle")
-		addOne(Must(first.Log("r", "b")), 1, 1)
-		log := Must(first.Log("r", "a"))
-		addOne(log, 1, 1)
-		Check(log.Close())
-		r.flush(first)
+		middle := r.recorder("middle")
 		r.cut("middle", "*")
-		log = Must(middle.Log("r", "a"))
-		Check(log.Append(&recorder.Event{
-			ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
-			Changes: []history.Change{{Key: "k", Before: counterAt(1, 1).Values["k"], After: counterAt(1, 2).Values["k"]}},
-		}))
-		Check(log.Close())
-		time.Sleep(time.Second)
-		Check(Must(first.Log("r", "a")).Restore(counterAt(1, 2)))
-		Check(first.Close(r.soon()))
+		r.repeatUnheard(middle)
 		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
 		r.heal()
 		r.flush(middle)
@@ -144,4 +131,23 @@ func TestARecorderThatWaitsForItsHostKeepsNoOtherRoomFromItsVerdict(t *testing.T
 		time.Sleep(time.Minute)
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 	})
+}
+
+// repeatUnheard has a move to a server that is cut off, apply an event again there, and come back with that state.
+func (r *rig) repeatUnheard(middle *recorder.Recorder) {
+	first := r.recorder("first")
+	addOne(Must(first.Log("r", "b")), 1, 1)
+	log := Must(first.Log("r", "a"))
+	addOne(log, 1, 1)
+	Check(log.Close())
+	r.flush(first)
+	log = Must(middle.Log("r", "a"))
+	Check(log.Append(&recorder.Event{
+		ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+		Changes: []history.Change{{Key: "k", Before: counterAt(1, 1).Values["k"], After: counterAt(1, 2).Values["k"]}},
+	}))
+	Check(log.Close())
+	time.Sleep(time.Second)
+	Check(Must(first.Log("r", "a")).Restore(counterAt(1, 2)))
+	Check(first.Close(r.soon()))
 }

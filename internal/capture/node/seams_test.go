@@ -50,16 +50,7 @@ func TestWritersThatOverlapUnseenByTheClocksForkTheLog(t *testing.T) {
 func TestARunThatNoClockDatesIsNotJoinedWhereItDoesNotFit(t *testing.T) {
 	for heirs, want := range map[time.Duration]string{5 * time.Second: "x1-10 y11-15 closed", 0: "y1-4 chain5-5 x6-15 closed"} {
 		withCluster(t, 3, func(r *rig) {
-			r.wrongClocks = map[string]time.Duration{"old": 5 * time.Second, "heir": heirs}
-			r.cut("old", "*")
-			spool := r.TempDir()
-			old, next := r.recorderOn("old", spool), r.recorder("next")
-			step(old, 1, 10, "x")
-			crash(old)
-			time.Sleep(time.Second)
-			step(next, 11, 15, "y")
-			Check(next.Close(r.soon()))
-			Check(r.recorderOn("heir", spool).Close(r.soon()))
+			r.sendUndated(heirs)
 			r.expect("r", want)
 		})
 	}
@@ -102,4 +93,18 @@ func TestTheListOfAReplicaThatHasLeftDoesNotCount(t *testing.T) {
 		Equal(r.T, "once d has left", list([]string{"a", "b"}, "a", "b"), []string{"a", "b"})
 		Equal(r.T, "with one that joined later", list([]string{"e"}, "a", "b", "e", "f"), []string{"a", "b", "e", "f"})
 	})
+}
+
+// sendUndated has a server with a fast clock die unheard, and the replica go on elsewhere. Its heir's clock is so much wrong.
+func (r *rig) sendUndated(heirs time.Duration) {
+	r.wrongClocks = map[string]time.Duration{"old": 5 * time.Second, "heir": heirs}
+	r.cut("old", "*")
+	spool := r.TempDir()
+	old, next := r.recorderOn("old", spool), r.recorder("next")
+	step(old, 1, 10, "x")
+	crash(old)
+	time.Sleep(time.Second)
+	step(next, 11, 15, "y")
+	Check(next.Close(r.soon()))
+	Check(r.recorderOn("heir", spool).Close(r.soon()))
 }

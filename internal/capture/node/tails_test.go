@@ -137,28 +137,7 @@ func TestAnOpeningReadsLittleOfALongMovedRun(t *testing.T) {
 			Check(next.Close(r.soon()))
 			r.heal()
 			r.flush(old)
-			r.awaitWhole()
-
-			before := r.reader.BytesRead()
-			opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Tag: 1}
-			opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
-			read := r.reader.BytesRead() - before
-
-			log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
-			spans := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 1, To: log.End}}))
-			slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
-			progress := Must(history.Resume(new(history.Origins), history.Checkpoint{}))
-			for _, s := range spans {
-				for i := range s.Records {
-					if s.Records[i].Pos > progress.Pos {
-						Must(progress.Advance(&s.Records[i]))
-					}
-				}
-			}
-			Equal(r.T, "where the run begins", opened.Tail, progress.Checkpoint(log.Chain))
-			if all := r.reader.BytesRead() - before - read; read > all/2 {
-				r.Errorf("the opening reads %d bytes of a log of %d", read, all)
-			}
+			r.expectLittleRead()
 		})
 	}
 }
@@ -175,4 +154,30 @@ func TestTheSideOfAForkThatGoesOnKeepsItsOwnFloor(t *testing.T) {
 		r.save(second, "r", 41, 45, "y")
 		Equal(r.T, "what the floor hides", Must(r.reader.Checkpoint(r.soon(), "r", "a", 40)).Sight, history.Sight{})
 	})
+}
+
+// expectLittleRead wants an opening to find where the log stands without reading much of it.
+func (r *rig) expectLittleRead() {
+	r.awaitWhole()
+
+	before := r.reader.BytesRead()
+	opening := protocol.Opening{Log: logA, Epoch: protocol.EpochAt(time.Now().Add(time.Second)), Tag: 1}
+	opened := Must(r.reader.Open(r.soon(), protocol.OpenRequest{Logs: []protocol.Opening{opening}})).Logs[0]
+	read := r.reader.BytesRead() - before
+
+	log := Must(r.reader.Head(r.soon(), "r")).Logs[0]
+	spans := Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: "a", From: 1, To: log.End}}))
+	slices.SortFunc(spans, func(a, b history.Span) int { return cmp.Compare(a.First(), b.First()) })
+	progress := Must(history.Resume(new(history.Origins), history.Checkpoint{}))
+	for _, s := range spans {
+		for i := range s.Records {
+			if s.Records[i].Pos > progress.Pos {
+				Must(progress.Advance(&s.Records[i]))
+			}
+		}
+	}
+	Equal(r.T, "where the run begins", opened.Tail, progress.Checkpoint(log.Chain))
+	if all := r.reader.BytesRead() - before - read; read > all/2 {
+		r.Errorf("the opening reads %d bytes of a log of %d", read, all)
+	}
 }

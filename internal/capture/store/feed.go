@@ -59,6 +59,20 @@ func (f *feed) leave(r *room) {
 	}
 }
 
+// Offer puts a room in the feed again, so that peers look at it once more.
+func (s *Store) Offer(room string) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	r, err := s.lock(room)
+	if err == nil {
+		s.feed.note(r)
+		r.mu.Unlock()
+	}
+	return err
+}
+
 // Changed lists the rooms that gained records, claims or damage since a
 // cursor, each once. If complete is false the cursor was too old or
 // from before a restart, and any room may have changed.

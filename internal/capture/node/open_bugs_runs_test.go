@@ -1,0 +1,93 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
+)
+
+func TestOpenBugAMoveToAServerThatNoNodeHasHeard(t *testing.T) {
+	OpenBug(t, "agree-over-unheard-move")
+	withCluster(t, 3, func(r *rig) {
+		r.cut("next", "*")
+		r.leaveBehind()
+		addOne(Must(r.recorder("next").Log("r", "a")), 2, 99)
+		time.Sleep(12 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestOpenBugARepeatOnAServerThatNoNodeHasHeard(t *testing.T) {
+	OpenBug(t, "unheard-repeat-is-called-drift")
+	withCluster(t, 3, func(r *rig) {
+		r.cut("middle", "*")
+		r.repeatUnheard(r.recorder("middle"))
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestOpenBugWritersThatOverlapBrieflyOnOtherKeys(t *testing.T) {
+	OpenBug(t, "short-overlap-of-two-writers-is-a-false-split")
+	withCluster(t, 3, func(r *rig) {
+		first, second := r.recorder("first"), r.recorder("second")
+		step(first, 1, 10, "x")
+		r.flush(first)
+		r.cut("second", "*")
+		Check(Must(second.Log("r", "a")).Append(&recorder.Event{
+			ID: history.ID{Origin: "v", Seq: 1}, Payload: []byte(`"y"`), Changes: []history.Change{{Key: "other", After: []byte("1")}},
+		}))
+		time.Sleep(time.Second / 2)
+		step(first, 11, 13, "x")
+		Check(first.Close(r.soon()))
+		r.heal()
+		Check(second.Close(r.soon()))
+		if log := Must(r.reader.Head(r.soon(), "r")).Logs[0]; len(log.Missing) == 0 {
+			r.Errorf("two writers read as one log of %d records", log.End)
+		}
+	})
+}
+
+func TestOpenBugAnUndatedRunLiesInTheWrongPlace(t *testing.T) {
+	OpenBug(t, "clock-set-right-between-restarts-misorders-runs")
+	withCluster(t, 3, func(r *rig) {
+		r.sendUndated(0)
+		r.expect("r", "x1-10 y11-15 closed")
+	})
+}
+
+func TestOpenBugAnOpeningReadsAllOfARunThatAnUnheardOneMoved(t *testing.T) {
+	OpenBug(t, "long-moved-run-delays-the-next-opening")
+	withCluster(t, 3, func(r *rig) {
+		old, next := r.recorder("old"), r.recorder("next")
+		r.cut("old", "*")
+		step(old, 1, 15, "x")
+		Check(Must(old.Log("r", "a")).Close())
+		time.Sleep(time.Second)
+		step(next, 16, 60_000, "y")
+		Check(next.Close(r.soon()))
+		r.heal()
+		r.flush(old)
+		r.expectLittleRead()
+	})
+}
+
+func TestOpenBugAnOpeningCostsByTheLogsRuns(t *testing.T) {
+	OpenBug(t, "reopening-a-log-often-lags-for-minutes")
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		var costs []uint64
+		for n := 1; n <= 100; n++ {
+			before := r.answerBytes()
+			step(rec, n, n, "x")
+			Check(Must(rec.Log("r", "a")).Close())
+			r.flush(rec)
+			costs = append(costs, r.answerBytes()-before)
+		}
+		if costs[99] > 2*costs[9] {
+			r.Errorf("the tenth run takes %d bytes of answers, and the hundredth %d", costs[9], costs[99])
+		}
+	})
+}
