@@ -19,7 +19,7 @@ type question struct {
 
 func (q question) judge() (kind, why string) {
 	switch {
-	case q.Exit == 2 && !q.room.begun(q.Began):
+	case (q.Exit == 2 || q.namesUnknownSoFar()) && !q.room.begun(q.Began):
 		return "", "" // its names may well have been unknown
 	case q.Exit == 2 || q.Exit < 0 || q.Exit > 3:
 		return needless, fmt.Sprintf("exit %d: %s", q.Exit, q.Stderr)
@@ -33,6 +33,15 @@ func (q question) judge() (kind, why string) {
 		kind = q.judgeVerdict()
 	}
 	return kind, fmt.Sprintf("%s; the truth is %s", encode(q.Report), encode(q.room.truth))
+}
+
+// namesUnknownSoFar says whether a refusal stands for the word that a name is unknown, while some recorder is silent.
+func (q question) namesUnknownSoFar() bool {
+	const words = ", but a recorder has gone silent"
+	if q.Report != nil {
+		return q.Exit == 3 && q.Report.Reason == "unflushed" && len(q.Report.Missing) == 0 && strings.Contains(q.Report.Detail, words)
+	}
+	return q.Exit == 3 && len(q.Rows) == 0 && strings.Contains(q.Stderr, words)
 }
 
 func (q question) judgeRows() (kind, why string) {

@@ -10,9 +10,11 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
 )
 
 // leaveBehind has a close its log after one event, while b goes on to the next.
@@ -150,4 +152,21 @@ func (r *rig) repeatUnheard(middle *recorder.Recorder) {
 	time.Sleep(time.Second)
 	Check(Must(first.Log("r", "a")).Restore(counterAt(1, 2)))
 	Check(first.Close(r.soon()))
+}
+
+func TestARangeThatEndsInsideALogWaitsForNoRecorder(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec, dead := r.recorder("recorder"), r.recorder("dead")
+		addOne(Must(rec.Log("r", "a")), 1, 1)
+		addOne(Must(rec.Log("r", "b")), 1, 1)
+		addOne(Must(rec.Log("r", "b")), 2, 2)
+		time.Sleep(time.Second)
+		until := verdict.Bound{Time: time.Now()}
+		time.Sleep(time.Second)
+		addOne(Must(rec.Log("r", "a")), 2, 2)
+		Check(rec.Close(r.soon()))
+		crash(dead)
+		report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: until}))
+		Equal(r.T, "the outcome", report.Outcome, verdict.Agree)
+	})
 }

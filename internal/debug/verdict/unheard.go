@@ -54,9 +54,10 @@ func (in *inquiry) doubts() (doubts []source.Missing) {
 		doubts = append(doubts, source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed})
 	}
 	r := in.report
-	for _, b := range r.Behind {
-		if log, err := in.extent.Log(b.Replica); err == nil && r.Outcome == Agree && len(in.States) == 0 && (log.Tail == source.Closed || log.Inherited) {
-			doubt(b.Replica, log.End+1)
+	for _, l := range in.extent.logs {
+		behind := slices.ContainsFunc(r.Behind, func(b Behind) bool { return b.Replica == l.Replica })
+		if behind && r.Outcome == Agree && len(in.States) == 0 && l.part.Open && (l.Tail == source.Closed || l.Inherited) {
+			doubt(l.Replica, l.End+1)
 		}
 	}
 	for _, c := range []*Culprit{r.Culprit, r.Lasting} {
