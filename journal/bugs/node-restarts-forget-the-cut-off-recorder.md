@@ -8,12 +8,12 @@ Status: fixed, with a residue
 
 **Cause:** The [roll](agree-over-unheard-move.md) was only in each node's memory.
 
-**Fix:** A node that starts copies each peer's roll before it counts that peer as heard, with who is excused and how long each has been idle.
+**Fix:** A node that starts copies each peer's roll before it counts that peer as heard, with who is excused and how long each has been idle. It also stores the sessions that have been unheard for 10 seconds, for a stop of all nodes.
 
-**Test:** `TestTheRollOutlastsARestartOfEachNode` and `TestARestartBringsBackNoRecorderThatHasLeft` in `internal/capture/node`.
+**Test:** `TestTheRollOutlastsARestartOfEachNode`, `TestARecorderThatWasLongUnheardOutlastsAStopOfAllNodes` and `TestARestartBringsBackNoRecorderThatHasLeft` in `internal/capture/node`.
 
-**Cost:** One call to each peer at a start. The roll is still lost if all nodes stop at once.
+**Cost:** One call to each peer at a start.
 
-**What failed on the way:** Keeping it on disk was rejected on paper: a kill just after a recorder's leave would bring that back on every node, and refuse sound rooms.
+**What failed on the way:** Keeping the whole roll on disk was rejected on paper: a kill just after a recorder's leave would bring that back on every node, and refuse sound rooms.
 
-**Residue:** If all nodes stop at once, they forget a recorder that is cut off, and `bisect` can agree over a replica that has moved to it. It is shown by `TestOpenBugTheRollIsLostIfAllNodesStopAtOnce` in `internal/capture/node`.
+**Residue:** If all nodes stop at once within about 10 seconds of a recorder's being cut off, they forget that recorder, and `bisect` can agree over a replica that has moved to it. It is shown by `TestOpenBugTheRollIsLostIfAllNodesStopAtOnce` in `internal/capture/node`.

@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/disk"
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
@@ -114,6 +115,13 @@ func Open(options Options) (*Node, error) {
 		n.workers.Wait()
 		return nil, errors.Join(err, n.cluster.Close(), n.copier.close())
 	}
+	keepRoll := n.loadRoll()
+	n.workers.Go(func() {
+		for wait.For(ctx, surveyInterval) == nil {
+			keepRoll()
+		}
+		keepRoll()
+	})
 	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
 	n.workers.Go(func() { n.standing.run(ctx) })
 	n.workers.Go(func() { n.survey(ctx) })

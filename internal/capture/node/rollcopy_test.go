@@ -42,3 +42,27 @@ func TestARestartBringsBackNoRecorderThatHasLeft(t *testing.T) {
 		Equal(t, "the answer", r.answer(r.reader), "agree ")
 	})
 }
+
+func TestARecorderThatWasLongUnheardOutlastsAStopOfAllNodes(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		restartAll := func() {
+			r.kill(r.names()...)
+			r.start(r.names()...)
+			time.Sleep(5 * time.Second)
+		}
+		r.retain(time.Hour)
+		next := r.recorder("next")
+		r.leaveBehind()
+		r.cut("next", "*")
+		time.Sleep(15 * time.Second)
+		for range 2 {
+			restartAll()
+			Equal(t, "during the cut", r.answer(r.reader), "refused unflushed")
+		}
+		r.heal()
+		time.Sleep(5 * time.Second)
+		Check(next.Close(r.soon()))
+		restartAll()
+		Equal(t, "once it has left", r.answer(r.reader), "agree ")
+	})
+}

@@ -17,6 +17,7 @@ func TestOpenBugWithNoRoomAFilesOlderRecordsWaitForItsNewest(t *testing.T) {
 		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 200)
 		s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: 30 * 24 * time.Hour}))
 		defer s.Close()
+		time.Sleep(time.Until(time.Unix(s.shelf.periodOf(s.Now()), 0))) // so that all lie in one file
 		put(t, s, l.Run(1, 1, 100))
 		time.Sleep(time.Hour)
 		put(t, s, l.Run(1, 101, 200))
