@@ -171,7 +171,7 @@ func (r *boundedRoom) bisect(file string, q verdict.Query) *verdict.Report {
 	q.Room, q.Reducer = "r", r.Reducer
 	report, err := verdict.Bisect(r.t.Context(), src, q)
 	if err != nil && !strings.Contains(err.Error(), "later than --until") {
-		r.t.Fatalf("%v: %v", boundArgs(q), err)
+		r.t.Fatalf("%s, asked %v %v: %v", filepath.Base(file), q.Replicas, boundArgs(q), err)
 	}
 	return report
 }
@@ -229,37 +229,39 @@ func (r *boundedRoom) withhold() (file string, expired bool) {
 }
 
 func TestWithRecordsWithheldEachCommandAnswersAlikeOrRefuses(t *testing.T) {
-	eachBoundedRoom(t, 1, func(r *boundedRoom) {
-		file, expired := r.withhold()
-		for range 6 {
-			q := r.bounds()
-			// What lies past a bound can't be seen to go back into the range, and retention narrows one that has no position to start at.
-			if r.goesBack() || expired && q.Since.Replica == "" {
-				continue
+	eachBoundedRoom(t, 1, func(r *boundedRoom) { r.checkWithheld(restsOnEarlierRecords) })
+}
+
+func (r *boundedRoom) checkWithheld(excused func(q verdict.Query, whole *verdict.Report) bool) {
+	file, expired := r.withhold()
+	for range 6 {
+		q := r.bounds()
+		// What lies past a bound can't be seen to go back into the range, and retention narrows one that has no position to start at.
+		if r.goesBack() || expired && q.Since.Replica == "" {
+			continue
+		}
+		whole, got := r.bisect(r.whole, q), r.bisect(file, q)
+		if whole != nil && got != nil && got.Outcome == verdict.Agree && whole.Outcome == verdict.Split && !excused(q, whole) {
+			r.t.Errorf("bisect %v agrees, and the whole room has %s", boundArgs(q), reportGist(whole))
+		}
+		if q.Until.IsZero() {
+			continue
+		}
+		a, _ := r.place()
+		b, _ := r.place()
+		at := "--at=" + (*boundFlag)(&q.Until).String()
+		for _, args := range [][]string{{"cat", "r", a, "--until", at[5:]}, {"state", "r", a, at}, {"diff", "r", a, b, at}} {
+			wantCode, want, _ := r.run(r.whole, args...)
+			code, out, notes := r.run(file, args...)
+			same := out == want
+			if args[0] == "cat" {
+				same = slices.Equal(positions(out), positions(want)) || expired && strings.HasSuffix(want, out)
 			}
-			whole, got := r.bisect(r.whole, q), r.bisect(file, q)
-			if whole != nil && got != nil && got.Outcome == verdict.Agree && whole.Outcome == verdict.Split && !restsOnEarlierRecords(q, whole) {
-				r.t.Errorf("bisect %v agrees, and the whole room has %s", boundArgs(q), reportGist(whole))
-			}
-			if q.Until.IsZero() {
-				continue
-			}
-			a, _ := r.place()
-			b, _ := r.place()
-			at := "--at=" + (*boundFlag)(&q.Until).String()
-			for _, args := range [][]string{{"cat", "r", a, "--until", at[5:]}, {"state", "r", a, at}, {"diff", "r", a, b, at}} {
-				wantCode, want, _ := r.run(r.whole, args...)
-				code, out, notes := r.run(file, args...)
-				same := out == want
-				if args[0] == "cat" {
-					same = slices.Equal(positions(out), positions(want)) || expired && strings.HasSuffix(want, out)
-				}
-				if code != 3 && code != 2 && (code != wantCode && wantCode < 2 || !same && wantCode < 2) {
-					r.t.Errorf("%v exits %d with\n%s%s\nand the whole room %d with\n%s", args, code, out, notes, wantCode, want)
-				}
+			if code != 3 && code != 2 && (code != wantCode && wantCode < 2 || !same && wantCode < 2) {
+				r.t.Errorf("%v exits %d with\n%s%s\nand the whole room %d with\n%s", args, code, out, notes, wantCode, want)
 			}
 		}
-	})
+	}
 }
 
 // restsOnEarlierRecords reports whether a split has healed, and is of a kind that only a key's use before the range may show.

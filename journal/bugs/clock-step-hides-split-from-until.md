@@ -1,5 +1,7 @@
 # One early record with a fast clock hid a split from `--until TIME`
 
+Status: fixed, with a residue
+
 **Found by.** A model tester of the on-call engineer's commands.
 
 **How it showed.** It agreed, with that replica not compared at all.
@@ -12,4 +14,4 @@
 
 **Cost.** A time bound reads up to about 30 more blocks of each log.
 
-**What failed on the way.** It is not exact. A few records with a briefly slow clock, over 4,096 past the bound and between two samples, are missed. Stores index only each block's latest time, and reading the rest of a week's log takes half an hour. An index of each block's earliest time would close this.
+**What failed on the way.** It is not exact. A few records with a briefly slow clock, over 4,096 past the bound and between two samples, are missed. Stores index only each block's latest time, and reading the rest of a week's log takes half an hour. An index of each block's earliest time would close this. `TestOpenBugABrieflySlowClockFarPastUntil` in `internal/cli` shows it.

@@ -1,5 +1,7 @@
 # `--since REPLICA:POS` passed over another replica's gap
 
+Status: fixed, with a residue
+
 **Found by.** A model tester of the on-call engineer's commands.
 
 **How it showed.** It agreed though the gap held events from after the bound, with the split among them.
@@ -12,4 +14,4 @@
 
 **Cost.** A gap that a resync from past the bound ends now refuses.
 
-**What failed on the way.** Events that a replica applied in a gap, and that the restore after it dropped, leave no trace. Such a gap still counts as before the bound.
+**What failed on the way.** Events that a replica applied in a gap, and that the restore after it dropped, leave no trace. Such a gap still counts as before the bound. `TestOpenBugEventsOfAGapThatARestoreDropped` in `internal/cli` shows it.

@@ -21,7 +21,7 @@ const firstMargin = 16
 func (q Request) widen(ctx context.Context, src source.Source, head source.Head, marks []source.Mark, plan *Plan) error {
 	window := plan.Head.Window
 	query := verdict.Query{Room: q.Room, Since: window.Since, Until: window.Until, Reducer: q.Reducer}
-	var want []string
+	var want verdict.Outline
 	for margin := history.Pos(firstMargin); len(head.Logs) > 1; margin = min(4*margin, history.MaxPos) {
 		file, shortened, err := plan.starting(ctx, src, head)
 		if !shortened || err != nil {
@@ -35,7 +35,7 @@ func (q Request) widen(ctx context.Context, src source.Source, head source.Head,
 			}
 		}
 		got, err := verdict.Survey(ctx, newFixed(src, file, plan.Marks), query)
-		if err == nil && slices.Equal(got, want) || err != nil && !errors.As(err, new(*source.MissingError)) {
+		if err == nil && got.Shows(want) || err != nil && !errors.As(err, new(*source.MissingError)) {
 			return err
 		}
 		for i := range plan.Ranges {
@@ -46,11 +46,11 @@ func (q Request) widen(ctx context.Context, src source.Source, head source.Head,
 }
 
 // survey is verdict.Survey. If the range isn't whole, it narrows the query to the replicas that lack nothing.
-func survey(ctx context.Context, src fixed, q *verdict.Query) ([]string, error) {
-	lines, err := verdict.Survey(ctx, src, *q)
+func survey(ctx context.Context, src fixed, q *verdict.Query) (verdict.Outline, error) {
+	outline, err := verdict.Survey(ctx, src, *q)
 	lack, ok := errors.AsType[*source.MissingError](err)
 	if !ok {
-		return lines, err
+		return outline, err
 	}
 	for _, l := range src.head.Logs {
 		if !slices.ContainsFunc(lack.Missing, func(m source.Missing) bool { return m.Replica == l.Replica }) {
@@ -58,7 +58,7 @@ func survey(ctx context.Context, src fixed, q *verdict.Query) ([]string, error) 
 		}
 	}
 	if len(q.Replicas) < 2 {
-		return nil, err
+		return outline, err
 	}
 	return verdict.Survey(ctx, src, *q)
 }

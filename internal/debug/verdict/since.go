@@ -19,6 +19,9 @@ func (in *inquiry) decideAcrossSince(f *findings) error {
 	if refused, ok := errors.AsType[*refusal](err); !ok || refused.reason != source.Earlier || len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
 		return err
 	}
+	if w := in.extent.Room.Window; w != nil && !w.Since.IsZero() {
+		return err // the file doesn't hold that range
+	}
 	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace}
 	if q.Until.Replica == "" {
 		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
@@ -114,11 +117,8 @@ func (f *findings) apartAtStart(s sighting) (bool, error) {
 		return false, nil
 	}
 	if !s.incident.Healed() {
-		for side, at := range s.incident.Sides {
-			if life := f.extent.At(at); !s.incident.Ended[side] && life != nil && at.Pos < life.Stop || f.owners(s.incident, side).inUse {
-				continue
-			}
-			if gone, err := f.goneBefore(at); gone || err != nil {
+		for side := range s.incident.Sides {
+			if gone, err := f.sideGone(s.incident, side); gone || err != nil {
 				return false, err
 			}
 		}
@@ -135,6 +135,19 @@ func (f *findings) apartAtStart(s sighting) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// sideGone reports whether every lineage on one side of an incident had ended, and was out of use, before the range.
+func (f *findings) sideGone(incident *judge.Incident, side int) (bool, error) {
+	for _, e := range f.extent.ends {
+		if !f.holds(e, incident, side) {
+			continue
+		}
+		if gone, err := f.goneBefore(e.place()); e.inUse || !gone || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // goneBefore reports whether a place lies before the range, and so does the restore that replaced its state, if one did.

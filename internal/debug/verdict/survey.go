@@ -10,10 +10,20 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// Survey describes all that a verdict on a range is drawn from: each split in it, and whether the replicas
-// differed where it begins. Two sources of one room that have the same survey lose nothing by their starts.
-// It names no culprit, so the reducer needn't be the replicas'. If the range isn't whole it fails with a *source.MissingError.
-func Survey(ctx context.Context, src source.Source, q Query) (lines []string, err error) {
+// Outline is all that a verdict on a range is drawn from.
+type Outline struct {
+	splits []string // each in the range, and whether any two replicas differed where it begins
+	apart  []string // the pairs that did
+}
+
+// Shows reports whether one view of a room has lost nothing of another's, whichever replicas are compared.
+func (o Outline) Shows(whole Outline) bool {
+	return slices.Equal(o.splits, whole.splits) && !slices.ContainsFunc(whole.apart, func(pair string) bool { return !slices.Contains(o.apart, pair) })
+}
+
+// Survey outlines a range. It names no culprit, so the reducer needn't be the replicas'.
+// If the range isn't whole it fails with a *source.MissingError.
+func Survey(ctx context.Context, src source.Source, q Query) (o Outline, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
@@ -23,42 +33,50 @@ func Survey(ctx context.Context, src source.Source, q Query) (lines []string, er
 		err = in.measure(head)
 	}
 	if err != nil {
-		return nil, err
+		return o, err
 	} else if len(in.extent.missing) > 0 {
-		return nil, &source.MissingError{Missing: in.extent.missing}
+		return o, &source.MissingError{Missing: in.extent.missing}
 	}
-	if lines, err = in.survey(); errors.Is(err, marks.ErrUnusable) {
+	if o, err = in.survey(); errors.Is(err, marks.ErrUnusable) {
 		in.book = marks.New(src, q.Room)
 		return in.survey()
 	}
-	return lines, err
+	return o, err
 }
 
-func (in *inquiry) survey() (lines []string, err error) {
+func (in *inquiry) survey() (o Outline, err error) {
 	in.lasting = 0 // or the judge would make haste
 	f, err := in.find()
 	if err != nil {
-		return nil, err
+		return o, err
 	}
 	current, older, err := f.sortOut()
 	if err != nil {
-		return nil, err
+		return o, err
 	}
 	for _, found := range current {
-		lines = append(lines, fmt.Sprint(identify(found.Split), found.blamed, f.healed(found)))
+		o.splits = append(o.splits, fmt.Sprint(identify(found.Split), found.blamed, f.healed(found)))
 	}
 	// An older split is named if all those in the range have healed.
 	mayBeNamed := len(current) > 0 && !slices.ContainsFunc(current, func(found *finding) bool { return !f.healed(found) })
 	for _, found := range older {
 		if mayBeNamed && !f.healed(found) {
-			lines = append(lines, fmt.Sprint(identify(found.Split), found.blamed, f.blind(found)))
+			o.splits = append(o.splits, fmt.Sprint(identify(found.Split), found.blamed, f.blind(found)))
 		}
 		if differed, err := f.differedAtStart(found); err != nil {
-			return nil, err
+			return o, err
 		} else if differed {
-			lines = append(lines, fmt.Sprint("they differed at the start; healed: ", f.healed(found)))
+			o.splits = append(o.splits, fmt.Sprint("they differed at the start; healed: ", f.healed(found)))
+		}
+		for _, s := range found.sightings {
+			if apart, err := f.apartAtStart(s); err != nil {
+				return o, err
+			} else if x, y := s.incident.Sides[0].Replica, s.incident.Sides[1].Replica; apart {
+				o.apart = append(o.apart, fmt.Sprintf("%q %q", min(x, y), max(x, y)))
+			}
 		}
 	}
-	slices.Sort(lines)
-	return slices.Compact(lines), nil
+	slices.Sort(o.splits)
+	slices.Sort(o.apart)
+	return Outline{slices.Compact(o.splits), slices.Compact(o.apart)}, nil
 }
