@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None for the kind and the event. The replica is right in both pasts. The report now marks the key's value as `assumed`, and its text says that it may be a drift. The find's script passes on that text, but the event is still named.
 
-**Test.** `TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed` in `internal/debug/verdict` has the two pasts.
+**Test.** `TestACascadeThatMayHaveBeenDivertedSaysWhatIsAssumed` in `internal/debug/verdict` has the two pasts. `TestOpenBugADivertedCascadeIsADrift` asks for the other answer.

@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None, and the find's script still shows it. A report that rests on the work of a reducer with another name now says so.
 
-**Test.** `TestAReportSaysThatItRestsOnAnotherReducersMarks` in `internal/debug/verdict` checks that note.
+**Test.** `TestAReportSaysThatItRestsOnAnotherReducersMarks` in `internal/debug/verdict` checks that note. `TestOpenBugMarksOfAnotherReducerChangeNoAnswer` shows the bug.

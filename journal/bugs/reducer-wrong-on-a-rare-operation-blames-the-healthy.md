@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None. The find's script still shows it.
 
-**Test.** `TestAMinorityThatTheReducerSidesWithIsInTheReport` in `internal/debug/verdict` holds today's answer.
+**Test.** `TestAMinorityThatTheReducerSidesWithIsInTheReport` in `internal/debug/verdict` has the two pasts. `TestOpenBugAReducerWithTheWrongReplicasBugBlamesNoOther` asks for the other answer.

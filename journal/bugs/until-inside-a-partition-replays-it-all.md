@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** None. The code was read and the script run again, but no fix was written. The sweeper would have to record which events commute.
 
-**Test.** None in the project. The find's script still shows it, with the same counts.
+**Test.** `TestOpenBugAnUntilInsideAPartitionTakesFewReplays` in `internal/debug/verdict` shows it. So does the find's script, with the same counts as before.

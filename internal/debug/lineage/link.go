@@ -339,6 +339,7 @@ func (f *Forest) infer(life *Life) error {
 		fit
 		misses  int  // the keys that the life doesn't find as it left them
 		running bool // its log's running hash is the restore's, so it has no drift
+		alien   bool // its own hash isn't the restore's
 	}
 	var choices []choice
 	size := life.cut.Size()
@@ -356,7 +357,7 @@ func (f *Forest) infer(life *Life) error {
 		}
 		// Two restores at one cut may differ without either being the other's source.
 		if fit.cut > claimsMore && (fit.state || own || pos > donor.Base) || fit.state && own && pos+1 == life.Base && life.restore.Extra.State != (history.StateHash{}) {
-			choices = append(choices, choice{donor, pos, fit, 0, fit.state})
+			choices = append(choices, choice{donor: donor, pos: pos, fit: fit, running: fit.state})
 		}
 	}
 	// A log's running hash keeps a trace of each drift, and a snapshot's hash doesn't. See Doubt, for the drifts that a pass finds.
@@ -382,9 +383,18 @@ func (f *Forest) infer(life *Life) error {
 	if len(choices) == 0 {
 		return nil
 	}
+	for i := 0; i < len(choices) && len(choices) > 1 && life.restore.Extra.OwnHash != ""; i++ {
+		if c := &choices[i]; c.pos > c.donor.Base || c.donor.Start == timeline.Restored {
+			e, err := c.donor.Log.At(c.pos)
+			if err != nil {
+				return err
+			}
+			c.alien = e.Extra != nil && e.Extra.OwnHash != "" && e.Extra.OwnHash != life.restore.Extra.OwnHash
+		}
+	}
 	merits := func(c choice) []int {
 		loose := c.cut == claimsMore
-		return []int{count(c.state && !loose), count(c.state), -c.misses, count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.running), count(c.pos > c.donor.Base)}
+		return []int{count(c.state && !loose), count(c.state), -c.misses, count(!c.alien), count(c.donor.Log == life.Log), count(!c.donor.Root().Blind()), c.cut, count(c.running), count(c.pos > c.donor.Base)}
 	}
 	best := choices[0]
 	for _, c := range choices[1:] {

@@ -37,7 +37,7 @@ func (f *findings) occupied() map[*lineage.Life]bool {
 		root *lineage.Life
 		key  string
 	}
-	skipped, found := map[use]bool{}, map[use]bool{}
+	skipped, found, either := map[use]bool{}, map[use]bool{}, map[use]bool{}
 	note := func(into map[use]bool, at history.Place, keys []string) {
 		if life := f.extent.At(at); life != nil {
 			for _, key := range keys {
@@ -53,17 +53,32 @@ func (f *findings) occupied() map[*lineage.Life]bool {
 			case s.Kind == judge.Drift && s.Left.Replica == "":
 				note(found, s.Shown(), s.Keys)
 			case s.Kind == judge.UnequalStart || s.Kind == judge.Earlier:
-				note(found, s.At[0], s.Keys)
-				note(found, s.At[1], s.Keys)
+				note(either, s.At[0], s.Keys)
+				note(either, s.At[1], s.Keys)
 			}
 		}
 	}
+	for use := range either {
+		found[use] = found[use] || !skipped[use] || findsAValue(use.root, use.key)
+	}
 	roots := map[*lineage.Life]bool{}
-	for use := range found {
+	for use, finds := range found {
 		whole, _ := use.root.Whole() // then any event that it lacks has the key. DoubtStart meets an error again.
-		roots[use.root] = roots[use.root] || skipped[use] || whole
+		roots[use.root] = roots[use.root] || finds && skipped[use] || whole
 	}
 	return roots
+}
+
+// findsAValue reports whether a life's first record of a key shows a value from before it, or may.
+func findsAValue(life *lineage.Life, key string) bool {
+	for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		if err != nil {
+			return true // DoubtStart meets it again
+		} else if c := e.Change(key); c != nil {
+			return e.Kind != history.Event || len(c.Before) > 0
+		}
+	}
+	return false
 }
 
 func (found *finding) restsOnStart() bool {

@@ -355,3 +355,19 @@ func TestReplicasThatBeginUnequalConvictNoHealthyOne(t *testing.T) {
 	run(5, "n+1", a, b, c)
 	p.want(t, "drift [n] between [0 1]")
 }
+
+func TestASnapshotsOwnHashTellsItsSource(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	for i := range 4 {
+		run(1, "n+1", a, b, c)
+		a.own("right %d", i)
+		b.own("%s %d", []string{"right", "wrong"}[i/2], i)
+	}
+	beginCapture(c)
+	c.log("restore", "state")
+	c.own("wrong 3")
+	run(1, "n+1", c)
+	c.own("wrong 4")
+	p.want(t, "drift [] between [2 3]")
+}

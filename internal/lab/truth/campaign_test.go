@@ -504,10 +504,17 @@ func TestRankingWithNoOrderlyReplica(t *testing.T) {
 			}
 		}
 	}}
+	pinned := []uint64{1607, 2666, 7200} // a sweeper took a log that had skipped for a late one, and kept to that
+	nth := func(i uint64) uint64 {
+		if i < uint64(len(pinned)) {
+			return pinned[i]
+		}
+		return *firstFlag + i - uint64(len(pinned))
+	}
 	y := newTally(t)
-	y.each(t, 20**roomsFlag, func(i uint64) uint64 { return *firstFlag + i }, "-rooms 1 -first %d", func(seed uint64) *failure {
+	y.each(t, 20**roomsFlag+uint64(len(pinned)), nth, "-rooms 1 -first %d", func(seed uint64) *failure {
 		room := newTrial(s, seed).anyStyle()
-		if !room.enact() {
+		if !room.enact() || room.opensPastALoss() {
 			return noRoom
 		}
 		_, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following)
