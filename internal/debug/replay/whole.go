@@ -209,14 +209,15 @@ func (r *Replayer) walkBack(e *timeline.Entry, visit func(*timeline.Entry) bool)
 				return nil
 			}
 		}
-		if _, known := r.outcomes.at[place{log, last}]; known {
+		_, known := r.outcomes.at[place{log, last}]
+		if known {
 			first = max(first, last) // as most often, so it is read alone
 		}
 		more = false
 		for e, err = range log.Backward(first, last) {
 			if err != nil || !visit(e) {
 				return err
-			} else if more = e.Kind == history.Restore; more {
+			} else if more = known || e.Kind == history.Restore; more {
 				break
 			}
 		}

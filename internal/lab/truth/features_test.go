@@ -265,3 +265,10 @@ func (t *trial) opensPastALoss() bool {
 	}
 	return false
 }
+
+func TestASnapshotAfterAnEventThatChangedNothingIsBorneOut(t *testing.T) {
+	room := newTrial(scenarioNamed("a_fault_in_a_whole_state"), 9035).anyStyle().anyFeatures()
+	if failed := room.examine(t.Context()); failed != nil {
+		t.Fatal(failed.String())
+	}
+}
