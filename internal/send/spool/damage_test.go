@@ -184,10 +184,18 @@ func TestANewLabelTakesTheOldOnesRoom(t *testing.T) {
 	Check(orphan.Close())
 }
 
+// lockSegments keeps the tests that remove every segment without a file, in any process, from those that need one.
+func lockSegments() (unlock func()) {
+	file := Must(os.Open(".")) // the package's folder
+	Check(syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+	return func() { Check(file.Close()) }
+}
+
 func TestASegmentOutlivesAFileThatAStrangerHasSent(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lists segments")
 	}
+	defer lockSegments()()
 	dir := t.TempDir()
 	s := sample(Must(create(dir, "here", 1<<20)), 30)
 	kill(s)

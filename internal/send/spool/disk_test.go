@@ -210,6 +210,7 @@ func TestASegmentEndsWithItsFile(t *testing.T) {
 	s := Must(create(t.TempDir(), "here", 1<<20))
 	kill(s)
 	survives := func() bool {
+		defer lockSegments()()
 		removeAbandoned(0)
 		found := findSegment(s.path)
 		return found != nil && found.detach() == nil
@@ -241,7 +242,9 @@ func TestASpoolTakesEntriesBeforeItsDiskAnswers(t *testing.T) {
 				Check(s.Close())
 			}
 			Check(Must(Create(t.TempDir(), "here", 1<<20)).Close()) // another folder's leaves it alone
+			unlock := lockSegments()
 			removeAbandoned(0)
+			unlock()
 			successor := Must(Create(dir, "here", 1<<20))
 			orphan := Must(Adopt(dir, "here"))[0]
 			Equal(t, "entries", len(numbers(t, orphan.Queues[0].Queue)), 5000)
