@@ -1,6 +1,36 @@
 package verdict_test
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+func TestTheLastCheckCatchesWhatTheJudgeMisses(t *testing.T) {
+	for want, end := range map[string]func(a, b *actor){
+		"<nil>":             func(a, b *actor) { b.apply(a.make("k=1")) },
+		`differ on key "k"`: func(a, b *actor) { b.botch(a.make("k=1"), "k=7") },
+		"differ in the product's own hash": func(a, b *actor) {
+			a.own("one")
+			b.own("another")
+		},
+		"differ in the hash of the state": func(a, b *actor) {
+			b.secretly("k=7")
+			a.log("check", "hash")
+			b.log("check", "hash")
+		},
+	} {
+		p, a, b := newPlay()
+		run(40, "n+1", a, b)
+		end(a, b)
+		err := verdict.DecideWithNoFindings(t.Context(), p.capture(), verdict.Query{Room: room, Reducer: p.reducer()})
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
 
 func TestAReplicaThatStoppedBeforeASplitHealedContradictsNothing(t *testing.T) {
 	p, a, b := newPlay()

@@ -1,0 +1,21 @@
+package verdict
+
+import (
+	"context"
+
+	"example.com/splitpoint/internal/format/source"
+)
+
+// DecideWithNoFindings decides as if the judge had missed every split of a room.
+func DecideWithNoFindings(ctx context.Context, src source.Source, q Query) error {
+	in := newInquiry(ctx, src, q)
+	if err := in.run(); err != nil {
+		return err
+	}
+	found, err := in.find()
+	if err != nil {
+		return err
+	}
+	found.all, found.hidden, found.incidents = nil, nil, nil
+	return in.decide(found)
+}
