@@ -11,3 +11,5 @@
 **Test.** `TestARepeatCountsThoughThePeerIsBehind` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
 
 **Cost.** The marks keep those repeats. The last check reads the logs' tails.
+
+**What failed on the way.** At first a repeat that the judge had seen against a replica which has left wasn't held against those in use, so it passed for healed. The last check caught that: `TestARepeatLastsThoughOnlyAReplicaThatLeftWasLevel`.

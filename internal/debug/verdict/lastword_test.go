@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 )
 
@@ -45,4 +46,17 @@ func TestAReplicaThatStoppedBeforeASplitHealedContradictsNothing(t *testing.T) {
 	run(3, "n+1", a, b)
 	b.records = b.records[:5]
 	p.want(t, "misapplied a:1 on b [*] healed")
+}
+
+func TestARepeatLastsThoughOnlyAReplicaThatLeftWasLevel(t *testing.T) {
+	p, a, b := newPlay()
+	left := p.cast("c")
+	twice := a.make("likes+10")
+	b.apply(twice)
+	left.apply(twice)
+	a.apply(left.make("views+1"), twice)
+	left.make("views+1")
+	src := p.capture()
+	src.SetMembers(room, "a", "b")
+	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "duplicate a:1 on a [likes]")
 }

@@ -34,6 +34,8 @@ func (f *findings) withLateRepeats(closed []*judge.Incident, known map[identity]
 // lateRepeats holds each repeat that the judge made nothing of against the lineages in use that are behind.
 // One that has the event and didn't repeat it differs there, whatever else it lacks.
 func (f *findings) lateRepeats(repeats []*judge.Incident, known map[identity]*finding) (late []*judge.Incident, _ error) {
+	// One that has left says nothing of whether it lasts.
+	settles := func(s sighting) bool { return s.incident.Healed() || f.owners(s.incident, 1-s.Side).inUse }
 	places := map[history.ID][]history.Place{}
 	for _, repeat := range repeats {
 		places[repeat.Splits[0].ID] = append(places[repeat.Splits[0].ID], repeat.Splits[0].At[0])
@@ -41,7 +43,7 @@ func (f *findings) lateRepeats(repeats []*judge.Incident, known map[identity]*fi
 	for _, repeat := range repeats {
 		split := repeat.Splits[0]
 		dot := f.origins.Dot(split.ID)
-		if known[identify(split)] != nil || f.extent.until != nil && !f.extent.until.Has(dot) {
+		if found := known[identify(split)]; found != nil && slices.ContainsFunc(found.sightings, settles) || f.extent.until != nil && !f.extent.until.Has(dot) {
 			continue
 		}
 		right, err := f.withoutRepeat(dot, places[split.ID])
