@@ -91,3 +91,22 @@ func TestOpenBugAnOpeningCostsByTheLogsRuns(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenBugAForkThatHasExpiredOnSomeNodesComesAndGoes(t *testing.T) {
+	OpenBug(t, "expired-fork-depends-on-who-answers")
+	withCluster(t, 3, func(r *rig) {
+		first, second := r.recorder("first"), r.recorder("second")
+		Must(first.Log("r", "a"))
+		r.flush(first)
+		r.save(second, "r", 1, 10, "y")
+		r.save(first, "r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n2")
+		r.outlive()
+		without := r.describe(r.reader, "r")
+		r.start("n2")
+		r.awaitWhole()
+		r.cut("reader", "n1")
+		r.expect("r", without)
+	})
+}
