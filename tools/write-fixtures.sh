@@ -57,3 +57,4 @@ splitpoint sim --room logged --replicas 2 --events 20 --cluster cluster/cluster.
 kill -9 "$(cat cluster/node-1/pid)"
 kill $! && wait
 cp -R cluster/node-1/data cluster/reader.json "$out"
+rm -f "$out/data/owner" # so that the node of a test's own cluster may open it
