@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -173,9 +174,9 @@ const queryFloor, queryHeap = 256 << 20, 640 << 20
 
 // prepareHeap returns memory to keep. A query starts on an empty heap, which the collector
 // would otherwise go over at every doubling, and page faults would take a third of its CPU.
-func prepareHeap() []byte {
+var prepareHeap = sync.OnceValue(func() []byte {
 	runtime.MemProfileRate = 0        // nobody can ask a query for a profile, and the samples would take a tenth of its CPU
 	floor := make([]byte, queryFloor) // pages that are never touched cost no memory
 	bulk.UseHugePages(queryFloor)
 	return floor
-}
+})
