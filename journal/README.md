@@ -4,6 +4,8 @@ Why splitpoint is built as it is: each problem, the options with their numbers, 
 An entry's figures are of the code at that time, mostly on a shared machine. The current ones are in [Performance](../docs/performance.md).
 The designs that lost are in [experiments](../experiments).
 
+[bugs](bugs) has a file for each bug that testing has shown: who found it, its cause, its fix and its test.
+
 Start with [Why this is a cluster](why-a-cluster.md) and [The verdict's core](verdict-core.md).
 
 That core replaced the first one, which compared pairs of replicas in windows. These entries tell of the first:
