@@ -236,3 +236,21 @@ func TestARunThatTookItselfForTheFirstKeepsItsRestore(t *testing.T) {
 		Equal(r.T, "what the floor hides", Must(r.reader.Checkpoint(r.soon(), "r", "a", 11)).Sight, history.Sight{})
 	})
 }
+
+func TestAnEmptyRunStaysSpentWhenTheOneThatSaidSoIsEmptyToo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.countAndClose(5, "x")
+		rec := r.recorder("recorder")
+		Must(rec.Log("r", "a"))
+		r.flush(rec)
+		r.awaitWhole()
+		r.kill("n2") // which misses the close
+		Check(rec.Close(r.soon()))
+		for _, records := range []int{5, 0, 5, 5} {
+			r.countAndClose(records, "y")
+		}
+		r.start("n2")
+		r.awaitWhole()
+		r.expect("r", "x1-5 y6-20 closed")
+	})
+}

@@ -31,6 +31,12 @@ func (l *Log) Spent() (spent protocol.Spent) {
 		}
 		spent.Before = max(spent.Before, r.Epoch+1)
 	}
+	// An empty run stays if it names spent ones further back, or a stale claim of those would pass for an open run.
+	for _, r := range l.Runs {
+		if spent.After < r.Epoch && r.Epoch < spent.Before && r.Spent.Before > 0 && r.Spent.After < spent.After {
+			spent.After = r.Epoch
+		}
+	}
 	return spent
 }
 

@@ -92,7 +92,7 @@ func TestSchedulesThatFailedOnce(t *testing.T) {
 		100104823, 100108592,
 		200000005, 200000038, 200001018,
 		100101237, 100102837,
-		300000085, 304000405,
+		300000085, 304000405, 305000185,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
