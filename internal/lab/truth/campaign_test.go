@@ -495,6 +495,16 @@ func TestPinnedSeeds(t *testing.T) {
 
 // Where no replica applies events in causal order, no log's order ranks the splits.
 func TestRankingWithNoOrderlyReplica(t *testing.T) {
+	rankWithNoOrderlyReplica(t, 20**roomsFlag, 1607, 2666, 7200) // in these a sweeper took a log that had skipped for a late one, and kept to that
+}
+
+// In these rooms every replica has skipped some origin's first event, so their logs pass for late ones.
+func TestOpenBugASkipIsNamedThoughAllLogsLackAFirstEvent(t *testing.T) {
+	expect.OpenBug(t, "ranking-test-fails-rooms-that-began-late")
+	rankWithNoOrderlyReplica(t, 0, 240, 389, 3182, 8316)
+}
+
+func rankWithNoOrderlyReplica(t *testing.T, rooms uint64, pinned ...uint64) {
 	s := scenario{"every replica skips or jumbles", anything, func(p *plan) {
 		p.small()
 		p.Repeats, p.CheckEvery = 0, 0
@@ -504,7 +514,6 @@ func TestRankingWithNoOrderlyReplica(t *testing.T) {
 			}
 		}
 	}}
-	pinned := []uint64{1607, 2666, 7200} // a sweeper took a log that had skipped for a late one, and kept to that
 	nth := func(i uint64) uint64 {
 		if i < uint64(len(pinned)) {
 			return pinned[i]
@@ -512,9 +521,9 @@ func TestRankingWithNoOrderlyReplica(t *testing.T) {
 		return *firstFlag + i - uint64(len(pinned))
 	}
 	y := newTally(t)
-	y.each(t, 20**roomsFlag+uint64(len(pinned)), nth, "-rooms 1 -first %d", func(seed uint64) *failure {
+	y.each(t, rooms+uint64(len(pinned)), nth, "-rooms 1 -first %d", func(seed uint64) *failure {
 		room := newTrial(s, seed).anyStyle()
-		if !room.enact() || room.opensPastALoss() {
+		if !room.enact() {
 			return noRoom
 		}
 		_, failed := room.askEach(t.Context(), room.whole, oracle, unswept, reordered, following)

@@ -232,40 +232,6 @@ func TestTwoLineagesOfOneReplicaOutvoteNobody(t *testing.T) {
 	}
 }
 
-// opensPastALoss reports whether no log holds some ancestor of a log's first event, or the first event of an origin that
-// a log hears of. The records are then also those of logs that began in a running room, which is how the contract takes them.
-func (t *trial) opensPastALoss() bool {
-	parents := map[history.ID][]history.ID{}
-	var open []history.ID
-	for _, replica := range t.room.Replicas {
-		for i, r := range t.room.Log(replica) {
-			if r.Kind != history.Event {
-				continue
-			} else if parents[r.ID] = r.Parents; i == 0 {
-				open = append(open, r.ID)
-			}
-		}
-	}
-	for id, list := range parents {
-		for _, heard := range append(slices.Clip(list), id) {
-			if _, held := parents[history.ID{Origin: heard.Origin, Seq: 1}]; !held {
-				return true
-			}
-		}
-	}
-	for seen := map[history.ID]bool{}; len(open) > 0; open = open[1:] {
-		id := open[0]
-		if _, held := parents[id]; !held {
-			return true
-		} else if !seen[id] {
-			if seen[id], open = true, append(open, parents[id]...); id.Seq > 1 {
-				open = append(open, history.ID{Origin: id.Origin, Seq: id.Seq - 1})
-			}
-		}
-	}
-	return false
-}
-
 func TestASnapshotAfterAnEventThatChangedNothingIsBorneOut(t *testing.T) {
 	room := newTrial(scenarioNamed("a_fault_in_a_whole_state"), 9035).anyStyle().anyFeatures()
 	if failed := room.examine(t.Context()); failed != nil {

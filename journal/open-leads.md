@@ -1,0 +1,39 @@
+# Open leads
+
+Seen once, or found by reading, and not yet shown or traced. What has been shown is in [bugs](bugs).
+
+## Verdicts and ranges
+
+Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -first SEED`:
+
+| Test | Scenario and seed | What differs |
+| --- | --- | --- |
+| `TestCampaign` | `bad_restore` 9024 | Under `--since`, one way refuses and another names a drift. |
+| | `gaps_among_lives` 9088 | A lead's `witnessed` |
+| `TestFeatures` | `a_cascade_that_stops_short` 8062 | `healed` depends on the replicas' order. |
+| | `shared_faults_of_any_kind` 8057, `one_bug_many_times` 9030 | The rank of drifts, with own hashes |
+| | `a_bug_that_comes_back_after_restores` 9006 | `witnessed` |
+| `TestLateCaptures` | `a_fault_among_restarts` 324 | It agrees over unequal ends. |
+
+- Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s.
+- `--quick --since` once named a real drift where the full query said `earlier`.
+- A state hash isn't found if no record ever shows its drift, or if it has two that different later records show.
+- `state` takes 6 s in a room with 5,000 gaps, where 34e9928 took 0.04 s.
+- Constants that may still decide an answer: `mostFinds`, `donors` in `behind`, `probedReplicas` and `sideBySide`.
+- The generator makes no merged snapshots, changing members or reducer commands. Late views are judged less strictly than others.
+
+## Logs and nodes
+
+- Aimed fault schedule 100803084 put an acknowledged record out of place once, after quick moves. Two of three nodes' clocks were wrong at once, which may explain it.
+- `Recorder.Stop` leaves a closed log to which it added nothing as it found it, though its host may have missed events there.
+- A recorder halves a call for its size, but not for a time-out.
+- The sweeper's cheap path doesn't see a seam turn into `chain` until the log's layout changes.
+- `Map.Revoked` is never pruned, a `Changed` reply has no bound, and a room's `members` lines are held whole in a node's memory.
+- `record` on a copy of a live local folder once adopted the live writer's shared memory.
+
+## Connectors
+
+- When a later `onLoadDocument` hook throws, the extension's channel and log stay open.
+- The Node package's `Recorder.close()` waits without limit while the cluster is out of reach.
+- Loads of a Yjs document that no later load continues stay in use, and slow its queries.
+- A whole float of 10^21 or more reaches a reducer command as an integer.
