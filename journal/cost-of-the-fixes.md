@@ -1,0 +1,23 @@
+# What the fixes cost
+
+Each file in [bugs](bugs) has its own cost. This is the whole, on one benchmark:
+`splitpoint bench --events 1000000 --rooms 6000 --senders 40 --duration 5s --spools /dev/shm --dir /dev/shm`,
+alternately on 34e9928 and on 9a885a5, on a 32-core virtual machine that ran nothing else. No verdict was wrong.
+
+| Three runs each | 34e9928 | 9a885a5 |
+| --- | --- | --- |
+| Node CPU-s per million records | 12.9, 9.4, 10.1 | 10.1, 9.5, 9.8 |
+| Sweeper's CPU-s per million | 5.6, 4.9, 4.9 | 5.0, 4.6, 5.0 |
+| Senders' CPU-s per million, with the generator | 12.1, 10.3, 10.9 | 11.1, 10.5, 10.6 |
+| `agree` on 21 small live rooms: the median, ms | 74, 72, 64 | 55, 63, 61 |
+| ... the slowest | 523, 655, 1,384 | 1,030, 1,635, 1,453 |
+| The whole run, s | 46, 43, 43 | 46, 50, 47 |
+
+The cost of a record didn't change beyond the noise. The slowest query, in the busiest room, and the whole run took longer, and why was not traced. The time to a split in the big room wasn't kept.
+
+## Availability
+
+- While a recorder is dead with no successor on its spool folder, rooms in which a closed replica is behind are refused, as are unknown names. That lasts until its logs are sealed, or ten minutes if it had none open, and probably covers most Yjs rooms.
+- A node whose folder was copied or restored needs every peer once before it is ready.
+- A cluster of one node answers nothing between `admin add` and the second node's start.
+- After the upgrade every room is swept again.
