@@ -150,3 +150,28 @@ func TestAReplicaThatNeverGotAnEventIsListed(t *testing.T) {
 		t.Errorf("splits printed\n%s", table)
 	}
 }
+
+func TestOpenBugAPostIsNotRepeatedAfterAllNodesAreKilled(t *testing.T) {
+	OpenBug(t, "killed-nodes-forget-what-was-posted")
+	url, next := receive(t)
+	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 3, Sweepers: 1, Webhook: url})
+	run(t, 0, splitRoom("first"), "record", "--complete", "--cluster", c.File)
+	next()
+	eventually(t, "the post is noted", func() bool {
+		summary := survey(t, c)
+		return len(summary.Splits) == 1 && len(summary.Sweepers) == 1 && summary.Sweepers[0].Unposted == 0
+	})
+	for _, p := range c.Nodes {
+		p.Kill()
+	}
+	c.Sweepers[0].Stop()
+	for _, p := range c.Nodes {
+		Check(p.Start())
+	}
+	Check(c.Sweepers[0].Restart(t.Context()))
+	eventually(t, "it is listed again", func() bool { return len(survey(t, c).Splits) == 1 })
+	time.Sleep(2 * time.Second)
+	run(t, 0, splitRoom("second"), "record", "--complete", "--cluster", c.File)
+	_, body := next()
+	wantText(t, body, `"room":"second"`)
+}
