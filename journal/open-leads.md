@@ -9,7 +9,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
 | `TestCampaign` | `bad_restore` 9024 | Under `--since`, one way refuses and another names a drift. |
-| | `gaps_among_lives` 9088 | A lead's `witnessed` |
+| | `gaps_among_lives` 9088 | A lead's `witnessed`. This, 8062 and 9006 pass with no limit on the narrow replay. |
 | `TestFeatures` | `a_cascade_that_stops_short` 8062 | `healed` depends on the replicas' order. |
 | | `shared_faults_of_any_kind` 8057, `one_bug_many_times` 9030 | The rank of drifts, with own hashes |
 | | `a_bug_that_comes_back_after_restores` 9006 | `witnessed` |
