@@ -1,6 +1,6 @@
 # A healthy room of 300 cards ends in exit 2
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by.** A model tester of the verdicts.
 
@@ -8,10 +8,10 @@ Status: fixed, with a residue
 
 **Cause.** Past 256 keys a replay got only the event's own, and the others read as absent.
 
-**Fix.** The narrow replay is a first try. If it leaves a difference unexplained, the stretch is replayed on all its keys.
+**Fix.** No count has a part in it any more. A replay gets all its stretch's keys if the stretch shows that they depend on the state, and otherwise the event's own. The signs are two records of one event that list different keys, a replay that writes to a key that it wasn't given, and two orders that differ with no swap to account for it.
 
-**Test.** `TestAHealthyRoomAgreesHoweverManyKeysItsStretchHas` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
+**Test.** `TestAHealthyRoomAgreesHoweverManyKeysItsStretchHas` in `internal/debug/verdict`. In `internal/lab/truth`, `TestPinnedSeeds` has `a_cascade_that_stops_short` 20124, `two_errors_cancel` 20020 and `gaps_among_lives` 9088, and `TestPinnedFeatures` has 8062 and 9006. Each fails without the fix.
 
-**Cost.** A stretch that is widened costs its events times its keys.
+**Cost.** A stretch with such a sign costs its events times its keys, also where the narrow replay would have ended equal.
 
-**What failed on the way.** Widening at every fault took 17 s on 5,000 tied keys, against 0.2 s. It now happens only where the events' keys vary. So the narrow replay can still change `healed` or `witnessed` in a stretch of over 256 keys. The campaign lowers that limit, and shows it in `a_cascade_that_stops_short` with seed 20124 and `two_errors_cancel` with seed 20020: both pass with no limit. `TestOpenBugTheNarrowReplayChangesNoAnswer` in `internal/lab/truth` has them.
+**What failed on the way.** Widening at every fault took 17 s on 5,000 tied keys, against 0.2 s. The first fix kept the limit of 256 and widened only for a new difference, so the limit still changed `healed` and `witnessed` in about 1 generated room of 5,000.

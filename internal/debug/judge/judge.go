@@ -175,10 +175,6 @@ type Judge struct {
 	Replayer *replay.Replayer
 	Limit    *history.Cut // the events in range; nil for all
 
-	// Widest is the most keys of a stretch that a replay is given at the first try, beyond its event's own.
-	// All of them would cost a long stretch its events times its keys, so that waits for a difference.
-	Widest int
-
 	// Cleared, if set, reports whether an earlier judge had a record in a stretch with no fault and no split.
 	Cleared func(history.Place) bool
 	// Hasty has it replay only for a new difference at a match, or to follow the damage of known splits. So it may miss others.

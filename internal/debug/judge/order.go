@@ -40,7 +40,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		o.start[k], _ = c.borrow(o.start[k], c.starts(s, 1-o.side)[k])
 	}
 	splits, complete := o.splits()
-	if s.narrow && (!complete || len(splits) == 0 && s.varies() && len(c.unexplained(s, v)) > 0) && s.widen() {
+	if !complete && s.widen() {
 		splits, _ = o.splits()
 	}
 	v.splits = append(v.splits, splits...)

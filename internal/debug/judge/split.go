@@ -121,7 +121,7 @@ type verdicts struct {
 	shared []*Split // faults that count only if nothing else explains an unequal end
 	// hypothetical says that the end was constructed, and differs by what a build or a skipped event would do to inputs that it never had.
 	hypothetical bool
-	// untried says that two payloads couldn't be tried, on a whole state that another reducer may not lose.
+	// untried says that the reducer wasn't seen to give some record, so it says nothing of what another would find.
 	untried bool
 }
 
@@ -132,9 +132,9 @@ func (c *comparison) judge(s *stretch) {
 		c.assume(s, k)
 	}
 	moved := c.moved
-	s.narrow = len(s.keys) > c.Widest
+	s.narrow = !s.varies()
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
-	if s.last && (s.lacked || slices.ContainsFunc(s.keys, c.novel) && s.varies()) && s.widen() { // a constructed end may have lacked a key
+	if s.lacked && s.widen() {
 		c.moved = moved
 		drifts = [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	}
@@ -176,7 +176,7 @@ func (c *comparison) judge(s *stretch) {
 			}
 		}
 	}
-	suspect := len(v.splits)+len(v.shared) > 0 || v.untried
+	suspect := len(v.splits)+len(v.shared) > 0
 	if c.sight() == Gapped {
 		// Any event may be a repeat there, and any difference older. Only a wrong change is sure.
 		v.shared, v.splits = nil, slices.DeleteFunc(v.splits, func(split *Split) bool {
@@ -215,7 +215,7 @@ func (c *comparison) judge(s *stretch) {
 	}
 	if c.Judged != nil {
 		var suspects [2][]*Step
-		if suspect || len(v.splits)+len(v.shared) > 0 {
+		if suspect || v.untried || len(v.splits)+len(v.shared) > 0 {
 			suspects = s.steps
 		}
 		c.Judged(suspects)
@@ -286,7 +286,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	case (!s.last || c.Hasty) && !s.novel && c.Clears(e.steps[0].At) && c.Clears(e.steps[1].At):
 		return
 	}
-	wrong := [2][]string{c.wrong(e, 0, sameInputs), c.wrong(e, 1, sameInputs)}
+	wrong := [2][]string{c.wrong(e, 0, sameInputs, v), c.wrong(e, 1, sameInputs, v)}
 	for side, keys := range wrong {
 		if len(keys) == 0 {
 			continue
@@ -317,7 +317,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		if split := c.contrast(e, Content); split != nil {
 			v.splits, e.altered = append(v.splits, split), true
 		} else {
-			v.hypothetical, v.untried = v.hypothetical || s.last, v.untried || c.whole() && !c.knows(e.inputs[0][0])
+			v.hypothetical = v.hypothetical || s.last
 		}
 	case unequal && c.builds(e):
 		// Whichever build is wrong, its record must show it: so they must part from each side's inputs.
@@ -457,7 +457,7 @@ func (c *comparison) aside(side int, d drift) {
 
 // wrong names the keys on which the reducer is seen not to give a side's record.
 // A hash may hide state, so the other side's stands in for one that is lost only where both found that hash, and part.
-func (c *comparison) wrong(e *event, side int, sameInputs bool) []string {
+func (c *comparison) wrong(e *event, side int, sameInputs bool, v *verdicts) []string {
 	step := e.steps[side]
 	if step.Sound && e.lists(side) || c.sides[side].Stale.Has(e.dot) { // a repeat rightly does nothing
 		return nil
@@ -477,6 +477,7 @@ func (c *comparison) wrong(e *event, side int, sameInputs bool) []string {
 		return names(keys)
 	}
 	wrong := differing(keys, expected, outputs)
+	v.untried = v.untried || !slices.EqualFunc(expected, outputs, value.equals)
 	if len(wrong) > 0 && !sameInputs && c.doubts(e, side) {
 		return nil
 	}
@@ -599,7 +600,7 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 		split.From, v.splits = c.given(e.keys, inputs), append(v.splits, split)
 	}
 	// Had it applied the event, it might have got it just as wrong.
-	if wrong := c.wrong(e, other, false); len(wrong) > 0 {
+	if wrong := c.wrong(e, other, false, v); len(wrong) > 0 {
 		v.shared = append(v.shared, c.about(e, Misapplied, other, wrong))
 	}
 }

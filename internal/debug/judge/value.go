@@ -225,8 +225,8 @@ func rejected(after []value) bool {
 	return len(after) > 0 && after[0].made != nil && after[0].made.Status == replay.Rejected
 }
 
-// replayKeys returns the keys that an event is replayed on where its inputs are
-// not the recorded ones, since it may then touch others.
+// replayKeys returns the keys that an event is replayed on where its inputs are not the recorded ones. It may then
+// touch others, if its keys depend on the state. All of a stretch's cost it its events times its keys, so that waits for a sign.
 func (s *stretch) replayKeys(e *event) []*key {
 	if s.narrow {
 		return e.keys

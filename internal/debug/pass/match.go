@@ -72,7 +72,6 @@ var tables = sync.Pool{New: func() any { return new(table) }}
 
 // Settle judges and forgets the greatest set of events on which all lanes match.
 func (p *Pass) Settle() error {
-	p.Judge.Widest = p.widest()
 	if err := p.decideHoles(func(*lane) bool { return false }); err != nil || len(p.lanes) == 0 {
 		return err
 	}

@@ -73,9 +73,6 @@ type Options struct {
 	Branch func(*judge.Judge) (merge func())
 }
 
-// widest follows the pace, so that small rooms reach it too.
-func (o *Options) widest() int { return int(o.Pace / 16) }
-
 // Hints names the events about which a guess was wrong.
 type Hints struct {
 	Late  map[history.Dot]bool // they came after all
@@ -502,7 +499,7 @@ func (p *Pass) retire(ended *lane) error {
 // Finish ends every lane, so that Closed has every incident. It returns the
 // events that each had applied, by its last record.
 func (p *Pass) Finish() (map[history.Place]*history.Cut, error) {
-	p.ending, p.Judge.Widest = true, p.widest()
+	p.ending = true
 	defer func() { p.ending = false }()
 	cuts := map[history.Place]*history.Cut{}
 	for _, holed := range p.Holed {

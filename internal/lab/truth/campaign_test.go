@@ -367,7 +367,9 @@ func (t *trial) narrowed() (view truth.View) {
 			places[i] = min(len(log)-1, max(0, int(pick(t.plan, faults...).After)+t.IntN(3)-1))
 		}
 	}
-	slices.Sort(places)
+	if slices.Sort(places); byTime && log[places[0]].Time > log[places[1]].Time { // a jumbled log keeps its records' times
+		slices.Reverse(places)
+	}
 	for i, bound := range []*verdict.Bound{&view.Since, &view.Until} {
 		switch r := log[places[i]]; {
 		case t.IntN(2) == 0:
@@ -457,10 +459,10 @@ func TestCampaign(t *testing.T) {
 func TestPinnedSeeds(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"a_bug_that_comes_back_after_restores":      {140, 1027, 51064},
-		"a_cascade_that_stops_short":                {265, 1020, 1143, 10146},
+		"a_cascade_that_stops_short":                {265, 1020, 1143, 10146, 20124},
 		"a_fault_among_restarts":                    {251},
 		"a_fault_and_a_run_that_is_delivered_again": {10467},
-		"a_fault_in_a_whole_board":                  {2092},
+		"a_fault_in_a_whole_board":                  {2092, 20085},
 		"a_fault_in_a_whole_state":                  {2083, 2192, 50183, 50830},
 		"a_fault_on_a_board":                        {2017, 2114},
 		"a_fleet_that_deploys":                      {126, 194, 2083, 2298, 51012},
@@ -471,6 +473,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"all_wrong_alike_then_a_split":              {1087},
 		"bad_restore":                               {3046, 5120, 5296, 41049},
 		"content_names_another_key":                 {3404},
+		"gaps_among_lives":                          {9088},
 		"healthy_in_any_order_at_all":               {110, 148, 177, 187, 209, 245, 40131},
 		"last_event":                                {1100},
 		"many_faults":                               {1153, 2184, 50174},
@@ -480,6 +483,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"state_that_only_own_hashes_cover":          {1064, 2175, 20008, 50037},
 		"three_faults_on_one_key":                   {43122},
 		"two_builds":                                {157, 256, 1010, 11182, 20012, 40164},
+		"two_errors_cancel":                         {20020},
 		"very_hot_key_ragged":                       {3337, 42006},
 	} {
 		for _, seed := range seeds {

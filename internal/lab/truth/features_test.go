@@ -208,6 +208,23 @@ func TestFeatures(t *testing.T) {
 	}
 }
 
+// These rooms of TestFeatures once failed.
+func TestPinnedFeatures(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"a_bug_that_comes_back_after_restores": {9006},
+		"a_cascade_that_stops_short":           {8062},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				if failed := newTrial(scenarioNamed(name), seed).anyStyle().anyFeatures().examine(t.Context()); failed != nil {
+					t.Fatal(failed.String())
+				}
+			})
+		}
+	}
+}
+
 func TestLateCaptures(t *testing.T) {
 	all := newTally(t)
 	for _, s := range scenarios {
