@@ -33,7 +33,6 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Connectors
 
-- When a later `onLoadDocument` hook throws, the extension's channel and log stay open.
 - The Node package's `Recorder.close()` waits without limit while the cluster is out of reach.
 - Loads of a Yjs document that no later load continues stay in use, and slow its queries.
 - A whole float of 10^21 or more reaches a reducer command as an integer.

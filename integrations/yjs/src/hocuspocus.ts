@@ -40,7 +40,11 @@ export class Splitpoint implements Extension {
     this.#options = options;
   }
 
-  async onLoadDocument({ document, documentName: room }: onLoadDocumentPayload): Promise<void> {
+  async onLoadDocument({ document, documentName: room, instance }: onLoadDocumentPayload): Promise<void> {
+    // Hocuspocus never destroys a document whose load a hook has failed.
+    instance.loadingDocuments.get(room)?.catch(() => {
+      document.destroy();
+    });
     const { recorder, server, fetch, connect, onError } = this.#options;
     const unsent: Event[] = []; // loading can write an event, and so can the first to arrive
     let send = (event: Event): void => void unsent.push(event);

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { cpSync, mkdirSync, mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Hocuspocus } from "@hocuspocus/server";
 import { Splitpoint } from "../src/hocuspocus.js";
@@ -40,4 +40,14 @@ test("a Hocuspocus hook that returns its document leaves no gap", async () => {
   });
   await (await hocuspocus.openDirectConnection("notes")).disconnect();
   assert.deepEqual([errors, lines.all.filter(({ payload }) => payload).length], [[], 1]);
+});
+
+test("a load that a later hook fails closes its channel and its log", async () => {
+  const [lines, close] = [new Lines(), mock.fn()];
+  const recorder = lines as unknown as Recorder;
+  const connect = () => ({ send: () => undefined, close });
+  const splitpoint = new Splitpoint({ recorder, server: "web", fetch: () => Promise.resolve(null), store: () => Promise.resolve(), connect });
+  const hocuspocus = new Hocuspocus({ extensions: [splitpoint], onLoadDocument: () => Promise.reject(new Error("forbidden")) });
+  await assert.rejects(hocuspocus.openDirectConnection("notes"), /forbidden/);
+  assert.deepEqual([close.mock.callCount(), lines.all.at(-1)?.end], [1, true]);
 });
