@@ -1,19 +1,17 @@
-# If a room's nodes are killed just after a post, the next restart of the sweeper posts the split again
+# If a room's nodes were killed just after a post, the split was posted again
 
-Status: fixed, with a residue
+Status: fixed
 
-**Found by.** A model tester of the connectors.
+**Found by** a model tester of the connectors.
 
-**How it showed.** After all nodes were killed, the next restart of a sweeper posted its splits again.
+**How it showed.** After all nodes were killed, the next restart of a sweeper posted its splits again. With two sweepers and all five nodes killed every few seconds, 38 of 286 splits were posted more than once.
 
-**Cause.** Nodes acknowledge marks before they are durable, and the sweeper looked at the stored ledger only for a new incident.
+**Cause.** There were three. Nodes acknowledged the ledger before it was durable. One home's word passed for enough. And a sweeper that reached the restarted nodes first took itself to be alone, and posted at once for the other's rooms.
 
-**Fix.** Each visit to a room with incidents reads the ledger, and writes it again if it lacks anything. A node's restart brings such a visit, and a sweeper that loses a room sees to its ledger first.
+**Fix.** A ledger that notes a post is synced on the nodes before they answer, and counts as unsaved until two homes have it. Each visit to a room with incidents writes it again if the stored one lacks anything. A sweeper that gains rooms waits for their last owner also when that one has just dropped out of the roster.
 
-**Test.** `internal/debug/sweep/faults_test.go`, `TestALedgerThatTheNodesLoseIsWrittenAgain`. It failed without the fix, and the find's script now passes.
+**Test.** `TestAPostIsNotRepeatedAfterAllNodesAreKilled` in `internal/cluster/launch`, `TestASavedMarkOutlastsAKillOfAllNodes` in `internal/capture/node`, and in `internal/debug/sweep` `TestALedgerThatTheNodesLoseIsWrittenAgain` and `TestASweeperThatIsFirstAtRestartedNodesDoesNotPostForTheOther`. The tester's load then repeated none of 448 posts.
 
-**Cost.** One small read for each such visit.
+**Cost.** A flush of the index on each home after a post; posts that come together share one. After a sweeper's death, posts for its rooms wait 3 s more, or 13 s if it had found the split already.
 
-**What failed on the way.** With two sweepers, rooms changed hands as the nodes returned, before that visit: a tester of the fix saw 37 of 282 splits posted twice. Hence the step at a handover, with `TestALostLedgerIsWrittenAgainAlsoIfItsRoomChangesHands`.
-
-**What is left.** The ledger is still not durable when it is acknowledged, so the repair is a race. With two sweepers and all five nodes killed every few seconds, 65 of 327 splits were still posted more than once, and none was missed. The step at a handover did not lower that. The fix left to try is for nodes to sync this one mark before they answer. `TestOpenBugAPostIsNotRepeatedAfterAllNodesAreKilled` in `internal/cluster/launch` shows it.
+**What failed on the way.** Writing a lost ledger again, at the next visit and at a handover, was only a race: 65 of 327 still came twice. Syncing alone left 6 of 319, which were the third cause.

@@ -1,6 +1,6 @@
 # A rebuilt index took no marks from its peers
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by:** a model tester of the operator's tools
 
@@ -8,12 +8,10 @@ Status: fixed, with a residue
 
 **Cause:** Repair copied the marks only of rooms whose records it had copied.
 
-**Fix:** A node that is behind, or taking on a new placement, copies the marks of all its rooms.
+**Fix:** A node copies the marks of all its rooms when it is behind, when it takes on a new placement, and once after each start.
 
-**Test:** `TestANewIndexGetsTheMarksOfRoomsWhoseRecordsItHas` in `internal/capture/node`.
+**Test:** `TestANewIndexGetsTheMarksOfRoomsWhoseRecordsItHas` and `TestANodeGetsTheMarksOfWhenItWasDown` in `internal/capture/node`.
 
-**Cost:** After a move each node reads its rooms' marks from its peers once. Marks that were written while a node was merely down, with no records, still reach it only with the next.
+**Cost:** After a move or a start each node reads its rooms' marks from its peers once. After a start it is ready first.
 
-**What failed on the way:** Nothing.
-
-**Residue:** Marks that a sweeper writes while a node is down reach that node only with the room's next repaired records or the next move, though the other homes have them. It is shown by `TestOpenBugANodeMissesTheMarksOfWhenItWasDown` in `internal/capture/node`. No fix was tried.
+**What failed on the way:** The first fix left out a node that had merely been down while a quiet room was swept.

@@ -33,8 +33,8 @@ func (r *round) compare(ctx context.Context) error {
 		for _, summary := range reply.Rooms {
 			g := groupOf(cluster.PartitionOf(summary.Room))
 			offered[g] = append(offered[g], summary)
-			// It may have the records and not the marks: its index is new, or the records have expired.
-			if filling && r.isHome(summary.Room) {
+			// It may have the records and not the marks: its index is new, the records have expired, or it was down during a sweep.
+			if (filling || r.allMarks) && r.isHome(summary.Room) {
 				r.copied[g] = append(r.copied[g], summary.Room)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"example.com/splitpoint/internal/capture/node"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
-	"example.com/splitpoint/internal/format/source"
 )
 
 func TestOpenBugARollbackBeneathTheFileSystemWithNoWitnessUp(t *testing.T) {
@@ -50,20 +49,6 @@ func TestOpenBugAnEarlierReleasesBackupPassesForAnyNodes(t *testing.T) {
 			_ = n.Close()
 			t.Error("it started on another node's data")
 		}
-	})
-}
-
-func TestOpenBugANodeMissesTheMarksOfWhenItWasDown(t *testing.T) {
-	OpenBug(t, "rebuilt-index-takes-no-marks")
-	withCluster(t, 3, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		time.Sleep(2 * time.Minute)
-		r.kill("n0")
-		mark := source.Mark{Key: "k", Version: 1, Value: []byte("swept")}
-		Check(r.reader.PutMarks(r.soon(), "r", []source.Mark{mark}))
-		r.start("n0")
-		r.awaitWhole()
-		Equal(t, "mark", Must(r.hosts["n0"].node.Store().Mark("r", "k")), mark)
 	})
 }
 

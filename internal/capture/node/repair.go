@@ -51,8 +51,10 @@ type follower struct {
 	listed time.Time // when it last began with all rooms; zero if it has only gone on from a stored place
 	// outOfTouch says that the node may have missed marks, as well as records.
 	outOfTouch bool
-	unheard    atomic.Bool // the peer has failed to witness since the round began
-	hasRoll    atomic.Bool
+	// hasMarks says that it has compared the marks of all rooms since the node started. No feed names those.
+	hasMarks bool
+	unheard  atomic.Bool // the peer has failed to witness since the round began
+	hasRoll  atomic.Bool
 }
 
 // round copies what one peer has and this node lacks, of the rooms that changed
@@ -65,6 +67,8 @@ type round struct {
 	// urgent says that the node's word doesn't count until it has what it lacks.
 	urgent bool
 	began  time.Time
+	// allMarks says that it lists all rooms, and takes their marks.
+	allMarks bool
 
 	peerUnready bool
 	parts       [groups][]protocol.Part
@@ -89,12 +93,12 @@ func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
 		f.unheard.Store(false)
 		r, began := f.nextRound(), time.Since(n.standing.started)
 		err := r.run(ctx)
-		for g := 0; g < groups && f.outOfTouch; g++ {
+		for g := 0; g < groups && (f.outOfTouch || r.allMarks); g++ {
 			r.copyMarks(ctx, r.copied[g])
 		}
 		pause := r.rest()
 		if f.outOfTouch = err != nil; err == nil {
-			f.Cursor, failures = r.cursor, 0
+			f.Cursor, f.hasMarks, failures = r.cursor, f.hasMarks || r.allMarks, 0
 		} else if errors.Is(err, errLostPlace) {
 			f.place, pause = place{}, 0
 		} else if ctx.Err() == nil {
@@ -130,7 +134,10 @@ func (f *follower) nextRound() *round {
 		f.outOfTouch = f.outOfTouch || m.Version != f.Map
 		f.place, f.listed = place{Map: m.Version}, time.Now()
 	}
-	return &round{follower: f, m: m, term: f.standing.term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(), urgent: !ready || !f.standing.isSettled(m)}
+	return &round{
+		follower: f, m: m, term: f.standing.term(m), cursor: f.Cursor, began: time.Now(), holes: f.store.Holes(),
+		urgent: !ready || !f.standing.isSettled(m), allMarks: !f.hasMarks && f.Cursor == protocol.Cursor{},
+	}
 }
 
 func (f *follower) failed(err error, first bool) {

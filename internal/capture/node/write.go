@@ -160,5 +160,9 @@ func (n *Node) saveClaims(claims []protocol.LogClaim) error {
 }
 
 func (n *Node) putMarks(_ context.Context, _ *wire.Session, request protocol.RoomMarks) (protocol.None, error) {
-	return protocol.None{}, n.store.PutMarks(request.Room, request.Marks)
+	err := n.store.PutMarks(request.Room, request.Marks)
+	if err == nil && request.Sync {
+		err = n.store.SyncMarks()
+	}
+	return protocol.None{}, err
 }

@@ -73,3 +73,17 @@ func (s *Store) PutMarks(room string, marks []source.Mark) error {
 		}
 	})
 }
+
+// SyncMarks makes all that PutMarks has stored durable. Callers that wait together share one flush.
+func (s *Store) SyncMarks() error {
+	begun := s.markSyncs.Load()
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	defer s.syncingMarks.take()()
+	if !s.markSyncs.CompareAndSwap(begun, begun+1) {
+		return s.Err()
+	}
+	return s.flushIndex()
+}

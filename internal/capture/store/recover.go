@@ -41,7 +41,7 @@ func open(options Options) (_ *Store, err error) {
 		options: options, backlog: newBacklog(options), memo: pack.NewMemo(options.Memory / 16), tips: newTips(options.Memory / 64),
 		models: bulk.Table[modelBucket](options.Memory / 32), chunks: chunkPool{slabBytes: options.Memory / 64},
 		admitting: make(turn, runtime.GOMAXPROCS(0)), expanding: semaphore.NewWeighted(pack.MaxBytes),
-		trimming: newTurn(), feed: feed{life: rand.Uint64() | 1},
+		trimming: newTurn(), syncingMarks: newTurn(), feed: feed{life: rand.Uint64() | 1},
 	}
 	s.failed, s.setFail = context.WithCancelCause(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())

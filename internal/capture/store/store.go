@@ -110,6 +110,9 @@ type Store struct {
 	lostCommits bool
 	unflushed   atomic.Bool // the index has writes that the log doesn't
 
+	syncingMarks turn
+	markSyncs    atomic.Uint64 // begun so far
+
 	failed  context.Context // ends with the first error that leaves the disk in doubt
 	setFail context.CancelCauseFunc
 	stopped context.Context

@@ -44,8 +44,19 @@ func (c *Client) Mark(ctx context.Context, room, key string, atLeast uint64) (so
 // PutMarks implements source.MarkWriter. It returns once two homes have the
 // marks, or one if no more can be reached, and leaves the others to finish.
 func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark) error {
-	homes := names(c.Map().Homes(cluster.PartitionOf(room)))
-	request := protocol.Encode(protocol.RoomMarks{Room: room, Marks: marks})
+	_, err := c.putMarks(ctx, protocol.RoomMarks{Room: room, Marks: marks})
+	return err
+}
+
+// SaveMark is PutMarks for a mark that can't be worked out again. It reports
+// whether enough homes have it on their disks for every later read to meet it.
+func (c *Client) SaveMark(ctx context.Context, room string, mark source.Mark) (saved bool, err error) {
+	return c.putMarks(ctx, protocol.RoomMarks{Room: room, Marks: []source.Mark{mark}, Sync: true})
+}
+
+func (c *Client) putMarks(ctx context.Context, marks protocol.RoomMarks) (enough bool, err error) {
+	homes := names(c.Map().Homes(cluster.PartitionOf(marks.Room)))
+	request := protocol.Encode(marks)
 	results := make(chan error, len(homes))
 	for _, home := range homes {
 		if err := c.wire.Peer(home).Go(context.WithoutCancel(ctx), protocol.PutMarks.Method, request, func(_ []byte, err error) { results <- err }); err != nil {
@@ -53,10 +64,11 @@ func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark)
 		}
 	}
 	var failures []error
-	for stored := 0; stored < 2 && stored+len(failures) < len(homes); {
+	stored, wanted := 0, min(2, len(homes))
+	for stored < wanted && stored+len(failures) < len(homes) {
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return false, ctx.Err()
 		case err := <-results:
 			if err != nil {
 				failures = append(failures, err)
@@ -66,7 +78,7 @@ func (c *Client) PutMarks(ctx context.Context, room string, marks []source.Mark)
 		}
 	}
 	if len(failures) == len(homes) {
-		return fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...))
+		return false, fmt.Errorf("%w: %w", source.ErrUnavailable, errors.Join(failures...))
 	}
-	return nil
+	return stored == wanted, nil
 }

@@ -151,8 +151,7 @@ func TestAReplicaThatNeverGotAnEventIsListed(t *testing.T) {
 	}
 }
 
-func TestOpenBugAPostIsNotRepeatedAfterAllNodesAreKilled(t *testing.T) {
-	OpenBug(t, "killed-nodes-forget-what-was-posted")
+func TestAPostIsNotRepeatedAfterAllNodesAreKilled(t *testing.T) {
 	url, next := receive(t)
 	c := start(t, launch.Options{Dir: t.TempDir(), Nodes: 3, Sweepers: 1, Webhook: url})
 	run(t, 0, splitRoom("first"), "record", "--complete", "--cluster", c.File)

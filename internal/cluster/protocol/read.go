@@ -96,4 +96,6 @@ type MarkRequest struct {
 type RoomMarks struct {
 	Room  string
 	Marks []source.Mark
+	// Sync has the node answer PutMarks only when they are durable.
+	Sync bool `cbor:",omitempty"`
 }

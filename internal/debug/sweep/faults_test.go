@@ -246,3 +246,28 @@ func TestALostLedgerIsWrittenAgainAlsoIfItsRoomChangesHands(t *testing.T) {
 		w.wantPosted(want...)
 	})
 }
+
+func TestASweeperThatIsFirstAtRestartedNodesDoesNotPostForTheOther(t *testing.T) {
+	withWorld(t, func(w *world) {
+		way := new(link)
+		w.answerAfter = callTimeout - time.Second
+		quick, _ := w.startSweeper()
+		slow, _, _ := w.startOn(way.connect(w))
+		its := roomNames(100)[slices.IndexFunc(roomNames(100), func(name string) bool {
+			p := cluster.PartitionOf(name)
+			return p.Weight(slow.Status().Name) > p.Weight(quick.Status().Name)
+		})]
+		time.Sleep(promise)
+		w.split(its)
+		time.Sleep(2 * time.Second) // its post is under way
+		way.cutFrom(w.admin.Map.Nodes...)
+		for i, stop := range w.stop {
+			stop()
+			w.startNode(i)
+		}
+		time.Sleep(rosterTTL - checkInEvery)
+		way.cutFrom()
+		time.Sleep(2 * promise)
+		w.wantPosted(its + " a:1")
+	})
+}

@@ -87,7 +87,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 }
 
 // load adds what the mark knows, since two sweepers may own a room for a moment.
-// It notes if the mark lacks anything: nodes acknowledge marks before they are durable.
+// It notes if the mark lacks anything, as when the other wrote it last.
 func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	mark, err := nodes.Mark(ctx, l.room, ledgerKey, 0)
 	if err != nil {
@@ -114,7 +114,8 @@ func (l *ledger) load(ctx context.Context, nodes Cluster) error {
 	return nil
 }
 
-func (l *ledger) save(ctx context.Context, nodes Cluster) error {
+// save waits for the nodes' disks if anything was posted, since no later sweep could find that out.
+func (l *ledger) save(ctx context.Context, nodes Cluster) (err error) {
 	if !l.unsaved {
 		return nil
 	}
@@ -123,7 +124,12 @@ func (l *ledger) save(ctx context.Context, nodes Cluster) error {
 		stored.Entries = append(stored.Entries, *e)
 	}
 	l.version++
-	err := nodes.PutMarks(ctx, l.room, []source.Mark{{Key: ledgerKey, Version: l.version, Value: protocol.Encode(stored)}})
-	l.unsaved = err != nil
+	mark, saved := source.Mark{Key: ledgerKey, Version: l.version, Value: protocol.Encode(stored)}, true
+	if slices.ContainsFunc(stored.Entries, func(e entry) bool { return e.Announced }) {
+		saved, err = nodes.SaveMark(ctx, l.room, mark)
+	} else {
+		err = nodes.PutMarks(ctx, l.room, []source.Mark{mark})
+	}
+	l.unsaved = err != nil || !saved
 	return err
 }

@@ -39,6 +39,8 @@ func (s *Sweeper) shareOut() (lost []*file) {
 		ours[p] = roster.owner(m, p) == self
 		gains = gains || ours[p] && !s.owned[p]
 	}
+	// One that has just dropped out may only be slower to reach nodes that have restarted.
+	alone := len(roster) == 1 && len(s.roster) <= 1
 	if s.roster, s.sharedBy = roster, m; !gains && ours == s.owned {
 		return nil
 	}
@@ -47,7 +49,7 @@ func (s *Sweeper) shareOut() (lost []*file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.owned = ours; gains {
-		if s.takeovers++; len(roster) > 1 {
+		if s.takeovers++; !alone {
 			s.contested = time.Now()
 		}
 	}
@@ -63,8 +65,8 @@ func (s *Sweeper) shareOut() (lost []*file) {
 	return lost
 }
 
-// bequeath sees that the nodes have the ledgers of rooms that have changed hands. After an outage
-// they may have lost what was posted just before it, which the new owner would then post again.
+// bequeath sees that the nodes have the ledgers of rooms that have changed hands. They may not
+// have been told of a post at the start of an outage, which the new owner would then make again.
 func (s *Sweeper) bequeath(ctx context.Context, files []*file) {
 	ctx, cancel := context.WithTimeout(ctx, maxRetry)
 	defer cancel()

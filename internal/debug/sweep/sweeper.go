@@ -23,6 +23,7 @@ type Cluster interface {
 	Map() *cluster.Map
 	EachNode(ctx context.Context, work func(context.Context, *wire.Peer))
 	source.MarkWriter
+	SaveMark(ctx context.Context, room string, mark source.Mark) (saved bool, err error)
 	Mark(ctx context.Context, room, key string, atLeast uint64) (source.Mark, error)
 }
 

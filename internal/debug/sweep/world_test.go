@@ -164,6 +164,10 @@ func (f fakeMarks) PutMarks(_ context.Context, room string, marks []source.Mark)
 	return nil
 }
 
+func (f fakeMarks) SaveMark(ctx context.Context, room string, mark source.Mark) (bool, error) {
+	return true, f.PutMarks(ctx, room, []source.Mark{mark})
+}
+
 func (w *world) connect() *wire.Client {
 	return wire.NewClient(cluster.NewView(w.admin), wire.ClientOptions{Dial: w.network.Dial})
 }
