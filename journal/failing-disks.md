@@ -21,8 +21,8 @@ Two places needed more:
 | Open the index read-only | Recovery writes to it. |
 | **Open as a store that has already failed** | A failed store served reads before, from memory tables that it never flushed. So recovery only has to go on past its first ENOSPC. |
 
-These were weighed on paper. The cost is that such a node can't expire anything, since a floor must be durable before its file goes.
-But a node stops taking packs with 1 GiB free, so what has filled the disk is someone else's. Once some space is back the node opens its store again by itself.
+These were weighed on paper. Such a node at first couldn't expire anything, since a floor must be durable before its file goes; [now it can](bugs/node-fills-its-own-disk-and-never-expires-again.md).
+A node stops taking packs with 1 GiB free, so what has filled the disk is someone else's. Once some space is back the node opens its store again by itself.
 
 ## A read that expiry overtakes
 

@@ -1,6 +1,6 @@
 # A node filled its own disk, and then never expired anything
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by:** a model tester of the storage
 
@@ -16,4 +16,14 @@ Status: fixed, with a residue
 
 **What failed on the way:** Nothing.
 
-**Residue:** A node whose disk something else has filled completely expires nothing, and saves nothing, until some space is freed for it. It is shown by `TestOpenBugADiskThatOthersHaveFilledExpiresNothing` in `internal/capture/store`. A floor must be durable before its file goes, and whatever filled the disk would take the room of a ballast file too.
+## A disk that something else has filled
+
+That fix left a node that expired nothing there, since a floor must be durable before its file goes, and the index can't be flushed.
+
+**Fix:** A store that a full disk has failed goes on with its passes of expiry, in memory. It writes the floors that the index hasn't flushed to `data/floors`, and deletes files that are due one by one until that fits. The next opening puts them in the index. With the space that expiry has freed, that opening comes by itself.
+
+**Test:** `TestADiskThatOthersHaveFilledStillExpires` and `TestFloorsOutliveStartsOnADiskThatStaysFull` in `internal/capture/store`.
+
+**Cost:** One more file. If the node stops between a deletion and that write, the deleted records, all past retention, count as damaged until it has taken a peer's floors. That lasts longer than a moment only if the filler takes the freed room at once.
+
+**What failed on the way:** On paper, a ballast file, which the filler would take too, and writing the floors over a file that is due, which needs room on a file system that copies on write.

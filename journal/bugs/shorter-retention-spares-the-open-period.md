@@ -1,6 +1,6 @@
 # `--delete-older` spared the records of the open period
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by:** a model tester of the storage
 
@@ -8,12 +8,20 @@ Status: fixed, with a residue
 
 **Cause:** A file expires by the period in its name, which was worked out under the old retention. Drafts, too, kept the age limit of the node's start.
 
-**Fix:** A file whose oldest block is overdue is sorted into files of today's periods. If all its blocks are due, or there is no room for a copy, it gets a hard link under the period of its newest block instead. Drafts go by the present retention.
+**Fix:** A file whose oldest block is overdue is sorted into files of today's periods. If all its blocks are due, it gets a hard link under the period of its newest block instead. Drafts go by the present retention.
 
 **Test:** `TestAShorterRetentionHoldsForTheOpenPeriodToo` in `internal/capture/store`.
 
-**Cost:** After a shortening, what is still retained is copied once. With no room for that, a file's older records stay until its newest are due.
+**Cost:** After a shortening, what is still retained is copied once.
 
 **What failed on the way:** Nothing.
 
-**Residue:** On a disk with no room to copy a block file, a shorter retention deletes that file's older records only when its newest are due. It is shown by `TestOpenBugWithNoRoomAFilesOlderRecordsWaitForItsNewest` in `internal/capture/store`.
+## With no room for a copy
+
+That fix left a file's older records until its newest were due.
+
+**Fix:** The file gets a second name, of a period that is due, and the index points there for the blocks that are due. They expire with that name. The node then writes over them, and counts them as waste, so that a later copy needs less room. A scan takes no block from a name that is older than the block, or an index that was built from both names would expire the newer ones early.
+
+**Test:** `TestWithNoRoomAFilesOlderRecordsGoBeforeItsNewest` and `TestAnIndexThatIsBuiltFromTwoNamesOfAFileKeepsItsNewerRecords` in `internal/capture/store`.
+
+**Cost:** Such a file is read twice in each period while its records come due.

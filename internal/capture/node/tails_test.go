@@ -102,6 +102,25 @@ func TestALateTailIsKeptForItsOwnRetention(t *testing.T) {
 	})
 }
 
+func TestALateTailIsKeptOnAFullDiskToo(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 50, "x")
+		r.record("r", 101, 150, "z")
+		time.Sleep(retention * 9 / 10)
+		r.record("r", 51, 100, "y")
+		for _, h := range r.hosts {
+			h.full.Store(true)
+		}
+		time.Sleep(retention - time.Second)
+		r.expect("r", "expired1-50 y51-100 z101-150 closed")
+		time.Sleep(retention / 4)
+		r.expect("r", "expired1-150 closed")
+		for _, name := range r.names() {
+			Equal(r.T, "the bytes in blocks", r.hosts[name].node.Store().Stats().BlockBytes, int64(0))
+		}
+	})
+}
+
 func TestRecordsThatExpireBesideAHoleAreNoDamage(t *testing.T) {
 	withCluster(t, 4, func(r *rig) {
 		order, rec := r.order("r"), r.recorder("recorder")

@@ -16,13 +16,17 @@ import (
 type Floors map[RunID][]history.Checkpoint
 
 // Floors returns all that a room has.
-func (s *Store) Floors(room string) (floors Floors, err error) {
+func (s *Store) Floors(room string) (Floors, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.leave()
+	return s.index.floors(room)
+}
+
+func (x index) floors(room string) (floors Floors, err error) {
 	floors = Floors{}
-	walkErr := s.index.walk(walk{prefix: roomPrefix(floorKeys, room)}, func(key, value []byte) bool {
+	walkErr := x.walk(walk{prefix: roomPrefix(floorKeys, room)}, func(key, value []byte) bool {
 		var floor history.Checkpoint
 		in := field.NewReader(key)
 		id := RunID{Room: room, Replica: string(in.Bytes()), Epoch: binary.BigEndian.Uint64(in.Rest())}
@@ -53,6 +57,7 @@ func (s *Store) setFloors(room string, floors Floors) error {
 		return err
 	}
 	defer r.mu.Unlock()
+	defer s.floorNote.add(room)
 	held := new(RoomMemory).summarize(r.runs)
 	var spent [][]byte
 	var changes []func(*pebble.Batch)

@@ -28,6 +28,28 @@ import (
 // isBlank reports whether a frame's payload is a block that has been erased. Those are all zeros, and no block has version 0.
 func isBlank(payload []byte) bool { return len(payload) == 0 || payload[0] == 0 }
 
+func writeBlank(file disk.File, at location) error {
+	blank := make([]byte, frame.HeadSize+at.size)
+	frame.Seal(blank, at.offset, 0)
+	_, err := file.WriteAt(blank, at.offset)
+	return err
+}
+
+// blank writes over some of a file's blocks.
+func (sh *shelf) blank(id fileID, blocks []location) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	file, err := sh.openToChange(id)
+	if file == nil {
+		return err
+	}
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		err = writeBlank(file, blocks[i])
+	}
+	return errors.Join(err, file.SyncData(), file.Close())
+}
+
 // HoldsErased reports whether a write that was under way has put an erased room in the index.
 func (s *Store) HoldsErased() bool {
 	if s.enter() != nil {
@@ -147,9 +169,7 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 	}
 	for found, err := range frame.Scan(&content, 0, info.Size()) {
 		if err == nil && (isBlank(found.Payload) || s.options.Erased(block.RoomOf(found.Payload[1:]))) {
-			blank := make([]byte, frame.HeadSize+len(found.Payload))
-			frame.Seal(blank, found.Offset, found.Tag)
-			_, err = file.WriteAt(blank, found.Offset)
+			err = writeBlank(file, location{id, found.Offset, len(found.Payload)})
 		}
 		if err = errors.Join(err, pace(len(found.Payload))); err != nil {
 			return err

@@ -30,6 +30,7 @@ type pass struct {
 	store     *Store
 	past, due int64 // the last period that is past retention, and the last whose files go
 	hand      hand
+	kept      map[fileID]bool // files that are due, and have postponed blocks that there is no room to copy
 
 	began, woke time.Time
 }
@@ -41,18 +42,24 @@ type ending struct {
 	checkpoint entry       // its last entry that has one and is past retention, or zero
 }
 
+// deadlines returns the last period that is past retention, and the last whose files go.
+func (s *Store) deadlines() (past, due int64) {
+	past = s.Now().Add(-time.Duration(s.retention.Load())).Unix()
+	if s.options.Horizon != nil {
+		past = min(past, s.options.Horizon().Unix())
+	}
+	return past, past - s.shelf.period.Load()
+}
+
 // expireOld frees the block files that are due.
 func (s *Store) expireOld() error {
 	if err := s.saveClock(); err != nil {
 		return err
 	}
-	p := pass{store: s, past: s.Now().Add(-time.Duration(s.retention.Load())).Unix(), began: time.Now(), woke: time.Now()}
-	if s.options.Horizon != nil {
-		p.past = min(p.past, s.options.Horizon().Unix())
-	}
-	p.due = p.past - s.shelf.period.Load()
+	p := pass{store: s, kept: map[fileID]bool{}, began: time.Now(), woke: time.Now()}
+	p.past, p.due = s.deadlines()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > p.due || f.size > f.durable || f.unfiled > 0 })
-	if len(old) == 0 {
+	if len(old) == 0 && !s.floorNote.owed.Load() {
 		return nil
 	}
 	if err := s.saveRooms(); err != nil { // so that all the files' entries are in rows
@@ -61,7 +68,10 @@ func (s *Store) expireOld() error {
 	if err := p.cutRooms(); err != nil {
 		return err
 	}
-	if err := s.flushIndex(); err != nil {
+	old = slices.DeleteFunc(old, func(f blockFile) bool { return p.kept[f.id] })
+	if err := s.flushIndex(); errors.Is(err, ErrFull) {
+		return s.removeWithNoRoom(old, p.due)
+	} else if err != nil {
 		return err
 	}
 	for _, f := range old {

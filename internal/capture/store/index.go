@@ -168,6 +168,10 @@ func (s *Store) SyncMeta() error {
 
 // flushIndex makes all earlier writes to the index durable.
 func (s *Store) flushIndex() error {
+	if err := s.Err(); err != nil {
+		return err // each flush that is asked for would hold a table in memory
+	}
+	noteFlushed := s.floorNote.beforeFlush()
 	flushed, err := s.index.db.AsyncFlush()
 	if err != nil {
 		return s.fail(err)
@@ -176,7 +180,11 @@ func (s *Store) flushIndex() error {
 	case <-flushed:
 	case <-s.failed.Done():
 	}
-	return s.Err()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	noteFlushed()
+	return nil
 }
 
 // get returns nil for a key that is absent.

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"time"
 
 	"example.com/splitpoint/internal/format/block"
 	"example.com/splitpoint/internal/format/frame"
@@ -24,80 +23,12 @@ func (s *Store) reclaim() error {
 	return nil
 }
 
-// refile is for files that were begun under a longer retention, whose periods would keep blocks for too long now.
-// It sorts their blocks into files of today's periods. Where all are due, or there is no room for that, the file only gets an earlier name.
-func (s *Store) refile() error {
-	period := s.shelf.period.Load()
-	due := s.Now().Add(-time.Duration(s.retention.Load())).Unix() - period
-	for _, f := range s.shelf.list() {
-		if f.id.period <= due || f.durable == 0 {
-			continue
-		}
-		if f.earliest == 0 { // a file of an earlier release, or of a rebuilt index
-			if err := s.date(&f, false); err != nil {
-				return err
-			}
-		}
-		if f.earliest >= due-period || !s.shelf.finish(f.id) || f.size > f.durable {
-			continue
-		}
-		if f.latest.IsZero() {
-			if err := s.date(&f, true); err != nil {
-				return err
-			}
-		}
-		err, last := ErrFull, s.shelf.periodOf(f.latest)
-		if last > due {
-			err = s.rewrite(f, due)
-		}
-		if errors.Is(err, ErrFull) {
-			if err = nil; last < f.id.period {
-				err = s.rename(f, last)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// date reads when a file's first block arrived, or all of them.
-func (s *Store) date(f *blockFile, all bool) error {
-	earliest, latest, enough := f.id.period, time.Unix(1, 0), errors.New("enough")
-	bad, err := s.shelf.scan(f.id, 0, f.durable, func(_ location, b Block) error {
-		if earliest = min(earliest, b.Arrived.Unix()); !all {
-			return enough
-		} else if b.Arrived.After(latest) {
-			latest = b.Arrived
-		}
-		return s.closing.Err()
-	})
-	if err != nil && !errors.Is(err, enough) {
-		return err
-	}
-	if f.earliest = earliest; all && bad > 0 { // what can't be read now may be newer, and be put right
-		f.latest = time.Unix(f.id.period, 0)
-	} else if all {
-		f.latest = latest
-	}
-	return s.shelf.update(f.id, func(known *blockFile) { known.earliest, known.latest = f.earliest, f.latest })
-}
-
-// rename moves a file to another period, and copies nothing.
-func (s *Store) rename(f blockFile, period int64) error {
-	id, err := s.shelf.link(f, period)
-	if err != nil {
-		return err
-	}
-	return s.moveBlocks(f, func(at location, _ Block) (location, error) { return location{id, at.offset, at.size}, nil })
-}
-
 // copied is a block that has been copied, and the entries that point at the original.
 type copied struct {
 	room     string
 	from, to location
 	entries  map[RunID]Stretch // from the first to the last
+	linked   bool              // an entry may point at it by another name of its file
 }
 
 // rewrite copies what is needed of a file to others, of no period before the one given. It fails with ErrFull if there is no room.
@@ -168,6 +99,8 @@ func (s *Store) users(at location, data []byte) (copied, error) {
 		err = errors.Join(err, s.entries(id, span.First, nil, func(e entry) bool {
 			if e.at == at {
 				m.entries[id] = Stretch{min(e.From, cmp.Or(m.entries[id].From, e.From)), max(e.To, m.entries[id].To)}
+			} else if e.at.offset == at.offset && e.at.size == at.size {
+				m.linked = true
 			}
 			return e.To < span.Last
 		}))

@@ -86,7 +86,7 @@ func open(options Options) (_ *Store, err error) {
 	if err := s.replay(); err != nil {
 		return nil, err
 	}
-	return s, s.checkLengths()
+	return s, s.takeInFloorNote()
 }
 
 // fatal returns the failure that keeps the store from opening. On a full disk it opens

@@ -24,7 +24,7 @@ type Expiry struct {
 type postponement struct {
 	arrived time.Time
 	due     []entry
-	unbook  func()
+	unbook  func() // nil if there is no room
 }
 
 // Retained returns when a run's record arrived, or the zero Time if it is past retention or can't be read.
@@ -38,7 +38,7 @@ func (x *Expiry) Retained(id RunID, pos history.Pos) (arrived time.Time, err err
 	return b.Arrived, err
 }
 
-// Postpone keeps a run's records as if they had arrived at a later time. That takes a copy, so a full disk lets them go.
+// Postpone keeps a run's records as if they had arrived at a later time. That takes a copy, so on a full disk their files stay instead.
 func (x *Expiry) Postpone(id RunID, arrived time.Time) error {
 	later, bytes := postponement{arrived: arrived}, 0
 	err := x.Store.entries(id, 0, nil, func(e entry) bool {
@@ -50,22 +50,33 @@ func (x *Expiry) Postpone(id RunID, arrived time.Time) error {
 	if err != nil {
 		return err
 	}
-	if later.unbook, err = x.Store.book(int64(bytes), true); err == nil {
-		delete(x.Floors, id)
-		x.postponed[id] = later
+	if earlier, again := x.postponed[id]; again {
+		later.unbook = earlier.unbook
+	} else if x.Store.Err() == nil {
+		later.unbook, _ = x.Store.book(int64(bytes), true)
 	}
+	delete(x.Floors, id)
+	x.postponed[id] = later
 	return nil
 }
 
 func (x *Expiry) close() {
 	for _, later := range x.postponed {
-		later.unbook()
+		if later.unbook != nil {
+			later.unbook()
+		}
 	}
 }
 
 // postpone copies a run's blocks that are due into the files of a later time.
 func (p *pass) postpone(run ending, later postponement) (err error) {
 	s, due := p.store, later.due
+	if later.unbook == nil {
+		for _, e := range due {
+			p.kept[e.at.file] = true
+		}
+		return nil
+	}
 	var moves []copied
 	defer func() {
 		for _, m := range moves {

@@ -124,7 +124,9 @@ func (s *Store) checkEntries(suspects map[fileID]int64, pace func(int) error) (d
 }
 
 // lose turns an entry whose block can't be read into a damaged range.
-func (s *Store) lose(id RunID, e entry) error { return s.unlist(id, e, false) }
+func (s *Store) lose(id RunID, e entry) error {
+	return s.unlist(id, e, e.at.file.period <= s.floorNote.gone.Load())
+}
 
 // unlist is lose, also for a sound block that is past retention.
 func (s *Store) unlist(id RunID, e entry, lapsed bool) error {

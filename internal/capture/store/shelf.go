@@ -264,6 +264,7 @@ func isLost(err error) bool { return errors.Is(err, os.ErrNotExist) || disk.Unre
 func blockIn(f frame.Frame) Block { return Block{Data: f.Payload, Arrived: time.Unix(0, int64(f.Tag))} }
 
 // scan visits the sound blocks in a part of a file, and counts the bytes that are neither those nor blank.
+// It passes over any that are newer than the file's name, which belong to another of its names (see Store.thin).
 func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) error) (bad int64, _ error) {
 	file, err := sh.fs.Open(sh.path(id))
 	if bad = end - from; isLost(err) {
@@ -273,8 +274,8 @@ func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) er
 	}
 	defer file.Close()
 	for found, err := range frame.Scan(&disk.Salvage{File: file}, from, end) {
-		if err == nil && !isBlank(found.Payload) {
-			err = visit(location{file: id, offset: found.Offset, size: len(found.Payload)}, blockIn(found))
+		if b := blockIn(found); err == nil && !isBlank(b.Data) && b.Arrived.Unix() < id.period {
+			err = visit(location{file: id, offset: found.Offset, size: len(b.Data)}, b)
 		}
 		if bad -= found.End() - found.Offset; err != nil {
 			return bad, err

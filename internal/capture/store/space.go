@@ -94,7 +94,7 @@ func (s *Store) Mendable() bool {
 	switch err := s.Err(); {
 	case errors.Is(err, ErrIndex) || errors.Is(err, ErrStale):
 		return true
-	case err == nil || disk.Unreadable(err):
+	case err == nil || disk.Unreadable(err) || s.floorNote.owed.Load():
 		return false
 	}
 	// Enough to make blocks of the log and to expire old ones, though not yet to take packs.

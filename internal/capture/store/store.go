@@ -11,7 +11,7 @@
 //  3. A commit is trimmed from the log only when nothing in memory depends on
 //     it and the index has been flushed since. Replaying one twice is harmless.
 //
-// The folder holds wal/ (package wal), blocks/ (shelf.go) and index/ (index.go).
+// The folder holds wal/ (package wal), blocks/ (shelf.go), index/ (index.go), and on a full disk floors (floornote.go).
 package store
 
 import (
@@ -92,6 +92,7 @@ type Store struct {
 	backlog    *backlog
 	feed       feed
 	milestones milestones
+	floorNote  floorNote
 	shards     [256]shard
 
 	noteSerial atomic.Uint64 // of the journal's last note
@@ -163,19 +164,33 @@ func Open(options Options) (*Store, error) {
 	s.every(regroupEvery, s.payIfPinched)
 	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
 	s.every(evictEvery, s.evict)
-	s.every(expireEvery, func() {
-		if err := s.checkLengths(); err != nil && s.closing.Err() == nil {
-			s.options.Logger.Error("can't check the block files' lengths", "error", err)
-		}
-		if err := errors.Join(s.fail(s.shelf.sync()), s.expireOld(), s.reclaim(), s.refile()); err != nil && s.closing.Err() == nil {
+	s.repeat(expireEvery, s.fatal, func() {
+		if err := s.freeSpace(); err != nil && s.closing.Err() == nil {
 			s.options.Logger.Error("freeing space failed, and will be tried again", "error", err)
 		}
 	})
 	return s, nil
 }
 
+// freeSpace goes on expiring after a full disk has failed the store.
+func (s *Store) freeSpace() error {
+	if s.Err() != nil {
+		return s.expireOld()
+	}
+	if err := s.checkLengths(); err != nil && s.closing.Err() == nil {
+		s.options.Logger.Error("can't check the block files' lengths", "error", err)
+	}
+	err := errors.Join(s.fail(s.shelf.sync()), s.expireOld())
+	if s.Err() == nil {
+		err = errors.Join(err, s.reclaim(), s.refile())
+	}
+	return err
+}
+
 // every runs a chore, as if it were a call, until the store closes or fails.
-func (s *Store) every(interval time.Duration, chore func()) {
+func (s *Store) every(interval time.Duration, chore func()) { s.repeat(interval, s.Err, chore) }
+
+func (s *Store) repeat(interval time.Duration, failure func() error, chore func()) {
 	s.workers.Go(func() {
 		ticker := time.NewTicker(interval)
 		defer ticker.Stop()
@@ -184,7 +199,7 @@ func (s *Store) every(interval time.Duration, chore func()) {
 			case <-ticker.C:
 			case <-s.stopped.Done():
 			}
-			if s.Err() != nil || s.enter() != nil {
+			if failure() != nil || s.enter() != nil {
 				return
 			}
 			chore()

@@ -1,0 +1,150 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/disk"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/pack/packtest"
+)
+
+func blocksHold(fs disk.FS, content []byte) bool {
+	return slices.ContainsFunc(Must(fs.List("data/blocks")), func(name string) bool {
+		file := Must(fs.Open("data/blocks/" + name))
+		defer file.Close()
+		return strings.Contains(string(Must(io.ReadAll(file))), string(content))
+	})
+}
+
+// shortenWithNoRoom leaves a file with 1-100 from an hour ago and 101-200 from now, under a retention of ten minutes. It returns the older block.
+func shortenWithNoRoom(t *testing.T, fs *vfs.MemFS, l *packtest.Log) (*Store, []byte) {
+	s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: 30 * 24 * time.Hour}))
+	t.Cleanup(func() { _ = s.Close() })
+	time.Sleep(time.Until(time.Unix(s.shelf.periodOf(s.Now()), 0))) // so that all lie in one file
+	put(t, s, l.Run(1, 1, 100))
+	time.Sleep(time.Hour)
+	older := everything(s, l, 1)[0].Data
+	put(t, s, l.Run(1, 101, 200))
+	Must(s.Append(t.Context(), noisy(0, 1<<20)))
+	Check(s.Flush(t.Context()))
+	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 10, TotalBytes: 1 << 30})
+	time.Sleep(2 * time.Second)
+	Equal(t, "the older block is on the disk", blocksHold(fs, older), true)
+	s.SetRetention(10 * time.Minute)
+	return s, older
+}
+
+func TestWithNoRoomAFilesOlderRecordsGoBeforeItsNewest(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 200)
+		s, older := shortenWithNoRoom(t, fs, l)
+		time.Sleep(3 * time.Minute)
+		Equal(t, "expired", holdingOf(s, l, 1).Expired, history.Pos(100))
+		Equal(t, "the older block is on the disk", blocksHold(fs, older), false)
+		Equal(t, "the first newer record that is lacking", slices.Index(readable(t, s, l, 1)[101:], false), -1)
+		Equal(t, "damage", Must(s.Scrub(t.Context(), 0)).DamagedBlocks, int64(0))
+	})
+}
+
+func TestAnIndexThatIsBuiltFromTwoNamesOfAFileKeepsItsNewerRecords(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs, l := vfs.NewMem(), packtest.NewLog("r", "a", 1, 200)
+		s, _ := shortenWithNoRoom(t, fs, l)
+		time.Sleep(expireEvery)
+		Equal(t, "names", len(Must(fs.List("data/blocks"))), 2)
+		Check(errors.Join(s.Close(), fs.RemoveAll("data/index")))
+		s = Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: 10 * time.Minute}))
+		defer s.Close()
+		time.Sleep(30 * time.Minute) // its clock resumes from the older block
+		Equal(t, "the first newer record that is lacking", slices.Index(readable(t, s, l, 1)[101:], false), -1)
+	})
+}
+
+func TestADiskThatOthersHaveFilledStillExpires(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		bubble(t, func(t *testing.T) {
+			fs, l := newSmall(1<<30), packtest.NewLog("r", "a", 1, 300)
+			s := openOn(t, fs)
+			put(t, s, l.Run(1, 1, 100))
+			Must(s.Append(t.Context(), noisy(0, 2<<20)))
+			time.Sleep(30 * time.Minute)
+			put(t, s, l.Run(1, 101, 200))
+			Check(s.Flush(t.Context()))
+			fs.size.Store(bytesUnder(fs, "data"))
+			if restarted {
+				_ = s.Close()
+				s = openOn(t, fs)
+			}
+			time.Sleep(25 * time.Minute)
+			Equal(t, "failed and mendable, while nothing is due", []bool{errors.Is(s.Err(), ErrFull), s.Mendable()}, []bool{true, false})
+			time.Sleep(15 * time.Minute)
+			Equal(t, "mendable", s.Mendable(), true)
+			floor := Must(s.Checkpoint(idOf(l, 1), 100))
+			_ = s.Close()
+
+			s = openOn(t, fs)
+			held := holdingOf(s, l, 1)
+			Equal(t, "expired and damaged", []any{held.Expired, len(held.Damaged), s.Stats().DamagedBlocks}, []any{history.Pos(100), 0, int64(0)})
+			Equal(t, "the floor", Must(s.Checkpoint(idOf(l, 1), 100)), floor)
+			put(t, s, l.Run(1, 201, 300))
+			Equal(t, "the first record that is lacking", slices.Index(readable(t, s, l, 1)[101:], false), -1)
+			Equal(t, "the note stays", slices.Contains(Must(fs.List("data")), "floors"), false)
+		})
+	}
+}
+
+func TestFloorsOutliveStartsOnADiskThatStaysFull(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := newSmall(1 << 30)
+		logs := []*packtest.Log{packtest.NewLog("q", "a", 1, 100), packtest.NewLog("r", "a", 1, 100)}
+		s := openOn(t, fs)
+		for i, l := range logs {
+			put(t, s, l.Run(1, 1, 100))
+			Must(s.Append(t.Context(), noisy(i, 1<<20)))
+			time.Sleep(20 * time.Minute)
+		}
+		for range logs { // each time one room expires, and the room that it leaves is taken
+			fs.size.Store(bytesUnder(fs, "data"))
+			_ = s.Close()
+			s = openOn(t, fs)
+			time.Sleep(25 * time.Minute)
+			fs.size.Store(bytesUnder(fs, "data"))
+		}
+		time.Sleep(time.Hour)
+		Equal(t, "bytes of blocks", bytesUnder(fs, "data/blocks"), int64(0))
+		_ = s.Close()
+		fs.size.Store(1 << 30)
+		s = openOn(t, fs)
+		for _, l := range logs {
+			Equal(t, "room "+l.Room, holdingOf(s, l, 1), Holding{Expired: 100, Extents: nil})
+		}
+	})
+}
+
+func FuzzFloorNote(f *testing.F) {
+	f.Add([]byte("\x05\x01r\x01a\x01\x00"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		note := append([]byte{floorNoteVersion}, body...)
+		if gone, rooms := decodeFloorNote(note); gone != 0 || rooms != nil {
+			t.Error("a note with no checksum was read")
+		}
+		_, rooms := decodeFloorNote(binary.BigEndian.AppendUint64(note, xxh3.Hash(note)))
+		for room, floors := range rooms {
+			for id, cuts := range floors {
+				if id.Room != room || len(cuts) == 0 {
+					t.Errorf("room %q has %d floors of %v", room, len(cuts), id)
+				}
+			}
+		}
+	})
+}
