@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -74,7 +73,7 @@ other room moves. To retire a node that works, add another and remove it.`,
 // pending returns the credential that an unfinished command has left in a node's folder, or nil.
 func (a *admin) pending(node cluster.Node, dir string) *cluster.Config {
 	config, err := cluster.Load(filepath.Join(dir, clusterdir.PendingFile))
-	if err != nil || config.Name != node.Name || !config.SameCluster(a.config) || slices.Contains(a.newest().Revoked, config.ID) {
+	if err != nil || config.Name != node.Name || !config.SameCluster(a.config) || a.newest().Revokes(config.ID) {
 		return nil
 	}
 	return config

@@ -97,6 +97,9 @@ func (a *Authority) Issue(name string, role Role, m *Map) (*Config, error) {
 		return nil, err
 	}
 	t := template(name)
+	if role&RoleAdmin == 0 { // which no map lists
+		t.SerialNumber = newSerial(m.Version)
+	}
 	t.Subject.OrganizationalUnit = role.Names()
 	t.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if role&RoleNode != 0 {
@@ -135,6 +138,15 @@ func (a *Authority) Sign(m *Map) error {
 	message := append(binary.BigEndian.AppendUint64([]byte{mapFormat}, m.Version), body...)
 	m.signed = append(message, ed25519.Sign(a.key, message)...)
 	return nil
+}
+
+// CheckSize refuses a map that no connection could pass on, and that would so cut off whoever has it.
+func (m *Map) CheckSize() error {
+	body, err := json.Marshal(m)
+	if size := mapHeaderLen + len(body) + ed25519.SignatureSize; err == nil && size > MaxMapBytes {
+		err = fmt.Errorf("the cluster's map would have %d bytes, and the limit is %d: revoke the credentials that are no longer used", size, MaxMapBytes)
+	}
+	return err
 }
 
 // Signed returns m as it is sent and stored. The caller must not change it.

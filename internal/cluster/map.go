@@ -24,6 +24,7 @@ const (
 	DefaultCopies    = 3
 	DefaultRetention = 7 * 24 * time.Hour
 	MaxNodes         = 1000
+	MaxMapBytes      = 1 << 20 // signed; a connection takes no more
 )
 
 // State is a node's part in placement.
@@ -54,9 +55,11 @@ type Map struct {
 	Copies    int           `json:"copies"`
 	Retention time.Duration `json:"retention_ns"`
 	Nodes     []Node        `json:"nodes"`
-	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count
+	Revoked   []string      `json:"revoked,omitempty"` // IDs of credentials that no longer count: see Revokes
 	// Credentials are the clients' that count, except for any that were issued before maps listed them.
 	Credentials []Credential `json:"credentials,omitempty"`
+	// Forgotten is a version: of the credentials that were issued under it or before, only the listed ones count.
+	Forgotten uint64 `json:"forgotten,omitempty"`
 	// Lost is the last version that dropped a node without its copies, or that gave
 	// a cluster of one its second. What was saved before it may be on one node only.
 	Lost   uint64     `json:"lost,omitempty"`
@@ -71,7 +74,7 @@ type Map struct {
 // Next returns an unsigned copy with the next version, to be edited.
 func (m *Map) Next() *Map {
 	return &Map{
-		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost, Erased: m.Erased,
+		Version: m.Version + 1, Copies: m.Copies, Retention: m.Retention, Lost: m.Lost, Erased: m.Erased, Forgotten: m.Forgotten,
 		Nodes: slices.Clone(m.Nodes), Revoked: slices.Clone(m.Revoked), Credentials: slices.Clone(m.Credentials),
 	}
 }

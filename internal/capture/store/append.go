@@ -39,6 +39,9 @@ func (s *Store) AppendAfter(ctx context.Context, previous <-chan struct{}, packe
 		return nil, err
 	}
 	defer s.leave()
+	if s.holes.riddled.Load() {
+		return nil, ErrRiddled
+	}
 	// A later version's pack would stop every start, since only a later release may have logged one.
 	expanded, err := pack.Measure(packed)
 	if err != nil {
@@ -166,7 +169,7 @@ func (s *Store) take(r *room, arrived *pack.Run, pin uint64) (last *piece, _ err
 	if held := run.held.last(); held == nil {
 		run.heldBy = s.uptime()
 	} else if whole.after() > held.To {
-		s.holes.Add(1)
+		s.holes.made.Add(1)
 	}
 	var buffer [2]Stretch
 	for _, lacked := range run.held.lacks(buffer[:0], whole.From, whole.To) {

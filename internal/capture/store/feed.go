@@ -7,8 +7,14 @@ import (
 	"sync/atomic"
 )
 
-// feedLength is how many rooms the feed remembers once they have left memory, at least.
-const feedLength = 1 << 20
+// These are in the bytes of weighName.
+const (
+	feedBytes    = 64 << 20 // the rooms that the feed remembers once they have left memory, at least
+	changedBytes = 32 << 20 // the most that one reading lists
+)
+
+// weighName is what a room's name takes in a list.
+func weighName(room string) int { return 32 + len(room) }
 
 // Cursor is a place in the feed of changes. The zero Cursor is before anything.
 type Cursor struct{ Life, Serial uint64 }
@@ -22,6 +28,7 @@ type feed struct {
 	mu       sync.Mutex
 	rooms    []*room
 	departed []departure // in order
+	bytes    int         // of those
 	dropped  uint64      // changes up to this serial may be forgotten
 }
 
@@ -52,11 +59,16 @@ func (f *feed) leave(r *room) {
 	f.rooms[last], f.rooms = nil, f.rooms[:last]
 	if noted := r.noted.Load(); noted > 0 {
 		f.departed = append(f.departed, departure{r.name, f.read.Load() + 1, noted})
+		f.bytes += weighName(r.name)
 	}
-	if len(f.departed) == 2*feedLength {
-		f.dropped = f.departed[feedLength-1].left
-		f.departed = slices.Delete(f.departed, 0, feedLength)
+	if f.bytes < 2*feedBytes {
+		return
 	}
+	old := 0
+	for ; f.bytes > feedBytes; old++ {
+		f.dropped, f.bytes = f.departed[old].left, f.bytes-weighName(f.departed[old].room)
+	}
+	f.departed = slices.Delete(f.departed, 0, old)
 }
 
 // Offer puts a room in the feed again, so that peers look at it once more.
@@ -75,7 +87,7 @@ func (s *Store) Offer(room string) error {
 
 // Changed lists the rooms that gained records, claims or damage since a
 // cursor, each once. If complete is false the cursor was too old or
-// from before a restart, and any room may have changed.
+// from before a restart, or the list too long, and any room may have changed.
 func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete bool) {
 	f := &s.feed
 	f.mu.Lock()
@@ -85,12 +97,16 @@ func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete boo
 		return nil, next, false
 	}
 	var listed map[string]bool
+	budget := changedBytes
 	for _, d := range f.departed[sort.Search(len(f.departed), func(i int) bool { return f.departed[i].left > since.Serial }):] {
 		if d.noted > since.Serial && !listed[d.room] {
 			if listed == nil {
 				listed = map[string]bool{}
 			}
 			rooms, listed[d.room] = append(rooms, d.room), true
+			if budget -= weighName(d.room); budget < 0 {
+				return nil, next, false
+			}
 		}
 	}
 	changed := make([]bool, len(f.rooms))
@@ -104,6 +120,9 @@ func (s *Store) Changed(since Cursor) (rooms []string, next Cursor, complete boo
 	for i, r := range f.rooms {
 		if changed[i] && !listed[r.name] {
 			rooms = append(rooms, r.name)
+			if budget -= weighName(r.name); budget < 0 {
+				return nil, next, false
+			}
 		}
 	}
 	return rooms, next, true

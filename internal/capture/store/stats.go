@@ -21,6 +21,3 @@ func (s *Store) Stats() Stats {
 	}
 	return stats
 }
-
-// Holes counts the runs so far that showed, by where they began, that a pack had been missed.
-func (s *Store) Holes() int64 { return s.holes.Load() }

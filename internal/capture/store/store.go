@@ -93,6 +93,7 @@ type Store struct {
 	feed       feed
 	milestones milestones
 	floorNote  floorNote
+	holes      holes
 	shards     [256]shard
 
 	noteSerial atomic.Uint64 // of the journal's last note
@@ -130,7 +131,7 @@ type Store struct {
 	shut    context.CancelFunc
 	calls   sync.WaitGroup
 
-	records, holes, blocks, damagedBlocks, flushedDamage, indexFailures atomic.Int64
+	records, blocks, damagedBlocks, flushedDamage, indexFailures atomic.Int64
 }
 
 // Open recovers a store, or creates one.
@@ -163,6 +164,7 @@ func Open(options Options) (*Store, error) {
 	s.every(time.Second, s.checkSpace)
 	s.every(regroupEvery, s.payIfPinched)
 	s.every(time.Second, func() { s.saturated.Store(s.admitted.Swap(0) > int64(cap(s.admitting))*int64(time.Second/2)) })
+	s.every(time.Second, s.checkHoles)
 	s.every(evictEvery, s.evict)
 	s.repeat(expireEvery, s.fatal, func() {
 		if err := s.freeSpace(); err != nil && s.closing.Err() == nil {

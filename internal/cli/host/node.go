@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -211,7 +210,7 @@ func (r *runningNode) hasStoredMap() bool {
 
 func findSelf(view *cluster.View) (cluster.Node, error) {
 	m, config := view.Map(), view.Config()
-	if slices.Contains(m.Revoked, config.ID) {
+	if m.Revokes(config.ID) {
 		return cluster.Node{}, errRemoved
 	}
 	self, ok := m.Node(config.Name)

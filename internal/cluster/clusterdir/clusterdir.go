@@ -149,7 +149,7 @@ func Credentials(dir string, newest *cluster.Config) []cluster.Credential {
 	paths, _ := fs.Glob(os.DirFS(dir), "*.json")
 	for _, path := range paths {
 		c, err := cluster.Load(filepath.Join(dir, path))
-		if err != nil || !c.SameCluster(newest) || c.Role&(cluster.RoleNode|cluster.RoleAdmin) != 0 || slices.Contains(newest.Map.Revoked, c.ID) {
+		if err != nil || !c.SameCluster(newest) || c.Role&(cluster.RoleNode|cluster.RoleAdmin) != 0 || newest.Map.Revokes(c.ID) {
 			continue
 		}
 		if !slices.ContainsFunc(all, func(listed cluster.Credential) bool { return listed.ID == c.ID }) {

@@ -89,6 +89,9 @@ func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (ch
 			return nil, false, nil
 		}
 		chosen.Follow(base)
+		if err := chosen.CheckSize(); err != nil {
+			return nil, false, err
+		}
 	} else {
 		chosen = new(cluster.Map)
 		if err := json.Unmarshal(latest.Proposal, chosen); err != nil {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/wire"
 )
@@ -171,4 +173,47 @@ func FuzzBallot(f *testing.F) {
 		})
 		_, _ = voter.cast(b)
 	})
+}
+
+func TestCredentialsCanBeRotatedWithoutEnd(t *testing.T) {
+	c := startVoters(t, 3)
+	issue := func(m *cluster.Map) *cluster.Config {
+		return Must(c.admin.Authority.Issue("server", cluster.RoleRecorder, m))
+	}
+	kept, first := issue(c.admin.Map), issue(c.admin.Map)
+	const earlier = "3c1f0e5a9d7b42860f1e2d3c4b5a69788796a5b4" // as a release before this one issued them
+	m := Must(c.change(func(m *cluster.Map) error {
+		return errors.Join(m.Enrol(kept.Credential()), m.Enrol(first.Credential()), Revoke(first.ID)(m), Revoke(earlier)(m))
+	}))
+	var last *cluster.Config
+	for range 30 {
+		last = issue(m)
+		m = Must(c.change(func(m *cluster.Map) (err error) {
+			for i := range 1000 {
+				err = errors.Join(err, Revoke(fmt.Sprintf("%s%04x", last.ID[:len(last.ID)-4], i))(m))
+			}
+			return errors.Join(err, Revoke(last.ID)(m))
+		}))
+	}
+	if len(m.Signed()) > cluster.MaxMapBytes/4 {
+		t.Errorf("the map has %d bytes", len(m.Signed()))
+	}
+	for what, config := range map[string]*cluster.Config{"kept": kept, "new": issue(m), "admin": c.admin, "revoked first": first, "revoked last": last} {
+		client := wire.NewClient(cluster.NewView(config), wire.ClientOptions{})
+		Equal(t, what+" is denied", errors.Is(Sync(t.Context(), client), wire.ErrDenied), strings.HasPrefix(what, "revoked"))
+		Check(client.Close())
+	}
+	Equal(t, "the earlier release's is still revoked", slices.Contains(m.Revoked, earlier), true)
+}
+
+func TestAMapThatNoConnectionTakesIsNotChosen(t *testing.T) {
+	c := startVoters(t, 3)
+	_, err := c.change(func(m *cluster.Map) error {
+		m.Revoked, m.Placed = []string{""}, 1
+		Check(c.admin.Authority.Sign(m))
+		m.Revoked[0] = strings.Repeat("x", cluster.MaxMapBytes+1-len(m.Signed())) // which a ballot can still carry
+		return nil
+	})
+	Equal(t, "refused", err != nil, true)
+	Equal(t, "the next change's version", Must(c.change(Revoke("x"))).Version, uint64(2))
 }

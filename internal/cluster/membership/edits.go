@@ -107,10 +107,7 @@ func Revoke(credential string) Edit {
 				return fmt.Errorf("node %s uses that credential: replace or remove the node", node.Name)
 			}
 		}
-		m.Credentials = slices.DeleteFunc(m.Credentials, func(c cluster.Credential) bool { return c.ID == credential })
-		if !slices.Contains(m.Revoked, credential) {
-			m.Revoked = append(m.Revoked, credential)
-		}
+		m.Revoke(credential)
 		return nil
 	}
 }

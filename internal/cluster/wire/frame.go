@@ -108,7 +108,6 @@ const (
 
 const (
 	headerLen   = 10
-	maxMapLen   = 1 << 20
 	maxErrorLen = 4 << 10
 	partLen     = 128 << 10
 )

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -80,7 +79,7 @@ func (l *link) handshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Con
 }
 
 func (l *link) checkRevoked(m *cluster.Map) error {
-	if slices.Contains(m.Revoked, l.remote.ID) {
+	if m.Revokes(l.remote.ID) {
 		return errRevoked
 	}
 	return nil
@@ -179,12 +178,12 @@ func (l *link) readFrames(receive func(header) error) error {
 		switch {
 		case err != nil:
 		case h.kind == frameHeartbeat && h.length == 0:
-		case h.kind == frameMap && h.length <= maxMapLen:
+		case h.kind == frameMap && h.length <= cluster.MaxMapBytes:
 			var signed []byte
 			if signed, err = l.readBody(h); err == nil {
 				err = l.view.Adopt(signed)
 			}
-			if slices.Contains(l.view.Map().Revoked, l.view.Config().ID) {
+			if l.view.Map().Revokes(l.view.Config().ID) {
 				err = errSelfRevoked
 			}
 		default:
