@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Past 256 keys a replay got only the event's own, and the others read as absent.
 
-**Fix.** No count has a part in it any more. A replay gets all its stretch's keys if the stretch shows that they depend on the state, and otherwise the event's own. The signs are two records of one event that list different keys, a replay that writes to a key that it wasn't given, and two orders that differ with no swap to account for it.
+**Fix.** No count has a part in it any more. A replay gets all its stretch's keys if the stretch shows that they depend on the state, and otherwise the event's own. The signs are two records of one event that list different keys, a replay that writes to a key that it wasn't given, and a difference that no fault and no swap accounts for. That last one also mends a healthy room that was refused as `reducer` under `--until`: an event out of range had taken a card out of a cascade's reach on one side, and the other had yet to get the card (`testdata/a_cascade_that_stops_short-700099.json`).
 
 **Test.** `TestAHealthyRoomAgreesHoweverManyKeysItsStretchHas` in `internal/debug/verdict`. In `internal/lab/truth`, `TestPinnedSeeds` has `a_cascade_that_stops_short` 20124, `two_errors_cancel` 20020 and `gaps_among_lives` 9088, and `TestPinnedFeatures` has 8062 and 9006. Each fails without the fix.
 

@@ -1,47 +1,11 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	"example.com/splitpoint/history"
 )
-
-// compareOwns compares the product's own hashes wherever both sides held the same events.
-func (c *comparison) compareOwns() {
-	theirs := c.sides[1].Owns
-	for _, x := range c.sides[0].Owns {
-		for len(theirs) > 0 && theirs[0].Size < x.Size {
-			theirs = theirs[1:]
-		}
-		if len(theirs) == 0 || theirs[0].Size != x.Size || theirs[0].Digest != x.Digest || c.sight() == Gapped {
-			continue
-		}
-		y, open := theirs[0], c.pair.on(ownKey)
-		at, seen := [2]history.Place{x.At, y.At}, [2]uint64{x.N, y.N}
-		switch agreed := c.pair.Agreed[0].Replica != ""; {
-		case len(open) > 0:
-			if open[0].Seen, open[0].By = seen, at; x.Hash == y.Hash {
-				c.healed = append(c.healed, open[0])
-				c.pair.damage(open[0], nil)
-			}
-		case x.Hash == y.Hash || !agreed && c.sight() == Attached: // nothing else says that they began with the same events
-		case x.Sum-y.Sum == c.pair.Offset || c.final && (agreed || !c.blind()) && at == [2]history.Place{c.sides[0].At, c.sides[1].At} && !c.differs():
-			split := &Split{Kind: OwnDrift, Side: Neither, At: at, Witnessed: true}
-			if !agreed && c.sight() > Plain {
-				split.Kind = Earlier
-			}
-			for side := range at {
-				split.Since[side], split.Agreed[side] = c.since(c.pair.Agreed[side], at[side]), cmp.Or(c.pair.Agreed[side], c.sides[side].Root.At)
-			}
-			c.open(split, []string{ownKey}, Incident{Seen: seen})
-		}
-		if x.Hash == y.Hash && (x.At != y.At || c.pair.Agreed[0].Replica == "") { // a record that both share comes before they parted
-			c.pair.Agreed, c.pair.Offset = at, x.Sum-y.Sum
-		}
-	}
-}
 
 // differs reports whether something that the records show may keep the two states apart.
 func (c *comparison) differs() bool {

@@ -53,7 +53,10 @@ func (i *Incident) faint() bool {
 type Pair struct {
 	Incidents []*Incident      // that haven't healed
 	Agreed    [2]history.Place // where their own hashes were last equal
-	Offset    uint64           // between their running hashes there, which keep a trace of each drift
+	AgreedN   [2]uint64        // the same, by each side's N
+	Traces    [2][]Trace       // of the drifts since
+	Mismatch  *Mismatch        // since, if the records may account for it; it is never changed
+	Offset    uint64           // between their running hashes where they agreed, which keep a trace of each drift
 	Drifted   [2]uint64        // what each side's drifts have added to its state, which its running hash misses
 	Unseen    bool             // a key's value had expired when it was needed, so only the state hashes can show a difference there
 
@@ -62,12 +65,13 @@ type Pair struct {
 
 // Empty reports whether the pair is as good as new.
 func (p *Pair) Empty() bool {
-	return len(p.Incidents) == 0 && p.Agreed[0].Replica == "" && p.Drifted == [2]uint64{} && !p.Unseen
+	return len(p.Incidents) == 0 && !p.agreed() && p.Mismatch == nil && len(p.Traces[0])+len(p.Traces[1]) == 0 && p.Drifted == [2]uint64{} && !p.Unseen
 }
 
 // Clone returns an independent copy.
 func (p *Pair) Clone() *Pair {
-	clone := &Pair{Agreed: p.Agreed, Offset: p.Offset, Drifted: p.Drifted, Unseen: p.Unseen}
+	clone := new(*p)
+	clone.Incidents, clone.byKey, clone.Traces = nil, nil, [2][]Trace{slices.Clone(p.Traces[0]), slices.Clone(p.Traces[1])}
 	for _, incident := range p.Incidents {
 		copied := *incident
 		copied.Splits = slices.Clip(copied.Splits)

@@ -102,6 +102,7 @@ type Lineage struct {
 	Sum     uint64        // the running state hash at At, which drifts and checks don't move
 	Stated  uint64        // the N just after its first check, which says how it began; zero before that
 	Whole   bool          // its reducer can't be split by key
+	Owned   bool          // some record has given the product's own hash
 	Last    uint64        // then, the lineage.Hash of the whole state that its records last gave, or zero
 	Root    Root
 	// Held has its values, as of the last match, for keys on which lineages differed there, and some that are costly to recall.
@@ -158,14 +159,6 @@ type Hidden struct {
 // twins reports whether two checks show the same change, apart from what later events have put keys to.
 func (h Hidden) twins(o Hidden) bool {
 	return h.Change == o.Change || h.Change-h.Later == o.Change || h.Change == o.Change-o.Later
-}
-
-// Own is the product's own state hash after a record.
-type Own struct {
-	Size, Digest uint64 // of the cut
-	Hash, Sum    uint64 // the product's, and the running one
-	N            uint64
-	At           history.Place
 }
 
 // Judge compares lineages. It is for one goroutine.

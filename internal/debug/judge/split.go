@@ -151,6 +151,7 @@ func (c *comparison) judge(s *stretch) {
 		})
 		for _, d := range drifts[side] {
 			c.drifted[side] = true
+			c.trace(side, d)
 			// The pass may have gone by one that a lost event shows before the other lane began, so see earlyDrifts.
 			switch lost := c.sides[1-side].Lost; {
 			case lost != nil && (lost.Has(d.step.Dot) && d.step.Kind == Applied || slices.ContainsFunc(s.events, func(e *event) bool { return e.lost[1-side] && slices.Contains(e.floats[side], d.step) })):
@@ -162,7 +163,7 @@ func (c *comparison) judge(s *stretch) {
 			}
 		}
 	}
-	unequal := slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) })
+	unequal := s.unequal()
 	s.novel = slices.ContainsFunc(s.keys, c.novel)
 	var v verdicts
 	for _, e := range s.events {
@@ -183,7 +184,13 @@ func (c *comparison) judge(s *stretch) {
 			return split.Kind != Misapplied || !slices.ContainsFunc(c.byDot[c.Origins.Dot(split.ID)].steps[split.Side].Uses, func(u Use) bool { return u.Before != u.After })
 		})
 	} else if c.judgeFloats(s, drifts, &v); unequal && !c.unmatched {
-		c.judgeOrder(s, &v)
+		faults, narrow := len(v.splits), s.narrow
+		if c.judgeOrder(s, &v); narrow && s.constructed && len(c.unexplained(s, &v)) > 0 {
+			c.reconstruct(s)
+			if v.splits, unequal = v.splits[:faults], s.unequal(); unequal {
+				c.judgeOrder(s, &v)
+			}
+		}
 	}
 	// What may have come before the other side's records counts only by the difference that it is seen to leave.
 	for _, splits := range []*[]*Split{&v.splits, &v.shared} {
@@ -234,6 +241,10 @@ func (c *comparison) judge(s *stretch) {
 			k.pass(s)
 		}
 	}
+}
+
+func (s *stretch) unequal() bool {
+	return slices.ContainsFunc(s.keys, func(k *key) bool { return k.end[0].differs(k.end[1]) })
 }
 
 // novel reports whether a stretch leaves a key unequal that no incident has.
@@ -588,7 +599,7 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 	}
 	split := c.about(e, Skip, side, keys)
 	if at := split.At[side]; at != c.sides[side].Root.At && c.forest() != nil && c.forest().At(at) != nil && c.forest().At(at).Begins != at {
-		if descendant := c.entry(nil, at); descendant != nil {
+		if descendant := c.entry(nil, at); descendant != nil && descendant.Kind == history.Event {
 			split.Descendant = c.Origins.ID(descendant.Dot)
 		}
 	}

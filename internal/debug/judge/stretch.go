@@ -82,11 +82,12 @@ type stretch struct {
 	novel   bool       // it ends unequal on a key that no incident has
 	asides  [2][]drift // shown only out of range
 
-	narrow  bool // nothing has shown that its events' keys depend on the state
-	lacked  bool // a replay towards its end wrote to a key that it wasn't given
-	lost    map[*key]bool
-	swaps   map[[2]history.ID]*Split
-	lacking *[2]bool
+	narrow      bool // nothing has shown that its events' keys depend on the state
+	constructed bool // no replica held its end
+	lacked      bool // a replay towards its end wrote to a key that it wasn't given
+	lost        map[*key]bool
+	swaps       map[[2]history.ID]*Split
+	lacking     *[2]bool
 }
 
 func compareKeys(x, y *key) int { return strings.Compare(x.name, y.name) }

@@ -380,6 +380,7 @@ func (c *comparison) walk(s *stretch, side int) (drifts []drift) {
 			}
 			if step.Kind == Applied && bent > 0 {
 				keys, ends = c.construct(s, side, e)
+				s.constructed = true
 			}
 		}
 		for i := range step.Uses {
@@ -434,6 +435,25 @@ func (c *comparison) construct(s *stretch, side int, e *event) ([]*key, []value)
 		return e.keys, make([]value, len(e.keys))
 	}
 	return keys, ends
+}
+
+// reconstruct works out a stretch's known ends again, on all its keys. Without the events out of range,
+// one may reach a key that no record of it lists.
+func (c *comparison) reconstruct(s *stretch) {
+	moved, before := c.moved, make([]key, len(s.keys))
+	for i, k := range s.keys {
+		before[i] = *k
+	}
+	s.widen()
+	for side := range 2 {
+		c.walk(s, side)
+		for i, k := range s.keys {
+			if k.start[side] = before[i].start[side]; !before[i].end[side].Known {
+				k.end[side] = before[i].end[side]
+			}
+		}
+	}
+	c.moved, s.novel = moved, slices.ContainsFunc(s.keys, c.novel)
 }
 
 // reproduces reports whether the reducer is seen to give a side's record of an event.

@@ -19,6 +19,9 @@ func (p *Pass) feed(l *lane, e *timeline.Entry) error {
 	previous := l.At
 	l.N, l.At.Pos, l.fed = l.N+1, l.At.Pos+1, true
 	if e.Kind != history.Event {
+		if err := p.claim(l, e); err != nil {
+			return err
+		}
 		return p.check(l, e, previous)
 	}
 	for i := 0; i < len(e.Changes) && len(l.Watched) > 0; i++ {
@@ -76,7 +79,7 @@ func (l *lane) use(c *history.Change) judge.Use {
 	return use
 }
 
-// own notes the product's own hash. Of those at one cut the last counts, since it may have drifted there.
+// own notes the product's own hash. It may change at one cut, by a drift or by the end of one.
 func (p *Pass) own(l *lane, e *timeline.Entry) {
 	if e.Extra == nil || e.Extra.OwnHash == "" {
 		return
@@ -84,9 +87,9 @@ func (p *Pass) own(l *lane, e *timeline.Entry) {
 	own := judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}
 	if last := len(l.Owns) - 1; last >= 0 && l.Owns[last].Size == l.Size {
 		if l.Owns[last].Hash != own.Hash && l.Owns[last].Sum == own.Sum {
-			l.Owns = append(l.Owns[:last:last], own)
+			l.Owns = append(l.Owns, own)
 		}
-	} else if l.OwnSize = l.Size + 1; p.Judge.Limit == nil || l.within(p.Judge.Limit) {
+	} else if l.Owned = true; p.Judge.Limit == nil || l.within(p.Judge.Limit) {
 		l.Owns = append(l.Owns, own)
 	}
 }
@@ -100,6 +103,20 @@ func (l *lane) within(cut *history.Cut) bool {
 		l.inside++
 	}
 	return true
+}
+
+// claim takes the word of a check or a restore on the events that the replica has. Those that it lacks are holes.
+func (p *Pass) claim(l *lane, e *timeline.Entry) error {
+	cut, err := history.ReadCut(p.Judge.Origins, e.Extra.Cut)
+	if err != nil {
+		return err
+	}
+	for top := range cut.Tops() {
+		if err := p.mention(l, top, l.N, l.At); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mention notes that an event exists, with all its origin's earlier ones.

@@ -35,7 +35,6 @@ type progress struct {
 	N            uint64            // records
 	Size, Digest uint64            // of its cut
 	Active       uint64            // the pass's reach when it last took a record
-	OwnSize      uint64            // one more than the size of its last own hash
 	ThinnedTo    uint64            // the N of its last thinned step
 	Tied         map[string]uint64 // the N of the last matched step that has a key which its record doesn't list
 	Joined       bool              // every lane has the events that it has lost
@@ -261,7 +260,7 @@ func (p *Pass) copy(l *lane) *lane {
 			p.pairs[pairOf(copied, other)] = inherited
 		}
 	}
-	if len(l.Owns) > 0 || l.OwnSize > 0 {
+	if l.Owned {
 		p.pairs[pairOf(l, copied)] = &pairing{Pair: judge.Pair{Agreed: [2]history.Place{l.At, l.At}}, Lanes: pairOf(l, copied)}
 	}
 	return copied
@@ -289,15 +288,9 @@ func (p *Pass) restore(l *lane, life *lineage.Life) error {
 	p.Records++
 	l.N, l.At, l.Begun = l.N+1, life.Begins, life.Base
 	l.bind(life)
-	if life.Size > l.Size { // it claims events that it doesn't have
-		first, err := life.First()
-		if err != nil {
+	if life.Size > l.Size {
+		if err := p.claim(l, e); err != nil {
 			return err
-		}
-		for top := range first.Cut.Tops() {
-			if err := p.mention(l, top, l.N, l.At); err != nil {
-				return err
-			}
 		}
 	}
 	return p.check(l, e, previous)

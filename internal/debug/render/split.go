@@ -166,7 +166,7 @@ func explain(c *verdict.Culprit) split {
 	case verdict.Skipped:
 		return split{
 			Headline: say("replica %s skipped event %s", replica, event),
-			Meaning:  "It applied the event's descendants but never the event, which changes the state. Its capture has no gap there.",
+			Meaning:  "It applied the event's descendants, or its cut claims the event, but it never applied the event, which changes the state. Its capture has no gap there.",
 			Expected: side{"expected", say("with the event, as on %s", first)},
 			Actual:   side{"actual", "without it"},
 		}

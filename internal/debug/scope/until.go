@@ -140,10 +140,17 @@ func Sort(missing []source.Missing) []source.Missing {
 }
 
 // Late returns the events that a life has heard of at a position and only applies afterwards, perhaps after a restart.
-func Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
+// A log's progress doesn't hold what only its checks say that it has heard of, so a caller that knows gives that too.
+func Late(life *lineage.Life, pos history.Pos, heard ...*history.Cut) (*history.Cut, error) {
 	at, err := life.Log.ProgressAt(pos)
 	if err != nil {
 		return nil, err
+	}
+	for _, cut := range heard {
+		at = &history.Progress{Cut: at.Cut.Clone()}
+		for top := range cut.Tops() {
+			at.Cut.Mention(top)
+		}
 	}
 	holes, late := at.Cut.Filled().Without(at.Cut), history.NewCut(at.Cut.Origins())
 	for ; life != nil && !late.Contains(holes); life = restartOf(life) {

@@ -22,13 +22,13 @@ func (in *inquiry) decide(f *findings) (err error) {
 	if err != nil {
 		return err
 	}
-	first, err := f.earliest(current)
+	first, err := f.earliestSure(current)
 	if err != nil {
 		return err
 	}
 	var lasting *finding
 	if first != nil && f.healed(first) {
-		if lasting, err = f.earliest(slices.DeleteFunc(slices.Clone(current), f.healed)); err != nil {
+		if lasting, err = f.earliestSure(slices.DeleteFunc(slices.Clone(current), f.healed)); err != nil {
 			return err
 		}
 	}

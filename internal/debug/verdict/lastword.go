@@ -67,7 +67,7 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	}
 	for _, e := range []*end{x, y} {
 		if !f.Until.IsZero() && e.cut.HasHoles() {
-			late, err := scope.Late(e.life, e.pos)
+			late, err := scope.Late(e.life, e.pos, e.cut)
 			if err != nil {
 				return "", err
 			}

@@ -44,16 +44,15 @@ func (f *findings) recordedDrift(own *finding) *finding {
 	}
 	for _, s := range own.sightings {
 		for side, apart := range s.At {
-			agreed, again := s.Agreed[side], s.incident.By[side]
+			again := s.incident.By[side]
 			inLog := f.drifts.byLog[apart.Replica]
 			inLog = inLog[sort.Search(len(inLog), func(i int) bool { return inLog[i].blamed.Pos > s.Since[side] }):]
 			if s.incident.Healed() && again.Replica == apart.Replica {
 				inLog = inLog[:sort.Search(len(inLog), func(i int) bool { return inLog[i].blamed.Pos > again.Pos })]
 			}
 			spans := func(drift *finding) bool {
-				at, sound := drift.blamed, drift.sound()
-				return (at == apart || f.leadsTo(apart, at) || f.leadsTo(at, apart) && f.leadsTo(agreed, at)) && (sound.Replica == "" || sound == apart || f.leadsTo(sound, apart)) &&
-					(s.incident.Healed() && !f.leadsTo(again, at) || !s.incident.Healed() && (f.lasts(drift) || !f.lasts(own)))
+				return f.mayHaveShown(s, side, drift) &&
+					(s.incident.Healed() && !f.leadsTo(again, drift.blamed) || !s.incident.Healed() && (f.lasts(drift) || !f.lasts(own)))
 			}
 			for _, drifts := range [][]*finding{inLog, f.drifts.crossing} {
 				if i := slices.IndexFunc(drifts, spans); i >= 0 {
@@ -63,4 +62,32 @@ func (f *findings) recordedDrift(own *finding) *finding {
 		}
 	}
 	return nil
+}
+
+// mayHaveShown reports whether a drift may have come just before two own hashes were first seen to differ.
+func (f *findings) mayHaveShown(own sighting, side int, drift *finding) bool {
+	agreed, apart, at, sound := own.Agreed[side], own.At[side], drift.blamed, drift.sound()
+	return (at == apart || f.leadsTo(apart, at) || f.leadsTo(at, apart) && f.leadsTo(agreed, at)) && (sound.Replica == "" || sound == apart || f.leadsTo(sound, apart))
+}
+
+// earliestSure is earliest, but it gives a key's drift the rank of some own hashes only if no other split comes before
+// that key shows it. Otherwise they may have shown another change, and stand for themselves or for an earlier drift.
+func (f *findings) earliestSure(candidates []*finding) (*finding, error) {
+	own, err := f.earliest(candidates)
+	if own == nil || own.Kind != judge.OwnDrift || own.cause == nil {
+		return own, err
+	}
+	others := slices.DeleteFunc(slices.Clone(candidates), func(found *finding) bool {
+		return found == own.cause || found.cause == own.cause || found.Kind == judge.OwnDrift && found.cause != nil
+	})
+	first, err := f.earliest(append([]*finding{own.cause}, others...))
+	if err != nil || first == own.cause {
+		return own, err
+	}
+	if first.Kind == judge.Drift && slices.ContainsFunc(own.sightings, func(s sighting) bool { return f.mayHaveShown(s, 0, first) || f.mayHaveShown(s, 1, first) }) {
+		return first, nil
+	}
+	alone := *own
+	alone.cause, alone.lasts = nil, own.lasts || !f.healed(own)
+	return &alone, nil
 }

@@ -13,7 +13,12 @@ func (f *findings) dropLateParents() (err error) {
 	if f.Until.IsZero() {
 		return nil
 	}
-	late := map[history.Place]*history.Cut{}
+	late, skipped := map[history.Place]*history.Cut{}, history.NewCut(f.origins)
+	for _, found := range f.all {
+		if found.Kind == judge.Skip {
+			skipped.Add(f.origins.Dot(found.ID))
+		}
+	}
 	comes := func(s sighting) bool {
 		at := s.incident.Sides[s.Side]
 		life := f.extent.At(at)
@@ -21,7 +26,7 @@ func (f *findings) dropLateParents() (err error) {
 			return false
 		}
 		if late[at] == nil {
-			late[at], err = scope.Late(life, at.Pos)
+			late[at], err = scope.Late(life, at.Pos, skipped)
 		}
 		return err == nil && late[at].Has(f.origins.Dot(s.ID))
 	}

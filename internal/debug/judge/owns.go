@@ -1,0 +1,132 @@
+package judge
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"example.com/splitpoint/history"
+)
+
+// Own is the product's own state hash after a record.
+type Own struct {
+	Size, Digest uint64 // of the cut
+	Hash, Sum    uint64 // the product's, and the running one
+	N            uint64
+	At           history.Place
+}
+
+// Trace is what a drift added to a state, which the running hash misses from the record that showed it on.
+type Trace struct {
+	_         struct{} `cbor:",toarray"`
+	N, Change uint64
+}
+
+// Mismatch is own hashes that have differed at each comparison since some, while the running hashes kept one distance.
+type Mismatch struct{ First, Last [2]Own }
+
+// sameCuts yields the own hashes that two sides gave at the same events. Where one gave more there, the other's last stands.
+func sameCuts(owns [2][]Own) iter.Seq[[2]Own] {
+	return func(yield func([2]Own) bool) {
+		for len(owns[0]) > 0 && len(owns[1]) > 0 {
+			size := min(owns[0][0].Size, owns[1][0].Size)
+			var at [2][]Own
+			for side, all := range owns {
+				n := 0
+				for n < len(all) && all[n].Size == size {
+					n++
+				}
+				at[side], owns[side] = all[:n], all[n:]
+			}
+			if len(at[0]) == 0 || len(at[1]) == 0 || at[0][0].Digest != at[1][0].Digest {
+				continue
+			}
+			for i := range max(len(at[0]), len(at[1])) {
+				if !yield([2]Own{at[0][min(i, len(at[0])-1)], at[1][min(i, len(at[1])-1)]}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func distance(owns [2]Own) uint64 { return owns[0].Sum - owns[1].Sum }
+
+// compareOwns compares the product's own hashes wherever both sides held the same events.
+func (c *comparison) compareOwns() {
+	if c.sight() == Gapped {
+		return
+	}
+	p := c.pair
+	for owns := range sameCuts([2][]Own{c.sides[0].Owns, c.sides[1].Owns}) {
+		at, seen := [2]history.Place{owns[0].At, owns[1].At}, [2]uint64{owns[0].N, owns[1].N}
+		equal, earlier := owns[0].Hash == owns[1].Hash, p.Mismatch
+		p.Mismatch = nil
+		switch open := p.on(ownKey); {
+		case len(open) > 0:
+			if open[0].Seen, open[0].By = seen, at; equal {
+				c.healed = append(c.healed, open[0])
+				p.damage(open[0], nil)
+			}
+		case equal || !p.agreed() && c.sight() == Attached: // nothing else says that they began with the same events
+		case distance(owns) == p.Offset:
+			c.openOwn(owns, owns)
+		case earlier != nil && distance(earlier.First) == distance(owns):
+			p.Mismatch = &Mismatch{earlier.First, owns}
+		default:
+			p.Mismatch = &Mismatch{owns, owns}
+		}
+		if equal && (at[0] != at[1] || !p.agreed()) { // a record that both share comes before they parted
+			p.Agreed, p.AgreedN, p.Offset = at, seen, distance(owns)
+			for side, traces := range p.Traces {
+				p.Traces[side] = slices.DeleteFunc(traces, func(t Trace) bool { return t.N <= seen[side] })
+			}
+		}
+	}
+	if c.final && p.Mismatch != nil {
+		c.settleMismatch(p.Mismatch)
+	}
+}
+
+// settleMismatch opens a split for own hashes that differ to the end, unless the recorded states do too.
+// That has to wait for the end, since a drift is found only once its stretch has closed.
+func (c *comparison) settleMismatch(m *Mismatch) {
+	apart := distance(m.Last) - c.pair.Offset
+	for side, traces := range c.pair.Traces {
+		for _, t := range traces {
+			if t.N <= m.Last[side].N {
+				apart += [2]uint64{t.Change, -t.Change}[side]
+			}
+		}
+	}
+	if apart == 0 && !c.differs() {
+		c.openOwn(m.First, m.Last)
+	} else if (c.pair.agreed() || !c.blind()) && m.Last[0].At == c.sides[0].At && m.Last[1].At == c.sides[1].At && !c.differs() {
+		c.openOwn(m.Last, m.Last)
+	}
+}
+
+func (c *comparison) openOwn(first, last [2]Own) {
+	split := &Split{Kind: OwnDrift, Side: Neither, At: [2]history.Place{first[0].At, first[1].At}, Witnessed: true}
+	if !c.pair.agreed() && c.sight() > Plain {
+		split.Kind = Earlier
+	}
+	for side, agreed := range c.pair.Agreed {
+		split.Since[side], split.Agreed[side] = c.since(agreed, split.At[side]), cmp.Or(agreed, c.sides[side].Root.At)
+	}
+	c.open(split, []string{ownKey}, Incident{Seen: [2]uint64{last[0].N, last[1].N}})
+}
+
+// trace notes a drift for settleMismatch. Those before a side's first own hash need only their sum.
+func (c *comparison) trace(side int, d drift) {
+	t, traces := Trace{N: d.step.N, Change: d.found - d.left}, &c.pair.Traces[side]
+	switch {
+	case c.whole() || t.N <= c.pair.AgreedN[side]:
+	case !c.sides[side].Owned && len(*traces) > 0:
+		(*traces)[0].Change += t.Change
+	default:
+		*traces = append(*traces, t)
+	}
+}
+
+func (p *Pair) agreed() bool { return p.Agreed[0].Replica != "" }
