@@ -119,7 +119,7 @@ func Open(options Options) (_ *Recorder, err error) {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
 	r.pump = newPump(r)
-	r.pump.link.Spool = spoolID(r.options.Spool)
+	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano()}
 	r.pump.start()
 	return r, nil
 }

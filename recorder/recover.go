@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/spool"
+	"example.com/splitpoint/internal/send/uplink"
 )
 
 // turnPatience is how long a recorder waits for another on the same spool
@@ -38,6 +39,8 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
+	// heritage sorts the other spools that the folder had at our start. Its lists are only ever replaced.
+	heritage uplink.Heritage
 	// inherited has each log's last run that was sent whole, until our host can no longer go on with the log.
 	inherited map[protocol.LogID]*writer
 
@@ -56,6 +59,8 @@ func (p *pump) recover() {
 		p.running.Go(func() {
 			select {
 			case <-own.Named():
+				others := own.Others()
+				p.post(func() { r.heritage.Unsent = others })
 				if p.adoptLate(spool.Adopt(options.Spool, options.Destination.ID())) {
 					close(p.adopted)
 					p.watch(own.Neighbours())
@@ -71,6 +76,7 @@ func (p *pump) recover() {
 			break
 		}
 	}
+	r.heritage.Unsent = own.Others()
 	orphans, err := spool.Adopt(options.Spool, options.Destination.ID())
 	p.adopt(orphans, err, false)
 	close(p.adopted)
@@ -176,8 +182,18 @@ func (w *writer) sentByAnother() bool { return w.recovered && !w.inherited && w.
 // endRecovery deletes the dead recorders' spools, once all their logs are finished.
 func (p *pump) endRecovery() {
 	r := &p.recovery
-	p.link.Inherited.Store(r.left == 0)
-	if r.left > 0 || (r.orphans == nil && r.turn == nil) {
+	if r.left > 0 {
+		p.link.Heritage.Store(nil)
+		return
+	}
+	if len(r.orphans) > 0 {
+		sent := slices.Clone(r.heritage.Sent)
+		for _, orphan := range r.orphans {
+			sent = append(sent, orphan.ID())
+		}
+		r.heritage = uplink.Heritage{Sent: sent, Unsent: slices.DeleteFunc(slices.Clone(r.heritage.Unsent), func(id uint64) bool { return slices.Contains(sent, id) })}
+	}
+	if p.link.Heritage.Store(new(r.heritage)); r.orphans == nil && r.turn == nil {
 		return
 	}
 	done := recovery{turn: r.turn, orphans: r.orphans}

@@ -32,7 +32,10 @@ was captured. It needs an operator's credential, and refuses if the recorder is 
 
 If the server may come back, wait instead: its recorder sends what is left in its
 spool when it starts again. Records that come after a seal are still saved, and undo
-it. A sealed log can be continued.`,
+it. A sealed log can be continued.
+
+A silent recorder may also hold a log that no node has heard of, so some answers about
+other rooms wait for it. Sealing one of its logs ends that, and so does --silent-for if it has none.`,
 		Example: `  splitpoint seal --silent-for 1h --dry-run --cluster operator.json
   splitpoint seal --silent-for 1h --cluster operator.json
   splitpoint seal doc-42 eu-1 --server --cluster operator.json`,
@@ -100,17 +103,21 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 	if err != nil {
 		return err
 	}
+	absent, err := s.client.Absent(ctx, longerThan)
+	if err != nil {
+		return err
+	}
 	recent := map[protocol.LogID]bool{} // one log may have several silent recorders
 	silent := map[protocol.LogID][]protocol.Session{}
 	for _, log := range logs {
 		silent[log.Log] = append(silent[log.Log], log.Session)
 		recent[log.Log] = recent[log.Log] || log.For <= longerThan
 	}
-	if logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] }); len(logs) == 0 {
+	if logs = slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return recent[log.Log] }); len(logs) == 0 && len(absent) == 0 {
 		_, err := fmt.Fprintf(s.app.Stdout, "no log has been silent for over %v\n", longerThan)
 		return err
 	}
-	if err := printSilent(s.app.Stdout, silentRecorders(logs)); err != nil {
+	if err := printSilent(s.app.Stdout, silentRecorders(logs, absent...)); err != nil {
 		return err
 	}
 	workers, working := errgroup.WithContext(ctx)
@@ -129,7 +136,17 @@ func (s *sealer) sealSilent(ctx context.Context, longerThan time.Duration, dryRu
 			return s.tell(log.Log, "left open, since its recorder is back")
 		})
 	}
-	return workers.Wait()
+	if err := workers.Wait(); err != nil || len(absent) == 0 {
+		return err
+	}
+	outcome := "would no longer be"
+	if !dryRun {
+		if outcome, err = "are no longer", s.client.Excuse(ctx, absent); err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Fprintf(s.app.Stdout, "recorders that %s waited for: %d\n", outcome, len(absent))
+	return err
 }
 
 // sealServer leaves the named log for last, so that a run that fails can be repeated.

@@ -22,8 +22,8 @@ type silentRecorder struct {
 	Replica string `json:"replica"`
 }
 
-// silentRecorders puts the longest silent first.
-func silentRecorders(logs []protocol.SilentLog) []*silentRecorder {
+// silentRecorders lists those of some logs, and others that may have none, with the longest silent first.
+func silentRecorders(logs []protocol.SilentLog, others ...protocol.Enrolled) []*silentRecorder {
 	recorders, bySession := []*silentRecorder{}, map[protocol.Session]*silentRecorder{}
 	for _, log := range logs {
 		r := bySession[log.Session]
@@ -33,6 +33,11 @@ func silentRecorders(logs []protocol.SilentLog) []*silentRecorder {
 		}
 		r.For, r.Logs = max(r.For, log.For), r.Logs+1
 	}
+	for _, e := range others {
+		if bySession[e.Session] == nil {
+			recorders = append(recorders, &silentRecorder{Recorder: hex.EncodeToString(e.Session[:4]), For: e.For})
+		}
+	}
 	slices.SortStableFunc(recorders, func(a, b *silentRecorder) int { return cmp.Compare(b.For, a.For) })
 	return recorders
 }
@@ -41,7 +46,11 @@ func printSilent(w io.Writer, recorders []*silentRecorder) error {
 	table := render.Table(w)
 	fmt.Fprintln(table, "RECORDER\tSILENT FOR\tOPEN LOGS\tFIRST ROOM\tREPLICA")
 	for _, r := range recorders {
-		fmt.Fprintf(table, "%s\t%v\t%d\t%s\t%s\n", r.Recorder, r.For.Truncate(time.Second), r.Logs, render.Name(r.Room), render.Name(r.Replica))
+		first := "-\t-"
+		if r.Logs > 0 {
+			first = render.Name(r.Room) + "\t" + render.Name(r.Replica)
+		}
+		fmt.Fprintf(table, "%s\t%v\t%d\t%s\n", r.Recorder, r.For.Truncate(time.Second), r.Logs, first)
 	}
 	return table.Flush()
 }

@@ -1,6 +1,6 @@
 # `bisect` agreed after a replica had moved to a server that was cut off
 
-Status: open
+Status: fixed, with a residue
 
 **Found by** a model tester that checked clients' histories.
 
@@ -8,12 +8,19 @@ Status: open
 
 **Cause.** No node knew of the new run, so the log read as closed.
 
-**Fix.** Nodes do know which recorders have gone silent. Before `agree` over a closed log whose replica is in use and lacks events, the debugger has every known recorder vouch, and refuses as `unflushed` if one doesn't. A recorder takes leave when it stops, and answers for its dead predecessors once it has sent their spools.
+**Fix.** Before `agree` over a closed log whose replica is in use and lacks events:
 
-**What is left.** A server that no node remembers: it was cut off before its first call, or all nodes went down at once within 10 seconds of the cut, or it has no open log and has been gone for ten minutes. In the first case the nodes hold the same bytes as if it had never run, and there `agree` is right ([a run that no node knows](../runs-without-fences.md#a-run-that-no-node-knows)). The find's script cuts its server off as it starts, and so still shows the bug. With a second's pause before the cut it passes.
+- The debugger has every recorder on the nodes' roll vouch, and refuses as `unflushed` if one doesn't. A recorder stays on the roll until it is excused. It used to be forgotten after ten minutes with no open log, which turned the refusal into `agree`. The refusal names the `seal --silent-for` that ends it.
+- If a running peer lists the replica as a member, it is refused even if all answer. By that peer's word the replica runs, and no recorder that the nodes know has it. This is the find's own case, whose server is cut off before its first call.
 
-**Test.** `TestAReplicaMayHaveMovedToARecorderThatIsCutOff` and `TestARecorderThatHasNothingMoreToBringIsNotWaitedFor` in `internal/capture/node`.
+Two mistakes in who answers for whom were found on the way. A recorder that started on the same spool folder excused a neighbour that was alive and cut off. And one that sent a dead recorder's spool under another host name or path, as a new pod on the old volume does, excused nobody. A vouch now names the spools that its recorder found and sent.
 
-**Cost.** Such a query has the whole fleet vouch once, and waits up to 10 s for a recorder that is connected. After a kill with no successor on its spool folder, those rooms are refused until its logs are sealed, or for ten minutes if it had none open. Stopping a recorder waits up to half a second for a node that hangs.
+**Test.** In `internal/capture/node`: `TestAReplicaMayHaveMovedToARecorderThatIsCutOff`, `TestAMemberThatHasNoRecorderMayBeOnAServerThatNoNodeHasHeard`, `TestARecorderThatHasNothingMoreToBringIsNotWaitedFor` and `TestANeighbourOnItsSpoolFolderDoesNotAnswerForARecorderThatItFoundAlive`.
+
+**Cost.** Such a query has the whole fleet vouch once, and waits up to 10 s for a recorder that is connected. After a kill with no successor on its spool, those rooms are refused until `seal`, also if it had no log open. A room whose running replicas still list one that has unloaded it gets no `agree` until their lists drop it, or the query leaves it out. Splits are named in both cases.
+
+**What failed on the way.** Two ways to narrow the refusal after a kill were rejected on paper. A closed connection doesn't show a death, since a proxy that fails closes it too. And a log whose name is never used again, as in Yjs, is in doubt all the same: the next load may be on the silent server, and go on from it.
+
+**Residue.** A server that has never reached a node, where no running peer lists the replica. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past with that server and one without. The nodes have the same rolls, claims and records in both, and the right answers are `misapplied` and `agree`. To refuse both is to refuse for good every room that a replica has left. A recorder could wait for a node before it starts, but then a cut in capture would stop the product.
 
 **Expected to fail.** `TestOpenBugAMoveToAServerThatNoNodeHasHeard` in `internal/capture/node`.

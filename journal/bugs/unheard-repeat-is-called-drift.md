@@ -10,7 +10,7 @@ Status: open
 
 **Fix.** Before naming a `drift` at a restore that begins a counted run, the debugger [calls the roll](agree-over-unheard-move.md).
 
-**What is left.** The same servers that no node remembers. The records are then those of a bad load after a plain restart, which is a `drift`. The find's script cuts its server off as it starts, and so shows the bug unless that server's first call has got through. With a second's pause before the cut it passes.
+**What is left.** A server that has never reached a node. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past in which that server repeats an event, and one with no such server, in which the state is loaded wrongly after a plain restart. The nodes have the same rolls, claims and records in both, and the right answers are `duplicate` and `drift`. The `drift` names the right replica and the right place in both. To refuse both would leave no bad load named that has no provenance. The find's script cuts its server off some 80 ms after it starts, and so shows the bug only when that server's first call is slower.
 
 **Test.** `TestARepeatOnARecorderThatIsCutOffIsNoDrift` in `internal/capture/node`.
 

@@ -4,6 +4,9 @@
 //	write.go, read.go   the calls of recorders and of readers
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
+//	roll.go             which may hold runs that no node knows
+//	rollcopy.go         how the nodes agree on those
+//	rollfile.go         and remember them
 //	silence.go          which logs the others have left open
 //	owner.go            whose the data is, and whether it is a copy
 //	wear.go             whether the disk is the one that the node last had
@@ -33,7 +36,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/disk"
-	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
@@ -115,13 +117,9 @@ func Open(options Options) (*Node, error) {
 		n.workers.Wait()
 		return nil, errors.Join(err, n.cluster.Close(), n.copier.close())
 	}
-	keepRoll := n.loadRoll()
-	n.workers.Go(func() {
-		for wait.For(ctx, surveyInterval) == nil {
-			keepRoll()
-		}
-		keepRoll()
-	})
+	roll := n.loadRoll(options.FS, options.Dir)
+	n.workers.Go(func() { roll.keep(ctx) })
+	n.workers.Go(func() { n.tendRoll(ctx) })
 	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
 	n.workers.Go(func() { n.standing.run(ctx) })
 	n.workers.Go(func() { n.survey(ctx) })
@@ -180,6 +178,8 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.ListRoll.Handle(server, n.listRoll)
+	protocol.ListFirstRoll.Handle(server, n.listFirstRoll)
+	protocol.Excuse.Handle(server, n.excuse)
 	protocol.Witness.Handle(server, n.witness)
 	protocol.Hurry.Handle(server, n.hurry)
 	protocol.Heard.Handle(server, n.heard)

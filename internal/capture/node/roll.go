@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster"
@@ -9,60 +10,144 @@ import (
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// absentFor is how long a node remembers a recorder that has gone, unless that has left logs open.
-const absentFor = 10 * time.Minute
+// A recorder that has once called may hold a run that no node knows, however long it has been cut off.
+// So it stays on the roll until it is excused: by its own leave, by one that has sent its spool, or by an operator.
 
-// attendance is what a roll call needs to know of a session.
+const (
+	// An excused session is remembered until all nodes have been in touch for excusedFor, since
+	// one that has missed the excuse would bring it back. Past mostExcused the oldest go anyway.
+	excusedFor  = 10 * time.Minute
+	mostExcused = 1 << 14
+)
+
+// attendance is a session's entry on the roll.
 type attendance struct {
-	first, last moment // its calls
-	spool       uint64 // as in protocol.VouchRequest
-	inherited   bool   // likewise
-	left        bool   // it has taken leave
-	behind      int    // the partitions that its last vouch left out
-	excused     bool   // it has nothing more to bring
+	enrolled bool
+	hearsay  bool // only the node's file tells of it
+	turn     protocol.Turn
+	turned   moment // when that last changed
+	seat     protocol.Seat
+	first    moment // its first call in this life, or zero
+	last     moment // its last that is known of, which may be before the start
+
+	// As in its last protocol.VouchRequest.
+	inherited    bool
+	sent, unsent []uint64
+	behind       int // the partitions that it left out
 }
 
-func (a *attendance) note(request *protocol.VouchRequest, now moment) {
-	if a.last = now; a.first == 0 {
-		a.first = now
+func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
+	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, Seat: s.seat}
+	if s.turn.Excused() {
+		e.For = now - s.turned
 	}
-	a.left = a.left || request.Leaving // a call that was under way may come after that one
-	a.spool, a.inherited, a.excused, a.behind = request.Spool, request.Inherited, a.left, len(request.Behind)
+	return e
 }
 
-// excuseSucceeded excuses the sessions whose spools a later one has sent. It needs v.mu.
-func (v *vouches) excuseSucceeded() {
-	heirs := map[uint64]*session{}
+// gone reports whether a session has dropped its connection, or makes no calls on it.
+func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > protocol.MaxLag }
+
+// advance enrols a session, and raises its turn. Like the next two, it needs v.mu.
+func (v *vouches) advance(s *session, turn protocol.Turn, at moment) {
+	if !s.enrolled || turn > s.turn {
+		s.enrolled, s.turn, s.turned = true, turn, at
+		v.noteChange()
+	}
+}
+
+// note takes in a call.
+func (v *vouches) note(s *session, request *protocol.VouchRequest) {
+	now, turn := s.touched, s.turn
+	if s.last = now; s.first == 0 {
+		s.first = now
+	}
+	if request.Leaving {
+		turn = protocol.Left
+	} else if turn.Excused() && turn != protocol.Left { // a call that was under way may come after the leave
+		turn++
+	}
+	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
+	s.hearsay, s.seat, s.behind = false, request.Seat, len(request.Behind)
+	s.inherited, s.sent, s.unsent = request.Inherited, request.Sent, request.Unsent
+	if v.advance(s, turn, now); news {
+		v.excuseSucceeded(s)
+	}
+	if replaced := v.sessions[request.Replaces]; replaced != nil && replaced.enrolled {
+		replaced.connection = nil
+		v.advance(replaced, protocol.Left, now)
+	}
+}
+
+// excuseSucceeded excuses the sessions that one of some heirs answers for.
+func (v *vouches) excuseSucceeded(heirs ...*session) {
+	now := v.now()
 	for _, s := range v.sessions {
-		if heir := heirs[s.spool]; s.spool != 0 && s.inherited && (heir == nil || s.first > heir.first) {
-			heirs[s.spool] = s
+		if s.enrolled && !s.turn.Excused() && s.gone(now) && slices.ContainsFunc(heirs, s.succeededBy) {
+			v.advance(s, s.turn.Excuse(), now)
 		}
 	}
-	for _, s := range v.sessions {
-		// One that shares its heir's connection is the same recorder, under an earlier name.
-		if heir := heirs[s.spool]; heir != nil && heir.first > s.last && (!s.connected() || s.connection == heir.connection) {
-			s.excused = true
-		}
+}
+
+// succeededBy reports whether a recorder has sent the session's spool, or began later in its folder and found none.
+func (s *session) succeededBy(heir *session) bool {
+	if s.seat.File != 0 && slices.Contains(heir.sent, s.seat.File) {
+		return true
 	}
+	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
+	return heir.inherited && later && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && !slices.Contains(heir.unsent, s.seat.File)
 }
 
 // excuseSealed takes an operator's word that a run's recorder is gone for good.
 func (v *vouches) excuseSealed(run *protocol.Run) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if s := v.sessions[run.Claim.Session]; s != nil && run.Claim.Sealed && !s.connected() {
-		s.excused = true
+	if s, now := v.sessions[run.Claim.Session], v.now(); s != nil && s.enrolled && run.Claim.Sealed && s.gone(now) {
+		v.advance(s, s.turn.Excuse(), now)
 	}
+}
+
+// prune strikes off those that have been excused for long, given since when all nodes have been in touch. It returns the absent.
+func (v *vouches) prune(inTouch time.Duration) (absent []protocol.Session) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.excuseSucceeded(v.heirs()...)
+	now := v.now()
+	var excused []*session
+	for id, s := range v.sessions {
+		if s.enrolled && s.turn.Excused() {
+			excused = append(excused, s)
+		} else if s.enrolled && s.gone(now) {
+			absent = append(absent, id)
+		}
+	}
+	slices.SortFunc(excused, func(a, b *session) int { return int(b.turned - a.turned) })
+	for i, s := range excused {
+		if i >= mostExcused || min(now-s.turned, inTouch) > excusedFor {
+			s.attendance = attendance{}
+			v.noteChange()
+		}
+	}
+	return absent
+}
+
+// heirs returns the sessions that may answer for others. It needs v.mu.
+func (v *vouches) heirs() (heirs []*session) {
+	for _, s := range v.sessions {
+		if s.inherited || len(s.sent) > 0 {
+			heirs = append(heirs, s)
+		}
+	}
+	return heirs
 }
 
 func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Partition) (reply protocol.RollReply, err error) {
 	v := n.vouches
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.excuseSucceeded()
+	v.excuseSucceeded(v.heirs()...)
 	called, roll := v.now(), map[protocol.Session]*session{}
 	for id, s := range v.sessions {
-		if s.first > 0 {
+		if s.enrolled {
 			roll[id], s.poked = s, called
 			s.announce()
 		}
@@ -70,19 +155,25 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 	for id, s := range roll {
 		// One that is behind in every partition waits for its host's input. It answers, so the nodes know its runs.
 		answered := func() bool {
-			return s.excused || s.proofFor(&partition).vouched > called || (s.vouched > called && s.behind == cluster.Partitions)
+			return s.proofFor(&partition).vouched > called || (s.vouched > called && s.behind == cluster.Partitions)
 		}
-		for !answered() && ctx.Err() == nil {
+		for !answered() && s.enrolled && !s.turn.Excused() && ctx.Err() == nil {
 			now := v.now()
 			if gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag; now-called >= protocol.MaxLag || (gone && !s.connected()) {
 				break
 			}
 			v.await(ctx, s, pokeAbsent/6)
 		}
-		if answered() {
+		switch {
+		case !s.enrolled: // it was struck off meanwhile
+			continue
+		case answered() || s.turn.Excused():
 			reply.Present = append(reply.Present, id)
-		} else {
+		default:
 			reply.Absent = append(reply.Absent, id)
+		}
+		if !answered() && s.turn != protocol.Left {
+			reply.Unheard = append(reply.Unheard, s.entry(id, v.now()))
 		}
 	}
 	return reply, ctx.Err()

@@ -3,12 +3,17 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -18,18 +23,20 @@ import (
 )
 
 // leaveBehind has a close its log after one event, while b goes on to the next.
-func (r *rig) leaveBehind() {
+func (r *rig) leaveBehind(members ...string) *recorder.Recorder {
 	rec := r.recorder("first")
-	a, b := Must(rec.Log("r", "a", "a", "b")), Must(rec.Log("r", "b", "a", "b"))
+	a, b := Must(rec.Log("r", "a", members...)), Must(rec.Log("r", "b", members...))
 	addOne(a, 1, 1)
 	Check(a.Close())
 	addOne(b, 1, 1)
 	addOne(b, 2, 2)
 	r.flush(rec)
+	return rec
 }
 
 func TestAReplicaMayHaveMovedToARecorderThatIsCutOff(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
 		next := r.recorder("next")
 		r.leaveBehind()
 		Equal(r.T, "while all are heard", r.answer(r.reader), "agree ")
@@ -37,7 +44,7 @@ func TestAReplicaMayHaveMovedToARecorderThatIsCutOff(t *testing.T) {
 		Equal(r.T, "while two nodes hear it", r.answer(r.reader), "agree ")
 		r.cut("next", "*")
 		addOne(Must(next.Log("r", "a")), 2, 99)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(15 * time.Minute)
 		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
 		r.heal()
 		r.flush(next)
@@ -59,9 +66,29 @@ func TestARecorderThatHasNothingMoreToBringIsNotWaitedFor(t *testing.T) {
 			crash(rec)
 			Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "other", Replica: "a"}))
 		},
-		"it has long been gone": func(_ *rig, rec *recorder.Recorder, _ string) {
+		"its spool is sent from another path": func(r *rig, rec *recorder.Recorder, spool string) {
+			r.save(rec, "other", 1, 1, "x")
 			crash(rec)
-			time.Sleep(11 * time.Minute)
+			moved := filepath.Join(r.TempDir(), "volume")
+			Check(os.Rename(spool, moved))
+			Check(r.recorderOn("heir", moved).Close(r.soon()))
+		},
+		"it closed while cut off, and another has started there": func(r *rig, rec *recorder.Recorder, spool string) {
+			r.cut("other", "*")
+			Check(rec.Close(r.soon()))
+			time.Sleep(time.Minute)
+			Equal(r.T, "after the close", r.answer(r.reader), "refused unflushed")
+			Check(r.recorderOn("heir", spool).Close(r.soon()))
+		},
+		"an operator has excused it": func(r *rig, rec *recorder.Recorder, _ string) {
+			crash(rec)
+			time.Sleep(time.Minute)
+			report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+			if !strings.Contains(report.Detail, "`splitpoint seal --silent-for 1m") {
+				r.Errorf("the refusal names no command: %s", report.Detail)
+			}
+			Equal(r.T, "absent for longer", len(Must(r.reader.Absent(r.soon(), 2*time.Minute))), 0)
+			r.excuseAbsent(1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -136,6 +163,7 @@ func TestARecorderThatWaitsForItsHostKeepsNoOtherRoomFromItsVerdict(t *testing.T
 }
 
 // repeatUnheard has a move to a server that is cut off, apply an event again there, and come back with that state.
+// With no such server, the same state is a bad load.
 func (r *rig) repeatUnheard(middle *recorder.Recorder) {
 	first := r.recorder("first")
 	addOne(Must(first.Log("r", "b")), 1, 1)
@@ -143,12 +171,14 @@ func (r *rig) repeatUnheard(middle *recorder.Recorder) {
 	addOne(log, 1, 1)
 	Check(log.Close())
 	r.flush(first)
-	log = Must(middle.Log("r", "a"))
-	Check(log.Append(&recorder.Event{
-		ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
-		Changes: []history.Change{{Key: "k", Before: counterAt(1, 1).Values["k"], After: counterAt(1, 2).Values["k"]}},
-	}))
-	Check(log.Close())
+	if middle != nil {
+		log = Must(middle.Log("r", "a"))
+		Check(log.Append(&recorder.Event{
+			ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+			Changes: []history.Change{{Key: "k", Before: counterAt(1, 1).Values["k"], After: counterAt(1, 2).Values["k"]}},
+		}))
+		Check(log.Close())
+	}
 	time.Sleep(time.Second)
 	Check(Must(first.Log("r", "a")).Restore(counterAt(1, 2)))
 	Check(first.Close(r.soon()))
@@ -169,4 +199,152 @@ func TestARangeThatEndsInsideALogWaitsForNoRecorder(t *testing.T) {
 		report := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: until}))
 		Equal(r.T, "the outcome", report.Outcome, verdict.Agree)
 	})
+}
+
+func (r *rig) excuseAbsent(want int) {
+	r.Helper()
+	absent := Must(r.reader.Absent(r.soon(), 0))
+	Equal(r.T, "the absent", len(absent), want)
+	Check(r.reader.Excuse(r.soon(), absent))
+}
+
+func TestANeighbourOnItsSpoolFolderDoesNotAnswerForARecorderThatItFoundAlive(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		next := r.recorderOn("next", spool)
+		r.leaveBehind()
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		time.Sleep(time.Minute)
+		r.recorderOn("neighbour", spool)
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestAnOlderNeighbourDoesNotAnswerForARecorderOnceTheNodesHaveRestarted(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		spool := r.TempDir()
+		r.recorderOn("neighbour", spool)
+		time.Sleep(time.Second)
+		next := r.recorderOn("next", spool)
+		r.leaveBehind()
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		r.kill("n0")
+		r.cut("n0", "n1", "n2") // so it hears the neighbour before it gets their rolls
+		r.start("n0")
+		time.Sleep(3 * time.Second)
+		r.mend("n0", "n1")
+		r.mend("n0", "n2")
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestARecorderThatIsBackIsWaitedForThoughANodeKnowsOnlyItsExcuse(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next := r.recorder("next")
+		r.leaveBehind()
+		r.cut("next", "*")
+		time.Sleep(time.Minute)
+		r.excuseAbsent(1)
+		r.heal()
+		r.cut("next", "n2")
+		time.Sleep(10 * time.Second)
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		Equal(r.T, "during the second cut", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestAMemberThatHasNoRecorderMayBeOnAServerThatNoNodeHasHeard(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.cut("next", "*")
+		r.leaveBehind("a", "b")
+		next := r.recorder("next")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		time.Sleep(12 * time.Second)
+		Equal(r.T, "during the cut", r.answer(r.reader), "refused unflushed")
+		r.heal()
+		r.flush(next)
+		Equal(r.T, "after it", r.answer(r.reader), "misapplied on a")
+	})
+}
+
+func TestAMemberIsMissedOnlyWhileARunningPeerListsIt(t *testing.T) {
+	for name, end := range map[string]func(*rig, *recorder.Recorder){
+		"the list drops it": func(r *rig, rec *recorder.Recorder) { Must(rec.Log("r", "b", "b")); r.flush(rec) },
+		"the peer closes":   func(r *rig, rec *recorder.Recorder) { Check(rec.Close(r.soon())) },
+		"its log is opened": func(r *rig, rec *recorder.Recorder) { Must(rec.Log("r", "a")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				rec := r.leaveBehind("a", "b")
+				Equal(r.T, "before", r.answer(r.reader), "refused unflushed")
+				end(r, rec)
+				Equal(r.T, "after", r.answer(r.reader), "agree ")
+			})
+		})
+	}
+}
+
+// A server that is cut off from its start leaves the nodes just as one that never ran.
+func TestNoNodeCanTellAServerThatItNeverHeardFromNone(t *testing.T) {
+	for name, twins := range map[string]struct {
+		past          func(r *rig, moved bool)
+		without, with string
+	}{
+		"a move": {func(r *rig, moved bool) {
+			if r.leaveBehind(); moved {
+				addOne(Must(r.recorder("unheard").Log("r", "a")), 2, 99)
+			}
+		}, "agree ", "misapplied on a"},
+		"a repeat, or a bad load": {func(r *rig, moved bool) {
+			var middle *recorder.Recorder
+			if moved {
+				middle = r.recorder("unheard")
+			}
+			r.repeatUnheard(middle)
+		}, "drift on a", "duplicate on a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var known [2]string
+			for i, truth := range []string{twins.without, twins.with} {
+				withCluster(t, 3, func(r *rig) {
+					r.cut("unheard", "*")
+					twins.past(r, i == 1)
+					time.Sleep(time.Minute)
+					known[i] = r.allKnown()
+					r.heal()
+					time.Sleep(10 * time.Second)
+					Equal(r.T, "the truth", r.answer(r.reader), truth)
+				})
+			}
+			Equal(t, "what the nodes know with that server", known[1], known[0])
+		})
+	}
+}
+
+// allKnown spells out every node's roll, and the room's claims and records, but for the random names of runs and recorders.
+func (r *rig) allKnown() string {
+	var known strings.Builder
+	for _, answer := range client.AskEach(r.soon(), r.reader, r.reader.Map(), time.Second, protocol.ListRoll, nil) {
+		Check(answer.Err)
+		for _, e := range answer.Reply {
+			fmt.Fprintln(&known, "a recorder at turn", e.Turn)
+		}
+	}
+	for _, log := range Must(r.reader.Logs(r.soon(), "r")) {
+		for _, run := range log.Runs {
+			fmt.Fprintln(&known, log.Replica, run.Base.Pos, run.After, run.End, run.Closed, run.Members, run.Held)
+		}
+		for _, span := range Must(r.reader.Read(r.soon(), "r", []source.Range{{Replica: log.Replica, From: 1, To: log.End}})) {
+			for _, record := range span.Records {
+				record.Time = 0
+				fmt.Fprintf(&known, "%q\n", record.AppendContent(nil))
+			}
+		}
+	}
+	return known.String()
 }

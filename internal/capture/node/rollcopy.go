@@ -2,75 +2,114 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
 
-// The roll is kept in memory, so a node that starts takes each peer's before it counts that peer as heard.
-// The sessions that have long been unheard are also stored, for when all nodes stop at once. The others will call again.
+// A node that starts takes each peer's roll before it counts that peer as heard.
+// After that it only asks them about the absent, whose excuse it may have missed.
 
-const absentKey = "absent"
+const rollInterval = 5 * time.Second
 
-// storedRoll is the absent sessions, and the store's time when they were listed.
-type storedRoll struct {
-	At     int64
-	Absent []protocol.Enrolled
-}
-
-// list returns the roll, or only those who are absent: long unheard, or known to have been so before.
-func (v *vouches) list(absent bool, known []protocol.Enrolled) (roll []protocol.Enrolled) {
+// list returns the entries of some sessions, or with none all.
+func (v *vouches) list(only []protocol.Session) (roll []protocol.Enrolled) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.excuseSucceeded()
 	now := v.now()
-	for id, s := range v.sessions {
-		if s.first > 0 && (!absent || (!s.excused && !s.connected() && (now-s.last > protocol.MaxLag || slices.ContainsFunc(known, func(e protocol.Enrolled) bool { return e.Session == id })))) {
-			roll = append(roll, protocol.Enrolled{Session: id, Spool: s.spool, Idle: now - s.touched, Excused: s.excused})
+	add := func(id protocol.Session, s *session) {
+		if s != nil && s.enrolled {
+			roll = append(roll, s.entry(id, now))
+		}
+	}
+	for _, id := range only {
+		add(id, v.sessions[id])
+	}
+	if len(only) == 0 {
+		for id, s := range v.sessions {
+			add(id, s)
 		}
 	}
 	return roll
 }
 
-// enrol adds the sessions that have not called this node. Each is forgotten when it would have been where it was listed.
-func (v *vouches) enrol(roll []protocol.Enrolled, age time.Duration) {
+// enrol merges entries into the roll.
+func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, theirs := range roll {
-		s := v.sessions[theirs.Session]
-		if s == nil {
-			s = v.session(theirs.Session)
-			s.touched -= theirs.Idle + age
+		s := v.session(theirs.Session)
+		at := s.touched - max(theirs.For, 0)
+		if !s.enrolled {
+			s.seat = theirs.Seat
 		}
-		if s.first == 0 { // it came before any that calls in this life
-			s.first, s.last, s.spool = 1, 1, theirs.Spool
+		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
+			s.last = min(s.last, at)
 		}
-		s.excused = s.excused || (theirs.Excused && s.connection == nil)
+		s.hearsay = hearsay
+		v.advance(s, theirs.Turn, at)
 	}
 }
 
-func (n *Node) listRoll(context.Context, *wire.Session, protocol.None) ([]protocol.Enrolled, error) {
-	return n.vouches.list(false, nil), nil
+func (n *Node) listRoll(_ context.Context, _ *wire.Session, only []protocol.Session) ([]protocol.Enrolled, error) {
+	return n.vouches.list(only), nil
+}
+
+func (n *Node) excuse(ctx context.Context, _ *wire.Session, roll []protocol.Enrolled) (protocol.None, error) {
+	v := n.vouches
+	v.enrol(roll, false)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.awaitStored(ctx)
+	return protocol.None{}, ctx.Err()
 }
 
 func (n *Node) copyRoll(ctx context.Context, peer *wire.Peer) error {
-	roll, err := ask(ctx, peer, protocol.ListRoll, protocol.None{})
-	n.vouches.enrol(roll, 0)
+	roll, err := ask(ctx, peer, protocol.ListRoll, nil)
+	if errors.Is(err, wire.ErrUnknownMethod) {
+		var first []protocol.FirstEnrolled
+		first, err = ask(ctx, peer, protocol.ListFirstRoll, protocol.None{})
+		roll = withTurns(first)
+	}
+	n.vouches.enrol(roll, false)
 	return err
 }
 
-// loadRoll takes in the stored sessions, and returns a function that stores them whenever they have changed.
-func (n *Node) loadRoll() (keep func()) {
-	stored, _ := loadMeta[storedRoll](n.store, absentKey) // without it there are still the peers
-	n.vouches.enrol(stored.Absent, max(n.store.Now().Sub(time.Unix(0, stored.At)), 0))
-	return func() {
-		now := storedRoll{n.store.Now().UnixNano(), n.vouches.list(true, stored.Absent)}
-		slices.SortFunc(now.Absent, func(a, b protocol.Enrolled) int { return slices.Compare(a.Session[:], b.Session[:]) })
-		same := slices.EqualFunc(now.Absent, stored.Absent, func(a, b protocol.Enrolled) bool { return a.Session == b.Session })
-		if !same && saveMeta(n.store, absentKey, now) == nil {
-			stored = now
+// tendRoll prunes the roll, and asks the peers about the absent.
+func (n *Node) tendRoll(ctx context.Context) {
+	for apart := time.Now(); wait.For(ctx, rollInterval) == nil; {
+		m := n.view.Map()
+		if n.store.Now().Sub(n.standing.heardSince(m, len(m.Nodes))) > protocol.MaxLag {
+			apart = time.Now()
+		}
+		for absent := range slices.Chunk(n.vouches.prune(time.Since(apart)), protocol.MaxBatch) {
+			for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.ListRoll, absent) {
+				news := slices.DeleteFunc(answer.Reply, func(e protocol.Enrolled) bool { return e.Turn == 0 }) // or the node would confirm its own hearsay
+				n.vouches.enrol(news, false)
+			}
 		}
 	}
+}
+
+func (n *Node) listFirstRoll(context.Context, *wire.Session, protocol.None) (roll []protocol.FirstEnrolled, _ error) {
+	for _, e := range n.vouches.list(nil) {
+		roll = append(roll, protocol.FirstEnrolled{Session: e.Session, Spool: e.Seat.Spool, Idle: e.For, Excused: e.Turn.Excused()})
+	}
+	return roll, nil
+}
+
+func withTurns(first []protocol.FirstEnrolled) (roll []protocol.Enrolled) {
+	for _, f := range first {
+		e := protocol.Enrolled{Session: f.Session, For: f.Idle, Seat: protocol.Seat{Spool: f.Spool}}
+		if f.Excused {
+			e.Turn = e.Turn.Excuse()
+		}
+		roll = append(roll, e)
+	}
+	return roll
 }

@@ -39,6 +39,7 @@ type vouches struct {
 	sessions           map[protocol.Session]*session
 	connected          int           // of the sessions, as of the last forget
 	backlog            time.Duration // their median
+	ledger
 }
 
 // proof is how lately, and for how long without a break, a session has vouched.
@@ -70,7 +71,7 @@ type session struct {
 func newVouches(wall func() time.Time) *vouches {
 	return &vouches{
 		life: rand.Uint64() | 1, wall: wall, sessions: map[protocol.Session]*session{},
-		lastMono: time.Now(), lastWall: wall().Round(0),
+		lastMono: time.Now(), lastWall: wall().Round(0), ledger: newLedger(),
 	}
 }
 
@@ -172,9 +173,8 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
 	s.connection, s.backlog = from.Context(), request.Backlog
-	s.note(&request, s.touched)
-	if replaced := v.sessions[request.Replaces]; replaced != nil && replaced.first > 0 {
-		replaced.connection, replaced.left, replaced.excused = nil, true, true
+	if v.note(s, &request); request.Leaving {
+		v.awaitStored(ctx) // or a kill of all nodes would bring it back
 	}
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
@@ -282,13 +282,12 @@ func (v *vouches) forget() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
-	v.excuseSucceeded()
 	var backlogs []time.Duration
 	for id, s := range v.sessions {
 		if s.connected() {
 			backlogs = append(backlogs, s.backlog)
 		}
-		if idle := now - s.touched; idle > forgetAfter && (s.first == 0 || idle > absentFor) && (!s.connected() || idle > time.Hour) {
+		if idle := now - s.touched; idle > forgetAfter && !s.enrolled && (!s.connected() || idle > time.Hour) {
 			delete(v.sessions, id)
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -12,39 +15,118 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// roll is what several nodes have on theirs.
+type roll map[protocol.Session]protocol.Enrolled
+
+func (r roll) add(entries ...protocol.Enrolled) {
+	for _, e := range entries {
+		if known, is := r[e.Session]; is {
+			e = known.Merge(e)
+		}
+		r[e.Session] = e
+	}
+}
+
+// awaited returns those that aren't excused, the longest silent first.
+func (r roll) awaited() []protocol.Enrolled {
+	awaited := slices.DeleteFunc(slices.Collect(maps.Values(r)), func(e protocol.Enrolled) bool { return e.Turn.Excused() })
+	slices.SortFunc(awaited, func(a, b protocol.Enrolled) int {
+		return cmp.Or(cmp.Compare(b.For, a.For), slices.Compare(a.Session[:], b.Session[:]))
+	})
+	return awaited
+}
+
+// addCall takes in one node's roll call. A recorder that has answered it is waited for no more than one that has left.
+func (r roll) addCall(reply protocol.RollReply) {
+	unheard := roll{}
+	unheard.add(reply.Unheard...)
+	r.add(reply.Unheard...)
+	for _, session := range reply.Absent {
+		if _, listed := unheard[session]; !listed { // by a node that knows no turns
+			r.add(protocol.Enrolled{Session: session})
+		}
+	}
+	for _, session := range reply.Present {
+		if _, listed := unheard[session]; !listed {
+			r[session] = protocol.Enrolled{Session: session, Turn: protocol.Left}
+		}
+	}
+}
+
 // CallRoll implements source.RollCaller. A recorder has answered if any of the room's nodes has heard it.
 func (c *Client) CallRoll(ctx context.Context, room string) error {
 	ask := func(ctx context.Context, node *wire.Peer) (protocol.RollReply, error) {
 		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
 	}
-	nodes, answered := c.candidates(room), 0
-	present, absent := map[protocol.Session]bool{}, map[protocol.Session]bool{}
+	nodes, answered, called := c.candidates(room), 0, roll{}
 	var failure error
 	for r := range askAll(ctx, c, nodes, protocol.MaxLag+patience, ask) {
 		if r.err != nil {
 			failure = r.err
 			continue
 		}
-		for _, session := range r.value.Present {
-			present[session] = true
-			delete(absent, session)
-		}
-		for _, session := range r.value.Absent {
-			if !present[session] {
-				absent[session] = true
-			}
-		}
-		if answered++; len(absent) == 0 && answered >= len(nodes)-1 {
+		called.addCall(r.value)
+		if answered++; answered >= len(nodes)-1 && len(called.awaited()) == 0 {
 			break
 		}
 	}
-	for session := range absent {
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w (recorder %x)", source.ErrUnheard, session[:4]))
+	if absent := called.awaited(); len(absent) > 0 {
+		return cmp.Or(ctx.Err(), unheard(absent))
 	}
 	if answered == 0 {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
 	return ctx.Err()
+}
+
+// unheard names the command that stops the wait for the absent, and for no recorder that has called since.
+func unheard(absent []protocol.Enrolled) error {
+	who := fmt.Sprintf("recorder %x", absent[0].Session[:4])
+	if len(absent) > 1 {
+		who += fmt.Sprintf(" and %d more", len(absent)-1)
+	}
+	silence := max(absent[len(absent)-1].For.Truncate(time.Second), protocol.MaxLag)
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", source.ErrUnheard, who, silence)
+}
+
+// Absent lists the recorders that are waited for, and that no node has heard for longer than some time, or protocol.MaxLag.
+func (c *Client) Absent(ctx context.Context, longerThan time.Duration) ([]protocol.Enrolled, error) {
+	all := roll{}
+	err := c.askRolls(ctx, func(ctx context.Context, node *wire.Peer) ([]protocol.Enrolled, error) {
+		return protocol.ListRoll.Call(ctx, node, nil)
+	}, all)
+	return slices.DeleteFunc(all.awaited(), func(e protocol.Enrolled) bool { return e.For <= max(longerThan, protocol.MaxLag) }), err
+}
+
+// Excuse says that some of the Absent are gone for good. One that calls again is waited for again.
+func (c *Client) Excuse(ctx context.Context, absent []protocol.Enrolled) error {
+	for batch := range slices.Chunk(slices.Clone(absent), protocol.MaxBatch) {
+		for i := range batch {
+			batch[i].Turn, batch[i].For = batch[i].Turn.Excuse(), 0
+		}
+		err := c.askRolls(ctx, func(ctx context.Context, node *wire.Peer) ([]protocol.Enrolled, error) {
+			_, err := protocol.Excuse.Call(ctx, node, batch)
+			return nil, err
+		}, nil)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askRolls asks every node, and fails if all of some room's homes may have.
+func (c *Client) askRolls(ctx context.Context, ask call[[]protocol.Enrolled], into roll) (err error) {
+	m, failed := c.Map(), 0
+	for r := range askAll(ctx, c, names(m.Nodes), 2*patience, ask) {
+		// A node that knows no such call forgets the absent by itself.
+		if into.add(r.value...); r.err != nil && !errors.Is(r.err, wire.ErrUnknownMethod) {
+			if failed++; failed >= m.HomeCount() {
+				err = fmt.Errorf("%w: %w", source.ErrUnavailable, r.err)
+			}
+		}
+	}
+	return cmp.Or(ctx.Err(), err)
 }
 
 // lookTwice is look, for a reader. A room that isn't found may still be on its way.
@@ -53,9 +135,9 @@ func (c *Client) lookTwice(ctx context.Context, room string) (*view, error) {
 	if !errors.Is(err, source.ErrNoRoom) {
 		return v, err
 	}
-	unheard := c.CallRoll(ctx, room)
-	if v, err = c.look(ctx, room, whole); errors.Is(err, source.ErrNoRoom) && unheard != nil {
-		return nil, fmt.Errorf("%w so far, but %w", err, unheard)
+	silent := c.CallRoll(ctx, room)
+	if v, err = c.look(ctx, room, whole); errors.Is(err, source.ErrNoRoom) && silent != nil {
+		return nil, fmt.Errorf("%w so far, but %w", err, silent)
 	}
 	return v, err
 }

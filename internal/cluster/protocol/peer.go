@@ -24,8 +24,6 @@ var (
 	Floors = method[[]string, [][]RunFloors](49, "floors", cluster.RoleNode, maxBatchBytes)
 	// Check has a node read what it holds of the first of some parts, and so note any damage. It returns the rest.
 	Check = method[[]Part, []Part](60, "check", cluster.RoleNode, maxBatchBytes)
-	// ListRoll gives a starting node the sessions that Roll would call.
-	ListRoll = method[None, []Enrolled](61, "list roll", cluster.RoleNode, 256)
 	// Witness has a peer note the caller's wear.
 	Witness = method[Wear, WitnessReply](44, "witness", cluster.RoleNode, 256)
 	Status  = method[None, NodeStatus](45, "status", readers, 256)
@@ -33,15 +31,6 @@ var (
 	Hurry  = method[time.Duration, NodeStatus](47, "hurry", readers, 256)
 	Verify = method[None, Verified](46, "verify", readers, 256)
 )
-
-// Enrolled is a session on a node's roll.
-type Enrolled struct {
-	_       struct{} `cbor:",toarray"`
-	Session Session
-	Spool   uint64        // as in VouchRequest
-	Idle    time.Duration // since the node last had cause to remember it
-	Excused bool          // it has nothing more to bring
-}
 
 // LogClaim is a claim with its log.
 type LogClaim struct {

@@ -14,12 +14,7 @@ var (
 	Heard = method[[]Session, []time.Duration](50, "heard", cluster.RoleNode, 1<<20)
 	// SilentLogs lists the next of those that the node is a home to, after the one given. The last page is empty.
 	SilentLogs = method[SilentLog, []SilentLog](51, "silent logs", readers, 0)
-	// Roll pokes every recorder that the node knows, about one partition.
-	Roll = method[cluster.Partition, RollReply](52, "roll", readers, 256)
 )
-
-// RollReply sorts the sessions by whether they have vouched since the call. One that is known to have nothing more to bring is Present.
-type RollReply struct{ Present, Absent []Session }
 
 // SilentLog is a log that a recorder has left open, which no node has heard for over MaxLag.
 type SilentLog struct {

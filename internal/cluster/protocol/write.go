@@ -19,7 +19,7 @@ var (
 	Open    = method[OpenRequest, OpenReply](2, "open", cluster.RoleRecorder, maxBatchBytes)
 	Declare = method[DeclareRequest, DeclareReply](3, "declare", cluster.RoleRecorder, maxBatchBytes)
 	Compare = method[CompareRequest, CompareReply](4, "compare", cluster.RoleRecorder, 2<<20)
-	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 256+3*cluster.Partitions)
+	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 512+3*cluster.Partitions+2*9*MaxSpools)
 )
 
 // maxBatchBytes has room for MaxBatch logs with the longest names.
@@ -198,6 +198,9 @@ type Refusal struct {
 	Detail string // for people
 }
 
+// MaxSpools is the most that a VouchRequest lists as Sent, and as Unsent.
+const MaxSpools = 1024
+
 // VouchRequest echoes a token, and waits for the next: two to four seconds, or
 // less when a query needs it. With no Echo it returns at once.
 type VouchRequest struct {
@@ -205,10 +208,12 @@ type VouchRequest struct {
 	Echo    Token
 	Behind  []cluster.Partition // those that the echo says nothing about
 	Backlog time.Duration       // how long its records have lately waited to be sent
-	// Spool stands for its spool's folder, and Inherited says that it has sent all that earlier recorders left there.
-	Spool     uint64
-	Inherited bool
-	Leaving   bool // it has saved all, and stops
+	Seat
+	// Inherited says that it has sent all that dead recorders had left in its folder. Of the spools
+	// that it found there, each a Seat.File, it has then Sent some, and the rest are Unsent.
+	Inherited    bool
+	Sent, Unsent []uint64 `cbor:",omitempty"`
+	Leaving      bool     // it has saved all, and stops
 	// Replaces is the recorder's session before this one, if any, for which nobody need wait any more.
 	Replaces Session
 }

@@ -34,12 +34,44 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 		return err
 	case outcome == nil:
 		head, err := in.src.Head(in.ctx, in.Room)
-		if err != nil || !slices.ContainsFunc(doubts, func(m source.Missing) bool { return in.hasChanged(m.Replica, head) }) {
+		if err != nil {
 			return err
+		} else if !slices.ContainsFunc(doubts, func(m source.Missing) bool { return in.hasChanged(m.Replica, head) }) {
+			return in.missMembers()
 		}
 	}
 	in.report = &Report{Replicas: in.Replicas}
-	return in.runUntilSteady()
+	if err := in.runUntilSteady(); err != nil {
+		return err
+	}
+	return in.missMembers()
+}
+
+// missMembers refuses to agree over a replica in doubt that a running peer lists as a member.
+// By that one's word it runs too, so it must be on a server that is on no roll.
+func (in *inquiry) missMembers() error {
+	if in.report.Outcome != Agree {
+		return nil
+	}
+	var missed *refusal
+	for _, doubt := range in.doubts() {
+		for _, peer := range in.extent.logs {
+			if running := (peer.Tail == source.Live || peer.Tail == source.Excerpt) && !peer.Inherited; !running || !slices.Contains(peer.Members, doubt.Replica) {
+				continue
+			}
+			if missed == nil {
+				missed = &refusal{reason: source.Unflushed, detail: fmt.Sprintf(
+					"replica %q lacks events and has no recorder, though %q lists it as a member, so it may have gone on at a server that no node has heard. If it has left, list the members without it; --until asks about the range before that",
+					doubt.Replica, peer.Replica)}
+			}
+			missed.missing = append(missed.missing, doubt)
+			break
+		}
+	}
+	if missed == nil {
+		return nil
+	}
+	return missed
 }
 
 func (in *inquiry) hasChanged(replica string, head source.Head) bool {

@@ -62,6 +62,25 @@ func (s *Spool) Neighbours() (paths []string) {
 	return paths
 }
 
+// ID tells the spool from any other, wherever its folder is mounted. It is zero for one of version 1.
+func (s *Spool) ID() uint64 {
+	if s.segment != nil {
+		return s.segment.token.id()
+	}
+	return tokenOf(s.path).id()
+}
+
+// Others lists the IDs of the other spools in the folder, with an owner or without.
+func (s *Spool) Others() (ids []uint64) {
+	files, _ := os.ReadDir(filepath.Dir(s.path))
+	for _, file := range files {
+		if ext, id := filepath.Ext(file.Name()), tokenOf(file.Name()).id(); (ext == suffix || ext == orphanSuffix) && id != s.ID() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // AdoptAmong is Adopt for some Neighbours. It also returns those that still have no adopter.
 func AdoptAmong(neighbours []string, destination string) (orphans []Orphan, left []string, err error) {
 	orphans, err = adopt(filepath.Dir(neighbours[0]), destination, func(path string) bool {

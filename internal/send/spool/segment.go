@@ -70,14 +70,23 @@ func (g *segment) label(path string) {
 	copy(g.whole, magic+string(g.token[:]))
 }
 
+// tokenOf returns the token in a spool file's name, or zero.
+func tokenOf(path string) token {
+	_, name, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), "-")
+	if decoded, _ := hex.DecodeString(name); len(decoded) == len(token{}) {
+		return token(decoded)
+	}
+	return token{}
+}
+
+func (t token) id() uint64 { return binary.LittleEndian.Uint64(t[8:]) }
+
 // findSegment returns a spool file's segment, or nil if that is lost.
 func findSegment(path string) *segment {
-	_, name, _ := strings.Cut(strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), "-")
-	decoded, _ := hex.DecodeString(name)
-	if len(decoded) != len(token{}) {
+	t := tokenOf(path)
+	if t == (token{}) {
 		return nil
 	}
-	t := token(decoded)
 	whole, err := attachShared(t)
 	if err != nil {
 		return nil

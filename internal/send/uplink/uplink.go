@@ -80,9 +80,8 @@ const (
 
 // Link is safe for concurrent use.
 type Link struct {
-	// Spool and Inherited are as in protocol.VouchRequest. The first is set before Vouch is called.
-	Spool     uint64
-	Inherited atomic.Bool
+	Seat     protocol.Seat            // set before Vouch is called
+	Heritage atomic.Pointer[Heritage] // nil while dead recorders' spools wait to be sent
 
 	Clock *Clock
 

@@ -50,7 +50,12 @@ func (l *Link) Vouch(ctx context.Context, raise Barrier, changed func()) {
 func (l *Link) Leave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, minStall/2)
 	defer cancel()
-	body := protocol.Encode(protocol.VouchRequest{Session: l.Session(), Spool: l.Spool, Inherited: l.Inherited.Load(), Leaving: true})
+	request := protocol.VouchRequest{Leaving: true}
+	l.mu.Lock()
+	request.Session, request.Replaces = l.session.id, l.session.replaced
+	l.mu.Unlock()
+	l.introduce(&request)
+	body := protocol.Encode(request)
 	var calls sync.WaitGroup
 	l.mu.Lock()
 	for _, node := range l.to.Map().Nodes {
@@ -60,6 +65,21 @@ func (l *Link) Leave(ctx context.Context) {
 	}
 	l.mu.Unlock()
 	calls.Wait()
+}
+
+// Heritage is the Sent and Unsent of a protocol.VouchRequest.
+type Heritage struct{ Sent, Unsent []uint64 }
+
+// introduce adds what every vouch says of the recorder.
+func (l *Link) introduce(request *protocol.VouchRequest) {
+	request.Seat, request.Backlog = l.Seat, time.Duration(l.backlog.Load())
+	request.Inherited, request.Sent, request.Unsent = false, nil, nil
+	if h := l.Heritage.Load(); h != nil {
+		request.Sent = h.Sent[max(len(h.Sent)-protocol.MaxSpools, 0):]
+		if len(h.Unsent) <= protocol.MaxSpools {
+			request.Inherited, request.Unsent = true, h.Unsent
+		}
+	}
 }
 
 // NoteBacklog tells the nodes, in time, how long records have waited to be sent.
@@ -88,7 +108,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 	repeats := 0
 	for request := (protocol.VouchRequest{}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
-		request.Backlog, request.Spool, request.Inherited = time.Duration(l.backlog.Load()), l.Spool, l.Inherited.Load()
+		l.introduce(&request)
 		sent := l.Clock.host()
 		err := l.vouch(ctx, node, &request, &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {

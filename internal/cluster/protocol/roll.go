@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"math"
+	"time"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// The roll lists the recorders that may hold runs which no node knows.
+var (
+	// Roll pokes every recorder on the node's roll, about one partition.
+	Roll = method[cluster.Partition, RollReply](52, "roll", readers, 256)
+	// ListRoll returns the entries of the given sessions, or with none all.
+	ListRoll = method[[]Session, []Enrolled](53, "list roll", readers|cluster.RoleOperator, 1<<20)
+	// Excuse merges entries into the node's roll, and stores that.
+	Excuse = method[[]Enrolled, None](54, "excuse", cluster.RoleOperator|cluster.RoleAdmin, 1<<20)
+	// ListFirstRoll is ListRoll for the nodes that know no Turn.
+	ListFirstRoll = method[None, []FirstEnrolled](61, "list first roll", cluster.RoleNode, 256)
+)
+
+// Turn counts how often a session was excused and came back. The highest stands.
+type Turn uint32
+
+// Left is the turn of a session that has taken leave, which no later call undoes.
+const Left Turn = math.MaxUint32
+
+// Excused reports whether the session has nothing more to bring.
+func (t Turn) Excused() bool { return t%2 == 1 }
+
+// Excuse returns the turn at which it is excused.
+func (t Turn) Excuse() Turn { return t | 1 }
+
+// Seat says where a recorder's spool lies, so that a later one can answer for it.
+type Seat struct {
+	Spool uint64 // stands for the machine and the folder
+	File  uint64 // stands for its own spool there
+	Since int64  // when that was made, by the machine's clock
+}
+
+// Enrolled is a session on a node's roll.
+type Enrolled struct {
+	_       struct{} `cbor:",toarray"`
+	Session Session
+	Turn    Turn
+	For     time.Duration // at least, since it was excused or else since it last called the node
+	Seat    Seat
+}
+
+// Merge returns what two nodes know of one session.
+func (e Enrolled) Merge(other Enrolled) Enrolled {
+	if other.Turn > e.Turn || (other.Turn == e.Turn && other.For < e.For) {
+		return other
+	}
+	return e
+}
+
+// FirstEnrolled is Enrolled, as nodes that know no Turn send and store it.
+type FirstEnrolled struct {
+	_       struct{} `cbor:",toarray"`
+	Session Session
+	Spool   uint64
+	Idle    time.Duration
+	Excused bool
+}
+
+// RollReply sorts the sessions by whether they have vouched since the call. One that is excused is Present.
+type RollReply struct {
+	Present, Absent []Session
+	// Unheard has the entries of those that have not vouched, unless they have Left.
+	Unheard []Enrolled `cbor:",omitempty"`
+}
