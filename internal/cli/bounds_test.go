@@ -11,12 +11,16 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -41,8 +45,8 @@ var counterStep = regexp.MustCompile(`^([a-z]+)(\d+)(?:-(\d+))?([!~_]*)(?:@(\d+)
 //
 //	x1-4        applies x:1 to x:4; with ! it adds 100 too many, with ~ the records are lost, and with _ it is before capture began
 //	x5@90       applies x:5 at second 90
-//	drift       adds 7 to x with no record
-//	check       logs the state
+//	drift       adds 7 to x with no record, and drift=y to y
+//	check       logs the state, and hash only its hash
 //	from=a:3    restores what a held there; with a ! it spoils that
 //	live        says so of the log's tail, as do silent and sealed
 //	expire=8    lets the log's start go, through a checkpoint
@@ -94,7 +98,9 @@ func (c *counters) play(replica, step string) {
 	case "members":
 		c.SetMembers("r", strings.Split(argument, ",")...)
 	case "drift":
-		s.counts["x"] += 7
+		s.counts[cmp.Or(argument, "x")] += 7
+	case "hash":
+		put(object{"check": object{"cut": s.cut, "hash": hashOfCounts(s.counts)}}, false)
 	case "check":
 		put(object{"check": snapshot()}, false)
 	case "from":
@@ -120,6 +126,13 @@ func (c *counters) play(replica, step string) {
 		}
 	}
 	c.past[replica] = s
+}
+
+func hashOfCounts(counts map[string]int) (hash history.StateHash) {
+	for key, count := range counts {
+		hash = hash.Add(history.KeyHash(key, fmt.Appendf(nil, `{"count":%d}`, count)))
+	}
+	return hash
 }
 
 func second(n int) string { return time.Unix(int64(n), 0).UTC().Format(time.RFC3339) }
@@ -312,6 +325,22 @@ func TestBounds(t *testing.T) {
 			diff r a b --at b:2 => 0 no key differs
 			export r --until b:2 => 0
 			bisect r => 0`},
+		"a late parent in missing records": {"a: x1-4 \n b: x1 x3 silent \n c: x1 x3 x2~ x4 check \n d: x1 x3 x4", `
+			bisect r a b --until a:3 => 3 b"? lacks positions from 3 on.*skipped event x:2 or applied it late
+			bisect r a c --until a:3 => 3 c"? lacks positions 3-3
+			bisect r a d --until a:3 => 1 d skipped event x:2`},
+		"a drift that only a check's hash shows": {"a: x1 y1-3 hash y4 \n b: x1 y1-3 drift hash y4", `
+			state r b => 3 \n\{"key":"y"[^{]*\{"count":4\}\}\n[^{]*outside the reducer
+			state r b --key x => 3 ^[^{]*outside the reducer
+			state r b --key y => 0
+			state r b --at b:3 => 0
+			state r a => 0
+			diff r a b => 3 outside the reducer`},
+		"drifts that a hash shows and an event finds": {"a: x1 z1 y1 drift y2 x2 drift=y hash y3 drift=y y4", `
+			state r a => 0 "x".*"y".*"z"
+			state r a --key z => 0 "z"`},
+		"a repeat of what a snapshot held": {"a: x1-3 \n b: x1-2 \n c: from=b:2 x2 x3", `
+			bisect r => 1 had the event from a snapshot`},
 		"two logs that break off together": {"a: x1-20 y1 silent \n b: x1-4 x5! x6-20 z1 silent", `
 			bisect r --json => 3 "lead":\{"id":"x:5"`},
 		"two hashes and --until": {"a: x1-5 \n b: x1-5", `
@@ -327,15 +356,47 @@ func TestBounds(t *testing.T) {
 }
 
 func TestAStateHashIsFoundAfterADrift(t *testing.T) {
-	hash := func(x, y int) history.StateHash {
-		return history.KeyHash("x", fmt.Appendf(nil, `{"count":%d}`, x)).Add(history.KeyHash("y", fmt.Appendf(nil, `{"count":%d}`, y)))
-	}
+	hash := func(x, y int) history.StateHash { return hashOfCounts(map[string]int{"x": x, "y": y}) }
 	newShell(t, newCounters("a: x1-9 y1-3 \n b: x1-4 drift x5-9 y1-3")).expect(
 		fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 1 b's state drifted.*is b at position 11", hash(9, 2), hash(16, 2)))
 	for _, later := range []string{"x5-9", "check x5-9"} {
 		newShell(t, newCounters("a: x1-4 y1-3 x5-9 \n b: x1-4 y1 drift y2-3 "+later)).expect(
 			fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 1 split: replica b's state drifted.*is b at position 6", hash(4, 2), hash(11, 2)))
 	}
+}
+
+func TestAStateHashIsFoundWithTwoDriftsThatLaterRecordsShow(t *testing.T) {
+	newShell(t, newCounters("a: x1 y1 z1-4 x2 y2 \n b: x1 y1 z1 drift drift=y z2-4 x2 y2")).expect(fmt.Sprintf(
+		"bisect r --hash a=%s --hash b=%s => 1 split: replica b's state drifted.*is b at position 5",
+		hashOfCounts(map[string]int{"x": 1, "y": 1, "z": 3}), hashOfCounts(map[string]int{"x": 8, "y": 8, "z": 3})))
+}
+
+func TestAStateTakesNoCheckpointForEachGap(t *testing.T) {
+	script := "a:"
+	for i := range 200 {
+		script += fmt.Sprintf(" x%d x%d~", 2*i+1, 2*i+2)
+	}
+	src := &checkpointCounter{Source: newCounters(script + " x401 check")}
+	room := Must(timeline.Open(t.Context(), src, "r"))
+	values := Must(inspect.State(Must(inspect.Match(room.Logs, replay.New(kv.Reducer{})))[0], inspect.StateQuery{}))
+	if asked := src.asked.Load(); len(values) != 1 || asked > 20 {
+		t.Errorf("%d checkpoints were read for %s", asked, values)
+	}
+}
+
+type checkpointCounter struct {
+	source.Source
+	asked atomic.Int64
+}
+
+func (c *checkpointCounter) Checkpoint(ctx context.Context, room, replica string, pos history.Pos) (history.Checkpoint, error) {
+	c.asked.Add(1)
+	return c.Source.Checkpoint(ctx, room, replica, pos)
+}
+
+func TestAHashBetweenAnEventAndItsLateParentIsOnlyBehind(t *testing.T) {
+	hash := func(x int) history.StateHash { return hashOfCounts(map[string]int{"x": x}) }
+	newShell(t, newCounters("a: x1-4 \n b: x1 x3 x2 x4")).expect(fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 0 x:2", hash(3), hash(2)))
 }
 
 func TestReplayGivesCatsHashesOnALogThatBeganLate(t *testing.T) {

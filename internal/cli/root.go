@@ -75,7 +75,7 @@ func (app *App) Run(ctx context.Context, args []string) int {
 
 func isRefusal(err error) bool {
 	erased := errors.Is(err, source.ErrErased) && !errors.As(err, new(*recorder.Error)) // to record it is an error
-	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) || errors.Is(err, source.ErrUnheard) || errors.Is(err, inspect.ErrLateStart) || erased
+	return errors.As(err, new(*source.MissingError)) || errors.Is(err, source.ErrUnavailable) || errors.Is(err, source.ErrUnheard) || errors.Is(err, inspect.ErrLateStart) || errors.Is(err, inspect.ErrDisproved) || erased
 }
 
 func newRoot(app *App) *cobra.Command {

@@ -1,15 +1,21 @@
 # A skip goes unnamed where all logs lack some origin's first event
 
-Status: open
+Status: fixed; the rest has twins
 
 **Found by.** A long run of the project's own test, and a second reading of the change that silenced it.
 
-**How it showed.** `TestRankingWithNoOrderlyReplica -rooms 500` failed 6 of 10,000 rooms on 34e9928. It now fails 53: 23 name a later skip than the earliest, 15 agree despite a skip, 14 are refused as `earlier`, and one names no lasting split.
+**How it showed.** `TestRankingWithNoOrderlyReplica -rooms 500` failed 6 of 10,000 rooms on 34e9928, and 53 on 9d1693f: 23 named a later skip than the earliest, 15 agreed despite a skip, 14 were refused as `earlier`, and one named no lasting split.
 
-**Cause.** In all of them the replicas skip one event alike, which is an ancestor of a log's first event or an origin's first. No log holds it, so the logs pass for ones that began in a running room, and another skipped event may then pass for one from before capture. The fix for [a late log that was blamed](late-log-whose-first-event-has-no-parent-is-blamed.md) widened that rule, and probably accounts for the other 47.
+**Cause.** In all of them the replicas skip one event alike, so no log holds it, and the logs pass for ones that began in a running room. An event that such a log lacks was then taken to be older than its records unless a direct parent was among them. So of a run of skipped events only the first counted.
 
-**Fix.** None yet. That fix stays, since it ends a false culprit in plain use, and this takes an event that every replica lost. The contract forbids `skipped` for what precedes a late log, but no twin rooms have been shown for these, and in seed 3182 the skip lies 30 records into its log. `pass/holes.go` asks only an event's direct parents whether it follows the log's start.
+**Fix.** An event is older only if none of its ancestors, however far back, is one that the log got or skipped after it began (`noteStale` in `pass/holes.go`). That mends 23 of the 53.
 
-**Test.** `TestOpenBugASkipIsNamedThoughAllLogsLackAFirstEvent` in `internal/lab/truth`.
+In the other 30 the skipped event has no such ancestor, and the contract forbids naming it. Two pasts leave those records. In one, both replicas skip u, and b also skips its child s. In the other, which is healthy, both had u before capture began, and b had s. The judge of real states demanded the skip, and was wrong to. It now works out for itself which skips have such a twin (`lab/truth/late.go`), and judges the rest of each room as before. No room is left out.
 
-**What failed on the way.** Telling the judge of real states that such logs are late wasn't enough: it still knew the skips as faults. Leaving those rooms out of the test, 128 of 10,000, hid the rise, and was undone.
+Writing the twins down showed a false culprit: b was named for the skip if it knew of u only through another log's record of s. Such ancestors now count too.
+
+**Test.** Seeds 240, 389, 3182, 3672 and 8316, pinned in `TestRankingWithNoOrderlyReplica`, and `TestTwinsOfACaptureThatBeganLate`, in `internal/lab/truth`.
+
+**Cost.** If every replica loses an origin's first event, the skip of an event that follows only that one isn't named. If the difference lasts on a key that both logs give, the room is refused as `earlier`.
+
+**What failed on the way.** Counting an ancestor that comes late as one of the log's own blamed a healthy log, to which it came as a repeat. It counts only if it changes something.

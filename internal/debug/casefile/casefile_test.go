@@ -195,6 +195,27 @@ func TestFixes(t *testing.T) {
 	}
 }
 
+func TestAFixOfARepeatIsTriedThoughASnapshotHeldTheEvent(t *testing.T) {
+	add := sim.Act{ID: history.ID{Origin: "u", Seq: 1}, Payload: []byte(`{"key":"own","n":1,"op":"add"}`)}
+	room := sim.Enact(sim.Story{
+		{Replica: "a", Acts: []sim.Act{add, {Kind: sim.Save}}},
+		{Replica: "b", Acts: []sim.Act{{Kind: sim.Load}, add}},
+	}, sim.Style{From: true, Listed: true, Members: true})
+	saved, _ := roundTrip(t, load(t, [][]history.Record{room.Log("a"), room.Log("b")}), kv.Reducer{})
+	addsOnce := function(func(event reducer.Event, keys []history.Change) error {
+		if keys[0].Before != nil {
+			return nil
+		}
+		return kv.Reducer{}.Apply(event, keys)
+	})
+	idle := function(func(reducer.Event, []history.Change) error { return nil })
+	for i, r := range []reducer.Reducer{addsOnce, idle, kv.Reducer{}} {
+		_, recheck, err := saved.Recheck(t.Context(), r)
+		Check(err)
+		Equal(t, fmt.Sprint("whether reducer ", i, " is a fix"), *recheck.Fixed, i == 0)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"version":1,"report":{"room":"r","culprit":{"id":"a:1","kind":"order"}}}`))
 	f.Add([]byte(`{"version":2}`))

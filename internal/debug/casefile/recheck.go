@@ -3,6 +3,7 @@ package casefile
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -168,8 +169,18 @@ func (c *Case) tryFix(ctx context.Context, r reducer.Reducer, expected *history.
 			say(true, "from the same inputs, this reducer gives both replicas one outcome, every time")
 		}
 	case verdict.Duplicate:
-		got := t.replay(append(t.at(culprit.Replica, culprit.Original), t.at(culprit.Replica, culprit.Positions[culprit.Replica])...)...)
-		if len(got) == 2 && got[0].changes() && got[1].understood && !got[1].changes() {
+		first, repeat := t.at(culprit.Replica, culprit.Original), t.at(culprit.Replica, culprit.Positions[culprit.Replica])
+		takesEffect := func() bool {
+			if len(first) > 0 {
+				return t.replay(first...)[0].changes()
+			}
+			// It had the event from a snapshot, or from before retention. Any replica's record of it will do.
+			for _, replica := range slices.Sorted(maps.Keys(culprit.Positions)) {
+				first = append(first, t.at(replica, culprit.Positions[replica])...)
+			}
+			return !t.ignores(first)
+		}
+		if got := t.replay(repeat...); len(got) == 1 && got[0].understood && !got[0].changes() && takesEffect() {
 			say(true, "under this reducer the event has its effect, and the repeat has none")
 		} else {
 			say(false, "this reducer doesn't tell the repeat from the event")

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -43,9 +44,9 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash) {
 	}
 	for _, c := range e.Changes {
 		left, known := h.terms[c.Key]
-		if drift := history.KeyHash(c.Key, c.Before).Sub(left.hash); e.Kind == history.Event && !e.Whole() && (known || h.complete) {
-			if h.missed, shown = h.missed.Add(drift), shown.Add(drift); left.anchors < h.anchors {
-				h.unsure = h.unsure.Add(drift)
+		if added := history.KeyHash(c.Key, c.Before).Sub(left.hash); e.Kind == history.Event && !e.Whole() && (known || h.complete) {
+			if h.missed, shown = h.missed.Add(added), shown.Add(added); left.anchors < h.anchors {
+				h.unsure = h.unsure.Add(added)
 			}
 		}
 		key := c.Key
@@ -67,17 +68,45 @@ type driftSearch struct {
 	*search
 	forest  *lineage.Forest
 	unfound []*wanted
-	shown   map[history.StateHash][]history.Place // the records that showed a drift, by what it added
+	drifts  []drift                         // that the first reading met, in its order
+	sums    map[history.StateHash][][]drift // those that a state may have held together, by what they add to its hash
+}
+
+// drift is what a record was the first to show.
+type drift struct {
+	at    history.Place
+	added history.StateHash
+}
+
+// mostSums bounds the sets of drifts that are tried, and mostTogether how many may be shown from a set's first to its last.
+const mostSums, mostTogether = 1 << 18, 10
+
+// addUp fills in the sums.
+func (d *driftSearch) addUp() {
+	together := max(min(bits.Len(uint(mostSums/len(d.drifts))), mostTogether), 1)
+	d.sums = map[history.StateHash][][]drift{}
+	var extend func(set []drift, sum history.StateHash, rest []drift)
+	extend = func(set []drift, sum history.StateHash, rest []drift) {
+		d.sums[sum] = append(d.sums[sum], set)
+		for i, next := range rest {
+			extend(append(slices.Clip(set), next), sum.Add(next.added), rest[i+1:])
+		}
+	}
+	for i, first := range d.drifts {
+		extend(d.drifts[i:i+1], first.added, d.drifts[i+1:min(i+together, len(d.drifts))])
+	}
 }
 
 // seekPastDrifts reads every lineage in which a state hash that wasn't found may lie. A state
 // that had drifted before any record showed it takes a second reading, once the drifts are known.
 func (s *search) seekPastDrifts() error {
-	d := &driftSearch{search: s, shown: map[history.StateHash][]history.Place{}}
-	for reading := 0; reading == 0 || reading == 1 && len(d.shown) > 0; reading++ {
+	d := &driftSearch{search: s}
+	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {
 		d.unfound = slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || w.nearest[0].Pos != 0 })
 		if len(d.unfound) == 0 {
 			return nil
+		} else if reading > 0 {
+			d.addUp()
 		}
 		if err := d.read(); err != nil {
 			return err
@@ -88,7 +117,7 @@ func (s *search) seekPastDrifts() error {
 
 func (d *driftSearch) read() (err error) {
 	if d.forest == nil {
-		if d.forest, err = lineage.Grow(d.room, nil, 0); err != nil {
+		if d.forest, err = lineage.Trace(d.room); err != nil {
 			return err
 		}
 	}
@@ -112,23 +141,24 @@ func (d *driftSearch) read() (err error) {
 	return nil
 }
 
-// look notes the hashes that a lineage has after a record, also by a drift that a later record shows.
+// look notes the hashes that a lineage has after a record, also by drifts that later records show.
 func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 	at := history.Place{Replica: e.Log.Replica, Pos: e.Pos}
-	if drift := h.take(e); drift != (history.StateHash{}) && !slices.Contains(d.shown[drift], at) {
-		d.shown[drift] = append(d.shown[drift], at)
+	if added := h.take(e); added != (history.StateHash{}) && d.sums == nil {
+		d.drifts = append(d.drifts, drift{at, added})
 	}
+	passed := func(x drift) bool { return x.at == at || !d.forest.At(x.at).Through(x.at.Pos, at) }
 	for _, w := range d.unfound {
 		if h.blind || !d.looksOn(w, at.Replica) {
 			continue
 		}
-		later := d.shown[w.ours.Sub(h.running.Add(h.missed))]
-		i := slices.IndexFunc(later, func(shown history.Place) bool { return shown != at && d.forest.At(shown).Through(shown.Pos, at) })
+		later := d.sums[w.ours.Sub(h.running.Add(h.missed))]
+		i := slices.IndexFunc(later, func(set []drift) bool { return !slices.ContainsFunc(set, passed) })
 		if h.is(*w.ours) {
 			w.note(d.sighting(w, e))
 		} else if i >= 0 {
 			seen := d.sighting(w, e)
-			seen.unshown = later[i]
+			seen.unshown = later[i][0].at
 			w.note(seen)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // ErrLateStart is the refusal for a state that goes back to before its log.
 var ErrLateStart = errors.New("capture began in a running room")
 
+// ErrDisproved is the refusal for a state of which a check's hash has shown that the records don't give it.
+var ErrDisproved = errors.New("some key has changed outside the reducer")
+
 // longestStride is the most records that a gatherer asks for at once.
 const longestStride = 1 << 16
 
@@ -35,6 +38,10 @@ type gatherer struct {
 	unsplit  bool            // the reducer can't be split by key
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
 	complete bool            // a wanted key that is not in values is absent
+
+	doubter   history.Place // the last check whose hash isn't what the events before it add up to
+	doubted   []string      // the keys that only records before it give
+	disproved bool          // any of those may be wrong, and so may a key's absence
 }
 
 func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
@@ -62,8 +69,11 @@ func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
 
 func (g *gatherer) meet(key string, value []byte) {
 	if _, met := g.values[key]; !met && (g.wanted == nil || g.wanted[key]) {
-		g.values[strings.Clone(key)] = bytes.Clone(value) // copies hold on to no page of the log
-		g.sum = g.sum.Add(history.KeyHash(key, value))
+		key = strings.Clone(key) // copies hold on to no page of the log
+		g.values[key], g.sum = bytes.Clone(value), g.sum.Add(history.KeyHash(key, value))
+		if g.doubter.Pos != 0 {
+			g.doubted = append(g.doubted, key)
+		}
 	}
 }
 
@@ -82,7 +92,7 @@ func (g *gatherer) judge() {
 		g.wanted == nil && g.point.Sure && !g.unproven && g.sum == g.point.Hash
 }
 
-func (g *gatherer) done() bool { return g.complete || g.next < g.life.FirstRecord() }
+func (g *gatherer) done() bool { return g.complete || g.disproved || g.next < g.life.FirstRecord() }
 
 func (g *gatherer) step(progress func(done, total int64)) error {
 	if g.done() {
@@ -93,9 +103,15 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 	if err != nil {
 		return err
 	}
+	doubter, err := g.lastDoubter(entries)
+	if err != nil {
+		return err
+	}
 	for _, e := range slices.Backward(entries) {
 		if g.unsplit && !e.Whole() && e.Kind != history.Event {
 			continue
+		} else if e == doubter {
+			g.doubter = g.life.Place(e.Pos)
 		}
 		for _, c := range e.Changes {
 			g.meet(c.Key, c.After)
@@ -117,9 +133,12 @@ func (g *gatherer) step(progress func(done, total int64)) error {
 		return g.takeFirstBefore()
 	}
 	if !g.complete && g.next < g.life.FirstRecord() && g.life.Start == timeline.Restored {
-		return g.follow(entries[0])
+		err = g.follow(entries[0])
 	}
-	return nil
+	if g.done() && err == nil {
+		err = g.settleDoubt()
+	}
+	return err
 }
 
 // takeFirstBefore finds a whole state of which no record so far gave the hash. The next event does.
@@ -187,6 +206,8 @@ func (g *gatherer) shortfall() error {
 	}
 	if g.complete {
 		return nil
+	} else if g.disproved {
+		return fmt.Errorf("%w, as the hash at position %d of replica %q shows, so the keys that no event has touched since are unknown", ErrDisproved, g.doubter.Pos, g.doubter.Replica)
 	}
 	if life = g.life; life.Attached {
 		return fmt.Errorf("%w on replica %q, so the keys that no event has touched since are unknown", ErrLateStart, life.Log.Replica)

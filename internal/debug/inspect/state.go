@@ -64,7 +64,7 @@ func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
 		return nil, err
 	}
 	for round := 0; !a.done() || !b.done(); round++ {
-		if q.Quick && !a.unsplit && round&(round-1) == 0 && x.Sure && y.Sure {
+		if q.Quick && !a.unsplit && a.doubter.Pos+b.doubter.Pos == 0 && round&(round-1) == 0 && x.Sure && y.Sure {
 			hash, found := x.Hash, differences(a, b)
 			for _, d := range found {
 				hash = hash.Replace(d.Key, d.Values[0], d.Values[1])

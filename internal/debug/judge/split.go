@@ -289,10 +289,11 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 	c.recallUnlisted(e)
 	outputs := [2][]value{e.outputs(0), e.outputs(1)}
 	samePayload := e.steps[0].Payload == e.steps[1].Payload
-	sameInputs := samePayload && !c.stale(e) && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	alike := samePayload && !slices.ContainsFunc(slices.Concat(e.inputs[:]...), assumed) && slices.EqualFunc(e.inputs[0], e.inputs[1], value.equals)
+	sameInputs := alike && !c.stale(e)
 	apart := differing(e.keys, outputs[0], outputs[1])
 	switch {
-	case sameInputs && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
+	case alike && len(apart) == 0 && (!unequal || len(s.events) == 1 && !s.last): // twins are clean under every reducer
 		return
 	case (!s.last || c.Hasty) && !s.novel && c.Clears(e.steps[0].At) && c.Clears(e.steps[1].At):
 		return

@@ -85,6 +85,14 @@ func (f *Forest) plant() {
 // Grow builds the forest. Known links, from Links, save it the reading. A link
 // that is new or has changed gets the given version.
 func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
+	return grow(room, known, version, true)
+}
+
+// Trace builds a forest that no pass is to go through. It may leave out the Size of a life
+// that follows a gap, since the cut there has a hole for each gap before it.
+func Trace(room *timeline.Room) (*Forest, error) { return grow(room, nil, 0, false) }
+
+func grow(room *timeline.Room, known []Link, version uint64, sized bool) (*Forest, error) {
 	f := &Forest{Room: room, Recalled: map[string][]Recollection{}, logs: map[string][]*Life{}}
 	links := make(map[history.Place]Link, len(known))
 	for _, link := range known {
@@ -100,7 +108,7 @@ func Grow(room *timeline.Room, known []Link, version uint64) (*Forest, error) {
 		}
 		f.Lives = append(f.Lives, f.logs[log.Replica]...)
 	}
-	if err := f.link(links, version); err != nil {
+	if err := f.link(links, version, sized); err != nil {
 		return nil, err
 	}
 	for _, life := range f.Lives {
@@ -142,8 +150,10 @@ func firstCut(life *timeline.Life, known map[history.Place]Link) (history.Pos, e
 			return at.Pos, nil
 		}
 	}
-	if last, err := life.Last(); err != nil || last.Gapped {
-		return 0, err
+	if life.End-life.Base > history.DefaultInterval { // a shorter one is read sooner than its cut
+		if last, err := life.Last(); err != nil || last.Gapped {
+			return 0, err
+		}
 	}
 	for e, err := range life.Log.Scan(life.Base+1, life.End) {
 		if err != nil {
@@ -220,6 +230,14 @@ func (life *Life) Root() *Life {
 // Restarts reports whether the life only goes on from its replica's previous record.
 func (life *Life) Restarts() bool {
 	return life.Source != nil && life.From.Replica == life.Begins.Replica && life.From.Pos+1 == life.Base
+}
+
+// Restart returns the life that only goes on from this one's last record, or nil.
+func (life *Life) Restart() *Life {
+	if i := slices.IndexFunc(life.Copies, (*Life).Restarts); i >= 0 {
+		return life.Copies[i]
+	}
+	return nil
 }
 
 // Place is a position in the life's log.

@@ -47,11 +47,13 @@ func (f *Forest) Links() []Link {
 	return links
 }
 
-func (f *Forest) link(known map[history.Place]Link, version uint64) error {
-	var unknown []*Life
+func (f *Forest) link(known map[history.Place]Link, version uint64, sized bool) error {
+	var unknown, unsized []*Life
 	for _, life := range f.Lives {
 		if link, ok := known[life.Begins]; ok && !f.arrived(link) {
 			life.Link = link
+		} else if life.Start == timeline.AfterGap && !sized {
+			unsized = append(unsized, life)
 		} else {
 			life.Version, unknown = version, append(unknown, life)
 		}
@@ -78,7 +80,7 @@ func (f *Forest) link(known map[history.Place]Link, version uint64) error {
 	if len(open) == 0 {
 		return nil
 	}
-	if err := each(f.Lives, (*Life).Measure); err != nil {
+	if err := cmp.Or(each(unsized, f.readStart), each(f.Lives, (*Life).Measure)); err != nil {
 		return err
 	}
 	for _, life := range open {
@@ -189,7 +191,7 @@ func (f *Forest) readStart(life *Life) error {
 	}
 	donor := f.At(from)
 	if donor == nil || donor == life || donor.FollowsGap() {
-		life.Inferred = !named
+		life.Inferred = !named && (life.restore.Kind != history.Check || life.Size == 0) // a check is no copy
 		if named {
 			life.From = from
 		}
@@ -322,9 +324,13 @@ func (f *Forest) infer(life *Life) error {
 	if err := life.readRestore(); err != nil {
 		return err
 	}
+	heard := history.NewCut(f.Room.Origins)
+	if life.Doubted && life.Unheld.Seq != 0 {
+		heard.Mention(f.Room.Origins.Dot(life.Unheld))
+	}
 	life.From, life.Hider, life.Guessed, life.Attached, life.Unheld = history.Place{}, history.Place{}, false, false, history.ID{}
 	if life.cut.Size() == 0 {
-		attached, err := f.beganLate(life)
+		attached, err := f.beganLate(life, heard)
 		if life.Attached = attached; err != nil || attached || life.restore == nil {
 			return err
 		}
@@ -380,7 +386,8 @@ func (f *Forest) infer(life *Life) error {
 			}
 		}
 	}
-	if len(choices) == 0 {
+	// A snapshot with an event that another replica lacked, and another state, is not that one's.
+	if choices = slices.DeleteFunc(choices, func(c choice) bool { return !c.state && c.cut < sameCut && c.donor.Log != life.Log }); len(choices) == 0 {
 		return nil
 	}
 	for i := 0; i < len(choices) && len(choices) > 1 && life.restore.Extra.OwnHash != ""; i++ {
@@ -516,7 +523,11 @@ func (f *Forest) movedOn(end history.Place) bool {
 // beganLate reports whether a life's first event follows events that no log holds or,
 // once it is Doubted, whether it has heard of an origin whose first event no log holds. Where
 // it plainly didn't begin empty, it is enough that its own log lacks an event.
-func (f *Forest) beganLate(life *Life) (bool, error) {
+// Heard's holes are events that it follows only by way of other logs' records.
+func (f *Forest) beganLate(life *Life, heard *history.Cut) (bool, error) {
+	if restarts, err := life.restartsEmpty(); restarts || err != nil {
+		return false, err
+	}
 	before, err := life.firstAncestors()
 	if err != nil || !before.HasHoles() && !life.Doubted {
 		return false, err
@@ -546,7 +557,7 @@ func (f *Forest) beganLate(life *Life) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		for first := range last.Cut.Holes() {
+		for first := range last.Cut.Union(heard).Holes() {
 			if first.Seq == 1 {
 				before.Mention(first)
 			}
@@ -556,6 +567,15 @@ func (f *Forest) beganLate(life *Life) (bool, error) {
 		life.Unheld = f.Room.Origins.ID(dot)
 	}
 	return life.Unheld.Seq != 0, nil
+}
+
+// restartsEmpty reports whether a life begins in mid-log, with a restore of the empty state.
+func (life *Life) restartsEmpty() (bool, error) {
+	if life.Start != timeline.Restored || life.Base == 1 {
+		return false, nil
+	}
+	err := life.readRestore()
+	return err == nil && life.restore.Kind == history.Restore && !life.restore.Extra.Whole && life.restore.Extra.State == history.StateHash{}, err
 }
 
 // occupied reports whether a life with no snapshot is known to have begun with some value.
@@ -600,13 +620,13 @@ func (life *Life) recorded() (*history.Cut, error) {
 
 // DoubtStart asks all of a root's events whether it began in a running room, which its first may not show. That reads the
 // end of every log, so it waits until a split rests on the empty start. It reports whether the answer has changed, as Doubt does.
-func (f *Forest) DoubtStart(root *Life, occupied bool, version uint64) (changed bool, err error) {
+func (f *Forest) DoubtStart(root *Life, heard *history.Cut, occupied bool, version uint64) (changed bool, err error) {
 	if root.Blind() || root.Start != timeline.Born && root.Start != timeline.Restored {
 		return false, nil
 	}
 	link := root.Link
 	root.Doubted, root.Occupied, root.Inferred, root.Version = true, occupied, true, version
-	if root.Attached, err = f.beganLate(root); !root.Attached || err != nil {
+	if root.Attached, err = f.beganLate(root, cmp.Or(heard, history.NewCut(f.Room.Origins))); !root.Attached || err != nil {
 		root.Link = link
 	}
 	return root.Attached, err

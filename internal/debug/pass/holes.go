@@ -109,26 +109,86 @@ func (p *Pass) decideSkips(l *lane, ended bool) error {
 	if err != nil {
 		return err
 	}
+	if l.Root.Sight == judge.Attached {
+		if err := p.noteStale(l, skips, lacking); err != nil {
+			return err
+		}
+	}
 	var last uint64
 	for _, skip := range skips {
 		if l.skipped.Has(skip.Dot) {
 			continue
 		}
-		e, err := p.Judge.Entry(skip)
-		if err != nil {
-			return err
-		}
-		step, witness := l.push(judge.Step{Kind: judge.Skipped, Dot: e.Dot}, 0), l.witness(e.Dot)
-		// In a log that began late, what follows none of its own records came before them.
-		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Root.Sight == judge.Attached && !slices.ContainsFunc(parents(e), l.Fresh) {
+		step, witness := l.push(judge.Step{Kind: judge.Skipped, Dot: skip.Dot}, 0), l.witness(skip.Dot)
+		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Stale.Has(skip.Dot) {
 			step.Kind = judge.Lost
 		}
-		l.skipped.Add(e.Dot)
+		l.skipped.Add(skip.Dot)
 		last = max(last, witness.N)
 	}
 	l.sort()
 	l.forgetFilled()
 	return p.noteUnrecorded(l, unread, last)
+}
+
+// noteStale finds the events that a log which began late may have had before its records begin, of some that it
+// will never apply. Those are the ones with no ancestor that it got, or skipped, once capture had begun.
+func (p *Pass) noteStale(l *lane, skips, lacking []*judge.Step) error {
+	doubted := map[history.Dot]bool{}
+	for _, skip := range skips {
+		doubted[skip.Dot] = true
+	}
+	since := map[uint32]uint64{} // each origin's first such ancestor
+	note := func(dot history.Dot) { since[dot.Origin] = min(cmp.Or(since[dot.Origin], dot.Seq), dot.Seq) }
+	follows := func(dot history.Dot) bool { return since[dot.Origin] != 0 && since[dot.Origin] <= dot.Seq }
+	for first := range l.Cut.Union(l.skipped).Without(l.Stale).Firsts() {
+		note(first)
+	}
+	for _, step := range lacking {
+		if doubted[step.Dot] || !l.Cut.Reaches(step.Dot) || follows(step.Dot) {
+			continue
+		}
+		if fresh, err := p.comesFresh(l, step.Dot); err != nil {
+			return err
+		} else if fresh {
+			note(step.Dot)
+		}
+	}
+	for left := 0; left != len(doubted); {
+		left = len(doubted)
+		for _, skip := range skips {
+			if !doubted[skip.Dot] {
+				continue
+			}
+			e, err := p.Judge.Entry(skip)
+			if err != nil {
+				return err
+			} else if slices.ContainsFunc(parents(e), follows) {
+				delete(doubted, skip.Dot)
+				note(skip.Dot)
+			}
+		}
+	}
+	for _, skip := range skips {
+		if doubted[skip.Dot] {
+			l.Stale.Add(skip.Dot)
+		}
+	}
+	return nil
+}
+
+// comesFresh reports whether a lane goes on to apply an event, and changes something by it. If not, that may be a repeat.
+func (p *Pass) comesFresh(l *lane, dot history.Dot) (bool, error) {
+	for life := l.life; life != nil; life = life.Heir() {
+		pos, has, err := life.Locate(p.Judge.Origins.ID(dot), l.At.Pos, false)
+		if err != nil || has && pos == life.Base {
+			return false, err
+		} else if has {
+			e, err := life.Log.At(pos)
+			return err == nil && e.Changed(), err
+		}
+	}
+	return false, nil
 }
 
 // due returns the other lanes' steps of the events that a lane can be said to have skipped, and its holes that none has read.

@@ -157,9 +157,13 @@ func explain(c *verdict.Culprit) split {
 			Even:     true,
 		}
 	case verdict.Duplicate:
+		first := "It had the event from a snapshot, or from before its records begin, and applied it"
+		if c.Original != 0 {
+			first = fmt.Sprintf("It applied the event at position %d and", c.Original)
+		}
 		return split{
 			Headline: say("replica %s applied event %s twice", replica, event),
-			Meaning:  say("It applied the event at position %d and again at %d, and the repeat changed its state.", c.Original, c.Positions[c.Replica]),
+			Meaning:  first + say(" again at %d, and the repeat changed its state.", c.Positions[c.Replica]),
 			Expected: side{"expected", "a repeat changes nothing"},
 			Actual:   side{"actual", "after the repeat"},
 		}

@@ -93,7 +93,7 @@ func grower(room *timeline.Room, known *lineage.Forest) func() (*lineage.Forest,
 		if known != nil {
 			return known, nil
 		}
-		return lineage.Grow(room, nil, 0)
+		return lineage.Trace(room)
 	})
 }
 

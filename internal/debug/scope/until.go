@@ -138,38 +138,3 @@ func Sort(missing []source.Missing) []source.Missing {
 	})
 	return slices.CompactFunc(missing, func(a, b source.Missing) bool { return a.Replica == b.Replica && a.From == b.From })
 }
-
-// Late returns the events that a life has heard of at a position and only applies afterwards, perhaps after a restart.
-// A log's progress doesn't hold what only its checks say that it has heard of, so a caller that knows gives that too.
-func Late(life *lineage.Life, pos history.Pos, heard ...*history.Cut) (*history.Cut, error) {
-	at, err := life.Log.ProgressAt(pos)
-	if err != nil {
-		return nil, err
-	}
-	for _, cut := range heard {
-		at = &history.Progress{Cut: at.Cut.Clone()}
-		for top := range cut.Tops() {
-			at.Cut.Mention(top)
-		}
-	}
-	holes, late := at.Cut.Filled().Without(at.Cut), history.NewCut(at.Cut.Origins())
-	for ; life != nil && !late.Contains(holes); life = restartOf(life) {
-		first, err := life.First()
-		if err != nil {
-			return nil, err
-		}
-		last, err := life.Last()
-		if err != nil {
-			return nil, err
-		}
-		late = late.Union(last.Cut.Without(first.Cut).Intersect(holes))
-	}
-	return late, nil
-}
-
-func restartOf(life *lineage.Life) *lineage.Life {
-	if i := slices.IndexFunc(life.Copies, (*lineage.Life).Restarts); i >= 0 {
-		return life.Copies[i]
-	}
-	return nil
-}

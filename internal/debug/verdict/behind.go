@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -35,6 +36,13 @@ func (f *findings) behind() ([]Behind, error) {
 	found := make([]Behind, len(placed))
 	err := each(placed, func(e *end) error {
 		heard, b := e.cut.Filled(), &found[slices.Index(placed, e)]
+		if len(f.States) > 0 && e.cut.HasHoles() { // a page may have just the parent that is on its way
+			late, err := scope.Applies(e.life, e.cut.Filled().Without(e.cut))
+			if err != nil {
+				return err
+			}
+			heard = heard.Without(late)
+		}
 		if b.Replica, b.Events = e.life.Begins.Replica, all.CountOutside(heard); b.Events == 0 {
 			return nil
 		}

@@ -66,6 +66,13 @@ func (in *inquiry) decide(f *findings) (err error) {
 			return err
 		}
 	}
+	for _, found := range []*finding{first, lasting} {
+		if found == nil {
+			continue
+		} else if err := f.checkNeverCame(found); err != nil {
+			return err
+		}
+	}
 	r.Outcome = Split
 	if r.Culprit, err = f.name(first); err == nil && lasting != nil {
 		r.Lasting, err = f.name(lasting)
@@ -116,7 +123,7 @@ func (f *findings) mayBePart(drift, check *finding) bool {
 func (f *findings) blind(found *finding) bool {
 	life := f.extent.At(found.Shown())
 	inherited := found.Kind == judge.Skip && life != nil && life.Begins == found.Shown() && life.Source == nil && !f.extent.Intact()
-	return found.Kind == judge.Earlier || inherited || f.expired(found)
+	return found.Kind == judge.Earlier || inherited || f.expired(found) || f.showsOlder(found)
 }
 
 // expired reports whether every sighting of a split rests on a record that has. If one doesn't, it takes that.

@@ -275,8 +275,12 @@ func (l *log) sealed() bool { return l.part != nil && l.part.Open && l.Tail == s
 // endAtStops compares each life of the compared logs that begins in the range.
 func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
-		if x.missing = append(x.missing, l.part.Missing...); l.part.Open && l.Tail == source.Live {
-			x.live = append(x.live, l.Replica)
+		if x.missing = append(x.missing, l.part.Missing...); l.Tail == source.Live {
+			if awaits, err := x.awaitsMore(l); err != nil {
+				return err
+			} else if awaits {
+				x.live = append(x.live, l.Replica)
+			}
 		}
 		for _, life := range x.Of(l.Replica) {
 			if pos, inside := l.stopIn(life); inside {
@@ -315,6 +319,20 @@ func (x *extent) endAtStops(until Bound) error {
 		}
 	}
 	return cmp.Or(err, x.endAtSources(until))
+}
+
+// awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.
+func (x *extent) awaitsMore(l *log) (bool, error) {
+	lives := x.Of(l.Replica)
+	if l.part.Open || len(lives) == 0 {
+		return l.part.Open, nil
+	}
+	stop, err := l.ProgressAt(l.stop)
+	if err != nil || !stop.Cut.HasHoles() {
+		return false, err
+	}
+	last, err := lives[len(lives)-1].Last()
+	return err == nil && !last.Cut.Contains(stop.Cut.Filled()), err
 }
 
 // endAtSources compares the lineages of the snapshots that were restored past --until, as far as they lie before it.

@@ -18,6 +18,7 @@ type findings struct {
 	*inquiry
 	all       []*finding // in the order of judge.Split.Compare
 	hidden    []*finding // those of all that are drifts with no key
+	older     []*finding // and those that one log shows, though they may be older than a blind start
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
 	drifts    *driftIndex
@@ -155,6 +156,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	}
 	f.all = slices.DeleteFunc(f.all, aside)
 	f.hidden = slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool { return found.Kind != judge.Drift || len(found.Keys) > 0 })
+	f.older = slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool { return found.Kind != judge.Earlier || found.Side == judge.Neither })
 	f.keepUnequalEnds()
 	return f, nil
 }

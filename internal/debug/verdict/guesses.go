@@ -16,14 +16,18 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 	if !slices.ContainsFunc(f.all, (*finding).restsOnStart) {
 		return false, nil
 	}
-	asked, occupied := map[*lineage.Life]bool{}, f.occupied()
+	asked := map[*lineage.Life]bool{}
 	for _, e := range f.extent.ends {
 		root := e.life.Root()
 		if asked[root] || root.Blind() || e.cut != nil && !lacksAFirstEvent(e.cut) {
 			continue
 		}
 		asked[root] = true
-		attached, err := f.extent.DoubtStart(root, occupied[root], f.book.Linked)
+		occupied, err := f.occupied(root)
+		if err != nil {
+			return false, err
+		}
+		attached, err := f.extent.DoubtStart(root, e.cut, occupied, f.book.Linked)
 		if changed = changed || attached; err != nil {
 			return false, err
 		}
@@ -31,17 +35,13 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 	return changed, nil
 }
 
-// occupied returns the roots that seem to have skipped an event, and yet find a value at their first use of its key.
-func (f *findings) occupied() map[*lineage.Life]bool {
-	type use struct {
-		root *lineage.Life
-		key  string
-	}
-	skipped, found, either := map[use]bool{}, map[use]bool{}, map[use]bool{}
-	note := func(into map[use]bool, at history.Place, keys []string) {
-		if life := f.extent.At(at); life != nil {
+// occupied reports whether a root seems to have skipped an event, and yet finds a value at its first use of that key, in the range or past it.
+func (f *findings) occupied(root *lineage.Life) (bool, error) {
+	skipped, found, differs := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	note := func(into map[string]bool, at history.Place, keys []string) {
+		if life := f.extent.At(at); life != nil && life.Root() == root {
 			for _, key := range keys {
-				into[use{life.Root(), key}] = true
+				into[key] = true
 			}
 		}
 	}
@@ -53,32 +53,38 @@ func (f *findings) occupied() map[*lineage.Life]bool {
 			case s.Kind == judge.Drift && s.Left.Replica == "":
 				note(found, s.Shown(), s.Keys)
 			case s.Kind == judge.UnequalStart || s.Kind == judge.Earlier:
-				note(either, s.At[0], s.Keys)
-				note(either, s.At[1], s.Keys)
+				note(differs, s.At[0], s.Keys)
+				note(differs, s.At[1], s.Keys)
 			}
 		}
 	}
-	for use := range either {
-		found[use] = found[use] || !skipped[use] || findsAValue(use.root, use.key)
+	if whole, err := root.Whole(); whole || err != nil { // then any event that it lacks has the key
+		return len(found)+len(differs) > 0, err
 	}
-	roots := map[*lineage.Life]bool{}
-	for use, finds := range found {
-		whole, _ := use.root.Whole() // then any event that it lacks has the key. DoubtStart meets an error again.
-		roots[use.root] = roots[use.root] || finds && skipped[use] || whole
-	}
-	return roots
-}
-
-// findsAValue reports whether a life's first record of a key shows a value from before it, or may.
-func findsAValue(life *lineage.Life, key string) bool {
-	for e, err := range life.Log.Scan(life.Base+1, life.End) {
-		if err != nil {
-			return true // DoubtStart meets it again
-		} else if c := e.Change(key); c != nil {
-			return e.Kind != history.Event || len(c.Before) > 0
+	for key := range found {
+		if skipped[key] {
+			return true, nil
 		}
 	}
-	return false
+	return findsAValue(root, skipped)
+}
+
+// findsAValue reports whether a root's first record of any of some keys shows a value from before it. It uses the keys up.
+func findsAValue(root *lineage.Life, keys map[string]bool) (bool, error) {
+	for life := root; life != nil && len(keys) > 0; life = life.Restart() {
+		for e, err := range life.Log.Scan(life.Base+1, life.End) {
+			if err != nil || len(keys) == 0 {
+				return false, err
+			}
+			for _, c := range e.Changes {
+				if keys[c.Key] && (e.Kind != history.Event || len(c.Before) > 0) {
+					return true, nil
+				}
+				delete(keys, c.Key)
+			}
+		}
+	}
+	return false, nil
 }
 
 func (found *finding) restsOnStart() bool {
@@ -100,19 +106,22 @@ func lacksAFirstEvent(cut *history.Cut) bool {
 	return false
 }
 
-// unconvicted reports whether a drift shows only against a snapshot's guessed source. That may be the one
+// unconvicted reports whether a drift may be its snapshot's source's. A guessed source may be the one
 // that is wrong, unless it has no split of its own, and two replicas agree against this one.
 func (f *findings) unconvicted(found *finding) bool {
 	guessed := f.guessBehind(found)
 	if guessed == nil {
-		return false
+		return f.beforeAnyHash(found)
 	}
 	against := map[string]bool{}
 	for _, s := range found.sightings {
 		// A copy of the source only repeats what that says.
-		if at := s.incident.Sides[1-s.Side]; f.extent.At(at).Through(at.Pos, guessed.From) {
+		// One that began blind beside it may have differed from it unseen, and then speaks only by a difference that lasts.
+		at := s.incident.Sides[1-s.Side]
+		switch life, root := f.extent.At(at), guessed.Root(); {
+		case life.Through(at.Pos, guessed.From):
 			against[guessed.From.Replica] = true
-		} else {
+		case !s.incident.Healed() || life != nil && (life.Root() == root || !life.Root().Blind() && !root.Blind()):
 			against[at.Replica] = true
 		}
 	}
@@ -128,6 +137,21 @@ func (f *findings) unconvicted(found *finding) bool {
 	return len(against) < 2 || slices.ContainsFunc(f.extent.ends, seconds) || slices.ContainsFunc(f.all, inSource)
 }
 
+// beforeAnyHash reports whether a drift's two records lie in two replicas' logs, and the first began in a running room and had
+// stated no hash by then. The snapshot's hash then can't show on which side of it the key changed.
+func (f *findings) beforeAnyHash(found *finding) bool {
+	left := f.extent.At(found.Left)
+	if found.Kind != judge.Drift || left == nil || !left.Root().Attached || found.Left.Replica == found.blamed.Replica {
+		return false
+	}
+	for e, err := range f.extent.Between(history.Place{}, found.Left) {
+		if err != nil || e.Kind != history.Event {
+			return err != nil // nothing unread convicts
+		}
+	}
+	return true
+}
+
 // guessBehind returns the life with a guessed source that begins between a drift's two records, or nil.
 func (f *findings) guessBehind(found *finding) *lineage.Life {
 	if found.Kind != judge.Drift {
@@ -141,6 +165,16 @@ func (f *findings) guessBehind(found *finding) *lineage.Life {
 		}
 	}
 	return nil
+}
+
+// showsOlder reports whether two own hashes may differ only by what a restore since their last equal pair has shown, and that is older than a blind start.
+func (f *findings) showsOlder(own *finding) bool {
+	return own.Kind == judge.OwnDrift && slices.ContainsFunc(own.At[:], func(at history.Place) bool {
+		agreed := own.Agreed[slices.Index(own.At[:], at)]
+		return slices.ContainsFunc(f.older, func(older *finding) bool {
+			return f.leadsTo(agreed, older.blamed) && (older.blamed == at || f.leadsTo(older.blamed, at))
+		})
+	})
 }
 
 // carriedOver reports whether a split may live on in a snapshot of unknown source: it is

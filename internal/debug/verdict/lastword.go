@@ -66,8 +66,8 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		common = common.Intersect(f.extent.until)
 	}
 	for _, e := range []*end{x, y} {
-		if !f.Until.IsZero() && e.cut.HasHoles() {
-			late, err := scope.Late(e.life, e.pos, e.cut)
+		if f.endsEarly() && e.cut.HasHoles() {
+			late, err := scope.Applies(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {
 				return "", err
 			}
@@ -92,7 +92,7 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	a, b := ours.at, theirs.at
 	switch {
 	case !level && len(f.all) > 0: // one may have stopped before a split healed
-	case a == nil || b == nil || a.Extra == nil || b.Extra == nil || x.skips(y, common) || y.skips(x, common):
+	case a == nil || b == nil || a.Extra == nil || b.Extra == nil || f.skips(x, y, common) || f.skips(y, x, common):
 	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
 		return "in the product's own hash", nil
 	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),
@@ -103,11 +103,12 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 }
 
 // skips reports whether a lineage has gone on without one of some events that another has, which a hash may count.
-// What a log with no opening restore lacks of an origin's first events came before it.
-func (e *end) skips(other *end, events *history.Cut) bool {
+// What a log with no opening restore lacks of an origin's first events came before it. So may what it lacks
+// after a repeat of one of those, and with no split found, nothing else says that it doesn't.
+func (f *findings) skips(e, other *end, events *history.Cut) bool {
 	before := history.NewCut(events.Origins())
 	for first, last := range e.cut.Holes() {
-		if e.life.Root().Attached && first.Seq == 1 {
+		if e.life.Root().Attached && (first.Seq == 1 || len(f.all) == 0) {
 			before.AddThrough(history.Dot{Origin: first.Origin, Seq: last})
 		}
 	}

@@ -371,3 +371,37 @@ func TestASnapshotsOwnHashTellsItsSource(t *testing.T) {
 	c.own("wrong 4")
 	p.want(t, "drift [] between [2 3]")
 }
+
+func TestALateLogIsNotBlamedBeforeItFindsAKeyWritten(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "x=1", a, b)
+	beginCapture(b)
+	run(1, "y=1", a, b)
+	run(1, "x=2", a, b)
+	p.want(t, "agree", verdict.Query{Until: at("b:1")})
+}
+
+func TestAReplicaThatRestartsEmptyHasSkippedWhatItHeld(t *testing.T) {
+	p, a, b := newPlay()
+	run(5, "x+1", a, b)
+	beginCapture(a, b)
+	a.log("restore", "state")
+	b.log("restore", "state")
+	run(2, "x+1", a, b)
+	b.state, b.cut = reducer.Map{}, map[string]uint64{}
+	b.log("restore", "state")
+	run(2, "y+1", a, b)
+	p.want(t, "skipped kim:6 on b [x]")
+}
+
+func TestAParentThatComesAfterAMoveWasNotSkipped(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	parent, child := a.make("x+1"), a.make("y+1")
+	b.apply(child, a.make("y+1"))
+	c.state, c.cut = b.state, b.cut
+	restore := c.log("restore", "state")
+	restore["from"], restore["except"] = object{"replica": "b", "pos": 2}, [][]string{{"a:1", "a:1"}}
+	c.apply(parent)
+	p.want(t, "agree", verdict.Query{Until: at("a:2")})
+}

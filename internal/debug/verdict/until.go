@@ -1,16 +1,21 @@
 package verdict
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/format/source"
 )
 
-// dropLateParents forgets the skips of events that their logs go on to apply, past --until.
+// endsEarly reports whether the logs may go on past the range.
+func (q *Query) endsEarly() bool { return !q.Until.IsZero() || len(q.States) > 0 }
+
+// dropLateParents forgets the skips of events that their logs go on to apply, past the end of the range.
 func (f *findings) dropLateParents() (err error) {
-	if f.Until.IsZero() {
+	if !f.endsEarly() {
 		return nil
 	}
 	late, skipped := map[history.Place]*history.Cut{}, history.NewCut(f.origins)
@@ -26,7 +31,7 @@ func (f *findings) dropLateParents() (err error) {
 			return false
 		}
 		if late[at] == nil {
-			late[at], err = scope.Late(life, at.Pos, skipped)
+			late[at], err = scope.Applies(life, skipped)
 		}
 		return err == nil && late[at].Has(f.origins.Dot(s.ID))
 	}
@@ -38,4 +43,27 @@ func (f *findings) dropLateParents() (err error) {
 		return len(found.sightings) == 0
 	})
 	return err
+}
+
+// checkNeverCame refuses a skip if the records past the range may hold its event, and are missing.
+func (f *findings) checkNeverCame(found *finding) error {
+	var missing []source.Missing
+	for i := 0; i < len(found.sightings) && found.Kind == judge.Skip && f.endsEarly(); i++ {
+		s := found.sightings[i]
+		for _, e := range f.extent.ends {
+			if !f.holds(e, s.incident, s.Side) {
+				continue
+			}
+			lacking, err := scope.MayHold(f.extent.Forest, e.life, f.origins.Dot(s.ID))
+			if missing = append(missing, lacking...); len(lacking) == 0 {
+				return err
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	r := refuse(scope.Sort(missing))
+	r.detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", found.ID)
+	return r
 }

@@ -499,13 +499,8 @@ func TestPinnedSeeds(t *testing.T) {
 
 // Where no replica applies events in causal order, no log's order ranks the splits.
 func TestRankingWithNoOrderlyReplica(t *testing.T) {
-	rankWithNoOrderlyReplica(t, 20**roomsFlag, 1607, 2666, 7200) // in these a sweeper took a log that had skipped for a late one, and kept to that
-}
-
-// In these rooms every replica has skipped some origin's first event, so their logs pass for late ones.
-func TestOpenBugASkipIsNamedThoughAllLogsLackAFirstEvent(t *testing.T) {
-	expect.OpenBug(t, "ranking-test-fails-rooms-that-began-late")
-	rankWithNoOrderlyReplica(t, 0, 240, 389, 3182, 8316)
+	// In the first three a sweeper took a log that had skipped for a late one, and kept to that. In the rest all logs lack some origin's first event.
+	rankWithNoOrderlyReplica(t, 20**roomsFlag, 1607, 2666, 7200, 240, 389, 3182, 3672, 8316)
 }
 
 func rankWithNoOrderlyReplica(t *testing.T, rooms uint64, pinned ...uint64) {

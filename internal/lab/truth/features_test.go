@@ -240,6 +240,34 @@ func TestLateCaptures(t *testing.T) {
 	}
 }
 
+// These late captures once failed.
+func TestPinnedLateCaptures(t *testing.T) {
+	for name, seeds := range map[string][]uint64{
+		"a_bug_that_comes_back_after_restores": {97},
+		"a_fault_among_restarts":               {324},
+		"a_fault_on_a_board":                   {260},
+		"a_fleet_that_deploys":                 {203},
+		"all_wrong_alike_then_a_split":         {364},
+		"healthy_parents_come_late":            {60},
+		"on_a_checkpoint":                      {368},
+		"state_that_only_own_hashes_cover":     {192, 385},
+		"two_faults_ancestral":                 {50},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				room := newTrial(scenarioNamed(name), seed).anyStyle().anyFeatures()
+				if !room.enact() {
+					t.Fatal("the seed gives no room")
+				}
+				if failed := room.examineLate(t.Context()); failed != nil {
+					t.Fatal(failed.String())
+				}
+			})
+		}
+	}
+}
+
 // One replica has drifted before its log begins, and then goes back to a snapshot from before that too.
 func TestTwoLineagesOfOneReplicaOutvoteNobody(t *testing.T) {
 	room := newTrial(scenarioNamed("state_that_only_own_hashes_cover"), 309).anyStyle().anyFeatures()

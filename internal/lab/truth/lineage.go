@@ -110,6 +110,8 @@ type fault struct {
 	held    *events     // by then
 	// moot is a skip that matters only after a drift which nothing has shown yet. Had that come later, the records would be the same.
 	moot bool
+	// comes is a skip as of a page's state only: the replica goes on to apply the event.
+	comes bool
 
 	// The rest is for drifts.
 	shown    *sim.Moment

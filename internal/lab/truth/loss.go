@@ -99,10 +99,20 @@ func (h *hearing) passesForBehind() bool {
 	})
 }
 
+// linked returns the steps that the records show to be a lineage's. Nothing ties a log that lacks its opening restore to its source.
+func (h *hearing) linked(l *lineage) []step {
+	for i, s := range slices.Backward(l.steps) {
+		if h.Unplaced && s.Moment != nil && s.Record != nil && !h.kept(s) {
+			return l.steps[i+1:]
+		}
+	}
+	return l.steps
+}
+
 // lossHides reports whether two lineages differ only by lost drifts that no later hash takes in, on keys that one side never gives.
 func (h *hearing) lossHides(p *pair) bool {
 	hidden := func(key string) bool {
-		compared := h.gives(p.sides[0].steps, key) && h.gives(p.sides[1].steps, key)
+		compared := h.gives(h.linked(p.sides[0]), key) && h.gives(h.linked(p.sides[1]), key)
 		return !compared && h.Unplaced || !compared && slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
 			return h.lostDrift(f) && f.keys[0] == key && !h.room.OwnHash && all(f.lineage.steps[f.step:], func(s step) bool {
 				return s.Moment == nil || s.Record == nil || isEvent(s.Moment)

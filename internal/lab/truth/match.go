@@ -72,6 +72,7 @@ func (j *Judge) newPair(sides [2]*lineage, holdsUp func(step) bool) *pair {
 	if j.room.Product == (sim.Board{}) {
 		p.markPassing()
 	}
+	j.markPreceding(p)
 	return p
 }
 

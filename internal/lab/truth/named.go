@@ -32,7 +32,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if c.Kind == verdict.Order {
 		return h.recognizeOrder(c, e)
 	}
-	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) })
+	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && !f.comes })
 	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.endsEarly() && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}

@@ -78,6 +78,11 @@ func (j *Judge) ofPage(states []history.Place) *Judge {
 	for _, state := range states {
 		l := page.newLineage(j.room.At(state))
 		l.inUse, l.mayBeInUse, page.lineages = true, true, append(page.lineages, l)
+		for _, f := range l.faults {
+			f.comes = f.kind == verdict.Skipped && slices.ContainsFunc(j.onward(state), func(m *sim.Moment) bool {
+				return isEvent(m) && m.Record.ID == page.events[f.event].id
+			})
+		}
 	}
 	return page
 }
@@ -110,7 +115,11 @@ type hearing struct {
 // Check returns a report's first mistake, or nil.
 func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
 	if len(view.States) > 0 {
-		return j.ofPage(view.States).Check(report, View{})
+		page := j.ofPage(view.States)
+		if page.restsOnGap(report, view) {
+			return nil
+		}
+		return page.Check(report, View{})
 	}
 	h := &hearing{Judge: j, View: view, report: report}
 	for _, l := range j.lineages {
@@ -225,7 +234,7 @@ func (h *hearing) checkRefusal() *Mistake {
 	case source.Gap:
 		due = len(h.Gaps) > 0
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
+		due = len(h.Gaps) > 0 || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
 	case "disjoint":
 		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":
@@ -355,7 +364,7 @@ func (h *hearing) checkEnds() *Mistake {
 	}
 	var m *Mistake
 	h.anyPair(func(p *pair) bool {
-		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && (p.endsApart() && !h.lossHides(p) && (!h.Unplaced || !h.passesForBehind()) || h.seesAll() && p.endsUnequal()) {
+		if a, b := p.sides[0], p.sides[1]; a.inUse && b.inUse && !h.precedingHides(p) && (p.endsApart() && !h.lossHides(p) && (!h.Unplaced || !h.passesForBehind()) || h.seesAll() && p.endsUnequal()) {
 			m = mistake(map[bool]string{true: "agree", false: "all healed"}[r.Culprit == nil]+", though they end unequal", "%s and %s", a.replica, b.replica)
 		}
 		return m != nil

@@ -94,7 +94,7 @@ func (p *pair) plain(s *stretch) bool {
 
 // shows reports whether another lineage has come far enough to be compared with a fault, and doesn't share it.
 func (h *hearing) shows(f *fault, other *lineage) bool {
-	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) {
+	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) || f.comes || h.mayPrecede(f) {
 		return false
 	}
 	if f.kind == verdict.Drift && h.driftsAlone(f, other) {

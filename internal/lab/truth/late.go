@@ -1,0 +1,108 @@
+package truth
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/sim"
+)
+
+// If every replica skips an origin's first event, no log holds it, and the logs are also those of
+// a capture that began in a running room. What one of them lacks, it may then have had before.
+
+// mayPrecede reports whether a fault is a skip that leaves the records of an event from before the
+// capture: its log passes for a late one, and holds none of the event's ancestors but as what may be a repeat.
+func (j *Judge) mayPrecede(f *fault) bool {
+	idle := func(e int) bool { return !f.lineage.held.has(e) || !f.lineage.record(e).Changed() }
+	return f.kind == verdict.Skipped && all(j.ancestors(f.event).list(), idle) && j.passesForLate(f.lineage)
+}
+
+// passesForLate reports whether a lineage follows an event that no log holds, which is an origin's first, or precedes a log's first.
+func (j *Judge) passesForLate(l *lineage) bool {
+	unheld := func(id history.ID) bool { _, held := j.numbers[id]; return !held }
+	opening := func(l *lineage) (parents []history.ID) {
+		if i := slices.IndexFunc(l.steps, func(s step) bool { return isEvent(s.Moment) }); i >= 0 {
+			r := l.steps[i].Record
+			for _, id := range append(slices.Clip(r.Parents), history.ID{Origin: r.ID.Origin, Seq: r.ID.Seq - 1}) {
+				for ; id.Seq > 0; id.Seq-- {
+					parents = append(parents, id)
+				}
+			}
+		}
+		return parents
+	}
+	return slices.ContainsFunc(l.counted.list(), func(e int) bool {
+		r := j.events[e].moments[0].Record
+		return slices.ContainsFunc(append(slices.Clip(r.Parents), r.ID), func(id history.ID) bool { return unheld(history.ID{Origin: id.Origin, Seq: 1}) })
+	}) || len(opening(l)) > 0 && slices.ContainsFunc(j.lineages, func(other *lineage) bool { return slices.ContainsFunc(opening(other), unheld) })
+}
+
+// markPreceding has a difference that such a skip leaves, or a parent that is yet to come, count as a passing one, until its key is equal again.
+func (j *Judge) markPreceding(p *pair) {
+	for _, f := range slices.Concat(p.sides[0].faults, p.sides[1].faults) {
+		if s := p.of[f.event]; s != nil && (f.comes || j.mayPrecede(f)) {
+			for _, first := range s.cells {
+				cells := p.cells[first.key]
+				for i := slices.Index(cells, first); i < len(cells) && !cells[i].clean(); i++ {
+					cells[i].passing = true
+				}
+			}
+		}
+	}
+}
+
+// leftUnequal reports whether such a skip has left a key of a pair unequal, which the skipper's records give.
+func (h *hearing) leftUnequal(p *pair) bool {
+	return slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+		return h.mayPrecede(f) && slices.ContainsFunc(p.keys(f.event), func(key string) bool {
+			return h.gives(f.lineage.steps, key) && (p.unmatched[key] || !p.last(key).clean())
+		})
+	})
+}
+
+// precedingHides reports whether two lineages differ only by such skips, on keys that the skipper's records never give.
+func (h *hearing) precedingHides(p *pair) bool {
+	a, b := p.sides[0].logged, p.sides[1].logged
+	return !a.Equal(b) && all(slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b)), func(key string) bool {
+		return bytes.Equal(a[key], b[key]) || slices.ContainsFunc(slices.Concat(p.sides[0].faults, p.sides[1].faults), func(f *fault) bool {
+			return h.mayPrecede(f) && slices.Contains(p.keys(f.event), key) && !h.gives(f.lineage.steps, key)
+		})
+	})
+}
+
+// onward returns the record at a place, and those with which its replica goes on from there, through restarts and moves.
+func (j *Judge) onward(from history.Place) []*sim.Moment {
+	path := []*sim.Moment{j.room.At(from)}
+	for i := 0; i < len(path); i++ {
+		last := path[i]
+		if next := last.Record.Pos + 1; int(next) <= len(j.room.Log(last.Replica)) {
+			if m := j.room.At(history.Place{Replica: last.Replica, Pos: next}); lastRecord(m.Prev) == last {
+				path = append(path, m)
+				continue
+			}
+		}
+		for _, replica := range j.room.Replicas {
+			for _, m := range j.room.Moments[replica] {
+				if isRestore(m) && lastRecord(m.Prev) == last {
+					path = append(path, m)
+				}
+			}
+		}
+	}
+	return path
+}
+
+// restsOnGap reports whether a page is refused for just a later gap in the log of a state that lacks a parent. Only that could say whether it came.
+func (j *Judge) restsOnGap(r *verdict.Report, view View) bool {
+	return r.Reason == source.Gap && len(r.Missing) == 1 && slices.ContainsFunc(view.Gaps, func(gap source.Range) bool {
+		return r.Missing[0].Replica == gap.Replica && r.Missing[0].From == gap.From && slices.ContainsFunc(j.lineages, func(l *lineage) bool {
+			at := history.Place{Replica: l.replica, Pos: l.tip().Record.Pos}
+			return slices.ContainsFunc(j.onward(at), func(m *sim.Moment) bool { return m.Replica == gap.Replica && m.Record.Pos+1 == gap.From }) &&
+				slices.ContainsFunc(l.faults, func(f *fault) bool { return f.kind == verdict.Skipped })
+		})
+	})
+}

@@ -1,0 +1,64 @@
+package truth_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/internal/lab/truth"
+)
+
+// In one room both replicas skip u, and b skips its child s too. The other is healthy: both had u before
+// capture began, and b had s. They leave the same lines, so nothing may be named, and both agree.
+func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
+	type acts = []sim.Act
+	after := func(parent, a sim.Act) sim.Act { a.Parents = []history.ID{parent.ID}; return a }
+	var (
+		x, u    = write(id("x", 1), "set", "k"), write(id("u", 1), "set", "i")
+		s       = after(u, write(id("s", 1), "set", "j"))
+		last    = after(s, write(id("y", 1), "set", "k"))
+		skips   = storyOf([]acts{{x, s, last}, {x, last}})
+		healthy = storyOf([]acts{{u, x, s, last}, {u, s, x, last}})
+	)
+	text := func(story sim.Story, uncaptured ...int) (text []byte) {
+		room := sim.Enact(story, sim.Style{})
+		for i, replica := range room.Replicas {
+			for pos, r := range room.Log(replica)[uncaptured[i]:] {
+				r.Pos, r.Time = history.Pos(pos+1), 0
+				text = lines.Append(text, roomName, replica, &r, nil)
+			}
+		}
+		return text
+	}
+	if one, other := text(skips, 0, 0), text(healthy, 1, 2); !bytes.Equal(one, other) {
+		t.Fatalf("the records differ:\n%s\n%s", one, other)
+	}
+	agree := &verdict.Report{Outcome: verdict.Agree}
+	if m := truth.NewJudge(sim.Enact(skips, sim.Style{})).Check(agree, truth.View{}); m != nil {
+		t.Error(m)
+	}
+	room := &trial{plan: &plan{Rand: rand.New(rand.NewPCG(1, 1)), interval: 4}, story: skips}
+	room.enact()
+	if report, failed := room.askEach(t.Context(), truth.View{}, oracle, unswept, following); failed != nil {
+		t.Error(failed.String())
+	} else if report.Outcome != verdict.Agree {
+		t.Error(answer(report))
+	}
+	// It is another matter if b holds an ancestor of s, however far back, or if some log holds u.
+	middle := after(x, write(id("m", 1), "set", "m"))
+	child := s
+	child.Parents = []history.ID{middle.ID, u.ID}
+	for _, parts := range [][]acts{{{x, middle, child, last}, {x, last}}, {{u, x, s, last}, {u, x, last}}} {
+		if truth.NewJudge(sim.Enact(storyOf(parts), sim.Style{})).Check(agree, truth.View{}) == nil {
+			t.Errorf("%s may agree", text(storyOf(parts), 0, 0))
+		}
+		room := specimen{Story: storyOf(parts), Ways: []circumstance{oracle, unswept, following}}
+		if failed := room.put(t.Context()); failed != nil {
+			t.Error(failed.String())
+		}
+	}
+}
