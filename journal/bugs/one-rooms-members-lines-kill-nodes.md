@@ -13,3 +13,13 @@
 **Cost:** A room's claims are still held whole while it is written to, and sent whole to a reader.
 
 **What failed on the way:** Nothing.
+
+## No bound on a room's lists
+
+They grow by the square of the replicas, up to 10 GB within the limits of one list. Past 256 MB no reply holds the room, so by the code it can't be read, and each round of repair that meets it fails.
+
+**Fix:** A node refuses a list of over 1 KB that would take its room's claims past 100 MiB. The recorder ends that log with the error, and its room refuses. Sharing equal lists was rejected on paper: in a room that grows, no two are equal.
+
+**Test:** `TestARoomsListsOfMembersHaveALimit` in `internal/capture/node`.
+
+**Cost:** A new limit, which about 1,600 replicas reach if each lists all by UUID.

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 func allocatedBy(work func()) uint64 {
@@ -41,6 +43,31 @@ func TestEqualLongListsOfMembersShareTheirMemory(t *testing.T) {
 	first, second := Must(protocol.DecodeClaim(stored)), Must(protocol.DecodeClaim(stored))
 	Equal(t, "members", first.Members, claim.Members)
 	Equal(t, "shared", &first.Members[0] == &second.Members[0], true)
+}
+
+func TestARoomsListsOfMembersHaveALimit(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		members := make([]string, 250)
+		for i := range members {
+			members[i] = fmt.Sprintf("%04000d", i)
+		}
+		rec := r.recorder("recorder")
+		for _, replica := range members[:104] {
+			Must(rec.Log("crowded", replica, members...))
+		}
+		r.flush(rec)
+		late := r.recorder("late")
+		Check(Must(late.Log("crowded", "late", members...)).Append(&recorder.Event{ID: history.ID{Origin: "a", Seq: 1}}))
+		give(late, "r", 1, 10, "x")
+		err := late.Flush(r.soon())
+		Equal(t, fmt.Sprint("refused: ", err), err != nil && strings.Contains(err.Error(), "lists of members"), true)
+		r.expect("r", "x1-10 live")
+		Check(rec.Close(r.soon()))
+		for _, log := range Must(r.reader.Head(r.soon(), "crowded")).Logs {
+			Equal(t, fmt.Sprintf("%.4s is closed", log.Replica), log.Tail == source.Closed, log.Replica != "late")
+			Equal(t, fmt.Sprintf("%.4s is live", log.Replica), log.Tail == source.Live, false)
+		}
+	})
 }
 
 func TestOnlyReadsOfLargeRecordsWaitForAPlace(t *testing.T) {

@@ -2,6 +2,7 @@
 // store, and keeps that store in step with its peers.
 //
 //	write.go, read.go   the calls of recorders and of readers
+//	members.go          how long a room's lists of members may be
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
 //	roll.go             which may hold runs that no node knows
@@ -9,6 +10,7 @@
 //	rollfile.go         and remember them
 //	silence.go          which logs the others have left open
 //	owner.go            whose the data is, and whether it is a copy
+//	unnamed.go          the same for an earlier release's
 //	wear.go             whether the disk is the one that the node last had
 //	incarnation.go      whose acknowledgements have died with their disks
 //	standing.go         for which partitions the node may vote
@@ -130,7 +132,8 @@ func Open(options Options) (*Node, error) {
 }
 
 func (n *Node) openStore(options Options) (err error) {
-	if err := n.claimData(options.FS, options.Dir); err != nil {
+	unnamed, err := n.claimData(options.FS, options.Dir)
+	if err != nil {
 		return err
 	}
 	n.store, err = store.Open(store.Options{
@@ -140,7 +143,13 @@ func (n *Node) openStore(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.wear, err = openWear(options.FS, options.Dir, n.view, n.store, n.log); err != nil {
+	if unnamed {
+		err = n.claimUnnamed(options.FS, options.Dir)
+	}
+	if err == nil {
+		n.wear, err = openWear(options.FS, options.Dir, n.view, n.store, n.log)
+	}
+	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	if n.store.Stats().BlockBytes <= smallStore {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/capture/node"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
 )
 
@@ -24,6 +24,20 @@ func TestOpenBugARollbackBeneathTheFileSystemWithNoWitnessUp(t *testing.T) {
 	})
 }
 
+func TestOpenBugAnotherClustersOldBackupPassesWhileAllPeersAreDown(t *testing.T) {
+	OpenBug(t, "foreign-data-folder-accepted")
+	var staging *vfs.MemFS
+	withCluster(t, 2, func(r *rig) {
+		r.record("r", 1, 10, "y")
+		staging = r.snapshot("n0")
+	})
+	withCluster(t, 2, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.kill("n0", "n1")
+		Equal(t, "refused", r.startUnnamed("n0", staging) != "", true)
+	})
+}
+
 func TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld(t *testing.T) {
 	OpenBug(t, "first-folder-of-grown-cluster-votes-empty")
 	withCluster(t, 1, func(r *rig) {
@@ -36,19 +50,6 @@ func TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld(t *testing.T) {
 		r.wipe("n0")
 		time.Sleep(10 * time.Second)
 		Equal(t, "room r", r.describe(r.client(r.admin), "r"), "unavailable")
-	})
-}
-
-func TestOpenBugAnEarlierReleasesBackupPassesForAnyNodes(t *testing.T) {
-	OpenBug(t, "foreign-data-folder-accepted")
-	withCluster(t, 2, func(r *rig) {
-		r.record("r", 1, 10, "x")
-		fs := r.snapshot("n0")
-		Check(fs.Remove("data/owner"))
-		if n, err := node.Open(node.Options{View: cluster.NewView(r.hosts["n1"].config), Dir: "data", FS: fs, Dial: r.dialer("stranger"), Memory: 8 << 20}); err == nil {
-			_ = n.Close()
-			t.Error("it started on another node's data")
-		}
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -48,22 +49,30 @@ func readOwner(fs disk.FS, dir string) (o owner, err error) {
 	return o, nil
 }
 
-// claimData refuses a folder that is another node's, and leaves it untouched. It puts the node's name on one that has none.
-func (n *Node) claimData(fs disk.FS, dir string) error {
+// claimData refuses a folder that is another node's, and leaves it untouched. It puts the node's name on one that
+// has none, unless that is an earlier release's, which is for claimUnnamed.
+func (n *Node) claimData(fs disk.FS, dir string) (unnamed bool, _ error) {
 	mine := ownerOf(n.view.Config())
 	found, err := readOwner(fs, dir)
 	switch {
 	case err != nil || found == mine:
-		return err
+		return false, err
 	case found == owner{}:
-		if err := writeOwner(fs, dir, mine); err != nil { // a full disk must stay readable
-			n.log.Warn("can't note whose the data is", "error", err)
+		if names, _ := fs.List(dir); len(names) > 0 && !slices.Contains(names, ownerFile) {
+			return true, nil
 		}
-		return nil
+		n.nameData(fs, dir)
+		return false, nil
 	case found.cluster != mine.cluster:
-		return fmt.Errorf("%s holds the data of another cluster's node %q: put this node's own back, or start it with none", dir, found.node)
+		return false, fmt.Errorf("%s holds the data of another cluster's node %q: put this node's own back, or start it with none", dir, found.node)
 	}
-	return fmt.Errorf("%s holds the data of node %q, and this is node %q: put its own back, or start it with none", dir, found.node, mine.node)
+	return false, fmt.Errorf("%s holds the data of node %q, and this is node %q: put its own back, or start it with none", dir, found.node, mine.node)
+}
+
+func (n *Node) nameData(fs disk.FS, dir string) {
+	if err := writeOwner(fs, dir, ownerOf(n.view.Config())); err != nil { // a full disk must stay readable
+		n.log.Warn("can't note whose the data is", "error", err)
+	}
 }
 
 // writeOwner writes in place, so that mending the file doesn't make the folder look like a copy.

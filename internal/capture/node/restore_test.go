@@ -43,6 +43,65 @@ func TestANodeRefusesDataThatIsNotItsOwn(t *testing.T) {
 	})
 }
 
+// startUnnamed starts a node on data as an earlier release would have left it, and stops it.
+func (r *rig) startUnnamed(name string, fs *vfs.MemFS) (refusal string) {
+	Check(fs.RemoveAll("data/owner"))
+	n, err := node.Open(node.Options{View: cluster.NewView(r.hosts[name].config), Dir: "data", FS: fs, Dial: r.dialer(name), Memory: 8 << 20})
+	if err != nil {
+		return err.Error()
+	}
+	Check(n.Close())
+	return ""
+}
+
+func TestAnEarlierReleasesBackupIsKnownByItsContent(t *testing.T) {
+	var staging *vfs.MemFS
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "y")
+		r.awaitWhole()
+		staging = r.snapshot("n0")
+	})
+	withCluster(t, 3, func(r *rig) {
+		time.Sleep(time.Minute)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n0")
+		for _, down := range [][]string{nil, {"n2"}} {
+			r.kill(down...)
+			Equal(t, "on a peer's", strings.Contains(r.startUnnamed("n0", r.snapshot("n1")), "a peer of"), true)
+			Equal(t, "on another cluster's", strings.Contains(r.startUnnamed("n0", staging), "another cluster's"), true)
+			Equal(t, "on its own", r.startUnnamed("n0", r.snapshot("n0")), "")
+		}
+		r.kill("n1")
+		Equal(t, "on its own, with all peers down", r.startUnnamed("n0", r.hosts["n0"].fs), "")
+		r.start(r.names()...)
+		r.awaitWhole()
+		r.expect("r", "x1-10 closed")
+	})
+}
+
+func TestAPeersBackupFromBeforeANodeJoinedIsNotTakenForUpToDate(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		r.record("early", 1, 10, "x")
+		for range 3 { // so that it is more worn than the newcomer will be
+			r.kill("n1")
+			r.start("n1")
+			r.awaitWhole()
+		}
+		backup := r.snapshot("n1")
+		Check(backup.Remove("data/owner"))
+		r.join(membership.Add, false)
+		r.awaitWhole()
+		r.kill("n1")
+		r.record("r", 1, 10, "x")
+		r.kill("n0")
+		r.start("n1")
+		r.rollBack("n2", backup)
+		time.Sleep(10 * time.Second)
+		r.expect("r", "unavailable")
+	})
+}
+
 func TestAPeerRemembersWhatItWitnessedJustBeforeItStopped(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		time.Sleep(2 * time.Second)

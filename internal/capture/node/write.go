@@ -103,6 +103,9 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 			return nil, fmt.Errorf("%w: an operator may only seal", wire.ErrDenied)
 		}
 	}
+	if err := n.checkMembers(claims); err != nil {
+		return nil, err
+	}
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {
 		return nil, err

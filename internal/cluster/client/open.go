@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -49,7 +50,9 @@ func (c *Client) putClaims(ctx context.Context, claims []protocol.LogClaim, want
 	for i, t := range tallies {
 		r := &results[i]
 		r.view, r.answers = &view{room: p.rooms[i], logs: succession.ResolveSince(t.answers, claims[i].Since), level: t.level}, t.answers
-		if t.level < accept || len(r.view.logs) == 0 {
+		if t.level < accept && errors.Is(t.failure, wire.ErrTooLarge) { // its recorder finds out which log that is about
+			return nil, t.failure
+		} else if t.level < accept || len(r.view.logs) == 0 {
 			r.Retry = t.err().Error()
 		}
 	}

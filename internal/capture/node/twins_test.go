@@ -1,0 +1,119 @@
+package node_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Each test here plays two pasts that leave the same bytes within a query's reach, and in which different
+// records were acknowledged. The first must be answered, so the second gets the same answer until more is in reach.
+
+// remains returns all that some stopped nodes would start from.
+func (r *rig) remains(names ...string) map[string]string {
+	files := map[string]string{}
+	for _, name := range names {
+		fs := r.hosts[name].fs
+		var walk func(path string)
+		walk = func(path string) {
+			if Must(fs.Stat(path)).IsDir() {
+				for _, child := range Must(fs.List(path)) {
+					walk(fs.PathJoin(path, child))
+				}
+				return
+			}
+			file := Must(fs.Open(path))
+			defer file.Close()
+			files[name+path] = string(Must(io.ReadAll(file)))
+		}
+		walk("/")
+		files[name] = string(r.hosts[name].config.Marshal())
+	}
+	return files
+}
+
+func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill(r.names()...)
+		images := map[string]*vfs.MemFS{}
+		for _, name := range r.names() {
+			images[name] = r.hosts[name].fs
+		}
+		putBack := func(names ...string) {
+			for _, name := range names {
+				r.hosts[name].fs = images[name].CrashClone(vfs.CrashCloneCfg{})
+			}
+		}
+		answer := func() string {
+			r.start("n0", "n2")
+			r.awaitReady("n0", "n2")
+			return r.describe(r.reader, "r")
+		}
+
+		// The power fails, and n1 is lost: the one loss that saved records must survive.
+		putBack("n0", "n2")
+		first := r.remains("n0", "n2")
+		Equal(t, "the first past", answer(), "x1-10 closed")
+		r.kill(r.names()...)
+
+		// n0 and n1 come back and save more. Then n1 stops, and n0's volume is rolled back.
+		putBack(r.names()...)
+		r.start("n0", "n1")
+		r.record("r", 11, 20, "y")
+		time.Sleep(2 * time.Second)
+		r.kill("n0", "n1")
+		putBack("n0")
+		Equal(t, "what is within reach", r.remains("n0", "n2"), first)
+		Equal(t, "the second past", answer(), "x1-10 closed")
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 y11-20 closed")
+	})
+}
+
+func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		config := r.hosts["n0"].config
+		unpack := func() map[string]string {
+			r.kill(r.names()...)
+			r.hosts["n0"].config, r.hosts["n0"].fs = config, vfs.NewCrashableMem()
+			return r.remains("n0")
+		}
+		answer := func() string { // to the cluster file of the set-up
+			r.start("n0")
+			r.awaitReady("n0")
+			return r.describe(r.client(r.admin), "r")
+		}
+
+		// A cluster of one node starts for the first time.
+		first := unpack()
+		Equal(t, "the first past", answer(), source.ErrNoRoom.Error())
+
+		// It grows and saves a room. Then its second node is down, and its first is lost and unpacked again.
+		r.join(membership.Add, false)
+		r.awaitWhole()
+		r.record("r", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		Equal(t, "what is within reach", unpack(), first)
+		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.awaitWhole()
+		r.kill("n1")
+		Equal(t, "once a peer has called", r.describe(r.client(r.admin), "r"), "x1-10 closed")
+	})
+}
