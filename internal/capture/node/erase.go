@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -47,6 +50,9 @@ func (n *Node) purge(ctx context.Context) error {
 		return nil
 	}
 	n.purged.Store(0)
+	if errors.Is(n.store.Err(), store.ErrFull) {
+		return n.blank(ctx, erased)
+	}
 	if err := n.store.NoteMeta(purgedKey, protocol.Encode(0)); err != nil {
 		return err
 	}
@@ -59,4 +65,16 @@ func (n *Node) purge(ctx context.Context) error {
 	n.purged.Store(erased)
 	n.log.Info("the erased rooms are off the disk", "rooms", erased)
 	return nil
+}
+
+// blank does what can be done with no room. The store's next opening does the rest.
+func (n *Node) blank(ctx context.Context, erased int64) error {
+	if n.blanked.Load() >= erased {
+		return nil
+	}
+	err := n.store.BlankErased(ctx, purgeBytesPerSecond)
+	if err == nil || disk.Full(err) { // where even writing over a block takes room
+		n.blanked.Store(erased)
+	}
+	return err
 }

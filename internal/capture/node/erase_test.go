@@ -240,3 +240,30 @@ func TestErasingWhileReadsFailLosesNoOtherRoom(t *testing.T) {
 		r.expect("kept", "x1-100 y101-200 closed")
 	})
 }
+
+func TestAnErasureDoesWhatItCanOnAFullDiskAndEnds(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		h := r.hosts["n0"]
+		r.kill("n0")
+		h.wrap = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if h.full.Load() && op.Kind == errorfs.OpFileWrite {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+		r.start("n0")
+		r.recordDoomed(r.recorder("recorder"))
+		r.expectTraces(secret, "n0/data/blocks")
+		h.full.Store(true)
+		r.edit(membership.Erase(doomed))
+		err := membership.AwaitPurge(r.soon(), r.reader.Wire(), func([]string) {})
+		Equal(t, fmt.Sprint("it ends with: ", err), err != nil && strings.Contains(err.Error(), "unfinished on n0,"), true)
+		Equal(t, "block files with its content", slices.ContainsFunc(r.traces(secret), func(file string) bool { return strings.Contains(file, "/blocks/") }), false)
+		h.full.Store(false)
+		r.reopenIfAsked("n0")
+		r.expectErased()
+		r.awaitWhole()
+	})
+}

@@ -82,6 +82,7 @@ type Node struct {
 	// wantedSince is the latest moment, since the start, from which someone awaits a round.
 	wantedSince atomic.Int64
 	purged      atomic.Int64 // as under purgedKey
+	blanked     atomic.Int64 // the tombstones for which it has done all that a full disk allows
 
 	stop    context.CancelFunc
 	workers sync.WaitGroup
@@ -216,6 +217,7 @@ func (n *Node) Status() protocol.NodeStatus {
 	n.vouches.report(&status)
 	n.silence.report(&status)
 	status.Erasing = n.erasing()
+	status.ErasureStuck = status.Erasing && n.blanked.Load() >= int64(n.view.Map().Erased.Len())
 	if n.upkeep.surveyedMap.Load() != status.Map {
 		status.Strays = -1
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/splitpoint/history"
@@ -95,7 +95,7 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	var unread error
 	pace := pacer(ctx, bytesPerSecond)
 	for _, f := range files {
-		if err := s.blankFile(f.id, pace); ctx.Err() != nil {
+		if err := s.blankFile(f.id, true, pace); ctx.Err() != nil {
 			return errors.Join(s.Err(), ctx.Err())
 		} else if unread == nil {
 			unread = err // the other files are still done
@@ -105,6 +105,19 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 		s.awaitedRepair.Store(0)
 	}
 	return errors.Join(unread, s.compactIndex(ctx))
+}
+
+// BlankErased is as much of Purge as takes no room, for a store that a full disk has failed. It leaves the index and the write-ahead log.
+func (s *Store) BlankErased(ctx context.Context, bytesPerSecond int64) (err error) {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	pace := pacer(ctx, bytesPerSecond)
+	for _, f := range s.shelf.list() {
+		err = cmp.Or(err, s.blankFile(f.id, false, pace)) // the other files are still done
+	}
+	return err
 }
 
 // finishFiles lists the block files, once none of them takes more and the index has heard of all their blocks.
@@ -148,9 +161,9 @@ func (s *Store) dropErased() (bool, error) {
 // gap is bytes of a file in which a scan has found no sound frame.
 type gap struct{ from, end int64 }
 
-// blankFile writes zeros over the erased rooms' blocks, and over torn and rotten ones, which may be anyone's.
+// blankFile writes zeros over the erased rooms' blocks, and if asked over torn and rotten ones, which may be anyone's.
 // It writes blanks again too, since after a failed sync they read back and yet aren't on the disk.
-func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
+func (s *Store) blankFile(id fileID, unsound bool, pace func(int) error) (err error) {
 	file, err := s.shelf.openToChange(id)
 	if file == nil {
 		return err
@@ -163,7 +176,7 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 	var gaps []gap
 	content, next := disk.Salvage{File: file}, int64(0)
 	reach := func(offset int64) {
-		if next < offset {
+		if unsound && next < offset {
 			gaps = append(gaps, gap{next, offset})
 		}
 	}
@@ -177,7 +190,7 @@ func (s *Store) blankFile(id fileID, pace func(int) error) (err error) {
 		reach(found.Offset)
 		next = found.End()
 	}
-	if reach(info.Size()); content.Lost {
+	if reach(info.Size()); unsound && content.Lost {
 		gaps, err = s.spareNeeded(id, gaps, pace)
 	}
 	for _, g := range gaps {
@@ -264,11 +277,9 @@ func (s *Store) compactIndex(ctx context.Context) error {
 		if err = errors.Join(err, unlisted); err != nil {
 			return err
 		}
-		tables := slices.Concat(levels...)
 		old = slices.DeleteFunc(old, func(name string) bool {
 			_, err := s.options.FS.Stat(s.options.FS.PathJoin(s.path(indexDir), name))
-			return !strings.HasSuffix(name, ".sst") || errors.Is(err, os.ErrNotExist) ||
-				slices.ContainsFunc(tables, func(t pebble.SSTableInfo) bool { return t.BackingSSTNum.String()+".sst" == name })
+			return !strings.HasSuffix(name, ".sst") || errors.Is(err, os.ErrNotExist) || hasTable(levels, name)
 		})
 	}
 	var err error

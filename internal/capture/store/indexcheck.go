@@ -29,7 +29,9 @@ func (s *Store) checkIndexFiles(ctx context.Context, pace func(int) error) error
 	if err == nil {
 		err = s.checkManifest(ctx)
 	}
-	if errors.Is(err, ErrIndex) {
+	if errors.Is(err, os.ErrNotExist) && s.Err() != nil { // a store that has failed writes none of its index's new files
+		return s.Err()
+	} else if errors.Is(err, ErrIndex) {
 		s.condemnIndex(err)
 	}
 	return err
@@ -38,7 +40,11 @@ func (s *Store) checkIndexFiles(ctx context.Context, pace func(int) error) error
 func (s *Store) checkTable(ctx context.Context, name string) error {
 	file, err := indexFS{s.options.FS, s}.Open(s.options.FS.PathJoin(s.path(indexDir), name))
 	if errors.Is(err, os.ErrNotExist) {
-		return nil // it has been compacted meanwhile
+		levels, unlisted := s.index.db.SSTables()
+		if unlisted != nil || !hasTable(levels, name) { // it has been compacted meanwhile
+			return unlisted
+		}
+		return classify(err)
 	} else if err != nil {
 		return classify(err)
 	}
@@ -53,24 +59,32 @@ func (s *Store) checkTable(ctx context.Context, name string) error {
 	return errors.Join(classify(reader.ValidateBlockChecksums()), reader.Close())
 }
 
-// checkManifest finds rot that the next start would take for a torn end, and so
-// drop the index's newest part. A record that is being written is whole a moment later.
+func hasTable(levels [][]pebble.SSTableInfo, name string) bool {
+	return slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return t.BackingSSTNum.String()+".sst" == name })
+}
+
+// checkManifest finds a loss, or rot that the next start would take for a torn end, and so drop the
+// index's newest part. A record that is being written, or a change to another manifest, is whole a moment later.
 func (s *Store) checkManifest(ctx context.Context) error {
-	described, err := pebble.Peek(s.path(indexDir), s.options.FS)
-	if err != nil || !described.Exists {
-		return nil //nolint:nilerr // Pebble is moving on to another
+	type place struct {
+		path   string
+		record int
 	}
-	for flawed := -1; ; {
-		sound, err := s.readManifest(described.ManifestFilename)
-		switch {
-		case errors.Is(err, os.ErrNotExist):
-			return nil
-		case !record.IsInvalidRecord(err):
-			return err
-		case sound == flawed:
-			return fmt.Errorf("%w: record %d of its manifest: %w", ErrIndex, sound, err)
+	for flawed := (place{record: -1}); ; {
+		var at place
+		described, err := pebble.Peek(s.path(indexDir), s.options.FS)
+		if err == nil && !described.Exists {
+			err = os.ErrNotExist
+		} else if err == nil {
+			at.path = described.ManifestFilename
+			at.record, err = s.readManifest(at.path)
 		}
-		flawed = sound
+		if !errors.Is(err, os.ErrNotExist) && !record.IsInvalidRecord(err) {
+			return err
+		} else if at == flawed {
+			return fmt.Errorf("%w: record %d of its manifest: %w", ErrIndex, at.record, err)
+		}
+		flawed = at
 		if err := wait.For(ctx, time.Second); err != nil {
 			return err
 		}

@@ -35,9 +35,9 @@ type NodeHealth struct {
 // maxLag, and still reaches them: one that is cut off doesn't know what it lacks. Nodes call each other twice a second.
 func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, error) {
 	for began := time.Now(); ; {
-		health, err := c.health(ctx, maxLag, time.Since(began))
-		ailing := slices.ContainsFunc(health.Nodes, func(n NodeHealth) bool { return n.Problem != "" && !strings.HasPrefix(n.Problem, outOfTouch) })
-		if err != nil || health.Whole || ailing || time.Since(began) > 5*patience {
+		maxSilence := time.Since(began)
+		health, err := c.health(ctx, maxLag, maxSilence)
+		if err != nil || !health.awaitsCalls(maxSilence) || time.Since(began) > 5*patience {
 			return health, err
 		}
 		_ = wait.For(ctx, patience/4) // the next call meets the same error
@@ -45,6 +45,20 @@ func (c *Client) Health(ctx context.Context, maxLag time.Duration) (Health, erro
 }
 
 const outOfTouch = "can't compare itself with "
+
+// awaitsCalls reports whether some node's only problem may be that it has yet to call a peer that is up.
+func (h Health) awaitsCalls(maxSilence time.Duration) bool {
+	return slices.ContainsFunc(h.Nodes, func(n NodeHealth) bool {
+		return strings.HasPrefix(n.Problem, outOfTouch) && slices.ContainsFunc(h.Nodes, func(peer NodeHealth) bool {
+			return peer.Name != n.Name && peer.Status != nil && !reaches(n.Status, peer.Name, maxSilence)
+		})
+	})
+}
+
+func reaches(status *protocol.NodeStatus, peer string, maxSilence time.Duration) bool {
+	silence, known := status.Contacts[peer]
+	return known && silence <= maxSilence
+}
 
 // health tells any node that lags by more than maxLag to hurry.
 func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (Health, error) {
@@ -68,10 +82,7 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (
 }
 
 func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, maxLag, maxSilence time.Duration) string {
-	unreached := slices.DeleteFunc(names(m.Nodes), func(peer string) bool {
-		silence, known := status.Contacts[peer]
-		return peer == node.Name || (known && silence <= maxSilence)
-	})
+	unreached := slices.DeleteFunc(names(m.Nodes), func(peer string) bool { return peer == node.Name || reaches(status, peer, maxSilence) })
 	switch {
 	case status.Failure != "":
 		return status.Failure

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
@@ -99,13 +101,23 @@ func AwaitDrained(ctx context.Context, client *wire.Client, name string, waiting
 }
 
 // AwaitPurge returns once the erased rooms are off every node's disk. It calls waiting as AwaitDrained does.
+// It fails once all that is left needs room on a full disk.
 func AwaitPurge(ctx context.Context, client *wire.Client, waiting func(reasons []string)) error {
-	_, err := await(ctx, client, waiting, func(*cluster.Map) bool { return false }, func(_ cluster.Node, status *protocol.NodeStatus) string {
-		if status.Erasing {
+	stuck := map[string]bool{}
+	_, err := await(ctx, client, waiting, func(*cluster.Map) bool { return false }, func(node cluster.Node, status *protocol.NodeStatus) string {
+		switch delete(stuck, node.Name); {
+		case status.ErasureStuck:
+			stuck[node.Name] = true
+		case status.Erasing && status.Failure != "":
+			return "erasing, and says: " + status.Failure
+		case status.Erasing:
 			return "erasing"
 		}
 		return ""
 	})
+	if err == nil && len(stuck) > 0 {
+		err = fmt.Errorf("the erasure is unfinished on %s, whose disk is full: free some space there, and it goes on by itself", strings.Join(slices.Sorted(maps.Keys(stuck)), ", "))
+	}
 	return err
 }
 

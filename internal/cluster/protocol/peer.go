@@ -126,6 +126,8 @@ type NodeStatus struct {
 	Behind  bool   `json:"behind"`            // it came back with an old or empty disk, and has yet to catch up
 	Failure string `json:"failure,omitempty"` // why its disk takes no writes
 	Erasing bool   `json:"erasing"`           // its disk may still hold some of an erased room
+	// ErasureStuck says that it has done all of that which it can until its disk has room.
+	ErasureStuck bool `json:"erasure_stuck,omitempty"`
 
 	// Lag is the age of the oldest moment up to which it is known to hold all that
 	// one of its peers had for it, and Lags is that age for each peer.
