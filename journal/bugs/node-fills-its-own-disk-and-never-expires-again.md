@@ -22,8 +22,8 @@ That fix left a node that expired nothing there, since a floor must be durable b
 
 **Fix:** A store that a full disk has failed goes on with its passes of expiry, in memory. It writes the floors that the index hasn't flushed to `data/floors`, and deletes files that are due one by one until that fits. The next opening puts them in the index. With the space that expiry has freed, that opening comes by itself.
 
-**Test:** `TestADiskThatOthersHaveFilledStillExpires` and `TestFloorsOutliveStartsOnADiskThatStaysFull` in `internal/capture/store`.
+**Test:** `TestADiskThatOthersHaveFilledStillExpires` and `TestFloorsOutliveStartsOnADiskThatStaysFull` in `internal/capture/store`. Three real nodes on one filled tmpfs, ext4 or btrfs expired their records and saved again.
 
-**Cost:** One more file. If the node stops between a deletion and that write, the deleted records, all past retention, count as damaged until it has taken a peer's floors. That lasts longer than a moment only if the filler takes the freed room at once.
+**Cost:** One more file. If the node is killed between a deletion and that write, the deleted records, all past retention, count as damaged until it has taken a peer's floors. That lasted up to 5 s on ext4 and btrfs, which free room late, and lasts longer if the filler takes the room at once.
 
 **What failed on the way:** On paper, a ballast file, which the filler would take too, and writing the floors over a file that is due, which needs room on a file system that copies on write.

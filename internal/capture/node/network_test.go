@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -59,7 +60,8 @@ func (r *rig) dialer(from string) wire.Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		to := strings.TrimSuffix(addr, ":1")
 		r.mu.Lock()
-		conns, down := r.hosts[to].conns, r.hosts[to].down
+		h := cmp.Or(r.hosts[to], new(host)) // a node that joins is in the map first
+		conns, down := h.conns, h.down
 		r.mu.Unlock()
 		if conns == nil {
 			return nil, errors.New("connection refused")

@@ -33,10 +33,10 @@ func (n *Node) claimUnnamed(fs disk.FS, dir string) error {
 	}
 	// It may be that peer's, from before this node joined. With no generation, any witness finds it behind.
 	if doubtful {
-		if err := saveMeta(n.store, generationKey, 0); err != nil && !errors.Is(err, store.ErrFull) {
+		if err := saveMeta(n.store, generationKey, 0); errors.Is(err, store.ErrFull) {
+			return nil // a full disk must stay readable, and the next start looks again
+		} else if err != nil {
 			return err
-		} else if err != nil { // a full disk must stay readable, and the next start looks again
-			return nil
 		}
 	}
 	n.nameData(fs, dir)

@@ -224,6 +224,8 @@ func (s *Store) Close() error {
 	var err error
 	if s.Err() == nil {
 		err = s.flush(context.Background())
+	} else {
+		err = s.removeWithNoRoom(nil, 0) // some file systems free a file's room only seconds later
 	}
 	return errors.Join(err, s.release())
 }
