@@ -60,7 +60,7 @@ func (c *comparison) compareHidden() {
 				break
 			}
 			c.excuse(split)
-			c.provisional[split] = c.sides[1-side].blind()
+			c.provisional[split] = c.sides[1-side].blind() && c.sides[0].Root.At != c.sides[1].Root.At
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
 			if mended || totals[side] == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {

@@ -295,7 +295,7 @@ func (p *Pass) explain(l *lane, e *timeline.Entry) (err error) {
 			p.Loans = append(p.Loans, []history.Place{l.At, p.Hints.Twice[redrift{h.At, l.At, found - left}]})
 			l.Hidden, err = slices.Delete(l.Hidden, i, i+1), cmp.Or(err, p.revoke([]judge.Hidden{h}))
 		} else {
-			err = cmp.Or(err, p.addFind(l, key, left, found))
+			err = cmp.Or(err, p.addFind(l, key, left, found, last.At))
 		}
 		if l.Residue == 0 {
 			err = cmp.Or(err, p.forgetHidden(l))
@@ -324,7 +324,7 @@ func (l *lane) takeHidden(change uint64) (taken []judge.Hidden) {
 	var checks []find
 	for _, h := range l.Hidden[max(len(l.Hidden)-mostFinds, 0):] {
 		checks = append(checks, find{At: h.At, Change: h.Change})
-		if parts, _ := addUp(checks, change); parts != nil {
+		if parts, _ := combine(checks).addUp(change); parts != nil {
 			l.Hidden = slices.DeleteFunc(l.Hidden, func(h judge.Hidden) bool {
 				part := slices.Contains(parts, find{At: h.At, Change: h.Change})
 				if part {
@@ -358,7 +358,8 @@ type find struct {
 }
 
 // addFind takes a drift that may be one of several behind a hidden change. That shows only once they add up to it.
-func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
+// The key was last used at some place.
+func (p *Pass) addFind(l *lane, key string, left, found uint64, used history.Place) (err error) {
 	if l.Found += found - left; len(l.Hidden) == 0 {
 		return nil
 	}
@@ -366,15 +367,25 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 		l.Hidden[i].Later += found - left
 	}
 	err = p.revoke(l.Hidden)
-	dated := slices.IndexFunc(l.Hidden, func(h judge.Hidden) bool { return p.Hints.Telling[[2]history.Place{h.At, l.At}].Replica != "" })
-	if l.Finds = append(l.Finds, find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
-		l.see(key, found, l.Hidden[dated].N, l.Hidden[dated].At)
-		p.Loans = append(p.Loans, []history.Place{l.At, p.Hints.Telling[[2]history.Place{l.Hidden[dated].At, l.At}]})
+	// It can be part only of the checks since that use.
+	since := len(l.Hidden) - 1
+	for since > 0 && (l.Hidden[since-1].At.Replica != used.Replica || l.Hidden[since-1].At.Pos > used.Pos) {
+		since--
 	}
-	for i, h := range l.Hidden {
-		parts, rest := addUp(l.Finds[max(len(l.Finds)-mostFinds, 0):], h.Change)
+	telling := func(h judge.Hidden) history.Place { return p.Hints.Telling[[2]history.Place{h.At, l.At}] }
+	dated := slices.IndexFunc(l.Hidden[since:], func(h judge.Hidden) bool { return telling(h).Replica != "" })
+	if l.Finds = append(l.Finds, find{l.At, l.N, l.LastCheck, found - left, dated >= 0}); dated >= 0 {
+		h := l.Hidden[since+dated]
+		l.see(key, found, h.N, h.At)
+		p.Loans = append(p.Loans, []history.Place{l.At, telling(h)})
+	}
+	older := max(len(l.Finds)-mostFinds, 0)
+	recent := combine(l.Finds[older:])
+	for i := since; i < len(l.Hidden); i++ {
+		h := l.Hidden[i]
+		parts, rest := recent.addUp(h.Change)
 		if parts != nil {
-			rest = slices.Concat(l.Finds[:max(len(l.Finds)-mostFinds, 0)], rest)
+			rest = slices.Concat(l.Finds[:older], rest)
 		} else if h.Later == h.Change {
 			for _, f := range l.Finds {
 				if f.N > h.N {
@@ -396,7 +407,7 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64) (err error) {
 				l.Found -= part.Change
 			}
 			if !part.Dated && part.N > h.N {
-				err = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At}, l.At)
+				p.misdated = hint(&p.Hints.Telling, [2]history.Place{h.At, part.At}, l.At)
 			}
 		}
 		if l.Finds = rest; len(l.Hidden) == 0 { // the rest are new
@@ -419,7 +430,7 @@ func (l *lane) dropNewFinds(h *judge.Hidden) {
 		if sum != h.Change && len(recent) > mostFinds {
 			continue
 		} else if sum != h.Change {
-			parts, _ = addUp(recent, h.Change)
+			parts, _ = combine(recent).addUp(h.Change)
 		}
 		if parts != nil {
 			taken := map[find]bool{}
@@ -443,8 +454,9 @@ type redrift struct {
 // findTwice fails if a check's change is a find less an earlier check's. That one was then on the find's key, which drifted again.
 func (p *Pass) findTwice(l *lane, check judge.Hidden) error {
 	for _, f := range l.Finds {
-		for _, h := range l.Hidden {
-			if at := (redrift{h.At, f.At, f.Change}); f.Check == check.Since && !h.Unsure && check.Change == f.Change-h.Change {
+		for i := 0; i < len(l.Hidden) && f.Check == check.Since; i++ {
+			h := l.Hidden[i]
+			if at := (redrift{h.At, f.At, f.Change}); !h.Unsure && check.Change == f.Change-h.Change {
 				return hint(&p.Hints.Twice, at, l.At)
 			}
 		}
@@ -452,23 +464,39 @@ func (p *Pass) findTwice(l *lane, check judge.Hidden) error {
 	return nil
 }
 
-// addUp looks for finds that add up to a change. The last is one of them.
-func addUp(finds []find, change uint64) (parts, rest []find) {
-	for omitted := range 1 << (len(finds) - 1) {
-		var sum uint64
-		parts, rest = nil, nil
-		for i, f := range slices.Backward(finds) {
-			if omitted<<1>>(len(finds)-1-i)&1 == 1 {
-				rest = append(rest, f)
-			} else {
-				parts, sum = append(parts, f), sum+f.Change
-			}
-		}
-		if sum == change {
-			return parts, rest
+// combinations has the sums of some finds that include the last. A sum's index has a bit for each of the others that it leaves out, the newest first.
+type combinations struct {
+	finds []find
+	sums  []uint64
+}
+
+func combine(finds []find) combinations {
+	sums := make([]uint64, 1, 1<<(len(finds)-1))
+	for _, f := range finds {
+		sums[0] += f.Change
+	}
+	for _, f := range slices.Backward(finds[:len(finds)-1]) {
+		for _, sum := range sums {
+			sums = append(sums, sum-f.Change)
 		}
 	}
-	return nil, nil
+	return combinations{finds, sums}
+}
+
+// addUp looks for finds that add up to a change.
+func (c combinations) addUp(change uint64) (parts, rest []find) {
+	omitted := slices.Index(c.sums, change)
+	if omitted < 0 {
+		return nil, nil
+	}
+	for i, f := range slices.Backward(c.finds) {
+		if omitted<<1>>(len(c.finds)-1-i)&1 == 1 {
+			rest = append(rest, f)
+		} else {
+			parts = append(parts, f)
+		}
+	}
+	return parts, rest
 }
 
 // forgetHidden drops the changes that keys have now explained, and keeps those that had undone each other.

@@ -257,7 +257,7 @@ func (p *Pass) round(upTo uint64) (bool, error) {
 	if err := p.readAll(target, 2*max(p.Pace, carried), target-least >= parallelEvents); err != nil {
 		return false, err
 	}
-	if err := p.join(); err != nil || p.Oracle {
+	if err := cmp.Or(p.join(), p.misdated); err != nil || p.Oracle {
 		return true, err
 	}
 	if err := p.Settle(); err != nil {
@@ -354,7 +354,8 @@ func (p *Pass) plain(l *lane, e *timeline.Entry) bool {
 // The record need only last until the next Settle.
 func (p *Pass) Take(at history.Place, e *timeline.Entry) error {
 	p.Records++
-	return p.feed(p.lanes[slices.IndexFunc(p.lanes, func(l *lane) bool { return l.At == history.Place{Replica: at.Replica, Pos: at.Pos - 1} })], e)
+	err := p.feed(p.lanes[slices.IndexFunc(p.lanes, func(l *lane) bool { return l.At == history.Place{Replica: at.Replica, Pos: at.Pos - 1} })], e)
+	return cmp.Or(err, p.misdated)
 }
 
 // Forget drops the copies that a wrong guess would go back to.

@@ -88,3 +88,38 @@ func TestAReportSaysThatItRestsOnAnotherReducersMarks(t *testing.T) {
 		Equal(t, "a note for "+name, strings.Contains(strings.Join(notes, ""), "--exhaustive"), want)
 	}
 }
+
+// Either the replicas run the sweeper's reducer and nothing went wrong, or they run the query's and b got an event wrong.
+// The records, the marks and both reducers are the same, so the marks are right in one past and --exhaustive in the other.
+func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
+	overwrites := func(event reducer.Event, state reducer.State) error {
+		if words(event)[0] == "k<1" {
+			event.Payload = []byte(`"k=1"`)
+		}
+		return compute(event, state)
+	}
+	var twins []string
+	for _, faulty := range []bool{false, true} {
+		p, a, b := newPlay()
+		if faulty {
+			p.rule = overwrites
+		}
+		run(40, "n+1", a, b)
+		low, high := a.make("k<1"), b.make("k<2")
+		if a.apply(high); faulty {
+			b.botch(low, "k+0")
+		} else {
+			b.apply(low)
+		}
+		run(40, "n+1", a, b)
+		twins = append(twins, linesOf(p))
+		Equal(t, "under the replicas' own reducer, it agrees", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome == verdict.Agree, !faulty)
+
+		src, q := p.capture(), verdict.Query{Reducer: reducer.Func("overwrites", overwrites)}
+		sweep(t, verdict.NewSweeper(src, src, reducer.Func("keeps the greatest", compute)))
+		Equal(t, "swept", gist(ask(t, src, q)), "agree")
+		q.Exhaustive = true
+		Equal(t, "exhaustive", gist(ask(t, src, q)), "misapplied a:1 on b [k] healed unwitnessed")
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
+}

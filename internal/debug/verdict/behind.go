@@ -10,9 +10,6 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// donors is how many of the replicas that have what another lacks are asked what that is.
-const donors = 4
-
 // inFlight is how long an event may take to reach a replica, with room for clocks that differ.
 const inFlight = time.Minute
 
@@ -33,42 +30,56 @@ func (f *findings) behind() ([]Behind, error) {
 	if f.extent.until != nil {
 		all = all.Intersect(f.extent.until)
 	}
-	found := make([]Behind, len(placed))
-	err := each(placed, func(e *end) error {
-		heard, b := e.cut.Filled(), &found[slices.Index(placed, e)]
+	var found []Behind
+	var lacks []*history.Cut
+	alike := map[string][]int{} // of found, by what they lack
+	for _, e := range placed {
+		heard := e.cut.Filled()
 		if len(f.States) > 0 && e.cut.HasHoles() { // a page may have just the parent that is on its way
-			late, err := scope.Applies(e.life, e.cut.Filled().Without(e.cut))
+			late, err := scope.Applies(e.life, heard.Without(e.cut))
 			if err != nil {
-				return err
+				return nil, err
 			}
 			heard = heard.Without(late)
 		}
-		if b.Replica, b.Events = e.life.Begins.Replica, all.CountOutside(heard); b.Events == 0 {
-			return nil
-		}
-		lacking, asked := all.Without(heard), 0
-		for _, other := range placed {
-			if asked == donors || other.cut.Intersect(lacking).Size() == 0 {
-				continue
+		if lacking := all.Without(heard); lacking.Size() > 0 {
+			key := string(lacking.Bytes())
+			if alike[key] = append(alike[key], len(found)); len(alike[key]) == 1 {
+				lacks = append(lacks, lacking)
 			}
-			asked++
-			first, err := earliestOf(other, placed, lacking)
-			switch {
-			case err != nil:
-				return err
-			case first == nil:
-			case b.First.Seq == 0 || first.ID.Compare(b.First) < 0 || first.ID == b.First && timeOf(first).Before(b.Since):
-				b.First, b.Since = f.origins.ID(first.Dot), timeOf(first)
-			}
+			found = append(found, Behind{Replica: e.life.Begins.Replica, Events: lacking.Size()})
 		}
-		for first := range lacking.Firsts() { // the others had them all before their records begin
-			if id := f.origins.ID(first); b.Since.IsZero() && (b.First.Seq == 0 || id.Compare(b.First) < 0) {
-				b.First = id
-			}
+	}
+	return found, each(lacks, func(lacking *history.Cut) error {
+		first, since, err := f.firstLacked(lacking, placed)
+		for _, i := range alike[string(lacking.Bytes())] {
+			found[i].First, found[i].Since = first, since
 		}
-		return nil
+		return err
 	})
-	return slices.DeleteFunc(found, func(b Behind) bool { return b.Events == 0 }), err
+}
+
+// firstLacked returns the first of some events that others have, and when one of those first applied it.
+func (f *findings) firstLacked(lacking *history.Cut, others []*end) (id history.ID, since time.Time, _ error) {
+	for _, other := range others {
+		if other.cut.Intersect(lacking).Size() == 0 {
+			continue
+		}
+		first, err := earliestOf(other, others, lacking)
+		switch {
+		case err != nil:
+			return id, since, err
+		case first == nil:
+		case id.Seq == 0 || first.ID.Compare(id) < 0 || first.ID == id && timeOf(first).Before(since):
+			id, since = f.origins.ID(first.Dot), timeOf(first)
+		}
+	}
+	for first := range lacking.Firsts() { // the others had them all before their records begin
+		if first := f.origins.ID(first); since.IsZero() && (id.Seq == 0 || first.Compare(id) < 0) {
+			id = first
+		}
+	}
+	return id, since, nil
 }
 
 // brought returns the events that a restore with no `from` claims, and that its supposed source had skipped but another lineage has.

@@ -170,22 +170,19 @@ func (f *findings) place(found *finding, c *Culprit) {
 	}
 	// No split names the others' records of those events.
 	var noting sync.Mutex
-	var searches sync.WaitGroup
-	for _, e := range f.inUse[:min(len(f.inUse), sideBySide)] {
+	_ = each(f.inUse, func(e *end) error { // a position that can't be read is left out
 		for _, id := range []history.ID{found.ID, found.With} {
 			if id.Seq == 0 || found.Kind == judge.Order && slices.ContainsFunc(found.At[:], func(at history.Place) bool { return at.Replica == e.life.Begins.Replica }) {
 				continue
 			}
-			searches.Go(func() {
-				if pos, has, err := e.life.Locate(id, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
-					noting.Lock()
-					defer noting.Unlock()
-					note(id, e.life.Place(pos))
-				}
-			})
+			if pos, has, err := e.life.Locate(id, cmp.Or(c.Original, found.Shown().Pos), false); err == nil && has && pos > e.life.Base {
+				noting.Lock()
+				note(id, e.life.Place(pos))
+				noting.Unlock()
+			}
 		}
-	}
-	searches.Wait()
+		return nil
+	})
 }
 
 // compareOutcomes groups the replicas that applied a culprit to the same values by what they recorded.

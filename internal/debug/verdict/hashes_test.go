@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -76,4 +77,20 @@ func TestOwnHashesAreComparedAfterADriftThatHealed(t *testing.T) {
 		p.want(t, "drift on b [x] between [1 2] healed; lasting drift [] between [1 2]")
 		p.want(t, "earlier", verdict.Query{Since: at("a:10")})
 	}
+}
+
+func TestABadSnapshotIsNamedByItsHashInARoomThatHadState(t *testing.T) {
+	p, a, b := newPlay()
+	run(2, "old+1", a, b)
+	beginCapture(a, b)
+	a.log("restore", "hash")
+	b.log("restore", "hash")
+	run(5, "n+1", a, b)
+	b.log("check", "hash")
+	c := p.cast("c")
+	c.state, c.cut = maps.Clone(b.state), maps.Clone(b.cut)
+	c.secretly("old=9")
+	c.log("restore", "hash")["from"] = object{"replica": "b", "pos": 7}
+	run(5, "n+1", a, b, c)
+	p.want(t, "drift on c [] between [0 1]")
 }

@@ -108,3 +108,52 @@ func cpuTime() time.Duration {
 	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano())
 }
+
+func TestAReplicaThatKeepsLosingKeysIsNamedInLinearTime(t *testing.T) {
+	for name, shape := range map[string]struct{ keys, loseEvery, checkEvery int }{"all": {50, 1, 20}, "some": {203, 10, 100}} {
+		t.Run(name, func(t *testing.T) {
+			var work [2]time.Duration
+			for i, events := range []int{1000, 8000} {
+				p, a, b := newPlay()
+				for n := range events {
+					key := fmt.Sprint("k", n%shape.keys)
+					if run(1, fmt.Sprint(key, "=", n+1), a, b); n%shape.loseEvery == 0 {
+						delete(b.state, key)
+					}
+					if (n+1)%shape.checkEvery == 0 {
+						b.log("check", "hash")
+					}
+				}
+				src, began := p.capture(), cpuTime()
+				report := Must(verdict.Bisect(context.Background(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+				if work[i] = cpuTime() - began; !strings.HasPrefix(gist(report), "drift on b") || int(report.Culprit.Between[1]) != shape.checkEvery+1 {
+					t.Fatal(gist(report))
+				} else if work[i] > 30*time.Second {
+					t.Fatalf("%d events took %v", events, work[i])
+				}
+			}
+			if t.Log(work); work[1] > 30*work[0] {
+				t.Errorf("the work rose from %v to %v", work[0], work[1])
+			}
+		})
+	}
+}
+
+func TestEveryReplicaCountsHoweverManyThereAre(t *testing.T) {
+	p, a, _ := newPlay()
+	for i := range 10 {
+		p.cast(fmt.Sprintf("c%d", i))
+	}
+	run(1, "n+1", a, p.actors[1:]...)
+	last := p.actors[len(p.actors)-1]
+	a.apply(deed{id: history.ID{Origin: "kim", Seq: 1}, payload: "n+1"})
+	d := last.make("k=1")
+	last.records[1]["time"] = "2030-01-01T00:00:00Z"
+	for _, other := range p.actors[1 : len(p.actors)-1] {
+		other.apply(d)
+		other.records[1]["time"] = "2030-01-01T00:00:07Z"
+	}
+	report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})
+	Equal(t, "the replicas that have the duplicate's event", len(report.Culprit.Positions), len(p.actors))
+	Equal(t, "since when a is behind", report.Behind[0].Since.Format(time.TimeOnly), "00:00:00")
+}

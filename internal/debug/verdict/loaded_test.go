@@ -74,3 +74,18 @@ func TestASnapshotThatNoReplayBearsOutConvictsNoEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestAThirdReplicaBearsTheReducerOutWhereTwoGoWrong(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	a.whole, b.whole, c.whole = true, true, true
+	run(60, "n+1", a, b, c)
+	x, y, z := deed{id: history.ID{Origin: "x", Seq: 1}, payload: "x+1"}, deed{id: history.ID{Origin: "y", Seq: 1}, payload: "y+1"}, c.make("z+1")
+	a.botch(x, "x+5")
+	b.botch(y, "y+5")
+	a.apply(y, z)
+	b.apply(x, z)
+	c.apply(x, y)
+	run(60, "n+1", a, b, c)
+	p.want(t, "misapplied x:1 on a [*]")
+}

@@ -67,7 +67,7 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool)
 		}
 	}
 	if !witnessed && claim.Kind == Misapplied {
-		return reproduced, in.tryOnWholeState(room, claim.At, others)
+		return reproduced, in.tryOnWholeState(room, claim.At, others, nil)
 	}
 	return reproduced, nil
 }
@@ -78,14 +78,31 @@ func (f *findings) tryOnOthers(found *finding) error {
 	if found.Kind != judge.Misapplied || slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.SameInputs }) {
 		return nil
 	}
+	thirds := f.soundAgainst(found)
 	for _, s := range found.sightings {
 		if other := s.At[1-s.Side]; other.Replica != "" && !f.extent.expired(other) {
-			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil); err != nil {
+			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil, thirds); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// soundAgainst returns the records of a misapplied event on the lineages that really came to differ from the suspect's, and have no split of their own.
+func (f *findings) soundAgainst(found *finding) (records []history.Place) {
+	for _, s := range found.sightings {
+		end := s.incident.Sides[1-s.Side]
+		own := func(other *finding) bool {
+			return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
+				return (other.blamed.Replica == "" || at == other.blamed) && at.Replica != "" && f.extent.At(end).Through(end.Pos, at)
+			})
+		}
+		if at := s.At[1-s.Side]; s.Witnessed && at.Replica != "" && !f.extent.expired(at) && !slices.ContainsFunc(f.all, own) {
+			records = append(records, at)
+		}
+	}
+	return records
 }
 
 // around reads a log from trialReach before a position to some way past it, as far as it is whole.
@@ -143,7 +160,7 @@ func (in *inquiry) tryOnAny(records []*timeline.Entry) error {
 // tryOnWholeState guards a culprit whose record on the other side can't be replayed. A wrong reducer loses a whole
 // state at its first mistake after each snapshot, so it is seen to fail on one side alone, just as a faulty replica is.
 // With no snapshot on that side it must reproduce one of the records near the culprit, if any are given.
-func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry) (err error) {
+func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry, thirds []history.Place) (err error) {
 	var logs [2]*timeline.Log
 	for side := range logs {
 		if logs[side], err = room.Log(at[side].Replica); err != nil {
@@ -165,10 +182,17 @@ func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, nea
 	if expired := logs[0].Lacks(1, 1); lost == nil && logs[0].Expired > 0 { // the sweeper had a snapshot that is gone
 		return refuse(expired)
 	}
-	if lost != nil { // that is the other side's own fault only if the suspect's side got it right
-		detail = fmt.Sprintf("it reproduces event %q on neither %q nor %q", lost.ID, lost.Log.Replica, at[1].Replica)
-		if near, err = recordsOf(logs[1], at[1].Pos, lost.ID); err != nil {
-			return err
+	if lost != nil { // that is the other side's own fault only if the suspect's side, or a sound third, got it right
+		detail, near = fmt.Sprintf("it is seen to reproduce event %q on neither %q nor %q", lost.ID, lost.Log.Replica, at[1].Replica), nil
+		for _, place := range append([]history.Place{at[1]}, thirds...) {
+			log, err := room.Log(place.Replica)
+			if err != nil {
+				return err
+			}
+			records, err := recordsOf(log, place.Pos, lost.ID)
+			if near = append(near, records...); err != nil {
+				return err
+			}
 		}
 	}
 	for _, e := range near {
