@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"context"
+	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -108,5 +113,36 @@ func TestOpenBugAForkThatHasExpiredOnSomeNodesComesAndGoes(t *testing.T) {
 		r.awaitWhole()
 		r.cut("reader", "n1")
 		r.expect("r", without)
+	})
+}
+
+func TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed(t *testing.T) {
+	OpenBug(t, "agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server")
+	withCluster(t, 3, func(r *rig) {
+		var mu sync.Mutex
+		var conns []net.Conn
+		proxy := func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := r.dialer("next")(ctx, addr)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				conns = append(conns, conn)
+			}
+			return conn, err
+		}
+		config := Must(r.admin.Authority.Issue("next", cluster.RoleRecorder, r.admin.Map))
+		next := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, proxy), Spool: r.TempDir()}))
+		defer crash(next)
+		r.unload("a", "b")
+		time.Sleep(time.Second)
+		r.cut("next", "*")
+		mu.Lock()
+		for _, conn := range conns {
+			_ = conn.Close()
+		}
+		mu.Unlock()
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		addOne(Must(next.Log("r", "b")), 2, 2)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }

@@ -18,6 +18,8 @@ const (
 	// one that has missed the excuse would bring it back. Past mostExcused the oldest go anyway.
 	excusedFor  = 10 * time.Minute
 	mostExcused = 1 << 14
+	// A recorder calls more often than hangUpWithin, and one that is cut off waits longer before it gives up a connection.
+	hangUpWithin = maxVouchInterval + 2*time.Second
 )
 
 // attendance is a session's entry on the roll.
@@ -29,6 +31,8 @@ type attendance struct {
 	seat     protocol.Seat
 	first    moment // its first call in this life, or zero
 	last     moment // its last that is known of, which may be before the start
+	hungUp   bool   // as in protocol.Enrolled
+	closed   moment // when it did so in this life, or zero
 
 	// As in its last protocol.VouchRequest.
 	inherited    bool
@@ -37,9 +41,11 @@ type attendance struct {
 }
 
 func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
-	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, Seat: s.seat}
+	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, HungUp: s.hungUp, Seat: s.seat}
 	if s.turn.Excused() {
 		e.For = now - s.turned
+	} else if s.closed > 0 {
+		e.For = min(e.For, now-s.closed)
 	}
 	return e
 }
@@ -47,10 +53,17 @@ func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
 // gone reports whether a session has dropped its connection, or makes no calls on it.
 func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > protocol.MaxLag }
 
-// advance enrols a session, and raises its turn. Like the next two, it needs v.mu.
+// advance enrols a session, and raises its turn. Like the next three, it needs v.mu.
 func (v *vouches) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
 		s.enrolled, s.turn, s.turned = true, turn, at
+		v.noteChange()
+	}
+}
+
+func (v *vouches) setHungUp(s *session, hungUp bool) {
+	if s.hungUp != hungUp {
+		s.hungUp = hungUp
 		v.noteChange()
 	}
 }
@@ -67,6 +80,7 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 		turn++
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
+	v.setHungUp(s, false)
 	s.hearsay, s.seat, s.behind = false, request.Seat, len(request.Behind)
 	s.inherited, s.sent, s.unsent = request.Inherited, request.Sent, request.Unsent
 	if v.advance(s, turn, now); news {
@@ -95,6 +109,16 @@ func (s *session) succeededBy(heir *session) bool {
 	}
 	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
 	return heir.inherited && later && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && !slices.Contains(heir.unsent, s.seat.File)
+}
+
+// noteClosed takes in the end of a connection on which a session has called.
+func (v *vouches) noteClosed(s *session, from *wire.Session) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if now := v.now(); s.connection == from.Context() && from.HungUp() && now-s.last <= hangUpWithin && !s.turn.Excused() {
+		s.closed = now
+		v.setHungUp(s, true)
+	}
 }
 
 // excuseSealed takes an operator's word that a run's recorder is gone for good.

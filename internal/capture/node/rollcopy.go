@@ -50,6 +50,7 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 		}
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
+			v.setHungUp(s, s.hungUp || theirs.HungUp)
 		}
 		s.hearsay = hearsay
 		v.advance(s, theirs.Turn, at)

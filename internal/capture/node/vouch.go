@@ -172,6 +172,9 @@ func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.V
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
+	if s.connection != from.Context() {
+		context.AfterFunc(from.Context(), func() { v.noteClosed(s, from) })
+	}
 	s.connection, s.backlog = from.Context(), request.Backlog
 	if v.note(s, &request); request.Leaving {
 		v.awaitStored(ctx) // or a kill of all nodes would bring it back

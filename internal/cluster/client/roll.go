@@ -86,7 +86,11 @@ func unheard(absent []protocol.Enrolled) error {
 		who += fmt.Sprintf(" and %d more", len(absent)-1)
 	}
 	silence := max(absent[len(absent)-1].For.Truncate(time.Second), protocol.MaxLag)
-	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", source.ErrUnheard, who, silence)
+	kind := source.ErrUnheard
+	if slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
+		kind = source.ErrCutOff
+	}
+	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", kind, who, silence)
 }
 
 // Absent lists the recorders that are waited for, and that no node has heard for longer than some time, or protocol.MaxLag.

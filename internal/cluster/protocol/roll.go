@@ -43,7 +43,8 @@ type Enrolled struct {
 	_       struct{} `cbor:",toarray"`
 	Session Session
 	Turn    Turn
-	For     time.Duration // at least, since it was excused or else since it last called the node
+	For     time.Duration // at least, since it was excused or else since the node last heard of it
+	HungUp  bool          // it closed its connection in the midst of its calls, as a killed one does
 	Seat    Seat
 }
 

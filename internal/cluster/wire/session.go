@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"example.com/splitpoint/internal/cluster"
 )
@@ -37,6 +40,12 @@ type Session struct {
 
 // Context ends when the connection closes.
 func (s *Session) Context() context.Context { return s.link.ctx }
+
+// HungUp reports whether the connection has closed, and the client's end closed it.
+func (s *Session) HungUp() bool {
+	cause := context.Cause(s.link.ctx)
+	return slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}, func(err error) bool { return errors.Is(cause, err) })
+}
 
 // Request is a call that waits for its reply.
 type Request struct {

@@ -66,7 +66,7 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	asked := window.Through
 	if caller, can := src.(source.RollCaller); can {
 		err := caller.CallRoll(ctx, q.Room)
-		if window.Unheard = errors.Is(err, source.ErrUnheard); err != nil && !window.Unheard {
+		if window.Unheard, window.CutOff = errors.Is(err, source.ErrUnheard), errors.Is(err, source.ErrCutOff); err != nil && !window.Unheard {
 			return plan, err
 		}
 	}

@@ -105,7 +105,9 @@ func (f *File) FreshHead(ctx context.Context, room string, _ []string) (source.H
 // CallRoll implements source.RollCaller, with the answer that the file's source gave.
 func (f *File) CallRoll(_ context.Context, room string) error {
 	err := f.admit(room)
-	if err == nil && f.manifest.Window != nil && f.manifest.Window.Unheard {
+	if w := f.manifest.Window; err == nil && w != nil && w.CutOff {
+		return fmt.Errorf("when the file was made, %w", source.ErrCutOff)
+	} else if err == nil && w != nil && w.Unheard {
 		return fmt.Errorf("when the file was made, %w", source.ErrUnheard)
 	}
 	if errors.Is(err, source.ErrNoRoom) {

@@ -110,6 +110,21 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 			return s.alert(x, y), nil
 		}
 	}
+	// Or it is newer than a close, and the replica has gone on elsewhere.
+	heard, err := room.Heard(slices.Concat(s.replicasWith(source.Closed), s.replicasWith(source.Live), s.replicasWith(source.Excerpt)), source.ErrUnheard)
+	if err != nil {
+		return nil, err
+	}
+	sameRun := func(x, y *timeline.Log) bool { return x.Replica == y.Replica && x.Epoch == y.Epoch && x.Tail == y.Tail }
+	if !slices.EqualFunc(room.Logs, heard.Logs, sameRun) {
+		s = newSearch(heard, q)
+		if err := s.run(q); err != nil {
+			return nil, err
+		}
+		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 {
+			return s.alert(x, y), nil
+		}
+	}
 	if err := s.seekPastDrifts(); err != nil {
 		return nil, err
 	}

@@ -62,12 +62,12 @@ type Key struct {
 }
 
 // FindEvent looks an event up on every replica, and replays it on each.
-// It waits for a flush of the open logs that lack it.
+// It waits for a flush of the logs that lack it.
 func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, error) {
 	var awaited []string
 	var hint history.Pos
 	for _, log := range room.Logs {
-		if log.Tail != source.Live && log.Tail != source.Silent {
+		if log.Tail != source.Live && log.Tail != source.Silent && !log.Unwritten() {
 			continue
 		}
 		positions, has, err := locate(log, id, hint, false)
@@ -79,7 +79,7 @@ func FindEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 	}
 	if len(awaited) > 0 {
 		var err error
-		if room, err = room.Fresh(awaited); err != nil {
+		if room, err = room.Heard(awaited, source.ErrUnheard); err != nil {
 			return nil, err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Open reads the bounds of some queries, for a reader that shows records or states. If
-// a range reaches past what is saved of an open log, it first waits for that to be flushed.
+// a range reaches past what is saved of a log, it first waits for that to be flushed.
 // All the ranges are of one room, which may be newer than the one given.
 func Open(room *timeline.Room, queries ...Query) ([]*Range, error) {
 	asked := time.Now()
@@ -17,10 +17,11 @@ func Open(room *timeline.Room, queries ...Query) ([]*Range, error) {
 	if err != nil || len(awaited) == 0 {
 		return ranges, err
 	}
-	if room, err = room.Fresh(awaited); err != nil {
-		return nil, err
+	heard, err := room.Heard(awaited, source.ErrCutOff)
+	if err != nil || heard == room {
+		return ranges, err
 	}
-	ranges, _, err = open(room, queries, asked)
+	ranges, _, err = open(heard, queries, asked)
 	return ranges, err
 }
 
@@ -34,7 +35,7 @@ func open(room *timeline.Room, queries []Query, asked time.Time) (ranges []*Rang
 		}
 		for _, l := range room.Logs {
 			// A recorder that has only just connected looks silent.
-			if l.Tail != source.Live && l.Tail != source.Silent {
+			if l.Tail != source.Live && l.Tail != source.Silent && !l.Unwritten() {
 				continue
 			}
 			reaches := q.Since.Replica == l.Replica && q.Since.Pos > l.End || q.Until.Replica == l.Replica && q.Until.Pos > l.End

@@ -101,6 +101,34 @@ func (r *Room) Fresh(replicas []string) (*Room, error) {
 	return fresh, nil
 }
 
+// Unwritten reports whether a log has no writer, so that the replica may have gone on in a run that no node knows.
+func (l *Log) Unwritten() bool { return l.Tail == source.Closed || l.Inherited }
+
+// Heard is Fresh, for replicas whose logs may be Unwritten. It then calls the roll,
+// and if that fails with the given error, those logs read as silent.
+func (r *Room) Heard(replicas []string, doubt error) (*Room, error) {
+	var unheard error
+	wanted := func(l *Log) bool { return l.Unwritten() && slices.Contains(replicas, l.Replica) }
+	if caller, can := r.src.(source.RollCaller); can && slices.ContainsFunc(r.Logs, wanted) {
+		unheard = caller.CallRoll(r.ctx, r.Name)
+	} else if !slices.ContainsFunc(r.Logs, func(l *Log) bool { return l.Tail != source.Closed && slices.Contains(replicas, l.Replica) }) {
+		return r, nil
+	}
+	if unheard != nil && !errors.Is(unheard, source.ErrUnheard) {
+		return nil, fmt.Errorf("room %q: %w", r.Name, unheard)
+	}
+	room, err := r.Fresh(replicas)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range room.Logs {
+		if wanted(l) && errors.Is(unheard, doubt) {
+			l.Tail = source.Silent
+		}
+	}
+	return room, nil
+}
+
 // Log finds a replica's log.
 func (r *Room) Log(replica string) (*Log, error) {
 	if i, found := slices.BinarySearchFunc(r.Logs, replica, func(l *Log, name string) int { return strings.Compare(l.Replica, name) }); found {

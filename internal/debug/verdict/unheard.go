@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -17,16 +18,25 @@ var errOneReplica = errors.New("a verdict compares two replicas or more")
 // No log shows such a run, but its recorder then fails to answer a roll call.
 func (in *inquiry) awaitUnheard(outcome error) error {
 	caller, can := in.src.(source.RollCaller)
-	var doubts []source.Missing
+	var shown, doubts []source.Missing
 	if outcome == nil {
-		doubts = in.doubts()
+		shown = in.doubts()
+		doubts = append(in.slightDoubts(shown), shown...)
 	}
 	if !can || (len(doubts) == 0 && !errors.Is(outcome, timeline.ErrNoReplica) && !errors.Is(outcome, errOneReplica)) {
 		return outcome
 	}
 	err := caller.CallRoll(in.ctx, in.Room)
+	if outcome == nil && errors.Is(err, source.ErrUnheard) && !errors.Is(err, source.ErrCutOff) {
+		if len(shown) == 0 {
+			err = nil
+		} else {
+			doubts = shown
+		}
+	}
 	switch {
 	case errors.Is(err, source.ErrUnheard) && outcome == nil:
+		slices.SortStableFunc(doubts, func(a, b source.Missing) int { return strings.Compare(a.Replica, b.Replica) })
 		return &refusal{reason: source.Unflushed, detail: fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", doubts[0].Replica, err), missing: doubts}
 	case errors.Is(err, source.ErrUnheard):
 		return fmt.Errorf("%w, but %w", outcome, err)
@@ -79,17 +89,27 @@ func (in *inquiry) hasChanged(replica string, head source.Head) bool {
 	return err != nil || !slices.ContainsFunc(head.Logs, func(l source.Log) bool { return l.Replica == replica && l.Epoch == log.Epoch })
 }
 
-// doubts lists where such a run would lie: after the log of a replica that is in use, lacks
+// mayGoOn reports whether the range takes in whatever follows a log that has no writer.
+func (in *inquiry) mayGoOn(l *log) bool { return len(in.States) == 0 && l.part.Open && l.Unwritten() }
+
+func (r *Report) behindOf(replica string) *Behind {
+	if i := slices.IndexFunc(r.Behind, func(b Behind) bool { return b.Replica == replica }); i >= 0 {
+		return &r.Behind[i]
+	}
+	return nil
+}
+
+func unflushedFrom(replica string, from history.Pos) source.Missing {
+	return source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed}
+}
+
+// doubts lists where the records hint at such a run: after the log of a replica that is in use, lacks
 // events and has no writer, or before a restore that begins a run and shows a drift.
 func (in *inquiry) doubts() (doubts []source.Missing) {
-	doubt := func(replica string, from history.Pos) {
-		doubts = append(doubts, source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed})
-	}
 	r := in.report
 	for _, l := range in.extent.logs {
-		behind := slices.ContainsFunc(r.Behind, func(b Behind) bool { return b.Replica == l.Replica })
-		if behind && r.Outcome == Agree && len(in.States) == 0 && l.part.Open && (l.Tail == source.Closed || l.Inherited) {
-			doubt(l.Replica, l.End+1)
+		if r.Outcome == Agree && in.mayGoOn(l) && r.behindOf(l.Replica) != nil {
+			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
 	for _, c := range []*Culprit{r.Culprit, r.Lasting} {
@@ -97,8 +117,36 @@ func (in *inquiry) doubts() (doubts []source.Missing) {
 			continue
 		}
 		if log, err := in.extent.Log(c.Replica); err == nil && slices.Contains(log.Resumes, c.Between[1]) {
-			doubt(c.Replica, c.Between[1])
+			doubts = append(doubts, unflushedFrom(c.Replica, c.Between[1]))
 		}
 	}
 	return doubts
+}
+
+// slightDoubts lists where else one would change the answer: after any replica in use that has no writer or, for
+// a split, one that lacks events before the culprit. That is most closed rooms, so only source.ErrCutOff refuses them.
+func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing) {
+	r, unwritten := in.report, map[string]*log{}
+	for _, l := range in.extent.logs {
+		if in.mayGoOn(l) && !slices.ContainsFunc(shown, func(m source.Missing) bool { return m.Replica == l.Replica }) {
+			unwritten[l.Replica] = l
+		}
+	}
+	for _, e := range in.extent.ends {
+		l := unwritten[e.life.Begins.Replica]
+		if l != nil && e.inUse && (r.Outcome == Agree || in.mayPrecedeCulprit(e)) {
+			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
+			delete(unwritten, l.Replica)
+		}
+	}
+	return doubts
+}
+
+// mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.
+func (in *inquiry) mayPrecedeCulprit(e *end) bool {
+	c, behind := in.report.Culprit, in.report.behindOf(e.life.Begins.Replica)
+	if c == nil || behind == nil || in.Quick {
+		return false
+	}
+	return c.ID == nil || e.cut == nil || (behind.First != *c.ID && !e.cut.Has(e.cut.Origins().Dot(*c.ID)))
 }

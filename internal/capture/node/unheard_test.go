@@ -1,0 +1,121 @@
+package node_test
+
+import (
+	"errors"
+	"maps"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/archive"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// unload has some replicas apply one event, and close their logs.
+func (r *rig) unload(replicas ...string) {
+	rec := r.recorder("first")
+	for _, replica := range replicas {
+		addOne(Must(rec.Log("r", replica)), 1, 1)
+	}
+	Check(rec.Close(r.soon()))
+}
+
+func (r *rig) exported() source.Source {
+	path := filepath.Join(r.TempDir(), "export")
+	Must(archive.Export(r.soon(), path, r.reader, archive.Request{Room: "r"}))
+	file := Must(archive.Open(r.Context(), path, nil))
+	r.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+func TestAClosedRoomMayBeLoadedOnARecorderThatIsCutOff(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next := r.recorder("next")
+		r.unload("a", "b")
+		Equal(r.T, "while all are heard", r.answer(r.reader), "agree ")
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		addOne(Must(next.Log("r", "b")), 2, 2)
+		for _, when := range []string{"at once", "once its connections are given up"} {
+			Equal(r.T, when, r.answer(r.reader), "refused unflushed")
+			time.Sleep(time.Minute)
+		}
+		Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
+		r.restartInTurn()
+		Equal(r.T, "after the nodes' restart", r.answer(r.reader), "refused unflushed")
+		r.heal()
+		r.flush(next)
+		Equal(r.T, "after the cut", r.answer(r.reader), "misapplied on a")
+	})
+}
+
+func TestARecorderThatIsKilledKeepsNoClosedRoomFromItsVerdict(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		dead := r.recorder("dead")
+		r.save(dead, "other", 1, 1, "x")
+		r.unload("a", "b")
+		r.kill("n2")
+		crash(dead)
+		Equal(r.T, "at once", r.answer(r.reader), "agree ")
+		r.start("n2")
+		time.Sleep(time.Minute)
+		Equal(r.T, "with a node that missed it", r.answer(r.reader), "agree ")
+		r.kill(r.names()...)
+		r.start(r.names()...)
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "after a stop of all nodes", r.answer(r.reader), "agree ")
+		Equal(r.T, "an export", r.answer(r.exported()), "agree ")
+	})
+}
+
+func TestASplitIsNotTheEarliestWhileACutOffRecorderMayHoldOneBeforeIt(t *testing.T) {
+	for wrongAt, want := range map[int]string{2: "misapplied on c", 3: "refused unflushed"} {
+		withCluster(t, 3, func(r *rig) {
+			next, peers := r.recorder("next"), r.recorder("peers")
+			r.unload("a", "b", "c")
+			r.cut("next", "*")
+			addOne(Must(next.Log("r", "a")), 2, 99)
+			for n := 2; n <= wrongAt; n++ {
+				addOne(Must(peers.Log("r", "b")), n, n)
+				addOne(Must(peers.Log("r", "c")), n, n+n/wrongAt)
+			}
+			r.flush(peers)
+			Equal(r.T, "the answer", r.answer(r.reader), want)
+		})
+	}
+}
+
+func TestEveryReaderWaitsForARecorderThatIsCutOff(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next := r.recorder("next")
+		r.leaveBehind()
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		until := source.Bound{Time: time.Now().Add(time.Second)}
+		time.Sleep(12 * time.Second)
+		room := Must(timeline.Open(r.soon(), r.reader, "r"))
+
+		bounds := Must(scope.Open(room, scope.Query{Until: until, Replicas: []string{"a"}}))[0]
+		part := Must(bounds.Alone(Must(bounds.Room.Log("a"))))
+		Equal(r.T, "missing ranges", len(part.Missing), 1)
+
+		replayer := replay.New(kv.Reducer{})
+		defer replayer.Close()
+		event := Must(inspect.FindEvent(room, history.ID{Origin: "u", Seq: 2}, replayer))
+		Equal(r.T, "the event on a", event.Outcomes[0].Fate, inspect.Unknown)
+
+		hash := func(count int) string { return Must(recorder.HashState(maps.All(counterAt(2, count).Values))).String() }
+		_, err := inspect.FindHashes(r.soon(), r.reader, inspect.AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash(99), "b=" + hash(2)}})
+		if !errors.As(err, new(*source.MissingError)) {
+			r.Errorf("a hash of the unheard run gives: %v", err)
+		}
+	})
+}

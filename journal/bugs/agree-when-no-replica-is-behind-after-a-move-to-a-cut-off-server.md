@@ -1,0 +1,17 @@
+# `bisect` agreed on a closed room that was loaded again on paused servers
+
+Status: fixed, with a residue
+
+**Found by** a model tester that checked clients' histories.
+
+**How it showed.** A room was unloaded everywhere, and loaded again on two servers whose recorders were paused. It split there, and 12 s later `bisect` agreed.
+
+**Cause.** The [roll](agree-over-unheard-move.md) was called only for a replica that lacked events.
+
+**Fix.** It is called for every replica in use whose log has no writer. That takes in nearly all closed rooms, and a killed recorder must not refuse those: a writer that goes on by number elsewhere would never get a verdict. So nodes note on the roll whether a recorder hung up in the midst of its calls, as the kernel does for a killed process. Only one that didn't refuses a room in which nothing hints at a move.
+
+**Test.** `TestAClosedRoomMayBeLoadedOnARecorderThatIsCutOff` and `TestARecorderThatIsKilledKeepsNoClosedRoomFromItsVerdict` in `internal/capture/node`.
+
+**Cost.** Each `agree` on a room with a closed log has the fleet vouch once. While a recorder is paused or cut off, or its machine has vanished, no such room gets `agree` until it is back or `seal` has run.
+
+**Residue.** A cut that closes the connections, as a failing proxy does, reaches the nodes as the same bytes as a kill. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. `TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed` shows it, and is expected to fail.
