@@ -70,9 +70,9 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 	}
 }
 
-// isPast reports whether the barrier need wait no longer for a run. A flush gets an error for one that is adrift.
+// isPast reports whether the barrier need wait no longer for a run. A flush gets an error for one that is adrift, and its host knows of a doubt.
 func (b *barrier) isPast(w *awaited) bool {
-	return w.writer.covers(&w.news) && (b.flush || !w.writer.adrift || w.writer.phase == finished)
+	return w.writer.covers(&w.news) && (b.flush || !w.writer.unsure() || w.writer.phase == finished)
 }
 
 // behind lists the partitions of the logs that the barrier still waits for.

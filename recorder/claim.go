@@ -152,7 +152,7 @@ func (r *round) open(w *writer, n *news) bool {
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd),
-		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
+		Undated: w.undated,
 	}
 	w.told.roster, w.told.life = n.roster, w.life()
 	unvouched := bit(w.recovered)

@@ -42,9 +42,10 @@ type Log struct {
 	succeeded bool         // a later run is known to have records
 	offset    uint64       // as wordOffset, also once the queue is removed
 
-	id     protocol.LogID
-	saved  atomic.Uint64
-	writer writer // the pump's
+	id      protocol.LogID
+	saved   atomic.Uint64
+	doubted atomic.Bool // see Doubt
+	writer  writer      // the pump's
 }
 
 // intake is what the host has given a log.
@@ -148,6 +149,17 @@ func (l *Log) Skip(pos history.Pos) error {
 		return err
 	}
 	return nil
+}
+
+// Doubt says that a record may have been missed, whose position isn't known. Until the log has
+// gone past all that it had when it was opened, it doesn't count as up to date, and Close is Stop.
+func (l *Log) Doubt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.doubted.Store(true)
+		l.touch()
+	}
 }
 
 // keptBufferBytes keeps a rare huge record from leaving its size in use for good.
@@ -297,8 +309,13 @@ func (l *Log) end(how ending) error {
 		return l.err
 	}
 	l.err = ErrClosed
-	l.queue.SetWord(wordClosed, bit(how == closed)*(1+l.last))
-	l.setEnding(how)
+	kept := how
+	if how != going && l.doubted.Load() { // the next recorder wouldn't know of the doubt
+		kept = stopped
+	}
+	l.queue.SetWord(wordClosed, bit(kept == closed)*(1+l.last))
+	l.setEnding(kept)
+	l.ending = how
 	l.touch()
 	return nil
 }

@@ -265,9 +265,13 @@ func (r *Recorder) Flush(ctx context.Context) error {
 func (r *Recorder) Close(ctx context.Context) error { return r.end(ctx, closed) }
 
 // Stop is Close for a recorder that has missed events: its logs stay unclosed,
-// so that they don't pass for complete. A log that has records, and to which it added
-// nothing, is left as it was found.
-func (r *Recorder) Stop(ctx context.Context) error { return r.end(ctx, left) }
+// so that they don't pass for complete, also those to which it added nothing.
+func (r *Recorder) Stop(ctx context.Context) error {
+	if r.options.Input == hook.Host {
+		return r.end(ctx, stopped)
+	}
+	return r.end(ctx, left) // an input that only repeats what is saved changes nothing
+}
 
 func (r *Recorder) end(ctx context.Context, how ending) error {
 	err := ErrClosed

@@ -70,6 +70,7 @@ func (p *pump) recover() {
 		})
 		return
 	}
+	own.NoteClock(p.link.Clock.Host)
 	for deadline := time.Now().Add(turnPatience); time.Now().Before(deadline); {
 		var ours bool
 		if r.turn, ours = spool.TryTurn(options.Spool); ours || wait.For(p.ctx, 2*time.Millisecond) != nil {

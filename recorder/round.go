@@ -75,7 +75,10 @@ func (r *round) step(w *writer) bool {
 		w.release(n.end, n.last)
 	}
 	reach := w.reach(&n)
-	if w.adrift && n.ending != going && r.recorder.options.Input != hook.Complete {
+	if reach > w.found { // it will be declared, if it isn't saved
+		w.log.doubted.Store(false)
+	}
+	if n.ending != going && (w.log.doubted.Load() || w.adrift && r.recorder.options.Input != hook.Complete) {
 		n.ending = stopped
 	}
 	switch {
@@ -94,7 +97,7 @@ func (r *round) step(w *writer) bool {
 		return r.declare(w, &n, protocol.Claim{Abandoned: true})
 	case n.ending != going:
 		r.finish(w)
-	case !w.adrift: // or else it must hold back the vouches
+	case !w.unsure(): // or else it must hold back the vouches
 		r.unsettled.remove(w)
 	}
 	return true
@@ -171,7 +174,7 @@ func (p *pump) land(r receipt, outcome uplink.Outcome) {
 	p.hurry = p.hurry || w.next != nil || w.halted()
 	r.succeeded, r.lapsed = outcome.Succeeded, outcome.Lapsed
 	p.acknowledge(r)
-	if n := w.log.look(); w.covers(&n) { // as most have, and the next round needn't visit them again
+	if n := w.log.look(); w.covers(&n) && !w.log.doubted.Load() { // as most have, and the next round needn't visit them again
 		w.busy = false
 		p.unsettled.remove(w)
 	} else {

@@ -63,7 +63,7 @@ func TestALogWithOnlyMembersIsNotClosed(t *testing.T) {
 		w.open(rec, "new", "a", "b")
 		w.must(rec.Stop(w.soon()))
 		time.Sleep(time.Minute)
-		w.expect("old", "1-5 closed")
+		w.expect("old", "1-5 silent")
 		w.expect("new", "silent")
 	})
 }

@@ -37,6 +37,7 @@ type writer struct {
 	began    time.Time // when the host opened the log, unless it is recovered
 	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
 	hostTime bool      // as flagHostTime
+	undated  bool      // as in protocol.Claim
 	follows  uint64    // the epoch of this recorder's run before it
 	atEnd    bool      // that one has gone past all that it found
 	base     protocol.Base
@@ -205,6 +206,9 @@ func (w *writer) life() uint32 {
 
 // addedNothing reports whether closing the run leaves its log as it was. If that had no records, it would pass for whole.
 func (w *writer) addedNothing() bool { return w.end == 0 && !w.wrote && w.found > 0 }
+
+// unsure reports whether the replica may have applied more, though the run has saved all that it was given.
+func (w *writer) unsure() bool { return w.adrift || w.log.doubted.Load() }
 
 // owes reports whether the nodes have yet to hear some of the news.
 func (w *writer) owes(n *news) bool { return w.telling(n) != w.told }

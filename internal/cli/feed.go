@@ -17,7 +17,8 @@ import (
 // A bad line of live input that tells its position is a gap there. Any other
 // puts a log in doubt: its own, or every log if it names none. A log in doubt
 // may have lost its last record, so it is neither closed nor vouched for until
-// it goes on at a later position, which leaves a gap if it did.
+// it goes on at a later position, which leaves a gap if it did. Where the input
+// has given no position before, only the recorder knows which are later.
 type feeder struct {
 	in   *input
 	live bool
@@ -36,6 +37,7 @@ type fedLog struct {
 	log       *recorder.Log // nil unless the recorder has it open
 	last      history.Pos   // the highest that the input gave
 	sound     uint64        // the line that gave it, or 0 if a bad one of this log has come since
+	blind     bool          // its first position came while it was in doubt, and may be one that is saved already
 	announced bool          // it has a members line since the last line that ended all logs
 	failed    bool          // the nodes have refused its run, and it waits for a restore
 }
@@ -111,6 +113,11 @@ func (f *feeder) find(name logName) *fedLog {
 
 func (f *feeder) reach(l *fedLog, pos history.Pos) {
 	if pos > l.last {
+		if l.last == 0 && f.inDoubt(l) {
+			if l.blind = true; l.log != nil {
+				l.log.Doubt()
+			}
+		}
 		l.last, l.sound = pos, f.in.Number()
 	}
 }
@@ -126,6 +133,8 @@ func (f *feeder) use(name logName, l *fedLog, members []string, act func(*record
 		f.doubted = f.doubted || f.inDoubt(l)
 		if l.log, err = f.rec.Log(name.room, name.replica, members...); err == nil && before != nil && l.log != before {
 			act, l.failed = (*recorder.Log).Stop, true // only one that has failed is opened anew
+		} else if err == nil && before == nil && l.blind {
+			l.log.Doubt()
 		}
 	}
 	if err == nil && act != nil {

@@ -49,10 +49,14 @@ func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
 	for input, want := range map[string]string{
 		likes(5, 5) + strings.Replace(likes(1, 1), `"r"`, `""`, 1):        "closed",
 		`{"room":"r","replica":"a","members":["a"]}` + "\n" + likes(5, 5): "silent",
-		likes(5, 5):         "closed",
-		likes(5, 5) + "{\n": "silent",
-		`{"room":"r","replica":"a","members":["a"]}` + "\n":                  "silent",
-		`{"room":"r","replica":"a","members":["a"]}` + "\n" + `{"end":true}`: "closed",
+		likes(5, 5):                          "closed",
+		likes(5, 5) + "{\n":                  "silent",
+		"{\n" + likes(5, 5):                  "silent",
+		"{\n" + likes(4, 5) + `{"end":true}`: "silent",
+		"{\n" + likes(4, 6) + `{"end":true}`: "closed",
+		`{"room":"r","replica":"a"}` + "\n" + likes(5, 5) + `{"room":"r","replica":"a","end":true}`: "silent",
+		`{"room":"r","replica":"a","members":["a"]}` + "\n":                                         "silent",
+		`{"room":"r","replica":"a","members":["a"]}` + "\n" + `{"end":true}`:                        "closed",
 	} {
 		c := capture{t, t.TempDir()}
 		c.run(likes(1, 5), 0, "saved", "record")

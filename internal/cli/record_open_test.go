@@ -27,11 +27,3 @@ func TestOpenBugASplitInTheWritersBufferIsNoAgreement(t *testing.T) {
 	Must(buffer.WriteString(strings.Replace(asB.Replace(likes(5, 5)), `"count":5`, `"count":99`, 1)))
 	c.run("", 3, "unflushed", "bisect", "r", "--json")
 }
-
-func TestOpenBugAnInputsFirstLineThatRepeatsClearsNoDoubt(t *testing.T) {
-	OpenBug(t, "repeat-after-broken-line-vouches")
-	c := capture{t, t.TempDir()}
-	c.run(likes(1, 5), 0, "saved", "record")
-	c.pipe(likes(6, 6)[:5] + "\n" + likes(5, 5) + `{"end":true}`)
-	c.run("", 0, "silent", "replicas", "r")
-}

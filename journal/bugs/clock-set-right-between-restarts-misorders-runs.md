@@ -8,10 +8,14 @@ Status: fixed, with a residue
 
 **Cause.** The next recorder corrected the dead one's epoch by its own clock's error, which was another.
 
-**Fix.** Nobody can know that error, so the claim says that the run is undated. All of that log's counted runs must then [join by their values](short-overlap-of-two-writers-is-a-false-split.md), or the seam is `chain`. A recorder that has heard the nodes' time now keeps the corrected epoch in its spool, so only one that never did leaves such a run.
+**Fix.** A recorder that has heard the nodes' time keeps the corrected epoch in its spool. For one that never did, the spool's file has an extended attribute that says how its clock stood to the machine's uptime. Within one boot the next recorder so knows by how much the clock was set, and the run gets its right place.
 
-**Test.** `TestARunThatNoClockDatesIsNotJoinedWhereItDoesNotFit` in `internal/capture/node`, and `TestTheSpoolKeepsWhatARecorderHasLearntOfItsClock` in `recorder`.
+Otherwise the claim says that the run is undated. All of that log's counted runs must then [join by their values](short-overlap-of-two-writers-is-a-false-split.md), or the seam is `chain`.
 
-**Cost.** The run stays in the wrong place: the room is refused, and not put right. Runs that begin with restores aren't compared, and may read in the wrong order.
+**Test.** `TestARunKeepsItsPlaceThoughTheClockIsSetBeforeItsSpoolIsSent` and `TestARunThatNoClockDatesIsNotJoinedWhereItDoesNotFit` in `internal/capture/node`, and `TestTheSpoolKeepsWhatARecorderHasLearntOfItsClock` in `recorder`.
+
+**Cost.** One system call at a recorder's start.
+
+**Residue.** After a reboot, on macOS, or on a file system with no extended attributes, nothing links the two clocks. A run at true time 10 by a clock 5 s fast, and one at 15 by a right clock, leave the same spool, and belong on either side of a run at 12. Such a run stays where its clock put it: the room is refused where the values don't join, and runs that begin with restores aren't compared.
 
 **Expected to fail.** `TestOpenBugAnUndatedRunLiesInTheWrongPlace` in `internal/capture/node`.

@@ -1,6 +1,6 @@
 # After a broken line, a repeated position made the log pass for up to date
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by:** a model tester of the clients
 
@@ -10,10 +10,10 @@ Status: fixed, with a residue
 
 **Fix:** It is set where logs are opened. Logs in doubt are also stopped when the input ends.
 
-**Test:** `TestARepeatDoesNotClearADoubt` in `internal/cli`.
+That left a log whose very first line was the broken one, since the feeder knows only the positions of its own input, and took any for a later one. It now hands that doubt to the recorder (`Log.Doubt`), which neither vouches for the log nor closes it until it has gone past all that it found.
 
-**Cost:** None.
+**Test:** `TestARepeatDoesNotClearADoubt` and `TestLiveInputThatMayHaveLostALineReopensAClosedLog` in `internal/cli`, and `TestALogInDoubtIsNotVouchedForUntilItGoesOn` in `internal/capture/node`.
+
+**Cost:** After a broken line, a log whose input only repeats what is saved stays open. While it stands there, that recorder's other rooms in its partition are `unflushed` too.
 
 **What failed on the way:** Nothing.
-
-**Residue:** The feeder knows only the positions of its own input. If a log's very first line is the broken one, and its writer then goes back to a saved position and stops, that counts as going on. A fix needs the recorder to tell the feeder whether a position was new, and was not tried. `TestOpenBugAnInputsFirstLineThatRepeatsClearsNoDoubt` shows it, and is expected to fail.

@@ -88,5 +88,5 @@ func (n *Node) continues(room string, log []store.Log, mark protocol.Bookmark) b
 		return log[0].Replica == mark.Replica && runs[0].Epoch == mark.Epoch
 	}
 	held, err := describeRoom(n.store, room, store.Room{Logs: log}, nil)
-	return err == nil && succession.Continues(held.Logs[0], mark.Epoch)
+	return err == nil && succession.Continues(held.Logs[0], mark.Epoch, mark.From)
 }

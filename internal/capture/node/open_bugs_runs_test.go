@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/send/uplink"
@@ -34,31 +33,18 @@ func TestOpenBugARepeatOnAServerThatNoNodeHasHeard(t *testing.T) {
 	})
 }
 
-func TestOpenBugWritersThatOverlapBrieflyOnOtherKeys(t *testing.T) {
+func TestOpenBugWritersThatOverlapByLessThanClocksMayDiffer(t *testing.T) {
 	OpenBug(t, "short-overlap-of-two-writers-is-a-false-split")
 	withCluster(t, 3, func(r *rig) {
-		first, second := r.recorder("first"), r.recorder("second")
-		step(first, 1, 10, "x")
-		r.flush(first)
-		r.cut("second", "*")
-		Check(Must(second.Log("r", "a")).Append(&recorder.Event{
-			ID: history.ID{Origin: "v", Seq: 1}, Payload: []byte(`"y"`), Changes: []history.Change{{Key: "other", After: []byte("1")}},
-		}))
-		time.Sleep(time.Second / 2)
-		step(first, 11, 13, "x")
-		Check(first.Close(r.soon()))
-		r.heal()
-		Check(second.Close(r.soon()))
-		if log := Must(r.reader.Head(r.soon(), "r")).Logs[0]; len(log.Missing) == 0 {
-			r.Errorf("two writers read as one log of %d records", log.End)
-		}
+		r.overlapOnOtherKeys(20*time.Millisecond, false)
+		r.expect("r", "x1-10 chain11-13 y14-14 closed")
 	})
 }
 
 func TestOpenBugAnUndatedRunLiesInTheWrongPlace(t *testing.T) {
 	OpenBug(t, "clock-set-right-between-restarts-misorders-runs")
 	withCluster(t, 3, func(r *rig) {
-		r.sendUndated(0)
+		r.sendUndated(0, true)
 		r.expect("r", "x1-10 y11-15 closed")
 	})
 }

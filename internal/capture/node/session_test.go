@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func TestARecordersNewSessionDelaysNoVerdict(t *testing.T) {
@@ -31,5 +32,28 @@ func TestARecordersNewSessionDelaysNoVerdict(t *testing.T) {
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
+	})
+}
+
+func TestALogInDoubtIsNotVouchedForUntilItGoesOn(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 5, "x")
+		rec := r.recorder("next")
+		Must(rec.Log("r", "a")).Doubt()
+		tail := func() source.Tail { return Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail }
+		r.save(rec, "r", 5, 5, "x")
+		Equal(r.T, "after a repeat", tail(), source.Silent)
+		r.save(rec, "r", 6, 6, "x")
+		Equal(r.T, "after a new position", tail(), source.Live)
+	})
+}
+
+func TestAHostThatHasMissedAllItsEventsLeavesItsLogUnclosed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 5, "x")
+		rec := r.recorder("next")
+		Must(rec.Log("r", "a"))
+		Check(rec.Stop(r.soon()))
+		r.expect("r", "x1-5 silent")
 	})
 }

@@ -5,6 +5,7 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -30,7 +31,8 @@ type Client struct {
 	// heavy, if set, has a place for each read that decodes over heavyBytes.
 	heavy *semaphore.Weighted
 
-	couriers sync.Map // of node to *courier
+	hasty    atomic.Int64 // until when no poll lingers, in Unix nanoseconds
+	couriers sync.Map     // of node to *courier
 }
 
 var (

@@ -126,7 +126,7 @@ func (c *Client) lookOnce(ctx context.Context, room string, want level) (v *view
 	var mu sync.Mutex
 	var vouches []protocol.Live
 	began := time.Now()
-	p := poll{rooms: []string{room}, want: want, accept: majority}
+	p := poll{rooms: []string{room}, want: want, accept: majority, lingers: true}
 	p.ask = func(ctx context.Context, node *wire.Peer, _ []int) ([]protocol.Holding, error) {
 		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: p.rooms})
 		mu.Lock()

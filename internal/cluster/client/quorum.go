@@ -20,6 +20,8 @@ const (
 	quorumTimeout = 8 * time.Second
 	// patience is how long a poll that has a usable result waits for a better one.
 	patience = time.Second
+	// A poll that lingers waits so long for a room's last home. If that is in vain, none does for lingerRest.
+	lingerFor, lingerRest = patience / 2, 5 * patience
 )
 
 // level says how much a set of answers can be trusted to cover.
@@ -102,6 +104,16 @@ func (t *tally) grade(m *cluster.Map) (askOthers bool) {
 	return !settled && readyHomes >= m.Majority() && t.level < whole
 }
 
+// mayKeepMore reports whether records have expired, and a home has yet to answer. Each expires by its own clock.
+func (t *tally) mayKeepMore(m *cluster.Map) bool {
+	expired := func(r protocol.Run) bool { return r.Expired > 0 }
+	return slices.ContainsFunc(m.Order(t.partition)[:m.HomeCount()], func(home cluster.Node) bool {
+		return !slices.ContainsFunc(t.answers, func(a succession.Answer) bool { return a.Node == home.Name })
+	}) && slices.ContainsFunc(t.answers, func(a succession.Answer) bool {
+		return slices.ContainsFunc(a.Logs, func(l protocol.Log) bool { return slices.ContainsFunc(l.Runs, expired) })
+	})
+}
+
 // err says why the answers are too few.
 func (t *tally) err() error {
 	if t.failure == nil {
@@ -119,6 +131,8 @@ type poll struct {
 	// The poll ends on reaching want, which sinks toward accept as it loses patience.
 	want, accept level
 	writes       bool // the question changes the nodes, so enough of them must take it
+	// lingers has it wait a moment for a home that may still have what has expired on the others.
+	lingers bool
 	// ask gets one node's answer about the rooms with the given indexes.
 	ask func(ctx context.Context, node *wire.Peer, indexes []int) ([]protocol.Holding, error)
 }
@@ -184,7 +198,17 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 	// While a slow node is waited for, one that was starting may come up and do in its place.
 	again, askAgain := map[string][]int{}, time.NewTicker(patience/4)
 	defer askAgain.Stop()
-	for goal := p.want; !reached(goal) && c.Map().Version == m.Version; {
+	var lingered <-chan time.Time
+	lingering := func() bool {
+		if !p.lingers || pending == 0 || time.Now().UnixNano() < c.hasty.Load() || !slices.ContainsFunc(tallies, func(t tally) bool { return t.mayKeepMore(m) }) {
+			return false
+		}
+		if lingered == nil {
+			lingered = time.After(lingerFor)
+		}
+		return true
+	}
+	for goal := p.want; (!reached(goal) || lingering()) && c.Map().Version == m.Version; {
 		for node, indexes := range unsent {
 			start(ctx, c, node, p.about(indexes), results)
 			pending++
@@ -200,6 +224,9 @@ func (p *poll) under(parent context.Context, c *Client, m *cluster.Map) ([]tally
 			if goal = max(goal-1, p.accept); goal > p.accept {
 				impatient.Reset(wait(goal))
 			}
+		case <-lingered:
+			c.hasty.Store(time.Now().Add(lingerRest).UnixNano())
+			p.lingers = false
 		case <-askAgain.C:
 			if unsent, again = again, unsent; time.Since(began) >= patience {
 				widen()

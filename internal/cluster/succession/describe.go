@@ -134,8 +134,11 @@ func (l *Log) epoch() uint64 {
 }
 
 // Continues reports whether one node's log is the one that a reader knows by a source.Log.Epoch,
-// so that whatever is new lies in its newest run, as that was written.
-func Continues(held protocol.Log, epoch uint64) bool {
+// so that whatever is new from a position on lies in its newest run, as that was written, and can't fork the log.
+func Continues(held protocol.Log, epoch uint64, from history.Pos) bool {
 	l := Resolve([]Answer{{Holding: protocol.Holding{Logs: []protocol.Log{held}}}})[0]
+	if from <= l.Tip.Pos && slices.ContainsFunc(l.doubtfulSeams(), func(s seam) bool { return from <= s.end()+seamRecords }) {
+		return false
+	}
 	return l.Newest().Epoch == held.Runs[len(held.Runs)-1].Claim.Epoch && l.Newest().shift == 0 && l.epoch() == epoch
 }

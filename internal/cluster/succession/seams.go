@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -16,8 +17,17 @@ import (
 // seamRecords is how many records are compared on each side.
 const seamRecords = 1024
 
+// stampSlack is how far two hosts' stamps may be out of order at a clean handover.
+const stampSlack = 100 * time.Millisecond
+
 // seam is two counted runs with no gap between them.
-type seam struct{ earlier, later *Run }
+type seam struct {
+	earlier, later *Run
+	overlaps       bool // by the nodes' clocks, the earlier had a record after the later was opened
+}
+
+// end is the earlier run's last position.
+func (s seam) end() history.Pos { return s.earlier.reach() + s.earlier.shift }
 
 // doubtfulSeams lists those at which the later run may have begun before the earlier one ended.
 func (l *Log) doubtfulSeams() (seams []seam) {
@@ -28,21 +38,27 @@ func (l *Log) doubtfulSeams() (seams []seam) {
 		if !r.counts() || !next.counts() || p.To+1 != q.From || p.To <= l.Expired || r.rivalled || slices.Contains(next.restores, next.start()+1) {
 			continue
 		}
-		untold := !r.Closed && !r.Drained // so nobody knows how long it lasted
-		if undated || untold || (r.Began != 0 && protocol.EpochPlus(r.Began, r.Lasted) > cmp.Or(next.Began, next.Epoch)) {
-			seams = append(seams, seam{r, next})
+		untold, lasted := !r.Closed && !r.Drained, protocol.EpochPlus(r.Began, r.Lasted)
+		if untold { // so nobody knows how long it lasted
+			lasted = protocol.EpochPlus(0, time.Duration(max(r.Last.Time, 0)))
+		}
+		overlaps := (untold || r.Began != 0) && lasted > cmp.Or(next.Began, next.Epoch)
+		if undated || untold || overlaps {
+			seams = append(seams, seam{r, next, overlaps})
 		}
 	}
 	return seams
 }
 
-// forkAt returns the earlier run's records that the later one shows no sign of.
+// forkAt returns the earlier run's records that the later one shows no sign of: it finds another value than
+// they left or, if they were applied after its own first record, none of the values that they changed.
 func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err error) {
 	type write struct {
 		pos           history.Pos
+		time          int64
 		before, after []byte
 	}
-	writes, end := map[string][]write{}, s.earlier.reach()+s.earlier.shift
+	writes, end := map[string][]write{}, s.end()
 	last := s.earlier.held().Intersect(Between(max(l.Expired, end-min(end, seamRecords))+1, end))
 	if !last.Has(end) {
 		return nil, nil
@@ -53,7 +69,7 @@ func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err 
 			return nil
 		}
 		for _, c := range r.Rounded().Changes {
-			writes[c.Key] = append(writes[c.Key], write{r.Pos, slices.Clone(c.Before), slices.Clone(c.After)})
+			writes[c.Key] = append(writes[c.Key], write{r.Pos, r.Time, slices.Clone(c.Before), slices.Clone(c.After)})
 		}
 		return nil
 	})
@@ -61,12 +77,26 @@ func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err 
 	if err != nil || !first.Has(end+1) {
 		return nil, err
 	}
+	var concurrent Set // from the first change that came after the later run's first record
+	joined := false
+	changes := func(w write) bool { return concurrent.Has(w.pos) && !bytes.Equal(w.before, w.after) }
 	err = l.eachRecord(ctx, store, s.later, first[:1], func(r *history.Record) error {
+		if r.Pos == end+1 && s.overlaps {
+			for _, of := range writes {
+				if i := slices.IndexFunc(of, func(w write) bool { return w.time-int64(stampSlack) > r.Time && !bytes.Equal(w.before, w.after) }); i >= 0 {
+					concurrent = concurrent.Union(Between(of[i].pos, end))
+				}
+			}
+		}
 		if r.Kind != history.Event {
 			clear(writes)
 		}
 		for _, c := range r.Rounded().Changes {
-			if of := writes[c.Key]; len(of) > 0 && !bytes.Equal(of[len(of)-1].after, c.Before) {
+			of := writes[c.Key]
+			if i := slices.IndexFunc(of, changes); i >= 0 && !bytes.Equal(of[i].before, c.Before) {
+				joined = true
+			}
+			if len(of) > 0 && !bytes.Equal(of[len(of)-1].after, c.Before) {
 				from := end
 				for _, w := range of {
 					if bytes.Equal(w.before, c.Before) {
@@ -79,5 +109,8 @@ func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err 
 		}
 		return nil
 	})
+	if err == nil && !joined {
+		forked = forked.Union(concurrent)
+	}
 	return forked, err
 }

@@ -52,8 +52,7 @@ func (l *Log) Settle(ctx context.Context, store Store, room string) (failure err
 	}
 	for _, s := range l.doubtfulSeams() {
 		forked, err := l.forkAt(ctx, store, s)
-		end := s.earlier.reach() + s.earlier.shift
-		unsure(Between(end, end), err)
+		unsure(Between(s.end(), s.end()), err)
 		l.broken = l.broken.Union(forked)
 	}
 	return failure

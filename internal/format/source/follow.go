@@ -70,6 +70,10 @@ func followByHead(ctx context.Context, src Source, room string, sequels []Sequel
 	var ranges []Range
 	for i, l := range head.Logs {
 		if s := &sequels[i]; l.End >= s.From {
+			// The first records of a run can show that it has forked the log just before it.
+			if slices.ContainsFunc(l.Missing, func(m Missing) bool { return m.Reason == Chain && m.To+MaxSequel >= s.From }) {
+				return ErrNotPlain
+			}
 			s.Extend(l.End, l.Chain)
 			ranges = append(ranges, Range{s.Replica, s.From, s.Next() - 1})
 		}

@@ -124,6 +124,10 @@ func adopt(dir, destination string, wanted func(path string) bool) (orphans []Or
 			continue
 		}
 		o.Queues = o.salvage(size)
+		offset := loadOffset(path)
+		for i := range o.Queues {
+			o.Queues[i].offset = offset
+		}
 		orphans = append(orphans, o)
 	}
 	return orphans, errors.Join(listErr, err)

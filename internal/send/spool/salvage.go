@@ -3,6 +3,7 @@ package spool
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // Leftover is an orphan's queue.
@@ -17,6 +18,8 @@ type Leftover struct {
 	Cut bool
 	// Void says that its words are lost. It then shows no entries, which mean nothing without them.
 	Void bool
+
+	offset time.Duration // of its owner's clock, or zero: see NoteClock
 }
 
 // survey is what an orphan's pages say of themselves.

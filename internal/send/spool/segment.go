@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,11 +92,26 @@ func findSegment(path string) *segment {
 	if err != nil {
 		return nil
 	}
-	if !bytes.HasPrefix(whole, []byte(magic+string(t[:]))) {
+	if !bytes.HasPrefix(whole, []byte(magic+string(t[:]))) || isCopy(path, labelledPath(whole)) {
 		_ = detachShared(whole) // another's, by the same name
 		return nil
 	}
 	return &segment{token: t, whole: whole, memory: whole[labelBytes:]}
+}
+
+// labelledPath returns where a segment's owner had its file.
+func labelledPath(whole []byte) string {
+	label, _, _ := bytes.Cut(whole[pathAt:labelBytes], []byte{0})
+	return string(label)
+}
+
+// isCopy reports whether a spool's file is still where its owner had it, and the one at path is another.
+func isCopy(path, original string) bool {
+	ours, err := os.Stat(path)
+	return err == nil && slices.ContainsFunc([]string{suffix, orphanSuffix}, func(ext string) bool {
+		theirs, err := os.Stat(withSuffix(original, ext))
+		return err == nil && !os.SameFile(ours, theirs)
+	})
 }
 
 func (g *segment) page(p page) []byte { return g.memory[int(p)*pageBytes:][:pageBytes] }

@@ -102,8 +102,7 @@ func missingFile(id int) (path string, header []byte, missing bool) {
 	if err != nil {
 		return "", nil, false
 	}
-	label, _, _ := bytes.Cut(whole[pathAt:labelBytes], []byte{0})
-	path, header, missing = string(label), bytes.Clone(whole[labelBytes:][:pageBytes]), bytes.HasPrefix(whole, []byte(magic))
+	path, header, missing = labelledPath(whole), bytes.Clone(whole[labelBytes:][:pageBytes]), bytes.HasPrefix(whole, []byte(magic))
 	_ = detachShared(whole)
 	return path, header, missing && isGone(path) && isGone(withSuffix(path, orphanSuffix))
 }

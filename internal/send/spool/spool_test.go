@@ -106,6 +106,30 @@ func TestQueuesOutliveTheirProcess(t *testing.T) {
 	}
 }
 
+func TestACopyOfASpoolLeavesTheOriginalsMemoryAlone(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	s := Must(create(dir, "here", 1<<20))
+	q := Must(s.NewQueue([]byte("label")))
+	Check(q.Append([]byte("copied")))
+	Must(s.spiller.pass())
+	Check(os.CopyFS(copied, os.DirFS(dir)))
+	Check(q.Append([]byte("later")))
+
+	orphan := Must(Adopt(copied, "here"))[0]
+	got, _ := contents(orphan.Queues[0].Queue)
+	Equal(t, "the copy's entries", fmt.Sprintf("%s", got), "[copied]")
+	Equal(t, "the copy is whole", orphan.Queues[0].Whole, false)
+	orphan.Queues[0].Remove()
+	Check(orphan.Close())
+
+	kill(s)
+	orphan = Must(Adopt(dir, "here"))[0]
+	got, _ = contents(orphan.Queues[0].Queue)
+	Equal(t, "the original's entries", fmt.Sprintf("%s", got), "[copied later]")
+	orphan.Queues[0].Remove()
+	Check(orphan.Close())
+}
+
 func TestOrphansComeOldestFirst(t *testing.T) {
 	dir := t.TempDir()
 	for n := range 20 {

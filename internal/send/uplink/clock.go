@@ -34,9 +34,9 @@ func (c *Clock) Read() (host time.Time, correction time.Duration, set bool) {
 	defer c.mu.Unlock()
 	select {
 	case <-c.set:
-		return c.host(), c.error, true
+		return c.Host(), c.error, true
 	default:
-		return c.host(), 0, false
+		return c.Host(), 0, false
 	}
 }
 
@@ -46,7 +46,8 @@ func (c *Clock) Now() time.Time {
 	return host.Add(correction)
 }
 
-func (c *Clock) host() time.Time { return c.beganWall.Add(time.Since(c.began)) }
+// Host returns the time by the host, without its leaps.
+func (c *Clock) Host() time.Time { return c.beganWall.Add(time.Since(c.began)) }
 
 // compare takes in the answer to a call that was sent at some time. The node got it after
 // that and answered before now, so a slow network only proves less, and never something false.
@@ -55,7 +56,7 @@ func (c *Clock) compare(node string, sent time.Time, reply *protocol.VouchReply,
 	defer c.mu.Unlock()
 	proven := c.errors[node]
 	if reply.Answered != 0 {
-		proven = max(min(proven, time.Unix(0, reply.Received).Sub(sent)), time.Unix(0, reply.Answered).Sub(c.host()))
+		proven = max(min(proven, time.Unix(0, reply.Received).Sub(sent)), time.Unix(0, reply.Answered).Sub(c.Host()))
 	}
 	c.errors[node] = proven
 	var votes []time.Duration

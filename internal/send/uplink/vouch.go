@@ -109,7 +109,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 	for request := (protocol.VouchRequest{}); ctx.Err() == nil; {
 		var reply protocol.VouchReply
 		l.introduce(&request)
-		sent := l.Clock.host()
+		sent := l.Clock.Host()
 		err := l.vouch(ctx, node, &request, &reply)
 		if l.noteRefusing(node, reply.Refuses); err != nil {
 			_ = wait.For(ctx, 4*RetryDelay)
@@ -119,7 +119,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 			changed()
 		}
 		// An answer that was held up says little of the time, and the first one costs nothing to ask for again.
-		if held := l.Clock.host().Sub(sent) > RetryDelay; held && reply.Answered != 0 && request.Echo == (protocol.Token{}) && repeats < 3 {
+		if held := l.Clock.Host().Sub(sent) > RetryDelay; held && reply.Answered != 0 && request.Echo == (protocol.Token{}) && repeats < 3 {
 			repeats++
 			continue
 		}

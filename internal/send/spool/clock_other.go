@@ -1,0 +1,9 @@
+//go:build !linux
+
+package spool
+
+import "time"
+
+func clockOffset(func() time.Time) (time.Duration, bool) { return 0, false }
+func storeOffset(string, time.Duration)                  {}
+func loadOffset(string) time.Duration                    { return 0 }
