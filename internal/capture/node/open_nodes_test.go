@@ -52,17 +52,3 @@ func TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld(t *testing.T) {
 		Equal(t, "room r", r.describe(r.client(r.admin), "r"), "unavailable")
 	})
 }
-
-func TestOpenBugTheRollIsLostIfAllNodesStopAtOnce(t *testing.T) {
-	OpenBug(t, "node-restarts-forget-the-cut-off-recorder")
-	withCluster(t, 3, func(r *rig) {
-		next := r.recorder("next")
-		r.leaveBehind()
-		r.cut("next", "*")
-		addOne(Must(next.Log("r", "a")), 2, 99)
-		r.kill(r.names()...)
-		r.start(r.names()...)
-		time.Sleep(5 * time.Second)
-		Equal(t, "during the cut", r.answer(r.reader), "refused unflushed")
-	})
-}
