@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ type Clock struct {
 
 	mu     sync.Mutex
 	errors map[string]time.Duration // the least that each node's answers prove
-	error  time.Duration            // their median
+	error  time.Duration            // their consensus
 }
 
 func newClock(wall time.Time) *Clock {
@@ -59,15 +60,33 @@ func (c *Clock) compare(node string, sent time.Time, reply *protocol.VouchReply,
 		proven = max(min(proven, time.Unix(0, reply.Received).Sub(sent)), time.Unix(0, reply.Answered).Sub(c.Host()))
 	}
 	c.errors[node] = proven
-	var votes []time.Duration
-	for _, e := range c.errors {
-		votes = append(votes, e)
+	if c.error = consensus(slices.Collect(maps.Values(c.errors))); len(c.errors) >= enough {
+		c.settle()
 	}
+}
+
+// agreeWithin is how far apart two clocks may be, and still bear each other out.
+const agreeWithin = time.Second
+
+// consensus returns the median of the errors that the nodes prove. But the host's clock
+// stands if as many nodes bear it out as bear out the median: wrong clocks seldom agree.
+func consensus(errors []time.Duration) time.Duration {
+	support := func(e time.Duration) (nodes int) {
+		for _, other := range errors {
+			if (other - e).Abs() <= agreeWithin {
+				nodes++
+			}
+		}
+		return nodes
+	}
+	votes := slices.Clone(errors)
 	if len(votes)%2 == 0 {
 		votes = append(votes, 0) // the host breaks a tie
 	}
 	slices.Sort(votes)
-	if c.error = votes[len(votes)/2]; len(c.errors) >= enough {
-		c.settle()
+	median := votes[len(votes)/2]
+	if median.Abs() > agreeWithin && support(0) >= support(median) {
+		return 0
 	}
+	return median
 }
