@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -225,4 +226,32 @@ func TestTheCopyOfATailDoesNotCountAHolderThatIsWipedMeanwhile(t *testing.T) {
 			r.Errorf("the run goes on from %d, which is on one node", o.Tail.Pos)
 		}
 	})
+}
+
+func TestAnEmptiedNodeDoesNotWaitForAFullOneWithoutEnd(t *testing.T) {
+	for _, copies := range []int{3, 2} {
+		withCluster(t, 4, func(r *rig) {
+			r.edit(membership.SetCopies(copies))
+			r.awaitWhole()
+			r.hosts["n0"].full.Store(true)
+			time.Sleep(2 * time.Second)
+			for i := range 20 {
+				r.record(fmt.Sprint("room ", i), 1, 10, "x")
+			}
+			time.Sleep(2 * time.Second)
+			r.wipe("n1")
+			// With two copies, what it had acknowledged as a spare may now be on one node only.
+			Equal(t, fmt.Sprint("ready with ", copies, " copies"), r.readyWithin(30*time.Second, "n1"), copies == 3)
+			Equal(t, "refilled", r.hosts["n1"].node.Status().Refilled, copies == 2)
+			r.edit(membership.SetState("n0", cluster.Draining))
+			r.awaitReady("n1")
+			for _, down := range []string{"n2", "n3"} {
+				r.cut(down, "reader")
+				for i := range 20 {
+					r.expect(fmt.Sprint("room ", i), "x1-10 closed")
+				}
+				r.heal()
+			}
+		})
+	}
 }

@@ -19,34 +19,50 @@ import (
 func (s *standing) awaitRespread(ctx context.Context) {
 	for ok := true; ok && !s.isReady(); ok = wait.For(ctx, peerPatience/10) == nil {
 		m := s.node.view.Map()
-		wanted := &spell{s.term(m), s.started}
-		if done := s.respread.Load(); done != nil && done.term == wanted.term {
+		wanted := spell{term: s.term(m), since: s.started}
+		if done := s.respread.Load(); done != nil && done.term == wanted.term && len(done.except) == 0 {
 			continue
 		}
 		if told := s.told.Load(); wanted.reborn {
 			if told == nil || told.term != wanted.term {
 				continue
 			}
-			wanted = told
+			wanted = *told
 		}
-		if s.askIfRespread(ctx, m, time.Since(wanted.since)) {
-			s.respread.Store(wanted)
+		var done bool
+		if wanted.except, done = s.askIfRespread(ctx, m, time.Since(wanted.since)); done {
+			s.respread.Store(&wanted)
 			s.reconsider()
 		}
 	}
 }
 
-func (s *standing) askIfRespread(ctx context.Context, m *cluster.Map, running time.Duration) bool {
+// covers reports whether a respread has left all of a partition on as many homes as save a record.
+func (r *spell) covers(m *cluster.Map, p cluster.Partition) bool {
+	homes := m.HomeCount()
+	for _, name := range r.except {
+		if m.IsHome(p, name) {
+			homes--
+		}
+	}
+	return homes >= m.SaveCount()
+}
+
+func (s *standing) askIfRespread(ctx context.Context, m *cluster.Map, running time.Duration) (except []string, done bool) {
 	others := slices.DeleteFunc(slices.Clone(m.Nodes), func(n cluster.Node) bool { return n.Name == s.node.name })
 	for i, answer := range client.AskEach(ctx, s.node.cluster, &cluster.Map{Nodes: others}, peerPatience, protocol.Hurry, running) {
 		if answer.Err != nil || answer.Reply.Map != m.Version {
-			return false
+			return nil, false
 		}
-		for _, other := range others {
-			if lag, known := answer.Reply.Lags[other.Name]; other.Name != others[i].Name && (!known || lag >= running) {
-				return false
-			}
+		lags := slices.ContainsFunc(others, func(other cluster.Node) bool {
+			lag, known := answer.Reply.Lags[other.Name]
+			return other.Name != others[i].Name && (!known || lag >= running)
+		})
+		if lags && answer.Reply.Failure == "" {
+			return nil, false
+		} else if lags {
+			except = append(except, others[i].Name)
 		}
 	}
-	return true
+	return except, true
 }

@@ -170,6 +170,22 @@ func TestABackupFromWhenANodeWasAloneFindsThatItsClusterHasGrown(t *testing.T) {
 	})
 }
 
+func TestABlockFileThatIsPutBackLosesItsErasedRoomsAgain(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recordDoomed(r.recorder("recorder"))
+		early := r.snapshot("n0")
+		r.edit(membership.Erase(doomed))
+		r.expectErased()
+		r.kill("n0")
+		Must(vfs.Clone(early, r.hosts["n0"].fs, "data/blocks", "data/blocks", vfs.CloneSync))
+		r.expectTraces(secret, "n0/data/blocks")
+		r.start("n0")
+		r.awaitWhole()
+		r.expectErased()
+		r.expect("kept", "x1-100 y101-200 live")
+	})
+}
+
 func TestBlocksFromBeforeAnErasureAreErasedAgain(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.recordDoomed(r.recorder("recorder"))

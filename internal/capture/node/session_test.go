@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -55,5 +56,24 @@ func TestAHostThatHasMissedAllItsEventsLeavesItsLogUnclosed(t *testing.T) {
 		Must(rec.Log("r", "a"))
 		Check(rec.Stop(r.soon()))
 		r.expect("r", "x1-5 silent")
+	})
+}
+
+func TestWhatWasLostWithARemovedNodeIsAGap(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill("n2")
+		r.save(rec, "r", 11, 20, "y")
+		r.kill("n1")
+		r.wipe("n0")
+		r.start("n2")
+		lost, _ := r.reader.Map().Node("n1")
+		r.edit(membership.RemoveLost(lost))
+		r.awaitWhole()
+		time.Sleep(15 * time.Second)
+		r.expect("r", "x1-10 gap11-20 live")
 	})
 }

@@ -38,6 +38,7 @@ type standing struct {
 	// told is the term in which every peer has been shown the node's wear and has given it its claims, and since when.
 	told      atomic.Pointer[spell]
 	respread  atomic.Pointer[spell] // see awaitRespread
+	refilled  atomic.Bool           // it has copied all, and only such a node keeps it from being ready
 	witnesses atomic.Int32          // the peers that it has heard from
 	// joined is the map under which the node joined, if it did so in this life and with no
 	// past. Such a newcomer has lost nothing, so it may vote while it fills, which can take hours.
@@ -62,6 +63,8 @@ func (s *standing) term(m *cluster.Map) term { return term{m.Version, s.reborn.L
 type spell struct {
 	term
 	since time.Time
+	// except, of a respread, are the nodes that haven't had their part since their disks take no writes.
+	except []string
 }
 
 // progress is how far the node has followed one peer since it started.
@@ -263,12 +266,12 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	}
 	now, told := s.term(m), s.told.Load()
 	if (told == nil || told.term != now) && s.allPeers(m, func(p *progress) bool { return p.claims == now }) {
-		s.told.Store(&spell{now, time.Now()})
+		s.told.Store(&spell{term: now, since: time.Now()})
 	}
 	respread := s.respread.Load()
 	isRespread := respread != nil && respread.term == now
 	// What it may have forgotten, in a rollback too short for any witness, is then on enough homes without it.
-	spared := isRespread && !behind && heardAll && m.HomeCount() > m.SaveCount()
+	spared := isRespread && len(respread.except) == 0 && !behind && heardAll && m.HomeCount() > m.SaveCount()
 
 	if !s.isCredible(m) {
 		return false
@@ -280,7 +283,7 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	isReady := func(p cluster.Partition) bool {
 		g := groupOf(p)
 		if behind { // whatever it acknowledged is also on one other node, which may be any by now
-			return len(uncopied[g]) == 0 && (isRespread || m.IsHome(p, s.node.name))
+			return len(uncopied[g]) == 0 && (m.IsHome(p, s.node.name) || (isRespread && respread.covers(m, p)))
 		}
 		spare := m.SaveCount() - 1
 		for _, node := range protocol.Candidates(m, p) {
@@ -292,6 +295,7 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 		}
 		return true
 	}
+	s.refilled.Store(behind && isRespread && len(respread.except) > 0 && !slices.ContainsFunc(uncopied[:], func(peers []string) bool { return len(peers) > 0 }))
 	all := true
 	for p := range cluster.Partition(cluster.Partitions) {
 		ready := spared || s.ready[p].Load() || isReady(p)
@@ -347,6 +351,8 @@ func (s *standing) markSettled(m *cluster.Map, before uint64) {
 func (s *standing) report(status *protocol.NodeStatus) {
 	m := s.node.view.Map()
 	status.Map, status.Ready, status.Settled = m.Version, s.isReady() && s.isCredible(m), s.isSettled(m)
+	respread := s.respread.Load()
+	status.Refilled = !status.Ready && s.refilled.Load() && respread.term == s.term(m)
 	status.Lags, status.Contacts = map[string]time.Duration{}, map[string]time.Duration{}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -19,7 +19,7 @@ type Scrubbed struct{ Blocks, Bytes, DamagedBlocks int64 }
 
 // Scrub reads every block and the index once, at most bytesPerSecond unless
 // that is zero. Rotten, shortened and missing files become Run.Damaged, and
-// one that has been put back mends it.
+// one that has been put back mends it, and loses the erased rooms' blocks again.
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbed, err error) {
 	if err := s.enter(); err != nil {
 		return result, err
@@ -31,13 +31,19 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 	pace := pacer(ctx, bytesPerSecond)
 	suspects := map[fileID]int64{}
 	for _, f := range s.shelf.list() {
+		var erased []location
 		bad, err := s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
 			result.Blocks, result.Bytes = result.Blocks+1, result.Bytes+int64(at.size)
-			if f.bad > 0 {
+			if s.options.Erased(block.RoomOf(b.Data[1:])) {
+				erased = append(erased, at)
+			} else if f.bad > 0 {
 				return errors.Join(s.mendFrom(at, b), pace(at.size))
 			}
 			return pace(at.size)
 		})
+		if err == nil && s.Err() == nil {
+			err = s.shelf.blank(f.id, erased)
+		}
 		if err != nil {
 			return result, err
 		}

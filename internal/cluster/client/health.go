@@ -86,6 +86,8 @@ func problem(m *cluster.Map, node cluster.Node, status *protocol.NodeStatus, max
 	switch {
 	case status.Failure != "":
 		return status.Failure
+	case status.Refilled:
+		return "has refilled, and waits for the nodes that take no writes to get room or be drained"
 	case status.Behind:
 		return "refilling an old or empty disk, which needs all its peers"
 	case !status.Ready:

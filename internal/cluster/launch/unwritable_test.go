@@ -1,11 +1,13 @@
 package launch_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -24,7 +26,7 @@ func TestANodeThatCannotStoreAMapServesReadsAndThenMendsItself(t *testing.T) {
 	run(t, 0, "", "admin", "issue", filepath.Join(dir, "alice.json"), "--role", "reader", "--cluster", filepath.Join(dir, "admin.json"))
 	eventually(t, "the node says why it takes no writes", func() bool {
 		out, _ := command(t, "status", "--cluster", c.File).Output()
-		return strings.Contains(string(out), "storing map 2")
+		return strings.Contains(string(out), fmt.Sprint("storing map ", Must(cluster.Load(filepath.Join(dir, "admin.json"))).Map.Version, ":"))
 	})
 	c.Nodes[1].Kill()
 	wantSaved(t, c.File, "r", 10)
@@ -45,5 +47,5 @@ func TestAChangeSucceedsThoughAFileCannotBeRefreshed(t *testing.T) {
 	owner := func() uint32 { return Must(os.Stat(recorder)).Sys().(*syscall.Stat_t).Uid }
 	before := owner()
 	wantText(t, run(t, 0, "", "admin", "set", "--retention", "30d", "--cluster", admin), "720h")
-	Equal(t, "the owner and the map of a refreshed file", []any{owner(), Must(cluster.Load(recorder)).Map.Version}, []any{before, uint64(2)})
+	Equal(t, "the owner and the map of a refreshed file", []any{owner(), Must(cluster.Load(recorder)).Map.Retention}, []any{before, 720 * time.Hour})
 }

@@ -89,6 +89,8 @@ func (p *proposer) choose(ctx context.Context, base *cluster.Map, edit Edit) (ch
 			return nil, false, nil
 		}
 		chosen.Follow(base)
+		// After a restore, clients' files still have the maps that the cluster has forgotten. A later choice must outrank those.
+		chosen.Version = max(chosen.Version, uint64(max(time.Now().UnixMilli(), 0)))
 		if err := chosen.CheckSize(); err != nil {
 			return nil, false, err
 		}

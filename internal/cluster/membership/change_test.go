@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
@@ -99,8 +100,8 @@ func TestConcurrentAdminsAllTakeEffectInOneLine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(m.Revoked) != admins*changes || m.Version != 1+admins*changes {
-		t.Fatalf("map %d has %v", m.Version, m.Revoked)
+	if len(m.Revoked) != admins*changes || len(c.adopted) != admins*changes {
+		t.Fatalf("after %d maps, the last has %v", len(c.adopted), m.Revoked)
 	}
 }
 
@@ -116,7 +117,7 @@ func TestChosenButUnannouncedMapIsCompleted(t *testing.T) {
 	}
 	c.stop[0]()
 	m, err := c.change(Revoke("second"))
-	if err != nil || m.Version != 3 || !slices.Equal(m.Revoked, []string{"first", "second"}) {
+	if err != nil || len(c.adopted) != 2 || c.adopted[2] == "" || m.Version <= 2 || !slices.Equal(m.Revoked, []string{"first", "second"}) {
 		t.Fatalf("got %s, %v", encode(m), err)
 	}
 }
@@ -209,11 +210,29 @@ func TestCredentialsCanBeRotatedWithoutEnd(t *testing.T) {
 func TestAMapThatNoConnectionTakesIsNotChosen(t *testing.T) {
 	c := startVoters(t, 3)
 	_, err := c.change(func(m *cluster.Map) error {
-		m.Revoked, m.Placed = []string{""}, 1
-		Check(c.admin.Authority.Sign(m))
-		m.Revoked[0] = strings.Repeat("x", cluster.MaxMapBytes+1-len(m.Signed())) // which a ballot can still carry
+		m.Revoked = []string{""}
+		trial := m.Next()
+		trial.Version, trial.Placed = uint64(time.Now().UnixMilli()), 1
+		Check(c.admin.Authority.Sign(trial))
+		m.Revoked[0] = strings.Repeat("x", cluster.MaxMapBytes+1-len(trial.Signed())) // which a ballot can still carry
 		return nil
 	})
 	Equal(t, "refused", err != nil, true)
-	Equal(t, "the next change's version", Must(c.change(Revoke("x"))).Version, uint64(2))
+	Equal(t, "what the next change finds revoked", Must(c.change(Revoke("x"))).Revoked, []string{"x"})
+}
+
+func TestAMapFromBeforeARestoreUndoesNoLaterChange(t *testing.T) {
+	c := startVoters(t, 3)
+	// The same cluster, before it was put back to its first map, had gone on to these.
+	forgotten := c.admin.Map
+	for range 5 {
+		forgotten = forgotten.Next()
+		Check(c.admin.Authority.Sign(forgotten))
+	}
+	Must(c.change(Revoke("leaked")))
+	old := wire.NewClient(cluster.NewView(c.admin.WithMap(forgotten)), wire.ClientOptions{})
+	defer old.Close()
+	Check(Sync(t.Context(), old))
+	Equal(t, "revoked, by the old file's client", old.View().Map().Revoked, []string{"leaked"})
+	Equal(t, "revoked, by the nodes", Must(c.change(func(*cluster.Map) error { return nil })).Revoked, []string{"leaked"})
 }

@@ -73,11 +73,11 @@ func onlyActivates(before, after *cluster.Map) bool {
 }
 
 // moving says what a node still has to do for the last move. One whose disk takes no writes can fetch
-// nothing, and moves are what would free it. Only one that is to go has to be empty: elsewhere
+// nothing, and moves are what would free it, or one that waits for it. Only one that is to go has to be empty: elsewhere
 // strays come and go, as recorders spill past slow homes.
 func moving(status *protocol.NodeStatus, toBeEmpty bool) string {
 	switch {
-	case !status.Ready || (!status.Settled && status.Failure == ""):
+	case (!status.Ready && !status.Refilled) || (!status.Settled && status.Failure == ""):
 		return "fetching its rooms"
 	case status.Strays != 0 && toBeEmpty:
 		return "handing rooms off"

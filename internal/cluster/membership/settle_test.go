@@ -108,11 +108,12 @@ func TestADrainThatIsUndoneMeanwhileFails(t *testing.T) {
 
 func TestOnlyAChangeThatMovesRoomsPlacesThemAnew(t *testing.T) {
 	withStandIns(t, 3, func(cluster.Node, *protocol.NodeStatus) {}, func(s *standIns) {
-		var placed []uint64
+		var versions, placed []uint64
 		for _, edit := range []Edit{Revoke("x"), Erase("r"), SetCopies(2), Revoke("y"), SetState("n0", cluster.Draining)} {
-			placed = append(placed, Must(Change(s.ctx, s.admin, edit)).PlacedSince())
+			m := Must(Change(s.ctx, s.admin, edit))
+			versions, placed = append(versions, m.Version), append(placed, m.PlacedSince())
 		}
-		Equal(t, "versions", placed, []uint64{1, 1, 4, 4, 6})
+		Equal(t, "versions", placed, []uint64{1, 1, versions[2], versions[2], versions[4]})
 	})
 }
 
@@ -124,4 +125,10 @@ func TestManyCommandsThatChangeNothingUseUpNoBallots(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	Must(Change(ctx, client, Revoke("x")))
+}
+
+func TestAMoveDoesNotWaitForANodeThatWaitsForIt(t *testing.T) {
+	withStandIns(t, 4, func(self cluster.Node, status *protocol.NodeStatus) {
+		status.Ready, status.Refilled = self.Name != "n1", self.Name == "n1"
+	}, func(s *standIns) { Check(s.move(SetState("n0", cluster.Draining))) })
 }

@@ -27,7 +27,7 @@ var (
 // ballot without a Proposal asks for a promise, and with one for acceptance.
 type ballot struct {
 	Format   int             `json:"format"`
-	Version  uint64          `json:"version"` // of the map being chosen
+	Version  uint64          `json:"version"` // one more than that of the map whose successor is being chosen
 	Number   uint64          `json:"number"`
 	Proposal json.RawMessage `json:"proposal,omitempty"`
 }

@@ -121,11 +121,13 @@ func (w Wear) Less(other Wear) bool {
 type NodeStatus struct {
 	Map uint64 `json:"map"`
 	// Ready and Settled hold in all the node's partitions; see Standing.
-	Ready   bool   `json:"ready"`
-	Settled bool   `json:"settled"`
-	Behind  bool   `json:"behind"`            // it came back with an old or empty disk, and has yet to catch up
-	Failure string `json:"failure,omitempty"` // why its disk takes no writes
-	Erasing bool   `json:"erasing"`           // its disk may still hold some of an erased room
+	Ready   bool `json:"ready"`
+	Settled bool `json:"settled"`
+	Behind  bool `json:"behind"` // it came back with an old or empty disk, and has yet to catch up
+	// Refilled says that it has, but isn't Ready as a spare until the homes whose disks take no writes have their copies or are no homes.
+	Refilled bool   `json:"refilled,omitempty"`
+	Failure  string `json:"failure,omitempty"` // why its disk takes no writes
+	Erasing  bool   `json:"erasing"`           // its disk may still hold some of an erased room
 	// ErasureStuck says that it has done all of that which it can until its disk has room.
 	ErasureStuck bool `json:"erasure_stuck,omitempty"`
 

@@ -9,13 +9,14 @@ import (
 )
 
 // session is what the recorder vouches under. A vouch says that all is saved, and names no positions.
-// That is no longer known once as many nodes have lost their disks as save a record, so a new session
-// begins then. Only the runs that are declared again under it, with their ends, read as live.
+// That is no longer known once as many nodes have lost their disks as save a record, or one has been given up
+// for lost, so a new session begins then. Only the runs that are declared again under it, with their ends, read as live.
 type session struct {
 	id, replaced protocol.Session
 	ctx          context.Context // it ends with the session
 	end          context.CancelFunc
 	began, known protocol.Incarnations // nil until a node has answered
+	lost         uint64                // the map's Lost, when it began
 }
 
 func (s *session) begin() {
@@ -50,7 +51,7 @@ func (l *Link) Session() protocol.Session {
 
 // noteIncarnations reports whether they have ended the session.
 func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
-	enough := l.to.Map().SaveCount()
+	m := l.to.Map()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s, lost := &l.session, 0
@@ -65,11 +66,11 @@ func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
 			lost++
 		}
 	}
-	if ended = lost >= enough; ended {
+	if ended = lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost); ended {
 		s.begin()
 	}
 	if ended || s.began == nil {
-		s.began = maps.Clone(s.known)
+		s.began, s.lost = maps.Clone(s.known), m.Lost
 	}
 	return ended
 }
