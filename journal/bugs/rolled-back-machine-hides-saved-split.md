@@ -10,7 +10,7 @@ Status: fixed, with a residue
 
 **Fix:** The index notes the inode number and time of birth of `data/owner` and `data.wear`. A copy has others, and a node that finds so waits for every peer. So does one whose `data.wear` was written over in place and had its time set back.
 
-A rollback beneath the file system, as of a virtual machine's disk, leaves no such trace. Take two pasts: the node stops at the snapshot, or it goes on, saves with the second node, and is rolled back. With the second down and the third away all along, every byte within reach is the same. The first past must be answered, since one node may be lost. In the second the node is now belied as soon as the holder returns. `TestARollbackWithNoWitnessUpIsTheTwinOfALostNode` in `internal/capture/node` plays both, and compares the disks byte by byte.
+A rollback beneath the file system, as of a virtual machine's disk, leaves no such trace. Take two pasts: the node stops at the snapshot, or it goes on, saves with the second node, and is rolled back. With the second down and the third away all along, every byte within reach is the same. The first past must be answered, since one node may be lost. In the second the node is now belied as soon as the holder returns. `TestARollbackWithNoWitnessUpIsTheTwinOfALostNode` in `internal/capture/node` plays both, and compares the disks byte by byte. A recorder that has lived through the rollback [does know better](second-restore-lets-bisect-agree-over-lost-records.md), and its logs refuse.
 
 **Test:** `TestAWholeFolderThatIsPutBackWaitsForEveryPeer` in `internal/cluster/launch`, on real processes and files.
 

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 )
+
+// lastTimedIncarnation leaves a clock that is far ahead enough of the 32 bits to count on in.
+const lastTimedIncarnation = 1<<32 - 1<<20
 
 var errUnheard = errors.New("the node acknowledges nothing until it has heard from its peers")
 
@@ -42,11 +46,16 @@ func (w *wear) know(name string, shown protocol.Wear) {
 }
 
 // reincarnate is for a node that is behind, once every peer has told it of its earlier incarnations.
-func (w *wear) reincarnate() {
+// After a restore of all nodes none of them remembers the latest, which recorders do, so it counts from the time too.
+func (w *wear) reincarnate(now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.reborn == (protocol.Wear{}) {
-		w.reborn = protocol.Born(w.most.Incarnation() + 1)
+		next := w.most.Incarnation() + 1
+		if second := now.Unix(); second > 0 && second < lastTimedIncarnation {
+			next = max(next, uint64(second))
+		}
+		w.reborn = protocol.Born(next)
 		w.rebornAlone = len(w.answered) == 1 // the file beside the data
 		w.saw(w.reborn)
 	}

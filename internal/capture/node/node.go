@@ -12,6 +12,7 @@
 //	owner.go            whose the data is, and whether it is a copy
 //	unnamed.go          the same for an earlier release's
 //	wear.go             whether the disk is the one that the node last had
+//	stamp.go            the same, where a backup is copied over the folder
 //	incarnation.go      whose acknowledgements have died with their disks
 //	standing.go         for which partitions the node may vote
 //	respread.go         how a restarted one may without copying

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -56,6 +58,61 @@ func TestAHostThatHasMissedAllItsEventsLeavesItsLogUnclosed(t *testing.T) {
 		Must(rec.Log("r", "a"))
 		Check(rec.Stop(r.soon()))
 		r.expect("r", "x1-5 silent")
+	})
+}
+
+// putAllBack takes a backup of every node, and returns a function that restores it.
+func (r *rig) putAllBack(noticed bool) func() {
+	backups := map[string]*vfs.MemFS{}
+	for _, name := range r.names() {
+		backups[name] = r.snapshot(name)
+	}
+	return func() {
+		r.kill(r.names()...)
+		for name, backup := range backups {
+			fs := backup.CrashClone(vfs.CrashCloneCfg{})
+			if noticed { // as a copy is by its inodes, which no disk in memory has
+				Check(fs.RemoveAll("data/index"))
+			}
+			r.hosts[name].fs = fs
+		}
+		r.start(r.names()...)
+		r.awaitWhole()
+		time.Sleep(15 * time.Second)
+	}
+}
+
+func TestWhatAnyRestoreOfAllNodesHasLostIsAGap(t *testing.T) {
+	for _, noticed := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.record("r", 1, 10, "x")
+			r.awaitWhole()
+			time.Sleep(2 * time.Minute)
+			restore, rec := r.putAllBack(noticed), r.recorder("recorder")
+			if noticed {
+				restore()
+			}
+			r.save(rec, "r", 11, 20, "y")
+			time.Sleep(3 * time.Second)
+			restore()
+			Equal(t, fmt.Sprint("noticed: ", noticed), r.describe(r.reader, "r"), "x1-10 gap11-20 live")
+		})
+	}
+}
+
+func TestARestartBeginsNoSession(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.save(r.recorder("recorder"), "r", 1, 10, "x")
+		session := func() protocol.Session { return Must(r.reader.Logs(r.soon(), "r"))[0].Newest().Session }
+		before := session()
+		for _, restart := range []func(){func() { r.kill(r.names()...); r.start(r.names()...) }, func() { r.wipe("n0") }} {
+			time.Sleep(3 * time.Second)
+			restart()
+			r.awaitWhole()
+		}
+		time.Sleep(5 * time.Second)
+		Equal(t, "runs and session", []any{len(Must(r.reader.Logs(r.soon(), "r"))[0].Runs), session()}, []any{1, before})
 	})
 }
 

@@ -261,7 +261,7 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 		if !heardAll {
 			return false
 		}
-		w.reincarnate()
+		w.reincarnate(s.node.now())
 		s.reborn.Store(true)
 	}
 	now, told := s.term(m), s.told.Load()

@@ -166,6 +166,14 @@ func (v *vouches) await(ctx context.Context, s *session, limit time.Duration) {
 }
 
 func (n *Node) vouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
+	reply, err := n.answerVouch(ctx, from, request)
+	if n.standing.isCredible(n.view.Map()) { // before that, a peer may yet tell it that it is behind
+		reply.Began, reply.Wear = n.wear.forRecorders()
+	}
+	return reply, err
+}
+
+func (n *Node) answerVouch(ctx context.Context, from *wire.Session, request protocol.VouchRequest) (protocol.VouchReply, error) {
 	slices.Sort(request.Behind)
 	v := n.vouches
 	received := v.wall().UnixNano()

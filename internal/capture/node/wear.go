@@ -34,7 +34,7 @@ const (
 // Two witnesses remember how worn the disk was. The peers are told twice a second,
 // and survive the loss of the machine. A file beside the data is written before
 // each acknowledgement, and so notices a copy that is only moments old. Where that
-// file is put back as well, it is seen to be a copy (owner.go).
+// file is put back as well, it is seen to be a copy (owner.go) or outdone by a stamp (stamp.go).
 //
 //	| version: 1 | generation: 8 | commits: 8 | xxh3 of the above: 8 |
 type wear struct {
@@ -50,6 +50,7 @@ type wear struct {
 
 	mu          sync.Mutex
 	file        disk.File
+	stamp       stamp
 	atStart     protocol.Wear
 	generation  uint64
 	most        protocol.Wear            // that any witness has seen
@@ -94,7 +95,11 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 	content := encodeWear(protocol.Wear{})
 	size, err := (&disk.Salvage{File: w.file}).ReadAt(content, 0)
 	if err == nil || errors.Is(err, io.EOF) {
-		err = w.learn(w.name, decodeWear(content[:size]))
+		var most protocol.Wear
+		if w.stamp, most = openStamp(fs, dir); most.Less(decodeWear(content[:size])) {
+			most = decodeWear(content[:size])
+		}
+		err = w.learn(w.name, most)
 	}
 	if err == nil {
 		err = w.checkBirth(fs, dir)
@@ -177,6 +182,20 @@ func (w *wear) shown(peer string) protocol.Wear {
 	return protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
 }
 
+// forRecorders returns the wear with which this life began, and that of now. A node that is behind
+// has neither, until it has begun again in a new incarnation, which is more than any wear before it.
+func (w *wear) forRecorders() (began, now protocol.Wear) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.behind.Load() {
+		return began, now
+	}
+	if began = w.atStart; began.Less(w.reborn) {
+		began = w.reborn
+	}
+	return began, protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}
+}
+
 // note updates the file. It needs no fsync: a file that lags only notices less.
 func (w *wear) note() {
 	w.mu.Lock()
@@ -187,7 +206,8 @@ func (w *wear) note() {
 func (w *wear) noteLocked() {
 	if now := (protocol.Wear{Generation: w.generation, Commits: w.store.Commits()}); w.most.Less(now) {
 		w.most = now
-		if _, err := w.file.WriteAt(encodeWear(now), 0); err != nil {
+		_, err := w.file.WriteAt(encodeWear(now), 0)
+		if err = errors.Join(err, w.stamp.note(now)); err != nil {
 			w.log.Debug("can't note the disk's wear", "error", err)
 		}
 	}

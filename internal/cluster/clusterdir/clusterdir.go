@@ -13,6 +13,7 @@
 //	    *.spare     by which node.json and vote.json are replaced on a full disk
 //	    data/       what it has captured
 //	    data.wear   by which it notices that data/ was emptied or rolled back
+//	    data.wear-*  the same, for a copy that is made over the folder
 //	    pid, lock   of the process that runs it
 //	    metrics     the address of that process's metrics
 package clusterdir

@@ -114,6 +114,12 @@ func TestAWholeFolderThatIsPutBackWaitsForEveryPeer(t *testing.T) {
 			Check(os.RemoveAll(dir))
 			copyLive(backup, dir)
 		},
+		"over the whole folder": func(backup, dir string) {
+			for _, part := range []string{"blocks", "index", "wal"} { // or the restart's newer files would make up for it
+				Check(os.RemoveAll(filepath.Join(dir, "data", part)))
+			}
+			Check(exec.Command("cp", "-a", backup+"/.", dir).Run())
+		},
 		"over the same inodes": func(backup, dir string) {
 			for _, part := range []string{"blocks", "index", "wal"} {
 				Check(os.RemoveAll(filepath.Join(dir, "data", part)))

@@ -230,6 +230,9 @@ type VouchReply struct {
 	Refuses bool
 	// Incarnations tells a recorder when what it has had acknowledged may be lost.
 	Incarnations Incarnations `cbor:",omitempty"`
+	// Wear is that of the node's disk, and Began what it was as the Token's life began. They tell a recorder
+	// of a rollback that the node knows nothing of. Both are zero while the node doesn't trust its disk.
+	Began, Wear Wear `cbor:",omitzero"`
 	// Backlog is the median of theirs, if the node is what holds them back. They then keep in step.
 	Backlog time.Duration
 }

@@ -9,14 +9,34 @@ import (
 )
 
 // session is what the recorder vouches under. A vouch says that all is saved, and names no positions.
-// That is no longer known once as many nodes have lost their disks as save a record, or one has been given up
-// for lost, so a new session begins then. Only the runs that are declared again under it, with their ends, read as live.
+// That is no longer known once as many nodes have lost their disks as save a record, one has been given up
+// for lost, or one was rolled back unawares, so a new session begins then. Only the runs that are declared again under it, with their ends, read as live.
 type session struct {
 	id, replaced protocol.Session
 	ctx          context.Context // it ends with the session
 	end          context.CancelFunc
 	began, known protocol.Incarnations // nil until a node has answered
 	lost         uint64                // the map's Lost, when it began
+	disks        map[string]disk       // by node
+}
+
+// disk is what a node last said of its own.
+type disk struct {
+	life uint64
+	wear protocol.Wear
+}
+
+// noteDisk reports whether a node has started with less than it had, and takes that for all.
+func (s *session) noteDisk(node string, reply *protocol.VouchReply) (rolledBack bool) {
+	if reply.Wear == (protocol.Wear{}) {
+		return false
+	}
+	if s.disks == nil {
+		s.disks = map[string]disk{}
+	}
+	last := s.disks[node]
+	s.disks[node] = disk{reply.Token.Life, reply.Wear}
+	return last.life != reply.Token.Life && reply.Began.Less(last.wear)
 }
 
 func (s *session) begin() {
@@ -49,8 +69,8 @@ func (l *Link) Session() protocol.Session {
 	return l.session.id
 }
 
-// noteIncarnations reports whether they have ended the session.
-func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
+// noteLosses reports whether those that a node's reply shows have ended the session.
+func (l *Link) noteLosses(from string, reply *protocol.VouchReply) (ended bool) {
 	m := l.to.Map()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -58,7 +78,7 @@ func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
 	if s.known == nil {
 		s.known = protocol.Incarnations{}
 	}
-	for node, incarnation := range named {
+	for node, incarnation := range reply.Incarnations {
 		s.known[node] = max(s.known[node], incarnation)
 	}
 	for node := range s.known {
@@ -66,7 +86,7 @@ func (l *Link) noteIncarnations(named protocol.Incarnations) (ended bool) {
 			lost++
 		}
 	}
-	if ended = lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost); ended {
+	if ended = s.noteDisk(from, reply) || lost >= m.SaveCount() || (s.began != nil && m.Lost > s.lost); ended {
 		s.begin()
 	}
 	if ended || s.began == nil {

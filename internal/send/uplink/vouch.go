@@ -115,7 +115,7 @@ func (l *Link) vouchTo(ctx context.Context, node string, raise Barrier, changed 
 			_ = wait.For(ctx, 4*RetryDelay)
 			continue
 		}
-		if l.noteIncarnations(reply.Incarnations) {
+		if l.noteLosses(node, &reply) {
 			changed()
 		}
 		// An answer that was held up says little of the time, and the first one costs nothing to ask for again.
