@@ -60,9 +60,8 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 // refused fails a run that the nodes won't open or hear of, and gives up if they won't hear of that either.
 func (p *pump) refused(w *writer, err error) {
 	switch {
-	case w.herald != nil: // the run before it goes first
-		p.resume(w.herald)
-		w.herald, w.claimed = nil, true
+	case w.herald != nil:
+		p.handBack(w)
 	case w.fate == failed:
 		p.finish(w)
 	default:
@@ -87,6 +86,23 @@ func (p *pump) resumeLater(writers []*writer) {
 // maxWaits is how often a run asks again while the one before it is open. In a
 // move that one is about to close, and records that needn't be moved are cheaper to read.
 const maxWaits = 3
+
+// hidesNext reports whether the run's end would make the log read as complete, while the nodes have yet to hear of the next
+// run. Our vouch for a drained one covers a run of our own host, but not another that a dead recorder has left.
+func (w *writer) hidesNext(how ending) bool {
+	if w.next == nil || w.next.claimed {
+		return false
+	} else if w.next.recovered {
+		return (how == closed || how == drained) && !w.next.based()
+	}
+	return how == closed
+}
+
+// handBack lets the run go first that has announced this one.
+func (p *pump) handBack(w *writer) {
+	p.resume(w.herald)
+	w.herald, w.claimed, w.busy = nil, true, true
+}
 
 // announce has the next run claim the log before this one closes. Otherwise the
 // log would read as complete while the host is already giving it more.
@@ -152,7 +168,7 @@ func (r *round) open(w *writer, n *news) bool {
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd),
-		Undated: w.undated,
+		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
 	w.told.roster, w.told.life = n.roster, w.life()
 	unvouched := bit(w.recovered)
@@ -179,9 +195,8 @@ func (p *pump) opened(w *writer, asked *protocol.Opening, answer *protocol.Opene
 	case answer.Outcome.Retry != "":
 		return true
 	case w.herald != nil:
-		w.epoch, w.claimed = answer.Epoch, true
-		p.resume(w.herald)
-		w.herald = nil
+		w.epoch = answer.Epoch
+		p.handBack(w)
 		return false
 	case answer.Unended && !w.recovered && w.waits < maxWaits:
 		w.waits++

@@ -125,9 +125,8 @@ func (p *pump) renew(w *writer, first history.Pos) {
 // dropErased ends a run of which no node will hear any more.
 func (p *pump) dropErased(w *writer) {
 	switch {
-	case w.herald != nil: // the run before it goes first
-		p.resume(w.herald)
-		w.herald, w.busy = nil, true
+	case w.herald != nil:
+		p.handBack(w)
 	case w.fate == failed || w.inherited:
 		p.finish(w)
 	default:

@@ -296,7 +296,9 @@ func (r *Recorder) end(ctx context.Context, how ending) error {
 		}
 		r.wakeWaiters()
 		if err = errors.Join(err, r.pump.settle(ctx, nil)); ctx.Err() == nil {
-			_ = r.pump.settle(ctx, r.pump.closeAllInherited) // or else the next recorder does
+			if how != stopped { // or the host may have missed their events too
+				_ = r.pump.settle(ctx, r.pump.closeAllInherited) // or else the next recorder does
+			}
 			r.pump.link.Linger(ctx)
 			r.pump.link.Leave(ctx)
 		}

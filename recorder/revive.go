@@ -41,11 +41,8 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 		report(fmt.Errorf("its list of members is left out: %w", err))
 	}
 	l := restoreLog(p.recorder, id, q.Queue, members, q.Newest)
-	if w := &l.writer; w.hostTime && !w.based() {
-		step, known := q.ClockStep(p.link.Clock.Host)
-		if w.undated = !known; known && !q.Void {
-			w.ask(protocol.EpochPlus(w.epoch, step))
-		}
+	if w := &l.writer; w.hostTime && !w.based() && !q.Void {
+		w.ask(protocol.EpochPlus(w.epoch, q.ClockStep(p.link.Clock.Host)))
 	}
 	if l.writer.late = late; q.Cut {
 		report(fmt.Errorf("%w, and its last records of this log are lost", ErrSpoolDamaged))

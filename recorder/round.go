@@ -50,6 +50,9 @@ func (p *pump) round() {
 func (r *round) step(w *writer) bool {
 	n := w.log.look()
 	switch {
+	case w.sentByAnother() && w.herald != nil:
+		r.handBack(w)
+		return true
 	case w.sentByAnother():
 		r.finish(w)
 		return true
@@ -82,7 +85,7 @@ func (r *round) step(w *writer) bool {
 		n.ending = stopped
 	}
 	switch {
-	case n.ending == closed && w.next != nil && !w.next.claimed && !w.next.recovered:
+	case w.hidesNext(n.ending):
 		r.announce(w)
 	case n.ending == closed:
 		return r.declare(w, &n, protocol.Claim{End: reach, Closed: true, Concludes: n.concludes})

@@ -37,7 +37,6 @@ type writer struct {
 	began    time.Time // when the host opened the log, unless it is recovered
 	opening  uint64    // that moment as an epoch, once the nodes have told the time; zero if it was recovered with its base
 	hostTime bool      // as flagHostTime
-	undated  bool      // as in protocol.Claim
 	follows  uint64    // the epoch of this recorder's run before it
 	atEnd    bool      // that one has gone past all that it found
 	base     protocol.Base

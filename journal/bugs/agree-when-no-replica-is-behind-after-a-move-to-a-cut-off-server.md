@@ -14,4 +14,4 @@ Status: fixed, with a residue
 
 **Cost.** Each `agree` on a room with a closed log has the fleet vouch once. While a recorder is paused or cut off, or its machine has vanished, no such room gets `agree` until it is back or `seal` has run.
 
-**Residue.** A cut that closes the connections, as a failing proxy does, reaches the nodes as the same bytes as a kill. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. `TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed` shows it, and is expected to fail.
+**Residue.** A cut that closes the connections, as a failing proxy does, reaches the nodes as the same bytes as a kill. It then refuses only rooms in which a closed replica lacks events. To take both for a cut would refuse every closed room after every kill. The same holds for a recorder that answers, but waits for its host's queue or for the rest of a line: any writer that buffers by blocks would refuse every closed room. `TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed` and `TestOpenBugAClosedRoomInAHostsQueue` show these, and are expected to fail.

@@ -6,8 +6,6 @@
 
 **Cause.** The roll wanted every recorder to vouch for the room, and one that waits for its input vouches for none.
 
-**Fix.** Such a recorder counts as present if it answers. The nodes then know every run that it has opened.
+**Fix.** Such a recorder was then counted as present if it answered. That [gave a false `agree`](bisect-agrees-while-catch-up-says-the-queue-is-behind.md), which is worse, and was undone: the input that waits may be that replica's. What is left of the fix is that the refusal comes after 1.5 s and says why, and that rooms in which no closed replica lacks events are answered.
 
-**Test.** `TestARecorderThatWaitsForItsHostKeepsNoOtherRoomFromItsVerdict` in `internal/capture/node`.
-
-**Cost.** Input that still waits in front of a recorder, and would open a closed log again, is not waited for. A recorder that is killed and has no successor still gets such rooms refused: it may hold their runs.
+**Test.** `TestARecorderThatWaitsForItsHostKeepsNoWholeRoomFromItsVerdict` in `internal/capture/node`.

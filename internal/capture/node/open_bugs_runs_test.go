@@ -132,3 +132,13 @@ func TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed(t *testing.T) {
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }
+
+func TestOpenBugAClosedRoomInAHostsQueue(t *testing.T) {
+	OpenBug(t, "agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server")
+	withCluster(t, 3, func(r *rig) {
+		r.queueing() // which holds the room's next load
+		r.unload("a", "b")
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}

@@ -177,13 +177,12 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 		}
 	}
 	for id, s := range roll {
-		// One that is behind in every partition waits for its host's input. It answers, so the nodes know its runs.
-		answered := func() bool {
-			return s.proofFor(&partition).vouched > called || (s.vouched > called && s.behind == cluster.Partitions)
-		}
+		answered := func() bool { return s.proofFor(&partition).vouched > called }
+		waiting := func() bool { return s.vouched > called && s.behind == cluster.Partitions }
 		for !answered() && s.enrolled && !s.turn.Excused() && ctx.Err() == nil {
 			now := v.now()
-			if gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag; now-called >= protocol.MaxLag || (gone && !s.connected()) {
+			gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag
+			if now-called >= protocol.MaxLag || (gone && (!s.connected() || waiting())) {
 				break
 			}
 			v.await(ctx, s, pokeAbsent/6)
@@ -194,7 +193,9 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 		case answered() || s.turn.Excused():
 			reply.Present = append(reply.Present, id)
 		default:
-			reply.Absent = append(reply.Absent, id)
+			if reply.Absent = append(reply.Absent, id); waiting() {
+				reply.Waiting = append(reply.Waiting, id)
+			}
 		}
 		if !answered() && s.turn != protocol.Left {
 			reply.Unheard = append(reply.Unheard, s.entry(id, v.now()))

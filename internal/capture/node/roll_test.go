@@ -148,17 +148,45 @@ func TestAReplicaMayHaveFailedOverToARecorderThatIsCutOff(t *testing.T) {
 	})
 }
 
-func TestARecorderThatWaitsForItsHostKeepsNoOtherRoomFromItsVerdict(t *testing.T) {
+// queueing starts a recorder whose host's queue is stuck until the returned function is called.
+func (r *rig) queueing() (rec *recorder.Recorder, drain func()) {
+	drained := make(chan struct{})
+	config := Must(r.admin.Authority.Issue("stuck", cluster.RoleRecorder, r.admin.Map))
+	rec = Must(recorder.Open(recorder.Options{
+		Destination: uplink.Cluster(config, r.dialer("stuck")), Spool: r.TempDir(),
+		CatchUp: func(ctx context.Context) error {
+			select {
+			case <-drained:
+			case <-ctx.Done():
+			}
+			return ctx.Err()
+		},
+	}))
+	r.Cleanup(func() { crash(rec) })
+	return rec, func() { close(drained) }
+}
+
+func TestAReplicaMayHaveMovedIntoAHostsQueue(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		config := Must(r.admin.Authority.Issue("stuck", cluster.RoleRecorder, r.admin.Map))
-		stuck := Must(recorder.Open(recorder.Options{
-			Destination: uplink.Cluster(config, r.dialer("stuck")), Spool: r.TempDir(),
-			CatchUp: func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
-		}))
-		defer crash(stuck)
+		stuck, drain := r.queueing()
 		r.leaveBehind()
 		time.Sleep(time.Minute)
+		Equal(r.T, "while it is queued", r.answer(r.reader), "refused unflushed")
+		addOne(Must(stuck.Log("r", "a")), 2, 99)
+		drain()
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "afterwards", r.answer(r.reader), "misapplied on a")
+	})
+}
+
+func TestARecorderThatWaitsForItsHostKeepsNoWholeRoomFromItsVerdict(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.queueing()
+		r.unload("a", "b")
+		time.Sleep(time.Minute)
+		began := time.Now()
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+		Equal(r.T, "it is quick", time.Since(began) < 2*time.Second, true)
 	})
 }
 

@@ -134,3 +134,20 @@ func TestWhatWasLostWithARemovedNodeIsAGap(t *testing.T) {
 		r.expect("r", "x1-10 gap11-20 live")
 	})
 }
+
+func TestAHostThatHasMissedEventsClosesNoLogOfItsDeadPredecessor(t *testing.T) {
+	for _, reopens := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			spool := r.TempDir()
+			dead := r.recorderOn("dead", spool)
+			r.save(dead, "r", 1, 5, "x")
+			crash(dead)
+			heir := r.recorderOn("heir", spool)
+			if r.flush(heir); reopens {
+				Must(heir.Log("r", "a"))
+			}
+			Check(heir.Stop(r.soon()))
+			Equal(r.T, "the log's end", Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail, source.Silent)
+		})
+	}
+}

@@ -59,6 +59,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		return protocol.Roll.Call(ctx, node, cluster.PartitionOf(room))
 	}
 	nodes, answered, called := c.candidates(room), 0, roll{}
+	var waiting []protocol.Session
 	var failure error
 	for r := range askAll(ctx, c, nodes, protocol.MaxLag+patience, ask) {
 		if r.err != nil {
@@ -66,12 +67,13 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 			continue
 		}
 		called.addCall(r.value)
+		waiting = append(waiting, r.value.Waiting...)
 		if answered++; answered >= len(nodes)-1 && len(called.awaited()) == 0 {
 			break
 		}
 	}
 	if absent := called.awaited(); len(absent) > 0 {
-		return cmp.Or(ctx.Err(), unheard(absent))
+		return cmp.Or(ctx.Err(), unheard(absent, waiting))
 	}
 	if answered == 0 {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
@@ -80,16 +82,20 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 }
 
 // unheard names the command that stops the wait for the absent, and for no recorder that has called since.
-func unheard(absent []protocol.Enrolled) error {
-	who := fmt.Sprintf("recorder %x", absent[0].Session[:4])
-	if len(absent) > 1 {
-		who += fmt.Sprintf(" and %d more", len(absent)-1)
+func unheard(absent []protocol.Enrolled, waiting []protocol.Session) error {
+	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return slices.Contains(waiting, e.Session) })
+	if len(silent) == 0 {
+		return fmt.Errorf("%w (recorder %x, until its host has given it what is queued or half written)", source.ErrUnheard, absent[0].Session[:4])
 	}
-	silence := max(absent[len(absent)-1].For.Truncate(time.Second), protocol.MaxLag)
+	who := fmt.Sprintf("recorder %x", silent[0].Session[:4])
+	if len(silent) > 1 {
+		who += fmt.Sprintf(" and %d more", len(silent)-1)
+	}
 	kind := source.ErrUnheard
-	if slices.ContainsFunc(absent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
+	if slices.ContainsFunc(silent, func(e protocol.Enrolled) bool { return !e.HungUp }) {
 		kind = source.ErrCutOff
 	}
+	silence := max(silent[len(silent)-1].For.Truncate(time.Second), protocol.MaxLag)
 	return fmt.Errorf("%w (%s; if gone for good, `splitpoint seal --silent-for %v` ends the wait)", kind, who, silence)
 }
 

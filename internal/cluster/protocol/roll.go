@@ -70,4 +70,6 @@ type RollReply struct {
 	Present, Absent []Session
 	// Unheard has the entries of those that have not vouched, unless they have Left.
 	Unheard []Enrolled `cbor:",omitempty"`
+	// Waiting are those of the Absent that have answered, but wait for their hosts' input.
+	Waiting []Session `cbor:",omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 // ErrUnheard says that a recorder has gone silent, and may hold a run that no node knows.
 var ErrUnheard = errors.New("a recorder has gone silent, and may hold records that no node has heard of")
 
-// ErrCutOff is ErrUnheard for a recorder that was not seen to end, and so may have gone on with any log since.
+// ErrCutOff is ErrUnheard for a recorder that neither answers nor was seen to end, and so may have gone on with any log since.
 var ErrCutOff = fmt.Errorf("%w", ErrUnheard)
 
 // RollCaller is a Source with recorders that it may not have heard from.

@@ -12,16 +12,12 @@ func (s *Spool) NoteClock(now func() time.Time) {
 	}
 }
 
-// ClockStep returns how far a clock is ahead of the one that the queue's owner had, if that is known.
-func (q Leftover) ClockStep(now func() time.Time) (step time.Duration, known bool) {
-	if q.offset == 0 {
-		return 0, false
+// ClockStep returns how far a clock is ahead of the one that the queue's owner had, or zero if that isn't known.
+func (q Leftover) ClockStep(now func() time.Time) time.Duration {
+	if offset, known := clockOffset(now); known && q.offset != 0 && (offset-q.offset).Abs() >= 2*offsetError {
+		return offset - q.offset
 	}
-	offset, known := clockOffset(now)
-	if step = offset - q.offset; step.Abs() < offsetError*2 {
-		step = 0
-	}
-	return step, known
+	return 0
 }
 
 // offsetError bounds the error of clockOffset.

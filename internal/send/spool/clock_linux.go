@@ -18,20 +18,25 @@ var bootID = sync.OnceValue(func() []byte {
 	return id
 })
 
-// clockOffset returns a clock's time less the uptime. It goes by way of the
-// system's time, since a simulation replaces package time's and not the kernel's.
+// clockOffset returns a clock's time less the uptime.
 func clockOffset(now func() time.Time) (offset time.Duration, known bool) {
 	for range 100 { // until nothing comes in between
-		var before, wall, after unix.Timespec
-		if unix.ClockGettime(unix.CLOCK_BOOTTIME, &before) != nil || unix.ClockGettime(unix.CLOCK_REALTIME, &wall) != nil {
-			break
-		}
-		ahead := now().Round(0).Sub(time.Now().Round(0))
-		if unix.ClockGettime(unix.CLOCK_BOOTTIME, &after) == nil && time.Duration(after.Nano()-before.Nano()) < offsetError {
-			return ahead + time.Duration(wall.Nano()-before.Nano()), true
+		before, err := uptime()
+		offset = time.Duration(now().UnixNano()) - before
+		if after, _ := uptime(); err != nil || after-before < offsetError {
+			return offset, err == nil
 		}
 	}
 	return 0, false
+}
+
+func uptime() (time.Duration, error) {
+	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // only a simulated time has no monotonic reading, and the kernel's doesn't keep step with it
+		return time.Since(time.Unix(1, 0)), nil
+	}
+	var up unix.Timespec
+	err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &up)
+	return time.Duration(up.Nano()), err
 }
 
 func storeOffset(path string, offset time.Duration) {
