@@ -9,18 +9,15 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
 | `TestCampaign` | `bad_restore` 9024 | Under `--since`, one way refuses and another names a drift. |
-| | `gaps_among_lives` 9088 | A lead's `witnessed`. This, 8062 and 9006 pass with no limit on the narrow replay. |
-| `TestFeatures` | `a_cascade_that_stops_short` 8062 | `healed` depends on the replicas' order. |
-| | `shared_faults_of_any_kind` 8057, `one_bug_many_times` 9030 | The rank of drifts, with own hashes |
-| | `a_bug_that_comes_back_after_restores` 9006 | `witnessed` |
 | `TestLateCaptures` | `a_fault_among_restarts` 324 | It agrees over unequal ends. |
 
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s.
 - `--quick --since` once named a real drift where the full query said `earlier`.
 - A state hash isn't found if no record ever shows its drift, or if it has two that different later records show.
 - `state` takes 6 s in a room with 5,000 gaps, where 34e9928 took 0.04 s.
-- Constants that may still decide an answer: `mostFinds`, `donors` in `behind`, `probedReplicas` and `sideBySide`.
-- The generator makes no merged snapshots, changing members or reducer commands. Late views are judged less strictly than others.
+- `probedReplicas` decides which lasting split `--quick` names in a room of over five replicas, and no full answer.
+- Late views and merged snapshots are judged less strictly than others.
+- After a skip that changed nothing, or a merge that did, a lineage's `own_hash` is not compared again, since its cut is never the others'.
 
 ## Logs and nodes
 

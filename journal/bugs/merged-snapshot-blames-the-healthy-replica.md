@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-**What failed on the way.** The campaign's generator still makes no merged snapshots, and a tester's random rooms with merges still gave leads.
+**What failed on the way.** The campaign made no merged snapshots then. `TestMergedSnapshots` now does, and found [two](split-heals-across-a-merge.md) [more](merge-that-brings-a-parent-is-a-lasting-skip.md).

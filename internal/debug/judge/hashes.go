@@ -47,6 +47,12 @@ func (c *comparison) compareHidden() {
 	}
 	mended := totals[0] != totals[1] && c.mend(hidden)
 	for side, own := range hidden {
+		// To undo a change that the other side shares is to part from it.
+		shared := slices.IndexFunc(own, func(h Hidden) bool { return !c.inherits(1-side, h.At) })
+		net := totals[side]
+		for _, h := range own[:max(shared, 0)] {
+			net -= h.Change
+		}
 		for _, h := range own {
 			explained := func(step *Step) bool { return step.Kind == Seen && step.At == h.At }
 			if c.inherits(1-side, h.At) || slices.ContainsFunc(c.sides[1-side].Steps, explained) || slices.ContainsFunc(hidden[1-side], h.twins) || totals[0] == totals[1] && len(hidden[1-side]) > 0 {
@@ -63,7 +69,7 @@ func (c *comparison) compareHidden() {
 			c.provisional[split] = c.sides[1-side].blind() && c.sides[0].Root.At != c.sides[1].Root.At
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
-			if mended || totals[side] == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
+			if mended || net == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
 				incident.Damage = nil
 			}
 			c.healed = append(c.healed, &incident)

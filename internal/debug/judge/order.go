@@ -40,7 +40,7 @@ func (c *comparison) judgeOrder(s *stretch, v *verdicts) {
 		o.start[k], _ = c.borrow(o.start[k], c.starts(s, 1-o.side)[k])
 	}
 	splits, complete := o.splits()
-	if !complete && s.widen() {
+	if (!complete || s.lacked) && s.widen() {
 		splits, _ = o.splits()
 	}
 	v.splits = append(v.splits, splits...)
@@ -200,7 +200,7 @@ func (o *reordering) swap(x, y *event, state map[*key]value) *Split {
 		}
 	}
 	both := func(first, second *event) []value {
-		return o.replay(second.steps[o.side], keys, o.replay(first.steps[o.side], keys, from))
+		return o.suppose(o.s, second.steps[o.side], keys, o.suppose(o.s, first.steps[o.side], keys, from))
 	}
 	apart := slices.DeleteFunc(differing(keys, both(x, y), both(y, x)), func(name string) bool {
 		_, found := slices.BinarySearchFunc(followed, o.keys[name], compareKeys)
@@ -251,7 +251,7 @@ func (o *reordering) run(from map[*key]value, order ...*event) map[*key]value {
 				before[i] = e.inputs[o.side][i]
 			}
 		}
-		for i, after := range o.replay(step, keys, before) {
+		for i, after := range o.suppose(o.s, step, keys, before) {
 			if _, followed := state[keys[i]]; followed {
 				state[keys[i]] = after
 			}
@@ -273,7 +273,10 @@ func known(keys []*key, state map[*key]value, e *event) []*key {
 func (c *comparison) starts(s *stretch, side int) map[*key]value {
 	start := map[*key]value{}
 	for _, k := range s.keys {
-		start[k] = k.start[side]
+		// The other side's value is from another cut, so with this side's it may make a state that can't occur.
+		if start[k] = k.start[side]; start[k].assumed && len(s.keys) > 1 {
+			start[k] = value{}
+		}
 	}
 	for _, step := range slices.Backward(s.steps[side]) { // a check may have shown a start by its hash alone
 		for i := range step.Uses {

@@ -132,7 +132,7 @@ func (c *comparison) judge(s *stretch) {
 		c.assume(s, k)
 	}
 	moved := c.moved
-	s.narrow = !s.varies()
+	s.narrow = !s.varies() && (!s.last || !s.blind) // there one record may be all that shows an event's keys, and only the state hashes a difference
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	if s.lacked && s.widen() {
 		c.moved = moved

@@ -84,7 +84,7 @@ type stretch struct {
 
 	narrow      bool // nothing has shown that its events' keys depend on the state
 	constructed bool // no replica held its end
-	lacked      bool // a replay towards its end wrote to a key that it wasn't given
+	lacked      bool // a replay wrote to a key that it wasn't given
 	lost        map[*key]bool
 	swaps       map[[2]history.ID]*Split
 	lacking     *[2]bool

@@ -429,12 +429,18 @@ func (c *comparison) construct(s *stretch, side int, e *event) ([]*key, []value)
 	case !c.reproduces(e, side): // nobody can say what a bug does from another input
 		return e.keys, make([]value, len(e.keys))
 	}
-	ends := c.replay(e.steps[side], keys, inputs)
-	if len(ends) > 0 && ends[0].made != nil && ends[0].made.Partial { // no replica had these inputs, so nothing says what it lacked
+	return keys, c.suppose(s, e.steps[side], keys, inputs)
+}
+
+// suppose is replay on inputs that no replica may have had. If the event then writes to a key that it wasn't given,
+// nothing says what it would have read there, and so what it would have done to the others.
+func (c *comparison) suppose(s *stretch, step *Step, keys []*key, before []value) []value {
+	after := c.replay(step, keys, before)
+	if len(after) > 0 && after[0].made != nil && after[0].made.Partial {
 		s.lacked = true
-		return e.keys, make([]value, len(e.keys))
+		clear(after)
 	}
-	return keys, ends
+	return after
 }
 
 // reconstruct works out a stretch's known ends again, on all its keys. Without the events out of range,

@@ -415,6 +415,9 @@ func (f *Forest) infer(life *Life) error {
 	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind || unwatched && best.running) {
 		return err
 	}
+	if !best.state && best.cut != sameCut { // it may really have what that one lacks, as after a merge
+		return nil
+	}
 	life.From, life.Guessed = best.donor.Place(best.pos), !best.state && best.donor.Log != life.Log
 	return nil
 }

@@ -130,7 +130,8 @@ func (f *findings) unconvicted(found *finding) bool {
 		return e.life.Log != guessed.Log && e.life.Through(e.pos, found.blamed) && !f.traced(found.blamed, e.place())
 	}
 	inSource := func(other *finding) bool {
-		return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
+		placed := other.Kind != judge.Earlier || other.ID.Seq == 0 // any event of its stretch may stand for a difference with no cause
+		return placed && slices.ContainsFunc(other.At[:], func(at history.Place) bool {
 			return (other.blamed.Replica == "" || at == other.blamed) && guessed.Source.Through(guessed.From.Pos, at)
 		})
 	}
@@ -197,6 +198,10 @@ func (f *findings) carriedOver(s sighting) bool {
 // anyKey stands for those of a difference that only hashes show. A real key is valid UTF-8.
 const anyKey = "\xff"
 
+func (f *findings) hasUnsourced() bool {
+	return slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || life.Blind() && life.Source == nil })
+}
+
 // findUnsourced notes the snapshots whose source is unknown or a guess, with the keys that still differ from there on.
 func (f *findings) findUnsourced() {
 	f.unsourced = map[*lineage.Life]map[string]bool{}
@@ -212,7 +217,7 @@ func (f *findings) findUnsourced() {
 			f.unsourced[life][key] = true
 		}
 	}
-	if !slices.ContainsFunc(f.extent.Lives, func(life *lineage.Life) bool { return life.Guessed || life.Blind() && life.Source == nil }) {
+	if !f.hasUnsourced() {
 		return
 	}
 	for _, found := range f.all {

@@ -52,7 +52,10 @@ func (f *findings) settled() (settled bool, _ error) {
 		return false, err
 	}
 	for _, found := range current {
-		shown := found.Shown()
+		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
+		if abandoned && f.healed(found) && f.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
+			return false, nil
+		}
 		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
 			continue
 		}

@@ -30,8 +30,10 @@ func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, 
 	fresh := map[string]source.Log{}
 	l.awaitsHoles = false
 	for _, found := range current {
-		log := r.openLogOf(found)
-		if log == nil {
+		log, err := r.openLogOf(found)
+		if err != nil {
+			return nil, nil, err
+		} else if log == nil {
 			kept = append(kept, found)
 			continue
 		}
@@ -51,7 +53,7 @@ func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, 
 				h.Through = history.Place{Replica: log.Replica, Pos: vouched.End}
 			}
 		}
-		switch h.Lasted = h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
+		switch h.Lasted = old && ended(log) || h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
 		case h.Lasted:
 			kept = append(kept, found)
 		case old && log.Tail != source.Live:
@@ -65,15 +67,22 @@ func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, 
 	return kept, unheard, nil
 }
 
-// openLogOf returns the log that may yet get the event of a skip, or nil.
-func (r *sweptRoom) openLogOf(found *finding) *timeline.Log {
+// openLogOf returns the log that may yet get the event of a skip, or nil. One that closed with a check may be about to go on from that snapshot.
+func (r *sweptRoom) openLogOf(found *finding) (*timeline.Log, error) {
 	for i := 0; i < len(found.sightings) && found.Kind == judge.Skip; i++ {
-		s := found.sightings[i]
-		if log, err := r.extent.Log(s.incident.Sides[s.Side].Replica); err == nil && !ended(log) {
-			return log
+		at := found.sightings[i].incident.Sides[found.sightings[i].Side]
+		log, err := r.extent.Log(at.Replica)
+		if err != nil {
+			continue
+		} else if !ended(log) {
+			return log, nil
+		} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
+			if last, err := log.At(at.Pos); err != nil || last.Kind == history.Check {
+				return log, err
+			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // holeAt returns what is known of a hole that shows at some place.

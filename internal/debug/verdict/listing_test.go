@@ -50,6 +50,24 @@ func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
 	}
 }
 
+func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, a, b := newPlay()
+		a.make("x+1")
+		b.apply(a.make("y+1"))
+		b.log("check", "state")
+		src := p.capture()
+		s := verdict.NewSweeper(src, src, p.reducer())
+		for second := range 14 {
+			swept := Must(s.Sweep(t.Context(), room))
+			if second < 10 && (len(swept.Splits) > 0 || !swept.Again) || second == 13 && (len(swept.Splits) != 1 || swept.Again) {
+				t.Fatalf("after %d s: %+v", second, swept)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
 func TestTheRightReducerListsWhatAWrongOneSwept(t *testing.T) {
 	w := newWorld("a: p:1 x=1, q:1 x=2\nb: q:1 x=2, p:1 x=1")
 	wrong := verdict.NewSweeper(w, w, reducer.Func("wrong", func(reducer.Event, reducer.State) error { return reducer.ErrRejected }))

@@ -40,6 +40,11 @@ const roomName = "r"
 var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 func TestMain(m *testing.M) {
+	if name := os.Getenv(serveVariable); name != "" {
+		serve(name)
+		return
+	}
+	defer closeCommands()
 	debug.SetGCPercent(800) // little stays alive, so the collector would hardly rest
 	debug.SetMemoryLimit(int64(max(4, cap(cores))) << 28)
 	m.Run()

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -95,6 +96,7 @@ const (
 	misswept   circumstance = "swept with a wrong reducer"
 	exported   circumstance = "from an export"
 	padded     circumstance = "with padding"
+	commanded  circumstance = "with the reducer as a command"
 )
 
 // capture puts the logs in a source, and sweeps them on the way.
@@ -144,7 +146,7 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 			sent[replica] = end
 			src.SetTail(roomName, replica, tail)
 		}
-		src.SetMembers(roomName, slices.DeleteFunc(slices.Clone(t.room.Members), func(replica string) bool { return sent[replica] == 0 })...)
+		src.SetMembers(roomName, slices.DeleteFunc(t.membersAt(rounds-round), func(replica string) bool { return sent[replica] == 0 })...)
 		if round <= sweeps && len(sent) > 0 {
 			if err := sweep(ctx, sweeper); err != nil {
 				return nil, err
@@ -156,6 +158,15 @@ func (t *trial) capture(ctx context.Context, view truth.View, how circumstance) 
 	}
 	expire(src, view)
 	return src, nil
+}
+
+// membersAt returns the members some rounds before the last. Only the last list counts, so any other will do before it.
+func (t *trial) membersAt(left int) []string {
+	dice := rand.New(rand.NewPCG(t.Seed, uint64(left))) // its own, so that pinned seeds keep their rooms
+	if left == 0 || dice.IntN(2) == 0 {
+		return slices.Clone(t.room.Members)
+	}
+	return slices.DeleteFunc(slices.Clone(t.room.Replicas), func(string) bool { return t.room.Members == nil || dice.IntN(3) == 0 })
 }
 
 // otherBuild is a reducer under another name and version. Where it is wrong it gives what no
@@ -220,6 +231,9 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	q.Pace = t.anyPace()
 	if q.Oracle, q.Exhaustive = how == oracle, how == exhaustive; how == reordered {
 		q.Replicas = t.shuffled(view.Replicas)
+	}
+	if how == commanded {
+		q.Reducer = commandOf(q.Reducer)
 	}
 	var src source.Source
 	src, err := t.capture(ctx, view, how)

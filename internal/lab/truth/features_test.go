@@ -169,9 +169,19 @@ func (t *trial) examineLate(ctx context.Context) *failure {
 	if (view.Unplaced || t.style.Unaware) && t.awaitsParent(view) || view.Unplaced && !t.plainlyLate(view) {
 		return noRoom // those are also the records of a skip, or of a duplicate
 	}
+	var late lateCapture
+	capture := func() (_ *memory.Source, err error) {
+		late, err = t.captureLate(view)
+		return late.Source, err
+	}
+	return t.examineRenumbered(ctx, "begun late", view, capture, func(r *verdict.Report) { late.unshift(r) })
+}
+
+// examineRenumbered demands one answer, that the judge accepts once it has the real positions, of logs that leave some records out.
+func (t *trial) examineRenumbered(ctx context.Context, what string, view truth.View, capture func() (*memory.Source, error), unshift func(*verdict.Report)) *failure {
 	var first string
 	for _, how := range []circumstance{oracle, unswept, swept} {
-		src, err := t.captureLate(view)
+		src, err := capture()
 		q := query(t.room, view)
 		if q.Oracle, q.Pace = how == oracle, t.anyPace(); err == nil && how == swept {
 			sweeper := verdict.NewSweeper(src, src, t.room.Reducer)
@@ -183,16 +193,16 @@ func (t *trial) examineLate(ctx context.Context) *failure {
 			report, err = verdict.Bisect(ctx, src, q)
 		}
 		if err != nil {
-			return fail(t.room, view, "begun late: an error", "%v\nasked: %s, unplaced %v", err, how, view.Unplaced)
+			return fail(t.room, view, what+": an error", "%v\nasked: %s, unplaced %v", err, how, view.Unplaced)
 		}
-		src.unshift(report)
+		unshift(report)
 		if m := t.judge.Check(report, view); m != nil {
-			return fail(t.room, view, "begun late: "+m.Class, "%s\nreport: %s\nasked: %s, unplaced %v", m.Detail, answer(report), how, view.Unplaced)
+			return fail(t.room, view, what+": "+m.Class, "%s\nreport: %s\nasked: %s, unplaced %v", m.Detail, answer(report), how, view.Unplaced)
 		}
 		if how == oracle {
 			first = answer(report)
 		} else if answer(report) != first {
-			return fail(t.room, view, "begun late: another answer "+string(how), "\n%s: %s\n%s: %s\nunplaced %v", oracle, first, how, answer(report), view.Unplaced)
+			return fail(t.room, view, what+": another answer "+string(how), "\n%s: %s\n%s: %s\nunplaced %v", oracle, first, how, answer(report), view.Unplaced)
 		}
 	}
 	return nil
@@ -203,7 +213,15 @@ func TestFeatures(t *testing.T) {
 	for _, s := range scenarios {
 		all.eachSeed(t, s.testName(), func(seed uint64) *failure {
 			room := newTrial(s, seed).anyStyle().anyFeatures()
-			return room.shrink(t.Context(), fmt.Sprint("features-", s.testName(), "-", seed), room.examine(t.Context()))
+			failed := room.examine(t.Context())
+			if failed == nil && seed%4 == 1 && !room.style.TwoBuilds {
+				view := room.whole
+				if !room.gaps && room.IntN(2) == 0 {
+					view = room.narrowed()
+				}
+				_, failed = room.askEach(t.Context(), view, unswept, commanded)
+			}
+			return room.shrink(t.Context(), fmt.Sprint("features-", s.testName(), "-", seed), failed)
 		})
 	}
 }

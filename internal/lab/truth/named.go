@@ -33,6 +33,9 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return h.recognizeOrder(c, e)
 	}
 	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && !f.comes })
+	if h.Merged && !c.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
+		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
+	}
 	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.endsEarly() && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
@@ -288,7 +291,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c.Replica) || h.outvoted(c.Replica)) {
 		return []split{{}}, nil
 	}
-	if h.Late && h.beganApart(c) {
+	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) {
 		return []split{{}}, nil
 	}
 	faults := h.faults(func(f *fault) bool { return f.kind == verdict.Drift })

@@ -45,6 +45,8 @@ type View struct {
 	Gaps         []source.Range         // in order of replica and position, and none at a log's end
 	// Late says that the Expired records were never captured. Each log then opens with a restore, unless it is Unplaced.
 	Late, Unplaced bool
+	// Merged says that the one gap is none: the replica got those events by merging a snapshot, and logged a restore of its state after them.
+	Merged bool
 }
 
 // Mistake is a way in which a report is wrong.
@@ -145,8 +147,9 @@ func (h *hearing) seesEveryLog() bool {
 	return len(h.compared) == len(h.lineages)
 }
 
-// endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may. That end is one more match.
-func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil }
+// endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may, or from
+// a lineage that a merge ended. That end is one more match.
+func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil || h.Merged }
 
 // mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view.
 func (h *hearing) mayUse(l *lineage) bool {
@@ -181,7 +184,7 @@ func (h *hearing) checkForm() *Mistake {
 
 // gapsInRange returns the gaps, that haven't expired, unless a bound may leave some out.
 func (h *hearing) gapsInRange() []source.Range {
-	if !h.Since.IsZero() || !h.Until.IsZero() {
+	if !h.Since.IsZero() || !h.Until.IsZero() || h.Merged {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(h.Gaps), func(gap source.Range) bool { return gap.To <= h.Expired[gap.Replica] })
@@ -191,7 +194,7 @@ func (h *hearing) checkNothingIsMissing() *Mistake {
 	if gaps := h.gapsInRange(); len(gaps) > 0 {
 		return mistake("a verdict over a gap", "%v is missing", gaps[0])
 	}
-	if h.report.Outcome != verdict.Agree || !h.Until.IsZero() {
+	if h.report.Outcome != verdict.Agree || !h.Until.IsZero() || h.Merged {
 		return nil
 	}
 	for _, gap := range h.Gaps {
@@ -232,9 +235,9 @@ func (h *hearing) checkRefusal() *Mistake {
 	var due bool
 	switch r.Reason {
 	case source.Gap:
-		due = len(h.Gaps) > 0
+		due = len(h.Gaps) > 0 && !h.Merged
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
+		due = len(h.Gaps) > 0 && (!h.Merged || !h.flawless() || h.behindTheMerge()) || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
 	case "disjoint":
 		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":

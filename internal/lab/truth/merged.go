@@ -1,0 +1,54 @@
+package truth
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// No log holds the state of a merged snapshot, so its restore is held against another lineage at that cut, if any passed through it.
+
+// flawless reports whether no fault was planted, and no order matters.
+func (h *hearing) flawless() bool {
+	return all(h.lineages, func(l *lineage) bool { return len(l.faults) == 0 && !l.hidesDrift }) && !h.anyPair(h.orderMatters)
+}
+
+// mergedApart reports whether a drift may be how a merge's restore shows an earlier difference. It names
+// the replica that merged only if something had gone wrong there, or on two others.
+func (h *hearing) mergedApart(c *verdict.Culprit) bool {
+	merge := h.Gaps[0]
+	restore := h.room.At(history.Place{Replica: merge.Replica, Pos: merge.To})
+	// With no "from", a replica that loads the merged state may as well have spoiled its own, and passed that on.
+	if pos, named := c.Positions[c.Replica]; named && c.Replica != merge.Replica && !h.flawless() {
+		if shown := h.room.At(history.Place{Replica: c.Replica, Pos: pos}); isRestore(shown) && lastRecord(shown.Prev) == restore && h.mayRestart(shown) != nil {
+			return true
+		}
+	}
+	if c.Between == nil || c.Between[0] > merge.To || c.Positions[merge.Replica] < merge.To || h.flawless() {
+		return false
+	} else if c.Replica == "" || h.anyPair(h.orderMatters) {
+		return true
+	}
+	for m := restore; m != nil; m = m.Prev {
+		if m.Fault != "" {
+			return c.Replica == merge.Replica
+		}
+	}
+	wrong := map[string]bool{}
+	for _, l := range h.lineages {
+		if len(l.faults) > 0 {
+			wrong[l.replica] = true
+		}
+	}
+	skipped := slices.ContainsFunc(h.faults(func(f *fault) bool { return f.kind == verdict.Skipped }), func(f *fault) bool {
+		return slices.ContainsFunc(f.lineage.steps[f.step:], func(s step) bool { return s.Moment == restore })
+	})
+	return c.Replica == merge.Replica && (skipped || len(wrong) >= 2)
+}
+
+// behindTheMerge reports whether a lineage lacks some of the merged snapshot's events. No record says what the state was without those.
+func (h *hearing) behindTheMerge() bool {
+	merged := h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To})
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool { return h.mayUse(l) && !l.held.covers(merged) })
+}
