@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The sums are made once for each drift, and held only against the checks since its key's last use. A round goes back once for all the checks that it explains.
 
-**Test.** `TestAReplicaThatKeepsLosingKeysIsNamedInLinearTime` in `internal/debug/verdict`, which ran out of 100 s without the fix. It now takes 1.6 s of CPU for 8,000 events.
+**Test.** `TestAReplicaThatKeepsLosingKeysIsNamed` in `internal/debug/verdict`, which fails without the fix. Its room now takes about 2 s of CPU for 8,000 events, and 14 s for 64,000.
 
 **Cost.** None. A few cheap steps for each drift still go through all the unexplained checks.
 

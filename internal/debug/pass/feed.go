@@ -420,10 +420,12 @@ func (p *Pass) addFind(l *lane, key string, left, found uint64, used history.Pla
 
 // dropNewFinds takes the finds since the previous check that add up to a check's change. They are no part of an older one.
 func (l *lane) dropNewFinds(h *judge.Hidden) {
-	recent := slices.DeleteFunc(slices.Clone(l.Finds), func(f find) bool { return f.Check != h.Since })
+	var recent []find
 	var sum uint64
-	for _, f := range recent {
-		sum += f.Change
+	for i := range l.Finds {
+		if f := &l.Finds[i]; f.Check == h.Since {
+			recent, sum = append(recent, *f), sum+f.Change
+		}
 	}
 	for ; len(recent) > 0 && h.Change != 0; sum, recent = sum-recent[len(recent)-1].Change, recent[:len(recent)-1] {
 		parts := recent

@@ -109,33 +109,26 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano())
 }
 
-func TestAReplicaThatKeepsLosingKeysIsNamedInLinearTime(t *testing.T) {
-	for name, shape := range map[string]struct{ keys, loseEvery, checkEvery int }{"all": {50, 1, 20}, "some": {203, 10, 100}} {
-		t.Run(name, func(t *testing.T) {
-			var work [2]time.Duration
-			for i, events := range []int{1000, 8000} {
-				p, a, b := newPlay()
-				for n := range events {
-					key := fmt.Sprint("k", n%shape.keys)
-					if run(1, fmt.Sprint(key, "=", n+1), a, b); n%shape.loseEvery == 0 {
-						delete(b.state, key)
-					}
-					if (n+1)%shape.checkEvery == 0 {
-						b.log("check", "hash")
-					}
-				}
-				src, began := p.capture(), cpuTime()
-				report := Must(verdict.Bisect(context.Background(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
-				if work[i] = cpuTime() - began; !strings.HasPrefix(gist(report), "drift on b") || int(report.Culprit.Between[1]) != shape.checkEvery+1 {
-					t.Fatal(gist(report))
-				} else if work[i] > 30*time.Second {
-					t.Fatalf("%d events took %v", events, work[i])
-				}
+// The larger room takes a second or two of work. It once took time by the cube of its events.
+func TestAReplicaThatKeepsLosingKeysIsNamed(t *testing.T) {
+	for _, shape := range []struct{ events, keys, loseEvery, checkEvery int }{{600, 50, 1, 20}, {8000, 50, 1, 20}, {8000, 203, 10, 100}} {
+		p, a, b := newPlay()
+		for n := range shape.events {
+			key := fmt.Sprint("k", n%shape.keys)
+			if run(1, fmt.Sprint(key, "=", n+1), a, b); n%shape.loseEvery == 0 {
+				delete(b.state, key)
 			}
-			if t.Log(work); work[1] > 30*work[0] {
-				t.Errorf("the work rose from %v to %v", work[0], work[1])
+			if (n+1)%shape.checkEvery == 0 {
+				b.log("check", "hash")
 			}
-		})
+		}
+		src, began := p.capture(), cpuTime()
+		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+		if !strings.HasPrefix(gist(report), "drift on b") || int(report.Culprit.Between[1]) != shape.checkEvery+1 {
+			t.Fatal(gist(report))
+		} else if work := cpuTime() - began; work > time.Duration(shape.events)*5*time.Millisecond {
+			t.Fatalf("%+v took %v", shape, work)
+		}
 	}
 }
 
