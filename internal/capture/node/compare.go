@@ -19,7 +19,7 @@ const (
 // compare saves the claims that the node lacks, and lists the records.
 func (r *round) compare(ctx context.Context) error {
 	filling := r.wear.behind.Load() || !r.standing.isSettled(r.m)
-	var offered [groups][]protocol.Summary
+	var offered [groups][]protocol.Summary // of one page, since a peer may have millions of idle rooms
 	for more := true; more; more = r.cursor.From != "" {
 		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
 		if err != nil {
@@ -38,6 +38,12 @@ func (r *round) compare(ctx context.Context) error {
 				r.copied[g] = append(r.copied[g], summary.Room)
 			}
 		}
+		if r.cursor.From != "" {
+			if err := r.compareGroups(ctx, offered, [groups][]string{}); err != nil {
+				return err
+			}
+			clear(offered[:])
+		}
 	}
 	// Damage is in no peer's feed, and nor is the expiry that may end it. Any peer may have a copy, which it is handing off.
 	var damaged [groups][]string
@@ -47,6 +53,10 @@ func (r *round) compare(ctx context.Context) error {
 			r.compared++
 		}
 	}
+	return r.compareGroups(ctx, offered, damaged)
+}
+
+func (r *round) compareGroups(ctx context.Context, offered [groups][]protocol.Summary, damaged [groups][]string) error {
 	atOnce := 1
 	if r.urgent {
 		atOnce = urgentGroups

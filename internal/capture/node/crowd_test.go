@@ -4,9 +4,14 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
@@ -31,6 +36,42 @@ func TestAClaimCostsNoMoreInACrowdedRoom(t *testing.T) {
 		}
 		bytes := allocatedBy(func() { Must(protocol.PutClaims.Call(r.soon(), r.reader.Wire().Peer("n0"), claims)) })
 		Equal(t, fmt.Sprint(bytes, " bytes are under 30 KB a claim"), bytes < uint64(len(claims))*30<<10, true)
+	})
+}
+
+func TestARoundHoldsOnePageOfAPeersRoomsAtATime(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		const pages, rooms = 3, 20_000
+		r.kill("n1")
+		claims := make([]protocol.LogClaim, rooms)
+		for i := range claims {
+			claims[i] = protocol.LogClaim{Log: protocol.LogID{Room: fmt.Sprint(i), Replica: "a"}, Claim: protocol.Claim{Epoch: 1, Closed: true}}
+		}
+		for batch := range slices.Chunk(claims, protocol.MaxBatch) {
+			Must(protocol.PutClaims.Call(r.soon(), r.reader.Wire().Peer("n0"), batch))
+		}
+		r.kill("n0")
+		r.start("n0")
+		var pagesAtFirstWrite atomic.Uint64
+		server := r.hosts["n0"].server
+		r.hosts["n1"].wrap = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				for _, method := range server.Stats().Methods {
+					if method.Name == protocol.Inventory.Name && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, "wal") {
+						pagesAtFirstWrite.CompareAndSwap(0, method.Calls)
+					}
+				}
+				return nil
+			}))
+		}
+		r.start("n1")
+		r.awaitReady("n1")
+		Equal(t, fmt.Sprint("pages of ", pages, " that it had asked for"), pagesAtFirstWrite.Load(), uint64(1))
+		copied := 0
+		for range r.hosts["n1"].node.Store().Rooms("") {
+			copied++
+		}
+		Equal(t, "rooms", copied, rooms)
 	})
 }
 
