@@ -115,6 +115,27 @@ func TestANewNodeVotesWhileItFillsThoughAnotherDiedBeforeItStarted(t *testing.T)
 	})
 }
 
+func TestAnEmptiedNodeAndANewOneDoNotAnswerForTheCluster(t *testing.T) {
+	withCluster(t, 2, func(r *rig) {
+		first := r.hosts["n0"].config
+		r.record("r", 1, 10, "x")
+		r.kill("n0", "n1")
+		r.join(membership.Add, false)
+		r.hosts["n0"].config = first
+		r.wipe("n0")
+		for range 2 {
+			time.Sleep(10 * time.Second)
+			r.expect("r", "unavailable")
+			r.kill("n0", "n2")
+			r.start("n0", "n2")
+		}
+		r.start("n1")
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 closed")
+	})
+}
+
 // slowBlocks is a disk on which syncing a block file takes until the test ends.
 type slowBlocks struct {
 	vfs.FS

@@ -73,12 +73,15 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 			err = errors.Join(err, unreadable)
 		}
 	}
-	return errors.Join(err, w.learn(peer.Name(), reply.Most))
+	if err = errors.Join(err, w.learn(peer.Name(), reply.Most)); err == nil && !reply.Unfilled {
+		w.hasFilledWitness.Store(true)
+	}
+	return err
 }
 
 func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.WitnessReply, error) {
 	most, err := n.wear.witness(from.Name, shown)
-	return protocol.WitnessReply{Most: most, Incarnations: n.wear.incarnations()}, err
+	return protocol.WitnessReply{Most: most, Incarnations: n.wear.incarnations(), Unfilled: n.wear.behind.Load() || !n.standing.filled.Load()}, err
 }
 
 // witness returns the most wear that a peer has shown.

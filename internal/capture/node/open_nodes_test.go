@@ -38,6 +38,18 @@ func TestOpenBugAnotherClustersOldBackupPassesWhileAllPeersAreDown(t *testing.T)
 	})
 }
 
+func TestOpenBugTwoFirstFoldersAnswerAsANewCluster(t *testing.T) {
+	OpenBug(t, "emptied-node-and-new-node-answer-for-the-cluster")
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.kill(r.names()...)
+		r.wipe("n0")
+		r.wipe("n2")
+		time.Sleep(10 * time.Second)
+		r.expect("r", "unavailable")
+	})
+}
+
 func TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld(t *testing.T) {
 	OpenBug(t, "first-folder-of-grown-cluster-votes-empty")
 	withCluster(t, 1, func(r *rig) {

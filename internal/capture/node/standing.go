@@ -39,6 +39,7 @@ type standing struct {
 	told      atomic.Pointer[spell]
 	respread  atomic.Pointer[spell] // see awaitRespread
 	refilled  atomic.Bool           // it has copied all, and only such a node keeps it from being ready
+	filled    atomic.Bool           // its disk has settled under some map
 	witnesses atomic.Int32          // the peers that it has heard from
 	// joined is the map under which the node joined, if it did so in this life and with no
 	// past. Such a newcomer has lost nothing, so it may vote while it fills, which can take hours.
@@ -216,6 +217,7 @@ func (s *standing) run(ctx context.Context) {
 			settledBefore, saved = 0, 0
 		}
 		s.markSettled(m, settledBefore)
+		s.filled.Store(saved > 0 || s.isSettled(m))
 		if saved != m.Version && s.isSettled(m) && saveMeta(n.store, settledKey, m.Version) == nil {
 			saved = m.Version
 		}
@@ -246,6 +248,10 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 	w, heardAll := s.node.wear, s.heardAll(m)
 	// A cluster that began with this node alone may have grown since its map was written. Its peers then call within moments.
 	if len(m.Nodes) == 1 && (w.atStart.Generation == 0 || w.behind.Load()) && time.Since(s.serving) < peerPatience {
+		return false
+	}
+	// Nodes that have never filled, as a new one hasn't, can't tell each other that they have no past.
+	if !heardAll && w.unused() && !w.hasFilledWitness.Load() {
 		return false
 	}
 	// One peer may be down. Should it alone know of an earlier life, it belies the node when it returns.

@@ -47,6 +47,8 @@ type wear struct {
 	known  atomic.Pointer[protocol.Incarnations]
 	// unpurged says that it has fallen behind since the erased rooms were last looked for.
 	unpurged atomic.Bool
+	// hasFilledWitness says that a peer has answered which isn't protocol.WitnessReply.Unfilled.
+	hasFilledWitness atomic.Bool
 
 	mu          sync.Mutex
 	file        disk.File

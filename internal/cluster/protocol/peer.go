@@ -110,6 +110,8 @@ func (known Incarnations) Outdate(node string, carried Incarnations) bool {
 type WitnessReply struct {
 	Most         Wear // of the caller
 	Incarnations Incarnations
+	// Unfilled says that the peer is new or behind, and so may know nothing of a caller that has a past.
+	Unfilled bool `cbor:",omitempty"`
 }
 
 // Less reports whether w is the earlier.
