@@ -12,4 +12,4 @@
 
 **Times.** See [the clock that steps back](bugs/clock-step-hides-split-from-until.md).
 
-`go test ./internal/cli -bounded-rooms 1500` runs the property tests on more rooms. They excuse one thing: with records before `--since` withheld, a `drift` or an `order` split that has healed [may go unseen](bugs/blind-start-hides-a-healed-split.md).
+`go test ./internal/cli -bounded-rooms 1500` runs the property tests on more rooms.

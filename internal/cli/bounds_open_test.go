@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 func TestOpenBugABrieflySlowClockFarPastUntil(t *testing.T) {
@@ -15,12 +14,4 @@ func TestOpenBugABrieflySlowClockFarPastUntil(t *testing.T) {
 func TestOpenBugEventsOfAGapThatARestoreDropped(t *testing.T) {
 	OpenBug(t, "since-position-passes-over-gap-in-range")
 	newShell(t, newCounters("a: x1-15 y1 \n b: x1-5 y1!~ from=a:5 x6-15 y1")).expect(`bisect r --since a:10 => 3 \(gap\)`)
-}
-
-func TestOpenBugAHealedSplitThatRestsOnLostRecordsBeforeSince(t *testing.T) {
-	OpenBug(t, "blind-start-hides-a-healed-split")
-	for _, seed := range []uint64{9, 742, 962, 2858, 3115} {
-		r := newBoundedRoom(t, seed, 1)
-		r.checkWithheld(func(verdict.Query, *verdict.Report) bool { return false })
-	}
 }

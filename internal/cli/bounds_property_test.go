@@ -229,10 +229,10 @@ func (r *boundedRoom) withhold() (file string, expired bool) {
 }
 
 func TestWithRecordsWithheldEachCommandAnswersAlikeOrRefuses(t *testing.T) {
-	eachBoundedRoom(t, 1, func(r *boundedRoom) { r.checkWithheld(restsOnEarlierRecords) })
+	eachBoundedRoom(t, 1, (*boundedRoom).checkWithheld)
 }
 
-func (r *boundedRoom) checkWithheld(excused func(q verdict.Query, whole *verdict.Report) bool) {
+func (r *boundedRoom) checkWithheld() {
 	file, expired := r.withhold()
 	for range 6 {
 		q := r.bounds()
@@ -241,7 +241,7 @@ func (r *boundedRoom) checkWithheld(excused func(q verdict.Query, whole *verdict
 			continue
 		}
 		whole, got := r.bisect(r.whole, q), r.bisect(file, q)
-		if whole != nil && got != nil && got.Outcome == verdict.Agree && whole.Outcome == verdict.Split && !excused(q, whole) {
+		if whole != nil && got != nil && got.Outcome == verdict.Agree && whole.Outcome == verdict.Split {
 			r.t.Errorf("bisect %v agrees, and the whole room has %s", boundArgs(q), reportGist(whole))
 		}
 		if q.Until.IsZero() {
@@ -264,9 +264,11 @@ func (r *boundedRoom) checkWithheld(excused func(q verdict.Query, whole *verdict
 	}
 }
 
-// restsOnEarlierRecords reports whether a split has healed, and is of a kind that only a key's use before the range may show.
-func restsOnEarlierRecords(q verdict.Query, r *verdict.Report) bool {
-	return !q.Since.IsZero() && r.Lasting == nil && r.Culprit.Healed && (r.Culprit.Kind == verdict.Drift || r.Culprit.Kind == verdict.Order)
+// In these rooms --since agreed over a split that had healed, and whose records were partly gone.
+func TestAHealedSplitThatRestsOnLostRecordsIsNoAgreement(t *testing.T) {
+	for _, seed := range []uint64{9, 742, 962, 2858, 3115} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 1).checkWithheld() })
+	}
 }
 
 // goesBack reports whether a clock or a replica's state ever does.

@@ -1,17 +1,23 @@
 # After lost records, `--since` can agree over a split that has healed
 
-Status: open
+Status: fixed
 
 **Found by.** The property tests of bounds, in 5 of about 3,000 generated rooms.
 
-**How it showed.** Records before `--since` were lost or had expired. The whole room had a split in the range, which healed, and `bisect --since` said `agree`. It was a `drift`, an `order`, a `skipped` or a `content` split.
+**How it showed.** Records before `--since` were lost or had expired. The whole room had a split in the range, which healed, and `bisect --since` said `agree`. With no bound too, a key that an expired fault had left unequal got `agree`, if a later write erased the difference.
 
-**Cause.** By reading, and not traced in each room: one of the records that show the split lies before the range, and is gone. After a blind start the judge drops a difference with no cause once it goes away.
+**Cause.** Three causes.
 
-**Fix.** None yet. To refuse on every such difference would also refuse healthy rooms whose events' keys depend on the state. An export avoids it by [beginning earlier](../ranges.md).
+1. A `--since` position was held only against its own log's retention. Other logs' records of the range could have expired (three rooms).
+2. The records between a gap and the next check or restore barred `agree` only if they were the log's last (one room).
+3. If two lineages began blind at different cuts, any difference that went away was dropped, however far from their starts (one room).
 
-**Test.** `internal/cli/bounds_open_test.go`, `TestOpenBugAHealedSplitThatRestsOnLostRecordsBeforeSince`.
+**Fix.** 1. Such a range is refused as `expired`, by every reader.
+2. They bar it wherever they lie in the range.
+3. A difference is dropped only if it is gone before each side has all the events that the other has lost. Until then one of those may have touched the key on one side alone.
 
-**Cost.** None.
+**Test.** `TestAHealedSplitThatRestsOnLostRecordsIsNoAgreement` in `internal/cli`, and `TestADifferenceThatOutlastsTheEdgeOfRetentionIsNoAgreement` in `internal/debug/verdict`. The property test excuses nothing now, and passed 2,500 rooms.
 
-**What failed on the way.** No change to the judge was tried.
+**Cost.** A `--since` at the very edge of retention, or between a gap and the check after it, is refused where it agreed.
+
+**What failed on the way.** A difference that heals among the very first retained events is still dropped, and so is one in logs with no opening restore. A healthy room whose keys depend on the state leaves the same records: one replica's lost event deleted a list with a card in it, and the other had moved the card out first.

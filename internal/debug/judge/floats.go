@@ -196,7 +196,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 // place makes a split the drift between two records, or Earlier if there is no first.
 func (c *comparison) place(split *Split, d drift) {
 	at, left := &split.At[split.Side], c.recall(d.key.name, d.step.At)
-	split.Again = d.step.Floats() && d.step.Dot.Seq != 0
+	split.Again = d.repeats()
 	// The pass doesn't read a listing whose hash says nothing new, though it may be the first to show the drift.
 	for left.Known && left.Hash == d.found && c.lists(left.At) {
 		*at, split.ID, split.Again = left.At, history.ID{}, false
@@ -207,6 +207,9 @@ func (c *comparison) place(split *Split, d drift) {
 		split.Since[split.Side] = c.since(left.At, *at)
 	}
 }
+
+// repeats reports whether the record that shows a drift is an event that came again.
+func (d drift) repeats() bool { return d.step.Floats() && d.step.Dot.Seq != 0 }
 
 // lists reports whether a record is a check or a restore.
 func (c *comparison) lists(at history.Place) bool {

@@ -26,6 +26,8 @@ type Incident struct {
 	Forked uint64 `cbor:"8,keyasint,omitzero"`
 	// Unpaired says that it is a Repeat.
 	Unpaired bool `cbor:"9,keyasint,omitzero"`
+	// Apart is each side's first record of the stretch that healed it, if that began unequal.
+	Apart [2]history.Place `cbor:"10,keyasint,omitzero"`
 }
 
 // Keys that stand for what no real key shows. Real ones are valid UTF-8.
@@ -226,11 +228,12 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		if !incident.faint() || !slices.ContainsFunc(earlier, func(i *Incident) bool { return !i.faint() }) {
 			damage = slices.Concat(damage, spread)
 		}
+		before := incident.Damage
 		if c.pair.damage(incident, remaining(damage)); incident.Healed() || !unmatched { // no replica ever held a constructed end
 			incident.Seen, incident.By = seen.Seen, seen.By
 		}
 		if incident.Healed() {
-			c.healed = append(c.healed, incident)
+			incident.Apart, c.healed = c.apartAt(s, before), append(c.healed, incident)
 		}
 	}
 	explained := len(v.splits)
@@ -245,8 +248,37 @@ func (c *comparison) follow(s *stretch, v *verdicts, unequal bool) {
 		if i >= explained {
 			damage = slices.Concat(damage, unexplained)
 		}
-		c.open(split, remaining(damage), seenOn(split.Keys, Incident{}))
+		incident := seenOn(split.Keys, Incident{})
+		if damage = remaining(damage); len(damage) == 0 && split.Kind == Earlier {
+			incident.Apart = c.apartAt(s, split.Keys)
+		}
+		c.open(split, damage, incident)
 	}
+}
+
+// apartAt returns a stretch's first records, if it begins unequal on any of some keys.
+func (c *comparison) apartAt(s *stretch, keys []string) (at [2]history.Place) {
+	if len(s.steps[0]) > 0 && len(s.steps[1]) > 0 && slices.ContainsFunc(keys, func(name string) bool {
+		k := c.keys[name]
+		return k != nil && k.stretch == s && k.start[0].differs(k.start[1]) && !k.start[0].assumed && !k.start[1].assumed && !s.loses(k)
+	}) {
+		at = [2]history.Place{s.steps[0][0].At, s.steps[1][0].At}
+	}
+	return at
+}
+
+// outlasted reports whether a difference from before a blind root was still there once each side had all that the other has lost.
+// Until then a lost event may have touched the key on one side alone, with no harm.
+func (c *comparison) outlasted(incident *Incident) bool {
+	if len(incident.Splits) == 0 || incident.Splits[0].Kind != Earlier || incident.Apart[0].Replica == "" || c.sight() > Partial {
+		return false
+	}
+	for side, at := range incident.Apart {
+		if cut, lost := c.cutAt(at), c.sides[1-side].Lost; lost != nil && (cut == nil || !cut.Contains(lost)) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *comparison) dismiss(incident *Incident) {
@@ -391,7 +423,7 @@ func (c *comparison) closed() []*Incident {
 	}
 	// A difference with no cause that goes away is no more than a match that wasn't one.
 	c.healed = slices.DeleteFunc(c.healed, func(incident *Incident) bool {
-		return incident.Healed() && incident.faint()
+		return incident.Healed() && incident.faint() && !c.outlasted(incident)
 	})
 	for _, incident := range c.healed {
 		incident.Sides = [2]history.Place{c.sides[0].At, c.sides[1].At}

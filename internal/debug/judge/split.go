@@ -460,7 +460,7 @@ func (c *comparison) setAside(drifts [2][]drift, v *verdicts) {
 // split of the range, but it may be why an event in range left that key alone.
 func (c *comparison) aside(side int, d drift) {
 	split := &Split{Kind: Drift, Side: side, Keys: []string{strings.Clone(d.key.name)}, Change: d.found - d.left, Witnessed: true, Aside: true}
-	split.At[side], split.Left = d.step.At, c.recall(d.key.name, d.step.At).At
+	split.At[side], split.Left, split.Again = d.step.At, c.recall(d.key.name, d.step.At).At, d.repeats()
 	if split.Since[side] = c.since(split.Left, d.step.At); d.step.Dot.Seq != 0 {
 		split.ID = c.Origins.ID(d.step.Dot)
 	}

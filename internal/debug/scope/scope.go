@@ -283,6 +283,11 @@ func (r *Range) On(l *timeline.Log) (*Part, error) {
 			missing = append(missing, m)
 		}
 	}
+	if expired, err := r.beginsInExpired(l); err != nil {
+		return nil, err
+	} else if expired {
+		missing = append(missing, l.Lacks(1, 1)[0])
+	}
 	vouched, err := r.vouched(l, part)
 	if n := len(l.Missing); !vouched && (n == 0 || l.Missing[n-1].To != 0) {
 		missing = append(missing, Tail(l, 0))

@@ -81,6 +81,15 @@ func (r *Range) Precedes(at history.Place) (bool, error) {
 	return at.Pos < first, err
 }
 
+// beginsInExpired reports whether another replica's position begins the range before a log's first retained record.
+func (r *Range) beginsInExpired(l *timeline.Log) (bool, error) {
+	if r.Before == nil || r.Since.Replica == l.Replica || l.Expired == 0 {
+		return false, nil
+	}
+	gone, err := l.ProgressAt(l.Expired)
+	return err == nil && !r.Before.Contains(gone.Cut), err
+}
+
 // Follows reports whether the range is known to begin after a missing one, from a log's records through some position.
 func (r *Range) Follows(l *timeline.Log, m source.Missing, through history.Pos) (bool, error) {
 	switch {

@@ -12,8 +12,15 @@ import (
 
 // checkPlaced refuses to say that replicas are equal where a gap leaves nothing to say which events one has.
 func (f *findings) checkPlaced() error {
-	for _, e := range f.inUse {
-		if root := e.life.Root(); root.FollowsGap() {
+	for _, e := range f.extent.ends {
+		root := e.life.Root()
+		if !root.FollowsGap() {
+			continue
+		}
+		// One that is out of use hides only what lies in the range.
+		if before, err := f.beforeRange(e.place()); err != nil {
+			return err
+		} else if e.inUse || !before && e.pos > e.life.Base {
 			lacking := root.Log.Lacks(root.Base, root.Base)
 			return &refusal{reason: source.Gravest(lacking).Reason, missing: lacking, detail: fmt.Sprintf(
 				"after a gap nothing says which events replica %q has, until a restore or a check with a cut", root.Begins.Replica)}

@@ -24,19 +24,29 @@ func (f *findings) apartBeforeHealing(s sighting) (bool, error) {
 		equal, err := f.equalAtSince(s, lives)
 		return !equal, err
 	}
-	// Only marks know of a split that has expired. The records show it only if both begin at one cut, and the answer goes by them.
-	if s.Kind == judge.Earlier || !f.extent.expired(s.Shown()) {
+	// Only marks know of a split that has expired. The records show it only if it outlasted all that either side has lost, and the answer goes by them.
+	if s.Kind == judge.Earlier || !slices.ContainsFunc(slices.Concat(s.At[:], s.WithAt[:]), f.extent.expired) {
 		return true, nil
 	}
-	var cuts [2]*history.Cut
+	var roots [2]*history.Cut
 	for side, life := range lives {
 		first, err := life.Root().First()
 		if err != nil {
 			return false, err
 		}
-		cuts[side] = first.Cut
+		roots[side] = first.Cut
 	}
-	return cuts[0].Contains(cuts[1]) && cuts[1].Contains(cuts[0]) && !slices.ContainsFunc(s.incident.By[:], f.extent.expired), nil
+	if roots[0].Contains(roots[1]) && roots[1].Contains(roots[0]) {
+		return !slices.ContainsFunc(s.incident.By[:], f.extent.expired), nil
+	}
+	for side, at := range s.incident.Apart {
+		if at.Replica == "" || f.extent.expired(at) {
+			return false, nil
+		} else if cut, err := f.extent.cutAt(at.Replica, at.Pos); err != nil || !cut.Contains(roots[1-side]) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // equalAtSince reports whether two lineages are seen to be rid of a split at the events that both had before --since.

@@ -7,6 +7,7 @@ import (
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/reducer"
 )
 
@@ -404,4 +405,42 @@ func TestAParentThatComesAfterAMoveWasNotSkipped(t *testing.T) {
 	restore["from"], restore["except"] = object{"replica": "b", "pos": 2}, [][]string{{"a:1", "a:1"}}
 	c.apply(parent)
 	p.want(t, "agree", verdict.Query{Until: at("a:2")})
+}
+
+// The two logs' retained records begin at different cuts, and show a key unequal long after that.
+func TestADifferenceThatOutlastsTheEdgeOfRetentionIsNoAgreement(t *testing.T) {
+	for _, drifts := range []bool{false, true} {
+		p, a, b := newPlay()
+		b.botch(a.make("k=1"), map[bool]string{false: "k=9", true: "k=1"}[drifts])
+		run(60, "n+1", a, b)
+		b.secretly("k=9")
+		run(1, "k=2", a, b)
+		run(5, "n+1", a, b)
+		unswept, swept := p.capture(), p.capture()
+		p.sweep(t, swept)
+		for i, src := range []*memory.Source{unswept, swept} {
+			src.Expire(room, "a", 16)
+			src.Expire(room, "b", 32)
+			Equal(t, fmt.Sprintf("a drift %v, swept %d", drifts, i), gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired")
+		}
+	}
+}
+
+func TestAHealedFaultWhosePeersRecordHasExpiredHasOneAnswer(t *testing.T) {
+	p, a, b := newPlay()
+	run(15, "n+1", a, b)
+	wrong, late := a.make("k=1"), a.make("k=2")
+	own := b.make("y+1")
+	b.botch(wrong, "k=9")
+	b.apply(late)
+	a.apply(own)
+	run(20, "n+1", a, b)
+	unswept, swept := p.capture(), p.capture()
+	p.sweep(t, swept)
+	var answers []string
+	for _, src := range []*memory.Source{unswept, swept} {
+		src.Expire(room, "a", 16)
+		answers = append(answers, gist(ask(t, src, verdict.Query{Reducer: p.reducer()})))
+	}
+	Equal(t, "swept", answers[1], answers[0])
 }
