@@ -68,7 +68,8 @@ func TestARoundHoldsOnePageOfAPeersRoomsAtATime(t *testing.T) {
 		r.awaitReady("n1")
 		Equal(t, fmt.Sprint("pages of ", pages, " that it had asked for"), pagesAtFirstWrite.Load(), uint64(1))
 		copied := 0
-		for range r.hosts["n1"].node.Store().Rooms("") {
+		for _, err := range r.hosts["n1"].node.Store().Rooms("") {
+			Check(err)
 			copied++
 		}
 		Equal(t, "rooms", copied, rooms)

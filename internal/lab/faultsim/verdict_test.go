@@ -185,12 +185,19 @@ func (q *question) checkWhole(l *ledger, log verdict.Log) {
 	}
 }
 
-// alone reports whether a log has events, and shares none with the rest of the report's.
+// alone reports whether a log has events in the range, and shares none of those with the rest of the report's.
 func (q *question) alone(log verdict.Log) bool {
-	ledgerOf := func(log verdict.Log) *ledger { return q.room.logs[slices.Index(q.room.replicas, log.Replica)] }
-	return log.To > 0 && !slices.ContainsFunc(ledgerOf(log).entries[:log.To], func(e entry) bool {
+	ledgerOf := func(replica string) *ledger { return q.room.logs[slices.Index(q.room.replicas, replica)] }
+	inRange := slices.DeleteFunc(slices.Clone(ledgerOf(log.Replica).entries[:log.To]), func(e entry) bool {
+		if q.until.IsZero() {
+			return false
+		}
+		pos := ledgerOf(q.until.Replica).places[e.record.ID]
+		return pos == 0 || pos > q.until.Pos
+	})
+	return len(inRange) > 0 && !slices.ContainsFunc(inRange, func(e entry) bool {
 		return slices.ContainsFunc(q.report.Logs, func(other verdict.Log) bool {
-			pos := ledgerOf(other).places[e.record.ID]
+			pos := ledgerOf(other.Replica).places[e.record.ID]
 			return other.Replica != log.Replica && 0 < pos && pos <= other.To
 		})
 	})
