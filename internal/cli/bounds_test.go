@@ -325,6 +325,18 @@ func TestBounds(t *testing.T) {
 			diff r a b --at b:2 => 0 no key differs
 			export r --until b:2 => 0
 			bisect r => 0`},
+		"a split that two replicas show before --since": {"a: x1-4 x5-9@100 \n b: x1-4 x5! x6-9 \n c: x1-9", `
+			bisect r --since T50 => 3 \(earlier\)
+			bisect r --since T50 --quick => 3 \(earlier\)
+			bisect r --since T5 --quick => 1 b misapplied event x:5`},
+		"a skip that two replicas show before --since": {"a: x1-4 x5-9@100 \n b: x1-4 x6-9 \n c: x1-9", `
+			bisect r --since T50 --quick => 3 \(earlier\)`},
+		"a gap whose events a restore dropped": {"a: x1-15 y1 \n b: x1-5 y1!~ from=a:5 x6-15 y1", `
+			bisect r --since a:10 => 3 \(gap\)
+			bisect r --since b:12 => 0
+			bisect r --since T10 => 0`},
+		"two logs that each lost a run": {"a: x1-3 x4~ from=a:3 x4-20 \n b: x1-5 x6~ from=b:5 x6-14 x15! x16-20", `
+			bisect r --json => 3 "lead":\{"id":"x:15"`},
 		"a late parent in missing records": {"a: x1-4 \n b: x1 x3 silent \n c: x1 x3 x2~ x4 check \n d: x1 x3 x4", `
 			bisect r a b --until a:3 => 3 b"? lacks positions from 3 on.*skipped event x:2 or applied it late
 			bisect r a c --until a:3 => 3 c"? lacks positions 3-3

@@ -1,6 +1,6 @@
 # A healthy replica whose log opens later is blamed for another's fault
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by.** A model tester of the verdicts.
 
@@ -10,6 +10,8 @@ Status: fixed, with a residue
 
 **Fix.** A link records that it is guessed, and such a link convicts nobody (`verdict/guesses.go`). The answer is a `drift` with no replica, unless two others outvote the loader.
 
-**Test.** `TestALogThatOpensLaterIsNotBlamedForAnothersFault` in `internal/debug/verdict`. The test fails on the old code, and the find's script now passes.
+If the source was the only log by then, its lineage is replayed. Where the loader holds just what the source would have, but for a misapplied event or a repeat, that is named (`verdict/unwatched.go`).
 
-**Cost.** Of two replicas, one that loads a spoiled snapshot with no `from` is no longer named. The report doesn't name the faulty peer's event either, though its record and the reducer would allow that: `TestOpenBugAFaultBeforeALateLogIsNamed`.
+**Test.** `TestALogThatOpensLaterIsNotBlamedForAnothersFault` and `TestAFaultBeforeALateLogIsNamed` in `internal/debug/verdict`. Each fails on the old code, and the find's script now passes.
+
+**Cost.** Of two replicas, one that loads a spoiled snapshot with no `from` is no longer named. While such a drift is in range, each query replays the records from before the second log. A drift of the source in that time is still given with no replica.

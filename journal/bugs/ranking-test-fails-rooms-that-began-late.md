@@ -10,7 +10,7 @@ Status: fixed; the rest has twins
 
 **Fix.** An event is older only if none of its ancestors, however far back, is one that the log got or skipped after it began (`noteStale` in `pass/holes.go`). That mends 23 of the 53.
 
-In the other 30 the skipped event has no such ancestor, and the contract forbids naming it. Two pasts leave those records. In one, both replicas skip u, and b also skips its child s. In the other, which is healthy, both had u before capture began, and b had s. The judge of real states demanded the skip, and was wrong to. It now works out for itself which skips have such a twin (`lab/truth/late.go`), and judges the rest of each room as before. No room is left out.
+In the other 30 the skipped event has no such ancestor, and the contract forbids naming it. Two pasts leave those records. In one, both replicas skip u, and b also skips its child s. In the other, which is healthy, both had u before capture began, and b had s. The judge of real states demanded the skip, and was wrong to. It now works out for itself which skips have such a twin (`lab/truth/late.go`), and judges the rest of each room as before. No room is left out, and all 10,000 pass.
 
 Writing the twins down showed a false culprit: b was named for the skip if it knew of u only through another log's record of s. Such ancestors now count too.
 

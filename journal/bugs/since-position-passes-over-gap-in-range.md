@@ -1,6 +1,6 @@
 # `--since REPLICA:POS` passed over another replica's gap
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by.** A model tester of the on-call engineer's commands.
 
@@ -8,10 +8,10 @@ Status: fixed, with a residue
 
 **Cause.** A gap was placed by the cut at the next saved record, which lacks all that the gap held.
 
-**Fix.** What the next check or restore has, beyond the records seen, must lie before the bound too.
+**Fix.** What the next check has, beyond the records seen, must lie before the bound too. A restore says as much only if its snapshot was taken on that log at the gap's end or later. Any other may have dropped what the gap held, so the gap is then inside the range.
 
-**Test.** `internal/cli/bounds_test.go`, `TestBounds`, "a gap that holds events from after --since". It failed without the fix, and the find's script now passes.
+**Test.** `TestBounds` in `internal/cli`: "a gap that holds events from after --since", and "a gap whose events a restore dropped". Each failed without its fix.
 
-**Cost.** A gap that a resync from past the bound ends now refuses.
+**Cost.** After a replica has lost records and loaded an older snapshot, as in a crash, `--since` on another replica's position is refused until that gap expires. Its own positions and times still work, and a refusal's lead falls back on a time.
 
-**What failed on the way.** Events that a replica applied in a gap, and that the restore after it dropped, leave no trace. Such a gap still counts as before the bound. `TestOpenBugEventsOfAGapThatARestoreDropped` in `internal/cli` shows it.
+**What failed on the way.** At first any restore's cut was taken to show what the gap had held.

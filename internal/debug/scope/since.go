@@ -119,7 +119,12 @@ func (r *Range) Follows(l *timeline.Log, m source.Missing, through history.Pos) 
 		return false, err
 	}
 	life := forest.At(history.Place{Replica: l.Replica, Pos: m.To + 1})
-	if life == nil || life.Start != timeline.AfterGap {
+	if life == nil {
+		return true, nil
+	}
+	if dropped, err := dropsGap(forest, life, m); dropped || err != nil {
+		return false, err
+	} else if life.Start != timeline.AfterGap {
 		return true, nil
 	}
 	if first, err := life.First(); err != nil || !bound.Contains(first.Cut) {
@@ -134,4 +139,16 @@ func (r *Range) Follows(l *timeline.Log, m source.Missing, through history.Pos) 
 	}
 	stated, err := l.ProgressAt(life.End + 1)
 	return err == nil && r.Before.Contains(stated.Cut.Without(seen.Cut)), err
+}
+
+// dropsGap reports whether the first cut that a log states after a gap is that of a snapshot from elsewhere. It says nothing of what the gap held.
+func dropsGap(forest *lineage.Forest, next *lineage.Life, gap source.Missing) (bool, error) {
+	if next.Start == timeline.AfterGap && next.Replaced {
+		next = forest.At(next.Place(next.End + 1))
+	}
+	if next.Start != timeline.Restored {
+		return false, nil
+	}
+	e, err := next.Log.At(next.Base)
+	return err == nil && e.Kind == history.Restore && (e.Extra.From.Replica != gap.Replica || e.Extra.From.Pos < gap.To), err
 }

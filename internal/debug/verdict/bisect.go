@@ -124,7 +124,7 @@ func (in *inquiry) bisect(name bool) (bool, error) {
 // nameBetween passes over the records between two probes, as if all before them had expired.
 func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 	head, q := in.extent.Room.Head(), in.Query
-	q.States, q.Until, q.Quick, q.Lead, q.Probes = nil, Bound{}, false, nil, false
+	q.States, q.Since, q.Until, q.Quick, q.Lead, q.Probes = nil, Bound{}, Bound{}, false, nil, false
 	for side, life := range unequal.lives {
 		at := life.Place(max(unequal.at[side].Pos, life.Base))
 		if q.States = append(q.States, at); equal.cut == nil {
@@ -155,9 +155,38 @@ func (in *inquiry) nameBetween(equal, unequal probe) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
+	// Whether one that lies across --since is in the range depends on all the replicas.
+	if before, err := in.showsBeforeSince(c); before || err != nil {
+		return false, err
+	}
 	// It may heal past its window, while another split keeps the hashes apart.
 	c.Unfollowed, in.report.Outcome, in.report.Culprit, in.report.Quick = true, Split, c, true
 	return true, nil
+}
+
+// showsBeforeSince reports whether any of a culprit's records precedes --since. A skip's include its first descendant.
+func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
+	if in.Since.IsZero() {
+		return false, nil
+	}
+	var places []history.Place
+	for replica, pos := range c.Positions {
+		places = append(places, history.Place{Replica: replica, Pos: pos})
+	}
+	for i, lives := 0, in.extent.Of(c.Replica); i < len(lives) && c.Kind == Skipped; i++ {
+		if pos, heard, err := lives[i].Locate(*c.ID, c.Positions[c.Evidence.Pair[0]], true); err != nil {
+			return false, err
+		} else if heard {
+			places = append(places, lives[i].Place(pos))
+			break
+		}
+	}
+	for _, at := range places {
+		if before, err := in.extent.bounds.Precedes(at); before || err != nil {
+			return before, err
+		}
+	}
+	return false, nil
 }
 
 // scout bisects beside a long pass, for someone who is waiting. The function that it returns waits for it, or abandons it.

@@ -28,6 +28,7 @@ type findings struct {
 	frontier  *frontier // nil unless the judge made haste
 	endsOf    map[*lineage.Life][]*end
 	below     map[*lineage.Life]owners
+	mendings  map[*lineage.Life]map[string]*mending
 	spoilers  map[history.Place]*timeline.Entry // see whereItArose
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/scope"
@@ -53,8 +54,13 @@ func (in *inquiry) seekLead(r *refusal) {
 		} else if last.From > 1 {
 			in.Until = Bound{Replica: last.Replica, Pos: last.From - 1}
 		}
-		if in.Since == query.Since && in.Until == query.Until || !in.measureWhole(extent.Room.Head(), obstacles[i].From > 0) {
+		if in.Since == query.Since && in.Until == query.Until {
 			continue
+		}
+		if until := in.Until; !in.measureWhole(extent.Room.Head(), obstacles[i].From > 0) {
+			if in.Until = until; i == 0 || !in.sinceByTime(extent) || !in.measureWhole(extent.Room.Head(), obstacles[i].From > 0) {
+				continue
+			}
 		}
 		whole, err := in.report.Range, in.judge()
 		if err == nil && in.report.Culprit != nil {
@@ -66,6 +72,15 @@ func (in *inquiry) seekLead(r *refusal) {
 			refused.Whole = whole
 		}
 	}
+}
+
+// sinceByTime moves --since to just after the time of its record. No position on one log proves another's gap older, if a restore follows that.
+func (in *inquiry) sinceByTime(x *extent) bool {
+	e, err := x.Entry(history.Place{Replica: in.Since.Replica, Pos: in.Since.Pos})
+	if err == nil {
+		in.Since = Bound{Time: timeOf(e).Add(time.Nanosecond)}
+	}
+	return err == nil
 }
 
 // tryOthers finds out whether the replicas that lack nothing have a whole range. Their lineages, or a bound, may rest on those that do.

@@ -22,6 +22,9 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 	}
 	shown := split.Shown()
 	life := f.extent.At(shown)
+	if life != nil && life.Source != nil && life.Guessed && shown == life.Begins {
+		return f.beforeTheLoader(split, incident, life)
+	}
 	if life == nil || life.Source == nil || !life.Sure || shown.Pos > life.Base+1 || f.extent.expired(life.From) {
 		return split, nil
 	}

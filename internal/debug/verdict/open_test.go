@@ -71,16 +71,3 @@ func TestOpenBugAnUntilInsideAPartitionTakesFewReplays(t *testing.T) {
 		t.Errorf("%d replays for %s", report.Replayed, gist(report))
 	}
 }
-
-func TestOpenBugAFaultBeforeALateLogIsNamed(t *testing.T) {
-	OpenBug(t, "healthy-replicas-blamed-when-their-capture-begins-later")
-	p, a, b := newPlay()
-	run(3, "n+1", b, a)
-	wrong := a.makeAs("kim", "k=1")
-	b.botch(wrong, "k=7")
-	run(3, "n+1", b, a)
-	beginCapture(a)
-	a.log("restore", "state")
-	run(3, "n+1", b, a)
-	Equal(t, "the answer", gist(ask(t, p.capture(), verdict.Query{Reducer: p.reducer()})), "misapplied kim:4 on b [k]")
-}

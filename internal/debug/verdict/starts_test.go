@@ -35,7 +35,7 @@ func TestALogThatOpensLaterIsNotBlamedForAnothersFault(t *testing.T) {
 	b.log("restore", "state")
 	c.log("restore", "state")
 	run(4, "n+1", b, a, c)
-	p.want(t, "drift [n] between [0 1]")
+	p.want(t, "misapplied kim:4 on a [n]")
 }
 
 func TestASpoiledSnapshotWithNoSourceIsNamedIfTwoOutvoteIt(t *testing.T) {
@@ -443,4 +443,21 @@ func TestAHealedFaultWhosePeersRecordHasExpiredHasOneAnswer(t *testing.T) {
 		answers = append(answers, gist(ask(t, src, verdict.Query{Reducer: p.reducer()})))
 	}
 	Equal(t, "swept", answers[1], answers[0])
+}
+
+func TestAFaultBeforeALateLogIsNamed(t *testing.T) {
+	for want, fault := range map[string]func(b *actor, d deed){
+		"misapplied kim:4 on b [k]": func(b *actor, d deed) { b.botch(d, "k+7") },
+		"duplicate kim:4 on b [k]":  func(b *actor, d deed) { b.apply(d, d) },
+		"drift [k] between [0 1]":   func(b *actor, d deed) { b.botch(d, "k+7"); b.actors[0].secretly("k+2") },
+	} {
+		p, a, b := newPlay()
+		run(3, "n+1", b, a)
+		fault(b, a.makeAs("kim", "k+1"))
+		run(3, "n+1 k+1", b, a)
+		beginCapture(a)
+		a.log("restore", "state")
+		run(3, "n+1", b, a)
+		p.want(t, want)
+	}
 }

@@ -1,0 +1,121 @@
+package verdict
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// While only one replica is captured, nothing is compared with its records. The next log to open
+// is taken for its copy, so a fault from that time shows only as a drift of the opening restore.
+
+// mending is a key that a lineage would have had otherwise, but for a fault that its own records show.
+type mending struct {
+	replay.Value
+	recorded uint64 // the lineage.Hash of what it had
+	fault    *fault // the first
+}
+
+type fault struct {
+	kind judge.Kind
+	id   history.ID
+	at   history.Place
+	keys []string
+}
+
+// beforeTheLoader returns a drift as it is, unless it is that of a snapshot whose source is a guess, and
+// the loader holds just what the source would have but for a fault. Then that fault is the split.
+func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+	mended, known := f.mendings[life]
+	if !known {
+		var err error
+		if mended, err = f.mend(life); err != nil {
+			return nil, err
+		}
+		if f.mendings == nil {
+			f.mendings = map[*lineage.Life]map[string]*mending{}
+		}
+		f.mendings[life] = mended
+	}
+	var first *fault
+	var change uint64
+	for key, m := range mended {
+		if len(drift.Keys) > 0 && key != drift.Keys[0] {
+			continue
+		} else if m.Status != replay.Sure {
+			return drift, nil
+		}
+		if change += lineage.Hash(key, m.Seen) - m.recorded; first == nil || f.leadsTo(m.fault.at, first.at) {
+			first = m.fault
+		}
+	}
+	source := incident.Sides[1-drift.Side]
+	if first == nil || change != drift.Change || !f.extent.At(source).Through(source.Pos, first.at) {
+		return drift, nil
+	}
+	arose := &judge.Split{Kind: first.kind, Side: 1 - drift.Side, ID: first.id, Keys: first.keys, Witnessed: true, Aside: drift.Aside}
+	arose.At[arose.Side] = first.at
+	return arose, nil
+}
+
+// mend replays the lineage of a life's guessed source, if no other log had begun by then, and returns the keys that come out otherwise.
+func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
+	root := life.Root()
+	if root.Attached || slices.ContainsFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Log != life.Source.Log && other.Size < life.Size }) {
+		return nil, nil
+	}
+	first, err := root.First()
+	if err != nil {
+		return nil, err
+	}
+	applied, mended := first.Cut.Clone(), map[string]*mending{}
+	for e, err := range f.extent.Between(history.Place{}, life.From) {
+		if err != nil || e.Whole() {
+			return nil, err
+		} else if e.Kind != history.Event {
+			continue
+		}
+		if err := f.mendBy(e, applied.Add(e.Dot), mended); err != nil {
+			return nil, err
+		}
+	}
+	return mended, nil
+}
+
+// mendBy takes one event, which is a first delivery or a repeat.
+func (f *findings) mendBy(e *timeline.Entry, fresh bool, mended map[string]*mending) (err error) {
+	var cause *fault
+	values := replay.Before(e)
+	for i, c := range e.Changes {
+		if m := mended[c.Key]; m != nil {
+			if values[i] = m.Value; cause == nil || f.leadsTo(m.fault.at, cause.at) {
+				cause = m.fault
+			}
+		}
+	}
+	own := &fault{kind: judge.Duplicate, id: f.origins.ID(e.Dot), at: history.Place{Replica: e.Log.Replica, Pos: e.Pos}}
+	if fresh {
+		own.kind = judge.Misapplied
+		if values, err = f.replayer.Apply(e, values); err != nil {
+			return err
+		}
+	}
+	if cause == nil {
+		cause = own
+	}
+	for i, c := range e.Changes {
+		if values[i].Status == replay.Sure && bytes.Equal(values[i].Seen, c.After) {
+			delete(mended, c.Key)
+			continue
+		}
+		key, m := strings.Clone(c.Key), &mending{Value: values[i], recorded: lineage.Hash(c.Key, c.After), fault: cause}
+		m.Seen, mended[key], own.keys = bytes.Clone(m.Seen), m, append(own.keys, key)
+	}
+	return nil
+}
