@@ -1,6 +1,6 @@
 # After lost records, `--since` can agree over a split that has healed
 
-Status: fixed
+Status: fixed, with a residue that has twins
 
 **Found by.** The property tests of bounds, in 5 of about 3,000 generated rooms.
 

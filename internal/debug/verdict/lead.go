@@ -99,7 +99,8 @@ func (in *inquiry) tryOthers(r *refusal) {
 	if r.reason != source.Unavailable && countGaps(in.extent.logs) <= leadGaps {
 		refused, extent, replicas := in.report, in.extent, in.Replicas
 		in.Replicas = others
-		whole := in.measureWhole(extent.Room.Head(), false)
+		unplaced := func(e *end) bool { return e.inUse && e.life.Root().FollowsGap() }
+		whole := in.measureWhole(extent.Room.Head(), false) && !slices.ContainsFunc(in.extent.ends, unplaced)
 		if in.report, in.extent, in.Replicas = refused, extent, replicas; !whole {
 			return
 		}

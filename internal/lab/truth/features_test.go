@@ -274,13 +274,7 @@ func TestPinnedLateCaptures(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				room := newTrial(scenarioNamed(name), seed).anyStyle().anyFeatures()
-				if !room.enact() {
-					t.Fatal("the seed gives no room")
-				}
-				if failed := room.examineLate(t.Context()); failed != nil {
-					t.Fatal(failed.String())
-				}
+				examineLateSeed(t, name, seed)
 			})
 		}
 	}
@@ -288,12 +282,17 @@ func TestPinnedLateCaptures(t *testing.T) {
 
 // One replica has drifted before its log begins, and then goes back to a snapshot from before that too.
 func TestTwoLineagesOfOneReplicaOutvoteNobody(t *testing.T) {
-	room := newTrial(scenarioNamed("state_that_only_own_hashes_cover"), 309).anyStyle().anyFeatures()
+	examineLateSeed(t, "state_that_only_own_hashes_cover", 309)
+}
+
+func examineLateSeed(t *testing.T, name string, seed uint64) {
+	t.Helper()
+	room := newTrial(scenarioNamed(name), seed).anyStyle().anyFeatures()
 	if !room.enact() {
 		t.Fatal("the seed gives no room")
 	}
 	if failed := room.examineLate(t.Context()); failed != nil {
-		t.Fatal(failed.String())
+		t.Error(failed.String())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
@@ -61,4 +62,14 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 			t.Error(failed.String())
 		}
 	}
+}
+
+func TestOpenBugALateLogsFirstListingIsHeldAgainstWhatItLacks(t *testing.T) {
+	expect.OpenBug(t, "swept-room-agrees-over-a-late-logs-listing")
+	examineLateSeed(t, "a_fault_among_restarts", 6)
+}
+
+func TestOpenBugARestartOfALateLogHealsNothing(t *testing.T) {
+	expect.OpenBug(t, "restart-of-a-late-log-passes-for-a-healing")
+	examineLateSeed(t, "a_fault_among_restarts", 509)
 }
