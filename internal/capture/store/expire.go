@@ -59,7 +59,7 @@ func (s *Store) expireOld() error {
 	p := pass{store: s, kept: map[fileID]bool{}, began: time.Now(), woke: time.Now()}
 	p.past, p.due = s.deadlines()
 	old := slices.DeleteFunc(s.shelf.list(), func(f blockFile) bool { return f.id.period > p.due || f.size > f.durable || f.unfiled > 0 })
-	if len(old) == 0 && !s.floorNote.owed.Load() {
+	if len(old) == 0 {
 		return nil
 	}
 	if err := s.saveRooms(); err != nil { // so that all the files' entries are in rows

@@ -131,6 +131,27 @@ func TestFloorsOutliveStartsOnADiskThatStaysFull(t *testing.T) {
 	})
 }
 
+func TestFloorsAreNotedOnceTheRoomThatWasTakenComesBack(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		bubble(t, func(t *testing.T) {
+			fs, l := newSmall(1<<30), packtest.NewLog("r", "a", 1, 100)
+			s := openOn(t, fs)
+			put(t, s, l.Run(1, 1, 100))
+			Check(s.Flush(t.Context()))
+			fs.size.Store(0)
+			time.Sleep(2 * time.Hour)
+			fs.size.Store(1 << 30)
+			Equal(t, "bytes of blocks, and mendable", []any{bytesUnder(fs, "data/blocks"), s.Mendable()}, []any{int64(0), false})
+			if !stopped {
+				time.Sleep(2 * expireEvery)
+				Equal(t, "mendable", s.Mendable(), true)
+			}
+			_ = s.Close()
+			Equal(t, "held", holdingOf(openOn(t, fs), l, 1), Holding{Expired: 100})
+		})
+	}
+}
+
 func FuzzFloorNote(f *testing.F) {
 	f.Add([]byte("\x05\x01r\x01a\x01\x00"))
 	f.Fuzz(func(t *testing.T, body []byte) {
