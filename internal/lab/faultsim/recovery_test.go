@@ -115,8 +115,7 @@ func (w *world) checkEveryRoom(when string) {
 		if report != nil && w.checkSeals(r, report) {
 			continue
 		}
-		// Nodes expire a gap at different moments, so it may show again. checkRefusal has seen that it is true.
-		if shownAgain := w.expiring() && report != nil && report.Reason == source.Gap; whole && !shownAgain {
+		if whole {
 			w.demandVerdict(r.name, r.began(), report, asked, when)
 		}
 	}
