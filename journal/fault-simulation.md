@@ -87,7 +87,7 @@ Plain schedules found about one failure in 3,000. Those with expiry and a failin
 These three were corrected by their own author, and [read by a second](independent-check.md#tests-that-were-corrected-and-whether-they-are-as-strict).
 
 - A replica that is only behind needn't reach another's `--until`.
-- A gap that has expired on some nodes may still be named by another (seeds 11000 and 18229).
+- A gap that has expired on some nodes may still be named by another (seeds 11000 and 18229). That is no longer allowed, since readers wait for the last home.
 - A cluster that is down to two nodes can't save while one is faulty (`world.spareless`).
 
 These four were corrected later, by the model that fixed 17 to 25, and read by another.

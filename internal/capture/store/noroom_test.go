@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -166,6 +167,32 @@ func FuzzFloorNote(f *testing.F) {
 					t.Errorf("room %q has %d floors of %v", room, len(cuts), id)
 				}
 			}
+		}
+	})
+}
+
+func TestADiskThatTheStoreHasFilledGetsTheRoomOfDroppedRoomsBack(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		fs := newSmall(16 << 20)
+		s := Must(Open(Options{Dir: "data", FS: fs, Memory: 64 << 20}))
+		defer s.Close()
+		rooms := 0
+		for ; ; rooms++ {
+			if _, err := s.Append(t.Context(), noisy(rooms, 100<<10)); err != nil {
+				break
+			}
+			Check(s.Flush(t.Context()))
+		}
+		full := bytesUnder(fs, "data/blocks")
+		for room := 0; room < rooms; room += 2 {
+			Must(s.Drop(fmt.Sprint("room ", room), false, func(Room) bool { return true }))
+		}
+		time.Sleep(time.Minute)
+		if now := bytesUnder(fs, "data/blocks"); now > full*6/10 || s.Refuses() {
+			t.Fatalf("of %d bytes it still has %d, and refuses writes: %v", full, now, s.Refuses())
+		}
+		for room := 1; room < rooms; room += 2 {
+			Equal(t, "blocks of a room that stays", len(Must(s.Read(fmt.Sprint("room ", room), []Want{{"a", 1, 1, 1}}, 1))), 1)
 		}
 	})
 }

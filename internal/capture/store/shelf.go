@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	blockFileBytes = 1 << 30
+	blockFileBytes = 512 << 20 // at most
 	writeBytes     = 128 << 10 // most blocks are too small for a system call each
 )
 
@@ -29,7 +29,9 @@ type shelf struct {
 	fs     disk.FS
 	dir    string
 	period atomic.Int64 // in seconds
-	index  index
+	// fileBytes is the size from which a file takes no more blocks.
+	fileBytes atomic.Int64
+	index     index
 
 	syncing turn // held while files are synced, closed or removed
 
@@ -61,6 +63,7 @@ func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
 		fs: fs, dir: dir, index: x, syncing: newTurn(),
 		files: map[fileID]*blockFile{}, writing: map[int64]*blockFile{},
 	}
+	sh.fileBytes.Store(blockFileBytes)
 	if err := disk.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -100,7 +103,7 @@ func (sh *shelf) put(framed []byte, arrived time.Time, least int64) (location, e
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	f := sh.writing[period]
-	if f == nil || f.size >= blockFileBytes {
+	if f == nil || f.size >= sh.fileBytes.Load() {
 		sh.serial++
 		f = &blockFile{id: fileID{period, sh.serial}}
 		var err error

@@ -61,6 +61,7 @@ func (s *Store) measureSpace() {
 	free := int64(min(usage.AvailBytes, math.MaxInt64/2))
 	p.reserve = s.reserve(usage.TotalBytes)
 	p.left = free - p.reserve - owed
+	s.shelf.fileBytes.Store(min(p.reserve/2, blockFileBytes)) // so that a full disk has room to rewrite any one
 	s.crowded.Store(usage.AvailBytes < usage.TotalBytes/4)
 	if full := free < p.reserve; s.full.Swap(full) != full {
 		s.options.Logger.Warn("disk space", "full", full, "free", free)
