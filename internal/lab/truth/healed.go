@@ -9,7 +9,7 @@ import (
 )
 
 func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
-	if !h.seesAll() || h.lostLineage() {
+	if !h.seesEnd() || h.Late || h.lostLineage() {
 		return nil
 	}
 	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content

@@ -355,7 +355,8 @@ func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
 // none, or the one that all the others agree against.
 func (h *hearing) leavesOpen(f *fault, replica string) bool {
 	if replica == "" {
-		return f.atStart || h.unsourced(f) || !h.seesStart()
+		before := lastRecord(f.planted.Prev) // a drift just after a restore with no hash leaves the records of one in its snapshot
+		return f.atStart || h.unsourced(f) || !h.seesStart() || before != nil && isHashless(before) && before.Record.Extra.From.Pos == 0
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {

@@ -276,7 +276,7 @@ func (h *hearing) showings(f *fault) (found []*fault) {
 }
 
 func (h *hearing) checkEarliest(named split, rivals []split) *Mistake {
-	if named.past == nil || !h.seesAll() {
+	if named.past == nil {
 		return nil
 	}
 	drifted := named.fault != nil && named.fault.kind == verdict.Drift
