@@ -45,7 +45,9 @@ func (c *comparison) compareHidden() {
 			return twin >= 0
 		})
 	}
-	mended := totals[0] != totals[1] && c.mend(hidden)
+	// A check may show only the trace of a drift that was overwritten, if no record says what the key was before.
+	equal := totals[0] != totals[1] && c.endEqual()
+	mended := equal && c.mend(hidden)
 	for side, own := range hidden {
 		// To undo a change that the other side shares is to part from it.
 		shared := slices.IndexFunc(own, func(h Hidden) bool { return !c.inherits(1-side, h.At) })
@@ -69,7 +71,7 @@ func (c *comparison) compareHidden() {
 			c.provisional[split] = c.sides[1-side].blind() && c.sides[0].Root.At != c.sides[1].Root.At
 			incident := Incident{Splits: []*Split{split}, Damage: []string{stateKey}}
 			incident.Seen[side], incident.By[side] = own[len(own)-1].N, own[len(own)-1].At
-			if mended || net == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
+			if equal || net == 0 || totals[0] == totals[1] || c.agreedSince(side, h.At) {
 				incident.Damage = nil
 			}
 			c.healed = append(c.healed, &incident)
@@ -124,12 +126,19 @@ func (c *comparison) sums() [2]uint64 {
 	return sums
 }
 
-// mend heals the pair's incidents if changes that only checks have shown undo just what those left.
+// endEqual reports whether the state hashes are known to be equal at the end.
+func (c *comparison) endEqual() bool {
+	if c.unsure || c.whole() || !c.gauged() {
+		return false
+	}
+	sums := c.sums()
+	return sums[0] == sums[1]
+}
+
+// mend heals the pair's incidents, once changes that only checks have shown have undone just what those left.
 func (c *comparison) mend(hidden [2][]Hidden) (mended bool) {
 	keyed := func(i *Incident) bool { return !i.Healed() && i.Damage[0] != ownKey }
-	if !slices.ContainsFunc(c.pair.Incidents, keyed) || c.unsure || c.whole() || !c.gauged() {
-		return false
-	} else if sums := c.sums(); sums[0] != sums[1] {
+	if !slices.ContainsFunc(c.pair.Incidents, keyed) {
 		return false
 	}
 	for _, incident := range c.pair.Incidents {

@@ -157,7 +157,7 @@ func (f *findings) refuseOlder(older []*finding) error {
 		r.detail += fmt.Sprintf(", on key %q", found.Keys[0])
 	} else if found.Kind == judge.Earlier && found.Side == judge.Neither {
 		r.detail = fmt.Sprintf("the hashes of replicas %q and %q differ, and no record in the range says in which key. "+
-			"Either they already differed, or a drift that has healed since has left its trace in a hash: a check on each settles it", sides[0].Replica, sides[1].Replica)
+			"They already differed, or a drift that has healed since has left its trace in a hash, or one is behind and replay lacked a key: a check on each settles it", sides[0].Replica, sides[1].Replica)
 	}
 	return f.blameRetention(r)
 }

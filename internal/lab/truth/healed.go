@@ -17,6 +17,7 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
 	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse) || !h.faultInUse()):
 		return mistake("not healed, though all end equal", "%s", c.Kind)
+	case !c.Healed && h.restoresFromLost() && !h.allEndEqual(): // nothing says that the split isn't in that snapshot
 	case !c.Healed && sided && h.healed(s.fault) && (len(c.Keys) > 0 || !s.fault.unnamed()):
 		return mistake("not healed, though equal again", "%s", h.describe(s))
 	case c.Healed && s.fault != nil && h.lasts(s.fault):
@@ -82,6 +83,15 @@ func driftTogether(steps []step, a, b string) bool {
 // lostLineage reports whether nothing can say where some snapshot came from.
 func (h *hearing) lostLineage() bool {
 	return len(h.faults(h.unsourced)) > 0 || slices.ContainsFunc(h.compared, (*lineage).unstated)
+}
+
+// restoresFromLost reports whether a restore that is kept has a source that isn't.
+func (h *hearing) restoresFromLost() bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return slices.ContainsFunc(l.steps, func(s step) bool {
+			return h.kept(s) && isRestore(s.Moment) && lastRecord(s.Prev) != nil && !h.kept(step{lastRecord(s.Prev), none})
+		})
+	})
 }
 
 func (h *hearing) allEndEqual() bool {

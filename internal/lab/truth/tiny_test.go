@@ -1,6 +1,7 @@
 package truth_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/big"
@@ -393,24 +394,40 @@ func TestTinyRooms(t *testing.T) {
 			count, number := f.sample(schedules)
 			part := func(i uint64) uint64 { return number(i**partsFlag + *partFlag) }
 			all.each(t, (count+*partsFlag-1-*partFlag) / *partsFlag, part, "-room %d", func(number uint64) *failure {
-				room, view := f.enact(schedules, number)
-				if room == nil {
-					return noRoom
-				}
-				src := &memory.Source{}
-				if f.loss == retention {
-					src.Interval = 1
-				}
-				for _, replica := range room.Replicas {
-					if err := src.Append(roomName, replica, captured(room, replica, view)...); err != nil {
-						return fail(room, view, "an error", "%v", err)
-					}
-				}
-				src.SetMembers(roomName, room.Members...)
-				expire(src, view)
-				_, failed := ask(t.Context(), src, query(room, view), room, truth.NewJudge(room), view)
-				return failed
+				return f.examine(t.Context(), schedules, number)
 			})
 		})
+	}
+}
+
+func (f *family) examine(ctx context.Context, schedules []schedule, number uint64) *failure {
+	room, view := f.enact(schedules, number)
+	if room == nil {
+		return noRoom
+	}
+	src := &memory.Source{}
+	if f.loss == retention {
+		src.Interval = 1
+	}
+	for _, replica := range room.Replicas {
+		if err := src.Append(roomName, replica, captured(room, replica, view)...); err != nil {
+			return fail(room, view, "an error", "%v", err)
+		}
+	}
+	src.SetMembers(roomName, room.Members...)
+	expire(src, view)
+	_, failed := ask(ctx, src, query(room, view), room, truth.NewJudge(room), view)
+	return failed
+}
+
+// These tiny rooms once failed.
+func TestPinnedTinyRooms(t *testing.T) {
+	for name, numbers := range map[string][]uint64{"retention_restore": {989876056}} {
+		f := families[slices.IndexFunc(families, func(f family) bool { return f.name == name })]
+		for _, number := range numbers {
+			if failed := f.examine(t.Context(), f.schedules(), number); failed != nil {
+				t.Error(failed.String())
+			}
+		}
 	}
 }
