@@ -1,11 +1,14 @@
 package verdict
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/marks"
 )
 
 // Two things in a lineage are guesses: that a log with no opening restore began empty, and where a
@@ -66,25 +69,34 @@ func (f *findings) occupied(root *lineage.Life) (bool, error) {
 			return true, nil
 		}
 	}
-	return findsAValue(root, skipped)
+	// A key's first use may lie days on. If the sweeper has passed that and it found a value, that made a split, or the root is Attached already.
+	if f.sweeps || f.report.Background.Examined > 0 {
+		tail, err := valuesFound(root, maps.Clone(skipped), f.book.Anchors)
+		if maps.DeleteFunc(skipped, func(key string, _ bool) bool { return !differs[key] && !tail[key] }); err != nil {
+			return false, err
+		}
+	}
+	written, err := valuesFound(root, skipped, nil)
+	return len(written) > 0, err
 }
 
-// findsAValue reports whether a root's first record of any of some keys shows a value from before it. It uses the keys up.
-func findsAValue(root *lineage.Life, keys map[string]bool) (bool, error) {
+// valuesFound returns those of some keys in which a root's first record past some anchors shows a value from before it. It uses the keys up.
+func valuesFound(root *lineage.Life, keys map[string]bool, past map[string]marks.Anchor) (map[string]bool, error) {
+	found := map[string]bool{}
 	for life := root; life != nil && len(keys) > 0; life = life.Restart() {
-		for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		for e, err := range life.Log.Scan(max(life.Base, past[life.Begins.Replica].Pos)+1, life.End) {
 			if err != nil || len(keys) == 0 {
-				return false, err
+				return found, err
 			}
 			for _, c := range e.Changes {
 				if keys[c.Key] && (e.Kind != history.Event || len(c.Before) > 0) {
-					return true, nil
+					found[strings.Clone(c.Key)] = true
 				}
 				delete(keys, c.Key)
 			}
 		}
 	}
-	return false, nil
+	return found, nil
 }
 
 func (found *finding) restsOnStart() bool {

@@ -150,3 +150,18 @@ func TestEveryReplicaCountsHoweverManyThereAre(t *testing.T) {
 	Equal(t, "the replicas that have the duplicate's event", len(report.Culprit.Positions), len(p.actors))
 	Equal(t, "since when a is behind", report.Behind[0].Since.Format(time.TimeOnly), "00:00:00")
 }
+
+func TestASweptRoomIsNotReadAgainForASkippedFirstEvent(t *testing.T) {
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	a.make("cold=1")
+	b.apply(a.make("n+1"))
+	run(20_000, "n+1", a, b)
+	src := p.capture()
+	unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
+	sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+	swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
+	if Equal(t, "the answer", gist(swept), "skipped a:1 on b [cold]"); swept.BytesRead > unswept.BytesRead/2 {
+		t.Errorf("it read %d bytes, and %d unswept", swept.BytesRead, unswept.BytesRead)
+	}
+}
