@@ -108,7 +108,7 @@ func (p *pump) handBack(w *writer) {
 // log would read as complete while the host is already giving it more.
 func (p *pump) announce(w *writer) {
 	w.busy, w.next.herald, p.hurry = true, w, true
-	w.next.follows, w.next.atEnd = w.epoch, w.wrote && !w.recovered && w.end > w.found
+	w.next.follows, w.next.atEnd = w.epoch, w.wrote && w.end > w.found
 	p.resume(w.next)
 }
 

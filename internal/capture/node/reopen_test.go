@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -29,6 +30,31 @@ func TestRunsThatWaitInLineCostNoMoreForTheirNumber(t *testing.T) {
 				Check(Must(rec.Log("r", "a")).Close())
 			}
 			r.flush(rec)
+			if each := r.answerBytes() / runs; each > 20_000 {
+				r.Errorf("a run takes %d bytes of answers", each)
+			}
+			r.expectSound(fmt.Sprintf("x1-%d closed", runs))
+		})
+	}
+}
+
+func TestADeadRecordersRunsCostNoMoreForTheirNumber(t *testing.T) {
+	for _, write := range []func(*recorder.Recorder, int){
+		func(rec *recorder.Recorder, n int) { give(rec, "r", n, n, "x") },
+		func(rec *recorder.Recorder, n int) { step(rec, n, n, "x") },
+	} {
+		withCluster(t, 3, func(r *rig) {
+			const runs = 150
+			spool := r.TempDir()
+			dead := r.recorderOn("dead", spool)
+			r.cut("dead", "*")
+			for n := 1; n <= runs; n++ {
+				write(dead, n)
+				Check(Must(dead.Log("r", "a")).Close())
+				time.Sleep(time.Millisecond)
+			}
+			crash(dead)
+			r.flush(r.recorderOn("heir", spool))
 			if each := r.answerBytes() / runs; each > 20_000 {
 				r.Errorf("a run takes %d bytes of answers", each)
 			}
