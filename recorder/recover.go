@@ -119,6 +119,7 @@ func (p *pump) adoptLate(orphans []spool.Orphan, err error) (taken bool) {
 func (p *pump) adopt(orphans []spool.Orphan, err error, late bool) {
 	r := &p.recovery
 	if err != nil {
+		r.heritage.Unreadable = spool.Unreadable(err)
 		p.report(&Error{Recovered: true, Err: err})
 	}
 	for _, orphan := range orphans {
@@ -192,7 +193,8 @@ func (p *pump) endRecovery() {
 		for _, orphan := range r.orphans {
 			sent = append(sent, orphan.ID())
 		}
-		r.heritage = uplink.Heritage{Sent: sent, Unsent: slices.DeleteFunc(slices.Clone(r.heritage.Unsent), func(id uint64) bool { return slices.Contains(sent, id) })}
+		r.heritage.Sent = sent
+		r.heritage.Unsent = slices.DeleteFunc(slices.Clone(r.heritage.Unsent), func(id uint64) bool { return slices.Contains(sent, id) })
 	}
 	if p.link.Heritage.Store(new(r.heritage)); r.orphans == nil && r.turn == nil {
 		return

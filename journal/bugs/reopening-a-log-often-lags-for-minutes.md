@@ -10,9 +10,11 @@ Status: fixed, with a residue
 
 **Fix.** A declaration gets only its own run back. A run that waits behind its own recorder's last one, which went past all earlier records, is opened from that alone, and writes a checkpoint for the next. The script's longest wait is now 0.1 s.
 
-**Test.** `TestRunsThatWaitInLineCostNoMoreForTheirNumber` and `TestARunThatWaitsBehindOneThatFillsAGapIsStillCompared` in `internal/capture/node`.
+A dead recorder's queued runs were at first left out of that. With 6,000 runs in the log, 223 of them held up the next record for over four minutes. They now take the short way too.
 
-**Cost.** An opening with no queue before it, and any head, still costs by the log's runs.
+**Test.** `TestADeadRecordersRunsCostNoMoreForTheirNumber`, `TestRunsThatWaitInLineCostNoMoreForTheirNumber` and `TestARunThatWaitsBehindOneThatFillsAGapIsStillCompared` in `internal/capture/node`.
+
+**Cost.** An opening with no queue before it, and any head, still costs by the log's runs: with 6,000 of them an opening took 0.7 s on a busy machine, so it passes 10 s at some 80,000 within the retention. A run that never closed stays for good, since its recorder may still bring records, and nodes acknowledge whatever comes. Ending both takes a stored summary of a log's older runs, which is a new format, and was not tried.
 
 **What failed on the way.** At first any run in a queue took the short way. Behind one that had filled a gap it would not have seen the later records, and not been compared with them.
 

@@ -35,9 +35,9 @@ type attendance struct {
 	closed   moment // when it did so in this life, or zero
 
 	// As in its last protocol.VouchRequest.
-	inherited    bool
-	sent, unsent []uint64
-	behind       int // the partitions that it left out
+	inherited                bool
+	sent, unsent, unreadable []uint64
+	behind                   int // the partitions that it left out
 }
 
 func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
@@ -82,7 +82,7 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
 	v.setHungUp(s, false)
 	s.hearsay, s.seat, s.behind = false, request.Seat, len(request.Behind)
-	s.inherited, s.sent, s.unsent = request.Inherited, request.Sent, request.Unsent
+	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable
 	if v.advance(s, turn, now); news {
 		v.excuseSucceeded(s)
 	}
@@ -96,8 +96,12 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 func (v *vouches) excuseSucceeded(heirs ...*session) {
 	now := v.now()
 	for _, s := range v.sessions {
-		if s.enrolled && !s.turn.Excused() && s.gone(now) && slices.ContainsFunc(heirs, s.succeededBy) {
+		switch {
+		case !s.enrolled || s.turn.Excused() || !s.gone(now):
+		case slices.ContainsFunc(heirs, s.succeededBy):
 			v.advance(s, s.turn.Excuse(), now)
+		case s.seat.File != 0 && slices.ContainsFunc(heirs, func(heir *session) bool { return slices.Contains(heir.unreadable, s.seat.File) }):
+			v.setHungUp(s, true) // it is dead, though nobody knows what it had
 		}
 	}
 }
@@ -181,7 +185,7 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 		waiting := func() bool { return s.vouched > called && s.behind == cluster.Partitions }
 		for !answered() && s.enrolled && !s.turn.Excused() && ctx.Err() == nil {
 			now := v.now()
-			gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag
+			gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag || (s.hungUp && now-max(s.last, s.closed) >= pokeAbsent)
 			if now-called >= protocol.MaxLag || (gone && (!s.connected() || waiting())) {
 				break
 			}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"maps"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -74,6 +75,33 @@ func TestARecorderThatIsKilledKeepsNoClosedRoomFromItsVerdict(t *testing.T) {
 		Equal(r.T, "after a stop of all nodes", r.answer(r.reader), "agree ")
 		Equal(r.T, "an export", r.answer(r.exported()), "agree ")
 	})
+}
+
+func TestARecorderWhoseSpoolCannotBeReadIsDeadButNotExcused(t *testing.T) {
+	for name, c := range map[string]struct {
+		room func(*rig)
+		want string
+	}{
+		"a whole room":             {func(r *rig) { r.unload("a", "b") }, "agree "},
+		"a replica that is behind": {func(r *rig) { r.leaveBehind() }, "refused unflushed"},
+	} {
+		withCluster(t, 3, func(r *rig) {
+			spool := r.TempDir()
+			dead := r.recorderOn("dead", spool)
+			r.save(dead, "other", 1, 1, "x")
+			c.room(r)
+			r.cut("dead", "*")
+			time.Sleep(time.Minute)
+			crash(dead)
+			Check(os.WriteFile(Must(filepath.Glob(filepath.Join(spool, "*.spool")))[0], []byte("rotten"), 0o600))
+			r.recorderOn("heir", spool)
+			time.Sleep(5 * time.Second)
+			r.cut("reader", "n2")
+			began := time.Now()
+			Equal(r.T, name, r.answer(r.reader), c.want)
+			Equal(r.T, "a paused node costs little", time.Since(began) < 2*time.Second, true)
+		})
+	}
 }
 
 func TestASplitIsNotTheEarliestWhileACutOffRecorderMayHoldOneBeforeIt(t *testing.T) {

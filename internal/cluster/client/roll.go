@@ -61,7 +61,9 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 	nodes, answered, called := c.candidates(room), 0, roll{}
 	var waiting []protocol.Session
 	var failure error
-	for r := range askAll(ctx, c, nodes, protocol.MaxLag+patience, ask) {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	for r := range askAll(asking, c, nodes, protocol.MaxLag+patience, ask) {
 		if r.err != nil {
 			failure = r.err
 			continue
@@ -70,6 +72,8 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		waiting = append(waiting, r.value.Waiting...)
 		if answered++; answered >= len(nodes)-1 && len(called.awaited()) == 0 {
 			break
+		} else if answered == len(nodes)-1 { // a recorder that can save reaches two nodes, so the last adds little
+			time.AfterFunc(lingerFor, stop)
 		}
 	}
 	if absent := called.awaited(); len(absent) > 0 {

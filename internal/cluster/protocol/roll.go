@@ -44,7 +44,7 @@ type Enrolled struct {
 	Session Session
 	Turn    Turn
 	For     time.Duration // at least, since it was excused or else since the node last heard of it
-	HungUp  bool          // it closed its connection in the midst of its calls, as a killed one does
+	HungUp  bool          // it closed its connection in the midst of its calls, as a killed one does, or its spool has no owner
 	Seat    Seat
 }
 

@@ -19,7 +19,7 @@ var (
 	Open    = method[OpenRequest, OpenReply](2, "open", cluster.RoleRecorder, maxBatchBytes)
 	Declare = method[DeclareRequest, DeclareReply](3, "declare", cluster.RoleRecorder, maxBatchBytes)
 	Compare = method[CompareRequest, CompareReply](4, "compare", cluster.RoleRecorder, 2<<20)
-	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 512+3*cluster.Partitions+2*9*MaxSpools)
+	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 512+3*cluster.Partitions+3*9*MaxSpools)
 )
 
 // maxBatchBytes has room for MaxBatch logs with the longest names.
@@ -198,7 +198,7 @@ type Refusal struct {
 	Detail string // for people
 }
 
-// MaxSpools is the most that a VouchRequest lists as Sent, and as Unsent.
+// MaxSpools is the most that a VouchRequest has in each list of spools.
 const MaxSpools = 1024
 
 // VouchRequest echoes a token, and waits for the next: two to four seconds, or
@@ -210,10 +210,10 @@ type VouchRequest struct {
 	Backlog time.Duration       // how long its records have lately waited to be sent
 	Seat
 	// Inherited says that it has sent all that dead recorders had left in its folder. Of the spools
-	// that it found there, each a Seat.File, it has then Sent some, and the rest are Unsent.
-	Inherited    bool
-	Sent, Unsent []uint64 `cbor:",omitempty"`
-	Leaving      bool     // it has saved all, and stops
+	// that it found there, each a Seat.File, it has then Sent some, and the rest are Unsent. Of those, the Unreadable have no owner.
+	Inherited                bool
+	Sent, Unsent, Unreadable []uint64 `cbor:",omitempty"`
+	Leaving                  bool     // it has saved all, and stops
 	// Replaces is the recorder's session before this one, if any, for which nobody need wait any more.
 	Replaces Session
 }

@@ -156,6 +156,29 @@ var (
 	errElsewhere = errors.New("it is for another destination")
 )
 
+// unreadableError is about a spool that has no owner, and can't be adopted.
+type unreadableError struct {
+	error
+	id uint64
+}
+
+func (e unreadableError) Unwrap() error { return e.error }
+
+// Unreadable returns the IDs of the spools with no owner that an error of Adopt names.
+func Unreadable(err error) (ids []uint64) {
+	switch err := err.(type) { //nolint:errorlint // it walks the whole tree
+	case unreadableError:
+		return []uint64{err.id}
+	case interface{ Unwrap() error }:
+		return Unreadable(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		for _, part := range err.Unwrap() {
+			ids = append(ids, Unreadable(part)...)
+		}
+	}
+	return ids
+}
+
 // removeIfStillborn deletes what a process left that was killed inside Create.
 func removeIfStillborn(path string) {
 	number, ours := strings.CutPrefix(filepath.Base(path), unbornPrefix)
@@ -194,7 +217,7 @@ func open(path, destination string, lock int) (_ Orphan, size int64, err error) 
 	if s.segment == nil && info.Size() == 0 { // nothing ever reached the disk
 		return Orphan{Spool: s, lock: file}, 0, nil
 	} else if err := s.readVersion(destination); err != nil {
-		return Orphan{}, 0, errors.Join(err, s.segment.detach())
+		return Orphan{}, 0, errors.Join(unreadableError{err, s.ID()}, s.segment.detach())
 	}
 	return Orphan{Spool: s, lock: file}, info.Size(), nil
 }

@@ -67,15 +67,16 @@ func (l *Link) Leave(ctx context.Context) {
 	calls.Wait()
 }
 
-// Heritage is the Sent and Unsent of a protocol.VouchRequest.
-type Heritage struct{ Sent, Unsent []uint64 }
+// Heritage is the spools that a protocol.VouchRequest lists.
+type Heritage struct{ Sent, Unsent, Unreadable []uint64 }
 
 // introduce adds what every vouch says of the recorder.
 func (l *Link) introduce(request *protocol.VouchRequest) {
 	request.Seat, request.Backlog = l.Seat, time.Duration(l.backlog.Load())
-	request.Inherited, request.Sent, request.Unsent = false, nil, nil
+	request.Inherited, request.Sent, request.Unsent, request.Unreadable = false, nil, nil, nil
 	if h := l.Heritage.Load(); h != nil {
 		request.Sent = h.Sent[max(len(h.Sent)-protocol.MaxSpools, 0):]
+		request.Unreadable = h.Unreadable[:min(len(h.Unreadable), protocol.MaxSpools)]
 		if len(h.Unsent) <= protocol.MaxSpools {
 			request.Inherited, request.Unsent = true, h.Unsent
 		}
