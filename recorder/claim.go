@@ -25,7 +25,7 @@ func (c *calls[Request]) add(p *pump, w *writer, request Request, send func()) b
 		p.calls++
 	}
 	w.busy = true
-	if c.writers, c.requests = append(c.writers, w), append(c.requests, request); len(c.writers) == protocol.MaxBatch {
+	if c.writers, c.requests = append(c.writers, w), append(c.requests, request); len(c.writers) >= p.callSize {
 		send()
 	}
 	return true
@@ -40,7 +40,9 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 		return
 	}
 	p.running.Go(func() {
+		began := time.Now()
 		answers := call(requests)
+		took := time.Since(began)
 		p.post(func() {
 			var again []*writer
 			for i, w := range writers {
@@ -52,9 +54,26 @@ func sendCalls[Request, Answer any](p *pump, c *calls[Request], call func([]Requ
 				}
 			}
 			p.calls, p.hurry = p.calls-1, true
+			p.sizeCalls(len(writers), len(again), took)
 			p.resumeLater(again)
 		})
 	})
+}
+
+const (
+	// slowCall is half of what a node allows its peers for their part in a call.
+	slowCall = 4 * time.Second
+	// leastCallSize keeps a few logs whose nodes are down from taking up all the calls.
+	leastCallSize = 64
+)
+
+// sizeCalls halves calls that time out for all their logs, since those may be too many, and doubles them once they are quick again.
+func (p *pump) sizeCalls(logs, failed int, took time.Duration) {
+	if failed == logs && took > slowCall && logs > leastCallSize {
+		p.callSize = min(p.callSize, max(logs/2, leastCallSize))
+	} else if failed < logs && took < slowCall/2 {
+		p.callSize = min(2*p.callSize, protocol.MaxBatch)
+	}
 }
 
 // refused fails a run that the nodes won't open or hear of, and gives up if they won't hear of that either.

@@ -45,6 +45,7 @@ type pump struct {
 	pace      pace
 
 	shippingBytes, calls int                 // in progress
+	callSize             int                 // the most logs in one of those calls
 	streams              atomic.Int64        // in progress; they read it too
 	streamed             atomic.Int64        // the bytes of the runs that they have made, and that aren't saved yet
 	largeBytes           *semaphore.Weighted // for the entries that are larger than a stream's share
@@ -60,7 +61,7 @@ func newPump(r *Recorder) *pump {
 	p := &pump{
 		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
 		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
-		first: map[line]*writer{}, suspects: map[*writer]*Error{}, largeBytes: semaphore.NewWeighted(streamBytes),
+		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch, largeBytes: semaphore.NewWeighted(streamBytes),
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.session, p.recovery.inherited = p.link.Session(), map[protocol.LogID]*writer{}

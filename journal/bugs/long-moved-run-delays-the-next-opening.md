@@ -12,6 +12,6 @@ Status: fixed, with a residue
 
 **Test.** `TestAnOpeningReadsLittleOfALongMovedRun` in `internal/capture/node`.
 
-**Cost.** A run that began with no gap before it, and was moved by a run that nobody knew of, is still read whole: nothing shows whether it has a check.
+**Cost.** A run that began with no gap before it, and was moved by a run that nobody knew of, is still read whole: nothing shows whether it has a check. A check sets the hash, and events only add to it, so two checkpoints fit both. One bit in the claim would tell, but that is a new format of claims. Going on blind in place of the read would turn one wait into refusals until the next check, and was rejected on paper.
 
 **Expected to fail.** `TestOpenBugAnOpeningReadsAllOfARunThatAnUnheardOneMoved` in `internal/capture/node`.

@@ -89,6 +89,9 @@ type link struct {
 
 func (l *link) Read(b []byte) (int, error) {
 	n, err := l.Conn.Read(b)
+	if pace := l.rig.pace.Load(); pace > 0 && l.from[0] == 'n' {
+		time.Sleep(time.Duration(pace * int64(n)))
+	}
 	if err == nil && !l.rig.pass(l.from, l.to, l.closed) {
 		return 0, net.ErrClosed
 	}

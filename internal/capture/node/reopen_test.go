@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -75,5 +76,25 @@ func TestARunThatWaitsBehindOneThatFillsAGapIsStillCompared(t *testing.T) {
 			r.Errorf("other content gives %v", err)
 		}
 		Equal(r.T, "what is missing", len(Must(r.reader.Head(r.soon(), "r")).Logs[0].Missing), 0)
+	})
+}
+
+func TestOpeningsThatTimeOutTogetherAreMadeApart(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		const rooms = 1000
+		r.retain(time.Hour)
+		r.pace.Store(int64(100 * time.Microsecond))
+		defer r.pace.Store(0)
+		r.cut("recorder", "*")
+		rec := r.recorder("recorder")
+		for room := range rooms {
+			give(rec, fmt.Sprint(room), 1, 1, "x")
+		}
+		r.heal()
+		ctx, cancel := context.WithTimeout(r.Context(), 5*time.Minute)
+		defer cancel()
+		if err := rec.Flush(ctx); err != nil {
+			r.Error(err)
+		}
 	})
 }

@@ -36,6 +36,7 @@ type rig struct {
 	reader      *client.Client
 	wrongClocks map[string]time.Duration // by recorder
 	delay       atomic.Int64             // of all that readers send
+	pace        atomic.Int64             // the time that a byte of one node's answer to another takes
 
 	mu      sync.Mutex
 	hosts   map[string]*host
