@@ -22,12 +22,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Logs and nodes
 
-- Aimed fault schedule 100803084 put an acknowledged record out of place once, after quick moves. Two of three nodes' clocks were wrong at once, which may explain it.
-- `Recorder.Stop` leaves a closed log to which it added nothing as it found it, though its host may have missed events there.
-- A recorder halves a call for its size, but not for a time-out.
-- The sweeper's cheap path doesn't see a seam turn into `chain` until the log's layout changes.
 - `Map.Revoked` is never pruned, a `Changed` reply has no bound, and a room's `members` lines are held whole in a node's memory.
-- `record` on a copy of a live local folder once adopted the live writer's shared memory.
 
 ## Connectors
 
