@@ -19,7 +19,7 @@ Two mistakes in who answers for whom were found on the way. A recorder that star
 
 **Cost.** Such a query has the whole fleet vouch once, and waits up to 10 s for a recorder that is connected. After a kill with no successor on its spool, those rooms are refused until `seal`, also if it had no log open. A room whose running replicas still list one that has unloaded it gets no `agree` until their lists drop it, or the query leaves it out. Splits are named in both cases.
 
-**What failed on the way.** Two ways to narrow the refusal after a kill were rejected on paper. A closed connection doesn't show a death, since a proxy that fails closes it too. And a log whose name is never used again, as in Yjs, is in doubt all the same: the next load may be on the silent server, and go on from it.
+**What failed on the way.** At first a log that an export had cut short passed for a running one, and the file refused where its source agreed. It now says which were running (`TestAnExportMissesAMemberJustIfItsSourceDoes`). Two ways to narrow the refusal after a kill were rejected on paper. A closed connection doesn't show a death, since a proxy that fails closes it too. And a log whose name is never used again, as in Yjs, is in doubt all the same: the next load may be on the silent server, and go on from it.
 
 **Residue.** A server that has never reached a node, where no running peer lists the replica. No fix is possible: `TestNoNodeCanTellAServerThatItNeverHeardFromNone` plays one past with that server and one without. The nodes have the same rolls, claims and records in both, and the right answers are `misapplied` and `agree`. To refuse both is to refuse for good every room that a replica has left. A recorder could wait for a node before it starts, but then a cut in capture would stop the product.
 

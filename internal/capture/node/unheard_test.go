@@ -29,9 +29,11 @@ func (r *rig) unload(replicas ...string) {
 	Check(rec.Close(r.soon()))
 }
 
-func (r *rig) exported() source.Source {
+func (r *rig) exported() source.Source { return r.exportedUntil(source.Bound{}) }
+
+func (r *rig) exportedUntil(until source.Bound) source.Source {
 	path := filepath.Join(r.TempDir(), "export")
-	Must(archive.Export(r.soon(), path, r.reader, archive.Request{Room: "r"}))
+	Must(archive.Export(r.soon(), path, r.reader, archive.Request{Room: "r", Until: until}))
 	file := Must(archive.Open(r.Context(), path, nil))
 	r.Cleanup(func() { _ = file.Close() })
 	return file
@@ -102,6 +104,19 @@ func TestARecorderWhoseSpoolCannotBeReadIsDeadButNotExcused(t *testing.T) {
 			Equal(r.T, "a paused node costs little", time.Since(began) < 2*time.Second, true)
 		})
 	}
+}
+
+func TestAnExportMissesAMemberJustIfItsSourceDoes(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec, until := r.leaveBehind("a", "b"), source.Bound{Replica: "b", Pos: 2}
+		for n := 3; n < 100; n++ {
+			addOne(Must(rec.Log("r", "b")), n, n)
+		}
+		r.flush(rec)
+		Equal(r.T, "while the peer runs", r.answer(r.exportedUntil(until)), "refused unflushed")
+		Check(rec.Close(r.soon()))
+		Equal(r.T, "once it has closed", r.answer(r.exportedUntil(until)), "agree ")
+	})
 }
 
 func TestASplitIsNotTheEarliestWhileACutOffRecorderMayHoldOneBeforeIt(t *testing.T) {

@@ -67,6 +67,7 @@ func (v *view) head(live map[protocol.Session]bool) source.Head {
 				log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
 			}
 		}
+		log.Running = log.Tail == source.Live && !log.Inherited
 		head.Logs = append(head.Logs, log)
 	}
 	return head

@@ -38,6 +38,7 @@ type logEntry struct {
 	Restores  []history.Pos     `json:"restores,omitempty"`
 	Resumes   []history.Pos     `json:"resumes,omitempty"`
 	Inherited bool              `json:"inherited,omitempty"`
+	Running   bool              `json:"running,omitempty"`
 	Members   []string          `json:"members,omitempty"`
 	Bases     [][]byte          `json:"bases,omitempty"` // the checkpoint just before each exported range, in order
 	Pages     []indexPage       `json:"pages,omitempty"`
@@ -59,7 +60,7 @@ var tailNames = map[source.Tail]string{
 }
 
 func (l *logEntry) log() source.Log {
-	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent, Members: l.Members, Inherited: l.Inherited}
+	log := source.Log{Replica: l.Replica, Expired: l.Expired, End: l.End, Chain: l.Chain, Time: l.Time, Tail: source.Silent, Members: l.Members, Inherited: l.Inherited, Running: l.Running}
 	for tail, name := range tailNames {
 		if name == l.Tail && tail != source.Live {
 			log.Tail = tail

@@ -79,7 +79,7 @@ func (p *Plan) outline(ctx context.Context, src source.Source) (*manifest, error
 }
 
 func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log, ranges []source.Range) (*logEntry, error) {
-	l := &logEntry{Replica: log.Replica, Chain: log.Chain, Time: log.Time, Tail: tailNames[log.Tail], Members: log.Members, Inherited: log.Inherited}
+	l := &logEntry{Replica: log.Replica, Chain: log.Chain, Time: log.Time, Tail: tailNames[log.Tail], Members: log.Members, Inherited: log.Inherited, Running: log.Running}
 	slices.SortFunc(ranges, func(a, b source.Range) int { return cmp.Compare(a.From, b.From) })
 	var kept succession.Set
 	keepsTail := false

@@ -66,7 +66,7 @@ func (in *inquiry) missMembers() error {
 	var missed *refusal
 	for _, doubt := range in.doubts() {
 		for _, peer := range in.extent.logs {
-			if running := (peer.Tail == source.Live || peer.Tail == source.Excerpt) && !peer.Inherited; !running || !slices.Contains(peer.Members, doubt.Replica) {
+			if !peer.Running || !slices.Contains(peer.Members, doubt.Replica) {
 				continue
 			}
 			if missed == nil {

@@ -105,6 +105,8 @@ type Log struct {
 	// Inherited says that its writer has died, and is vouched for only by the recorder that sent its spool.
 	// As after a close, the replica may have gone on elsewhere.
 	Inherited bool
+	// Running says that a cluster hears its own writer, or did when it was exported.
+	Running bool
 }
 
 // Rearranged reports whether what a read of a log lacked may be no damage or loss, since the
