@@ -18,6 +18,6 @@ Status: fixed, with a residue that has twins
 
 **Test.** `TestAHealedSplitThatRestsOnLostRecordsIsNoAgreement` in `internal/cli`, and `TestADifferenceThatOutlastsTheEdgeOfRetentionIsNoAgreement` in `internal/debug/verdict`. The property test excuses nothing now, and passed 2,500 rooms.
 
-**Cost.** A `--since` at the very edge of retention, or between a gap and the check after it, is refused where it agreed.
+**Cost.** A `--since` at the very edge of retention, or between a gap and the check after it, is refused where it agreed. A healthy room whose keys depend on the state can be refused as `expired` while a false match lies across that edge. That was 1 of 300 generated boards, each asked 17 times as it expired: seed 6124 of `TestAHealthyBusyRoomAgreesThroughoutExpiry/on_a_board`, which agreed before.
 
-**What failed on the way.** A difference that heals among the very first retained events is still dropped, and so is one in logs with no opening restore. A healthy room whose keys depend on the state leaves the same records: one replica's lost event deleted a list with a card in it, and the other had moved the card out first.
+**What failed on the way.** Keeping a difference that arose in a stretch of several keys refused a healthy board (`TestAFalseMatchAtTheEdgeOfRetentionRefusesNothing`). Such a stretch may end at no true match, so that one is still dropped. A difference that heals among the very first retained events is still dropped, and so is one in logs with no opening restore. A healthy room whose keys depend on the state leaves the same records: one replica's lost event deleted a list with a card in it, and the other had moved the card out first.

@@ -270,7 +270,7 @@ func (c *comparison) apartAt(s *stretch, keys []string) (at [2]history.Place) {
 // outlasted reports whether a difference from before a blind root was still there once each side had all that the other has lost.
 // Until then a lost event may have touched the key on one side alone, with no harm.
 func (c *comparison) outlasted(incident *Incident) bool {
-	if len(incident.Splits) == 0 || incident.Splits[0].Kind != Earlier || incident.Apart[0].Replica == "" || c.sight() > Partial {
+	if len(incident.Splits) == 0 || incident.Splits[0].Kind != Earlier || incident.Splits[0].Tied || incident.Apart[0].Replica == "" || c.sight() > Partial {
 		return false
 	}
 	for side, at := range incident.Apart {
@@ -409,7 +409,8 @@ func (c *comparison) lastResort(s *stretch, v *verdicts, keys []string) []*Split
 		split.Kind = Earlier
 	}
 	// An event that ties keys may depend on one that it doesn't list, and then this is no true match.
-	split.Shared = split.Kind == Earlier || len(s.keys) > 1
+	split.Tied = len(s.keys) > 1
+	split.Shared = split.Kind == Earlier || split.Tied
 	return []*Split{split}
 }
 

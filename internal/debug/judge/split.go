@@ -40,6 +40,8 @@ type Split struct {
 	SameInputs bool `cbor:"18,keyasint,omitzero"` // and from the same inputs
 	Rounded    bool `cbor:"19,keyasint,omitzero"` // Earlier: it may be only Rounding
 	Again      bool `cbor:"22,keyasint,omitzero"` // Drift: the record that showed it is a repeat
+	// Tied says, of a difference with no cause, that it arose in a stretch of several keys, which may end at no true match.
+	Tied bool `cbor:"30,keyasint,omitzero"`
 	// Descendant is the event at which a Skip is placed, if its record is of one.
 	Descendant history.ID `cbor:"21,keyasint,omitzero"`
 	// Lacking says, of an Order that only the end shows, that a side had yet to get what the other had applied in between.

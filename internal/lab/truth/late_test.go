@@ -73,3 +73,9 @@ func TestOpenBugARestartOfALateLogHealsNothing(t *testing.T) {
 	expect.OpenBug(t, "restart-of-a-late-log-passes-for-a-healing")
 	examineLateSeed(t, "a_fault_among_restarts", 509)
 }
+
+func TestAFalseMatchAtTheEdgeOfRetentionRefusesNothing(t *testing.T) {
+	if failed := newTrial(scenarioNamed("a_healthy_board"), 5200).anyStyle().anyFeatures().examine(t.Context()); failed != nil {
+		t.Error(failed.String())
+	}
+}
