@@ -24,7 +24,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Logs and nodes
 
-- `Map.Revoked` is never pruned, a `Changed` reply has no bound, and a room's `members` lines are held whole in a node's memory.
+- A refill lists all that it lacks before it copies, and a page of a peer's rooms is bounded in rooms, not in their runs.
 
 ## Connectors
 
