@@ -66,3 +66,15 @@ What might mend them, none of it built:
 - **Partitions.** The bound's own replica has real values all along. Only the runs in which the other's order differs need a replay, from those values.
 - **Many splits.** Store splits in pages by time, and load an incident when its key is touched. A query would then have to run on some keys alone, which is a second way to an answer.
 - **Many cores.** Screening each round in shards by key should give about twice the speed. Passes over separate parts of the history don't compose, since damage on a hot key runs through all of them.
+
+## After the fixes for correctness
+
+`splitpoint bench --events 20000000 --rooms 50 --senders 2 --duration 1s --rate 2000`, with `GOMAXPROCS=4` on a machine whose 32 cores had a load of 60 to 150, so only the counts are to be trusted. None of 200 queries was wrong. No earlier build was run beside it.
+
+| Answer | Replays at the median | At most | MB read at the median | At most |
+| --- | --- | --- | --- | --- |
+| A split (158) | 467 | 632,464 | 1.5 | 9.9 |
+| `agree` (32) | 415 to 511 | 737 | 0.5 to 0.9 | 3.8 |
+| `earlier` (10) | 990 | 161,098 | 3.1 | 11.4 |
+
+The five slowest queries all have an `--until`, as [one inside a partition](bugs/until-inside-a-partition-replays-it-all.md) does. The first run found that [each query read 600 MB](bugs/swept-query-reads-the-whole-log-for-a-skip.md), which no test had shown.
