@@ -15,6 +15,8 @@ type question struct {
 	replica string
 	ended   time.Time
 	outage  bool // more than one node was faulty at some time during it
+	// unheard says that it overlaps a time in which some room's recorder was cut off.
+	unheard bool
 }
 
 func (q question) judge() (kind, why string) {
@@ -167,11 +169,14 @@ func (q question) judgeRefusal() string {
 	if q.Until == 0 && r.Gap != nil && !namesGap && r.log(r.Gap.Replica).saved.by(q.Began) > r.Gap.To {
 		return falseRange
 	}
-	if q.mayRefuse(namesGap) {
+	if q.mayRefuse(namesGap) || q.unheard && strings.Contains(q.Report.Detail, goneOn) {
 		return ""
 	}
 	return needless
 }
+
+// goneOn is in the refusal of a closed log that a recorder which is cut off may have opened again. The nodes can't know that it hasn't.
+const goneOn = "may have gone on elsewhere"
 
 // mayRefuse says whether the range was anything but whole and flushed.
 func (q question) mayRefuse(namesGap bool) bool {

@@ -128,6 +128,29 @@ func verdicts(outcome string, change func(*answer)) func(*entry) {
 	}
 }
 
+func TestOnlyARecorderThatIsCutOffExcusesTheRefusalOfAClosedRoom(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	for _, c := range []struct {
+		writer, detail string
+		asked          int64
+		want           bool
+	}{{cutOff, goneOn, 15, false}, {cutOff, goneOn, 21, true}, {cutOff, goneOn, 8, true}, {cutOff, "", 15, true}, {live, goneOn, 15, true}} {
+		refusal := &report{Outcome: "refused", Reason: "unflushed", Detail: c.detail, Missing: []missing{{Replica: "a", From: 2}}}
+		findings := judge([]entry{
+			{Room: "closed", Truth: &truth{Writer: live}},
+			{Room: "other", Truth: &truth{Writer: c.writer}},
+			{At: at(1), Room: "closed", Replica: "a", Sent: &line{Pos: 1}},
+			{At: at(2), Room: "closed", Replica: "a", Saved: 1},
+			{At: at(10), Room: "other", Replica: "a", Sent: &line{Pos: 1}},
+			{At: at(20), Room: "other", Replica: "a", Saved: 1},
+			{At: at(c.asked + 1), Room: "closed", Answer: &answer{Command: "bisect", Began: at(c.asked), Exit: 3, Report: refusal}},
+		}, phases{{}})
+		if got := slices.ContainsFunc(findings, func(f finding) bool { return f.kind == needless }); got != c.want {
+			t.Errorf("%+v: %v", c, findings)
+		}
+	}
+}
+
 const slowLoad = `101.1    1 s     250 saved   ack p50 / p99 / max 52 / 91 / 98 ms
 114.0    2 s       0 saved   ack p50 / p99 / max 9000 / 11000 / 12000 ms
 115.0 Load: 40 senders

@@ -134,9 +134,11 @@ func judge(entries []entry, phases phases) (findings []finding) {
 	if len(rooms) == 0 {
 		findings = append(findings, finding{kind: failure, text: "the log has no rooms"})
 	}
+	cuts := cutsOf(rooms)
 	for _, e := range entries {
 		if a := e.Answer; a != nil {
 			q := question{answer: a, room: rooms[e.Room], replica: e.Replica, ended: e.At, outage: phases.outage(a.Began, e.At) > 0}
+			q.unheard = slices.ContainsFunc(cuts, func(c [2]time.Time) bool { return c[0].Before(e.At) && c[1].After(a.Began) })
 			phases.at(a.Began).count(a, e.At.Sub(a.Began))
 			if kind, why := q.judge(); kind != "" {
 				call := fmt.Sprintf("%s %s %s (%s, until %d, %v)", a.Command, e.Room, e.Replica, q.room.Writer, a.Until, e.At.Sub(a.Began).Round(time.Millisecond))
@@ -155,6 +157,20 @@ func judge(entries []entry, phases phases) (findings []finding) {
 		}
 	}
 	return append(findings, judgeListings(entries, rooms, phases)...)
+}
+
+// cutsOf returns from when to when a recorder that was to be cut off had held a line for over a second.
+func cutsOf(rooms map[string]*roomStory) (cuts [][2]time.Time) {
+	for _, r := range rooms {
+		for _, log := range r.logs {
+			for _, sent := range log.sent {
+				if saved, _ := log.saved.reached(sent.pos); r.Writer == cutOff && saved.Sub(sent.at) > time.Second {
+					cuts = append(cuts, [2]time.Time{sent.at.Add(time.Second), saved})
+				}
+			}
+		}
+	}
+	return cuts
 }
 
 // judgeWaits returns the first line that waited too long. Time in an outage doesn't count.

@@ -13,7 +13,7 @@ import (
 )
 
 // A node that starts takes each peer's roll before it counts that peer as heard.
-// After that it only asks them about the absent, whose excuse it may have missed.
+// After that it only asks them about the absent, whose excuse or end it may have missed.
 
 const rollInterval = 5 * time.Second
 
@@ -50,7 +50,9 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 		}
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
-			v.setHungUp(s, s.hungUp || theirs.HungUp)
+		}
+		if theirs.HungUp && (s.first == 0 || at > s.last) {
+			v.setHungUp(s, true)
 		}
 		s.hearsay = hearsay
 		v.advance(s, theirs.Turn, at)
@@ -89,9 +91,10 @@ func (n *Node) tendRoll(ctx context.Context) {
 			apart = time.Now()
 		}
 		for absent := range slices.Chunk(n.vouches.prune(time.Since(apart)), protocol.MaxBatch) {
-			for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.ListRoll, absent) {
-				news := slices.DeleteFunc(answer.Reply, func(e protocol.Enrolled) bool { return e.Turn == 0 }) // or the node would confirm its own hearsay
-				n.vouches.enrol(news, false)
+			for i, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.ListRoll, absent) {
+				if m.Nodes[i].Name != n.name { // or it would confirm its own hearsay
+					n.vouches.enrol(answer.Reply, false)
+				}
 			}
 		}
 	}

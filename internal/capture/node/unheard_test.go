@@ -1,15 +1,21 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/replay"
@@ -76,6 +82,23 @@ func TestARecorderThatIsKilledKeepsNoClosedRoomFromItsVerdict(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		Equal(r.T, "after a stop of all nodes", r.answer(r.reader), "agree ")
 		Equal(r.T, "an export", r.answer(r.exported()), "agree ")
+	})
+}
+
+func TestANodeThatMissedAKillLearnsOfItBeforeTheOthersRestart(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		dead := r.recorder("dead")
+		r.cut("dead", "n1")
+		time.Sleep(time.Minute)
+		r.cut("dead", "n2")
+		time.Sleep(time.Minute)
+		crash(dead)
+		time.Sleep(15 * time.Second)
+		r.kill("n0")
+		r.start("n0")
+		r.awaitReady("n0")
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 	})
 }
 
@@ -159,6 +182,40 @@ func TestEveryReaderWaitsForARecorderThatIsCutOff(t *testing.T) {
 		_, err := inspect.FindHashes(r.soon(), r.reader, inspect.AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash(99), "b=" + hash(2)}})
 		if !errors.As(err, new(*source.MissingError)) {
 			r.Errorf("a hash of the unheard run gives: %v", err)
+		}
+	})
+}
+
+// dying is a connection that closes after its next write, once it is told to.
+type dying struct {
+	net.Conn
+	told *atomic.Bool
+}
+
+func (d dying) Write(b []byte) (int, error) {
+	if d.told.Load() {
+		defer d.Close()
+	}
+	return d.Conn.Write(b)
+}
+
+func TestARecorderThatIsKilledAsItCallsHasHungUp(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		for i := range 100 {
+			var told atomic.Bool
+			killed := wire.NewClient(cluster.NewView(r.admin), wire.ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := r.dialer("killed")(ctx, addr)
+				return dying{conn, &told}, err
+			}})
+			request := protocol.VouchRequest{Session: protocol.Session{byte(i), 1}}
+			Must(protocol.Vouch.Call(r.soon(), killed.Peer("n0"), request))
+			told.Store(true)
+			_, _ = protocol.Vouch.Call(r.soon(), killed.Peer("n0"), request)
+			Check(killed.Close())
+		}
+		time.Sleep(time.Second)
+		if err := r.reader.CallRoll(r.soon(), "r"); !errors.Is(err, source.ErrUnheard) || errors.Is(err, source.ErrCutOff) {
+			r.Errorf("cut off: %v, in %v", errors.Is(err, source.ErrCutOff), err)
 		}
 	})
 }

@@ -180,7 +180,7 @@ func (n *Node) answerVouch(ctx context.Context, from *wire.Session, request prot
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.session(request.Session)
-	if s.connection != from.Context() {
+	if s.connection != from.Context() || s.connection.Err() != nil { // its end may have overtaken this call
 		context.AfterFunc(from.Context(), func() { v.noteClosed(s, from) })
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog

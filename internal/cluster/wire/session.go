@@ -44,7 +44,7 @@ func (s *Session) Context() context.Context { return s.link.ctx }
 // HungUp reports whether the connection has closed, and the client's end closed it.
 func (s *Session) HungUp() bool {
 	cause := context.Cause(s.link.ctx)
-	return slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE}, func(err error) bool { return errors.Is(cause, err) })
+	return slices.ContainsFunc([]error{io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe, syscall.ECONNRESET, syscall.EPIPE}, func(err error) bool { return errors.Is(cause, err) })
 }
 
 // Request is a call that waits for its reply.
