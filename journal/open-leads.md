@@ -25,6 +25,10 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 ## Logs and nodes
 
 - A refill lists all that it lacks before it copies, and a page of a peer's rooms is bounded in rooms, not in their runs.
+- `refile` dates a file from a listing that may be stale. Just after a shorter retention, blocks that were synced meanwhile could expire early on that node.
+- A spare file of the write-ahead log may keep an erased room, if the log rolls over during the second flush of a purge.
+- A refill may adopt the floor of a peer that never had a late tail, and so not copy the records that another has postponed.
+- `admin issue` deletes the new file when its change is decided but not announced, and the credential stays listed.
 
 ## Connectors
 
