@@ -123,3 +123,13 @@ func TestTwoReducersLeaveTwoPastsOfOneRoom(t *testing.T) {
 	}
 	Equal(t, "the twins' records", twins[0], twins[1])
 }
+
+// Only a key that the wrong record itself leaves out was assumed.
+func TestAStrayWriteIsNotExcusedByTheOtherSidesDrift(t *testing.T) {
+	p, a, b := newPlay()
+	b.botch(a.make("n+1"), "n+1 k=7")
+	run(3, "n+1", a, b)
+	a.secretly("k=5")
+	run(1, "k=1", a, b)
+	p.want(t, "misapplied a:1 on b [k] healed")
+}

@@ -205,6 +205,9 @@ func (f *findings) excuse() error {
 	}
 	for _, found := range f.all {
 		for side, keys := range found.Unlisted {
+			if found.Kind == judge.Misapplied && side != found.Side { // its own record convicts it, whatever the other side held
+				continue
+			}
 			for i := 0; i < len(keys) && found.cause == nil; i++ {
 				at := found.At[side]
 				for _, drift := range drifts[keys[i]] {
