@@ -6,8 +6,8 @@ import "errors"
 // a replay costs its events and not the state's size for each.
 //
 // Its hash should cover all that later events depend on, because a loaded state
-// stands in for others with the same hash. One that covers less may cost a
-// verdict, but convicts nobody: a culprit is replayed from the very state.
+// stands in for others with the same hash. If it covers less, its states must be
+// OwnHashers. A culprit is always replayed from the very state.
 type Holder interface {
 	Reducer
 	// Load opens a state, as Apply gets it under history.WholeKey, for one build's events.
@@ -22,6 +22,20 @@ type Held interface {
 	// Save returns the state as Load takes it.
 	Save() ([]byte, error)
 	Close()
+}
+
+// OwnHasher is a Held with hidden state, which its hash leaves out.
+type OwnHasher interface {
+	// OwnHashes returns a hash of the hidden state after each event of the last Apply, as JSON.
+	OwnHashes() [][]byte
+}
+
+// OwnHashes is OwnHasher.OwnHashes, for a Held that may not be one.
+func OwnHashes(h Held) [][]byte {
+	if hasher, ok := h.(OwnHasher); ok {
+		return hasher.OwnHashes()
+	}
+	return nil
 }
 
 // ErrUnloaded says that a Held has lost its state, which may be loaded again.

@@ -32,6 +32,7 @@ type held struct {
 	keeper  *keeper // nil once the state is given up
 	handle  uint64
 	build   string
+	own     [][]byte // the own hashes that the last Apply gave
 }
 
 // Load implements reducer.Holder, once an answer has said that the command holds states.
@@ -47,7 +48,7 @@ func (r *Reducer) Load(build string, state []byte) (reducer.Held, error) {
 			return nil, r.failure(given, err)
 		}
 	}
-	if _, err := h.send(given, appendValue([]byte(`"load":`), state), ""); err != nil {
+	if err := h.send(given, appendValue([]byte(`"load":`), state), nil); err != nil {
 		h.Close()
 		return nil, err
 	}
@@ -101,6 +102,7 @@ func (r *Reducer) await(k *keeper) bool {
 }
 
 func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
+	h.own = nil
 	for some := range slices.Chunk(events, eventsPerRequest) {
 		list := []byte(`"events":[`)
 		for _, event := range some {
@@ -111,53 +113,65 @@ func (h *held) Apply(events ...reducer.Event) (hashes [][]byte, err error) {
 		if len(some) > 1 {
 			given += fmt.Sprintf(" and the next %d", len(some)-1)
 		}
-		answer, err := h.ask(given, list, "hashes")
-		if err != nil {
+		answer := []history.Change{{Key: "hashes"}, {Key: "own_hashes"}}
+		if err := h.ask(given, list, answer); err != nil {
 			return nil, err
 		}
-		var each []json.RawMessage
-		if json.Unmarshal(answer, &each) != nil || len(each) != len(some) {
-			return nil, h.reducer.failure(given, errors.New(`its answer has another form: want {"after":{"hashes":[...]}}, with one for each event`))
+		each, own := elements(answer[0].After), elements(answer[1].After)
+		if len(each) != len(some) || answer[1].After != nil && len(own) != len(some) {
+			return nil, h.reducer.failure(given, errors.New(`its answer has another form: want {"after":{"hashes":[...]}}, with one for each event, and as many of any "own_hashes"`))
 		}
-		for _, hash := range each {
-			hashes = append(hashes, hash)
-		}
+		hashes, h.own = append(hashes, each...), append(h.own, own...)
 	}
 	return hashes, nil
 }
 
+// elements returns nothing for what isn't a list.
+func elements(list []byte) (each [][]byte) {
+	var raw []json.RawMessage
+	if json.Unmarshal(list, &raw) == nil {
+		for _, element := range raw {
+			each = append(each, element)
+		}
+	}
+	return each
+}
+
+func (h *held) OwnHashes() [][]byte { return h.own }
+
 func (h *held) Save() ([]byte, error) {
-	return h.ask("a state to save", []byte(`"save":true`), history.WholeKey)
+	answer := []history.Change{{Key: history.WholeKey}}
+	err := h.ask("a state to save", []byte(`"save":true`), answer)
+	return answer[0].After, err
 }
 
 func (h *held) Close() {
-	_, _ = h.ask("", dropMember, "") // a copy that fails is gone, and the state with it
+	_ = h.ask("", dropMember, nil) // a copy that fails is gone, and the state with it
 }
 
-// ask sends a request with one more member, and returns the one key that its answer may have.
-func (h *held) ask(given string, member []byte, key string) ([]byte, error) {
+// ask sends a request with one more member, and fills in the keys that its answer may have.
+func (h *held) ask(given string, member []byte, answer []history.Change) error {
 	r, k := h.reducer, h.keeper
 	if k == nil {
-		return nil, reducer.ErrUnloaded
+		return reducer.ErrUnloaded
 	}
 	if !r.await(k) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		h.keeper, k.abandoned = nil, append(k.abandoned, h.handle)
-		return nil, reducer.ErrUnloaded
+		return reducer.ErrUnloaded
 	}
-	return h.send(given, member, key)
+	return h.send(given, member, answer)
 }
 
 // send is ask, for a caller that has the keeper's turn. It gives the turn up.
-func (h *held) send(given string, member []byte, key string) ([]byte, error) {
+func (h *held) send(given string, member []byte, answer []history.Change) error {
 	r, k := h.reducer, h.keeper
 	defer func() { <-k.turn }()
-	keys := []history.Change{{Key: key}}
-	err := r.tell(k, h.handle, member, h.build, keys)
+	err := r.tell(k, h.handle, member, h.build, answer)
 	for r.dropAbandoned(k) {
 	}
-	return keys[0].After, r.failure(given, err)
+	return r.failure(given, err)
 }
 
 // dropAbandoned drops one state that was given up while its keeper was slow, and reports whether there was one.

@@ -110,11 +110,22 @@ func (s server) answerHeld(handle int64, request []byte, build string) ([]byte, 
 		}
 	}
 	hashes, err := held.Apply(events...)
+	if err != nil {
+		return nil, err
+	}
+	members, err := appendHashes([]byte(`"hashes":`), hashes)
+	if own := reducer.OwnHashes(held); own != nil && err == nil {
+		return appendHashes(append(members, `,"own_hashes":`...), own)
+	}
+	return members, err
+}
+
+func appendHashes(b []byte, hashes [][]byte) (_ []byte, err error) {
 	hashes = slices.Clone(hashes)
 	for i := 0; i < len(hashes) && err == nil; i++ {
 		hashes[i], err = appendAnswer(nil, hashes[i])
 	}
-	return fmt.Appendf(nil, `"hashes":[%s]`, bytes.Join(hashes, []byte(","))), err
+	return fmt.Appendf(b, "[%s]", bytes.Join(hashes, []byte(","))), err
 }
 
 func readEvent(object []byte, build string) (reducer.Event, error) {

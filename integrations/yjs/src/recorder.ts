@@ -9,6 +9,8 @@ export interface Sink {
   write(line: string, vital?: boolean): boolean;
   /** Reports whether so many bytes can be spared, at no cost to other logs. */
   canSpare?(bytes: number): boolean;
+  /** Is true once it has ended all its logs at their last lines. */
+  readonly closed?: boolean;
 }
 
 /** Says that a log is saved up to a position. */
@@ -37,6 +39,7 @@ export class Recorder implements Sink {
   readonly #maxWaitingBytes: number;
   readonly #ended: Promise<void>;
   #dropped = 0;
+  #closed = false;
 
   /** `source` is `["--cluster", FILE]` or `["--local", FOLDER]`, with any other flags of `record`. */
   constructor(source: string[], options: RecorderOptions = {}) {
@@ -64,10 +67,14 @@ export class Recorder implements Sink {
     return this.#child.stdin.writableLength + bytes <= this.#maxWaitingBytes / 2;
   }
 
+  get closed(): boolean {
+    return this.#closed;
+  }
+
   /** Closes the logs. It resolves only if every line was saved. */
   async close(): Promise<void> {
     // Any open log may have lost its last lines, and must not pass for complete.
-    if (this.#dropped === 0) this.write(JSON.stringify({ end: true }), true);
+    if (this.#dropped === 0) this.#closed ||= this.write(JSON.stringify({ end: true }), true);
     this.#child.stdin.end();
     await this.#ended.finally(() => {
       if (this.#dropped > 0) throw new Error(`${this.#dropped} history lines were dropped`);

@@ -8,7 +8,7 @@ export type Request =
   | { payload: string; before: { "*"?: string | null } }
   | ({ handle: number } & ({ load: string | null } | { events: { payload: string }[] } | { save: true } | { drop: true }));
 
-export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[] }; holds?: true } | { rejected: string };
+export type Answer = { after: { "*"?: string; hash?: string; hashes?: string[]; own_hashes?: string[] }; holds?: true } | { rejected: string };
 
 /** Replays events for the debugger. */
 export class Reducer {
@@ -52,6 +52,7 @@ export class Reducer {
 
 function apply(document: Document, events: { payload: string }[]): Answer {
   const hashes: string[] = [];
+  const own: string[] = [];
   for (const { payload } of events) {
     try {
       document.apply(fromText(payload), () => undefined);
@@ -59,6 +60,7 @@ function apply(document: Document, events: { payload: string }[]): Answer {
       return { rejected: String(error) };
     }
     hashes.push(document.hash());
+    if (document.ownHash) own.push(document.ownHash());
   }
-  return { after: { hashes } };
+  return { after: { hashes, own_hashes: document.ownHash && own } };
 }

@@ -70,11 +70,13 @@ export class Replica {
   readonly #gaps = new Map<string, number>();
   #applying = false;
   #dropping = false;
-  #closed = false;
+  #ended = false;
   #changedSinceClose = false;
   #pos = 0;
   #checkedAt: number | undefined;
   #hash = "";
+  /** The hash in its last line. A snapshot since then may have found another. */
+  #loggedHash = "";
   /** The document after the last event, while a snapshot is due. A local edit gives no notice to take it later. */
   #snapshot: { state: string; hash: string } | undefined;
   #bytesUntilSnapshot = 0;
@@ -84,7 +86,7 @@ export class Replica {
     this.#document = document;
     this.#options = options;
     if (![options.room, options.name].every(isName)) {
-      this.#closed = this.#changedSinceClose = true;
+      this.#ended = this.#changedSinceClose = true;
       this.#tell(`room ${JSON.stringify(options.room.slice(0, 100))} isn't recorded: a room's or a replica's name must be text of 1 to ${maxNameBytes} bytes`);
     }
     document.onLocalUpdate((update) => {
@@ -98,6 +100,11 @@ export class Replica {
     document.onUnrecorded((cause) => {
       this.#leaveGap(cause);
     });
+  }
+
+  /** Whether its log takes no more lines. The recorder may have closed it with all the others. */
+  get #closed(): boolean {
+    return this.#ended || this.#options.recorder.closed === true;
   }
 
   #load({ state, place }: Snapshot): void {
@@ -120,22 +127,22 @@ export class Replica {
     const state = this.#document.save();
     const cut = Object.fromEntries(this.#appliedThrough);
     // With no second check of one state, a stored snapshot stays at its log's last record, and the next load takes this replica's place.
-    if (this.#checkedAt !== this.#pos || this.#hash !== this.#document.hash()) {
+    if (this.#checkedAt !== this.#pos || this.#loggedHash !== this.#document.hash()) {
+      this.#changedSinceClose ||= this.#closed && this.#loggedHash !== this.#document.hash();
       this.#hash = this.#document.hash();
-      this.#changedSinceClose ||= this.#closed;
       // A cut would vouch for the log after its gaps, whose causes may last.
       if (this.#write({ check: { cut: this.#gaps.size > 0 ? undefined : cut, whole: { hash: this.#hash } } }, true) > 0) this.#checkedAt = this.#pos;
     }
-    const from = this.#changedSinceClose ? undefined : { replica: this.#options.name, pos: this.#pos };
+    const from = this.#changedSinceClose || this.#pos === 0 ? undefined : { replica: this.#options.name, pos: this.#pos };
     const place: Place = { from, cut, heads: [...this.#heads] };
     return { state, place: JSON.stringify(place) };
   }
 
   /** Checks the whole document a last time, and closes the log for good. Call it when the document is unloaded. */
   close(): void {
-    if (this.#closed) return;
+    if (this.#ended) return;
     this.save();
-    this.#closed = true;
+    this.#ended = true;
     this.#snapshot = undefined;
     clearTimeout(this.#snapshotTimer);
     this.#options.recorder.write(JSON.stringify({ room: this.#options.room, replica: this.#options.name, end: true }), true);
@@ -225,6 +232,7 @@ export class Replica {
   /** Writes a line at the next position, and returns its length, or 0 if it was dropped. */
   #write(fields: object, vital = false): number {
     if (this.#closed) return 0;
+    this.#loggedHash = this.#hash;
     const { room, name, recorder } = this.#options;
     const line = JSON.stringify({ room, replica: name, pos: ++this.#pos, ...fields, own_hash: this.#document.ownHash?.() });
     return recorder.write(line, vital) ? line.length : 0;

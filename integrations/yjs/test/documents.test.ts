@@ -358,3 +358,16 @@ test("a log that release 34e9928 wrote replays to its hashes", () => {
   assert.ok(lines.of("b").length > 100);
   assertReplays(lines.of("b"));
 });
+
+test("a change in place that the hourly snapshot meets is still checked at the next save", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const lines = new Lines();
+  const [a] = join(lines, "room", [1]) as [Member];
+  const card = { votes: 1 };
+  a.doc.getMap("map").set("card", card);
+  a.replica.save();
+  card.votes++;
+  t.mock.timers.tick(61 * 60_000);
+  a.replica.save();
+  assert.equal(lines.all.length, 3);
+});

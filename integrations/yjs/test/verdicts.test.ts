@@ -1,6 +1,8 @@
 // Replicas through `splitpoint record` to `splitpoint bisect`.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { gunzipSync } from "node:zlib";
 import * as decoding from "lib0/decoding";
 import * as encoding from "lib0/encoding";
 import { readSyncMessage, writeSyncStep1 } from "y-protocols/sync";
@@ -219,4 +221,36 @@ test("such a value is its writer's fault also if the next server only loads it",
     b.doc.getText("text").insert(0, "y");
   });
   assert.deepEqual([brief(report), report.culprit?.id], ["split misapplied a", "a:2"]);
+});
+
+test("a document that is stored after the recorder has closed names its log's last record", async () => {
+  const [room, send] = ["stored-late", () => undefined];
+  const first = new Recorder(local(room), { program });
+  const doc = new Y.Doc();
+  const replica = recordYjs(doc, { room, name: "a", recorder: first, send });
+  doc.getText("text").insert(0, "words");
+  await first.close();
+  const start = replica.save();
+  assert.match(start.place ?? "", /"from":{"replica":"a","pos":1}/);
+  const report = await verdictOn(room, (recorder) => {
+    for (const name of ["b", "c"]) recordYjs(new Y.Doc(), { room, name, recorder, send, start });
+  });
+  assert.equal(brief(report), "agree");
+});
+
+/** Gives the first clash in a room whose servers, two of which share a client id, go on editing, storing and loading. */
+async function clashIn(room: string): Promise<(string | null | undefined)[]> {
+  const lines = gunzipSync(readFileSync(new URL("../../test/clashes.jsonl.gz", import.meta.url))).toString().split("\n");
+  const { culprit } = await verdictOn(room, (recorder) => {
+    for (const line of lines) if (line.includes(`"room":"${room}"`)) recorder.write(line);
+  });
+  return [culprit?.id, culprit?.with];
+}
+
+test("a document stands in for no other whose tombstones lie elsewhere", async () => {
+  assert.deepEqual(await clashIn("clash-15"), ["s1:6", "s3:1"]);
+});
+
+test("a clash is named though Yjs throws in a replay", { todo: "journal/bugs/yjs-shared-client-id-is-refused-as-wrong-reducer.md" }, async () => {
+  assert.deepEqual(await clashIn("clash-7"), ["s1:4", "s3:2"]);
 });

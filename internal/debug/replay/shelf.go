@@ -28,13 +28,14 @@ const (
 // shelf has the states that a reducer.Holder holds for a replayer.
 //
 // A held state moves on with each event, and to branch costs a load. So any state
-// stands in for another with its hash, and two orders that come to one hash share
+// stands in for another with its hashes, and two orders that come to those share
 // what follows. A stand-in never convicts a record, and never serves as evidence.
 type shelf struct {
 	loaded    []*loaded // least recently used first
-	moves     map[xxh3.Uint128][]byte
-	texts     map[string][]byte // by hash
+	moves     map[xxh3.Uint128]hashes
+	texts     map[string][]byte // by likeness
 	textBytes int
+	hides     bool // the reducer gives own hashes, so its hash alone doesn't tell states apart
 }
 
 type loaded struct {
@@ -68,12 +69,11 @@ func (r *Replayer) stepHeld(e *timeline.Entry, s *wholeState, ahead func(most in
 		if !known {
 			return Value{Status: Unsure}, true, err
 		}
-		s = &wholeState{hash: s.hash, text: text, exact: s.exact}
+		s = &wholeState{hashes: hashes{hash: s.hash}, text: text, exact: s.exact}
 	}
 	next := s.then(e)
-	move := next.move()
 	understood, err := guard(e.ID, func() (err error) {
-		if next.hash = r.shelf.moves[move]; next.hash == nil && !s.exact {
+		if next.hashes = r.shelf.moves[r.shelf.move(next)]; next.hash == nil && !s.exact {
 			err = r.with(s, e.Build(), false, func(l *loaded) error { return r.advance(l, next, ahead(min(max(l.events, leastAhead), mostAhead))) })
 		}
 		convicts := bytes.Equal(s.hash, e.Changes[0].Before) && !bytes.Equal(next.hash, e.Changes[0].After)
@@ -102,9 +102,18 @@ func (s *wholeState) then(e *timeline.Entry) *wholeState {
 	return &wholeState{from: s, event: event, exact: s.exact}
 }
 
-// move is a digest of the event that made a state, and of the hash before it.
-func (s *wholeState) move() xxh3.Uint128 {
-	return xxh3.Hash128(slices.Concat(s.from.hash, []byte("\x00"+s.event.Build+"\x00"+s.event.ID.String()+"\x00"), s.event.Payload))
+// likeness is equal for states that may stand in for each other.
+func (h *shelf) likeness(s *wholeState) string {
+	if h.hides && s.from == nil { // no hash covers what a snapshot hides
+		digest := xxh3.Hash128(s.text).Bytes()
+		return string(digest[:])
+	}
+	return string(s.hash) + "\x00" + string(s.own)
+}
+
+// move is a digest of the event that made a state, and of the likeness before it.
+func (h *shelf) move(s *wholeState) xxh3.Uint128 {
+	return xxh3.Hash128(slices.Concat([]byte(h.likeness(s.from)+"\x00"+s.event.Build+"\x00"+s.event.ID.String()+"\x00"), s.event.Payload))
 }
 
 // text returns a state that has been resolved, as the reducer is given it.
@@ -151,7 +160,7 @@ func (r *Replayer) with(s *wholeState, build string, exact bool, work func(*load
 func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err error) {
 	var lacks []reducer.Event
 	for from := s; l == nil; from = from.from {
-		text, saved := r.shelf.texts[string(from.hash)]
+		text, saved := r.shelf.texts[r.shelf.likeness(from)]
 		if saved = saved && !exact; from.from == nil {
 			text, saved = from.text, true
 		}
@@ -174,7 +183,7 @@ func (r *Replayer) hold(s *wholeState, build string, exact bool) (l *loaded, err
 	}
 	text, err := l.Save()
 	if err == nil {
-		r.shelf.remember(s.hash, text)
+		r.shelf.remember(s, text)
 	}
 	return l, err
 }
@@ -189,42 +198,47 @@ func (r *Replayer) advance(l *loaded, next *wholeState, ahead []*timeline.Entry)
 			states, events = append(states, states[len(states)-1].then(e)), append(events, eventOf(e))
 		}
 	}
-	hashes, err := r.send(l, events...)
+	reached, err := r.send(l, events...)
 	if r.shelf.moves == nil || len(r.shelf.moves) >= shelfMoves {
-		r.shelf.moves = map[xxh3.Uint128][]byte{}
+		r.shelf.moves = map[xxh3.Uint128]hashes{}
 	}
-	for i, hash := range hashes {
-		states[i].hash, r.shelf.moves[states[i].move()], l.at = hash, hash, states[i]
+	for i, h := range reached {
+		states[i].hashes, r.shelf.moves[r.shelf.move(states[i])], l.at = h, h, states[i]
 	}
 	return err
 }
 
 // send gives a held state the events that it lacks, and then some more, whose hashes it returns.
-func (r *Replayer) send(l *loaded, more ...reducer.Event) ([][]byte, error) {
+func (r *Replayer) send(l *loaded, more ...reducer.Event) ([]hashes, error) {
 	lacked, events := len(l.lacks), append(l.lacks, more...) //nolint:gocritic // lacks is used up
 	if l.lacks, l.events = nil, l.events+len(events); len(events) == 0 {
 		return nil, nil
 	}
 	r.calls.Add(int64(len(events)))
-	hashes, err := l.Apply(events...)
-	if err == nil && len(hashes) != len(events) {
-		err = fmt.Errorf("it gave %d hashes for %d events", len(hashes), len(events))
+	given, err := l.Apply(events...)
+	own := reducer.OwnHashes(l.Held)
+	if err == nil && (len(given) != len(events) || own != nil && len(own) != len(events)) {
+		err = fmt.Errorf("it gave %d hashes and %d own hashes for %d events", len(given), len(own), len(events))
 	}
-	for i := 0; i < len(hashes) && err == nil; i++ {
-		hashes[i], err = canonical(events[i].ID, hashes[i])
+	reached := make([]hashes, len(given))
+	for i := 0; i < len(given) && err == nil; i++ {
+		if reached[i].hash, err = canonical(events[i].ID, given[i]); own != nil {
+			reached[i].own, r.shelf.hides = bytes.Clone(own[i]), true
+		}
 	}
 	if err != nil {
 		return nil, err
-	} else if lacked > 0 && !bytes.Equal(hashes[lacked-1], l.at.hash) {
+	} else if lacked > 0 && !bytes.Equal(reached[lacked-1].hash, l.at.hash) {
 		return nil, errAstray
 	}
-	return hashes[lacked:], nil
+	return reached[lacked:], nil
 }
 
 // take removes a state from the shelf, or one that may stand in for it. It returns nil if there is none.
 func (h *shelf) take(s *wholeState, build string, exact bool) *loaded {
+	likeness := h.likeness(s)
 	for i, l := range slices.Backward(h.loaded) {
-		if very := l.exact && l.at == s; l.build == build && (very || !exact && bytes.Equal(l.at.hash, s.hash)) {
+		if very := l.exact && l.at == s; l.build == build && (very || !exact && h.likeness(l.at) == likeness) {
 			h.loaded, l.exact = slices.Delete(h.loaded, i, i+1), very
 			return l
 		}
@@ -239,9 +253,9 @@ func (h *shelf) put(l *loaded) {
 	}
 }
 
-func (h *shelf) remember(hash, text []byte) {
+func (h *shelf) remember(s *wholeState, text []byte) {
 	if h.texts == nil || h.textBytes > shelfTextBytes {
 		h.texts, h.textBytes = map[string][]byte{}, 0
 	}
-	h.texts[string(hash)], h.textBytes = text, h.textBytes+len(text)
+	h.texts[h.likeness(s)], h.textBytes = text, h.textBytes+len(text)
 }

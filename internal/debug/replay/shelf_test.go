@@ -158,3 +158,43 @@ func TestARebasedHashGoesByTheWholeStateAlone(t *testing.T) {
 		t.Errorf("got %+v, which is not the hash of a restore of that state", at)
 	}
 }
+
+// ownHolder's states also give what their hash hides.
+type ownHolder struct{ holder }
+
+type ownNumber struct {
+	*heldNumber
+	own [][]byte
+}
+
+func (h ownHolder) Load(build string, state []byte) (reducer.Held, error) {
+	held, err := h.holder.Load(build, state)
+	return &ownNumber{heldNumber: held.(*heldNumber)}, err
+}
+
+func (h *ownNumber) Apply(events ...reducer.Event) (hashes [][]byte, _ error) {
+	h.own = nil
+	for _, event := range events {
+		hashes, h.own = append(hashes, Must(h.heldNumber.Apply(event))...), append(h.own, fmt.Append(nil, h.n/10))
+	}
+	return hashes, nil
+}
+
+func (h *ownNumber) OwnHashes() [][]byte { return h.own }
+
+func TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther(t *testing.T) {
+	for seed := range uint64(20) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		a, payloads := &adder{hides: true}, make([]int, 60)
+		for i := range payloads {
+			payloads[i] = []int{1, 2, 7, -1, -5}[dice.IntN(5)]
+		}
+		log := record(t, a, payloads, 1+dice.IntN(20), -1)
+		sent, held := New(a), New(ownHolder{holder{a}})
+		for range 200 {
+			from, order := BeforeKey(log[dice.IntN(len(log))], 0), []*timeline.Entry{log[dice.IntN(9)], log[dice.IntN(9)]}
+			want, got := Must(sent.ApplyWhole(from, order...)), Must(held.ApplyWhole(from, order...))
+			Equal(t, fmt.Sprint("the hash, with seed ", seed), string(got.Seen), string(want.Seen))
+		}
+	}
+}

@@ -28,15 +28,18 @@ type wholeState struct {
 	// or else this one.
 	text []byte
 
-	hash  []byte
+	hashes
 	exact bool // it is evidence, so no other state may stand in for it
 }
+
+// hashes tell states apart. Only a reducer.OwnHasher gives the second.
+type hashes struct{ hash, own []byte }
 
 func (s *wholeState) value() Value { return Value{Seen: s.hash, whole: s} }
 
 // WholeValue pairs a whole state with its hash. Replays from it start from that very state.
 func WholeValue(hash, state []byte) Value {
-	return (&wholeState{hash: hash, text: state, exact: true}).value()
+	return (&wholeState{hashes: hashes{hash: hash}, text: state, exact: true}).value()
 }
 
 // Knows reports whether a value has a whole state behind it that can be worked out.
@@ -101,7 +104,7 @@ func (r *Replayer) step(e *timeline.Entry, s *wholeState, next func(most int) []
 		return Value{Status: Rejected}, err
 	}
 	hash, err := canonical(e.ID, keys[1].After)
-	return (&wholeState{hash: hash, text: keys[0].After, exact: s.exact}).value(), err
+	return (&wholeState{hashes: hashes{hash: hash}, text: keys[0].After, exact: s.exact}).value(), err
 }
 
 // resolve returns a value's state in a form other than a record, or nil if that is unknown.
@@ -146,8 +149,8 @@ func (r *Replayer) foundBy(e *timeline.Entry, s *wholeState) *wholeState {
 		hash = e.Changes[0].Before
 	}
 	if s != nil && s.hash == nil && s.from == nil {
-		s = &wholeState{hash: bytes.Clone(hash), text: s.text}
-		r.shelf.remember(s.hash, s.text)
+		s = &wholeState{hashes: hashes{hash: bytes.Clone(hash)}, text: s.text}
+		r.shelf.remember(s, s.text)
 	}
 	if s == nil || !bytes.Equal(s.hash, hash) {
 		return nil
