@@ -84,6 +84,10 @@ func (x *excerpt) findEnds() error {
 		if err := x.keepLateParents(l, events); err != nil {
 			return err
 		}
+		rest, err := x.Completing(l, events, kept.To)
+		if kept.To = max(kept.To, rest); err != nil {
+			return err
+		}
 	}
 	if outer := x.Room.Window; outer != nil && !outer.Until.IsZero() {
 		cut, err := history.ReadCut(x.Room.Origins, outer.Events)

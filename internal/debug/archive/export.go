@@ -94,7 +94,7 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 		return plan, err
 	}
 	if plan.Ranges, err = keep(bounds, window); err == nil && !window.Since.IsZero() {
-		err = q.widen(ctx, src, whole, marks, &plan)
+		err = q.widen(ctx, src, room, whole, marks, &plan)
 	}
 	return plan, err
 }

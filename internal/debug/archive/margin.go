@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -17,50 +19,80 @@ import (
 // firstMargin is how many records earlier the logs begin at the first step back. Each further one is four times as long.
 const firstMargin = 16
 
-// widen moves the starts of a plan's ranges back as far as they must. The head is the source's own.
-func (q Request) widen(ctx context.Context, src source.Source, head source.Head, marks []source.Mark, plan *Plan) error {
+// widen moves the starts of a plan's ranges back as far as they must. The room is the source's own, at its head.
+func (q Request) widen(ctx context.Context, src source.Source, room *timeline.Room, head source.Head, marks []source.Mark, plan *Plan) error {
 	window := plan.Head.Window
 	query := verdict.Query{Room: q.Room, Since: window.Since, Until: window.Until, Reducer: q.Reducer}
+	// The file answers for a range that ends before a dead recorder's last record.
+	head.Logs = slices.Clone(head.Logs)
+	for i, l := range head.Logs {
+		if l.Tail == source.Silent {
+			head.Logs[i].Tail = source.Closed
+		}
+	}
 	var want verdict.Outline
-	for margin := history.Pos(firstMargin); len(head.Logs) > 1; margin = min(4*margin, history.MaxPos) {
+	for margin := history.Pos(firstMargin); ; margin = min(4*margin, history.MaxPos) {
+		if err := plan.keepSnapshots(ctx, src, room); err != nil || len(head.Logs) < 2 {
+			return err
+		}
 		file, shortened, err := plan.starting(ctx, src, head)
 		if !shortened || err != nil {
 			return err
 		}
 		if margin == firstMargin {
-			if want, err = survey(ctx, newFixed(src, head, marks), &query); errors.As(err, new(*source.MissingError)) {
-				return nil // and the file refuses for the same ranges
-			} else if err != nil {
-				return err
-			}
+			want, err = verdict.Survey(ctx, newFixed(src, head, marks), query)
 		}
-		got, err := verdict.Survey(ctx, newFixed(src, file, plan.Marks), query)
-		if err == nil && got.Shows(want) || err != nil && !errors.As(err, new(*source.MissingError)) {
+		if errors.As(err, new(*source.MissingError)) {
+			margin = history.MaxPos // nothing says what the ranges on either side of a gap rest on
+		} else if err != nil {
+			return err
+		} else if got, err := verdict.Survey(ctx, newFixed(src, file, plan.Marks), query); err == nil && got.Shows(want) || err != nil && !errors.As(err, new(*source.MissingError)) {
 			return err
 		}
 		for i := range plan.Ranges {
 			plan.Ranges[i].From -= min(margin, plan.Ranges[i].From-1)
 		}
 	}
+}
+
+// keepSnapshots goes back to where the whole state at each log's first record can be worked out from.
+func (p *Plan) keepSnapshots(ctx context.Context, src source.Source, room *timeline.Room) error {
+	m, err := p.outline(ctx, src)
+	if err != nil {
+		return err
+	}
+	for _, kept := range m.Logs {
+		l, err := room.Log(kept.Replica)
+		if err != nil {
+			return err
+		}
+		basis, err := basisAfter(l, kept.Expired)
+		if err != nil {
+			return err
+		}
+		for i, r := range p.Ranges {
+			for _, needed := range basis {
+				if needed.Replica == r.Replica {
+					p.Ranges[i].From = min(p.Ranges[i].From, needed.From)
+				}
+			}
+		}
+	}
 	return nil
 }
 
-// survey is verdict.Survey. If the range isn't whole, it narrows the query to the replicas that lack nothing.
-func survey(ctx context.Context, src fixed, q *verdict.Query) (verdict.Outline, error) {
-	outline, err := verdict.Survey(ctx, src, *q)
-	lack, ok := errors.AsType[*source.MissingError](err)
-	if !ok {
-		return outline, err
-	}
-	for _, l := range src.head.Logs {
-		if !slices.ContainsFunc(lack.Missing, func(m source.Missing) bool { return m.Replica == l.Replica }) {
-			q.Replicas = append(q.Replicas, l.Replica)
+// basisAfter is replay.Basis for the first event after a position, if that has a whole state.
+func basisAfter(l *timeline.Log, pos history.Pos) ([]source.Range, error) {
+	for _, saved := range l.Saved(pos+1, l.End) {
+		for e, err := range l.Scan(saved.From, saved.To) {
+			if err == nil && e.Whole() {
+				return replay.Basis(e)
+			} else if err != nil || e.Kind == history.Event {
+				return nil, err
+			}
 		}
 	}
-	if len(q.Replicas) < 2 {
-		return outline, err
-	}
-	return verdict.Survey(ctx, src, *q)
+	return nil, nil
 }
 
 // starting returns a head whose logs begin where the plan's would, and reports whether any of them is the shorter for it.

@@ -123,18 +123,22 @@ func recordOf(room *timeline.Room, replica string, pos history.Pos) (*timeline.E
 // ranges picks the records to keep. The smallest cases hold only the two replicas of each proof.
 func (c *Case) ranges(room *timeline.Room, reach history.Pos) (ranges []source.Range, err error) {
 	for _, culprit := range c.culprits() {
-		logs := inspect.Involved(room, &c.Report, culprit)
-		landmarks, err := inspect.Landmarks(logs, culprit)
+		landmarks, err := inspect.Landmarks(inspect.Involved(room, &c.Report, culprit), culprit)
 		if err != nil {
 			return nil, err
 		}
-		for _, log := range logs {
+		proof, err := culprit.ProofPositions()
+		if err != nil {
+			return nil, err
+		}
+		for _, log := range room.Logs {
 			positions := landmarks[log.Replica]
 			if inPair := slices.Contains(culprit.Evidence.Pair[:], log.Replica); inPair && len(positions) == 0 {
 				positions = []history.Pos{log.End}
 			} else if !inPair && reach < reaches[1] {
-				continue
+				positions = nil
 			}
+			positions = slices.Compact(slices.Sorted(slices.Values(append(positions, proof[log.Replica]...))))
 			for _, pos := range positions {
 				basis, err := basis(log, max(pos-min(pos, reach), log.Expired+1), pos)
 				if err != nil {

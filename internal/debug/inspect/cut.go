@@ -116,7 +116,11 @@ func endOf(log *timeline.Log, ranges []*scope.Range) (history.Pos, error) {
 			if err != nil {
 				return 0, err
 			} else if !held.Contains(bounds.Events) {
-				continue
+				if last, err = bounds.Completing(log, bounds.Events, last); err != nil {
+					return 0, err
+				} else if last == 0 {
+					continue
+				}
 			}
 		}
 		end = min(end, last)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -26,12 +25,7 @@ func Replay(log *timeline.Log, from, to history.Pos, r *replay.Replayer, visit V
 		return err
 	}
 	p := run{Replayer: r, hash: recorded.State, values: map[string]*replay.Value{}, complete: from == 1}
-	// A log that began in a running room has keys that its running hash lacks, until a restore or a check.
-	anchored := slices.ContainsFunc(log.Restores, func(pos history.Pos) bool { return pos > 1 && pos < from })
-	beganLate := sync.OnceValues(func() (bool, error) {
-		forest, err := lineage.Grow(log.Room, nil, 0)
-		return err == nil && len(forest.Of(log.Replica)) > 0 && forest.Of(log.Replica)[0].Blind(), err
-	})
+	anchored := false // by a restore or a check, or it has been asked
 	for e, err := range log.Scan(from, to) {
 		if err != nil {
 			return err
@@ -40,11 +34,12 @@ func Replay(log *timeline.Log, from, to history.Pos, r *replay.Replayer, visit V
 		repeat, err := recorded.Advance(e.Record)
 		if err == nil && !anchored && (p.surprised(e) || e.Kind == history.Check && before != recorded.State) {
 			var late bool
-			if late, err = beganLate(); late {
+			if late, err = lacksKeys(log, recorded.Cut, from); late {
 				p.complete, blind = false, true
 			}
+			anchored = !late
 		}
-		anchored = anchored || e.Kind == history.Check || e.Kind == history.Restore && (e.Pos > 1 || e.Extra.State != history.StateHash{})
+		anchored = anchored || anchors(e)
 		switch {
 		case err != nil:
 		case e.Kind == history.Restore:
@@ -64,6 +59,38 @@ func Replay(log *timeline.Log, from, to history.Pos, r *replay.Replayer, visit V
 		}
 	}
 	return nil
+}
+
+// anchors reports whether a record gives the running hash all of the state's keys.
+func anchors(e *timeline.Entry) bool {
+	return e.Kind == history.Check || e.Kind == history.Restore && (e.Pos > 1 || e.Extra.State != history.StateHash{})
+}
+
+// lacksKeys reports whether a log began in a running room, and has no record that anchors it before a position.
+// The cut is a later one of the log's. If it is whole, the log has lacked no event, and so no key.
+func lacksKeys(log *timeline.Log, cut *history.Cut, before history.Pos) (bool, error) {
+	if !cut.HasHoles() {
+		return false, nil
+	}
+	forest, err := lineage.Grow(log.Room, nil, 0)
+	if err != nil {
+		return false, err
+	}
+	first := forest.Of(log.Replica)[0]
+	if !first.Attached && first.Start != timeline.AfterExpiry {
+		return false, nil
+	}
+	for _, saved := range log.Saved(log.Expired+1, before-1) {
+		for e, err := range log.Scan(saved.From, saved.To) {
+			if err != nil || anchors(e) {
+				return false, err
+			}
+		}
+	}
+	if !first.Attached {
+		return false, fmt.Errorf("its check shows a drift, or else keys from before capture began: %w", Lacking(log.Lacks(1, 1)))
+	}
+	return true, nil
 }
 
 // run is the state of a replay.

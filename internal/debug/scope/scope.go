@@ -143,6 +143,25 @@ func (r *Range) CutAt(replica string, pos history.Pos) (*history.Cut, error) {
 	return progress.Cut.Filled(), nil
 }
 
+// Completing returns the first restore after a position that gave a log the rest of some events, or zero.
+func (r *Range) Completing(l *timeline.Log, events *history.Cut, after history.Pos) (history.Pos, error) {
+	if after >= l.End {
+		return 0, nil
+	}
+	if held, err := r.CutAt(l.Replica, max(after, l.Expired)); err != nil || held.Contains(events) {
+		return 0, err
+	}
+	for _, life := range l.Lives(l.End) {
+		if life.Base <= after || life.Start != timeline.Restored {
+			continue
+		}
+		if first, err := life.First(); err != nil || first.Cut.Contains(events) {
+			return life.Base, err
+		}
+	}
+	return 0, nil
+}
+
 // clip moves positions onto the one log that is asked about, so that the rest of the range can be read.
 func (r *Range) clip() {
 	if !r.shows || len(r.Replicas) != 1 {
@@ -299,6 +318,7 @@ func (r *Range) On(l *timeline.Log) (*Part, error) {
 // vouched reports whether nothing past a log's end can lie in the range, once a live one has been flushed.
 func (r *Range) vouched(l *timeline.Log, part *Part) (bool, error) {
 	w, latest := r.Room.Window, cmp.Or(r.Until.Time, r.Since.Time)
+	ended := l.Tail == source.Closed || l.Tail == source.Sealed
 	switch {
 	case r.Until.Replica == l.Replica:
 		return true, nil
@@ -308,9 +328,9 @@ func (r *Range) vouched(l *timeline.Log, part *Part) (bool, error) {
 		}
 		kept, err := history.ReadCut(r.Room.Origins, w.Events)
 		return err == nil && kept.Contains(r.Events), err
-	case !part.Open || l.Tail == source.Closed || l.Tail == source.Sealed:
+	case !part.Open || ended && (w == nil || w.Through.IsZero()): // after a file's moment it may have been continued
 		return true, nil
-	case l.Tail != source.Live && l.Tail != source.Excerpt:
+	case l.Tail != source.Live && l.Tail != source.Excerpt && !ended:
 		return false, nil
 	}
 	if r.Until.IsZero() && !latest.IsZero() {

@@ -84,6 +84,21 @@ func Prove(ctx context.Context, src source.Source, q Query, culprit *Culprit) (*
 	})
 }
 
+// ProofPositions lists, by replica, the records of a culprit's events that Prove must read.
+func (c *Culprit) ProofPositions() (map[string][]history.Pos, error) {
+	claim, err := readProof(c)
+	if err != nil {
+		return nil, err
+	}
+	positions := map[string][]history.Pos{}
+	for _, at := range slices.Concat(claim.At[:], claim.WithAt[:]) {
+		if at.Pos > 0 {
+			positions[at.Replica] = append(positions[at.Replica], at.Pos)
+		}
+	}
+	return positions, nil
+}
+
 // recallOutcomes reads a culprit's outcomes again, since a case doesn't repeat what its records hold.
 func recallOutcomes(room *timeline.Room, claim *claim, c *Culprit) (outcomes []Result, err error) {
 	k := &checker{claim: claim, room: room}

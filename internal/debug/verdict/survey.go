@@ -14,11 +14,12 @@ import (
 type Outline struct {
 	splits []string // each in the range, and whether any two replicas differed where it begins
 	apart  []string // the pairs that did
+	untied bool     // some lineage in use has no match with the others
 }
 
 // Shows reports whether one view of a room has lost nothing of another's, whichever replicas are compared.
 func (o Outline) Shows(whole Outline) bool {
-	return slices.Equal(o.splits, whole.splits) && !slices.ContainsFunc(whole.apart, func(pair string) bool { return !slices.Contains(o.apart, pair) })
+	return (!o.untied || whole.untied) && slices.Equal(o.splits, whole.splits) && !slices.ContainsFunc(whole.apart, func(pair string) bool { return !slices.Contains(o.apart, pair) })
 }
 
 // Survey outlines a range. It names no culprit, so the reducer needn't be the replicas'.
@@ -78,5 +79,8 @@ func (in *inquiry) survey() (o Outline, err error) {
 	}
 	slices.Sort(o.splits)
 	slices.Sort(o.apart)
-	return Outline{slices.Compact(o.splits), slices.Compact(o.apart)}, nil
+	if err = f.checkTied(); errors.As(err, new(*refusal)) {
+		o.untied, err = true, nil
+	}
+	return Outline{slices.Compact(o.splits), slices.Compact(o.apart), o.untied}, err
 }
