@@ -21,9 +21,23 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - `probedReplicas` decides which lasting split `--quick` names in a room of over five replicas, and no full answer.
 - Late views and merged snapshots are judged less strictly than others.
 - After a skip that changed nothing, or a merge that did, a lineage's `own_hash` is not compared again, since its cut is never the others'.
+- A replica that applies a child before its parent, and resyncs before the parent comes, is named `skipped` (10 of 631 healthy rooms). It may be undecidable.
+- Many `content` splits and then a resync take time by their square: 22 s for 20,000, probably in `carriedOn`.
+- A split stayed `healed: false` though all replicas in use end equal, where logs open with restores at different cuts (1 of 1,200).
+- Two `agree`s on unequal ends under running expiry weren't traced. After expiry, marks and `--exhaustive` differed twice.
+- A gap in which the clock stepped back is taken as outside `--until TIME`, though the next record shows the step.
+- In a healthy room whose capture began with no restores, with one replica behind, `--hash` and `--until` refused as `earlier`, and a true hash was "nowhere".
+- A file from `export --since` lists a replica that has moved as `behind` if its heir isn't named, and the source doesn't.
+- A page of `own_hash`es at different cuts says `behind` over a drift that only a later record shows.
+- `show` says "not applied" for an event whose record has expired, and that a rollback then dropped.
 
 ## Logs and nodes
 
+- A power cut that keeps a spool's entries but an older head seems to send automatic numbers as positions. It gave conflicts, and no wrong answer.
+- A run that no node has heard, and that a power cut wipes from the spool, leaves its log closed with no gap.
+- After a live conflict has dropped lines, a later input that repeats only the earlier ones and ends makes the room agree.
+- Two containers with one host name and one spool path, but different disks, pass for one folder on the roll.
+- A spool file whose headers never reached the disk is called "not a spool", and stays for good.
 - A refill lists all that it lacks before it copies, and a page of a peer's rooms is bounded in rooms, not in their runs.
 - `refile` dates a file from a listing that may be stale. Just after a shorter retention, blocks that were synced meanwhile could expire early on that node.
 - A spare file of the write-ahead log may keep an erased room, if the log rolls over during the second flush of a purge.
@@ -32,6 +46,9 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Connectors
 
+- With a shared Yjs client id, 7 of 40 rooms name a later clashing pair than the first. In the one that was read the first pair had been deleted, so only `own_hash` showed it.
+- A healthy Yjs document from before recording, which one server views and another then edits, is refused as `disjoint`.
+- A late tail moves a drift's position, so it may be posted again.
 - The Node package's `Recorder.close()` waits without limit while the cluster is out of reach.
 - Loads of a Yjs document that no later load continues stay in use, and slow its queries.
 - A whole float of 10^21 or more reaches a reducer command as an integer.
