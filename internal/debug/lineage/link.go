@@ -216,6 +216,8 @@ func (life *Life) readRestore() (err error) {
 	if life.Start == timeline.Restored {
 		if life.restore, err = life.Log.At(life.Base); err != nil {
 			return err
+		} else if life.restore.Kind == history.Event {
+			return life.Log.Unexpected(life.Base)
 		}
 		// A copy, or thousands of restores would each pin a block.
 		record, extra := *life.restore.Record, *life.restore.Extra

@@ -214,6 +214,9 @@ func (l *Log) ChainAt(pos history.Pos) (history.ChainHash, error) {
 // Inconsistent is the error for records that don't bear out the log's checkpoints or its head.
 func (l *Log) Inconsistent(from, to history.Pos) error { return l.missing(from, to, source.Chain) }
 
+// Unexpected is the error for a record that isn't what the log's head says, as after a late run has moved it.
+func (l *Log) Unexpected(pos history.Pos) error { return l.explain(l.Inconsistent(pos, pos)) }
+
 // explain keeps a failed read from passing for damage or loss, if the log has only been rearranged since its head.
 func (l *Log) explain(failure error) error {
 	lacking, ok := errors.AsType[*source.MissingError](failure)
