@@ -114,3 +114,10 @@ func TestAnExportReachesBackToAReplicaThatIsBehindItsBound(t *testing.T) {
 		export r --since a:50 => 0
 		bisect r => 0 agree.*x:21`)
 }
+
+func TestReplayGivesCatsHashesOnALateLogThatOpensWithACheck(t *testing.T) {
+	s := newShell(t, newCounters("a: y1-3_ x1-5_ check x6-8 y4"))
+	_, replayed := s.run("replay r a")
+	_, recorded := s.run("cat r a")
+	Equal(t, "the hashes", printedHash.FindAllString(replayed, -1), printedHash.FindAllString(recorded, -1))
+}

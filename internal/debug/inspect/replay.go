@@ -67,17 +67,14 @@ func anchors(e *timeline.Entry) bool {
 }
 
 // lacksKeys reports whether a log began in a running room, and has no record that anchors it before a position.
-// The cut is a later one of the log's. If it is whole, the log has lacked no event, and so no key.
+// Where its start has expired, a later cut that is whole shows that it has lacked no event, and so no key.
 func lacksKeys(log *timeline.Log, cut *history.Cut, before history.Pos) (bool, error) {
-	if !cut.HasHoles() {
-		return false, nil
-	}
 	forest, err := lineage.Grow(log.Room, nil, 0)
 	if err != nil {
 		return false, err
 	}
 	first := forest.Of(log.Replica)[0]
-	if !first.Attached && first.Start != timeline.AfterExpiry {
+	if !first.Attached && (first.Start != timeline.AfterExpiry || !cut.HasHoles()) {
 		return false, nil
 	}
 	for _, saved := range log.Saved(log.Expired+1, before-1) {
