@@ -8,8 +8,9 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
-| `TestCampaign` | `a_shared_fault_and_another_on_its_key` 5211 | It agrees, though both replicas drifted on one key and the judge of real states holds one drift to be visible. |
-| | `one_fault_ragged` 3009 and 5214 | A needless `expired`, where a replica stopped before another's retention begins |
+| `TestCampaign` | `a_shared_fault_and_another_on_its_key` 5211, `one_key_drifts_on_most_replicas` 780182 | It agrees, though both replicas drifted on one key and the judge of real states holds one drift to be visible. |
+| | `a_bug_that_comes_back_after_restores` 780229 | Past retention a `content` split is called healed, though never equal again. A later one on its key is `lasting`. |
+| | `one_fault_ragged` 3009 and 5214, `a_fault_among_lives_in_a_small_room` 750099, `very_hot_key_ragged` 750190, `a_fault_with_own_hashes` 780166 | A needless `expired`, where a replica stopped before another's retention begins |
 | `TestLateCaptures` | `healthy_other_parents_under_one_id` 223, `a_fleet_that_deploys` 216, `a_merge_bug_on_a_board` 287, `a_cascade_that_stops_short` 81, `a_fault_among_lives` 549 | `agree` or `earlier`, by the way of asking |
 | | `a_merge_bug_among_lives` 427, `bad_restore` 404 | `earlier` or `disjoint`, by the way of asking |
 | | `one_fault` 36, `one_fault_ragged` 443 | A needless `earlier` |
@@ -19,6 +20,8 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - The `diff` that `bisect --until` suggests for a `duplicate` can show no difference, probably if the repeat lies past the events that both replicas have (`ways_of_asking`, seed 81038).
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - `probedReplicas` decides which lasting split `--quick` names in a room of over five replicas, and no full answer.
+- In 20,000 of a tester's random rooms, four of whole states were refused as `reducer` under the right one. Three had a difference that replay couldn't reach, and one had two faults and a third replica.
+- In those rooms a `misapplied` event that only one log holds was three times named as a `drift` at a later restore with no `from`. And a skip was once refused as `earlier`, where such a restore on a new replica was the first to claim the event.
 - Late views and merged snapshots are judged less strictly than others.
 - After a skip that changed nothing, or a merge that did, a lineage's `own_hash` is not compared again, since its cut is never the others'.
 - A replica that applies a child before its parent, and resyncs before the parent comes, is named `skipped` (10 of 631 healthy rooms). It may be undecidable.

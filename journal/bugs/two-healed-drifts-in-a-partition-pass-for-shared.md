@@ -2,7 +2,7 @@
 
 Status: open
 
-**Found by.** A long run of the project's own campaign, in 1 of about 45,000 rooms. `a_shared_fault_and_another_on_its_key` with seed 5211 may be the same.
+**Found by.** A long run of the project's own campaign, in 1 of about 74,000 rooms. Two more in [the leads](../open-leads.md) may be the same.
 
 **How it showed.** `a_shared_fault_inside_a_partition` with seed 750037 agrees. Each of two replicas had a key drift and then overwritten, and they end equal. One was still sound on more events than the other had when its drift showed, so the judge of real states takes them for two splits.
 
