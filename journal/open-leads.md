@@ -20,8 +20,8 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - The `diff` that `bisect --until` suggests for a `duplicate` can show no difference, probably if the repeat lies past the events that both replicas have (`ways_of_asking`, seed 81038).
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - `probedReplicas` decides which lasting split `--quick` names in a room of over five replicas, and no full answer.
-- In 20,000 of a tester's random rooms, four of whole states were refused as `reducer` under the right one. Three had a difference that replay couldn't reach, and one had two faults and a third replica.
-- In those rooms a `misapplied` event that only one log holds was three times named as a `drift` at a later restore with no `from`. And a skip was once refused as `earlier`, where such a restore on a new replica was the first to claim the event.
+- In about 22,000 of a tester's random rooms, at least four of whole states were refused as `reducer` under the right one. Three had a difference that replay couldn't reach, and one had two faults and a third replica.
+- In those rooms a `misapplied` event was three times named as a `drift`. In the one that was read, only one log holds the event, and another opens after it with a restore that has no `from`. And a skip was once refused as `earlier`, where such a restore on a new replica was the first to claim the event.
 - Late views and merged snapshots are judged less strictly than others.
 - After a skip that changed nothing, or a merge that did, a lineage's `own_hash` is not compared again, since its cut is never the others'.
 - A replica that applies a child before its parent, and resyncs before the parent comes, is named `skipped` (10 of 631 healthy rooms). It may be undecidable.
