@@ -439,3 +439,21 @@ func TestAWholeLogThatEndsWithACheck(t *testing.T) {
 		Equal(t, "the state", output("state", "r", "a"), output("state", "r", "a", "--at", "a:5"))
 	})
 }
+
+func TestAnExpiredRangeIsNotReversed(t *testing.T) {
+	newShell(t, newCounters("a: x1-20 expire=10 \n b: x1-20 expire=10")).expect(`
+		cat r a --since a:3 --until T8 => 3 1-10 \(expired\)
+		replay r a --since a:3 --until T8 => 3 1-10 \(expired\)
+		cat r a --since a:15 --until T12 => 2 later than`)
+}
+
+func TestAnOpeningRestoreWithOnlyAHashHasNotExpired(t *testing.T) {
+	room := newCounters("a: y1_")
+	line := fmt.Sprintf(`{"room":"r","replica":"a","pos":1,"time":%q,"restore":{"cut":{"y":1},"hash":"%s"}}`, second(1), hashOfCounts(map[string]int{"y": 1}))
+	Check(room.Append("r", "a", Must(new(lines.Parser).Parse([]byte(line))).Record))
+	s := room.past["a"]
+	s.pos, s.second = 1, 1
+	room.past["a"] = s
+	room.play("a", "x1-2")
+	newShell(t, room).expect("state r a => 2 restored at position 1 from a snapshot that wasn't captured")
+}

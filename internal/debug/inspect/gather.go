@@ -215,7 +215,7 @@ func (g *gatherer) shortfall() error {
 	if err := lostSource(g.point.forest, life); err != nil {
 		return fmt.Errorf("the keys that no event has touched since replica %q was restored at position %d are unknown: %w", life.Log.Replica, life.Base, err)
 	}
-	if life.Start == timeline.Restored && len(life.Log.Lacks(life.Base-1, life.Base-1)) > 0 && life.Source == nil {
+	if life.Start == timeline.Restored && life.Base > 1 && len(life.Log.Lacks(life.Base-1, life.Base-1)) > 0 && life.Source == nil {
 		return fmt.Errorf("the keys that no event has touched since position %d are unknown: %w", life.Base, Lacking(life.Log.Lacks(life.Base-1, life.Base-1)))
 	}
 	if life.Start == timeline.Restored {

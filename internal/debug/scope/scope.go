@@ -121,7 +121,10 @@ func read(room *timeline.Room, q Query, forest func() (*lineage.Forest, error)) 
 	if err := cuts.Wait(); err != nil || len(r.Unread) > 0 {
 		return r, err
 	}
-	if err := r.checkOrder(); err != nil || len(r.Unread) > 0 {
+	if err := r.checkOrder(); errors.Is(err, ErrReversed) && len(r.clipped) > 0 {
+		r.Unread = r.clipped // a bound was moved past the other, so all of the range is missing
+		return r, nil
+	} else if err != nil || len(r.Unread) > 0 {
 		return r, err
 	}
 	return r, r.checkWindow()
