@@ -20,7 +20,11 @@ const alertTries = 4
 func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (v *render.Verdict, err error) {
 	bytesBefore := src.BytesRead()
 	for try := 1; v == nil; try++ {
-		if v, err = b.tryAlert(ctx, src, try == alertTries); err != nil {
+		v, err = b.tryAlert(ctx, src, nil, try == alertTries)
+		if err == nil && v != nil && v.Alert != nil && v.Alert.Meaning == inspect.Behind {
+			v, err = b.tryAlert(ctx, src, v, try == alertTries)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -29,14 +33,18 @@ func (b *bisectCall) judgeAlert(ctx context.Context, src source.Source) (v *rend
 }
 
 // tryAlert returns no verdict if the logs were rearranged meanwhile, unless it is the last try.
-func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, last bool) (*render.Verdict, error) {
+// Given a verdict that one state is behind, it searches thoroughly, since that hash may have recurred.
+func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, behind *render.Verdict, last bool) (*render.Verdict, error) {
 	bar := b.app.startProgress("finding the hashes")
 	q := inspect.AlertQuery{Room: b.query.Room, Replicas: b.query.Replicas, Hashes: [2]string(b.hashes), Around: b.around, Progress: bar.Update}
-	if b.from.cluster != "" {
+	if q.Thorough, b.query.States = behind != nil, nil; b.from.cluster != "" {
 		q.Grace = time.Second
 	}
 	alert, unfound := inspect.FindHashes(ctx, src, q)
 	switch bar.Stop(); {
+	case unfound == nil && behind != nil && alert.SamePlaces(behind.Alert):
+		b.query.States = alert.States()
+		return b.settleAlert(alert, behind.Report, true), nil
 	case unfound == nil:
 		b.query.States = alert.States()
 	case errors.Is(unfound, timeline.ErrRearranged) && !last:
@@ -54,8 +62,7 @@ func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, last bool)
 		}
 		moved := alert.CheckPlaces(ctx, src, b.query.Room)
 		if moved == nil || report.Outcome == verdict.Refused && !errors.Is(moved, timeline.ErrRearranged) {
-			alert.Settle(report)
-			return &render.Verdict{Report: report, Alert: alert}, nil
+			return b.settleAlert(alert, report, q.Thorough), nil
 		}
 		if b.query.States = nil; !isRefusal(moved) {
 			return nil, moved
@@ -65,6 +72,18 @@ func (b *bisectCall) tryAlert(ctx context.Context, src source.Source, last bool)
 		report, alert, unfound = nil, nil, moved
 	}
 	return &render.Verdict{Report: b.refuseAlert(report, unfound), Alert: alert}, nil
+}
+
+// settleAlert is the answer for two states that were found. Only a thorough search has waited for what follows them.
+func (b *bisectCall) settleAlert(alert *inspect.Alert, report *verdict.Report, thorough bool) *render.Verdict {
+	if alert.Settle(report); thorough && alert.Meaning == inspect.Behind {
+		if lacking := alert.CheckLag(); lacking != nil {
+			report = b.refuseAlert(report, lacking)
+			report.Lead, report.Whole = nil, nil // no split is known to last
+			alert.Meaning, alert.Hashes[0].Ahead, alert.Hashes[1].Ahead = inspect.Incomparable, 0, 0
+		}
+	}
+	return &render.Verdict{Report: report, Alert: alert}
 }
 
 // refuseAlert is the report for hashes that may lie in what is missing. All that the

@@ -25,7 +25,10 @@ type AlertQuery struct {
 	Around   time.Time // a hash that recurs means its place nearest to this, or else its newest
 	// Grace is how long a replica that has only just loaded the room may take to open its log.
 	// Until then nothing tells of it, so a search that fails waits for that.
-	Grace    time.Duration
+	Grace time.Duration
+	// Thorough goes on after both hashes are found, for the nearer places that only a drift or a
+	// late flush gives them. It reads whole lineages, and waits for recorders that are silent.
+	Thorough bool
 	Progress func(done, total int64)
 }
 
@@ -48,6 +51,7 @@ type Alert struct {
 
 	epochs, records [2]uint64 // of each one's log and record, when it was found
 	unshown         [2]history.Place
+	next            [2][]source.Missing // what is missing right after each, where it may recur
 }
 
 // Sighting is where a replica had a hash. Pos is zero if none did.
@@ -106,7 +110,7 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 		if err := s.run(q); err != nil {
 			return nil, err
 		}
-		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 {
+		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 && !q.Thorough {
 			return s.alert(x, y), nil
 		}
 	}
@@ -121,11 +125,11 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 		if err := s.run(q); err != nil {
 			return nil, err
 		}
-		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 {
+		if x, y := s.pair(); x.Pos != 0 && y.Pos != 0 && !q.Thorough {
 			return s.alert(x, y), nil
 		}
 	}
-	if err := s.seekPastDrifts(); err != nil {
+	if err := s.seekPastDrifts(q.Thorough); err != nil {
 		return nil, err
 	}
 	x, y := s.pair()
@@ -139,10 +143,34 @@ func (s *search) alert(x, y sighting) *Alert {
 	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}, unshown: [2]history.Place{x.unshown, y.unshown}}
 	for i, seen := range a.Hashes {
 		if log, err := s.room.Log(seen.Replica); err == nil {
-			a.epochs[i] = log.Epoch
+			if a.epochs[i] = log.Epoch; seen.Time.UnixNano() >= s.moment {
+				continue // no later place is nearer
+			}
+			if seen.Pos < log.End {
+				a.next[i] = log.Lacks(seen.Pos+1, seen.Pos+1)
+			} else if log.Tail == source.Silent || log.Tail == source.Unreachable {
+				a.next[i] = []source.Missing{scope.Tail(log, 0)}
+			}
 		}
 	}
 	return a
+}
+
+// CheckLag fails if the records right after a state that lacks events are missing.
+// Its replica may have taken those events there, and wrongly kept its hash.
+func (a *Alert) CheckLag() error {
+	var missing []source.Missing
+	for i, next := range a.next {
+		if a.Hashes[1-i].Ahead > 0 {
+			missing = append(missing, next...)
+		}
+	}
+	return Lacking(missing)
+}
+
+// SamePlaces reports whether two searches came to the same states.
+func (a *Alert) SamePlaces(b *Alert) bool {
+	return slices.Equal(a.States(), b.States()) && a.records == b.records && a.unshown == b.unshown
 }
 
 // CheckPlaces fails with timeline.ErrRearranged if a late tail has moved either state since it was found.
@@ -240,8 +268,17 @@ func (a *Alert) AddUnshown(ctx context.Context, src source.Source, q verdict.Que
 	if err != nil {
 		return err
 	}
+	if report.Replayed += there.Replayed; there.Culprit == nil || there.Culprit.Kind != verdict.Drift {
+		// The other replica may have moved, left or died since the page.
+		lone, err := verdict.LoneDrift(ctx, src, q, at, a.Hashes[1-slices.Index(a.unshown[:], at)].Replica)
+		if err != nil {
+			return err
+		} else if lone.Outcome != verdict.Agree {
+			there = lone
+		}
+	}
 	drift := there.Culprit
-	if report.Replayed += there.Replayed; len(there.Missing) > 0 {
+	if len(there.Missing) > 0 {
 		*report = *there
 		return nil
 	} else if drift == nil || drift.Kind != verdict.Drift {

@@ -99,10 +99,11 @@ func (d *driftSearch) addUp() {
 
 // seekPastDrifts reads every lineage in which a state hash that wasn't found may lie. A state
 // that had drifted before any record showed it takes a second reading, once the drifts are known.
-func (s *search) seekPastDrifts() error {
+// With all, it also seeks those that were found, since a drift may have brought an older hash back.
+func (s *search) seekPastDrifts(all bool) error {
 	d := &driftSearch{search: s}
 	for reading := 0; reading == 0 || reading == 1 && len(d.drifts) > 0; reading++ {
-		d.unfound = slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || w.nearest[0].Pos != 0 })
+		d.unfound = slices.DeleteFunc(slices.Clone(s.hashes[:]), func(w *wanted) bool { return w.ours == nil || !all && w.nearest[0].Pos != 0 })
 		if len(d.unfound) == 0 {
 			return nil
 		} else if reading > 0 {

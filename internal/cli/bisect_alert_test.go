@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/splitpoint/history"
+)
+
+// pageOf is the command for a's and b's hashes, each given as its counts of x and y.
+func pageOf(ax, ay, bx, by int) string {
+	hash := func(x, y int) history.StateHash { return hashOfCounts(map[string]int{"x": x, "y": y}) }
+	return fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hash(ax, ay), hash(bx, by))
+}
+
+func TestAHashThatADriftBroughtBackIsNotBehind(t *testing.T) {
+	room := newCounters("a: y1 x1-3 y2@600 x4 \n b: y1 x1-3")
+	room.past["b"].counts["x"]--
+	room.play("b", "y2@600")
+	room.play("b", "x4")
+	page := pageOf(3, 1, 2, 1)
+	newShell(t, room).expect(page + " => 1 b's state drifted.*is b at position 4\n" +
+		page + " --around T60 => 1 b's state drifted\n" +
+		page + " --around T3 => 0 b lacks event x:3")
+}
+
+func TestAHashIsNotBehindIfItsNextRecordIsMissing(t *testing.T) {
+	page := pageOf(3, 1, 2, 1)
+	for room, commands := range map[string]string{
+		"a: y1 x1-3 \n b: y1 x1-2 silent":          page + ` => 3 b lacks positions from 4 on \(unflushed\)` + "\n" + page + " --around T3 => 0 b lacks event x:3",
+		"a: y1 x1-4 \n b: y1 x1-2 x3~ x4 check":    page + ` => 3 b lacks position.* 4.*\(gap\)`,
+		"a: y1 x1-3 \n b: y1 x1-3 silent":          page + " => 0 b lacks event x:3",
+		"a: y1 x1-3 silent \n b: y1 x1-2":          page + " => 0 b lacks event x:3",
+		"a: y1 x1-3 \n b: y1 x1-2 \n c: y1 silent": page + " => 0 b lacks event x:3",
+	} {
+		newShell(t, newCounters(room)).expect(commands)
+	}
+}
+
+func TestAnUnshownDriftNeedsNoLaterRecordOfTheOtherReplica(t *testing.T) {
+	for _, a := range []string{"a: x1 y1-4 \n c: from=a:5 y5 x2 y6", "a: x1 y1-4", "a: x1 y1-4 silent", "a: x1 y1-4 y5~ x2 y6"} {
+		for _, shows := range []string{"x2", "check x2", "hash x2"} {
+			newShell(t, newCounters(a+"\n b: x1 y1-2 drift y3-5 "+shows+" y6")).expect(pageOf(1, 3, 8, 3) + " => 1 split: replica b's state drifted")
+		}
+	}
+}
