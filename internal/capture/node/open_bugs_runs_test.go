@@ -142,3 +142,17 @@ func TestOpenBugAClosedRoomInAHostsQueue(t *testing.T) {
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }
+
+func TestOpenBugARecorderThatEndsWhileAllNodesAreDown(t *testing.T) {
+	OpenBug(t, "recorder-that-ends-in-an-outage-refuses-every-closed-room")
+	withCluster(t, 3, func(r *rig) {
+		idle := r.recorder("idle")
+		r.unload("a", "b")
+		time.Sleep(time.Second)
+		r.kill(r.names()...)
+		Check(idle.Close(r.soon()))
+		r.start(r.names()...)
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}

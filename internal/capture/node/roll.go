@@ -86,9 +86,11 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 	if v.advance(s, turn, now); news {
 		v.excuseSucceeded(s)
 	}
-	if replaced := v.sessions[request.Replaces]; replaced != nil && replaced.enrolled {
-		replaced.connection = nil
-		v.advance(replaced, protocol.Left, now)
+	for _, id := range append(request.Earlier, request.Replaces) {
+		if replaced := v.sessions[id]; replaced != nil && replaced.enrolled {
+			replaced.connection = nil
+			v.advance(replaced, protocol.Left, now)
+		}
 	}
 }
 

@@ -376,3 +376,15 @@ func (r *rig) allKnown() string {
 	}
 	return known.String()
 }
+
+func TestARecorderAnswersForAllItsEarlierSessions(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		for _, request := range []protocol.VouchRequest{
+			{Session: protocol.Session{1}},
+			{Session: protocol.Session{3}, Replaces: protocol.Session{2}, Earlier: []protocol.Session{{1}}, Leaving: true},
+		} {
+			Must(protocol.Vouch.Call(r.soon(), r.reader.Wire().Peer("n0"), request))
+		}
+		Equal(r.T, "the roll call", r.reader.CallRoll(r.soon(), "r"), nil)
+	})
+}

@@ -107,9 +107,10 @@ func (n *Node) listFirstRoll(context.Context, *wire.Session, protocol.None) (rol
 	return roll, nil
 }
 
+// withTurns takes each for one that has hung up, until it calls. Its node couldn't tell, and waited for none as cut off.
 func withTurns(first []protocol.FirstEnrolled) (roll []protocol.Enrolled) {
 	for _, f := range first {
-		e := protocol.Enrolled{Session: f.Session, For: f.Idle, Seat: protocol.Seat{Spool: f.Spool}}
+		e := protocol.Enrolled{Session: f.Session, For: f.Idle, HungUp: true, Seat: protocol.Seat{Spool: f.Spool}}
 		if f.Excused {
 			e.Turn = e.Turn.Excuse()
 		}

@@ -30,3 +30,9 @@ func FuzzRollFile(f *testing.F) {
 		}
 	})
 }
+
+func TestARollThatKnowsNoHangingUpTakesNobodyForCutOff(t *testing.T) {
+	if roll := withTurns([]protocol.FirstEnrolled{{Session: protocol.Session{1}}}); !roll[0].HungUp || roll[0].Turn.Excused() {
+		t.Errorf("the entry is %+v", roll[0])
+	}
+}

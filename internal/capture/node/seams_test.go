@@ -208,3 +208,20 @@ func TestAReaderWaitsForTheHomeThatKeepsWhatTheOthersHaveExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestAFastClockOnASealedServerForksNothing(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.wrongClocks = map[string]time.Duration{"first": 5 * time.Second}
+		first, second := r.recorder("first"), r.recorder("second")
+		step(first, 1, 10, "x")
+		r.flush(first)
+		crash(first)
+		time.Sleep(2 * time.Second)
+		Check(Must(second.Log("r", "a")).Append(&recorder.Event{
+			ID: history.ID{Origin: "v", Seq: 1}, Payload: []byte(`"y"`), Changes: []history.Change{{Key: "other", After: []byte("1")}},
+		}))
+		Check(second.Close(r.soon()))
+		r.seal()
+		r.expect("r", "x1-10 y11-11 closed")
+	})
+}

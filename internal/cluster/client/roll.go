@@ -43,7 +43,7 @@ func (r roll) addCall(reply protocol.RollReply) {
 	r.add(reply.Unheard...)
 	for _, session := range reply.Absent {
 		if _, listed := unheard[session]; !listed { // by a node that knows no turns
-			r.add(protocol.Enrolled{Session: session})
+			r.add(protocol.Enrolled{Session: session, HungUp: true})
 		}
 	}
 	for _, session := range reply.Present {

@@ -19,7 +19,7 @@ var (
 	Open    = method[OpenRequest, OpenReply](2, "open", cluster.RoleRecorder, maxBatchBytes)
 	Declare = method[DeclareRequest, DeclareReply](3, "declare", cluster.RoleRecorder, maxBatchBytes)
 	Compare = method[CompareRequest, CompareReply](4, "compare", cluster.RoleRecorder, 2<<20)
-	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 512+3*cluster.Partitions+3*9*MaxSpools)
+	Vouch   = method[VouchRequest, VouchReply](5, "vouch", cluster.RoleRecorder, 512+17*MaxEarlier+3*cluster.Partitions+3*9*MaxSpools)
 )
 
 // maxBatchBytes has room for MaxBatch logs with the longest names.
@@ -201,6 +201,9 @@ type Refusal struct {
 // MaxSpools is the most that a VouchRequest has in each list of spools.
 const MaxSpools = 1024
 
+// MaxEarlier is more sessions than a recorder gives up between two calls that get through.
+const MaxEarlier = 64
+
 // VouchRequest echoes a token, and waits for the next: two to four seconds, or
 // less when a query needs it. With no Echo it returns at once.
 type VouchRequest struct {
@@ -216,6 +219,7 @@ type VouchRequest struct {
 	Leaving                  bool     // it has saved all, and stops
 	// Replaces is the recorder's session before this one, if any, for which nobody need wait any more.
 	Replaces Session
+	Earlier  []Session `cbor:",omitempty"` // those before that one, at most MaxEarlier
 }
 
 // VouchReply carries the next token.

@@ -23,6 +23,7 @@ const stampSlack = 100 * time.Millisecond
 // seam is two counted runs with no gap between them.
 type seam struct {
 	earlier, later *Run
+	untold         bool // the earlier never said how long it lasted
 	overlaps       bool // by the nodes' clocks, the earlier had a record after the later was opened
 }
 
@@ -38,16 +39,27 @@ func (l *Log) doubtfulSeams() (seams []seam) {
 		if !r.counts() || !next.counts() || p.To+1 != q.From || p.To <= l.Expired || r.rivalled || slices.Contains(next.restores, next.start()+1) {
 			continue
 		}
-		untold, lasted := !r.Closed && !r.Drained, protocol.EpochPlus(r.Began, r.Lasted)
-		if untold { // so nobody knows how long it lasted
-			lasted = protocol.EpochPlus(0, time.Duration(max(r.Last.Time, 0)))
-		}
-		overlaps := (untold || r.Began != 0) && lasted > cmp.Or(next.Began, next.Epoch)
+		untold := !r.Closed && !r.Drained // so nobody knows how long it lasted
+		overlaps := r.Began != 0 && protocol.EpochPlus(r.Began, r.Lasted) > cmp.Or(next.Began, next.Epoch)
 		if undated || untold || overlaps {
-			seams = append(seams, seam{r, next, overlaps})
+			seams = append(seams, seam{r, next, untold, overlaps})
 		}
 	}
 	return seams
+}
+
+// outlastedByStamps is seam.overlaps, by the time between the earlier run's first and last records. That holds however wrong its clock was.
+func (l *Log) outlastedByStamps(ctx context.Context, store Store, s seam) (overlaps bool, err error) {
+	r := s.earlier
+	held := r.held().Without(Between(0, l.Expired))
+	if r.Began == 0 || len(held) == 0 {
+		return false, nil
+	}
+	err = l.eachRecord(ctx, store, r, Between(held[0].From, held[0].From), func(first *history.Record) error {
+		overlaps = protocol.EpochPlus(r.Began, time.Duration(max(r.Last.Time-first.Time, 0))) > cmp.Or(s.later.Began, s.later.Epoch)
+		return nil
+	})
+	return overlaps, err
 }
 
 // forkAt returns the earlier run's records that the later one shows no sign of: it finds another value than
@@ -76,6 +88,11 @@ func (l *Log) forkAt(ctx context.Context, store Store, s seam) (forked Set, err 
 	first := s.later.held().Intersect(Between(end+1, end+seamRecords))
 	if err != nil || !first.Has(end+1) {
 		return nil, err
+	}
+	if s.untold && !s.overlaps {
+		if s.overlaps, err = l.outlastedByStamps(ctx, store, s); err != nil {
+			return nil, err
+		}
 	}
 	var concurrent Set // from the first change that came after the later run's first record
 	joined := false

@@ -13,6 +13,7 @@ import (
 // for lost, or one was rolled back unawares, so a new session begins then. Only the runs that are declared again under it, with their ends, read as live.
 type session struct {
 	id, replaced protocol.Session
+	earlier      []protocol.Session
 	ctx          context.Context // it ends with the session
 	end          context.CancelFunc
 	began, known protocol.Incarnations // nil until a node has answered
@@ -39,7 +40,15 @@ func (s *session) noteDisk(node string, reply *protocol.VouchReply) (rolledBack 
 	return last.life != reply.Token.Life && reply.Began.Less(last.wear)
 }
 
+// name has a request give the session, and those that it stands for.
+func (s *session) name(request *protocol.VouchRequest) {
+	request.Session, request.Replaces, request.Earlier = s.id, s.replaced, s.earlier
+}
+
 func (s *session) begin() {
+	if s.replaced != (protocol.Session{}) {
+		s.earlier = append(s.earlier[max(len(s.earlier)+1-protocol.MaxEarlier, 0):], s.replaced)
+	}
 	if s.replaced = s.id; s.end != nil {
 		s.end()
 	}
@@ -54,7 +63,8 @@ func (l *Link) vouch(ctx context.Context, node string, request *protocol.VouchRe
 	s := l.session
 	l.mu.Unlock()
 	if request.Session != s.id {
-		request.Session, request.Replaces, request.Echo, request.Behind = s.id, s.replaced, protocol.Token{}, nil
+		s.name(request)
+		request.Echo, request.Behind = protocol.Token{}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -52,7 +52,7 @@ func (l *Link) Leave(ctx context.Context) {
 	defer cancel()
 	request := protocol.VouchRequest{Leaving: true}
 	l.mu.Lock()
-	request.Session, request.Replaces = l.session.id, l.session.replaced
+	l.session.name(&request)
 	l.mu.Unlock()
 	l.introduce(&request)
 	body := protocol.Encode(request)

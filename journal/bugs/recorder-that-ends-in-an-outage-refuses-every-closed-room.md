@@ -1,0 +1,13 @@
+# A recorder that ends while all nodes are down gets every closed room refused
+
+Status: open
+
+**Found by** a model tester of the fixes to nodes and logs.
+
+**How it showed.** An idle `record` exited 0 while all nodes were stopped. Once they were back an unrelated closed room was `unflushed`, and `status` listed nothing.
+
+**Cause.** No node heard its leave or saw it hang up, so [the stored roll](node-restarts-forget-the-cut-off-recorder.md) has it as cut off.
+
+**Why it is open.** A recorder that is cut off during that outage, and then loads the room, leaves the nodes the same roll. There the room must be refused. The older behaviour, which forgot both, gave a false `agree`, and was worse. A recorder could wait for a node before it ends, but then an outage of capture would hold up the product's shutdown. The next recorder on its spool folder ends the refusal, and so does the `seal --silent-for` that it names.
+
+**Expected to fail.** `TestOpenBugARecorderThatEndsWhileAllNodesAreDown` in `internal/capture/node`.
