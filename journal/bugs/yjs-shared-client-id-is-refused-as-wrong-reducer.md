@@ -12,7 +12,7 @@ Status: fixed, with a residue
 
 **What is left.** The second room is still refused, so the find's script still shows the bug. No replay there is known, and an unknown one convicts nobody.
 
-**Test.** `TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther` in `internal/debug/replay`, and "a document stands in for no other whose tombstones lie elsewhere" in `integrations/yjs/test/verdicts.test.ts`. The next test there is expected to fail, and is marked `todo`.
+**Test.** `TestStatesThatDifferOnlyInTheirOwnHashDoNotStandInForEachOther` in `internal/debug/replay`, and "a document stands in for no other whose tombstones lie elsewhere" in `integrations/yjs/test/verdicts.test.ts`. The next test there is expected to fail, and runs with `SPLITPOINT_OPEN_BUGS=1 npm test`.
 
 **Cost.** One more load for each snapshot that a replay meets.
 

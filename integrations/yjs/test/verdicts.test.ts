@@ -251,6 +251,8 @@ test("a document stands in for no other whose tombstones lie elsewhere", async (
   assert.deepEqual(await clashIn("clash-15"), ["s1:6", "s3:1"]);
 });
 
-test("a clash is named though Yjs throws in a replay", { todo: "journal/bugs/yjs-shared-client-id-is-refused-as-wrong-reducer.md" }, async () => {
+const openBug = (name: string) => ({ skip: process.env.SPLITPOINT_OPEN_BUGS !== "1" && `expected to fail: journal/bugs/${name}.md` });
+
+test("a clash is named though Yjs throws in a replay", openBug("yjs-shared-client-id-is-refused-as-wrong-reducer"), async () => {
   assert.deepEqual(await clashIn("clash-7"), ["s1:4", "s3:2"]);
 });
