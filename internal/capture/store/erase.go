@@ -79,7 +79,7 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 	defer context.AfterFunc(s.closing, cancel)()
 	defer context.AfterFunc(s.failed, cancel)()
 	var files []blockFile
-	// A busy write-ahead log lets go of its current file only at the second flush.
+	// The second flush is for the writes that were under way at the first.
 	for flushes, dropped := 0, true; dropped || flushes < 2; flushes++ {
 		err := s.flush(ctx)
 		if err == nil {
@@ -91,6 +91,9 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := s.shedLog(ctx); err != nil {
+		return err
 	}
 	var unread error
 	pace := pacer(ctx, bytesPerSecond)
@@ -105,6 +108,18 @@ func (s *Store) Purge(ctx context.Context, bytesPerSecond int64) error {
 		s.awaitedRepair.Store(0)
 	}
 	return errors.Join(unread, s.compactIndex(ctx))
+}
+
+// shedLog returns once the write-ahead log has none of the files that it has now.
+func (s *Store) shedLog(ctx context.Context) error {
+	release := s.trimming.take()
+	err := s.fail(s.wal.Shed())
+	for release(); err == nil; err = wait.For(ctx, regroupEvery) { // a write that was under way may still need one
+		if err := s.flush(ctx); err != nil || !s.wal.Shedding() {
+			return err
+		}
+	}
+	return err
 }
 
 // BlankErased is as much of Purge as takes no room, for a store that a full disk has failed. It leaves the index and the write-ahead log.
@@ -124,7 +139,7 @@ func (s *Store) BlankErased(ctx context.Context, bytesPerSecond int64) (err erro
 func (s *Store) finishFiles(ctx context.Context) ([]blockFile, error) {
 	files := s.shelf.list()
 	for _, f := range files {
-		for !s.shelf.finish(f.id) {
+		for !s.shelf.finish(&f) {
 			if err := wait.For(ctx, regroupEvery); err != nil {
 				return nil, err
 			}

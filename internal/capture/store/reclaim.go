@@ -13,7 +13,7 @@ import (
 func (s *Store) reclaim() error {
 	for _, f := range s.shelf.list() {
 		// Damage is left for the scrub to account for: it may be put right.
-		if f.waste == 0 || f.waste < f.size/4 || f.bad > 0 || !s.shelf.finish(f.id) {
+		if f.waste == 0 || f.waste < f.size/4 || f.bad > 0 || !s.shelf.finish(&f) {
 			continue
 		}
 		if err := s.rewrite(f, 0); err != nil && !errors.Is(err, ErrFull) {

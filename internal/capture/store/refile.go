@@ -21,7 +21,7 @@ func (s *Store) refile() error {
 				return err
 			}
 		}
-		if f.earliest >= due-period || !s.shelf.finish(f.id) || f.size > f.durable {
+		if f.earliest >= due-period || !s.shelf.finish(&f) || f.size > f.durable {
 			continue
 		}
 		if f.latest.IsZero() {

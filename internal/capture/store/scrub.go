@@ -74,7 +74,7 @@ func (s *Store) checkLengths() error {
 		}
 		if short := max(f.durable-length, 0); short != f.short {
 			suspects[f.id] = short
-			s.shelf.finish(f.id)
+			s.shelf.finish(&f)
 		}
 	}
 	if len(suspects) == 0 {

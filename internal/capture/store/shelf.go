@@ -213,14 +213,19 @@ func (sh *shelf) link(f blockFile, period int64) (fileID, error) {
 }
 
 // finish stops writes to a file, and reports whether the index has heard of them all.
-func (sh *shelf) finish(id fileID) bool {
+// It brings a listed file up to date, since it may have grown until now.
+func (sh *shelf) finish(listed *blockFile) bool {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	f := sh.files[id]
-	if sh.writing[id.period] == f {
-		delete(sh.writing, id.period)
+	f := sh.files[listed.id]
+	if f == nil {
+		return true
 	}
-	return f == nil || f.unfiled == 0
+	if sh.writing[f.id.period] == f {
+		delete(sh.writing, f.id.period)
+	}
+	*listed = *f
+	return f.unfiled == 0
 }
 
 // retire stops writes to a file, and reports whether it was open. It needs mu.

@@ -111,15 +111,42 @@ func (l *Log) Trim(before uint64) error {
 	if quiet { // so that no record outstays its retention here
 		kept = 0
 	}
-	for spare := l.takeSpare(kept); spare != ""; spare = l.takeSpare(kept) {
-		if err := l.fs.Remove(spare); err != nil {
-			return err
-		}
+	if err := l.removeSpares(kept); err != nil {
+		return err
 	}
 	if quiet && size > 0 { // no new file may follow, and a power cut must not bring erased records back
 		return disk.SyncDir(l.fs, l.dir)
 	}
 	return nil
+}
+
+func (l *Log) removeSpares(kept int) error {
+	for spare := l.takeSpare(kept); spare != ""; spare = l.takeSpare(kept) {
+		if err := l.fs.Remove(spare); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Shed deletes the spares and ends the current file. Trim then deletes all files before the next, however busy the
+// log is, since one that is written over keeps old commits for a while. It must not be called concurrently with Trim.
+func (l *Log) Shed() error {
+	if err := l.removeSpares(0); err != nil {
+		return err
+	}
+	err := l.commit(func(g *group) { g.fresh = true })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shed = l.files[len(l.files)-1].first
+	return err
+}
+
+// Shedding reports whether Trim has yet to free a file from before the last Shed.
+func (l *Log) Shedding() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.files[0].first < l.shed
 }
 
 // takeSpent unlists the oldest file, if it holds only commits before the given one.
@@ -134,7 +161,7 @@ func (l *Log) takeSpent(before uint64) (oldest file, ok bool) {
 
 func (l *Log) retire(f file) error {
 	path := l.path(f.first)
-	if f.size < l.fileBytes {
+	if f.size < l.fileBytes || f.first < l.shed {
 		return l.fs.Remove(path)
 	}
 	if err := l.fs.Rename(path, path+spareSuffix); err != nil {

@@ -49,6 +49,7 @@ type Log struct {
 	err    error
 	files  []file
 	spares []string // spent files of full size, to be written over
+	shed   uint64   // no file that begins before this commit becomes a spare
 	wake   chan struct{}
 	closed chan struct{}
 
@@ -67,6 +68,7 @@ type group struct {
 	parts [][]byte // of the payload: for each entry its kind and size, and then the caller's own bytes
 	heads []byte
 	bytes int
+	fresh bool // it starts a file that has held nothing else
 	done  chan struct{}
 	err   error
 }
@@ -151,7 +153,7 @@ func (l *Log) write(g *group) error {
 	l.mu.Lock()
 	offset := l.files[len(l.files)-1].size
 	l.mu.Unlock()
-	if full := offset >= l.fileBytes; full || (g.bytes == 0 && offset > 0) {
+	if full := offset >= l.fileBytes; full || g.fresh || (g.bytes == 0 && offset > 0) {
 		if err := l.startFile(full); err != nil {
 			return err
 		}
