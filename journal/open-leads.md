@@ -43,8 +43,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - Two containers with one host name and one spool path, but different disks, pass for one folder on the roll.
 - A spool file whose headers never reached the disk is called "not a spool", and stays for good.
 - A refill lists all that it lacks before it copies, and a page of a peer's rooms is bounded in rooms, not in their runs.
-- `refile` dates a file from a listing that may be stale. Just after a shorter retention, blocks that were synced meanwhile could expire early on that node.
-- A spare file of the write-ahead log may keep an erased room, if the log rolls over during the second flush of a purge.
+- `tools/faultcheck` demands that a skip is named even if its recorder went silent within the 10 seconds' grace. The event may lie in what wasn't sent, so `splits` lists that room as one whose replicas differ, and names the skip after a seal. The judge doesn't read that list, and fails such a run.
 - A refill may adopt the floor of a peer that never had a late tail, and so not copy the records that another has postponed.
 - `admin issue` deletes the new file when its change is decided but not announced, and the credential stays listed.
 

@@ -68,6 +68,9 @@ type Node struct {
 	store   *store.Store
 	cluster *client.Client
 
+	// foundRoll is the roll that was on the disk, until judgeFoundRoll.
+	foundRoll atomic.Pointer[[]protocol.Enrolled]
+
 	vouches  *vouches
 	silence  *silence
 	wear     *wear

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -92,7 +93,19 @@ func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
 	if !f.outdated() {
 		n.vouches.enrol(roll, true)
 	}
+	n.foundRoll.Store(&roll)
 	return f
+}
+
+// judgeFoundRoll is for a node that is behind and has heard all its peers. If they are all behind or new too, no roll is better than its own.
+func (n *Node) judgeFoundRoll() {
+	if found := n.foundRoll.Load(); found != nil && !n.wear.hasFilledWitness.Load() {
+		n.vouches.enrol(*found, false)
+	}
+	n.foundRoll.Store(nil)
+	n.vouches.mu.Lock()
+	defer n.vouches.mu.Unlock()
+	n.vouches.noteChange()
 }
 
 // outdated reports whether the disk has proved to be an old one. Its roll has recorders that the peers have long struck off.
@@ -167,7 +180,14 @@ func (f *rollFile) keep(ctx context.Context) {
 		done := v.next
 		v.next = make(chan struct{})
 		v.mu.Unlock()
-		roll := v.list(nil)
+		found, roll := f.foundRoll.Load(), v.list(nil)
+		if found != nil && f.wear.behind.Load() { // it may yet be needed
+			listed := map[protocol.Session]bool{}
+			for _, e := range roll {
+				listed[e.Session] = true
+			}
+			roll = append(roll, slices.DeleteFunc(slices.Clone(*found), func(e protocol.Enrolled) bool { return listed[e.Session] })...)
+		}
 		err := f.write(roll)
 		if close(done); err != nil && !failing {
 			f.log.Warn("can't store the roll of recorders", "error", err)

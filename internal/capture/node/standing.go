@@ -267,6 +267,7 @@ func (s *standing) catchUp(m *cluster.Map) bool {
 		if !heardAll {
 			return false
 		}
+		s.node.judgeFoundRoll()
 		w.reincarnate(s.node.now())
 		s.reborn.Store(true)
 	}
