@@ -196,3 +196,42 @@ func TestADiskThatTheStoreHasFilledGetsTheRoomOfDroppedRoomsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAShorterRetentionFreesADiskThatOthersHaveFilled(t *testing.T) {
+	for _, newerOnly := range []bool{false, true} {
+		bubble(t, func(t *testing.T) {
+			fs, old, young := newSmall(1<<30), packtest.NewLog("q", "a", 1, 100), packtest.NewLog("r", "a", 1, 100)
+			open := func(retention time.Duration) *Store {
+				s := Must(Open(Options{Dir: "data", FS: fs, Memory: 1 << 20, Retention: retention}))
+				t.Cleanup(func() { _ = s.Close() })
+				return s
+			}
+			s := open(30 * 24 * time.Hour)
+			time.Sleep(time.Until(time.Unix(s.shelf.periodOf(s.Now()), 0)))
+			put(t, s, old.Run(1, 1, 100))
+			Must(s.Append(t.Context(), noisy(0, 2<<20)))
+			Check(s.Flush(t.Context()))
+			_ = s.Close()
+			s = open(30 * 24 * time.Hour) // which begins another file
+			time.Sleep(time.Hour)
+			put(t, s, young.Run(1, 1, 100))
+			Check(s.Flush(t.Context()))
+			fs.size.Store(bytesUnder(fs, "data") - 100<<10)
+			_ = s.Flush(t.Context())
+			Equal(t, "failed", errors.Is(s.Err(), ErrFull), true)
+
+			s.SetRetention(10 * time.Minute)
+			time.Sleep(map[bool]time.Duration{true: 5 * time.Minute, false: 15 * time.Minute}[newerOnly])
+			Equal(t, "files", len(Must(fs.List("data/blocks"))), map[bool]int{true: 1}[newerOnly])
+			_ = s.Close()
+			fs.size.Store(1 << 30)
+			s = open(10 * time.Minute)
+			Equal(t, "the old room", holdingOf(s, old, 1), Holding{Expired: 100})
+			if newerOnly {
+				wantWhole(t, s, young, 1)
+			} else {
+				Equal(t, "the young room", holdingOf(s, young, 1), Holding{Expired: 100})
+			}
+		})
+	}
+}

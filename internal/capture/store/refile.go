@@ -13,7 +13,7 @@ func (s *Store) refile() error {
 	past, due := s.deadlines()
 	period := past - due
 	for _, f := range s.shelf.list() {
-		if f.id.period <= due || f.durable == 0 {
+		if f.id.period <= due || f.durable == 0 || f.renamed {
 			continue
 		}
 		if f.earliest == 0 { // a file of an earlier release, or of a rebuilt index
@@ -32,6 +32,8 @@ func (s *Store) refile() error {
 		var err error
 		if last := s.shelf.periodOf(f.latest); last <= due {
 			err = s.rename(f, last)
+		} else if s.Err() != nil {
+			continue // it waits until all its blocks are due
 		} else if err = s.rewrite(f, due); errors.Is(err, ErrFull) && s.Err() == nil {
 			err = s.thin(f, due)
 		}
@@ -70,7 +72,21 @@ func (s *Store) rename(f blockFile, period int64) error {
 	if err != nil {
 		return err
 	}
-	return s.moveBlocks(f, func(at location, _ Block) (location, error) { return location{id, at.offset, at.size}, nil })
+	if s.Err() == nil {
+		return s.moveBlocks(f, func(at location, _ Block) (location, error) { return location{id, at.offset, at.size}, nil })
+	}
+	// On a full disk the index learns of it only in memory, so the old name stays for as long as the new.
+	_, err = s.shelf.scan(f.id, 0, f.durable, func(at location, b Block) error {
+		m, err := s.users(at, b.Data)
+		if m.to = (location{id, at.offset, at.size}); err == nil && len(m.entries) > 0 {
+			err = s.repoint(m)
+		}
+		return errors.Join(err, s.closing.Err())
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.shelf.update(id, func(known *blockFile) { known.former = &f }), s.shelf.update(f.id, func(known *blockFile) { known.renamed = true }))
 }
 
 // thin is for a file that there is no room to copy. Its blocks that are due go under a second name, with which

@@ -56,6 +56,9 @@ type blockFile struct {
 	latest   time.Time
 	unfiled  int // blocks between put and filed
 	idle     int // syncs since its last write
+	// On a full disk a renamed file goes together with the one whose former name it is (Store.rename).
+	renamed bool
+	former  *blockFile
 }
 
 func openShelf(fs disk.FS, dir string, x index) (*shelf, error) {
@@ -294,10 +297,15 @@ func (sh *shelf) scan(id fileID, from, end int64, visit func(location, Block) er
 
 // remove deletes a file, unless it has grown since it was listed.
 func (sh *shelf) remove(listed blockFile) error {
+	if listed.former != nil {
+		if err := sh.remove(*listed.former); err != nil {
+			return err
+		}
+	}
 	defer sh.syncing.take()()
 	sh.mu.Lock()
 	f := sh.files[listed.id]
-	if f.size > listed.durable {
+	if f == nil || f.size > listed.durable {
 		sh.mu.Unlock()
 		return nil
 	}

@@ -177,7 +177,7 @@ func Open(options Options) (*Store, error) {
 // freeSpace goes on expiring after a full disk has failed the store.
 func (s *Store) freeSpace() error {
 	if s.Err() != nil {
-		return errors.Join(s.removeWithNoRoom(nil, 0), s.expireOld())
+		return errors.Join(s.removeWithNoRoom(nil, 0), s.refile(), s.expireOld())
 	}
 	if err := s.checkLengths(); err != nil && s.closing.Err() == nil {
 		s.options.Logger.Error("can't check the block files' lengths", "error", err)
