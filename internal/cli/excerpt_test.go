@@ -9,9 +9,12 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer/kv"
 )
 
 func TestAnExportKeepsWhatARangeBeforeAGapRestsOn(t *testing.T) {
@@ -120,4 +123,32 @@ func TestReplayGivesCatsHashesOnALateLogThatOpensWithACheck(t *testing.T) {
 	_, replayed := s.run("replay r a")
 	_, recorded := s.run("cat r a")
 	Equal(t, "the hashes", printedHash.FindAllString(replayed, -1), printedHash.FindAllString(recorded, -1))
+}
+
+func TestAnExportThatEndsInTheFutureStillBeginsAtItsBound(t *testing.T) {
+	s := &shell{t, t.TempDir() + "/part"}
+	since, until := source.Bound{Time: time.Unix(50, 0)}, source.Bound{Time: time.Now().Add(time.Hour)}
+	Must(archive.Export(t.Context(), s.file, newCounters("a: x1-60 live \n b: x1-60 live"), archive.Request{Room: "r", Since: since, Until: until, Reducer: kv.Reducer{}}))
+	s.expect(`
+		cat r a --since T50 --until T51 => 0
+		cat r a --since a:1 --until a:2 => 3 expired`)
+}
+
+func TestAnExportKeepsWhatTellsASkipFromALateParent(t *testing.T) {
+	for rest, want := range map[string]string{
+		"x2~ x9-12":                  "3 skipped event x:2 or applied it late",
+		"x9-12 silent":               "3 skipped event x:2 or applied it late",
+		"x9-12":                      "1 skipped event x:2",
+		"x9-12 check x13-16 x2 x17 ": "0 agree",
+	} {
+		newShell(t, newCounters("a: x1-17 \n b: x1 x3-8 "+rest)).expect(fmt.Sprintf(`
+			bisect r --until a:4 => %s
+			export r --until a:4 => 0
+			bisect r => %[1]s`, want))
+	}
+}
+
+func TestOpenBugDiffShowsADriftThatAnEventFoundBeforeACheck(t *testing.T) {
+	OpenBug(t, "diff-hides-a-drifted-key-that-an-event-found")
+	newShell(t, newCounters("a: x1-2 y1-8 x3 hash y9 expire=4 \n b: x1-2 y1-8 drift x3 hash y9 expire=4")).expect(`diff r a b --key x => 1 key x`)
 }

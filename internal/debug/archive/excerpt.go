@@ -97,6 +97,9 @@ func (x *excerpt) findEnds() error {
 		vouched = vouched.Intersect(cut)
 	}
 	x.window.Events = vouched.Bytes()
+	if err := x.keepOpenHoles(); err != nil {
+		return err
+	}
 	x.keepSources()
 	if err := x.closeLogs(); err != nil {
 		return err
@@ -151,6 +154,44 @@ func (x *excerpt) keepLateParents(l *timeline.Log, events *history.Cut) error {
 			if kept.To, _, err = life.LastInside(late, life.Base); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// keepOpenHoles keeps all that a replica went on to do, under any name, if that may show that it didn't skip an event.
+func (x *excerpt) keepOpenHoles() error {
+	var lives []*lineage.Life
+	for _, life := range x.forest.Lives {
+		through := min(life.End, x.kept[life.Begins.Replica].To)
+		if life.Base > through {
+			continue
+		}
+		at, err := life.Log.ProgressAt(through)
+		if err != nil {
+			return err
+		}
+		late, err := scope.Applies(life, at.Cut.Filled().Without(at.Cut))
+		if err != nil {
+			return err
+		}
+		open := late.Size() > 0
+		for first := range at.Cut.Holes() {
+			if open {
+				break
+			}
+			lacking, err := scope.MayHold(x.forest, life, first)
+			if open = len(lacking) > 0; err != nil {
+				return err
+			}
+		}
+		if open {
+			lives = append(lives, life)
+		}
+	}
+	for seen := map[*lineage.Life]bool{}; len(lives) > 0; lives = lives[1:] {
+		if life := lives[0]; !seen[life] {
+			seen[life], x.kept[life.Begins.Replica].To, lives = true, history.MaxPos, append(lives, life.Copies...)
 		}
 	}
 	return nil

@@ -23,6 +23,9 @@ const firstMargin = 16
 func (q Request) widen(ctx context.Context, src source.Source, room *timeline.Room, head source.Head, marks []source.Mark, plan *Plan) error {
 	window := plan.Head.Window
 	query := verdict.Query{Room: q.Room, Since: window.Since, Until: window.Until, Reducer: q.Reducer}
+	if query.Until.Time.After(window.Through) && !query.Since.Time.After(window.Through) {
+		query.Until.Time = window.Through // the rest is yet to happen
+	}
 	// The file answers for a range that ends before a dead recorder's last record.
 	head.Logs = slices.Clone(head.Logs)
 	for i, l := range head.Logs {
