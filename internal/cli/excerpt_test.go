@@ -152,3 +152,9 @@ func TestOpenBugDiffShowsADriftThatAnEventFoundBeforeACheck(t *testing.T) {
 	OpenBug(t, "diff-hides-a-drifted-key-that-an-event-found")
 	newShell(t, newCounters("a: x1-2 y1-8 x3 hash y9 expire=4 \n b: x1-2 y1-8 drift x3 hash y9 expire=4")).expect(`diff r a b --key x => 1 key x`)
 }
+
+func TestAnExportAnswersItsOwnRangeBesideAClosedLogAndASlowClock(t *testing.T) {
+	newShell(t, newCounters("m: x1-10 \n a: x1-10 x11-60@100 \n b: x1-10 x11-60@60 \n c: from=m:10 x11-60@100")).expect(`
+		export r --since T110 --until a:40 => 0
+		bisect r => 0`)
+}

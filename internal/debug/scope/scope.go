@@ -331,7 +331,7 @@ func (r *Range) vouched(l *timeline.Log, part *Part) (bool, error) {
 		}
 		kept, err := history.ReadCut(r.Room.Origins, w.Events)
 		return err == nil && kept.Contains(r.Events), err
-	case !part.Open || ended && (w == nil || w.Through.IsZero()): // after a file's moment it may have been continued
+	case !part.Open || ended && (w == nil || w.Through.IsZero() || r.Events != nil): // after a file's moment it may have been continued
 		return true, nil
 	case l.Tail != source.Live && l.Tail != source.Excerpt && !ended:
 		return false, nil
