@@ -1,11 +1,16 @@
 package node_test
 
 import (
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -130,4 +135,32 @@ func TestANodeThatWasAwayBringsBackNoRecorderThatHasLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeThatCouldNotStoreItsRollBringsBackNoRecorderThatHasLeft(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		var full atomic.Bool
+		r.hosts["n2"].wrap = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "roll") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+		}
+		r.restartInTurn()
+		other := r.recorder("other")
+		r.unload("a", "b")
+		full.Store(true)
+		Check(other.Close(r.soon()))
+		time.Sleep(11 * time.Minute)
+		Check(disk.SyncDir(r.hosts["n2"].fs, "data")) // as the kernel does in time
+		r.kill("n2")
+		full.Store(false)
+		r.start("n2")
+		time.Sleep(5 * time.Second)
+		r.cut("reader", "n0")
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
 }

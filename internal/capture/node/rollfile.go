@@ -72,11 +72,13 @@ type rollFile struct {
 	fs          disk.FS
 	dir         string
 	incarnation uint64 // the node's, when it was read
+	stale       bool   // its last write had failed, so it may have missed excuses that the peers no longer remember
 }
 
 // loadRoll takes in the stored roll. Without it there are still the peers.
 func (n *Node) loadRoll(fs disk.FS, dir string) *rollFile {
-	f := &rollFile{n, fs, dir, n.wear.incarnations()[n.name]}
+	_, absent := fs.Stat(fs.PathJoin(dir, rollName+".new"))
+	f := &rollFile{n, fs, dir, n.wear.incarnations()[n.name], absent == nil}
 	roll, err := f.read()
 	if errors.Is(err, os.ErrNotExist) {
 		var stored struct{ Absent []protocol.FirstEnrolled }
@@ -165,7 +167,7 @@ func (f *rollFile) keep(ctx context.Context) {
 		select {
 		case <-v.unstored:
 		case <-survey.C:
-			if f.outdated() {
+			if m := f.view.Map(); f.outdated() || (f.stale && len(m.Nodes) > 1 && f.standing.heardAll(m)) {
 				v.dropHearsay()
 			}
 			if !failing {
