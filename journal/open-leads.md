@@ -32,6 +32,8 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - In a healthy room whose capture began with no restores, with one replica behind, `--hash` and `--until` refused as `earlier`, and a true hash was "nowhere".
 - A file from `export --since` lists a replica that has moved as `behind` if its heir isn't named, and the source doesn't.
 - With two hashes, `same` and `diverged` get no second search for a drift, and a lagging hash at the end of a sealed log or an excerpt is still `behind`.
+- `replay` gives wrong hashes if a late log's first event has no parents, and `state` says that a key changed outside the reducer in a healthy room that began with a state and no restore.
+- A Yjs export agreed where its source refused as `earlier`.
 - A page of `own_hash`es at different cuts says `behind` over a drift that only a later record shows.
 - `show` says "not applied" for an event whose record has expired, and that a rollback then dropped.
 

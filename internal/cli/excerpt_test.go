@@ -158,3 +158,7 @@ func TestAnExportAnswersItsOwnRangeBesideAClosedLogAndASlowClock(t *testing.T) {
 		export r --since T110 --until a:40 => 0
 		bisect r => 0`)
 }
+
+func TestSinceOnALateLogPassesExpiredEventsThatItNeverHeardOf(t *testing.T) {
+	newShell(t, newCounters("a: z1_ x1-2_ x3-20 \n b: z1 x1-14 x15! x16-20 expire=4")).expect(`bisect r --since a:9 => 1 misapplied event x:15`)
+}

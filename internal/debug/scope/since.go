@@ -87,7 +87,19 @@ func (r *Range) beginsInExpired(l *timeline.Log) (bool, error) {
 		return false, nil
 	}
 	gone, err := l.ProgressAt(l.Expired)
-	return err == nil && !r.Before.Contains(gone.Cut), err
+	if err != nil || r.Before.Contains(gone.Cut) {
+		return false, err
+	}
+	// The cut of a log that began in a running room lacks the origins that its records never mention.
+	owner, err := r.Room.Log(r.Since.Replica)
+	if err != nil {
+		return false, err
+	}
+	last, err := owner.ProgressAt(owner.End)
+	if err != nil {
+		return false, err
+	}
+	return !last.Cut.HasHoles() || len(owner.Missing) > 0 || !r.Before.Contains(gone.Cut.Intersect(last.Cut.Filled())), nil
 }
 
 // Follows reports whether the range is known to begin after a missing one, from a log's records through some position.
