@@ -57,3 +57,8 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - The Node package's `Recorder.close()` waits without limit while the cluster is out of reach.
 - Loads of a Yjs document that no later load continues stay in use, and slow its queries.
 - A whole float of 10^21 or more reaches a reducer command as an integer.
+
+## Checkers that excuse too much
+
+- In the judge of real states, `restoresFromLost`, the hashless restore in `leavesOpen`, `linked` and all of `merged.go` have no twin rooms. `restsOnGap` also passes a refusal where the parent had come before the gap.
+- `tools/faultcheck` lets a closed room be refused while any recorder is cut off, since the nodes can't know that it hasn't opened that room. It used to count that as a needless refusal.
