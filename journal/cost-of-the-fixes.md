@@ -15,9 +15,20 @@ alternately on 34e9928 and on 9a885a5, on a 32-core virtual machine that ran not
 
 The cost of a record didn't change beyond the noise. The slowest query, in the busiest room, and the whole run took longer, and why was not traced. The time to a split in the big room wasn't kept.
 
+The later fixes, in the same way:
+
+| Three runs each | 9d1693f | 0c854b0 |
+| --- | --- | --- |
+| Node CPU-s per million records | 13.0, 10.4, 9.7 | 9.3, 10.4, 10.4 |
+| Sweeper's | 5.4, 5.4, 5.0 | 5.3, 5.7, 5.2 |
+| Senders' | 11.5, 11.4, 10.8 | 10.3, 11.6, 11.3 |
+| The slowest `agree` on 21 small live rooms, ms | 457, 1,378, 1,427 | 1,094, 376, 785 |
+| The whole run, s | 49, 46, 45 | 45, 45, 46 |
+
 ## Availability
 
-- While a recorder is dead with no successor on its spool folder, rooms in which a closed replica is behind are refused, as are unknown names. That lasts until its logs are sealed, or ten minutes if it had none open, and probably covers most Yjs rooms.
+- While any recorder is paused or cut off, or its machine has vanished, no room with a closed log in use gets `agree`, until it is back or `seal --silent-for` covers it.
+- While a recorder is dead with no successor on its spool folder, rooms in which a closed replica is behind are refused, as are unknown names. That lasts until `seal` covers it, and probably covers most Yjs rooms.
 - A node whose folder was copied or restored needs every peer once before it is ready.
 - A cluster of one node answers nothing between `admin add` and the second node's start.
 - After the upgrade every room is swept again.
