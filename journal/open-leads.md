@@ -60,5 +60,5 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Checkers that excuse too much
 
-- In the judge of real states, `restoresFromLost`, the hashless restore in `leavesOpen`, `linked` and all of `merged.go` have no twin rooms. `restsOnGap` also passes a refusal where the parent had come before the gap.
+- In the judge of real states, `restoresFromLost`, the hashless restore in `leavesOpen`, `linked` and all of `merged.go` have no twin rooms.
 - `tools/faultcheck` lets a closed room be refused while any recorder is cut off, since the nodes can't know that it hasn't opened that room. It used to count that as a needless refusal.

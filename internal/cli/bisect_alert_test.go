@@ -2,9 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
 )
 
 // pageOf is the command for a's and b's hashes, each given as its counts of x and y.
@@ -43,4 +45,35 @@ func TestAnUnshownDriftNeedsNoLaterRecordOfTheOtherReplica(t *testing.T) {
 			newShell(t, newCounters(a+"\n b: x1 y1-2 drift y3-5 "+shows+" y6")).expect(pageOf(1, 3, 8, 3) + " => 1 split: replica b's state drifted")
 		}
 	}
+}
+
+func TestLaterRecordsDoNotRefuseAPageOverASkip(t *testing.T) {
+	const assumed = ` => 1 b skipped event x:2.*assumed\s+to\s+have\s+skipped\s+it`
+	for b, want := range map[string]string{
+		"x1 x3 silent":          assumed,
+		"x1 x3 x4 silent":       assumed,
+		"x1 x3 x4~ x5 check":    assumed,
+		"x1 x3 x4":              " => 1 b skipped event x:2",
+		"x1 x3 x2 silent":       " => 0 b lacks event x:2",
+		"x1 x3 x4~ x2 x5 check": " => 0 b lacks event x:2",
+		"x1 x3 x4~ check x2 x5": " => 0 b lacks event x:2",
+	} {
+		t.Run(b, func(t *testing.T) {
+			newShell(t, newCounters("a: y1 x1-5 \n b: y1 "+b)).expect(pageOf(3, 1, 2, 1) + " --around T3" + want)
+		})
+	}
+}
+
+const lostLateParent = "a: y1 x1-3 z1 \n b: y1 x1 x3 x2~ y2"
+
+func TestAPageCannotTellALostLateParentFromASkip(t *testing.T) {
+	records := func(script string) string { return string(Must(os.ReadFile(newShell(t, newCounters(script)).file))) }
+	if records(lostLateParent) != records("a: y1 x1-3 z1 \n b: y1 x1 x3 z1~ y2") {
+		t.Error("the records of the two pasts differ")
+	}
+}
+
+func TestOpenBugAPageCallsALostLateParentSkipped(t *testing.T) {
+	OpenBug(t, "page-calls-a-lost-late-parent-skipped")
+	newShell(t, newCounters(lostLateParent)).expect(pageOf(3, 1, 2, 1) + " --around T3 => 0 b lacks event x:2")
 }

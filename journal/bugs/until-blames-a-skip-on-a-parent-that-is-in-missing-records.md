@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestBounds` in `internal/cli`, "a late parent in missing records".
 
-**Cost.** A real skip before a gap or a silent end is refused, by `--until` and by two hashes, and gives no lead. A bounded query waits for a flush if a live log has a hole.
+**Cost.** A real skip before a gap or a silent end is refused, by `--until`, and gives no lead. It was by two hashes too: see [the bug that this caused](later-kill-refuses-a-page-over-a-skip.md). A bounded query waits for a flush if a live log has a hole.

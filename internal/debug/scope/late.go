@@ -22,8 +22,41 @@ func Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
 
 // Applies returns those of some events that a life applies, or its replica does after a restart or a move.
 func Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+	return applies(life, holes, func(life *lineage.Life) ([]*lineage.Life, error) { return onward(life), nil })
+}
+
+// AppliesPastGaps is Applies, but takes a log to have gone on through its gaps with no restore.
+func AppliesPastGaps(forest *lineage.Forest, life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+	recorded := history.NewCut(holes.Origins())
+	late, err := applies(life, holes, func(life *lineage.Life) ([]*lineage.Life, error) {
+		own := forest.Of(life.Begins.Replica)
+		own = own[slices.Index(own, forest.At(life.Begins))+1:]
+		if len(own) == 0 {
+			return onward(life), nil
+		} else if own[0].Start != timeline.Restored {
+			return own[:1], nil
+		} else if stated, err := life.Log.At(own[0].Base); err != nil || stated.Kind != history.Check {
+			return onward(life), err
+		}
+		// The check's cut may claim an event that has yet to come, so only the records can tell.
+		for e, err := range life.Log.Scan(own[0].Base+1, own[0].End) {
+			if err != nil {
+				return nil, err
+			} else if e.Kind == history.Event && holes.Has(e.Dot) {
+				recorded.Add(e.Dot)
+			}
+		}
+		return own[:1], nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return late.Union(recorded), nil
+}
+
+func applies(life *lineage.Life, holes *history.Cut, onward func(*lineage.Life) ([]*lineage.Life, error)) (*history.Cut, error) {
 	late := history.NewCut(holes.Origins())
-	for lives := []*lineage.Life{life}; len(lives) > 0 && !late.Contains(holes); lives = append(lives[1:], onward(lives[0])...) {
+	for lives := []*lineage.Life{life}; len(lives) > 0 && !late.Contains(holes); lives = lives[1:] {
 		first, err := lives[0].First()
 		if err != nil {
 			return nil, err
@@ -32,7 +65,11 @@ func Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
 		if err != nil {
 			return nil, err
 		}
-		late = late.Union(last.Cut.Without(first.Cut).Intersect(holes))
+		next, err := onward(lives[0])
+		if err != nil {
+			return nil, err
+		}
+		late, lives = late.Union(last.Cut.Without(first.Cut).Intersect(holes)), append(lives, next...)
 	}
 	return late, nil
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -36,7 +35,7 @@ func (f *findings) behind() ([]Behind, error) {
 	for _, e := range placed {
 		heard := e.cut.Filled()
 		if len(f.States) > 0 && e.cut.HasHoles() { // a page may have just the parent that is on its way
-			late, err := scope.Applies(e.life, heard.Without(e.cut))
+			late, err := f.comesLate(e.life, heard.Without(e.cut))
 			if err != nil {
 				return nil, err
 			}

@@ -69,7 +69,7 @@ func (in *inquiry) decide(f *findings) (err error) {
 	for _, found := range []*finding{first, lasting} {
 		if found == nil {
 			continue
-		} else if err := f.checkNeverCame(found); err != nil {
+		} else if err := f.checkNeverCame(found, r); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/canon"
 	"example.com/splitpoint/internal/format/source"
@@ -67,7 +66,7 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	}
 	for _, e := range []*end{x, y} {
 		if f.endsEarly() && e.cut.HasHoles() {
-			late, err := scope.Applies(e.life, e.cut.Filled().Without(e.cut))
+			late, err := f.comesLate(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {
 				return "", err
 			}

@@ -6,12 +6,21 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // endsEarly reports whether the logs may go on past the range.
 func (q *Query) endsEarly() bool { return !q.Until.IsZero() || len(q.States) > 0 }
+
+// comesLate returns those of some events that a life goes on to apply. A gap on the way refuses a bound, but not a page.
+func (f *findings) comesLate(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+	if len(f.States) > 0 {
+		return scope.AppliesPastGaps(f.extent.Forest, life, holes)
+	}
+	return scope.Applies(life, holes)
+}
 
 // dropLateParents forgets the skips of events that their logs go on to apply, past the end of the range.
 func (f *findings) dropLateParents() (err error) {
@@ -31,7 +40,7 @@ func (f *findings) dropLateParents() (err error) {
 			return false
 		}
 		if late[at] == nil {
-			late[at], err = scope.Applies(life, skipped)
+			late[at], err = f.comesLate(life, skipped)
 		}
 		return err == nil && late[at].Has(f.origins.Dot(s.ID))
 	}
@@ -46,7 +55,8 @@ func (f *findings) dropLateParents() (err error) {
 }
 
 // checkNeverCame refuses a skip if the records past the range may hold its event, and are missing.
-func (f *findings) checkNeverCame(found *finding) error {
+// Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
+func (f *findings) checkNeverCame(found *finding, report *Report) error {
 	var missing []source.Missing
 	for i := 0; i < len(found.sightings) && found.Kind == judge.Skip && f.endsEarly(); i++ {
 		s := found.sightings[i]
@@ -65,5 +75,9 @@ func (f *findings) checkNeverCame(found *finding) error {
 	}
 	r := refuse(scope.Sort(missing))
 	r.detail += fmt.Sprintf(", and only those can say whether it skipped event %s or applied it late", found.ID)
-	return r
+	if len(f.States) == 0 {
+		return r
+	}
+	report.Notes = append(report.Notes, r.detail+". It is assumed to have skipped it")
+	return nil
 }

@@ -251,9 +251,9 @@ func (t *trial) ask(ctx context.Context, view truth.View, how circumstance) (rep
 	if failed == nil && how == rebuilt {
 		failed = t.checkMarksAreUsed(ctx, src, q, report, view)
 	}
-	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until, or may lie in a gap after a page.
+	// The judge has ruled on disjoint replicas, and on a parent that had yet to come at --until, or lies in a gap after a page.
 	if failed == nil && t.want == agreement && (len(view.Expired)+len(view.Gaps) == 0 || view.States != nil) && report.Outcome != verdict.Agree &&
-		report.Reason != "disjoint" && report.Reason != source.Gap && (report.Reason != "earlier" || view.Until.IsZero()) && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
+		report.Reason != "disjoint" && (report.Reason != "earlier" || view.Until.IsZero()) && (report.Culprit == nil || report.Culprit.Kind != verdict.Skipped) {
 		failed = fail(t.room, view, "a healthy room doesn't agree", "%s", answer(report))
 	}
 	return report, failed

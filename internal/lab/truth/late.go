@@ -7,7 +7,6 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
-	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
 )
 
@@ -94,15 +93,4 @@ func (j *Judge) onward(from history.Place) []*sim.Moment {
 		}
 	}
 	return path
-}
-
-// restsOnGap reports whether a page is refused for just a later gap in the log of a state that lacks a parent. Only that could say whether it came.
-func (j *Judge) restsOnGap(r *verdict.Report, view View) bool {
-	return r.Reason == source.Gap && len(r.Missing) == 1 && slices.ContainsFunc(view.Gaps, func(gap source.Range) bool {
-		return r.Missing[0].Replica == gap.Replica && r.Missing[0].From == gap.From && slices.ContainsFunc(j.lineages, func(l *lineage) bool {
-			at := history.Place{Replica: l.replica, Pos: l.tip().Record.Pos}
-			return slices.ContainsFunc(j.onward(at), func(m *sim.Moment) bool { return m.Replica == gap.Replica && m.Record.Pos+1 == gap.From }) &&
-				slices.ContainsFunc(l.faults, func(f *fault) bool { return f.kind == verdict.Skipped })
-		})
-	})
 }

@@ -68,9 +68,10 @@ func NewJudge(room *sim.Reality) *Judge {
 	return j
 }
 
-// ofPage returns a judge that knows only the records which led to some states.
-func (j *Judge) ofPage(states []history.Place) *Judge {
-	led := map[*sim.Moment]bool{}
+// ofPage returns a judge that knows only the records which led to a page's states.
+// A parent whose record lies in a gap leaves the records of one that never came.
+func (j *Judge) ofPage(view View) *Judge {
+	states, led := view.States, map[*sim.Moment]bool{}
 	for _, state := range states {
 		for m := j.room.At(state); m != nil; m = m.Prev {
 			led[m] = true
@@ -82,7 +83,9 @@ func (j *Judge) ofPage(states []history.Place) *Judge {
 		l.inUse, l.mayBeInUse, page.lineages = true, true, append(page.lineages, l)
 		for _, f := range l.faults {
 			f.comes = f.kind == verdict.Skipped && slices.ContainsFunc(j.onward(state), func(m *sim.Moment) bool {
-				return isEvent(m) && m.Record.ID == page.events[f.event].id
+				return isEvent(m) && m.Record.ID == page.events[f.event].id && !slices.ContainsFunc(view.Gaps, func(gap source.Range) bool {
+					return gap.Replica == m.Replica && gap.From <= m.Record.Pos && m.Record.Pos <= gap.To
+				})
 			})
 		}
 	}
@@ -117,11 +120,7 @@ type hearing struct {
 // Check returns a report's first mistake, or nil.
 func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
 	if len(view.States) > 0 {
-		page := j.ofPage(view.States)
-		if page.restsOnGap(report, view) {
-			return nil
-		}
-		return page.Check(report, View{})
+		return j.ofPage(view).Check(report, View{})
 	}
 	h := &hearing{Judge: j, View: view, report: report}
 	for _, l := range j.lineages {
