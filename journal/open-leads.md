@@ -45,18 +45,13 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - Two containers with one host name and one spool path, but different disks, pass for one folder on the roll.
 - A spool file whose headers never reached the disk is called "not a spool", and stays for good.
 - A refill lists all that it lacks before it copies, and a page of a peer's rooms is bounded in rooms, not in their runs.
-- `tools/faultcheck` demands that a skip is named even if its recorder went silent within the 10 seconds' grace. The event may lie in what wasn't sent, so `splits` lists that room as one whose replicas differ, and names the skip after a seal. The judge doesn't read that list, and fails such a run.
 - A refill may adopt the floor of a peer that never had a late tail, and so not copy the records that another has postponed.
 - `admin issue` deletes the new file when its change is decided but not announced, and the credential stays listed.
 
 ## Connectors
 
 - With a shared Yjs client id, 7 of 40 rooms name a later clashing pair than the first. In the one that was read the first pair had been deleted, so only `own_hash` showed it.
-- A healthy Yjs document from before recording, which one server views and another then edits, is refused as `disjoint`.
-- A late tail moves a drift's position, so it may be posted again.
-- The Node package's `Recorder.close()` waits without limit while the cluster is out of reach.
 - Loads of a Yjs document that no later load continues stay in use, and slow its queries.
-- A whole float of 10^21 or more reaches a reducer command as an integer.
 
 ## Checkers that excuse too much
 

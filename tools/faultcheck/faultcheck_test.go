@@ -151,6 +151,32 @@ func TestOnlyARecorderThatIsCutOffExcusesTheRefusalOfAClosedRoom(t *testing.T) {
 	}
 }
 
+func TestOnlyASkipOnASilentRecorderMayBeListedWithoutItsEvent(t *testing.T) {
+	for _, c := range []struct {
+		writer  string
+		culprit *culprit
+		leads   []lead
+		want    string
+	}{
+		{silent, &culprit{Kind: skipped}, []lead{{Room: "r", Kind: differs}}, ""},
+		{silent, &culprit{Kind: skipped}, nil, unlisted},
+		{live, &culprit{Kind: skipped}, []lead{{Room: "r", Kind: differs}}, unlisted},
+		{silent, &culprit{Kind: misapplied}, []lead{{Room: "r", Kind: differs}}, unlisted},
+		{silent, nil, []lead{{Room: "r", Kind: differs}}, falseLead},
+	} {
+		r := &roomStory{truth{Writer: c.writer, Culprit: c.culprit, Shows: map[string]uint64{"a": 1}}, map[string]*story{}}
+		r.log("a").saved.add(time.Unix(1, 0), 1)
+		listings := []entry{{At: time.Unix(2, 0), Listing: &listing{New: c.leads}}, {At: time.Unix(60, 0), Listing: &listing{}}}
+		got := ""
+		for _, f := range judgeListings(listings, map[string]*roomStory{"r": r}, phases{{}}) {
+			got += f.kind
+		}
+		if got != c.want {
+			t.Errorf("%+v: %q", c, got)
+		}
+	}
+}
+
 const slowLoad = `101.1    1 s     250 saved   ack p50 / p99 / max 52 / 91 / 98 ms
 114.0    2 s       0 saved   ack p50 / p99 / max 9000 / 11000 / 12000 ms
 115.0 Load: 40 senders

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"strings"
 	"time"
 )
 
@@ -17,6 +18,9 @@ type lead struct {
 	Kind string `json:"kind"`
 	ID   string `json:"id"`
 }
+
+// differs is the kind of a lead on a room whose replicas are said to differ, with no split named.
+const differs = "differs"
 
 // listing is one call of `splitpoint splits`.
 type listing struct {
@@ -41,9 +45,17 @@ func (p *probe) listSplits(ctx context.Context) []lead {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	stdout, _ := exec.CommandContext(ctx, p.program, "splits", "--json", "--cluster", p.cluster).Output()
-	var summary struct{ Splits []lead }
+	var summary struct {
+		Splits  []lead
+		Failing []struct{ Room, Error string }
+	}
 	if len(stdout) > 0 {
 		p.failed("", json.Unmarshal(stdout, &summary))
+	}
+	for _, f := range summary.Failing {
+		if strings.Contains(f.Error, "differ, and the records don't show why") {
+			summary.Splits = append(summary.Splits, lead{Room: f.Room, Kind: differs})
+		}
 	}
 	return summary.Splits
 }
@@ -60,7 +72,8 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 		for _, l := range e.Listing.New {
 			switch r := rooms[l.Room]; {
 			case r == nil: // someone else's room
-			case !l.names(r.Culprit):
+			case l.Kind == differs && r.Culprit != nil && !r.mayBeLate(): // true, but it must be named
+			case !l.names(r.Culprit) && (l.Kind != differs || r.Culprit == nil):
 				findings = append(findings, finding{falseLead, e.At, fmt.Sprintf("%s; the truth is %s", encode(l), encode(r.truth))})
 			case listed[l.Room].IsZero():
 				listed[l.Room] = e.At
@@ -90,6 +103,9 @@ func judgeListings(entries []entry, rooms map[string]*roomStory, phases phases) 
 func (l lead) names(c *culprit) bool {
 	return c != nil && l.Kind == c.Kind && (l.ID == c.ID || c.Kind == order && l.ID == c.With)
 }
+
+// mayBeLate says whether the room's skip leaves the same records as a parent that came after its recorder's last word.
+func (r *roomStory) mayBeLate() bool { return r.Culprit.Kind == skipped && r.Writer == silent }
 
 // faultSaved returns when all that shows the fault had been acknowledged, if it ever was.
 func (r *roomStory) faultSaved() (at time.Time, saved bool) {

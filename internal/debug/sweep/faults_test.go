@@ -209,6 +209,23 @@ func TestADriftIsPostedOnceWhateverItIsHeldAgainst(t *testing.T) {
 	})
 }
 
+func TestADriftIsPostedOnceThoughALateTailMovesIt(t *testing.T) {
+	withWorld(t, func(w *world) {
+		for _, at := range []struct {
+			pos     history.Pos
+			written int64
+		}{{5, 1001}, {9, 1001}, {12, 1002}} {
+			c := driftIn("m", "m")
+			c.Between[1], c.Time = at.pos, time.UnixMilli(at.written)
+			_, _, stop := w.startStoppable()
+			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+			time.Sleep(promise)
+			stop()
+		}
+		w.wantPosted("r ", "r ")
+	})
+}
+
 func TestASweeperThatReturnsAloneWithdrawsWhatAnotherListed(t *testing.T) {
 	withWorld(t, func(w *world) {
 		way := new(link)

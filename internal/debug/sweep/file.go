@@ -77,7 +77,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	kept := len(found)
 	for _, c := range culprits {
 		split := findingOf(room, c)
-		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident) }) {
+		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident, old.shown()) }) {
 			found = append(found, split)
 		}
 	}

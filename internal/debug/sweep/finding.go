@@ -109,8 +109,9 @@ func causeOf(c *verdict.Culprit) Cause {
 }
 
 // restates reports whether f may be an incident that was known as old. Later
-// records can change whom a split blames, and its kind, but not its event.
-func (f Finding) restates(old Incident) bool {
+// records can change whom a split blames, and its kind, but not its event. A late
+// tail can move a drift's record, but not change its time, which is given as shown.
+func (f Finding) restates(old Incident, shown int64) bool {
 	if old.ID != "" {
 		return old.ID == f.ID || old.ID == f.With
 	}
@@ -122,7 +123,16 @@ func (f Finding) restates(old Incident) bool {
 	case old.Logs == "": // and the second no logs
 		return old.Pos == f.Pos && (old.Replica == f.Replica || old.Replica == "")
 	}
-	return old.Pos == f.Pos && slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
+	moved := shown != 0 && shown == f.shown()
+	return (old.Pos == f.Pos || moved) && slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
+}
+
+// shown is the time of a drift's record in nanoseconds, or 0.
+func (f Finding) shown() int64 {
+	if f.ID != "" || f.Time.IsZero() {
+		return 0
+	}
+	return f.Time.UnixNano()
 }
 
 // Group is the findings of one kind and cause.

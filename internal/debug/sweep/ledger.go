@@ -26,6 +26,7 @@ type storedLedger struct {
 // entry is also the whole of a ledger in the first format.
 type entry struct {
 	Incident
+	Shown     int64     `cbor:",omitempty"` // see Finding.shown; older sweepers leave it out
 	Found     time.Time `json:"found"`
 	Announced bool      // the webhook has taken it
 
@@ -73,10 +74,10 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
-	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
+	added := &entry{Incident: f.Incident, Shown: f.shown(), Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if f.restates(old) {
+		if f.restates(old, e.Shown) {
 			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)
