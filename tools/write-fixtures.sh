@@ -2,16 +2,16 @@
 # Writes a few rooms in each stored format to a new folder, for internal/lab/acceptance/testdata.
 # Run it when a format gets a new version, and leave the older folders as they are.
 #
-#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v5    # with splitpoint on the PATH
+#   tools/write-fixtures.sh internal/lab/acceptance/testdata/v6    # with splitpoint on the PATH, and as root: it mounts a tmpfs
 set -euo pipefail
 mkdir "$1"
 out=$(realpath "$1") work=$(mktemp -d)
-trap 'kill $(jobs -p) 2> /dev/null || true; wait; rm -r "$work"' EXIT
+trap 'kill $(jobs -p) 2> /dev/null || true; wait; umount -q "$work/small" || true; rm -r "$work"' EXIT
 cd "$work"
 export XDG_STATE_HOME=$work SPLITPOINT_WEBHOOK=
 
 up() {
-	splitpoint up --dir cluster --nodes 1 "$@" > up.log &
+	splitpoint up --dir "${cluster:-cluster}" --nodes 1 "$@" > up.log &
 	until grep -qs ^ready up.log; do kill -0 $! && sleep 0.1; done
 	rm up.log
 }
@@ -49,12 +49,37 @@ record --cluster cluster/cluster.json > /dev/null
 until [[ $(splitpoint splits --cluster cluster/cluster.json 2>&1 || true) == *misapplied* ]]; do sleep 0.2; done
 splitpoint export doc --cluster cluster/cluster.json --out "$out/doc.split"
 splitpoint bisect doc --cluster cluster/cluster.json --case "$out/doc.case" || [ $? = 1 ]
+splitpoint admin issue alice.json --role reader --cluster cluster/admin.json # which leaves a vote
 kill $! && wait
 
 # A kill leaves another room in the write-ahead log alone.
 up --no-sweeper
+nodes=$!
+mkfifo input
+splitpoint record --cluster cluster/cluster.json --spool lost < input > saved &
+exec 3> input
+sed -n '/"room":"moved"/{s/moved/silent/p;q}' lines >&3
+until grep -qs '"saved":1' saved; do sleep 0.1; done
+kill -9 $! # so it stays on the roll
+sleep 6
 splitpoint sim --room logged --replicas 2 --events 20 --cluster cluster/cluster.json
 kill -9 "$(cat cluster/node-1/pid)"
+kill $nodes && wait
+cp -R cluster/node-1/{data,data.wear*,vote.json} cluster/reader.json "$out"
+mv "$out/data/owner" "$out" # so that the node of a test's own cluster may open the data
+
+# Expiry on a completely full disk leaves its floors in a file.
+mkdir small
+mount -t tmpfs -o size=256m tmpfs small
+cluster=small/cluster up --no-sweeper --retention 20s
+splitpoint sim --room old --replicas 2 --events 1200 --cluster small/cluster/cluster.json
 kill $! && wait
-cp -R cluster/node-1/data cluster/reader.json "$out"
-rm -f "$out/data/owner" # so that the node of a test's own cluster may open it
+cluster=small/cluster up --no-sweeper
+until [ -s small/cluster/node-1/data/floors ] && [ -z "$(ls small/cluster/node-1/data/blocks)" ]; do
+	cat /dev/zero 2> /dev/null >> small/filler || sleep 1
+done
+kill -9 "$(cat small/cluster/node-1/pid)"
+kill $! && wait
+mkdir "$out/full"
+cp -R small/cluster/node-1/data "$out/full"
+rm "$out/full/data/owner"

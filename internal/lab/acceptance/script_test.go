@@ -37,12 +37,18 @@ func TestScripts(t *testing.T) {
 
 // The credentials in these files are of clusters that were deleted as soon as the fixtures were written.
 func TestAClusterFileOfEachVersion(t *testing.T) {
-	for _, version := range []string{"v1", "v2"} {
+	for _, version := range []string{"v1", "v2", "v3", "v4", "v5"} {
 		config := Must(cluster.Load("testdata/" + version + "/reader.json"))
 		Equal(t, "role", config.Role, cluster.RoleReader)
 		Equal(t, "node", config.Map.Nodes[0].Name, "node-1")
 		Equal(t, "retention", config.Map.Retention, 7*24*time.Hour)
 	}
+}
+
+// The file is that of the first among 4,097 credentials that were revoked, and its map lists none of them.
+func TestAMapThatHasForgottenItsRevocations(t *testing.T) {
+	config := Must(cluster.Load("testdata/v5/forgotten.json"))
+	Equal(t, "listed and revoked", []any{len(config.Map.Revoked), config.Map.Revokes(config.ID)}, []any{0, true})
 }
 
 // exits runs a program and wants an exact exit code: exits CODE PROGRAM ARGS...
