@@ -298,6 +298,23 @@ func TestBounds(t *testing.T) {
 			bisect r --since a:7 => 1 b skipped event x:6`},
 		"a repeat at the cut": {"a: x1-10 \n b: x1-10 x5", `
 			bisect r --until a:10 => 1 applied event x:5 twice`},
+		"a gap at the cut": {"a: x1-12 \n b: x1-10 x5~ x11-12", `
+			bisect r --until a:10 => 3 b"? lacks positions 11-11 \(gap\)
+			bisect r --until a:10 --quick => 3 \(gap\)
+			bisect r --since a:10 --until a:10 => 3 \(gap\)
+			bisect r --until a:9 => 0
+			bisect r --until b:10 => 0
+			cat r b --until a:10 => 3 11-11.* 10\]
+			replay r b --until a:10 => 3 11-11
+			state r b --at a:10 => 3 11-11
+			state r b --at b:10 => 0
+			diff r a b --at a:10 => 3 11-11
+			export r --until a:10 => 0
+			bisect r => 3 11-11 \(gap\)`},
+		"a gap at the cut after a restart, a rollback and a split": {"a: x1-12 \n b: x1-10 from=b:10 x5~ x11-12 \n c: x1-12 from=c:8 x9-10 x5~ x11 \n d: x1-4 x5! x6-10 x5~ x11", `
+			bisect r a b --until a:10 => 3 12-12 \(gap\)
+			bisect r a c --until a:10 => 3 16-16 \(gap\)
+			bisect r a d --until a:10 => 1 d misapplied event x:5.*11-11 \(gap\)`},
 		"a cut that a log lacks part of": {"a: x1-20 \n b: x1-4 x6-20 \n c: x1-5", `
 			cat r b --until a:8 => 0 \[1 2 3 4 5 6 7\]
 			cat r a --since b:18 => 0 \[19 20\]

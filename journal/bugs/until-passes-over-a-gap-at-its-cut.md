@@ -1,17 +1,19 @@
-# `--until` on another replica's position passes over a gap at that very cut
+# `--until` on another replica's position passed over a gap at that very cut
 
-Status: open
+Status: fixed, with a residue
 
 **Found by.** The property test of withheld records, in 1 of 5,000 generated rooms. It fails on 9d1693f too.
 
-**How it showed.** `cat --until` exited 0 without a restore that lay at the bound's cut, and whose record was lost. A repeat or a check there would be missed too, also by `bisect`.
+**How it showed.** `cat --until` exited 0 without a restore that lay at the bound's cut, and whose record was lost. A repeat or a check there was missed too, and `bisect` agreed over it.
 
-**Cause.** `Holding` in `scope/until.go` ends the range once a log has all the cut's events, though only its next record proves that no more lie at that cut.
+**Cause.** `Holding` in `scope/until.go` ended the range once a log had all the cut's events, though only its next record proves that no more lie at that cut.
 
-**Fix.** None yet.
+**Fix.** A gap or an unreachable tail that follows a record at the cut is the part's `Edge`. The readers refuse for it, `bisect` doesn't agree, and an export keeps it. A live log that ends at the cut is flushed first.
 
-**Test.** `TestOpenBugAGapAtTheCutOfUntil` in `internal/cli`.
+**Test.** `TestBounds` in `internal/cli`: "a gap at the cut" and "a gap at the cut after a restart, a rollback and a split".
 
-**Cost.** None.
+**Cost.** An `--until` at the last cut before another log's gap gets no `agree`, and one at the end of a live log waits for its flush.
 
-**What failed on the way.** Refusing for a gap that begins at the cut mended both rooms, and passed the ranges' scripts. But it also refuses the `--until` just before a gap that `TestRangesAndRefusals`, "lost after until", demands an answer for, with a split in it. Such a gap should bar only `agree` and the readers, and there was no time to build that.
+**What failed on the way.** To refuse every verdict there breaks `TestRangesAndRefusals`, "lost after until", which demands the split. So a split is named, with a note on the gap. A repeat in that gap may rank before it.
+
+**Residue.** A log that is silent from that cut on still counts as whole through it. A repeat that its dead recorder never sent leaves the same records as the healthy room of `TestRecordKeepsWhatCameBeforeABadLine`, which demands `agree`, as `docs/recording.md` promises. `TestOpenBugARepeatInASilentTailAtTheCutOfUntil` shows it. To refuse both, add `source.Silent` beside `source.Unreachable` in `Range.On`.

@@ -71,7 +71,7 @@ func (x *excerpt) findEnds() error {
 		kept.To = 0
 		for _, part := range []*scope.Part{x.parts[l.Replica], holding} {
 			kept.To = max(kept.To, part.Last())
-			for _, m := range part.Missing {
+			for _, m := range slices.Concat(part.Missing, part.Edge) {
 				kept.To = max(kept.To, m.From, m.To)
 			}
 			if part.Open && l.Tail != source.Live && l.Tail != source.Closed {

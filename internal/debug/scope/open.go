@@ -45,7 +45,7 @@ func open(room *timeline.Room, queries []Query, asked time.Time) (ranges []*Rang
 					if err != nil {
 						return nil, nil, err
 					}
-					reaches = part.Open
+					reaches = part.Open || part.AtCut && l.Tail == source.Live
 				}
 			}
 			if reaches && !slices.Contains(awaited, l.Replica) {
@@ -64,7 +64,7 @@ func (r *Range) Alone(l *timeline.Log) (*Part, error) {
 		return nil, err
 	}
 	tail := Tail(l, 0)
-	switch {
+	switch part.Missing = Sort(append(part.Missing, part.Edge...)); {
 	case r.Until.IsZero() && l.Tail == source.Silent:
 		part.Missing = slices.DeleteFunc(part.Missing, func(m source.Missing) bool { return m == tail })
 	case !r.Until.IsZero() && part.Open && l.Tail == source.Sealed:

@@ -67,6 +67,11 @@ type Part struct {
 	// Open says that no record shows the range to end in this log. If Missing has no
 	// tail all the same, the log is closed, sealed or vouched for.
 	Open bool
+	// Edge is what it lacks right after a record at the very cut of --until. That can hold no new
+	// event of the range, but it may hold a repeat, a check or a restore.
+	Edge []source.Missing
+	// AtCut says that the log's last record lies at that cut, so its next one may too.
+	AtCut bool
 }
 
 // Last is the position of the part's last record.
@@ -297,13 +302,12 @@ func (r *Range) On(l *timeline.Log) (*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	missing := slices.Clone(r.clipped)
-	for _, m := range part.Missing {
-		if before, err := r.Follows(l, m, part.Last()); err != nil {
-			return nil, err
-		} else if !before {
-			missing = append(missing, m)
-		}
+	missing, err := r.within(l, part.Missing, part.Last())
+	if err == nil {
+		part.Edge, err = r.within(l, part.Edge, part.Last())
+	}
+	if missing = slices.Concat(r.clipped, missing); err != nil {
+		return nil, err
 	}
 	if expired, err := r.beginsInExpired(l); err != nil {
 		return nil, err
@@ -314,8 +318,23 @@ func (r *Range) On(l *timeline.Log) (*Part, error) {
 	if n := len(l.Missing); !vouched && (n == 0 || l.Missing[n-1].To != 0) {
 		missing = append(missing, Tail(l, 0))
 	}
+	if n := len(l.Missing); part.AtCut && l.Tail == source.Unreachable && (n == 0 || l.Missing[n-1].To != 0) {
+		part.Edge = append(part.Edge, Tail(l, 0))
+	}
 	part.Missing = Sort(missing)
 	return part, err
+}
+
+// within leaves out the missing ranges that lie before --since, by a log's records through some position.
+func (r *Range) within(l *timeline.Log, missing []source.Missing, through history.Pos) (inside []source.Missing, _ error) {
+	for _, m := range missing {
+		if before, err := r.Follows(l, m, through); err != nil {
+			return nil, err
+		} else if !before {
+			inside = append(inside, m)
+		}
+	}
+	return inside, nil
 }
 
 // vouched reports whether nothing past a log's end can lie in the range, once a live one has been flushed.

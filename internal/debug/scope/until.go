@@ -82,7 +82,9 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 			return nil, err
 		}
 		part.Open = !final.Cut.Filled().Contains(cut)
-		reached = reached || !part.Open
+		if reached = reached || !part.Open; !part.Open && cut.Contains(final.Cut) {
+			part.Edge, part.AtCut = slices.Concat(part.Edge, l.Lacks(life.End+1, life.End+1)), life.End == l.End
+		}
 	}
 	if part.Open {
 		lacks(history.MaxPos)

@@ -37,8 +37,9 @@ type extent struct {
 	early        wait.Memo[history.Place, *history.Cut] // cuts just before the range
 
 	missing []source.Missing
-	live    []string // logs whose recorders may hold more of the range
-	awaited bool     // all that is missing may come with their next flush
+	edges   []source.Missing // as in scope.Part
+	live    []string         // logs whose recorders may hold more of the range
+	awaited bool             // all that is missing may come with their next flush
 }
 
 // log is one compared replica.
@@ -244,6 +245,20 @@ func (x *extent) silent() (replicas []string) {
 	return replicas
 }
 
+// checkEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
+func (in *inquiry) checkEdges() error {
+	edges := in.extent.edges
+	if len(edges) == 0 {
+		return nil
+	}
+	r := refuse(edges)
+	if r.detail += ", which may hold a repeat, a check or a restore at the cut of --until"; in.report.Outcome == Agree {
+		return r
+	}
+	in.report.Notes = append(in.report.Notes, r.detail)
+	return nil
+}
+
 // cutAt fills the cut's holes: a skipped event belongs where its descendants do.
 func (x *extent) cutAt(replica string, pos history.Pos) (*history.Cut, error) {
 	return x.bounds.CutAt(replica, pos)
@@ -275,7 +290,7 @@ func (l *log) sealed() bool { return l.part != nil && l.part.Open && l.Tail == s
 // endAtStops compares each life of the compared logs that begins in the range.
 func (x *extent) endAtStops(until Bound) error {
 	for _, l := range x.logs {
-		if x.missing = append(x.missing, l.part.Missing...); l.Tail == source.Live {
+		if x.missing, x.edges = append(x.missing, l.part.Missing...), append(x.edges, l.part.Edge...); l.Tail == source.Live {
 			if awaits, err := x.awaitsMore(l); err != nil {
 				return err
 			} else if awaits {
@@ -324,8 +339,8 @@ func (x *extent) endAtStops(until Bound) error {
 // awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.
 func (x *extent) awaitsMore(l *log) (bool, error) {
 	lives := x.Of(l.Replica)
-	if l.part.Open || len(lives) == 0 {
-		return l.part.Open, nil
+	if open := l.part.Open || l.part.AtCut; open || len(lives) == 0 {
+		return open, nil
 	}
 	stop, err := l.ProgressAt(l.stop)
 	if err != nil || !stop.Cut.HasHoles() {

@@ -334,6 +334,9 @@ func (in *inquiry) judgeFully() error {
 	if err := in.decideAcrossSince(found); err != nil {
 		return err
 	}
+	if err := in.checkEdges(); err != nil {
+		return err
+	}
 	if in.report.Outcome == Agree {
 		if err := in.confirmAgreement(found); err != nil {
 			return err
