@@ -47,6 +47,7 @@ const givenShift, givenGrain = 8, 100 * time.Millisecond
 const (
 	entryCanonical = 1 << iota // the content needs no canonicalising
 	entryIfFirst               // its cut holds only if no records come before the run's
+	entryCounted               // as flagCounted, since a power cut may keep an entry and lose that; older spools lack it
 )
 
 type entry struct {
@@ -63,7 +64,10 @@ func appendEntry(b []byte, r *history.Record, stamp int64, tag uint64, flags byt
 	return r.AppendContent(binary.AppendUvarint(binary.AppendVarint(b, stamp), tag))
 }
 
-func setNumber(entry []byte, number uint64) { binary.LittleEndian.PutUint64(entry, number) }
+func setNumber(entry []byte, number uint64, counted bool) {
+	binary.LittleEndian.PutUint64(entry, number)
+	entry[8] |= byte(bit(counted)) * entryCounted
+}
 
 // readEntry trusts its input, which the spool has checked.
 func readEntry(b []byte) entry {

@@ -221,7 +221,7 @@ func (l *Log) accept(entry []byte, pos history.Pos, flaw error) error {
 	}
 	err := flaw
 	if err == nil {
-		setNumber(entry, number)
+		setNumber(entry, number, l.counted)
 		if err = l.queue.Append(entry); err != nil && l.recorder.options.WaitWhenFull {
 			return err
 		}

@@ -36,6 +36,9 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.firstTime(q))))
 		q.SetWord(wordFlags, q.Word(wordFlags)|flagHostTime)
 	}
+	if flags := q.Word(wordFlags); flags&flagCounted == 0 && q.Newest != nil && readEntry(q.Newest).flags&entryCounted != 0 {
+		q.SetWord(wordFlags, flags|flagCounted)
+	}
 	if err := history.CheckMembers(members); err != nil {
 		members = nil
 		report(fmt.Errorf("its list of members is left out: %w", err))

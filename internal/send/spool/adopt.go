@@ -222,7 +222,7 @@ func open(path, destination string, lock int) (_ Orphan, size int64, err error) 
 	return Orphan{Spool: s, lock: file}, info.Size(), nil
 }
 
-// readVersion believes the header or, if that is not what it should be, its twin.
+// readVersion believes the header or, if that is not what it should be, its twin. If neither was ever written, it believes the file's name.
 func (s *Spool) readVersion(destination string) error {
 	headers := make([]byte, 2*pageBytes)
 	if s.segment != nil {
@@ -233,6 +233,9 @@ func (s *Spool) readVersion(destination string) error {
 	failure := fmt.Errorf("not a spool of version 1 to %d", version)
 	if trouble := s.trouble.Load(); trouble != nil {
 		failure = *trouble
+	} else if bytes.Equal(headers, make([]byte, len(headers))) && tokenOf(s.path).standsFor(header(version, destination)) {
+		s.version = version
+		return nil
 	}
 	for got := range slices.Chunk(headers, pageBytes) {
 		found, sum := binary.LittleEndian.Uint32(got[len(magic):]), binary.LittleEndian.Uint32(got[headerSumAt:])

@@ -232,3 +232,15 @@ func TestDamageToASpoolOfVersion2IsTold(t *testing.T) {
 	Equal(t, "a bad label is told", errors.Is(orphan.Damage(), ErrDamaged), true)
 	Check(orphan.Close())
 }
+
+func TestBlankHeadersLeaveASpoolToItsOwnDestination(t *testing.T) {
+	dir := t.TempDir()
+	s := sample(Must(Create(dir, "here", 1<<20)), 30)
+	Check(s.Close())
+	Check(os.WriteFile(s.path, bytes.ReplaceAll(Must(os.ReadFile(s.path)), header(version, "here"), make([]byte, pageBytes)), 0o600))
+	strangers, _ := Adopt(dir, "elsewhere")
+	Equal(t, "orphans for another destination", len(strangers), 0)
+	orphan := Must(Adopt(dir, "here"))[0]
+	Equal(t, "entries", len(numbers(t, orphan.Queues[0].Queue)), 30)
+	Check(orphan.Close())
+}

@@ -31,8 +31,10 @@ const (
 // abandonedAfter leaves time for a restart in another mount namespace, whose files we can't see.
 const abandonedAfter = 10 * time.Minute
 
-// token names a segment. The system's name for it is a part of that. It is random
-// but for two bytes, which tell most other folders' segments apart without a look into them.
+// token names a segment. The system's name for it is a part of that. Two of its bytes tell most other folders' segments
+// apart without a look into them. Four stand in for a header that a power cut has kept from the disk; in older spools they are random.
+//
+//	| random: 2 | hash of the folder: 2 | the header's checksum: 4 | random: 8 |
 type token [16]byte
 
 // segment is memory that belongs to the kernel, and to no file system: it outlives
@@ -46,11 +48,12 @@ type segment struct {
 
 // newSegment makes do with the process's own memory where the system shares none.
 // A kill then loses what the file hasn't got yet.
-func newSegment(dir string) (*segment, error) {
+func newSegment(dir, destination string) (*segment, error) {
 	g, err := new(segment), fs.ErrExist
 	for errors.Is(err, fs.ErrExist) {
 		rand.Read(g.token[:])
 		binary.LittleEndian.PutUint16(g.token[2:], uint16(xxh3.HashString(dir)))
+		copy(g.token[4:], header(version, destination)[headerSumAt:])
 		if g.whole, err = createShared(g.token); errors.Is(err, unix.ENOSPC) {
 			removeAbandoned(0)
 			g.whole, err = createShared(g.token)
@@ -79,6 +82,8 @@ func tokenOf(path string) token {
 	}
 	return token{}
 }
+
+func (t token) standsFor(header []byte) bool { return bytes.Equal(t[4:8], header[headerSumAt:]) }
 
 func (t token) id() uint64 { return binary.LittleEndian.Uint64(t[8:]) }
 

@@ -174,7 +174,7 @@ func newSpool(dir, destination string, limitBytes int64) (*Spool, error) {
 		return nil, err
 	}
 	s := &Spool{version: version, named: make(chan struct{}), limit: int(limitBytes / pageBytes), usual: usualResident, most: mostResident}
-	if s.segment, err = newSegment(dir); err != nil {
+	if s.segment, err = newSegment(dir, destination); err != nil {
 		return nil, err
 	}
 	s.choosePath(dir, uint64(time.Now().UnixNano())) // should it die without a file, the time is all that tells its turn

@@ -1,0 +1,65 @@
+package recorder_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/recorder"
+)
+
+const sector = 512
+
+func (w *world) spoolFile() (path string, content []byte) {
+	time.Sleep(time.Second) // for the file to catch up
+	path = Must(filepath.Glob(filepath.Join(w.spool, "*.spool")))[0]
+	return path, Must(os.ReadFile(path))
+}
+
+func TestEntriesThatOutliveTheirHeadKeepTheirPlace(t *testing.T) {
+	for name, nth := range map[string]func(int) *recorder.Event{"automatic positions": counted, "positions by number": event} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 3, func(w *world) {
+				rec := w.start(recorder.Options{})
+				w.write(rec, "r", 1, 5)
+				w.must(rec.Close(w.soon()))
+				w.set(down, w.Map().Nodes...)
+				rec = w.start(recorder.Options{})
+				log := w.open(rec, "r")
+				_, early := w.spoolFile()
+				for n := 6; n <= 25; n++ {
+					w.must(log.Append(nth(n)))
+				}
+				crash(rec)
+				// The sectors that were in use before the first record are as they were then.
+				path, late := w.spoolFile()
+				for at := 0; at < len(early); at += sector {
+					if old := early[at:][:sector]; !bytes.Equal(old, make([]byte, sector)) {
+						copy(late[at:], old)
+					}
+				}
+				w.must(os.WriteFile(path, late, 0o600))
+				w.sendSpool()
+				w.expect("r", "1-25 silent")
+			})
+		})
+	}
+}
+
+func TestASpoolWhoseHeadersNeverReachedTheDiskIsSent(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{})
+		w.must(w.write(rec, "r", 1, 20).Close())
+		crash(rec)
+		path, content := w.spoolFile()
+		w.must(os.WriteFile(path, bytes.ReplaceAll(content, content[:sector], make([]byte, sector)), 0o600))
+		w.set(healthy, w.Map().Nodes...)
+		w.must(w.start(recorder.Options{}).Close(w.soon()))
+		w.expect("r", "1-20 closed")
+		Equal(w.T, "the files that are left", len(Must(os.ReadDir(w.spool))), 0)
+	})
+}
