@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,8 +48,11 @@ func newAdminIssue(app *App) *cobra.Command {
 		if err := disk.WriteFile(path, config.Marshal()); err != nil {
 			return err
 		}
-		if err := a.change(func(m *cluster.Map) error { return m.Enrol(config.Credential()) }); err != nil {
-			return errors.Join(err, os.Remove(path))
+		err = a.change(func(m *cluster.Map) error { return m.Enrol(config.Credential()) })
+		if !slices.ContainsFunc(a.newest().Credentials, func(c cluster.Credential) bool { return c.ID == config.ID }) {
+			return errors.Join(cmp.Or(err, errors.New("the credential has been revoked meanwhile")), os.Remove(path))
+		} else if err != nil { // a map that lists it is decided, and the file works before the nodes have that
+			fmt.Fprintln(a.Stderr, render.Line(err.Error()))
 		}
 		fmt.Fprintf(a.Stdout, "Wrote %s (%s).\n", render.Line(path), role)
 		return nil
