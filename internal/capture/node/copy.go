@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
@@ -79,40 +77,6 @@ func roomsOf(parts []protocol.Part) (rooms []string) {
 		rooms = append(rooms, p.Log.Room)
 	}
 	return slices.Compact(rooms)
-}
-
-// copyFloors takes over the peer's expiry of records that aren't here.
-func (r *round) copyFloors(ctx context.Context, rooms []string) error {
-	return askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
-		mine, err := r.holding(room, nil)
-		if err != nil {
-			return err
-		}
-		floors := store.Floors{}
-		var log protocol.Log
-		var past protocol.Past
-		for i, f := range theirs {
-			if i == 0 || f.Replica != log.Replica {
-				log = findLog(mine, f.Replica)
-				past = log.Past()
-			}
-			run := findRun(mine, f.Replica, f.Epoch)
-			newer := slices.DeleteFunc(f.Checkpoints, func(c history.Checkpoint) bool { return c.Pos <= run.Expired })
-			if len(newer) == 0 {
-				continue
-			}
-			if last := newer[len(newer)-1].Pos; wantsFloor(last, run, past.Oldest) && !past.Covers(&run.Claim, last) {
-				floors[store.RunID{Room: room, Replica: f.Replica, Epoch: f.Epoch}] = newer
-			}
-		}
-		if err := r.store.Expire(room, floors); err != nil {
-			return err
-		}
-		if mine, err = r.holding(room, nil); err != nil {
-			return err
-		}
-		return r.forgetSpent(room, mine) // the oldest run's floor is what the runs before it were kept for
-	})
 }
 
 // recheck leaves out the parts of a group that have arrived meanwhile.

@@ -15,15 +15,19 @@ type lack struct {
 	floors bool // records have expired there that aren't here
 }
 
-// adopts reports whether a peer's expiry of a run is to be taken over. A node that
-// holds all of the run up to there leaves that to its own clock.
-func adopts(theirs, mine, base history.Pos, held succession.Set) bool {
-	return theirs > mine && !held.Covers(max(mine, base)+1, theirs)
+// isWhole reports whether a copy of a run has every record past one position and up to another. A gap is no record.
+func isWhole(run *protocol.Run, after, to history.Pos) bool {
+	var gaps []protocol.Interval
+	for _, e := range run.Extents {
+		gaps = append(gaps, succession.Between(e.From-history.Pos(e.Gap), e.From-1)...)
+	}
+	return len(succession.Between(max(after, run.Claim.Base.Pos)+1, to).Without(succession.Readable(run)).Without(succession.SetOf(gaps))) == 0
 }
 
-// wantsFloor is adopts, but for the log's oldest run, at whose floor readers begin whatever the node holds.
+// wantsFloor reports whether a peer's expiry of a run is to be taken over. A node that holds all of the run up
+// to there leaves that to its own clock, but for the log's oldest run, at whose floor readers begin whatever it holds.
 func wantsFloor(theirs history.Pos, mine *protocol.Run, oldest uint64) bool {
-	return (mine.Claim.Epoch == oldest && theirs > mine.Expired) || adopts(theirs, mine.Expired, mine.Claim.Base.Pos, succession.Readable(mine))
+	return theirs > mine.Expired && (mine.Claim.Epoch == oldest || !isWhole(mine, mine.Expired, theirs))
 }
 
 // lacking says what repair would copy from there to here.

@@ -19,6 +19,7 @@
 //	repair.go           following each peer, round after round
 //	compare.go          finding what a peer has and this node lacks
 //	copy.go, copier.go  fetching it
+//	floors.go           or taking over its expiry
 //	turn.go             sharing that work among the peers' rounds
 //	serve.go            answering the peers that do the same
 //	leisure.go          keeping all that out of capture's way

@@ -92,7 +92,7 @@ func lackedBySummary(theirs protocol.Summary, mine store.Room) (parts []protocol
 			in = peek
 			run, expired := &log.Runs[i], history.Pos(in.Uint())
 			if expired > run.Expired {
-				if _, base := claimBase(run.Claim); adopts(expired, run.Expired, base, readable(run)) || isOldest(log.Runs[i:]) {
+				if _, base := claimBase(run.Claim); !readable(run).Covers(max(run.Expired, base)+1, expired) || isOldest(log.Runs[i:]) {
 					return nil, false
 				}
 			}

@@ -200,3 +200,41 @@ func (r *rig) expectLittleRead() {
 		r.Errorf("the opening reads %d bytes of a log of %d", read, all)
 	}
 }
+
+// One node is full when the tails come, and so lets the records after them expire. Then another is lost.
+func TestANodeThatMissedALateTailMakesNoOtherExpireIt(t *testing.T) {
+	const rooms = 40
+	for name, refilled := range map[string]bool{"the third has kept its disk": false, "the third has been refilled": true} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.recordInRooms(rooms, 1, 5)
+				r.recordInRooms(rooms, 11, 15)
+				time.Sleep(retention * 9 / 10)
+				r.hosts["n1"].full.Store(true)
+				time.Sleep(10 * time.Second)
+				late := r.recorder("late")
+				for i := range rooms {
+					give(late, fmt.Sprint("r", i), 6, 10, "y")
+				}
+				Check(late.Close(r.soon()))
+				time.Sleep(retention * 4 / 10)
+				r.hosts["n1"].full.Store(false)
+				r.awaitWhole()
+				if r.kill("n0"); refilled {
+					r.hosts["n0"].fs = vfs.NewCrashableMem()
+				}
+				r.start("n0")
+				r.awaitWhole()
+				r.kill("n2")
+				for i := range rooms {
+					r.expect(fmt.Sprint("r", i), "expired1-5 y6-10 x11-15 closed")
+				}
+				time.Sleep(retention)
+				for i := range rooms {
+					r.expect(fmt.Sprint("r", i), "expired1-15 closed")
+				}
+				Equal(r.T, "what the third keeps in the end", r.hosts["n0"].node.Store().Stats().BlockBytes, int64(0))
+			})
+		})
+	}
+}
