@@ -89,6 +89,7 @@ type Side struct {
 	Steps []*Step
 	Later []*Step // that have been read, and belong to later matches
 	Owns  []Own
+	Undue int // of Owns, how many of the last will be given again
 	*Lineage
 
 	asked  int

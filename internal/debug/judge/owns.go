@@ -10,11 +10,27 @@ import (
 
 // Own is the product's own state hash after a record.
 type Own struct {
-	Size, Digest uint64 // of the cut
-	Hash, Sum    uint64 // the product's, and the running one
-	N            uint64
-	At           history.Place
+	Applied, Skipped Events // by that record
+	Hash, Sum        uint64 // the product's, and the running one
+	N                uint64
+	At               history.Place
 }
+
+// Events stands for a set of events.
+type Events struct {
+	_            struct{} `cbor:",toarray"`
+	Size, Digest uint64
+}
+
+// Add returns the union with a set that has none of the same.
+func (e Events) Add(more Events) Events {
+	return Events{Size: e.Size + more.Size, Digest: e.Digest + more.Digest}
+}
+
+// Passed returns the events that were applied or skipped.
+func (o *Own) Passed() Events { return o.Applied.Add(o.Skipped) }
+
+func (o *Own) applied() Events { return o.Applied }
 
 // Trace is what a drift added to a state, which the running hash misses from the record that showed it on.
 type Trace struct {
@@ -25,20 +41,33 @@ type Trace struct {
 // Mismatch is own hashes that have differed at each comparison since some, while the running hashes kept one distance.
 type Mismatch struct{ First, Last [2]Own }
 
-// sameCuts yields the own hashes that two sides gave at the same events. Where one gave more there, the other's last stands.
-func sameCuts(owns [2][]Own) iter.Seq[[2]Own] {
+// pairOwns lists the own hashes that two sides gave at the same events, in order. A skipped event counts as applied,
+// but also as lacking while the other side lacks it too.
+func pairOwns(sides [2]Side) iter.Seq[[2]Own] {
+	skips := func(s Side) bool { return len(s.Owns) > 0 && s.Owns[len(s.Owns)-1].Skipped.Size > 0 }
+	if !slices.ContainsFunc(sides[:], skips) {
+		return sameCuts(sides, (*Own).applied)
+	}
+	pairs := slices.AppendSeq(slices.Collect(sameCuts(sides, (*Own).applied)), sameCuts(sides, (*Own).Passed))
+	slices.SortFunc(pairs, func(x, y [2]Own) int { return cmp.Or(cmp.Compare(x[0].N, y[0].N), cmp.Compare(x[1].N, y[1].N)) })
+	return slices.Values(slices.Compact(pairs))
+}
+
+// sameCuts yields the own hashes that two sides gave at one cut, unless both are yet to be due. Where one gave more there, the other's last stands.
+func sameCuts(sides [2]Side, cut func(*Own) Events) iter.Seq[[2]Own] {
 	return func(yield func([2]Own) bool) {
-		for len(owns[0]) > 0 && len(owns[1]) > 0 {
-			size := min(owns[0][0].Size, owns[1][0].Size)
+		owns := [2][]Own{sides[0].Owns, sides[1].Owns}
+		for len(owns[0]) > 0 && len(owns[1]) > 0 && (len(owns[0]) > sides[0].Undue || len(owns[1]) > sides[1].Undue) {
+			size := min(cut(&owns[0][0]).Size, cut(&owns[1][0]).Size)
 			var at [2][]Own
 			for side, all := range owns {
 				n := 0
-				for n < len(all) && all[n].Size == size {
+				for n < len(all) && cut(&all[n]).Size == size {
 					n++
 				}
 				at[side], owns[side] = all[:n], all[n:]
 			}
-			if len(at[0]) == 0 || len(at[1]) == 0 || at[0][0].Digest != at[1][0].Digest {
+			if len(at[0]) == 0 || len(at[1]) == 0 || cut(&at[0][0]) != cut(&at[1][0]) {
 				continue
 			}
 			for i := range max(len(at[0]), len(at[1])) {
@@ -58,7 +87,7 @@ func (c *comparison) compareOwns() {
 		return
 	}
 	p := c.pair
-	for owns := range sameCuts([2][]Own{c.sides[0].Owns, c.sides[1].Owns}) {
+	for owns := range pairOwns(c.sides) {
 		at, seen := [2]history.Place{owns[0].At, owns[1].At}, [2]uint64{owns[0].N, owns[1].N}
 		equal, earlier := owns[0].Hash == owns[1].Hash, p.Mismatch
 		p.Mismatch = nil
@@ -113,6 +142,7 @@ func (c *comparison) openOwn(first, last [2]Own) {
 	}
 	for side, agreed := range c.pair.Agreed {
 		split.Since[side], split.Agreed[side] = c.since(agreed, split.At[side]), cmp.Or(agreed, c.sides[side].Root.At)
+		split.Lacking[side] = first[0].Applied != first[1].Applied && first[side].Skipped.Size > 0
 	}
 	c.open(split, []string{ownKey}, Incident{Seen: [2]uint64{last[0].N, last[1].N}})
 }

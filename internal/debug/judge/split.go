@@ -45,6 +45,7 @@ type Split struct {
 	// Descendant is the event at which a Skip is placed, if its record is of one.
 	Descendant history.ID `cbor:"21,keyasint,omitzero"`
 	// Lacking says, of an Order that only the end shows, that a side had yet to get what the other had applied in between.
+	// Of an OwnDrift it says that a side had gone on without events, which the other may have applied.
 	Lacking [2]bool `cbor:"20,keyasint,omitzero"`
 
 	spoils []string // more keys that it may leave different

@@ -84,9 +84,10 @@ func (p *Pass) own(l *lane, e *timeline.Entry) {
 	if e.Extra == nil || e.Extra.OwnHash == "" {
 		return
 	}
-	own := judge.Own{Size: l.Size, Digest: l.Digest, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}
-	if last := len(l.Owns) - 1; last >= 0 && l.Owns[last].Size == l.Size {
-		if l.Owns[last].Hash != own.Hash && l.Owns[last].Sum == own.Sum {
+	own := judge.Own{Applied: judge.Events{Size: l.Size, Digest: l.Digest}, Skipped: l.Skips, Hash: xxh3.HashString(e.Extra.OwnHash), Sum: l.Sum, N: l.N, At: l.At}
+	if last := len(l.Owns) - 1; last >= 0 && l.Owns[last].Applied.Size == l.Size {
+		claims := e.Kind != history.Event && l.Cut.HasHoles() // its cut may be the first to have them
+		if (l.Owns[last].Hash != own.Hash || claims) && l.Owns[last].Sum == own.Sum {
 			l.Owns = append(l.Owns, own)
 		}
 	} else if l.Owned = true; p.Judge.Limit == nil || l.within(p.Judge.Limit) {

@@ -115,6 +115,7 @@ func (p *Pass) decideSkips(l *lane, ended bool) error {
 		}
 	}
 	var last uint64
+	var skipped []*judge.Step
 	for _, skip := range skips {
 		if l.skipped.Has(skip.Dot) {
 			continue
@@ -122,11 +123,14 @@ func (p *Pass) decideSkips(l *lane, ended bool) error {
 		step, witness := l.push(judge.Step{Kind: judge.Skipped, Dot: skip.Dot}, 0), l.witness(skip.Dot)
 		if step.N, step.At = witness.N, witness.At; l.Root.Sight == judge.Gapped || l.Stale.Has(skip.Dot) {
 			step.Kind = judge.Lost
+		} else {
+			skipped = append(skipped, step)
 		}
 		l.skipped.Add(skip.Dot)
 		last = max(last, witness.N)
 	}
 	l.sort()
+	l.countSkips(skipped, p.Judge.Origins)
 	l.forgetFilled()
 	return p.noteUnrecorded(l, unread, last)
 }

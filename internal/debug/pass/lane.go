@@ -34,6 +34,7 @@ type progress struct {
 	Begun        history.Pos       // the Base of its life
 	N            uint64            // records
 	Size, Digest uint64            // of its cut
+	Skips        judge.Events      // those that it has Skipped steps for, or had
 	Active       uint64            // the pass's reach when it last took a record
 	ThinnedTo    uint64            // the N of its last thinned step
 	Tied         map[string]uint64 // the N of the last matched step that has a key which its record doesn't list

@@ -175,18 +175,12 @@ func (p *Pass) verify(suspects []*judge.Step) error {
 
 // judgePairs hands each pair of lanes' marked steps to the judge, with the own hashes that all lanes have passed.
 func (p *Pass) judgePairs(sides []judge.Side) error {
-	least, busy := ^uint64(0), false
-	for _, l := range p.lanes {
-		least = min(least, l.Size)
-	}
+	p.takeOwns(sides)
+	busy := false
+	due := func(i int) int { return len(sides[i].Owns) - sides[i].Undue }
 	signatures := make([]uint64, len(sides))
 	for i, l := range p.lanes {
-		passed := 0
-		for passed < len(l.Owns) && l.Owns[passed].Size < least {
-			passed++
-		}
-		sides[i].Owns, l.Owns = l.Owns[:passed], slices.Clone(l.Owns[passed:])
-		busy = busy || passed+len(sides[i].Steps) > 0
+		busy = busy || due(i)+len(sides[i].Steps) > 0
 		for _, step := range sides[i].Steps {
 			signatures[i] = mix(mix(mix(mix(signatures[i], uint64(step.Kind)), uint64(step.Dot.Origin)), step.Dot.Seq), step.Payload)
 			if step.Kind == judge.Seen { // one may be the source of the other
@@ -206,7 +200,7 @@ func (p *Pass) judgePairs(sides []judge.Side) error {
 	for i := 0; i < len(sides) && busy; i++ {
 		for j := i + 1; j < len(sides); j++ {
 			id := pairOf(p.lanes[i], p.lanes[j])
-			if signatures[i] == signatures[j] && len(sides[i].Owns) == 0 && (len(p.pairs) == 0 || p.pairs[id] == nil) {
+			if signatures[i] == signatures[j] && due(i)+due(j) == 0 && (len(p.pairs) == 0 || p.pairs[id] == nil) {
 				continue
 			}
 			pair, both := p.pairs[id], [2]judge.Side{sides[i], sides[j]}

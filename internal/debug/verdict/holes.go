@@ -24,20 +24,20 @@ type hole struct {
 
 // sortOutHoles notes the events that live replicas seem to have skipped, and leaves out those that may yet come.
 // It returns apart those that are old, but whose recorders are silent: the event may lie in what they haven't sent.
-func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, err error) {
+func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard []*finding, err error) {
 	l, now := &r.listed, time.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
 	l.awaitsHoles = false
 	for _, found := range current {
-		log, err := r.openLogOf(found)
+		log, shown, err := r.openLogOf(f, found)
 		if err != nil {
 			return nil, nil, err
 		} else if log == nil {
 			kept = append(kept, found)
 			continue
 		}
-		h := l.holeAt(found.Shown(), now)
+		h := l.holeAt(shown, now)
 		old := now.Sub(h.Since) >= holeGrace
 		if old && h.Through.Pos == 0 && log.Tail == source.Live {
 			if _, asked := fresh[log.Replica]; !asked {
@@ -67,22 +67,29 @@ func (r *sweptRoom) sortOutHoles(current []*finding) (kept, unheard []*finding, 
 	return kept, unheard, nil
 }
 
-// openLogOf returns the log that may yet get the event of a skip, or nil. One that closed with a check may be about to go on from that snapshot.
-func (r *sweptRoom) openLogOf(found *finding) (*timeline.Log, error) {
-	for i := 0; i < len(found.sightings) && found.Kind == judge.Skip; i++ {
-		at := found.sightings[i].incident.Sides[found.sightings[i].Side]
-		log, err := r.extent.Log(at.Replica)
+// openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.
+// One that closed with a check may be about to go on from that snapshot.
+func (r *sweptRoom) openLogOf(f *findings, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
+	for _, s := range found.sightings {
+		lacks, err := f.lacks(s)
 		if err != nil {
-			continue
-		} else if !ended(log) {
-			return log, nil
-		} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
-			if last, err := log.At(at.Pos); err != nil || last.Kind == history.Check {
-				return log, err
+			return nil, shown, err
+		}
+		for _, lack := range lacks {
+			at := s.incident.Sides[lack.side]
+			log, err := r.extent.Log(at.Replica)
+			if shown = s.At[lack.side]; err != nil {
+				continue
+			} else if !ended(log) {
+				return log, shown, nil
+			} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
+				if last, err := log.At(at.Pos); err != nil || last.Kind == history.Check {
+					return log, shown, err
+				}
 			}
 		}
 	}
-	return nil, nil
+	return nil, shown, nil
 }
 
 // holeAt returns what is known of a hole that shows at some place.

@@ -91,7 +91,8 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 	a, b := ours.at, theirs.at
 	switch {
 	case !level && len(f.all) > 0: // one may have stopped before a split healed
-	case a == nil || b == nil || a.Extra == nil || b.Extra == nil || f.skips(x, y, common) || f.skips(y, x, common):
+	case a == nil || b == nil || a.Extra == nil || b.Extra == nil:
+	case (!level || x.life.Root().Attached || y.life.Root().Attached) && (f.skips(x, y, common) || f.skips(y, x, common)):
 	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
 		return "in the product's own hash", nil
 	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),

@@ -138,7 +138,7 @@ func (r *sweptRoom) listAgain(stranger, behind bool) error {
 	current, older, err := f.sortOut()
 	var unheard []*finding
 	if err == nil {
-		current, unheard, err = r.sortOutHoles(current)
+		current, unheard, err = r.sortOutHoles(f, current)
 	}
 	if err == nil {
 		err = r.listSplits(f, current, append(older, unheard...), stranger)

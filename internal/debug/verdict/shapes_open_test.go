@@ -37,19 +37,6 @@ func TestOpenBugABadRestartAfterASkip(t *testing.T) {
 	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
 }
 
-func TestOpenBugOwnHashesAfterAHarmlessSkip(t *testing.T) {
-	OpenBug(t, "own-hashes-differ-after-a-harmless-skip-and-bisect-agrees")
-	p, a, b := newPlay()
-	b.apply(a.make("k=9"))
-	a.make("k<1")
-	for i := range 6 {
-		b.apply(a.make("x+1"))
-		a.own("h%d", i)
-		b.own("h%d", i+i/3*100)
-	}
-	Equal(t, "the outcome", ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}).Outcome, verdict.Split)
-}
-
 func TestOpenBugUntilBeforeALateLogsFirstHole(t *testing.T) {
 	OpenBug(t, "until-blames-a-drift-on-a-late-log-of-a-room-that-agrees")
 	p, a, b := newPlay()
