@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -95,14 +96,42 @@ func (c *comparison) beside(d drift, others []drift) []drift {
 	return others[:sort.Search(len(others), func(i int) bool { return c.after(others[i], d) })]
 }
 
-// after reports whether x's side had yet to go wrong at an event that came after y had shown.
+// after reports whether x's side had yet to go wrong when it had all that y's had applied to the key by the time that y showed.
 func (c *comparison) after(x, y drift) bool {
 	sound := c.kept(c.recall(x.key.name, x.step.At).At)
 	if sound == nil || sound.Kind != history.Event {
 		return false
 	}
 	mine, theirs := c.cutAt(history.Place{Replica: sound.Log.Replica, Pos: sound.Pos}), c.cutAt(y.step.At)
-	return mine != nil && theirs != nil && mine.Contains(theirs) && (!theirs.Has(sound.Dot) || y.step.Kind == Applied && y.step.Dot == sound.Dot)
+	if mine == nil || theirs == nil {
+		return false
+	} else if y.step.Kind == Applied {
+		return c.hasUses(mine, y.key.name, y.step.At)
+	}
+	return mine.Contains(theirs) && !theirs.Has(sound.Dot)
+}
+
+// hasUses reports whether a cut has the events that a lineage applied to a key through some record.
+// It reads them, since the pass may have thinned their steps.
+func (c *comparison) hasUses(cut *history.Cut, key string, at history.Place) bool {
+	for n := 1; ; n++ {
+		e := c.kept(at)
+		if e == nil {
+			return true
+		} else if e.Kind == history.Event && !cut.Has(e.Dot) {
+			return false
+		}
+		if bits.OnesCount(uint(n)) == 1 { // a cut costs many records
+			if all := c.cutAt(at); all == nil || cut.Contains(all) {
+				return true
+			}
+		}
+		previous := c.recall(key, at).At
+		if previous == at {
+			return true
+		}
+		at = previous
+	}
 }
 
 // cutAt returns the events that a lineage had heard of at a record, or nil if that has expired.
