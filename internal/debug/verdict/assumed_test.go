@@ -133,3 +133,27 @@ func TestAStrayWriteIsNotExcusedByTheOtherSidesDrift(t *testing.T) {
 	run(1, "k=1", a, b)
 	p.want(t, "misapplied a:1 on b [k] healed")
 }
+
+// Replica c stopped before the others' retention begins. Either all is well but for a split that healed, or a and b got c's
+// one event wrong alike, and have differed from c at every match. So to say that all has healed would be wrong in one past.
+func TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts(t *testing.T) {
+	var twins []string
+	for _, work := range []string{"k=1", "k=9"} {
+		p, a, b := newPlay()
+		first := p.cast("c").make("k=1")
+		a.botch(first, work)
+		b.botch(first, work)
+		run(15, "k=2", a, b)
+		run(3, "n+1", a, b)
+		b.botch(a.make("j=1"), "j=7")
+		run(3, "j=2", a, b)
+		src := p.capture()
+		Equal(t, "with all retained, it has healed", ask(t, src, verdict.Query{Reducer: p.reducer()}).Culprit.Healed, work == "k=1")
+		for _, peer := range []*actor{a, b} {
+			peer.records = peer.records[src.Expire(room, peer.name, 16):]
+		}
+		twins = append(twins, linesOf(p)+a.hash()+b.hash())
+		Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "expired")
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
+}

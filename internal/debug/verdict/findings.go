@@ -21,6 +21,7 @@ type findings struct {
 	older     []*finding // and those that one log shows, though they may be older than a blind start
 	incidents []*judge.Incident
 	bySplit   map[*judge.Split]*finding
+	damaging  map[string][]*judge.Incident // by key
 	drifts    *driftIndex
 	atSince   map[[2]*lineage.Life][2]replay.AtCut
 	unsourced map[*lineage.Life]map[string]bool
@@ -133,6 +134,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			}
 		}
 	}
+	f.completeRepeats(closed, known)
 	slices.SortFunc(f.all, func(x, y *finding) int { return cmp.Or(x.Compare(y.Split), compareSightings(x.Split, y.Split)) })
 	for _, incident := range own {
 		for _, split := range incident.Splits {

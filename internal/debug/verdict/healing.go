@@ -55,14 +55,40 @@ func (f *findings) overwritten(check *finding, hidden *judge.Split, incident *ju
 }
 
 // carriedOn reports whether two lineages in use hold the two records of an event, and differ on its keys. Another split may have taken the blame there.
+// One that has lost its record may hold either.
 func (f *findings) carriedOn(s sighting) bool {
-	holds := func(incident *judge.Incident, side int, at history.Place) bool {
-		return f.owners(incident, side).inUse && f.extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
+	if s.Kind != judge.Disputed && s.Kind != judge.Content {
+		return false
 	}
-	return (s.Kind == judge.Disputed || s.Kind == judge.Content) && slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
-		return slices.ContainsFunc(s.Keys, func(key string) bool { return slices.Contains(i.Damage, key) }) &&
-			(holds(i, 0, s.At[0]) && holds(i, 1, s.At[1]) || holds(i, 0, s.At[1]) && holds(i, 1, s.At[0]))
+	holds := func(incident *judge.Incident, side int, at history.Place) bool {
+		return f.extent.At(incident.Sides[side]).Through(incident.Sides[side].Pos, at)
+	}
+	lost := func(incident *judge.Incident, side int) bool {
+		return slices.ContainsFunc(f.inUse, func(e *end) bool {
+			return e.lost != nil && e.lost.Has(f.origins.Dot(s.ID)) && f.holds(e, incident, side)
+		})
+	}
+	opposed := func(i *judge.Incident, side int) bool {
+		return holds(i, side, s.At[0]) && (holds(i, 1-side, s.At[1]) || lost(i, 1-side)) || holds(i, side, s.At[1]) && lost(i, 1-side)
+	}
+	return slices.ContainsFunc(s.Keys, func(key string) bool {
+		return slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool {
+			return f.owners(i, 0).inUse && f.owners(i, 1).inUse && (opposed(i, 0) || opposed(i, 1))
+		})
 	})
+}
+
+// damagers returns the incidents that have left a key different.
+func (f *findings) damagers(key string) []*judge.Incident {
+	if f.damaging == nil {
+		f.damaging = map[string][]*judge.Incident{}
+		for _, incident := range f.incidents {
+			for _, key := range incident.Damage {
+				f.damaging[key] = append(f.damaging[key], incident)
+			}
+		}
+	}
+	return f.damaging[key]
 }
 
 // inSight reports whether one side of an incident is a lineage in use, or may be for all that is known.

@@ -67,6 +67,46 @@ func (f *findings) lateRepeats(repeats []*judge.Incident, known map[identity]*fi
 	return late, nil
 }
 
+// completeRepeats gives each duplicate the other keys that it changed, if they still differ from a lineage that it was held against.
+// Where that one has lost its records of a key, the judge sees only a difference that may be older.
+func (f *findings) completeRepeats(closed []*judge.Incident, known map[identity]*finding) {
+	for _, repeat := range closed {
+		if !repeat.Unpaired || known[identify(repeat.Splits[0])] == nil {
+			continue
+		}
+		found, at := known[identify(repeat.Splits[0])], repeat.Splits[0].At[0]
+		opponents, named := map[history.Place]bool{}, map[string]bool{}
+		for _, s := range found.sightings {
+			opponents[s.incident.Sides[1-s.Side]] = true
+			for _, key := range s.Keys {
+				named[key] = true
+			}
+		}
+		opposes := func(end history.Place) bool {
+			for earlier := range opponents {
+				if f.extent.At(end).Through(end.Pos, earlier) {
+					return true
+				}
+			}
+			return false
+		}
+		for _, key := range repeat.Damage {
+			if named[key] {
+				continue
+			}
+			for _, incident := range f.damagers(key) {
+				for side, end := range incident.Sides {
+					if olderThanRecords(incident) && f.extent.At(end).Through(end.Pos, at) && opposes(incident.Sides[1-side]) {
+						split := &judge.Split{Kind: judge.Duplicate, Side: side, ID: found.ID, Keys: []string{key}, Witnessed: true}
+						split.At[side] = at
+						found.sightings = append(found.sightings, sighting{split, incident, side})
+					}
+				}
+			}
+		}
+	}
+}
+
 // withoutRepeat returns a lineage in use that has a record of an event and none of its repeats, or nil.
 func (f *findings) withoutRepeat(dot history.Dot, repeats []history.Place) (*end, error) {
 	for _, e := range f.inUse {
@@ -83,4 +123,9 @@ func (f *findings) withoutRepeat(dot history.Dot, repeats []history.Place) (*end
 		}
 	}
 	return nil, nil
+}
+
+// olderThanRecords reports whether some of an incident's damage may come from before a blind start.
+func olderThanRecords(incident *judge.Incident) bool {
+	return slices.ContainsFunc(incident.Splits, func(s *judge.Split) bool { return s.Kind == judge.Earlier })
 }

@@ -472,7 +472,7 @@ func TestCampaign(t *testing.T) {
 // These rooms of the campaign once failed.
 func TestPinnedSeeds(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
-		"a_bug_that_comes_back_after_restores":      {140, 1027, 51064},
+		"a_bug_that_comes_back_after_restores":      {140, 1027, 51064, 780229},
 		"a_cascade_that_stops_short":                {265, 1020, 1143, 10146, 20124},
 		"a_fault_among_restarts":                    {251},
 		"a_fault_and_a_run_that_is_delivered_again": {10467},
@@ -482,7 +482,8 @@ func TestPinnedSeeds(t *testing.T) {
 		"a_fleet_that_deploys":                      {126, 194, 2083, 2298, 51012},
 		"a_merge_bug_on_a_board":                    {3572, 20016},
 		"a_run_of_skipped_events":                   {100, 249, 1072, 30038, 43193},
-		"a_shared_fault_and_another_on_its_key":     {2173, 2239},
+		"a_shared_fault_and_another_on_its_key":     {2173, 2239, 5211},
+		"a_shared_fault_inside_a_partition":         {750037},
 		"a_snapshot_that_is_spoiled_on_the_way":     {169, 2164, 2273, 10093},
 		"all_wrong_alike_then_a_split":              {1087},
 		"bad_restore":                               {3046, 5120, 5296, 41049},

@@ -231,6 +231,7 @@ func TestPinnedFeatures(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"a_bug_that_comes_back_after_restores": {9006},
 		"a_cascade_that_stops_short":           {8062},
+		"many_faults":                          {770025},
 		"one_bug_many_times":                   {9030},
 		"shared_faults_of_any_kind":            {8057},
 	} {
