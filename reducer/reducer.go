@@ -15,6 +15,9 @@ type Event struct {
 	// Beyond, if it isn't nil, is for Apply to set if the event writes to a key that wasn't given.
 	// On inputs that no replica had, the outcome then counts as unknown.
 	Beyond *bool `cbor:"-" json:"-"`
+	// Confined, if it isn't nil, is for Apply to set if more keys would have made no difference: the event asked for no other.
+	// That spares a replay on all the keys of a long partition.
+	Confined *bool `cbor:"-" json:"-"`
 }
 
 // Reducer replays events. It must be deterministic and safe for concurrent use.

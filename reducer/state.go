@@ -90,7 +90,11 @@ func (f function) Apply(event Event, keys []history.Change) error {
 	for _, key := range keys {
 		state.Set(key.Key, key.Before)
 	}
-	err := f.apply(event, withoutNulls{state})
+	given := &bounded{Map: state, keys: keys}
+	err := f.apply(event, withoutNulls{given})
+	if event.Confined != nil {
+		*event.Confined = !given.left
+	}
 	for i := range keys {
 		keys[i].After = state[keys[i].Key]
 		delete(state, keys[i].Key)
@@ -99,4 +103,26 @@ func (f function) Apply(event Event, keys []history.Change) error {
 		*event.Beyond = len(state) > 0
 	}
 	return err
+}
+
+// bounded notes whether an event asks for a key that wasn't given.
+type bounded struct {
+	Map
+	keys []history.Change
+	left bool
+}
+
+func (b *bounded) note(key string) {
+	_, given := slices.BinarySearchFunc(b.keys, key, func(c history.Change, key string) int { return strings.Compare(c.Key, key) })
+	b.left = b.left || !given
+}
+
+func (b *bounded) Get(key string) []byte {
+	b.note(key)
+	return b.Map.Get(key)
+}
+
+func (b *bounded) Set(key string, value []byte) {
+	b.note(key)
+	b.Map.Set(key, value)
 }

@@ -33,6 +33,9 @@ func (Reducer) Name() string { return history.DefaultBuild }
 // Apply implements reducer.Reducer.
 func (Reducer) Apply(event reducer.Event, keys []history.Change) error {
 	_, err := AppendApply(nil, event, keys)
+	if event.Confined != nil {
+		*event.Confined = err == nil // it rejects a key that it wasn't given
+	}
 	return err
 }
 

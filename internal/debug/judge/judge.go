@@ -24,6 +24,8 @@
 package judge
 
 import (
+	"slices"
+
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
@@ -192,14 +194,35 @@ func (j *Judge) Match(pair *Pair, sides [2]Side) ([]*Incident, error) {
 // both have. It returns all of the pair's incidents, healed or not.
 func (j *Judge) End(pair *Pair, sides [2]Side) ([]*Incident, error) {
 	j.err = nil
-	c := newComparison(j, pair, sides)
-	c.final = true
-	c.judgeStretches()
-	c.compareOwns()
-	c.compareHidden()
-	c.compareSums()
-	c.compareWholes()
-	return c.closed(), j.err
+	end := func(pair *Pair, wide bool) (incidents []*Incident, skimped bool) {
+		c := newComparison(j, pair, sides)
+		c.final, c.wide = true, wide
+		c.judgeStretches()
+		c.compareOwns()
+		c.compareHidden()
+		c.compareSums()
+		c.compareWholes()
+		return c.closed(), c.skimped
+	}
+	if !sides[0].blind() && !sides[1].blind() {
+		incidents, _ := end(pair, false)
+		return incidents, j.err
+	}
+	// In a blind stretch one record may be all that shows an event's keys, and only the state hashes a difference.
+	// So one that has no cause is a sign that the keys depend on the state.
+	known := map[*Split]bool{}
+	for _, incident := range pair.Incidents {
+		for _, split := range incident.Splits {
+			known[split] = true
+		}
+	}
+	incidents, skimped := end(pair.Clone(), false)
+	if skimped && slices.ContainsFunc(incidents, func(i *Incident) bool {
+		return slices.ContainsFunc(i.Splits, func(s *Split) bool { return !known[s] && (s.Kind == Earlier || s.Kind == Unexplained) })
+	}) {
+		incidents, _ = end(pair, true)
+	}
+	return incidents, j.err
 }
 
 // Clears reports whether a record that leads to no new difference needs no replay.

@@ -237,6 +237,12 @@ func (o *reordering) run(from map[*key]value, order ...*event) map[*key]value {
 	for _, e := range order {
 		keys, step := e.keys, e.steps[o.side]
 		if !o.alone {
+			if after := o.confine(o.s, e, o.side, func(k *key) value { return state[k] }); after != nil {
+				for i, k := range keys {
+					state[k] = after[i]
+				}
+				continue
+			}
 			keys = known(o.s.replayKeys(e), state, e)
 		}
 		// A sound record answers for the input that it had.

@@ -135,7 +135,7 @@ func (c *comparison) judge(s *stretch) {
 		c.assume(s, k)
 	}
 	moved := c.moved
-	s.narrow = !s.varies() && (!s.last || !s.blind) // there one record may be all that shows an event's keys, and only the state hashes a difference
+	s.narrow = !c.varies(s) && !(c.wide && s.last && s.blind)
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	if s.lacked && s.widen() {
 		c.moved = moved
@@ -211,6 +211,7 @@ func (c *comparison) judge(s *stretch) {
 		}
 	}
 	c.follow(s, &v, unequal)
+	c.skimped = c.skimped || s.narrow && s.last && s.blind && len(s.keys) > 1
 	for side, asides := range s.asides {
 		for _, d := range asides {
 			// Past the range the pass looks out only for the keys of splits.

@@ -17,6 +17,8 @@ type comparison struct {
 	ends  [2]uint64 // if so, what reach returns
 	// unmatched says that one side has lost an event which the other lacks, so that no match is sure.
 	unmatched bool
+	// wide has the last stretches that are blind replayed on all their keys, and skimped says that one wasn't.
+	wide, skimped bool
 
 	events   []*event
 	byDot    map[history.Dot]*event

@@ -241,9 +241,20 @@ func (s *stretch) widen() bool {
 	return narrow
 }
 
-// varies reports whether the two records of some event list different keys, as happens where those depend on the state.
-func (s *stretch) varies() bool {
-	return slices.ContainsFunc(s.events, func(e *event) bool { return e.applied(0) && e.applied(1) && (!e.lists(0) || !e.lists(1)) })
+// varies reports whether the two records of some event rightly list different keys, as happens where those depend on the state.
+func (c *comparison) varies(s *stretch) bool {
+	right := func(step *Step) bool {
+		e := c.entry(step, step.At)
+		if e == nil {
+			return false
+		}
+		verdict, after, err := c.Replayer.Check(e)
+		c.fail(err)
+		return verdict != replay.Wrong && (len(after) == 0 || !after[0].Partial)
+	}
+	return slices.ContainsFunc(s.events, func(e *event) bool {
+		return e.applied(0) && e.applied(1) && (!e.lists(0) || !e.lists(1)) && e.steps[0].Payload == e.steps[1].Payload && right(e.steps[0]) && right(e.steps[1])
+	})
 }
 
 // whole reports whether the lineages' one key is a whole state. A key of a keyed state may have the same name.
@@ -414,22 +425,40 @@ func (c *comparison) counts(s *stretch, step *Step) bool {
 
 // construct replays an event on the values that it would have found without the events out of range.
 func (c *comparison) construct(s *stretch, side int, e *event) ([]*key, []value) {
-	var keys []*key
-	var inputs []value
-	bent := false
-	for _, k := range s.replayKeys(e) {
-		// A key that the event never touched is no reason to give up on it.
-		if k.end[side].Known || slices.Contains(e.keys, k) {
-			keys, inputs, bent = append(keys, k), append(inputs, k.end[side]), bent || !k.end[side].equals(k.real[side])
-		}
-	}
+	// A key that the event never touched is no reason to give up on it.
+	needed := func(k *key) bool { return k.end[side].Known || slices.Contains(e.keys, k) }
 	switch {
-	case !bent:
+	case !slices.ContainsFunc(s.replayKeys(e), func(k *key) bool { return !k.end[side].equals(k.real[side]) && needed(k) }):
 		return nil, nil
 	case !c.reproduces(e, side): // nobody can say what a bug does from another input
 		return e.keys, make([]value, len(e.keys))
 	}
-	return keys, c.suppose(s, e.steps[side], keys, inputs)
+	end := func(k *key) value { return k.end[side] }
+	if after := c.confine(s, e, side, end); after != nil {
+		return e.keys, after
+	}
+	keys := slices.DeleteFunc(slices.Clone(s.replayKeys(e)), func(k *key) bool { return !needed(k) })
+	return keys, c.suppose(s, e.steps[side], keys, valuesOf(keys, end))
+}
+
+func valuesOf(keys []*key, of func(*key) value) []value {
+	values := make([]value, len(keys))
+	for i, k := range keys {
+		values[i] = of(k)
+	}
+	return values
+}
+
+// confine replays an event of a wide stretch on its own keys. It returns nil unless the reducer says that it needed no others.
+func (c *comparison) confine(s *stretch, e *event, side int, input func(*key) value) []value {
+	if len(e.keys) == 0 || len(s.replayKeys(e)) == len(e.keys) {
+		return nil
+	}
+	after := c.replay(e.steps[side], e.keys, valuesOf(e.keys, input))
+	if after[0].made == nil || !after[0].made.Confined {
+		return nil
+	}
+	return after
 }
 
 // suppose is replay on inputs that no replica may have had. If the event then writes to a key that it wasn't given,

@@ -26,7 +26,9 @@ type Value struct {
 	Status Status
 	// Partial says that the event also wrote to a key that it wasn't given, and so may have needed that.
 	Partial bool
-	whole   *wholeState
+	// Confined says that the reducer vouches for the opposite: the event neither read nor wrote another.
+	Confined bool
+	whole    *wholeState
 }
 
 // Status says how far a Value can be trusted.
@@ -203,13 +205,13 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	for i, value := range before {
 		keys[i] = history.Change{Key: e.Changes[i].Key, Before: value.Seen, After: value.Seen}
 	}
-	var beyond bool
-	if understood, err := r.call(e, keys, &beyond); !understood {
+	var reach reach
+	if understood, err := r.call(e, keys, &reach); !understood {
 		return failed(len(before), Rejected), err
 	}
 	after := make([]Value, len(keys))
 	for i := range keys {
-		after[i].Seen, after[i].Partial = keys[i].After, beyond
+		after[i].Seen, after[i].Partial, after[i].Confined = keys[i].After, reach.beyond, reach.confined
 		// Recorded values are canonical, so one that equals a recorded value is too.
 		if bytes.Equal(keys[i].After, e.Changes[i].After) || bytes.Equal(keys[i].After, before[i].Seen) {
 			continue
@@ -225,10 +227,15 @@ func (r *Replayer) applyKeyed(e *timeline.Entry, before []Value) ([]Value, error
 	return after, nil
 }
 
-func (r *Replayer) call(e *timeline.Entry, keys []history.Change, beyond *bool) (understood bool, err error) {
+// reach is what a reducer says of the keys that it wasn't given.
+type reach struct{ beyond, confined bool }
+
+func (r *Replayer) call(e *timeline.Entry, keys []history.Change, reach *reach) (understood bool, err error) {
 	r.calls.Add(1)
 	event := eventOf(e)
-	event.Beyond = beyond
+	if reach != nil {
+		event.Beyond, event.Confined = &reach.beyond, &reach.confined
+	}
 	return guard(e.ID, func() error { return r.reducer.Apply(event, keys) })
 }
 

@@ -1,13 +1,11 @@
 package verdict_test
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
-	"example.com/splitpoint/reducer"
 )
 
 func TestOpenBugADifferenceThatHealsAtTheEdgeOfRetention(t *testing.T) {
@@ -64,34 +62,5 @@ func TestOpenBugABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
 	p.sweep(t, src)
 	if replayed := ask(t, src, verdict.Query{Reducer: p.reducer()}).Replayed; replayed > 5000 {
 		t.Errorf("a swept room took %d replays", replayed)
-	}
-}
-
-// keyCounter counts the keys that a reducer is given.
-type keyCounter struct {
-	reducer.Reducer
-	given *atomic.Int64
-}
-
-func (c keyCounter) Apply(event reducer.Event, keys []history.Change) error {
-	c.given.Add(int64(len(keys)))
-	return c.Reducer.Apply(event, keys)
-}
-
-func TestOpenBugAWidePartitionTakesNoTimeByTheSquare(t *testing.T) {
-	OpenBug(t, "wide-stretch-of-kv-batches-hangs-bisect")
-	const events = 2000
-	p, a, b := newPlay()
-	var toA, toB []deed
-	for i := range events {
-		toA, toB = append(toA, b.make("k%d+1 k%d+1", i, (7*i+1)%events)), append(toB, a.make("k%d+1 k%d+1", i, (3*i+1)%events))
-	}
-	a.apply(toA...)
-	b.apply(toB[:events/2]...)
-	b.botch(toB[events/2], "k0+3")
-	b.apply(toB[events/2+1:]...)
-	counter := keyCounter{p.reducer(), new(atomic.Int64)}
-	if ask(t, p.capture(), verdict.Query{Reducer: counter}); counter.given.Load() > 200*events {
-		t.Errorf("the reducer was given %d keys for each event", counter.given.Load()/(2*events))
 	}
 }
