@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** They are also paired by the events that were applied or skipped. The pass holds them back until it knows whether a hole is a skip. If the hole's event comes past the end of the range, or may yet come at a live end, a difference across it is treated as a late parent is. The last check is waived only where the two have heard of different events, or one began late.
 
-**Test.** `TestOwnHashesAreComparedAfterAHarmlessSkip` in `internal/debug/verdict` fails without the fix. `TestOwnHashesAreComparedAfterAMergeThatChangedNothing` and `TestOwnHashesThatDifferByALateParentAreNoDrift` are beside it.
+**Test.** `TestOwnHashesAreComparedAfterAHarmlessSkip` and `TestOwnHashesAreComparedAfterAMergeThatChangedNothing` in `internal/debug/verdict` fail without the fix. `TestOwnHashesThatDifferByALateParentAreNoDrift` has the opposite case.
 
 **Cost.** The marks' version is 9, so each room is swept again once. A lane keeps as many more own hashes as another has skipped events. An `own_hash` that counts events now gives a `drift` with no keys after a skip that changed no key, since the two hashes do differ for good.
 

@@ -135,7 +135,7 @@ func (c *comparison) judge(s *stretch) {
 		c.assume(s, k)
 	}
 	moved := c.moved
-	s.narrow = !c.varies(s) && !(c.wide && s.last && s.blind)
+	s.narrow = !c.varies(s) && (!c.wide || !s.last || !s.blind)
 	drifts := [2][]drift{c.walk(s, 0), c.walk(s, 1)}
 	if s.lacked && s.widen() {
 		c.moved = moved

@@ -45,9 +45,12 @@ func TestOwnHashesAreComparedAfterAMergeThatChangedNothing(t *testing.T) {
 	b.cut["a"]++
 	b.log("check", "state")
 	b.own("h")
+	b.apply(a.make("x+1"))
+	a.own("next")
+	b.own("next")
 	p.want(t, "agree")
 	b.own("other")
-	p.want(t, "drift [] between [1 2]")
+	p.want(t, "drift [] between [2 3]")
 }
 
 // The parent changes only state that isn't recorded.
