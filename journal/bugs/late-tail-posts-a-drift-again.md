@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestADriftIsPostedOnceThoughALateTailMovesIt` in `internal/debug/sweep`. It was not shown on real processes.
 
-**Cost.** An optional field in the ledger, whose version is still 3. A drift that an older sweeper entered has no time.
+**Cost.** An optional field in the ledger, whose version is still 3. An entry of an older sweeper gets its time at the next visit.

@@ -56,6 +56,8 @@ class YjsDocument implements Document {
   #leftByEvents = noneWaiting;
   /** What the document had waiting, while a peer's event and its handlers run. */
   #setAside: Uint8Array[] = [];
+  /** That event is in the document, so those parts may apply now. */
+  #mayRetry = false;
   #destroyed = false;
 
   constructor(doc: Y.Doc, options: DocumentOptions) {
@@ -114,14 +116,26 @@ class YjsDocument implements Document {
           if (!stored) this.#leftByEvents = copyOf(this.#doc.store);
         }
         applied();
+        this.#mayRetry = true;
       }, origin);
     } finally {
-      if (this.#setAside.length > 0) {
-        const parts = Y.mergeUpdatesV2(this.#setAside);
-        this.#setAside = [];
-        Y.applyUpdateV2(this.#doc, parts, retried);
+      try {
+        this.#retry();
+      } finally {
+        this.#mayRetry = false;
       }
     }
+  }
+
+  #retry(): void {
+    if (this.#setAside.length === 0) return;
+    const applyParts = (transaction: Y.Transaction) => {
+      const { local } = transaction; // it may be a handler's own, which Yjs would now call remote
+      const parts = this.#setAside.splice(0); // no sooner, since a handler of the transaction's start may save
+      if (parts.length > 0) Y.applyUpdateV2(this.#doc, Y.mergeUpdatesV2(parts));
+      transaction.local = local;
+    };
+    Y.transact(this.#doc, applyParts, retried, false);
   }
 
   #swapWaiting(waiting: Waiting): Waiting {
@@ -153,6 +167,7 @@ class YjsDocument implements Document {
 
   // Yjs has no update yet for a transaction under way. This one repeats all the document's deletions, which is harmless.
   flush(): void {
+    if (this.#mayRetry) this.#retry(); // or a handler would store what takes effect at the next load, in no event
     const doc = this.#doc;
     const transactions = [...this.#updates.keys(), ...doc._transactionCleanups].filter((transaction) => this.#isUnreported(transaction));
     if (transactions.length === 0) return;

@@ -68,6 +68,46 @@ test("clients' updates in any order, on any server, give plain Yjs's content and
   }
 });
 
+test("a save in a handler of the event that a client's update waited for holds what its place names", () => {
+  const handlers: Record<string, (doc: Y.Doc, save: () => void) => void> = {
+    update: (doc, save) => doc.on("update", save),
+    beforeTransaction: (doc, save) => doc.on("beforeTransaction", save),
+    afterTransaction: (doc, save) => doc.on("afterTransaction", save),
+    observer: (doc, save) => {
+      doc.getText("text").observe(save);
+    },
+    "an observer's transaction": (doc, save) => {
+      doc.getText("text").observe(() => {
+        doc.transact(save);
+      });
+    },
+  };
+  for (const [name, handle] of Object.entries(handlers)) {
+    const [one, two] = typed("one ", "two") as [Uint8Array, Uint8Array];
+    const lines = new Lines();
+    const members = join(lines, "room", [1, 2], { ...asClient, onError: assert.ifError });
+    const [a, b] = members as [Member, Member];
+    Y.applyUpdate(a.doc, one, "client");
+    Y.applyUpdate(b.doc, two, "client");
+    const stored: Required<Snapshot>[] = [];
+    handle(b.doc, () => stored.push(b.replica.save()));
+    settle(members);
+    assert.ok(stored.length > 0, name);
+    for (const { state, place } of stored) {
+      const { cut } = JSON.parse(place ?? "") as { cut: Record<string, number> };
+      const loaded = new Y.Doc();
+      Y.applyUpdate(loaded, state);
+      assert.equal(textOf(loaded), (cut.a ? "one " : "") + (cut.b ? "two" : ""), name);
+      Y.applyUpdate(loaded, one);
+      assert.equal(textOf(loaded), "one two", name);
+    }
+    for (const [i, { doc }] of members.entries()) {
+      assert.equal(textOf(doc), "one two", name);
+      assertReplays(lines.eventsOf(i ? "b" : "a"));
+    }
+  }
+});
+
 test("what an event leaves waiting takes effect where a replay has it", () => {
   const [one, two] = typed("one ", "two").map((update) => Buffer.from(update).toString("base64")) as [string, string];
   const lines = new Lines();

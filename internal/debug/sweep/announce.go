@@ -136,7 +136,7 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 	s.withLedgers(post, func(l *ledger, posted []*posting) error {
 		for _, p := range posted {
 			for incident, e := range l.entries {
-				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident, e.Shown) {
+				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
 					e.Announced, l.unsaved = true, true
 				}
 			}

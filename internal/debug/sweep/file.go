@@ -77,7 +77,10 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	kept := len(found)
 	for _, c := range culprits {
 		split := findingOf(room, c)
-		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident, old.shown()) }) {
+		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident) }) {
+			for slices.ContainsFunc(found, func(other Finding) bool { return other.Incident == split.Incident }) {
+				split.Nth++
+			}
 			found = append(found, split)
 		}
 	}

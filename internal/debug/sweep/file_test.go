@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +41,33 @@ func TestEachIncidentIsListedAndPostedOnce(t *testing.T) {
 			t.Errorf("the first incident is now %+v", oldest)
 		}
 	})
+}
+
+func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
+	repeat := func(second int64, healed bool) *verdict.Culprit {
+		return &verdict.Culprit{Kind: verdict.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: healed}
+	}
+	for name, c := range map[string]struct {
+		visits [][]*verdict.Culprit
+		posts  int
+	}{
+		"beside the first":                      {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
+		"in the same second":                    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
+		"once the first has expired":            {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
+		"not if another record shows the first": {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWorld(t, func(w *world) {
+				for _, found := range c.visits {
+					_, _, stop := w.startStoppable()
+					w.change("r", func(r *counters) { r.found.Splits = found })
+					time.Sleep(promise)
+					stop()
+				}
+				w.wantPosted(slices.Repeat([]string{"r x:1"}, c.posts)...)
+			})
+		})
+	}
 }
 
 func TestALedgerOfTheFirstFormat(t *testing.T) {

@@ -56,6 +56,10 @@ type Incident struct {
 	Replica string       `json:"replica,omitempty"`
 	Pos     history.Pos  `json:"pos,omitempty"`           // drift: where it showed
 	Logs    string       `cbor:"logs,omitempty" json:"-"` // drift: see logsOf
+	// One event can split a room more than once. Shown is the time of the record that shows
+	// it, in nanoseconds, and Nth counts the earlier findings that are the same in all else.
+	Shown int64 `cbor:"shown,omitempty" json:"-"`
+	Nth   int   `cbor:"nth,omitempty" json:"-"`
 }
 
 // Cause is what the findings of one bug tend to share, besides their kind.
@@ -72,6 +76,9 @@ func findingOf(room string, c *verdict.Culprit) Finding {
 	f := Finding{
 		Room: room, Incident: Incident{Kind: c.Kind, Replica: c.Replica}, Healed: c.Healed, Time: c.Time,
 		Keys: append([]string{}, c.Keys[:min(len(c.Keys), maxFindingKeys)]...), Cause: causeOf(c),
+	}
+	if !c.Time.IsZero() {
+		f.Shown = c.Time.UnixNano()
 	}
 	if c.ID != nil {
 		f.ID = c.ID.String()
@@ -110,8 +117,8 @@ func causeOf(c *verdict.Culprit) Cause {
 
 // restates reports whether f may be an incident that was known as old. Later
 // records can change whom a split blames, and its kind, but not its event. A late
-// tail can move a drift's record, but not change its time, which is given as shown.
-func (f Finding) restates(old Incident, shown int64) bool {
+// tail can move a drift's record, but not change its time.
+func (f Finding) restates(old Incident) bool {
 	if old.ID != "" {
 		return old.ID == f.ID || old.ID == f.With
 	}
@@ -123,16 +130,8 @@ func (f Finding) restates(old Incident, shown int64) bool {
 	case old.Logs == "": // and the second no logs
 		return old.Pos == f.Pos && (old.Replica == f.Replica || old.Replica == "")
 	}
-	moved := shown != 0 && shown == f.shown()
+	moved := old.Shown != 0 && old.Shown == f.Shown
 	return (old.Pos == f.Pos || moved) && slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
-}
-
-// shown is the time of a drift's record in nanoseconds, or 0.
-func (f Finding) shown() int64 {
-	if f.ID != "" || f.Time.IsZero() {
-		return 0
-	}
-	return f.Time.UnixNano()
 }
 
 // Group is the findings of one kind and cause.

@@ -26,9 +26,9 @@ type storedLedger struct {
 // entry is also the whole of a ledger in the first format.
 type entry struct {
 	Incident
-	Shown     int64     `cbor:",omitempty"` // see Finding.shown; older sweepers leave it out
 	Found     time.Time `json:"found"`
 	Announced bool      // the webhook has taken it
+	Healed    bool      `cbor:",omitempty"` // when it was last listed
 
 	inherited bool // another sweeper found it
 }
@@ -58,6 +58,8 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
 			fresh = append(fresh, f)
 		}
+		e := l.entries[f.Incident]
+		e.Healed, l.unsaved = f.Healed, l.unsaved || e.Healed != f.Healed
 	}
 	if excess := len(l.entries) - maxEntries; excess > 0 {
 		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })
@@ -73,11 +75,12 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 }
 
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
+// A lasting one doesn't take that of a healed one which another record showed.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
-	added := &entry{Incident: f.Incident, Shown: f.shown(), Found: time.Now().Truncate(time.Second)}
+	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if f.restates(old, e.Shown) {
+		if again := e.Healed && !f.Healed && old.Shown != f.Shown; f.restates(old) && !again {
 			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)
