@@ -474,3 +474,7 @@ func TestAnOpeningRestoreWithOnlyAHashHasNotExpired(t *testing.T) {
 	room.play("a", "x1-2")
 	newShell(t, room).expect("state r a => 2 restored at position 1 from a snapshot that wasn't captured")
 }
+
+func TestABrieflySlowClockFarPastUntil(t *testing.T) {
+	newShell(t, newCounters("a: x1-5000 x5001@5 x5002-9000@5002")).expect(`cat r a --since T5 --until T5 => 0 5001\]`)
+}

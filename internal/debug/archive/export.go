@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
@@ -54,14 +55,14 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	window := &source.Window{Through: time.Now().UTC()}
 	window.Since, window.Until = scope.Defaults(head.Window, q.Since, q.Until)
 	// Marks are bound to the logs' ends, so a file that stops short has no use for them.
-	var marks []source.Mark
+	var swept []source.Mark
 	if window.Until.IsZero() || !window.Since.IsZero() {
-		if marks, err = CollectMarks(ctx, src, q.Room); err != nil {
+		if swept, err = CollectMarks(ctx, src, q.Room); err != nil {
 			return plan, err
 		}
 	}
 	if window.Until.IsZero() {
-		plan.Marks = marks
+		plan.Marks = swept
 	}
 	asked := window.Through
 	if caller, can := src.(source.RollCaller); can {
@@ -88,13 +89,13 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	whole := plan.Head
 	whole.Window, whole.Logs = head.Window, slices.Clone(whole.Logs)
 	room := timeline.At(ctx, src, q.Room, whole)
-	room.CacheBytes = 96 << 20
+	room.CacheBytes, room.Clocks = 96<<20, marks.Clocks(ctx, src, q.Room)
 	bounds, err := scope.New(room, scope.Query{Since: window.Since, Until: window.Until, Replicas: replicas, Asked: asked})
 	if err != nil {
 		return plan, err
 	}
 	if plan.Ranges, err = keep(bounds, window); err == nil && !window.Since.IsZero() {
-		err = q.widen(ctx, src, room, whole, marks, &plan)
+		err = q.widen(ctx, src, room, whole, swept, &plan)
 	}
 	return plan, err
 }

@@ -22,7 +22,7 @@ const firstMargin = 16
 // widen moves the starts of a plan's ranges back as far as they must. The room is the source's own, at its head.
 func (q Request) widen(ctx context.Context, src source.Source, room *timeline.Room, head source.Head, marks []source.Mark, plan *Plan) error {
 	window := plan.Head.Window
-	query := verdict.Query{Room: q.Room, Since: window.Since, Until: window.Until, Reducer: q.Reducer}
+	query := verdict.Query{Room: q.Room, Since: window.Since, Until: window.Until, Reducer: q.Reducer, Clocks: room.Clocks}
 	if query.Until.Time.After(window.Through) && !query.Since.Time.After(window.Through) {
 		query.Until.Time = window.Through // the rest is yet to happen
 	}

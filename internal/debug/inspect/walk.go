@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -25,7 +26,7 @@ func Open(ctx context.Context, src source.Source, name string) (*timeline.Room, 
 // roomAt is for one goroutine, which has no use for the large cache that a verdict wants.
 func roomAt(ctx context.Context, src source.Source, name string, head source.Head) *timeline.Room {
 	room := timeline.At(ctx, src, name, head)
-	room.CacheBytes = 96 << 20
+	room.CacheBytes, room.Clocks = 96<<20, marks.Clocks(ctx, src, name)
 	return room
 }
 

@@ -25,6 +25,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/pass"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -49,7 +50,8 @@ type Book struct {
 	Version uint64
 	// Stride is the events between snapshots, and so about the most that a query with an end goes over again.
 	Stride   uint64
-	Anchors  map[string]Anchor // by replica
+	Anchors  map[string]Anchor          // by replica
+	Clocks   map[string]*timeline.Clock // the same
 	Links    []lineage.Link
 	Linked   uint64 // the greatest version that a link has had
 	Recalled map[string][]lineage.Recollection
@@ -396,7 +398,7 @@ func (b *Book) SignedOnlyBy(reducer string) bool {
 
 // Weight is about the bytes that the book takes in memory.
 func (b *Book) Weight() int {
-	return 128*(len(b.Anchors)+len(b.Links)+len(b.Recalled)+len(b.Exam.Calls)) + b.Exam.Bytes + 3*len(b.Listing)
+	return 128*(len(b.Anchors)+len(b.Clocks)+len(b.Links)+len(b.Recalled)+len(b.Exam.Calls)) + b.Exam.Bytes + 3*len(b.Listing)
 }
 
 // Cleared returns a test for the records that the sweeper compared, up to its newest state, and found nothing in.

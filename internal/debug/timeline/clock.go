@@ -1,20 +1,90 @@
 package timeline
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/format/source"
 )
 
-// A clock may step back, so records from before a time can follow later ones. Stores index
-// only the latest time of each block, and to read all the rest of a long log would take as
-// long as to sweep it. So the rest is sampled, at distances that grow by half. After a clock
-// has stepped back over the time, the next sample is older than the one before it.
+// A clock may step back, so records from before a time can follow later ones. Stores index only the
+// latest time of each block, so only a reading of all the rest of a log finds them. The sweeper reads
+// it anyway, and keeps a Clock that says where they may lie.
 
-// closeRecords is how many records past a time are all read, before the sampling begins.
-const closeRecords = 2 * blockRead
+const (
+	// mostSetbacks bounds those of a Clock. Past it neighbours merge, which costs a search only reads.
+	mostSetbacks = 16
+	// setbackRecords is how far one grows before the next begins.
+	setbackRecords = 2 * blockRead
+)
+
+// Clock sums up the times of a log's records through some position. The zero value knows of none.
+type Clock struct {
+	_        struct{} `cbor:",toarray"`
+	Through  history.Pos
+	Latest   int64
+	Setbacks []Setback        // in order
+	Unseen   [][2]history.Pos // the ranges that were missing, and may have been filled since
+}
+
+// Setback is a range with records that are older than some earlier record.
+type Setback struct {
+	_        struct{} `cbor:",toarray"`
+	From, To history.Pos
+	Earliest int64  // of their times
+	Lag      uint64 // the most by which one is older
+}
+
+func (s Setback) merge(next Setback) Setback {
+	return Setback{From: s.From, To: next.To, Earliest: min(s.Earliest, next.Earliest), Lag: max(s.Lag, next.Lag)}
+}
+
+// Note takes the time of a log's next saved record.
+func (c *Clock) Note(pos history.Pos, nanoseconds int64) {
+	if pos <= c.Through {
+		return
+	} else if pos > c.Through+1 {
+		c.Unseen = append(c.Unseen, [2]history.Pos{c.Through + 1, pos - 1})
+	}
+	if c.Through == 0 || nanoseconds >= c.Latest {
+		c.Through, c.Latest = pos, nanoseconds
+		return
+	}
+	c.Through = pos
+	all := append(c.Setbacks, Setback{From: pos, To: pos, Earliest: nanoseconds, Lag: uint64(c.Latest) - uint64(nanoseconds)}) //nolint:gocritic // it is stored below
+	width := func(i int) history.Pos { return all[i+1].To - all[i].From }
+	narrowest := len(all) - 2
+	if narrowest < 0 || width(narrowest) >= setbackRecords {
+		if c.Setbacks = all; len(all) <= mostSetbacks {
+			return
+		}
+		for i := range len(all) - 1 {
+			if width(i) < width(narrowest) {
+				narrowest = i
+			}
+		}
+	}
+	c.Setbacks = slices.Replace(all, narrowest, narrowest+2, all[narrowest].merge(all[narrowest+1]))
+}
+
+// Wind has a clock take the log's records through a position, and forget those that have expired.
+func (l *Log) Wind(c *Clock, through history.Pos) error {
+	for _, saved := range l.Saved(c.Through+1, through) {
+		for e, err := range l.Scan(saved.From, saved.To) {
+			if err != nil {
+				return err
+			}
+			c.Note(e.Pos, e.Time)
+		}
+	}
+	c.Setbacks = slices.DeleteFunc(c.Setbacks, func(s Setback) bool { return s.To <= l.Expired })
+	c.Unseen = slices.DeleteFunc(c.Unseen, func(r [2]history.Pos) bool { return r[1] <= l.Expired })
+	return nil
+}
 
 // SeekTime returns the position of the first retained record at or after t, or one past the end.
 func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
@@ -26,97 +96,61 @@ func (l *Log) SeekTime(t time.Time) (history.Pos, error) {
 func (l *Log) LastBy(t time.Time) (history.Pos, error) {
 	return l.lasts.Get(t, func() (history.Pos, error) {
 		later, err := l.SeekTime(t.Add(time.Nanosecond))
-		for err == nil && later <= l.End {
-			var early history.Pos
-			if early, err = l.sampleBy(t, later); early == 0 {
-				break
-			}
-			later, err = l.laterThan(t, early)
+		if err != nil || later >= l.End {
+			return later - 1, err
 		}
-		return later - 1, err
+		var clock Clock
+		if l.Room.Clocks != nil && l.End-later > setbackRecords { // fewer are read sooner than the clock
+			clock = l.Room.Clocks(l)
+		}
+		doubtful, err := l.mayBeBy(clock, t, later)
+		if err != nil {
+			return 0, err
+		}
+		lasts := make([]history.Pos, len(doubtful))
+		var group errgroup.Group
+		group.SetLimit(skipWorkers)
+		for i, r := range doubtful {
+			group.Go(func() error {
+				for e, err := range l.Scan(r.From, r.To) {
+					if err != nil {
+						return err
+					} else if !time.Unix(0, e.Time).After(t) {
+						lasts[i] = e.Pos
+					}
+				}
+				return nil
+			})
+		}
+		err = group.Wait()
+		return slices.Max(append(lasts, later-1)), err
 	})
 }
 
-// sample is some records that lie together.
-type sample struct {
-	from, to    history.Pos
-	first, last int64       // their times
-	by          history.Pos // the last that is no later than the time sought, or zero
-}
-
-func (l *Log) sample(t time.Time, from, to history.Pos) (sample, error) {
-	s := sample{from: from, to: to}
-	for i, part := range l.Saved(from, to) {
-		for e, err := range l.Scan(part.From, part.To) {
-			if err != nil {
-				return s, err
-			}
-			if s.last = e.Time; i == 0 && e.Pos == part.From {
-				s.first = e.Time
-			}
-			if !time.Unix(0, e.Time).After(t) {
-				s.by = e.Pos
-			}
+// mayBeBy lists the saved ranges in which a record that is no later than t may follow the first that is.
+func (l *Log) mayBeBy(c Clock, t time.Time, later history.Pos) ([]source.Range, error) {
+	noted := func(pos history.Pos) bool {
+		return pos <= c.Through && !slices.ContainsFunc(c.Unseen, func(r [2]history.Pos) bool { return r[0] <= pos && pos <= r[1] })
+	}
+	if !noted(later) {
+		return l.Saved(later, l.End), nil
+	}
+	doubtful := l.Saved(c.Through+1, l.End)
+	for _, r := range c.Unseen {
+		doubtful = append(doubtful, l.Saved(max(r[0], later), r[1])...)
+	}
+	for _, s := range c.Setbacks {
+		if s.To < later || time.Unix(0, s.Earliest).After(t) {
+			continue
 		}
-	}
-	return s, nil
-}
-
-// sampleBy looks for a record that is no later than t, past one that is. It returns the last that it meets, or zero.
-func (l *Log) sampleBy(t time.Time, later history.Pos) (history.Pos, error) {
-	samples := []sample{{from: later, to: min(later+closeRecords, l.End)}}
-	for to := samples[0].to; to < l.End; {
-		to = l.savedFrom(min(to+(to-later)/2, l.End))
-		samples = append(samples, sample{from: to, to: to})
-	}
-	var group errgroup.Group
-	group.SetLimit(skipWorkers)
-	for i, s := range samples {
-		group.Go(func() (err error) {
-			samples[i], err = l.sample(t, s.from, s.to)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	for i := len(samples) - 1; i >= 0; i-- {
-		if samples[i].by != 0 {
-			return samples[i].by, nil
-		}
-		if i > 0 && samples[i].first < samples[i-1].last {
-			if between, err := l.sample(t, samples[i-1].to+1, samples[i].from-1); between.by != 0 || err != nil {
-				return between.by, err
-			}
-		}
-	}
-	return 0, nil
-}
-
-// laterThan bisects from a record that is no later than t, for one that is and whose predecessor isn't. It may return one past the end.
-func (l *Log) laterThan(t time.Time, early history.Pos) (history.Pos, error) {
-	late := l.End + 1
-	for stride := history.Pos(1); early+1 < late; stride = min(2*stride, history.MaxPos) {
-		middle := early + min(stride, (late-early)/2)
-		pos := l.savedFrom(middle)
-		s, err := l.sample(t, pos, pos)
+		// Once the clock has passed t by the lag, it never falls back to it here.
+		past, err := l.SeekTime(t.Add(time.Duration(min(s.Lag, math.MaxInt64))).Add(time.Nanosecond))
 		if err != nil {
-			return 0, err
-		} else if s.by != 0 {
-			early = pos
-		} else {
-			late = middle
+			return nil, err
+		} else if s.Lag <= math.MaxInt64 && noted(past) {
+			s.To = min(s.To, past)
 		}
+		doubtful = append(doubtful, l.Saved(max(s.From, later), s.To)...)
 	}
-	return late, nil
-}
-
-// savedFrom returns the first saved position from pos on, or else the log's end.
-func (l *Log) savedFrom(pos history.Pos) history.Pos {
-	for lacking := l.Lacks(pos, pos); len(lacking) > 0; lacking = l.Lacks(pos, pos) {
-		if pos = lacking[0].To + 1; pos == 1 || pos > l.End {
-			return l.End
-		}
-	}
-	return pos
+	return doubtful, nil
 }

@@ -36,6 +36,8 @@ type Room struct {
 	Origins *history.Origins
 	// CacheBytes bounds the cache, and with it how far scans read ahead. Set it before the first read.
 	CacheBytes int
+	// Clocks, if set, spares a search by time the reading of all that follows. Set it before the first read.
+	Clocks func(*Log) Clock
 
 	ctx          context.Context
 	src          source.Source
@@ -97,7 +99,7 @@ func (r *Room) Fresh(replicas []string) (*Room, error) {
 		return nil, fmt.Errorf("room %q: %w", r.Name, err)
 	}
 	fresh := At(r.ctx, r.src, r.Name, head)
-	fresh.CacheBytes = r.CacheBytes
+	fresh.CacheBytes, fresh.Clocks = r.CacheBytes, r.Clocks
 	return fresh, nil
 }
 

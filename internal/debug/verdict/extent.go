@@ -71,7 +71,7 @@ func (e *end) stop() history.Pos {
 
 func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
-	room.Origins, room.CacheBytes = in.origins, in.cacheBytes
+	room.Origins, room.CacheBytes, room.Clocks = in.origins, in.cacheBytes, in.Clocks
 	x := &extent{replicas: in.Replicas}
 	var departed []string
 	if len(x.replicas) == 0 {

@@ -276,6 +276,10 @@ func (r *sweptRoom) follow() (grew, followed bool, err error) {
 		}
 		if r.logs[i].From = s.Next(); len(s.Records) > 0 {
 			r.book.Anchors[s.Replica] = marks.Anchor{Pos: s.Next() - 1, Chain: s.Chain, Epoch: s.Epoch}
+			clock := r.book.Clock(s.Replica)
+			for j, record := range s.Records {
+				clock.Note(s.From+history.Pos(j), record.Time)
+			}
 		}
 	}
 	if err == nil {
@@ -342,6 +346,8 @@ func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, e
 			}
 			if r.Pending() > limit {
 				return ErrTooLarge
+			} else if err == nil {
+				err = r.wind(behind)
 			}
 		}
 		return err
@@ -355,6 +361,23 @@ func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, e
 		}
 	}
 	return before, grew, behind, r.expire()
+}
+
+// wind brings the book's clocks as far as the lanes, whose records are still in the cache, or else to the logs' ends.
+func (r *sweptRoom) wind(behind bool) error {
+	through := map[string]history.Pos{}
+	for _, at := range r.Lanes() {
+		through[at.Replica] = max(through[at.Replica], at.Pos)
+	}
+	for _, l := range r.extent.Room.Logs {
+		if !behind {
+			through[l.Replica] = l.End
+		}
+		if err := l.Wind(r.book.Clock(l.Replica), through[l.Replica]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // expire drops the marks of events that every log has let go, and notes in the book what the forest has learned.

@@ -54,6 +54,8 @@ type Query struct {
 	Pace         uint64                  // events in a round of the pass, which changes no answer; zero is the default
 	Progress     func(done, total int64) // optional; called from any goroutine
 	Lead         func(*Culprit)          // optional; told what bisection found while a long pass runs
+	// Clocks is as in timeline.Room. By default they are those of the source's marks.
+	Clocks func(*timeline.Log) timeline.Clock
 }
 
 // Bound is one end of a range: a replica's position, a time, or nothing.
@@ -134,6 +136,9 @@ func newInquiry(ctx context.Context, src source.Source, q Query) *inquiry {
 		q.Replicas = append(slices.Clip(q.Replicas), state.Replica)
 	}
 	q.Replicas = slices.Compact(slices.Sorted(slices.Values(q.Replicas)))
+	if q.Clocks == nil && !q.Exhaustive && !q.Oracle {
+		q.Clocks = marks.Clocks(ctx, src, q.Room)
+	}
 	return &inquiry{
 		Query: q, asked: time.Now(), ctx: ctx, src: src, replayer: replay.New(q.Reducer), origins: new(history.Origins), cacheBytes: cacheBytes,
 		book: marks.New(src, q.Room), report: &Report{Replicas: q.Replicas},
