@@ -148,9 +148,18 @@ func TestAnExportKeepsWhatTellsASkipFromALateParent(t *testing.T) {
 	}
 }
 
-func TestOpenBugDiffShowsADriftThatAnEventFoundBeforeACheck(t *testing.T) {
-	OpenBug(t, "diff-hides-a-drifted-key-that-an-event-found")
-	newShell(t, newCounters("a: x1-2 y1-8 x3 hash y9 expire=4 \n b: x1-2 y1-8 drift x3 hash y9 expire=4")).expect(`diff r a b --key x => 1 key x`)
+func TestDiffShowsADriftThatAnEventFoundBeforeACheck(t *testing.T) {
+	const a = "a: x1-2 y1-8 z1 x3 hash y9 expire=4 \n"
+	newShell(t, newCounters(a+"b: x1-2 y1-8 z1 drift x3 hash y9 expire=4")).expect(`
+		diff r a b --key x => 1 key x.*"count":10
+		diff r b a --key z => 0
+		diff r a b => 1 key x
+		state r b --key x => 3 outside the reducer`)
+	for _, again := range []string{"drift", "drift=z"} {
+		newShell(t, newCounters(a+"b: x1-2 y1-8 z1 drift x3 "+again+" hash y9 expire=4")).expect(`
+			diff r a b --key x => 3 ^[^{]*outside the reducer
+			diff r a b --key z => 3 ^[^{]*outside the reducer`)
+	}
 }
 
 func TestAnExportAnswersItsOwnRangeBesideAClosedLogAndASlowClock(t *testing.T) {

@@ -1,17 +1,15 @@
-# `diff` withholds a drifted key that an event has found, if its earlier write isn't in the log
-
-Status: open
+# `diff` withheld a drifted key that an event had found, if its earlier write wasn't in the log
 
 **Found by** a model tester of the fixes to exports.
 
 **How it showed.** After a hash-only restore, a drift that an event found and a hash-only check, `diff` printed no key and exited 3. It used to print the key.
 
-**Cause.** It comes of the fix for [keys that a check disproves](state-and-diff-exit-0-on-keys-that-a-check-disproves.md). A drift explains a check's hash only if the lineage's own records show the key's earlier value.
+**Cause.** It came of the fix for [keys that a check disproves](state-and-diff-exit-0-on-keys-that-a-check-disproves.md). A drift explained a check's hash only if the lineage's own records showed the key's earlier value.
 
-**Fix.** None has been tried. The peer's record of the same event has that value. The earlier fix stays, since without it a wrong value is printed with exit 0.
+**Fix.** If the differences that the two replicas' records give add up to the difference of their state hashes, they are proved, whatever a check has doubted. A second drift, on that key or another, spoils the sum, and is still refused.
 
-**Test.** `TestOpenBugDiffShowsADriftThatAnEventFoundBeforeACheck` in `internal/cli`.
+**Test.** `TestDiffShowsADriftThatAnEventFoundBeforeACheck` in `internal/cli`.
 
-**Cost.** None.
+**Cost.** After such a check, `diff --key` reads both whole states.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** Nothing. `state` has no peer to ask, and still refuses there. So does `diff` at a cut that the doubted replica never passed through, since the hash that is constructed there may leave the check out.

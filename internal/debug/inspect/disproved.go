@@ -34,7 +34,7 @@ func (g *gatherer) lastDoubter(entries []*timeline.Entry) (doubter *timeline.Ent
 	return doubter, nil
 }
 
-// settleDoubt drops the values from before a check that has doubted them, unless the records account for its hash.
+// settleDoubt withholds the values from before a check that has doubted them, unless the records account for its hash.
 func (g *gatherer) settleDoubt() error {
 	if g.doubter.Pos == 0 {
 		return nil
@@ -46,15 +46,33 @@ func (g *gatherer) settleDoubt() error {
 			return err
 		}
 	}
-	if explained {
+	if g.disproved = !explained; explained {
 		g.doubter = history.Place{}
-		return nil
 	}
-	for _, key := range g.doubted {
-		delete(g.values, key)
-	}
-	g.complete, g.disproved = false, true
 	return nil
+}
+
+// provenByPeer reports whether the differences that two replicas' records give add up to that of their hashes.
+// Then they hold, whatever a check has doubted: the peer has the value from before a drift that an event has found.
+func provenByPeer(a, b *gatherer, progress func(done, total int64)) (bool, error) {
+	for _, g := range []*gatherer{a, b} {
+		if !g.point.Sure {
+			return false, nil
+		} else if g.disproved { // a constructed hash may leave the check out
+			if recorded, err := g.point.life.Log.ProgressAt(g.point.Pos); err != nil || recorded.State != g.point.Hash || len(g.point.Keys) > 0 {
+				return false, err
+			}
+		}
+	}
+	if a.wanted != nil {
+		var err error
+		if a, b, _, err = gatherBoth(a.point, b.point, StateQuery{Progress: progress}); err != nil {
+			return false, err
+		}
+	}
+	x, y := *a, *b
+	x.disproved, y.disproved = false, false
+	return addUp(&x, &y), nil
 }
 
 // explainsChecks reads the lineage again, and reports whether events have found all that its checks' hashes show to have changed.

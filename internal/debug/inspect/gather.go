@@ -39,13 +39,13 @@ type gatherer struct {
 	whole    *timeline.Entry // the last record that gives a hash, where the reducer can't be split by key
 	complete bool            // a wanted key that is not in values is absent
 
-	doubter   history.Place // the last check whose hash isn't what the events before it add up to
-	doubted   []string      // the keys that only records before it give
-	disproved bool          // any of those may be wrong, and so may a key's absence
+	doubter   history.Place   // the last check whose hash isn't what the events before it add up to
+	doubted   map[string]bool // the keys that only records before it give
+	disproved bool            // any of those may be wrong, and so may a key's absence
 }
 
 func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
-	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
+	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}
 		for _, key := range keys {
@@ -72,7 +72,7 @@ func (g *gatherer) meet(key string, value []byte) {
 		key = strings.Clone(key) // copies hold on to no page of the log
 		g.values[key], g.sum = bytes.Clone(value), g.sum.Add(history.KeyHash(key, value))
 		if g.doubter.Pos != 0 {
-			g.doubted = append(g.doubted, key)
+			g.doubted[key] = true
 		}
 	}
 }
@@ -80,6 +80,12 @@ func (g *gatherer) meet(key string, value []byte) {
 func (g *gatherer) unsure(key string) bool {
 	projected := g.point.Keys[key]
 	return projected != nil && projected.Status != replay.Sure
+}
+
+// get returns a key's value, and whether the records prove it.
+func (g *gatherer) get(key string) ([]byte, bool) {
+	value, met := g.values[key]
+	return value, (met || g.complete) && !g.unsure(key) && (!g.disproved || met && !g.doubted[key])
 }
 
 func (g *gatherer) judge() {
@@ -204,7 +210,7 @@ func (g *gatherer) shortfall() error {
 			return fmt.Errorf("the key %q can't be brought to this cut, since the reducer doesn't reproduce replica %q there; try --at with one of its own positions", key, life.Log.Replica)
 		}
 	}
-	if g.complete {
+	if g.complete && !g.disproved {
 		return nil
 	} else if g.disproved {
 		return fmt.Errorf("%w, as the hash at position %d of replica %q shows, so the keys that no event has touched since are unknown", ErrDisproved, g.doubter.Pos, g.doubter.Replica)

@@ -45,7 +45,7 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 	}
 	var values []Value
 	for _, key := range slices.Sorted(maps.Keys(g.values)) {
-		if value := g.values[key]; len(value) > 0 && !g.unsure(key) {
+		if value, known := g.get(key); len(value) > 0 && known {
 			values = append(values, Value{key, value})
 		}
 	}
@@ -55,38 +55,52 @@ func State(p *Point, q StateQuery) ([]Value, error) {
 // Diff returns the keys that differ between two points, in order. Where the
 // logs can't supply every key, it returns the differences that are certain, and an error.
 func Diff(x, y *Point, q StateQuery) ([]Difference, error) {
-	a, err := newGatherer(x, q.Keys)
+	a, b, stopped, err := gatherBoth(x, y, q)
 	if err != nil {
 		return nil, err
+	} else if stopped {
+		return differences(a, b), nil
 	}
-	b, err := newGatherer(y, q.Keys)
-	if err != nil {
-		return nil, err
-	}
-	for round := 0; !a.done() || !b.done(); round++ {
-		if q.Quick && !a.unsplit && a.doubter.Pos+b.doubter.Pos == 0 && round&(round-1) == 0 && x.Sure && y.Sure {
-			hash, found := x.Hash, differences(a, b)
-			for _, d := range found {
-				hash = hash.Replace(d.Key, d.Values[0], d.Values[1])
-			}
-			if hash == y.Hash {
-				return found, nil
-			}
-		}
-		failed := make(chan error, 1)
-		go func() { failed <- b.step(nil) }()
-		if err := cmp.Or(a.step(q.Progress), <-failed); err != nil {
+	if a.disproved || b.disproved {
+		if proven, err := provenByPeer(a, b, q.Progress); err != nil {
 			return nil, err
+		} else if proven {
+			a.disproved, b.disproved = false, false
 		}
 	}
 	return differences(a, b), cmp.Or(a.shortfall(), b.shortfall())
 }
 
+// gatherBoth reads two states side by side, and reports whether it stopped early, for q.Quick.
+func gatherBoth(x, y *Point, q StateQuery) (a, b *gatherer, stopped bool, err error) {
+	if a, err = newGatherer(x, q.Keys); err == nil {
+		b, err = newGatherer(y, q.Keys)
+	}
+	for round := 0; err == nil && (!a.done() || !b.done()); round++ {
+		if q.Quick && !a.unsplit && a.doubter.Pos+b.doubter.Pos == 0 && round&(round-1) == 0 && x.Sure && y.Sure && addUp(a, b) {
+			return a, b, true, nil
+		}
+		failed := make(chan error, 1)
+		go func() { failed <- b.step(nil) }()
+		err = cmp.Or(a.step(q.Progress), <-failed)
+	}
+	return a, b, false, err
+}
+
+// addUp reports whether the differences so far account for that of the hashes.
+func addUp(a, b *gatherer) bool {
+	hash := a.point.Hash
+	for _, d := range differences(a, b) {
+		hash = hash.Replace(d.Key, d.Values[0], d.Values[1])
+	}
+	return hash == b.point.Hash
+}
+
 func differences(a, b *gatherer) (found []Difference) {
 	compare := func(key string) {
-		x, knownX := a.values[key]
-		y, knownY := b.values[key]
-		if (knownX || a.complete) && (knownY || b.complete) && !bytes.Equal(x, y) && !a.unsure(key) && !b.unsure(key) {
+		x, knownX := a.get(key)
+		y, knownY := b.get(key)
+		if knownX && knownY && !bytes.Equal(x, y) {
 			found = append(found, Difference{key, [2]json.RawMessage{raw(x), raw(y)}})
 		}
 	}
