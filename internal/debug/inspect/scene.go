@@ -187,8 +187,8 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 		}
 		k.focus = cmp.Or(positions...)
 	}
-	if k.focus == 0 {
-		return k, nil
+	if k.focus <= log.Expired { // a sweeper may have seen it there before it expired
+		return cast{}, nil
 	}
 	k.sound = k.focus - 1
 	switch {
@@ -215,6 +215,8 @@ func castOne(log *timeline.Log, c *verdict.Culprit, id *history.ID) (cast, error
 			k.roles[k.sound] = Other
 		}
 	}
+	maps.DeleteFunc(k.roles, func(pos history.Pos, _ Role) bool { return pos <= log.Expired })
+	k.sound = max(k.sound, log.Expired)
 	if c.Evidence.Pair == [2]string{log.Replica, log.Replica} {
 		return k, k.addOtherLives(c)
 	}
