@@ -324,3 +324,8 @@ func (pair *pairing) arrange(x, y *lane) [2]*lane {
 	}
 	return [2]*lane{y, x}
 }
+
+// AwaitsParents reports whether some lane may yet fill a hole.
+func (s *State) AwaitsParents() bool {
+	return slices.ContainsFunc(s.lanes, func(l *lane) bool { return !l.decided() })
+}

@@ -153,6 +153,26 @@ func TestWithItsCoresFullItKeepsTailsShortInEventsAndListsInTime(t *testing.T) {
 	})
 }
 
+func TestAmongManyRoomsOneIsVisitedWhenItsMissingEventIsDue(t *testing.T) {
+	withWorld(t, func(w *world) {
+		s, _ := w.startSweeper()
+		rooms := roomNames(4000)
+		w.chatter(rooms, maxPace+5*time.Second)
+		due := time.Now().Add(maxPace + 2*time.Second)
+		w.change(rooms[0], func(r *counters) { r.found.Again, r.found.Due = true, due })
+		visits := func() (n int) {
+			w.change(rooms[0], func(r *counters) { n = r.visits[s] })
+			return n
+		}
+		w.chatter(rooms, maxPace+time.Second)
+		before := visits()
+		w.chatter(rooms, 4*time.Second)
+		if n := visits() - before; n < 2 {
+			t.Errorf("%d visits in the 3 s since it was due", n)
+		}
+	})
+}
+
 func TestOneNodesRestartSetsOffNoRushOfVisitsButTwoDo(t *testing.T) {
 	withWorld(t, func(w *world) {
 		s, _ := w.startSweeper()

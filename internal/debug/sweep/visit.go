@@ -138,6 +138,10 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	case revisit > 0:
 		s.schedule(r, &s.quiet, now.Add(revisit))
 	}
+	// A skip takes three visits: to see its hole, to ask its recorder after the grace, and to read that far. At maxPace they would be too late.
+	if due := later(swept.Due, now.Add(time.Second)); !swept.Due.IsZero() && (r.timer == nil || r.due.After(due)) {
+		s.schedule(r, &s.quiet, due)
+	}
 	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) { // the rate so far is mostly that of its quiet time
 		s.schedule(r, &s.busy, r.turnAfter(now, minPace))
 	}

@@ -28,7 +28,7 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 	l, now := &r.listed, time.Now()
 	var holes []hole
 	fresh := map[string]source.Log{}
-	l.awaitsHoles = false
+	l.holeDue = time.Time{}
 	for _, found := range current {
 		log, shown, err := r.openLogOf(f, found)
 		if err != nil {
@@ -58,8 +58,8 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 			kept = append(kept, found)
 		case old && log.Tail != source.Live:
 			unheard = append(unheard, found)
-		default:
-			l.awaitsHoles = true
+		case l.holeDue.IsZero() || h.Since.Add(holeGrace).Before(l.holeDue):
+			l.holeDue = h.Since.Add(holeGrace)
 		}
 		holes = append(holes, h)
 	}

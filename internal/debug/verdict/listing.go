@@ -53,7 +53,7 @@ type listed struct {
 	oldest       []history.Place // the steps that had waited longest at the last visit
 	lanes        []history.Place // where the pass stood then
 	owed         bool
-	awaitsHoles  bool
+	holeDue      time.Time // as Swept.Due
 	savedPending int
 	named        map[identity]*Culprit
 }
@@ -73,7 +73,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		stir += uint64(len(r.book.Head.Pages)) << 48
 	}
 	oldest := r.Oldest()
-	stuck := !grew || slices.ContainsFunc(oldest, func(at history.Place) bool { return slices.Contains(l.oldest, at) })
+	stuck := !grew || r.AwaitsParents() || slices.ContainsFunc(oldest, func(at history.Place) bool { return slices.Contains(l.oldest, at) })
 	stranger := r.Failed >= trialFailures && 2*r.Failed > r.Tried
 	defer func() { l.lanes, l.visited = r.Lanes(), time.Now() }()
 	// More than records decides a listing: a close, a list of members, expiry and the reducer do too. So only a room with nothing to show is spared.
@@ -85,7 +85,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case (grew || !news && l.took > quickListing) && since < 10*l.took, grew && since < relistAfter && stir == l.Stir:
+	case (grew || !news && l.took > quickListing) && since < 10*l.took, grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
 		return false, nil
 	}
 	began, before := time.Now(), r.book.Listing
@@ -96,7 +96,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, err
 	}
 	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)
-	l.owed = l.awaitsHoles
+	l.owed = !l.holeDue.IsZero()
 	if behind {
 		l.Stir++ // so that it is listed again
 	}

@@ -50,6 +50,27 @@ func TestAHoleAtALiveEndIsListedOnceItHasLasted(t *testing.T) {
 	}
 }
 
+func TestAHoleInAGrowingLogIsListedSoonAfterItsGraceByCallsWhenDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("a: p:1 x+1, p:2 y+1\nb: p:2 y+1")
+		w.SetTail(room, "b", source.Live)
+		s, began := w.sweeper(w), time.Now()
+		for seq := 3; time.Since(began) < 14*time.Second; seq++ {
+			swept := Must(s.Sweep(t.Context(), room))
+			if len(swept.Splits) > 0 {
+				Equal(t, "still due", swept.Due, time.Time{})
+				return
+			}
+			Equal(t, "due after", swept.Due.Sub(began), 10*time.Second)
+			time.Sleep(max(time.Until(swept.Due), time.Second))
+			for _, replica := range []string{"a", "b"} {
+				w.play(replica, fmt.Sprintf("p:%d y+1", seq))
+			}
+		}
+		t.Error("it isn't listed")
+	})
+}
+
 func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, a, b := newPlay()

@@ -67,8 +67,9 @@ type Sweeper struct {
 // Swept is what one call of Sweep did.
 type Swept struct {
 	Listing
-	Behind             bool // there is more to do already
-	Again              bool // some work is put off, and needs another call even if no record comes
+	Behind             bool      // there is more to do already
+	Again              bool      // some work is put off, and needs another call even if no record comes
+	Due                time.Time // from when another call may list an event that now is only missing; zero if none is
 	Examined, Replayed int64
 }
 
@@ -150,7 +151,7 @@ func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
 		err = s.save(r)
 	}
 	r.Unbind()
-	swept.Listing, swept.Again = r.listed.Listing, r.dirty || r.listed.owed
+	swept.Listing, swept.Again, swept.Due = r.listed.Listing, r.dirty || r.listed.owed, r.listed.holeDue
 	return swept, err
 }
 
