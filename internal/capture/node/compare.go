@@ -14,36 +14,67 @@ import (
 const (
 	roomsPerCall = 512
 	urgentGroups = 8 // that a round compares at once, while the node can't vote
+	// memoryPerListed bounds a listing, but for its last page: half a million entries as a rule.
+	memoryPerListed = 2048
 )
 
-// compare saves the claims that the node lacks, and lists the records.
-func (r *round) compare(ctx context.Context) error {
-	filling := r.wear.behind.Load() || !r.standing.isSettled(r.m)
-	var offered [groups][]protocol.Summary // of one page, since a peer may have millions of idle rooms
+// listing is what a round has yet to copy.
+type listing struct {
+	parts   [groups][]protocol.Part
+	expired [groups][]string // rooms whose floors the node lacks
+	copied  [groups][]string // rooms whose marks it may lack
+}
+
+func (l *listing) size() (entries int64) {
+	for g := range groups {
+		entries += int64(len(l.parts[g]) + len(l.expired[g]) + len(l.copied[g]))
+	}
+	return entries
+}
+
+// compare saves the claims that the node lacks, and lists the records. If the listing gets full, it returns where that
+// is to go on. It may be asked for the claims of the rest all the same, since the node takes no packs without them.
+func (r *round) compare(ctx context.Context, allClaims bool) (rest protocol.Cursor, err error) {
+	var full listing
 	for more := true; more; more = r.cursor.From != "" {
-		reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
-		if err != nil {
-			return err
-		}
-		if reply.Map != r.m.Version {
-			return errNewTerm
-		}
-		r.cursor, r.peerUnready = reply.Next, r.peerUnready || !reply.Ready
-		r.compared += len(reply.Rooms)
-		for _, summary := range reply.Rooms {
-			g := groupOf(cluster.PartitionOf(summary.Room))
-			offered[g] = append(offered[g], summary)
-			// It may have the records and not the marks: its index is new, the records have expired, or it was down during a sweep.
-			if (filling || r.allMarks) && r.isHome(summary.Room) {
-				r.copied[g] = append(r.copied[g], summary.Room)
+		if rest.From == "" && r.size() > r.memory/memoryPerListed {
+			if rest, full = r.cursor, r.listing; !allClaims {
+				return rest, nil
 			}
 		}
-		if r.cursor.From != "" {
-			if err := r.compareGroups(ctx, offered, [groups][]string{}); err != nil {
-				return err
-			}
-			clear(offered[:])
+		if err := r.compareNext(ctx); err != nil {
+			return rest, err
 		}
+		if rest.From != "" {
+			r.listing = full
+		}
+	}
+	return rest, nil
+}
+
+// compareNext takes one page, since a peer may have millions of idle rooms.
+func (r *round) compareNext(ctx context.Context) error {
+	filling := r.wear.behind.Load() || !r.standing.isSettled(r.m)
+	reply, err := ask(ctx, r.peer, protocol.Inventory, r.cursor)
+	if err != nil {
+		return err
+	}
+	if reply.Map != r.m.Version {
+		return errNewTerm
+	}
+	r.cursor, r.peerUnready = reply.Next, r.peerUnready || !reply.Ready
+	r.compared += len(reply.Rooms)
+	var offered [groups][]protocol.Summary
+	for _, summary := range reply.Rooms {
+		g := groupOf(cluster.PartitionOf(summary.Room))
+		offered[g] = append(offered[g], summary)
+		// It may have the records and not the marks: its index is new, the records have expired, or it was down during a sweep.
+		if (filling || r.allMarks) && r.isHome(summary.Room) {
+			r.copied[g] = append(r.copied[g], summary.Room)
+		}
+	}
+	if r.cursor.From != "" {
+		return r.compareGroups(ctx, offered, [groups][]string{})
 	}
 	// Damage is in no peer's feed, and nor is the expiry that may end it. Any peer may have a copy, which it is handing off.
 	var damaged [groups][]string

@@ -8,8 +8,8 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// copy fetches the records, and reports each group as soon as it has them.
-func (r *round) copy(ctx context.Context) error {
+// copy fetches what is listed. If that is the last of it, it reports each group as soon as it has that.
+func (r *round) copy(ctx context.Context, last bool) error {
 	r.standing.update(r.peer.Name(), func(p *progress) {
 		for g, parts := range r.parts {
 			p.missing[g] = 0
@@ -22,9 +22,13 @@ func (r *round) copy(ctx context.Context) error {
 		if err := r.copyGroup(ctx, g); err != nil {
 			return err
 		}
-		if r.wear.behind.Load() { // it has lost all its marks, where one that restarted has only missed the newest
+		// One that is behind has lost all its marks, where one that restarted has only missed the newest.
+		if r.wear.behind.Load() || !last {
 			r.copyMarks(ctx, r.copied[g])
 			r.copied[g] = nil
+		}
+		if !last {
+			return nil
 		}
 		r.standing.update(r.peer.Name(), func(p *progress) {
 			if p.copied[g], p.missing[g] = r.term, 0; !r.peerUnready {

@@ -66,6 +66,7 @@ type Node struct {
 	view    *cluster.View
 	log     *slog.Logger
 	now     func() time.Time
+	memory  int64
 	store   *store.Store
 	cluster *client.Client
 
@@ -95,7 +96,7 @@ type Node struct {
 
 // Open recovers the node's store, and starts to catch up with its peers.
 func Open(options Options) (*Node, error) {
-	n := &Node{name: options.View.Config().Name, view: options.View, now: options.Now}
+	n := &Node{name: options.View.Config().Name, view: options.View, now: options.Now, memory: cmp.Or(options.Memory, store.DefaultMemory)}
 	n.log = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if n.now == nil {
 		n.now = time.Now

@@ -78,3 +78,31 @@ func TestRecordsThatExpireDuringARefillAreNoHoles(t *testing.T) {
 		r.expectExpired("n0", rooms, 2, 3)
 	})
 }
+
+// What a node has listed and not yet copied shows as missing. It is one record for each log here.
+func TestARefillListsNoMoreThanItsMemoryAllows(t *testing.T) {
+	const rooms, replicas = 100, 50
+	withCluster(t, 2, func(r *rig) {
+		rec := r.recorder("recorder")
+		for i := range rooms * replicas {
+			addOne(Must(rec.Log(fmt.Sprint("r", i/replicas), fmt.Sprint("a", i%replicas))), 1, 1)
+		}
+		Check(rec.Close(r.soon()))
+		r.awaitWhole()
+		r.kill("n0", "n1")
+		r.hosts["n0"].fs = vfs.NewCrashableMem()
+		r.hosts["n0"].memory, r.hosts["n1"].memory = 1<<20, 1<<20
+		r.pace.Store(int64(time.Microsecond))
+		r.start("n1", "n0")
+		var most uint64
+		for began := time.Now(); !r.readyWithin(time.Millisecond, "n0") && time.Since(began) < time.Minute; {
+			most = max(most, r.hosts["n0"].node.Status().Missing)
+		}
+		if most == 0 || most > rooms*replicas/2 {
+			r.Errorf("it had %d logs listed at once", most)
+		}
+		for i := range rooms {
+			Equal(r.T, "the records that it holds once it is ready", r.holds("n0", fmt.Sprint("r", i)), replicas)
+		}
+	})
+}

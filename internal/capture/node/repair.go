@@ -71,11 +71,9 @@ type round struct {
 	allMarks bool
 
 	peerUnready bool
-	parts       [groups][]protocol.Part
-	expired     [groups][]string // rooms whose floors the node lacks
-	copied      [groups][]string // rooms
-	compared    int              // rooms
-	holes       int64            // that the store had counted when the round began
+	listing
+	compared int   // rooms
+	holes    int64 // that the store had counted when the round began
 }
 
 func (n *Node) follow(ctx context.Context, peer *wire.Peer) {
@@ -200,7 +198,8 @@ func (r *round) run(ctx context.Context) error {
 	if r.listed.IsZero() && r.wear.behind.Load() {
 		return errLostPlace
 	}
-	if err := r.compare(ctx); err != nil {
+	rest, err := r.compare(ctx, true)
+	if err != nil {
 		return err
 	}
 	r.standing.update(r.peer.Name(), func(p *progress) { p.claims = r.term })
@@ -212,7 +211,16 @@ func (r *round) run(ctx context.Context) error {
 			}
 		}
 	}
-	if err := r.copy(ctx); err != nil {
+	for rest.From != "" {
+		if err := r.copy(ctx, false); err != nil {
+			return err
+		}
+		r.cursor = rest
+		if rest, err = r.compare(ctx, false); err != nil {
+			return err
+		}
+	}
+	if err := r.copy(ctx, true); err != nil {
 		return err
 	}
 	if err := r.notePlace(ctx); err != nil {

@@ -49,6 +49,7 @@ type host struct {
 	config  *cluster.Config
 	fs      *vfs.MemFS
 	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
+	memory  int64               // if set, less than is usual
 	full    atomic.Bool
 	stalled atomic.Bool
 	node    *node.Node // nil while down
@@ -132,7 +133,7 @@ func (r *rig) start(names ...string) {
 		if h.wrap != nil {
 			fs = h.wrap(fs)
 		}
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Dial: r.dialer(name), Memory: 8 << 20}))
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())

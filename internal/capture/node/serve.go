@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/capture/store"
@@ -17,6 +18,9 @@ const (
 	copyTime  = 20 * time.Millisecond
 )
 
+// memoryPerPageByte bounds what a page of rooms says of their runs: 8 MB as a rule.
+const memoryPerPageByte = 128
+
 func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
 	m := n.view.Map()
 	reply.Map = m.Version
@@ -25,14 +29,20 @@ func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol
 	if rooms, reply.Next, err = n.Changed(since); err != nil {
 		return reply, err
 	}
+	slices.Sort(rooms) // so that a page can end anywhere, and the listing go on by name
 	var memory store.RoomMemory
+	budget, cut := n.memory/memoryPerPageByte, false
 	err = inSteps(ctx, n.serving, rooms, func(name string) error {
-		if !isCandidate(m, name, from.Name) {
+		if cut || !isCandidate(m, name, from.Name) {
+			return nil
+		} else if cut = budget < 0; cut {
+			reply.Next.From = name
 			return nil
 		}
 		room, err := n.store.RoomIn(&memory, name)
 		if m.IsHome(cluster.PartitionOf(name), from.Name) {
 			reply.Rooms = append(reply.Rooms, summarize(name, room))
+			budget -= int64(len(reply.Rooms[len(reply.Rooms)-1].Held))
 		} else {
 			reply.Rooms = append(reply.Rooms, protocol.Summary{Room: name, Runs: digestRuns(room)})
 		}

@@ -32,6 +32,9 @@ import (
 	"example.com/splitpoint/internal/format/pack"
 )
 
+// DefaultMemory is that of Options.
+const DefaultMemory = 1 << 30
+
 // Options configure a store. Only Dir is required.
 type Options struct {
 	Dir       string
@@ -136,7 +139,7 @@ type Store struct {
 
 // Open recovers a store, or creates one.
 func Open(options Options) (*Store, error) {
-	options.Retention, options.Memory = cmp.Or(options.Retention, defaultRetention), cmp.Or(options.Memory, 1<<30)
+	options.Retention, options.Memory = cmp.Or(options.Retention, defaultRetention), cmp.Or(options.Memory, DefaultMemory)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.FS == nil {
 		options.FS = disk.OS()
