@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **What failed on the way:** Taking every node but the map's last for one that has run, since a move waits for all nodes. A test adds two at once. Going by the map that the node started from fails at its next restart, when it has stored the newer one.
 
-**Residue:** If a cluster of three has never moved a room, and two of its nodes start with their first folders while the third is down, they answer as a new cluster until it returns. It is shown by `TestOpenBugTwoFirstFoldersAnswerAsANewCluster` in `internal/capture/node`. Their disks are those of a first start with one node missing, which must be answered.
+**Residue:** If a cluster of three has never moved a room, and two of its nodes start with their first folders while the third is down, they answer as a new cluster until it returns. It is shown by `TestOpenBugTwoFirstFoldersAnswerAsANewCluster` in `internal/capture/node`. Their disks are those of a first start with one node missing, which must be answered. `TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost` plays both pasts, compares all that the two start from, and shows that they take the records back once the third returns.

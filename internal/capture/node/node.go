@@ -73,6 +73,9 @@ type Node struct {
 	// foundRoll is the roll that was on the disk, until judgeFoundRoll.
 	foundRoll atomic.Pointer[[]protocol.Enrolled]
 
+	// unproven says that its data may be another cluster's. It then takes no part in repair and saves nothing, and votes only if it has one peer.
+	unproven atomic.Bool
+
 	vouches  *vouches
 	silence  *silence
 	wear     *wear
@@ -128,6 +131,7 @@ func Open(options Options) (*Node, error) {
 	}
 	roll := n.loadRoll(options.FS, options.Dir)
 	n.workers.Go(func() { roll.keep(ctx) })
+	n.workers.Go(func() { n.prove(ctx, options.FS, options.Dir) })
 	n.workers.Go(func() { n.tendRoll(ctx) })
 	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
 	n.workers.Go(func() { n.standing.run(ctx) })

@@ -195,6 +195,9 @@ func (r *round) run(ctx context.Context) error {
 	if err := r.showWear(ctx); err != nil {
 		return err
 	}
+	if r.unproven.Load() {
+		return errUnproven
+	}
 	if r.listed.IsZero() && r.wear.behind.Load() {
 		return errLostPlace
 	}

@@ -22,6 +22,9 @@ const (
 const memoryPerPageByte = 128
 
 func (n *Node) inventory(ctx context.Context, from *wire.Session, since protocol.Cursor) (reply protocol.InventoryReply, err error) {
+	if n.unproven.Load() {
+		return reply, errUnproven
+	}
 	m := n.view.Map()
 	reply.Map = m.Version
 	reply.Ready, _ = n.standing.overall()

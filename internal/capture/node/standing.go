@@ -102,14 +102,14 @@ func (s *standing) overall() (ready, mended bool) {
 // can tell a new node from a new machine, also one whose first map had no peers. One that has kept its disk needs none if it has but one peer.
 func (s *standing) isCredible(m *cluster.Map) bool {
 	w, others := s.node.wear, len(m.Nodes)-1
-	return !w.belied.Load() && (s.witnesses.Load() > 0 || others == 0 || (others == 1 && w.atStart.Generation > 0 && !s.reborn.Load()))
+	return !w.belied.Load() && (others < 2 || !s.node.unproven.Load()) && (s.witnesses.Load() > 0 || others == 0 || (others == 1 && w.atStart.Generation > 0 && !s.reborn.Load()))
 }
 
 // mayAcknowledge reports whether the node knows the map, the incarnations and the claims well enough. One with
 // no past takes two peers, lest the only other that has its map lose it and catch up without this node.
 func (s *standing) mayAcknowledge() bool {
 	w := s.node.wear
-	if !s.isCredible(s.node.view.Map()) {
+	if !s.isCredible(s.node.view.Map()) || s.node.unproven.Load() {
 		return false
 	}
 	if w.behind.Load() {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -115,5 +116,47 @@ func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
 		r.awaitWhole()
 		r.kill("n1")
 		Equal(t, "once a peer has called", r.describe(r.client(r.admin), "r"), "x1-10 closed")
+	})
+}
+
+func TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		configs := map[string]*cluster.Config{}
+		for name, h := range r.hosts {
+			configs[name] = h.config
+		}
+		unpack := func(names ...string) map[string]string {
+			r.kill(r.names()...)
+			for _, name := range names {
+				r.hosts[name].config, r.hosts[name].fs = configs[name], vfs.NewCrashableMem()
+			}
+			return r.remains("n0", "n2")
+		}
+		answer := func() string {
+			r.start("n0", "n2")
+			r.awaitReady("n0", "n2")
+			return r.describe(r.reader, "r")
+		}
+
+		// A cluster starts for the first time, and n1 is dead: the one loss that it must work with.
+		first := unpack(r.names()...)
+		Equal(t, "the first past", answer(), source.ErrNoRoom.Error())
+
+		// All three start and save a room. Then n1 is down, and the others are lost and unpacked again.
+		unpack(r.names()...)
+		r.start(r.names()...)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		time.Sleep(2 * time.Second)
+		Equal(t, "what is within reach", unpack("n0", "n2"), first)
+		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.reopenIfAsked("n2")
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 closed")
 	})
 }

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	. "example.com/splitpoint/internal/base/expect"
+)
+
+// startInTurn starts stopped nodes far apart, on data as an earlier release would have left it.
+func (r *rig) startInTurn(names ...string) {
+	for _, name := range names {
+		Check(r.hosts[name].fs.RemoveAll("data/owner"))
+		r.start(name)
+		time.Sleep(time.Minute)
+	}
+}
+
+func TestAnotherClustersOldBackupThatStartsFirstReachesNoPeer(t *testing.T) {
+	var staging *vfs.MemFS
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "y")
+		r.record("foreign", 1, 10, "y")
+		r.awaitWhole()
+		staging = r.snapshot("n0")
+	})
+	withCluster(t, 3, func(r *rig) {
+		time.Sleep(time.Minute)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill(r.names()...)
+		own := r.hosts["n0"].fs
+		r.hosts["n0"].fs = staging
+		r.startInTurn(r.names()...)
+		Equal(t, "what the peers hold of it", r.holds("n1", "foreign")+r.holds("n2", "foreign"), 0)
+		Equal(t, "it asks to be opened again", r.hosts["n0"].node.Store().Mendable(), true)
+		r.kill("n0")
+		Equal(t, "it is then refused", strings.Contains(r.startUnnamed("n0", r.hosts["n0"].fs), "another cluster's"), true)
+
+		r.rollBack("n0", own)
+		r.awaitWhole()
+		r.expect("r", "x1-10 closed")
+	})
+}
+
+func TestAnEarlierReleasesDataStartsOneNodeAtATime(t *testing.T) {
+	for name, c := range map[string]struct{ emptied, started []string }{
+		"all return":            {nil, []string{"n0", "n1", "n2"}},
+		"one is lost":           {nil, []string{"n0", "n2"}},
+		"it is all that's left": {[]string{"n1", "n2"}, []string{"n0", "n1", "n2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.record("r", 1, 10, "x")
+				r.awaitWhole()
+				r.kill(r.names()...)
+				for _, name := range c.emptied {
+					r.hosts[name].fs = vfs.NewCrashableMem()
+				}
+				r.startInTurn(c.started...)
+				r.awaitReady(c.started...)
+				r.record("r", 11, 20, "y")
+				r.expect("r", "x1-10 y11-20 closed")
+				Must(r.hosts["n0"].fs.Stat("data/owner"))
+			})
+		})
+	}
+}
