@@ -82,3 +82,4 @@ That core replaced the first one, which compared pairs of replicas in windows. T
 | [The load generator](measuring.md) | How does a benchmark avoid measuring itself? |
 | [Capture against the peer](capture-against-the-peer.md) | Why was NATS five times as fast? |
 | [Defaults](safe-defaults.md) | Which could lose or leak data? |
+| [The documented limits](documented-limits.md) | Which of them let a default answer wrongly, lose data or leak it? |
