@@ -45,6 +45,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The replicas of some rooms differ, and no split can be named. See `splitpoint splits`."
+      - alert: SplitpointUnwatchedReplica
+        expr: splitpoint_sweeper_unwatched_rooms > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some replicas can't be compared since a gap, so their splits are missed. See `splitpoint splits`."
       - alert: SplitpointWebhookStuck
         expr: splitpoint_sweeper_webhook_queue_age_seconds > 60
         for: 5m

@@ -43,6 +43,7 @@ tests:
     input_series:
       - {series: splitpoint_sweeper_wrong_reducer_rooms, values: 3x20}
       - {series: splitpoint_sweeper_unexplained_rooms, values: 1x20}
+      - {series: splitpoint_sweeper_unwatched_rooms, values: 1x20}
       - {series: splitpoint_sweeper_webhook_queue_age_seconds, values: 0+60x20}
       - {series: splitpoint_node_disk_free_bytes, values: 10x20}
       - {series: splitpoint_node_disk_size_bytes, values: 100x20}
@@ -52,5 +53,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="SplitpointWrongReducer"}', value: 1}
           - {labels: '{alertname="SplitpointUnexplainedDifference"}', value: 1}
+          - {labels: '{alertname="SplitpointUnwatchedReplica"}', value: 1}
           - {labels: '{alertname="SplitpointWebhookStuck"}', value: 1}
           - {labels: '{alertname="SplitpointDiskFilling"}', value: 1}

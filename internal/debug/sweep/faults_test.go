@@ -169,11 +169,12 @@ func TestRoomsWithNoVerdictAreListedButSpoilNoHealth(t *testing.T) {
 		s, _ := w.startSweeper()
 		w.change("cut off", func(r *counters) { r.failure = source.ErrUnavailable })
 		w.change("differs", func(r *counters) { r.found.Unexplained = "they differ" })
+		w.change("gap", func(r *counters) { r.found.Unwatched = "it has a gap" })
 		time.Sleep(2 * hungAfter)
-		if failing := w.survey().Failing; len(failing) != 2 || s.Status().Unexplained != 1 || s.Healthy() != nil {
+		if failing := w.survey().Failing; len(failing) != 3 || s.Status().Unexplained != 1 || s.Status().Unwatched != 1 || s.Healthy() != nil {
 			t.Errorf("it lists %+v, and its health is %v", failing, s.Healthy())
 		}
-		for _, name := range []string{"cut off", "differs"} {
+		for _, name := range []string{"cut off", "differs", "gap"} {
 			w.change(name, func(r *counters) { r.failure, r.found = nil, verdict.Swept{} })
 		}
 		time.Sleep(promise)

@@ -123,12 +123,12 @@ func (s *Sweeper) fileCondition(r *room, swept verdict.Swept, now time.Time) (re
 		}
 	}
 	r.laggards = lagging
-	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer || swept.Unexplained != "" {
+	if s.files[r.name] != nil || len(listed) > 0 || swept.WrongReducer || swept.Unexplained != "" || swept.Unwatched != "" {
 		f := s.open(r.name)
 		if swept.WrongReducer && !f.WrongReducer {
 			s.warnings.Do(func() { s.options.Log.Warn("the reducer is not the one that a room's replicas ran", "room", r.name) })
 		}
-		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained}
+		f.Report = Report{Splits: f.Splits, Behind: listed, WrongReducer: swept.WrongReducer, Unexplained: swept.Unexplained, Unwatched: swept.Unwatched}
 		if s.publish(f); !f.empty() {
 			return revisit
 		}
@@ -184,7 +184,7 @@ func (s *Sweeper) noticesSince(serial uint64, m *cluster.Map, node string) (news
 // countFiles updates the gauges that come from files, and drops those that are erased or have long been empty. It needs s.mu.
 func (s *Sweeper) countFiles(now time.Time) {
 	status := &s.status
-	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unexplained, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0, 0
+	status.Splits, status.Behind, status.WrongReducer, status.Broken, status.Unexplained, status.Unwatched, status.Unposted, status.UnpostedFor = 0, 0, 0, 0, 0, 0, 0, 0
 	count := func(rooms *int, holds bool) {
 		if holds {
 			*rooms++
@@ -201,6 +201,7 @@ func (s *Sweeper) countFiles(now time.Time) {
 		count(&status.WrongReducer, f.WrongReducer)
 		count(&status.Broken, f.Failure != "" && !f.Outage)
 		count(&status.Unexplained, f.Unexplained != "")
+		count(&status.Unwatched, f.Unwatched != "")
 		for i := range f.Splits {
 			status.NewestSplit = later(status.NewestSplit, f.Splits[i].Found)
 		}

@@ -22,10 +22,11 @@ type Report struct {
 	Failure      string // why it can't be swept
 	Outage       bool   // that is the nodes' failure, and not the room's or its reducer's
 	Unexplained  string // as in verdict.Listing
+	Unwatched    string // as in verdict.Swept
 }
 
 func (r Report) empty() bool {
-	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == ""
+	return len(r.Splits) == 0 && len(r.Behind) == 0 && !r.WrongReducer && r.Failure == "" && r.Unexplained == "" && r.Unwatched == ""
 }
 
 // Laggard is a replica that has lacked an event for minutes.

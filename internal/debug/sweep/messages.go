@@ -103,6 +103,7 @@ type Status struct {
 	Broken       int `json:"broken"`        // of those, the ones that no outage of nodes explains
 	WrongReducer int `json:"wrong_reducer"` // as in verdict.Swept
 	Unexplained  int `json:"unexplained"`   // likewise
+	Unwatched    int `json:"unwatched"`     // likewise
 	Splits       int `json:"splits"`
 	Behind       int `json:"behind"` // with a Laggard
 

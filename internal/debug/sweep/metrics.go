@@ -21,6 +21,7 @@ func (s *Sweeper) Measure(m monitor.Sample) {
 	m.Gauge("sweeper_broken_rooms", "Failing rooms that no outage of nodes explains.", float64(status.Broken))
 	m.Gauge("sweeper_wrong_reducer_rooms", "Rooms in which its reducer doesn't reproduce what the replicas agree on.", float64(status.WrongReducer))
 	m.Gauge("sweeper_unexplained_rooms", "Rooms whose replicas differ, though no split can be named.", float64(status.Unexplained))
+	m.Gauge("sweeper_unwatched_rooms", "Rooms with a replica that can't be compared since a gap.", float64(status.Unwatched))
 	m.Gauge("sweeper_behind_rooms", "Rooms in which a replica has lacked an event for minutes.", float64(status.Behind))
 	m.Gauge("sweeper_newest_split_timestamp_seconds", "When the newest split in its share was first found, by any sweeper; 0 with none.", float64(max(0, status.NewestSplit.Unix())))
 	m.Gauge("sweeper_webhook_queue", "Splits that await the webhook.", float64(status.Unposted))

@@ -66,7 +66,7 @@ func summarize(notices map[string]notice, sweepers map[string]Status, newestFirs
 		if report.WrongReducer {
 			s.WrongReducer = append(s.WrongReducer, room)
 		}
-		if why := cmp.Or(report.Failure, report.Unexplained); why != "" {
+		if why := cmp.Or(report.Failure, report.Unexplained, report.Unwatched); why != "" {
 			s.Failing = append(s.Failing, Failure{room, why})
 		}
 	}

@@ -125,6 +125,21 @@ func TestADifferenceIsListedAfterItsCulpritHasExpired(t *testing.T) {
 	}
 }
 
+func TestAReplicaWithNoCutSinceAGapIsListed(t *testing.T) {
+	w := newWorld("").count(1, 20, only(0))
+	w.SetTail(room, "b", source.Live)
+	s := w.sweeper(w)
+	Equal(t, "before the gap", sweep(t, s).Unwatched, "")
+	w.count(21, 40, only(0)).Lose(room, source.Range{Replica: "b", From: 25, To: 25}, source.Gap)
+	for step, next := range []func(){func() {}, func() { w.count(41, 60, only(0)) }, func() { s = w.sweeper(w) }} {
+		if next(); !strings.Contains(sweep(t, s).Unwatched, `"b" can't be compared`) {
+			t.Errorf("it isn't listed at step %d", step)
+		}
+	}
+	w.play("b", "check")
+	Equal(t, "after a check", sweep(t, s).Unwatched, "")
+}
+
 func TestADifferenceThatNoReplayCanExplainIsListed(t *testing.T) {
 	w := newWorld("")
 	for replica, order := range map[string]string{"a": "pq", "b": "qp"} {

@@ -70,6 +70,7 @@ type Swept struct {
 	Behind             bool      // there is more to do already
 	Again              bool      // some work is put off, and needs another call even if no record comes
 	Due                time.Time // from when another call may list an event that now is only missing; zero if none is
+	Unwatched          string    // says which replica can't be compared since a gap
 	Examined, Replayed int64
 }
 
@@ -86,6 +87,8 @@ type sweptRoom struct {
 	branched int64           // replays by the judge's branches
 	logs     []source.Sequel // where each log goes on, if the pass has read all of them
 	listed   listed
+	// unwatched is as in Swept. Only what follow leaves to advance can change it.
+	unwatched string
 
 	saved           pass.Tally // when it was last saved
 	dirty           bool       // it has read records since
@@ -152,6 +155,7 @@ func (s *Sweeper) visit(r *sweptRoom) (swept Swept, err error) {
 	}
 	r.Unbind()
 	swept.Listing, swept.Again, swept.Due = r.listed.Listing, r.dirty || r.listed.owed, r.listed.holeDue
+	swept.Unwatched = r.unwatched
 	return swept, err
 }
 
@@ -326,7 +330,7 @@ func (s *Sweeper) advance(r *sweptRoom) (before pass.Tally, grew, behind bool, e
 	if err := r.survey(head, cacheBytes); err != nil {
 		return before, false, false, err
 	}
-	if r.logs = nil; r.book.Head == nil {
+	if r.logs, r.unwatched = nil, r.extent.unwatched(); r.book.Head == nil {
 		r.book.Stride = 2 * r.Pass.Pace
 	}
 	for _, l := range head.Logs {
