@@ -99,7 +99,9 @@ func TestARoomsListsOfMembersHaveALimit(t *testing.T) {
 		}
 		r.flush(rec)
 		late := r.recorder("late")
+		r.cut("late", "*") // or the refusal may come before the Append, which then returns it
 		Check(Must(late.Log("crowded", "late", members...)).Append(&recorder.Event{ID: history.ID{Origin: "a", Seq: 1}}))
+		r.heal()
 		give(late, "r", 1, 10, "x")
 		err := late.Flush(r.soon())
 		Equal(t, fmt.Sprint("refused: ", err), err != nil && strings.Contains(err.Error(), "lists of members"), true)
