@@ -132,3 +132,16 @@ func TestAMoveDoesNotWaitForANodeThatWaitsForIt(t *testing.T) {
 		status.Ready, status.Refilled = self.Name != "n1", self.Name == "n1"
 	}, func(s *standIns) { Check(s.move(SetState("n0", cluster.Draining))) })
 }
+
+// Such a node can't show that what it has lost has two copies again, so it stays in the map until it has refilled.
+func TestAnEmptiedNodeThatIsFullHoldsUpOnlyItsOwnRemoval(t *testing.T) {
+	withStandIns(t, 4, func(self cluster.Node, status *protocol.NodeStatus) {
+		if self.Name == "n0" {
+			status.Ready, status.Settled, status.Behind, status.Failure = false, false, true, "the disk is full"
+		}
+	}, func(s *standIns) {
+		Check(s.move(SetCopies(2)))
+		Check(s.move(SetState("n0", cluster.Draining)))
+		Equal(t, "its removal waits", errors.Is(s.move(Remove(s.node("n0"))), context.DeadlineExceeded), true)
+	})
+}
