@@ -8,9 +8,9 @@ Status: open
 
 **Cause.** Since the fix for [a merge that brings a parent](merge-that-brings-a-parent-is-a-lasting-skip.md), a restore with another state and a cut that claims a hole gets no source, not even its own log.
 
-**Fix.** None. The earlier fix stays, since a false culprit is worse than a refusal. To tell the two apart needs the keys of the event in the hole.
+**Fix.** If the snapshot lists its state, it shows that it still lacks the skipped event's effect. The skip is then named, as one that hasn't healed: see [a restart of a late log](restart-of-a-late-log-passes-for-a-healing.md). A snapshot that gives only a hash is still refused.
 
-**Test.** `TestOpenBugABadRestartAfterASkip` in `internal/debug/verdict`.
+**Test.** `TestABadRestartAfterASkip` in `internal/debug/verdict`. Its case `hash` shows what is left.
 
 **Cost.** None.
 

@@ -1,17 +1,17 @@
 # `--until` names a drift on a healthy log that began late
 
-Status: open
+Status: fixed
 
 **Found by** a model tester of the fixes to verdicts.
 
 **How it showed.** The log's first record is of an event with no parents, and the hole in its cut shows only past the bound. The whole room agrees.
 
-**Cause.** By reading: `doubtStarts` in `verdict/guesses.go` asks for a hole at the range's end.
+**Cause.** `doubtStarts` in `verdict/guesses.go` asked for a hole at the range's end.
 
-**Fix.** None has been tried.
+**Fix.** The question whether a log began late also takes the origins' first events that it lacks past the range, with their keys from the logs that hold them.
 
-**Test.** `TestOpenBugUntilBeforeALateLogsFirstHole` in `internal/debug/verdict`.
+**Test.** `TestUntilBeforeALateLogsFirstHole` in `internal/debug/verdict`.
 
-**Cost.** None.
+**Cost.** Such a range is refused as `earlier`, since nothing in it says that the late log has those events.
 
 **What failed on the way.** Nothing.

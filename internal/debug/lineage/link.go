@@ -23,6 +23,8 @@ type Link struct {
 	Sure bool
 	// Guessed says that From is in another replica's log, and had the restore's cut but not its state.
 	Guessed bool
+	// Sound is then the last record in that lineage through which the sweeper's replay has left every key as it was recorded.
+	Sound history.Place
 	// Attached says that capture began in a running room, with no cut to say where.
 	Attached bool
 	Unheld   history.ID // then, an earlier event that no log holds. Any may yet apply it, however long it is.

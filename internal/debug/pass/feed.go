@@ -214,8 +214,9 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	}
 	gauges := hidden.Unsure && l.Root.Sight == judge.Attached
 	if gauges {
-		l.Gauged, l.Offset = true, skew
+		l.Gauged, l.Offset, p.Gauges = true, skew, append(slices.Clip(p.Gauges), l.At)
 	}
+	p.noteListing(l, e)
 	if hidden.Change == 0 && (l.Residue == 0 || !e.Extra.Listed) || gauges && !e.Extra.Listed || hidden.Unsure && l.Root.Sight == judge.Gapped {
 		l.Checked = l.At
 		return nil
@@ -250,6 +251,14 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		return p.forgetHidden(l)
 	}
 	return nil
+}
+
+// noteListing notes the first record that lists the state of a lane whose capture began late.
+func (p *Pass) noteListing(l *lane, e *timeline.Entry) {
+	if root := l.life.Root(); e.Extra.Listed && (root.Attached || root.Restored()) &&
+		!slices.ContainsFunc(p.Listings, func(at history.Place) bool { return l.life.Through(l.At.Pos, at) }) {
+		p.Listings = append(slices.Clip(p.Listings), l.At)
+	}
 }
 
 // recollect brings the lane's values up to Checked.

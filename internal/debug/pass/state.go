@@ -35,6 +35,8 @@ type Tally struct {
 	NextID uint32
 	Blind  []history.Place // the roots that had lost events when their lanes began
 	Holed  []HoledCut      // of the ended lanes that had skipped events
+	// Gauges has the first check or restore of each lane that began in a running room, and Listings the first that lists a blind lane's state.
+	Gauges, Listings []history.Place
 	// Unrecorded is the encoded cut of the events that skips were placed without, as no log held them.
 	Unrecorded []byte
 	// Each of Loans is a lane, and the records that told it what it has skipped or when it drifted. A query without all of those mustn't know that.

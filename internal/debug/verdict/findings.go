@@ -16,21 +16,22 @@ import (
 // findings is what the pass found between the compared lineages.
 type findings struct {
 	*inquiry
-	all       []*finding // in the order of judge.Split.Compare
-	hidden    []*finding // those of all that are drifts with no key
-	older     []*finding // and those that one log shows, though they may be older than a blind start
-	incidents []*judge.Incident
-	bySplit   map[*judge.Split]*finding
-	damaging  map[string][]*judge.Incident // by key
-	drifts    *driftIndex
-	atSince   map[[2]*lineage.Life][2]replay.AtCut
-	unsourced map[*lineage.Life]map[string]bool
-	inUse     []*end
-	frontier  *frontier // nil unless the judge made haste
-	endsOf    map[*lineage.Life][]*end
-	below     map[*lineage.Life]owners
-	mendings  map[*lineage.Life]map[string]*mending
-	spoilers  map[history.Place]*timeline.Entry // see whereItArose
+	all              []*finding // in the order of judge.Split.Compare
+	hidden           []*finding // those of all that are drifts with no key
+	older            []*finding // and those that one log shows, though they may be older than a blind start
+	incidents        []*judge.Incident
+	bySplit          map[*judge.Split]*finding
+	damaging         map[string][]*judge.Incident // by key
+	drifts           *driftIndex
+	atSince          map[[2]*lineage.Life][2]replay.AtCut
+	unsourced        map[*lineage.Life]map[string]bool
+	inUse            []*end
+	gauges, listings []history.Place // as in pass.Tally
+	frontier         *frontier       // nil unless the judge made haste
+	endsOf           map[*lineage.Life][]*end
+	below            map[*lineage.Life]owners
+	mendings         map[*lineage.Life]map[string]*mending
+	spoilers         map[history.Place]*timeline.Entry // see whereItArose
 }
 
 // finding is one split of the room, which any number of pairs of lineages may have seen.
@@ -83,7 +84,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			return nil, err
 		}
 	}
-	f := &findings{inquiry: in, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
+	f := &findings{inquiry: in, gauges: tally.Gauges, listings: tally.Listings, bySplit: map[*judge.Split]*finding{}, endsOf: map[*lineage.Life][]*end{}, below: map[*lineage.Life]owners{}}
 	for _, e := range in.extent.ends {
 		if f.endsOf[e.life], e.cut = append(f.endsOf[e.life], e), cmp.Or(cuts[e.place()], e.cut); e.inUse {
 			f.inUse = append(f.inUse, e)

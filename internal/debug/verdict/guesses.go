@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -22,11 +23,17 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 	asked := map[*lineage.Life]bool{}
 	for _, e := range f.extent.ends {
 		root := e.life.Root()
-		if asked[root] || root.Blind() || e.cut != nil && !lacksAFirstEvent(e.cut) {
+		if asked[root] || root.Blind() {
+			continue
+		}
+		unseen, err := f.lackedPastTheRange(e)
+		if err != nil {
+			return false, err
+		} else if e.cut != nil && !lacksAFirstEvent(e.cut) && unseen.Size() == 0 {
 			continue
 		}
 		asked[root] = true
-		occupied, err := f.occupied(root)
+		occupied, err := f.occupied(root, unseen)
 		if err != nil {
 			return false, err
 		}
@@ -38,9 +45,37 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 	return changed, nil
 }
 
+// lackedPastTheRange returns the origins' first events that a lineage's root never applies, and only hears of past the end of the range.
+func (f *findings) lackedPastTheRange(e *end) (*history.Cut, error) {
+	lacked, root := history.NewCut(f.origins), e.life.Root()
+	if !f.endsEarly() || e.cut == nil || root.Stop == root.End {
+		return lacked, nil
+	}
+	last, err := root.Last()
+	if err != nil {
+		return nil, err
+	}
+	for first, through := range last.Cut.Holes() {
+		if first.Seq == 1 {
+			lacked.AddThrough(history.Dot{Origin: first.Origin, Seq: through})
+		}
+	}
+	return lacked.Without(e.cut.Filled()), nil
+}
+
 // occupied reports whether a root seems to have skipped an event, and yet finds a value at its first use of that key, in the range or past it.
-func (f *findings) occupied(root *lineage.Life) (bool, error) {
+// The pass hasn't seen it skip the unseen events.
+func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, error) {
 	skipped, found, differs := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for e, err := range f.extent.Records(unseen) {
+		if err != nil {
+			return false, err
+		}
+		for _, c := range e.Changes {
+			skipped[strings.Clone(c.Key)] = skipped[c.Key] || !bytes.Equal(c.Before, c.After)
+		}
+	}
+	maps.DeleteFunc(skipped, func(_ string, changed bool) bool { return !changed })
 	note := func(into map[string]bool, at history.Place, keys []string) {
 		if life := f.extent.At(at); life != nil && life.Root() == root {
 			for _, key := range keys {
@@ -204,7 +239,7 @@ func (f *findings) carriedOver(s sighting) bool {
 			return true
 		}
 	}
-	return false
+	return f.unmended(s)
 }
 
 // anyKey stands for those of a difference that only hashes show. A real key is valid UTF-8.

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -70,12 +71,12 @@ func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
 	if root.Attached || slices.ContainsFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Log != life.Source.Log && other.Size < life.Size }) {
 		return nil, nil
 	}
-	first, err := root.First()
+	sound, applied, err := f.soundPart(life)
 	if err != nil {
 		return nil, err
 	}
-	applied, mended := first.Cut.Clone(), map[string]*mending{}
-	for e, err := range f.extent.Between(history.Place{}, life.From) {
+	mended := map[string]*mending{}
+	for e, err := range f.extent.Between(sound, life.From) {
 		if err != nil || e.Whole() {
 			return nil, err
 		} else if e.Kind != history.Event {
@@ -83,9 +84,30 @@ func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
 		}
 		if err := f.mendBy(e, applied.Add(e.Dot), mended); err != nil {
 			return nil, err
+		} else if len(mended) == 0 {
+			sound = history.Place{Replica: e.Log.Replica, Pos: e.Pos}
 		}
 	}
+	if f.sweeps && sound != life.Sound {
+		life.Sound = sound
+		f.book.Links = f.extent.Links()
+	}
 	return mended, nil
+}
+
+// soundPart returns the record up to which the marks spare a guessed source its replay, if they do, and the events that it had by then.
+func (f *findings) soundPart(life *lineage.Life) (history.Place, *history.Cut, error) {
+	at := life.Sound
+	from, err := life.Root().First()
+	if f.trust != math.MaxUint64 || !f.book.SignedOnlyBy(f.Reducer.Name()) || f.extent.expired(at) || !life.Source.Through(life.From.Pos, at) {
+		at = history.Place{}
+	} else if err == nil {
+		from, err = f.extent.At(at).Log.ProgressAt(at.Pos)
+	}
+	if err != nil {
+		return at, nil, err
+	}
+	return at, from.Cut.Clone(), nil
 }
 
 // mendBy takes one event, which is a first delivery or a repeat.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
 	"example.com/splitpoint/internal/lab/sim"
@@ -64,13 +63,11 @@ func TestTwinsOfACaptureThatBeganLate(t *testing.T) {
 	}
 }
 
-func TestOpenBugALateLogsFirstListingIsHeldAgainstWhatItLacks(t *testing.T) {
-	expect.OpenBug(t, "swept-room-agrees-over-a-late-logs-listing")
+func TestALateLogsFirstListingIsHeldAgainstWhatItLacks(t *testing.T) {
 	examineLateSeed(t, "a_fault_among_restarts", 6)
 }
 
-func TestOpenBugARestartOfALateLogHealsNothing(t *testing.T) {
-	expect.OpenBug(t, "restart-of-a-late-log-passes-for-a-healing")
+func TestARestartOfALateLogHealsNothing(t *testing.T) {
 	examineLateSeed(t, "a_fault_among_restarts", 509)
 }
 

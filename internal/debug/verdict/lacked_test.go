@@ -1,0 +1,131 @@
+package verdict_test
+
+import (
+	"testing"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// runningRoom has both logs begin with no restore, after some events.
+func runningRoom() (p *play, a, b *actor) {
+	p, a, b = newPlay()
+	run(3, "n+1", a, b)
+	beginCapture(a, b)
+	return p, a, b
+}
+
+func TestAListingIsHeldAgainstALogWithNoHash(t *testing.T) {
+	for _, kind := range []string{"check", "restore"} {
+		for effect, want := range map[string]string{"k=1": "agree", "k=2": "earlier", "": "earlier"} {
+			t.Run(kind+" after "+effect, func(t *testing.T) {
+				p, a, b := runningRoom()
+				b.botch(a.make("k=1"), effect)
+				beginCapture(b)
+				if kind == "check" {
+					run(200, "n+1", a, b)
+				}
+				b.log(kind, "state")
+				run(200, "n+1", a, b)
+				a.make("k2=1")
+				p.want(t, want)
+			})
+		}
+	}
+}
+
+func TestAListingIsNotHeldAgainstEventsThatOnlyOneHas(t *testing.T) {
+	for _, ahead := range []int{0, 1} {
+		p, a, b := runningRoom()
+		b.apply(a.make("k=1"))
+		beginCapture(b)
+		run(5, "n+1", a, b)
+		p.actors[ahead].makeAs("u", "k=2")
+		b.log("check", "state")
+		p.want(t, "agree")
+	}
+}
+
+func TestARestartOfALateLogMendsNothing(t *testing.T) {
+	for _, c := range []struct{ name, form, resync, want string }{
+		{"by its hash", "hash", "", "duplicate a:1 on a [k]"},
+		{"listed", "state", "", "duplicate a:1 on a [k]"},
+		{"a listed resync", "state", "k=1", "duplicate a:1 on a [k] healed"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, a, b := runningRoom()
+			twice := a.make("k+1")
+			b.apply(twice)
+			a.apply(twice)
+			run(5, "n+1", a, b)
+			a.secretly(c.resync)
+			a.log("restore", c.form)
+			run(5, "n+1", a, b)
+			p.want(t, c.want)
+		})
+	}
+}
+
+func TestABadRestartAfterASkip(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		t.Run(form, func(t *testing.T) {
+			if form == "hash" {
+				OpenBug(t, "bad-restart-after-a-skip-is-refused-as-earlier")
+			}
+			p, a, b := newPlay()
+			b.apply(a.make("y+1"))
+			a.make("k=2")
+			b.apply(a.make("x+1"))
+			delete(b.state, "y")
+			b.log("restore", form)
+			b.apply(a.make("x+1"), a.make("y+1"))
+			p.want(t, "skipped a:2 on b [k]")
+		})
+	}
+}
+
+func TestUntilBeforeALateLogsFirstHole(t *testing.T) {
+	for _, first := range []string{"x+1", "v+1"} {
+		p, a, b := newPlay()
+		b.apply(a.makeAs("y", "x+1"))
+		beginCapture(b)
+		concurrent := []deed{{id: history.ID{Origin: "z", Seq: 1}, payload: first}, {id: history.ID{Origin: "z", Seq: 2}, payload: "x+1"}}
+		a.apply(concurrent...)
+		b.apply(concurrent...)
+		b.apply(a.make("w+1"))
+		p.want(t, "agree")
+		for _, until := range []verdict.Bound{{Replica: "a", Pos: 3}, {Replica: "b", Pos: 2}} {
+			if report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: until}); report.Outcome == verdict.Split {
+				t.Errorf("after %s, until %v a healthy room got %s", first, until, gist(report))
+			}
+		}
+	}
+}
+
+func TestABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
+	for _, botched := range []bool{false, true} {
+		p, a, b := newPlay()
+		for i := range 20_000 {
+			b.apply(a.make("k%d+1", i%50))
+		}
+		if !botched {
+			b.secretly("k1+7")
+		} else {
+			last := b.make("k1+1")
+			a.botch(last, "k1+8")
+		}
+		beginCapture(b)
+		b.log("restore", "state")
+		run(5, "k1+1", a, b)
+		src := p.capture()
+		unswept := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		p.sweep(t, src)
+		swept := ask(t, src, verdict.Query{Reducer: p.reducer()})
+		Equal(t, "the answer", gist(swept), gist(unswept))
+		Equal(t, "it is misapplied", swept.Culprit.Kind == verdict.Misapplied, botched)
+		if swept.Replayed > 5000 {
+			t.Errorf("a swept room took %d replays", swept.Replayed)
+		}
+	}
+}
