@@ -1,13 +1,15 @@
-# A node that resumes from a pause takes a silent recorder for a killed one
+# A node that resumed from a pause took a silent recorder for a killed one
 
-Status: open
+Status: fixed
 
 **Found by** a model tester of the fixes to nodes and logs. 9d1693f agrees here too.
 
 **How it showed.** A recorder gave up its connection to a paused node, and was then paused itself. A closed room was loaded there and split. Once the node resumed, `bisect` agreed.
 
-**Cause.** The node reads an old call and the close at the same moment, which looks like a kill. One node's word that a recorder has [hung up](agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server.md) is enough if it is the newest, and its peers take it over. Only rooms in which no closed replica lacks events are affected.
+**Cause.** The node read an old call and the close at the same moment, and dated the call by when it read it. That looked like a kill, and one node's word was enough.
 
-**Fix.** None was tried, for lack of time. A kill closes the connections to all nodes at once, so a node whose own connection has timed out since could overrule the others. That needs a third state in an entry of the roll, and must not let a node that was itself cut off during a real kill refuse every closed room.
+**Fix.** A call is dated by the token that it echoes, or by its connection's handshake. A recorder gives up a connection only after 7 s of silence, so a close within 6 s of that date is not of that kind, however many nodes were paused. And [no node concludes a kill alone](one-reset-connection-makes-a-silent-recorder-pass-for-killed.md).
 
-**Expected to fail.** `TestOpenBugAStaleCallAndItsClosePassForAKill` in `internal/capture/node`.
+**Test.** `TestAStaleCallAndItsCloseAreNoKill` and `TestOnlyAFreshTokenShowsThatARecorderWasCalling` in `internal/capture/node`.
+
+**Cost.** A recorder that is killed while its echoes are over 6 s apart, as in an overload of thousands of recorders, counts as cut off.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** No node heard its leave or saw it hang up, so [the stored roll](node-restarts-forget-the-cut-off-recorder.md) has it as cut off.
 
-**Why it is open.** A recorder that is cut off during that outage, and then loads the room, leaves the nodes the same roll. There the room must be refused. The older behaviour, which forgot both, gave a false `agree`, and was worse. A recorder could wait for a node before it ends, but then an outage of capture would hold up the product's shutdown. The next recorder on its spool folder ends the refusal, and so does the `seal --silent-for` that it names.
+**Why it is open.** A recorder that is cut off during that outage, and then loads the room, leaves the nodes the same roll. There the room must be refused. `TestNoNodeCanTellAnEndThatItMissedFromACut` plays both pasts. The older behaviour, which forgot both, gave a false `agree`, and was worse. A recorder could wait for a node before it ends, but then an outage of capture would hold up the product's shutdown. The next recorder on its spool folder ends the refusal, and so does the `seal --silent-for` that it names.
 
 **Expected to fail.** `TestOpenBugARecorderThatEndsWhileAllNodesAreDown` in `internal/capture/node`.

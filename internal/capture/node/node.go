@@ -6,8 +6,9 @@
 //	follow.go           the sweeper's
 //	vouch.go            which recorders are alive
 //	roll.go             which may hold runs that no node knows
-//	rollcopy.go         how the nodes agree on those
-//	rollfile.go         and remember them
+//	hangup.go           which of those were killed
+//	rollcopy.go         how the nodes agree on the roll
+//	rollfile.go         and remember it
 //	silence.go          which logs the others have left open
 //	owner.go            whose the data is, and whether it is a copy
 //	unnamed.go          the same for an earlier release's
@@ -133,6 +134,7 @@ func Open(options Options) (*Node, error) {
 	n.workers.Go(func() { roll.keep(ctx) })
 	n.workers.Go(func() { n.prove(ctx, options.FS, options.Dir) })
 	n.workers.Go(func() { n.tendRoll(ctx) })
+	n.workers.Go(func() { n.watchHangUps(ctx) })
 	n.workers.Go(func() { n.cluster.EachNode(ctx, n.follow) })
 	n.workers.Go(func() { n.standing.run(ctx) })
 	n.workers.Go(func() { n.survey(ctx) })
@@ -198,6 +200,7 @@ func (n *Node) Register(server *wire.Server) {
 	protocol.Inventory.Handle(server, n.inventory)
 	protocol.ListMarks.Handle(server, n.listMarks)
 	protocol.ListRoll.Handle(server, n.listRoll)
+	protocol.Sightings.Handle(server, n.sightings)
 	protocol.ListFirstRoll.Handle(server, n.listFirstRoll)
 	protocol.Excuse.Handle(server, n.excuse)
 	protocol.Witness.Handle(server, n.witness)

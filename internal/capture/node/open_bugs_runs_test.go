@@ -1,19 +1,10 @@
 package node_test
 
 import (
-	"context"
-	"net"
-	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/cluster/protocol"
-	"example.com/splitpoint/internal/send/uplink"
-	"example.com/splitpoint/recorder"
 )
 
 func TestOpenBugAMoveToAServerThatNoNodeHasHeard(t *testing.T) {
@@ -105,65 +96,10 @@ func TestOpenBugAForkThatHasExpiredOnSomeNodesComesAndGoes(t *testing.T) {
 	})
 }
 
-// loadBehindClosedConnections has a closed room split on a recorder that is cut off, while its connections to some nodes are closed.
-func (r *rig) loadBehindClosedConnections(nodes ...string) {
-	var mu sync.Mutex
-	var conns []net.Conn
-	proxy := func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := r.dialer("next")(ctx, addr)
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil && slices.Contains(nodes, strings.TrimSuffix(addr, ":1")) {
-			conns = append(conns, conn)
-		}
-		return conn, err
-	}
-	config := Must(r.admin.Authority.Issue("next", cluster.RoleRecorder, r.admin.Map))
-	next := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, proxy), Spool: r.TempDir()}))
-	r.Cleanup(func() { crash(next) })
-	r.unload("a", "b")
-	time.Sleep(time.Second)
-	r.cut("next", "*")
-	mu.Lock()
-	for _, conn := range conns {
-		_ = conn.Close()
-	}
-	mu.Unlock()
-	addOne(Must(next.Log("r", "a")), 2, 99)
-	addOne(Must(next.Log("r", "b")), 2, 2)
-	time.Sleep(15 * time.Second)
-}
-
 func TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed(t *testing.T) {
 	OpenBug(t, "agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server")
 	withCluster(t, 3, func(r *rig) {
 		r.loadBehindClosedConnections(r.names()...)
-		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
-	})
-}
-
-func TestOpenBugOneClosedConnectionPassesForAKill(t *testing.T) {
-	OpenBug(t, "one-reset-connection-makes-a-silent-recorder-pass-for-killed")
-	withCluster(t, 3, func(r *rig) {
-		r.loadBehindClosedConnections("n2")
-		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
-	})
-}
-
-func TestOpenBugAStaleCallAndItsClosePassForAKill(t *testing.T) {
-	OpenBug(t, "paused-node-takes-a-paused-recorder-for-a-killed-one")
-	withCluster(t, 3, func(r *rig) {
-		next := r.recorder("next")
-		session := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0].Session
-		r.unload("a", "b")
-		r.cut("next", "*")
-		addOne(Must(next.Log("r", "a")), 2, 99)
-		addOne(Must(next.Log("r", "b")), 2, 2)
-		time.Sleep(10 * time.Second)
-		stale := r.client(r.admin) // as a node that resumes finds it in its socket
-		Must(protocol.Vouch.Call(r.soon(), stale.Wire().Peer("n2"), protocol.VouchRequest{Session: session}))
-		Check(stale.Close())
-		time.Sleep(12 * time.Second)
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
 	})
 }

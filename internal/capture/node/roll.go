@@ -18,8 +18,6 @@ const (
 	// one that has missed the excuse would bring it back. Past mostExcused the oldest go anyway.
 	excusedFor  = 10 * time.Minute
 	mostExcused = 1 << 14
-	// A recorder calls more often than hangUpWithin, and one that is cut off waits longer before it gives up a connection.
-	hangUpWithin = maxVouchInterval + 2*time.Second
 )
 
 // attendance is a session's entry on the roll.
@@ -32,7 +30,8 @@ type attendance struct {
 	first    moment // its first call in this life, or zero
 	last     moment // its last that is known of, which may be before the start
 	hungUp   bool   // as in protocol.Enrolled
-	closed   moment // when it did so in this life, or zero
+	met      moment // the last in this life at which it is known to have heard the node, or zero
+	closed   moment // when its end closed the connection soon after that, or zero
 
 	// As in its last protocol.VouchRequest.
 	inherited                bool
@@ -44,7 +43,7 @@ func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
 	e := protocol.Enrolled{Session: id, Turn: s.turn, For: now - s.last, HungUp: s.hungUp, Seat: s.seat}
 	if s.turn.Excused() {
 		e.For = now - s.turned
-	} else if s.closed > 0 {
+	} else if s.hungUp && s.closed > 0 {
 		e.For = min(e.For, now-s.closed)
 	}
 	return e
@@ -81,7 +80,7 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
 	v.setHungUp(s, false)
-	s.hearsay, s.seat, s.behind = false, request.Seat, len(request.Behind)
+	s.hearsay, s.closed, s.seat, s.behind = false, 0, request.Seat, len(request.Behind)
 	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable
 	if v.advance(s, turn, now); news {
 		v.excuseSucceeded(s)
@@ -115,16 +114,6 @@ func (s *session) succeededBy(heir *session) bool {
 	}
 	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
 	return heir.inherited && later && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && !slices.Contains(heir.unsent, s.seat.File)
-}
-
-// noteClosed takes in the end of a connection on which a session has called.
-func (v *vouches) noteClosed(s *session, from *wire.Session) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if now := v.now(); s.connection == from.Context() && from.HungUp() && now-s.last <= hangUpWithin && !s.turn.Excused() {
-		s.closed = now
-		v.setHungUp(s, true)
-	}
 }
 
 // excuseSealed takes an operator's word that a run's recorder is gone for good.

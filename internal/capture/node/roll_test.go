@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -359,8 +361,9 @@ func (r *rig) allKnown() string {
 	var known strings.Builder
 	for _, answer := range client.AskEach(r.soon(), r.reader, r.reader.Map(), time.Second, protocol.ListRoll, nil) {
 		Check(answer.Err)
+		slices.SortFunc(answer.Reply, func(a, b protocol.Enrolled) int { return cmp.Compare(a.Turn, b.Turn) })
 		for _, e := range answer.Reply {
-			fmt.Fprintln(&known, "a recorder at turn", e.Turn)
+			fmt.Fprintln(&known, "a recorder at turn", e.Turn, e.HungUp)
 		}
 	}
 	for _, log := range Must(r.reader.Logs(r.soon(), "r")) {

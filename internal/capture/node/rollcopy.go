@@ -51,7 +51,7 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
 		}
-		if theirs.HungUp && (s.first == 0 || at > s.last) {
+		if theirs.HungUp && (s.first == 0 || at > s.met) {
 			v.setHungUp(s, true)
 		}
 		s.hearsay = hearsay

@@ -91,14 +91,16 @@ func TestANodeThatMissedAKillLearnsOfItBeforeTheOthersRestart(t *testing.T) {
 		dead := r.recorder("dead")
 		r.cut("dead", "n1")
 		time.Sleep(time.Minute)
-		r.cut("dead", "n2")
-		time.Sleep(time.Minute)
 		crash(dead)
 		time.Sleep(15 * time.Second)
-		r.kill("n0")
-		r.start("n0")
+		r.wipe("n0")
 		r.awaitReady("n0")
+		r.wipe("n2")
+		r.awaitReady("n2")
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+		for _, e := range Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n1"), nil)) {
+			Equal(r.T, "the node that missed it waits for nobody", e.HungUp || e.Turn.Excused(), true)
+		}
 	})
 }
 

@@ -39,6 +39,7 @@ type vouches struct {
 	sessions           map[protocol.Session]*session
 	connected          int           // of the sessions, as of the last forget
 	backlog            time.Duration // their median
+	closes             chan struct{} // has a value while a closed connection is news to watchHangUps
 	ledger
 }
 
@@ -71,7 +72,7 @@ type session struct {
 func newVouches(wall func() time.Time) *vouches {
 	return &vouches{
 		life: rand.Uint64() | 1, wall: wall, sessions: map[protocol.Session]*session{},
-		lastMono: time.Now(), lastWall: wall().Round(0), ledger: newLedger(),
+		lastMono: time.Now(), lastWall: wall().Round(0), closes: make(chan struct{}, 1), ledger: newLedger(),
 	}
 }
 
@@ -182,12 +183,14 @@ func (n *Node) answerVouch(ctx context.Context, from *wire.Session, request prot
 	s := v.session(request.Session)
 	if s.connection != from.Context() || s.connection.Err() != nil { // its end may have overtaken this call
 		context.AfterFunc(from.Context(), func() { v.noteClosed(s, from) })
+		s.met = max(s.met, s.touched-time.Since(from.Began), 1)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
 	if v.note(s, &request); request.Leaving {
 		v.awaitStored(ctx) // or a kill of all nodes would bring it back
 	}
 	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
+		s.met = max(s.met, issued)
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		s.heard = time.Now().Add(s.vouched - s.touched)
 		due := issued + min(max(minVouchInterval, time.Duration(v.connected)*time.Millisecond), maxVouchInterval)

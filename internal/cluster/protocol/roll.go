@@ -15,6 +15,8 @@ var (
 	ListRoll = method[[]Session, []Enrolled](53, "list roll", readers|cluster.RoleOperator, 1<<20)
 	// Excuse merges entries into the node's roll, and stores that.
 	Excuse = method[[]Enrolled, None](54, "excuse", cluster.RoleOperator|cluster.RoleAdmin, 1<<20)
+	// Sightings returns what the node has itself seen of each session, since it started.
+	Sightings = method[[]Session, []Sighting](55, "sightings", cluster.RoleNode, 1<<20)
 	// ListFirstRoll is ListRoll for the nodes that know no Turn.
 	ListFirstRoll = method[None, []FirstEnrolled](61, "list first roll", cluster.RoleNode, 256)
 )
@@ -44,7 +46,7 @@ type Enrolled struct {
 	Session Session
 	Turn    Turn
 	For     time.Duration // at least, since it was excused or else since the node last heard of it
-	HungUp  bool          // it closed its connection in the midst of its calls, as a killed one does, or its spool has no owner
+	HungUp  bool          // its connections all closed in the midst of its calls, as a killed one's do, or its spool has no owner
 	Seat    Seat
 }
 
@@ -54,6 +56,13 @@ func (e Enrolled) Merge(other Enrolled) Enrolled {
 		return other
 	}
 	return e
+}
+
+// Sighting says how long ago a node saw two things of a session. Zero is never.
+type Sighting struct {
+	_      struct{}      `cbor:",toarray"`
+	Met    time.Duration // it was alive, and heard the node
+	Closed time.Duration // its end closed the connection soon after that
 }
 
 // FirstEnrolled is Enrolled, as nodes that know no Turn send and store it.

@@ -97,7 +97,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
-	l := newLink(ctx, s.view)
+	l, began := newLink(ctx, s.view), time.Now()
 	err := l.handshake(raw, tls.Server, s.tls)
 	if errors.Is(err, errRevoked) {
 		l.explainRevocation()
@@ -117,7 +117,7 @@ func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 		}
 		return
 	}
-	session := &Session{Identity: l.remote, server: s, link: l, workers: running, cancels: map[uint32]context.CancelFunc{}}
+	session := &Session{Identity: l.remote, Began: began, server: s, link: l, workers: running, cancels: map[uint32]context.CancelFunc{}}
 	l.run(session.receive)
 	if err := context.Cause(l.ctx); ctx.Err() == nil && !hungUp(err) {
 		s.log.Warn("dropped a connection", "from", raw.RemoteAddr(), "credential", l.remote.Name, "error", err)

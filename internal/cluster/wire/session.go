@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"example.com/splitpoint/internal/cluster"
 )
@@ -23,6 +24,8 @@ const (
 // Session is a client's connection, as the server sees it. It is comparable, so it may key a map.
 type Session struct {
 	cluster.Identity // of the client's credential, which many clients may share
+	// Began is when the handshake did, so the client has heard the server since.
+	Began time.Time
 
 	server   *Server
 	link     *link

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster/client"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// A kill closes all of a recorder's connections at once. A proxy may close some, and the recorder gives up those on
+// which it hears nothing. So it has hung up only if most nodes have seen its connections close since any last met it,
+// and no node that met it about as lately has been left with an open or silent one.
+
+const (
+	// A recorder echoes a token sooner than hangUpWithin, and one that is cut off waits longer before it gives up a connection.
+	hangUpWithin = maxVouchInterval + 2*time.Second
+	// The nodes compare what they saw every witnessInterval, and one that answers within witnessPatience has a say.
+	witnessInterval, witnessPatience = 100 * time.Millisecond, 750 * time.Millisecond
+)
+
+// noteClosed takes in the end of a connection on which a session has called.
+func (v *vouches) noteClosed(s *session, from *wire.Session) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch now := v.now(); {
+	case s.connection != from.Context() || s.turn.Excused():
+	case now-s.met > hangUpWithin: // its last call may have waited as long, in a paused node's socket
+		s.last = s.met
+	case from.HungUp():
+		s.closed = now
+		select {
+		case v.closes <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *Node) sightings(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]protocol.Sighting, error) {
+	v := n.vouches
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now, seen := v.now(), make([]protocol.Sighting, len(sessions))
+	for i, id := range sessions {
+		if s := v.sessions[id]; s != nil && s.met > 0 {
+			if seen[i].Met = now - s.met; s.closed > 0 {
+				seen[i].Closed = now - s.closed
+			}
+		}
+	}
+	return seen, checkBatch(len(sessions), protocol.MaxBatch)
+}
+
+// closing is the end of a session's connection to this node.
+type closing struct {
+	session protocol.Session
+	at      moment
+}
+
+// testimony is what each node has said of a closing, by name. A node that stops answering is held to its last word.
+type testimony map[string]sighted
+
+// sighted is a protocol.Sighting by this node's clock.
+type sighted struct{ met, closed time.Time }
+
+// showsKill applies the rule above, in a cluster of so many nodes.
+func (t testimony) showsKill(nodes int) bool {
+	var lastMet time.Time
+	for _, s := range t {
+		if s.met.After(lastMet) {
+			lastMet = s.met
+		}
+	}
+	closes := 0
+	for _, s := range t {
+		if s.closed.IsZero() && lastMet.Sub(s.met) <= hangUpWithin {
+			return false
+		} else if !s.closed.IsZero() && lastMet.Sub(s.closed) <= witnessPatience { // as much as answers may be apart
+			closes++
+		}
+	}
+	return closes > nodes/2
+}
+
+// watchHangUps asks the peers about each closing for a while. Later the node that would have objected might have forgotten.
+func (n *Node) watchHangUps(ctx context.Context) {
+	for heard := map[closing]testimony{}; ; {
+		if len(heard) == 0 {
+			select {
+			case <-n.vouches.closes:
+			case <-ctx.Done():
+			}
+		}
+		if wait.For(ctx, witnessInterval) != nil {
+			return
+		}
+		heard = n.vouches.unexplained(heard)
+		for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
+			n.hearWitnesses(ctx, batch, heard)
+		}
+	}
+}
+
+// unexplained lists the recent closings that aren't known to be kills, with what has been heard of them.
+func (v *vouches) unexplained(heard map[closing]testimony) map[closing]testimony {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now, open := v.now(), map[closing]testimony{}
+	for id, s := range v.sessions {
+		if c := (closing{id, s.closed}); s.closed > 0 && now-s.closed <= hangUpWithin && !s.hungUp && !s.turn.Excused() {
+			if open[c] = heard[c]; open[c] == nil {
+				open[c] = testimony{}
+			}
+		}
+	}
+	return open
+}
+
+func (n *Node) hearWitnesses(ctx context.Context, closings []closing, heard map[closing]testimony) {
+	sessions := make([]protocol.Session, len(closings))
+	for i, c := range closings {
+		sessions[i] = c.session
+	}
+	m, asked := n.view.Map(), time.Now()
+	for k, answer := range client.AskEach(ctx, n.cluster, m, witnessPatience, protocol.Sightings, sessions) {
+		for i, seen := range answer.Reply[:min(len(answer.Reply), len(closings))] {
+			s := sighted{met: asked.Add(-seen.Met)}
+			if seen.Closed > 0 {
+				s.closed = asked.Add(-seen.Closed)
+			}
+			if seen.Met > 0 {
+				heard[closings[i]][m.Nodes[k].Name] = s
+			}
+		}
+	}
+	v := n.vouches
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range closings {
+		if s := v.sessions[c.session]; s != nil && s.closed == c.at && heard[c].showsKill(len(m.Nodes)) {
+			v.setHungUp(s, true)
+		}
+	}
+}

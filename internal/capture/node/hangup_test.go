@@ -1,0 +1,198 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
+)
+
+// behindProxy starts the recorder "next". drop closes its connections to some nodes, and lets no more through.
+func (r *rig) behindProxy() (next *recorder.Recorder, drop func(nodes ...string)) {
+	var mu sync.Mutex
+	conns := map[string][]net.Conn{}
+	proxy := func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := r.dialer("next")(ctx, addr)
+		mu.Lock()
+		defer mu.Unlock()
+		if node := strings.TrimSuffix(addr, ":1"); err == nil {
+			conns[node] = append(conns[node], conn)
+		}
+		return conn, err
+	}
+	config := Must(r.admin.Authority.Issue("next", cluster.RoleRecorder, r.admin.Map))
+	next = Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, proxy), Spool: r.TempDir()}))
+	r.Cleanup(func() { crash(next) })
+	return next, func(nodes ...string) {
+		r.cut("next", nodes...)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, node := range nodes {
+			for _, conn := range conns[node] {
+				_ = conn.Close()
+			}
+		}
+	}
+}
+
+// loadAndSplit goes on with the room that unload has closed.
+func loadAndSplit(rec *recorder.Recorder) {
+	addOne(Must(rec.Log("r", "a")), 2, 99)
+	addOne(Must(rec.Log("r", "b")), 2, 2)
+}
+
+// loadBehindClosedConnections has a closed room split on a recorder that is cut off, while its connections to some nodes are closed.
+func (r *rig) loadBehindClosedConnections(nodes ...string) {
+	next, drop := r.behindProxy()
+	r.unload("a", "b")
+	time.Sleep(time.Second)
+	r.cut("next", "*")
+	drop(nodes...)
+	loadAndSplit(next)
+	time.Sleep(15 * time.Second)
+}
+
+func TestSomeClosedConnectionsAreNoKill(t *testing.T) {
+	for _, nodes := range [][]string{{"n2"}, {"n1", "n2"}} {
+		withCluster(t, 3, func(r *rig) {
+			r.loadBehindClosedConnections(nodes...)
+			Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+			r.kill("n0")
+			time.Sleep(15 * time.Second)
+			Equal(r.T, "without the node whose connection timed out", r.answer(r.reader), "refused unflushed")
+			r.start("n0")
+			r.restartInTurn()
+			Equal(r.T, "after the nodes' restart", r.answer(r.reader), "refused unflushed")
+		})
+	}
+}
+
+func TestConnectionsThatCloseOneByOneAreNoKill(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next, drop := r.behindProxy()
+		r.unload("a", "b")
+		for _, node := range r.names() {
+			time.Sleep(4 * time.Second)
+			drop(node)
+		}
+		loadAndSplit(next)
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestTheCloseOfARecordersLastConnectionIsNoKill(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next, drop := r.behindProxy()
+		r.unload("a", "b")
+		r.cut("next", "n1", "n2")
+		time.Sleep(time.Minute)
+		drop("n0")
+		loadAndSplit(next)
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestAStaleCallAndItsCloseAreNoKill(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		next := r.recorder("next")
+		session := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0].Session
+		r.unload("a", "b")
+		r.cut("next", "*")
+		addOne(Must(next.Log("r", "a")), 2, 99)
+		addOne(Must(next.Log("r", "b")), 2, 2)
+		time.Sleep(10 * time.Second)
+		stale := r.client(r.admin) // as a node that resumes finds it in its socket
+		Must(protocol.Vouch.Call(r.soon(), stale.Wire().Peer("n2"), protocol.VouchRequest{Session: session}))
+		Check(stale.Close())
+		time.Sleep(12 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+// Each node finds a call and the connection's end at once, as when all resume from a pause.
+func TestOnlyAFreshTokenShowsThatARecorderWasCalling(t *testing.T) {
+	for wait, cutOff := range map[time.Duration]bool{3 * time.Second: false, 8 * time.Second: true} {
+		withCluster(t, 3, func(r *rig) {
+			caller, session, tokens := r.client(r.admin), protocol.Session{1}, map[string]protocol.Token{}
+			for _, node := range r.names() {
+				tokens[node] = Must(protocol.Vouch.Call(r.soon(), caller.Wire().Peer(node), protocol.VouchRequest{Session: session})).Token
+			}
+			time.Sleep(wait)
+			for node, token := range tokens {
+				Must(protocol.Vouch.Call(r.soon(), caller.Wire().Peer(node), protocol.VouchRequest{Session: session, Echo: token}))
+			}
+			Check(caller.Close())
+			Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), cutOff)
+		})
+	}
+}
+
+func TestAKillIsKnownThoughOneNodeIsCutOff(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		withCluster(t, nodes, func(r *rig) {
+			dead := r.recorder("dead")
+			r.unload("a", "b")
+			r.cut("n2", "*")
+			crash(dead)
+			Equal(r.T, "at once", r.answer(r.reader), "agree ")
+			time.Sleep(time.Minute)
+			r.heal()
+			Equal(r.T, "once that node is back", r.answer(r.reader), "agree ")
+		})
+	}
+}
+
+// Each pair of pasts leaves the nodes the same, so whatever they answer is wrong or needless in one of them.
+func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
+	for name, past := range map[string]func(r *rig, ends bool){
+		"a kill, or a proxy that closes every connection": func(r *rig, ends bool) {
+			next, drop := r.behindProxy()
+			r.unload("a", "b")
+			if time.Sleep(time.Second); ends {
+				crash(next)
+			} else {
+				drop(r.names()...)
+				loadAndSplit(next)
+			}
+		},
+		"a close or a cut, while all nodes are down": func(r *rig, ends bool) {
+			next := r.recorder("next")
+			r.unload("a", "b")
+			time.Sleep(time.Second)
+			if r.kill(r.names()...); ends {
+				Check(next.Close(r.soon()))
+			} else {
+				r.cut("next", "*")
+				loadAndSplit(next)
+			}
+			r.start(r.names()...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var known [2]string
+			for i := range known {
+				withCluster(t, 3, func(r *rig) {
+					past(r, i == 0)
+					time.Sleep(time.Minute)
+					known[i] = r.allKnown()
+					r.heal()
+					time.Sleep(10 * time.Second)
+					Equal(r.T, "the room has split", r.answer(r.reader) == "misapplied on a", i == 1)
+				})
+			}
+			Equal(t, "what the nodes know of a recorder that lives", known[1], known[0])
+		})
+	}
+}
