@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None measured.
 
-**What failed on the way.** Taking any replica's record named a healthy replica under a wrong reducer, where the third had drifted to a state on which that is right (`TestAReducerThatLosesBothHealthyReplicasNamesNeither`). With only two replicas the refusal stays: a reducer that is wrong on both events leaves the same records.
+**What failed on the way.** Taking any replica's record named a healthy replica under a wrong reducer, where the third had drifted to a state on which that is right (`TestAReducerThatLosesBothHealthyReplicasNamesNeither`). With only two replicas the refusal stayed, until [a later fix](yjs-two-concurrent-dates-blame-the-reducer.md).

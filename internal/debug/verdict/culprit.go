@@ -39,7 +39,7 @@ func (f *findings) name(found *finding) (*Culprit, error) {
 	if c.Evidence.Reproduced, err = f.tryReducer(f.extent.Room, claim, c.Witnessed); err != nil {
 		return nil, err
 	}
-	if err := f.tryOnOthers(cmp.Or(found.cause, found)); err != nil {
+	if err := f.tryOnOthers(cmp.Or(found.cause, found), c.Evidence.Reproduced); err != nil {
 		return nil, err
 	}
 	return c, f.prove(f.extent.Room, claim, c)

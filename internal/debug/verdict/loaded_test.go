@@ -89,3 +89,16 @@ func TestAThirdReplicaBearsTheReducerOutWhereTwoGoWrong(t *testing.T) {
 	run(60, "n+1", a, b, c)
 	p.want(t, "misapplied x:1 on a [*]")
 }
+
+func TestTwoReplicasThatEachGoWrongOnTheirOwnEventDoNotConvictTheReducer(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(60, "n+1", a, b)
+	x, y := deed{id: history.ID{Origin: "x", Seq: 1}, payload: "x+1"}, deed{id: history.ID{Origin: "y", Seq: 1}, payload: "y+1"}
+	a.botch(x, "x+5")
+	b.botch(y, "y+5")
+	a.apply(y)
+	b.apply(x)
+	run(10, "n+1", a, b)
+	p.want(t, "misapplied x:1 on a [*]")
+}

@@ -67,21 +67,21 @@ func (in *inquiry) tryReducer(room *timeline.Room, claim *claim, witnessed bool)
 		}
 	}
 	if !witnessed && claim.Kind == Misapplied {
-		return reproduced, in.tryOnWholeState(room, claim.At, others, nil)
+		return reproduced, in.tryOnWholeState(room, claim.At, others, nil, false)
 	}
 	return reproduced, nil
 }
 
 // tryOnOthers is tryOnWholeState against every replica that a misapplied event was held against. Unless
 // one had the same inputs, the records show only that something is wrong, and not that this event is.
-func (f *findings) tryOnOthers(found *finding) error {
+func (f *findings) tryOnOthers(found *finding, reproduced int) error {
 	if found.Kind != judge.Misapplied || slices.ContainsFunc(found.sightings, func(s sighting) bool { return s.SameInputs }) {
 		return nil
 	}
 	thirds := f.soundAgainst(found)
 	for _, s := range found.sightings {
 		if other := s.At[1-s.Side]; other.Replica != "" && !f.extent.expired(other) {
-			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil, thirds); err != nil {
+			if err := f.tryOnWholeState(f.extent.Room, [2]history.Place{other, s.At[s.Side]}, nil, thirds, s.Witnessed && reproduced >= trialFailures); err != nil {
 				return err
 			}
 		}
@@ -160,7 +160,8 @@ func (in *inquiry) tryOnAny(records []*timeline.Entry) error {
 // tryOnWholeState guards a culprit whose record on the other side can't be replayed. A wrong reducer loses a whole
 // state at its first mistake after each snapshot, so it is seen to fail on one side alone, just as a faulty replica is.
 // With no snapshot on that side it must reproduce one of the records near the culprit, if any are given.
-func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry, thirds []history.Place) (err error) {
+// Trusted says that the sides really came to differ, and that the reducer has passed a trial on events which they share.
+func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, near []*timeline.Entry, thirds []history.Place, trusted bool) (err error) {
 	var logs [2]*timeline.Log
 	for side := range logs {
 		if logs[side], err = room.Log(at[side].Replica); err != nil {
@@ -197,12 +198,32 @@ func (in *inquiry) tryOnWholeState(room *timeline.Room, at [2]history.Place, nea
 	}
 	for _, e := range near {
 		if e.Kind == history.Event && e.Changed() {
-			if verdict, err := in.replayer.Verify(e); err != nil || verdict == replay.Right {
+			verdict, err := in.replayer.Verify(e)
+			if err != nil || verdict == replay.Right {
 				return err
 			}
+			trusted = trusted && verdict == replay.Unknown
+		}
+	}
+	if trusted && lost != nil { // each side went wrong before it had the other's event, unless a snapshot is at fault
+		suspect, err := logs[1].At(at[1].Pos)
+		if err != nil {
+			return err
+		}
+		if doubted, err := in.doubtsAny(lost, suspect); err != nil || !doubted {
+			return err
 		}
 	}
 	return &refusal{reason: source.Reducer, detail: fmt.Sprintf("reducer %q is not the replicas': %s", in.Reducer.Name(), detail)}
+}
+
+func (in *inquiry) doubtsAny(records ...*timeline.Entry) (bool, error) {
+	for _, e := range records {
+		if doubts, err := in.replayer.Doubts(e); doubts || err != nil {
+			return doubts, err
+		}
+	}
+	return false, nil
 }
 
 // stateLostAt returns the record that keeps replay from reaching another, or nil if there is no snapshot to start from.
