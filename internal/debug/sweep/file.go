@@ -78,10 +78,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	for _, c := range culprits {
 		split := findingOf(room, c)
 		if !slices.ContainsFunc(found[:kept], func(old Finding) bool { return split.restates(old.Incident) }) {
-			for slices.ContainsFunc(found, func(other Finding) bool { return other.Incident == split.Incident }) {
-				split.Nth++
-			}
-			found = append(found, split)
+			found = split.addTo(found)
 		}
 	}
 	f.lock()

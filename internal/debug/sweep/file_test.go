@@ -70,6 +70,20 @@ func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
 	}
 }
 
+func TestAllThatOneRecordShowsToHaveDriftedIsOneIncident(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		healed, lasting := drift("b", 1), drift("b", 1)
+		healed.Keys, healed.Healed, lasting.Keys = []string{"x"}, true, []string{"x", "y"}
+		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{healed, lasting} })
+		time.Sleep(promise)
+		w.wantSplits("r")
+		w.wantPosted("r ")
+		Equal(t, "healed", w.survey().Splits[0].Healed, false)
+		Equal(t, "keys", w.survey().Splits[0].Keys, []string{"x", "y"})
+	})
+}
+
 func TestALedgerOfTheFirstFormat(t *testing.T) {
 	withWorld(t, func(w *world) {
 		for room, value := range map[string]string{

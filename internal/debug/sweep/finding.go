@@ -116,6 +116,20 @@ func causeOf(c *verdict.Culprit) Cause {
 	return cause
 }
 
+// addTo adds f to a room's findings. All that one record shows to have drifted is one, be it keys or hashes.
+func (f Finding) addTo(found []Finding) []Finding {
+	for i := range found {
+		if same := &found[i]; same.Incident == f.Incident && f.ID != "" {
+			f.Nth++
+		} else if same.Incident == f.Incident {
+			keys := append(slices.Clone(same.Keys), slices.DeleteFunc(f.Keys, func(key string) bool { return slices.Contains(same.Keys, key) })...)
+			same.Keys, same.Healed = keys[:min(len(keys), maxFindingKeys)], same.Healed && f.Healed
+			return found
+		}
+	}
+	return append(found, f)
+}
+
 // restates reports whether f may be an incident that was known as old. Later
 // records can change whom a split blames, and its kind, but not its event. A late
 // tail can move a drift's record, but not change its time.
