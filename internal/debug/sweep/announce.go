@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
 const (
@@ -30,12 +31,20 @@ type posting struct {
 	file  *file
 	due   time.Time
 	tries int
+	// crowdedOut says that it left a list that was full, so it wasn't withdrawn.
+	crowdedOut bool
 }
 
 // queue brings a file's postings in line with its splits and its ledger. It needs the file's turn, and s.mu.
 func (s *Sweeper) queue(f *file) {
 	old := f.unposted
 	f.unposted = nil
+	for _, p := range old {
+		p.crowdedOut = !slices.ContainsFunc(f.Splits, func(split Finding) bool { return split.Incident == p.Incident }) && (p.crowdedOut || len(f.Splits) >= verdict.ListedSplits)
+		if e := f.ledger.entries[p.Incident]; p.crowdedOut && e != nil && !e.Announced {
+			f.unposted = append(f.unposted, p)
+		}
+	}
 	for _, split := range f.Splits {
 		e := f.ledger.entries[split.Incident]
 		if s.options.Post == nil || e == nil || e.Announced {

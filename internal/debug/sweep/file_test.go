@@ -4,8 +4,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +83,25 @@ func TestAllThatOneRecordShowsToHaveDriftedIsOneIncident(t *testing.T) {
 		w.wantPosted("r ")
 		Equal(t, "healed", w.survey().Splits[0].Healed, false)
 		Equal(t, "keys", w.survey().Splits[0].Keys, []string{"x", "y"})
+	})
+}
+
+func TestASplitThatNewerOnesPushOutOfTheListIsStillPosted(t *testing.T) {
+	withWorld(t, func(w *world) {
+		var up atomic.Bool
+		w.hook = func([]Finding) error { return map[bool]error{false: io.EOF}[up.Load()] }
+		w.startSweeper()
+		for _, positions := range [][2]history.Pos{{100, 100}, {1, 1}, {1, verdict.ListedSplits}, {2, verdict.ListedSplits + 1}} { // the first is withdrawn
+			var found []*verdict.Culprit
+			for pos := positions[0]; pos <= positions[1]; pos++ {
+				found = append(found, drift("b", pos))
+			}
+			w.change("r", func(r *counters) { r.found.Splits = found })
+			time.Sleep(promise)
+		}
+		up.Store(true)
+		time.Sleep(10 * promise)
+		w.wantPosted(slices.Repeat([]string{"r "}, verdict.ListedSplits+1)...)
 	})
 }
 

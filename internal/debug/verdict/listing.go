@@ -24,8 +24,8 @@ const (
 	relistAfter = 10 * time.Second
 	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
 	quickListing = time.Second
-	// listedSplits is the most that are listed of one room: its earliest, and its newest.
-	listedSplits = 64
+	// ListedSplits is the most that are listed of one room: its earliest, the oldest that lasts, and its newest.
+	ListedSplits = 64
 	// Every query reads the book, so a listed split has only so many keys, and names of so many bytes.
 	listedKeys, listedNameBytes = 64, 256
 )
@@ -178,7 +178,13 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 		return life.Size + uint64(found.Shown().Pos-life.Base)
 	}
 	chosen := slices.SortedFunc(maps.Keys(firsts), func(x, y *finding) int { return cmp.Or(cmp.Compare(events(x), events(y)), x.Compare(y.Split)) })
-	if chosen = chosen[max(len(chosen)-listedSplits+1, 0):]; earliest != nil {
+	if excess := len(chosen) - ListedSplits + 1; excess > 0 {
+		if i := slices.IndexFunc(chosen[:excess], func(found *finding) bool { return !f.healed(found) }); i >= 0 {
+			chosen[excess] = chosen[i]
+		}
+		chosen = chosen[excess:]
+	}
+	if earliest != nil {
 		chosen = slices.Insert(chosen, 0, earliest)
 	}
 	known := l.named

@@ -140,6 +140,25 @@ func TestAReplicaWithNoCutSinceAGapIsListed(t *testing.T) {
 	Equal(t, "after a check", sweep(t, s).Unwatched, "")
 }
 
+func TestManyHealedSplitsDoNotHideOneThatLasts(t *testing.T) {
+	p, a, b := newPlay()
+	blip := func() {
+		b.botch(a.make("cursor=1"), "cursor=7")
+		b.apply(a.make("cursor=2"))
+		run(2*pace, "n+1", a, b)
+	}
+	blip()
+	lasting := a.make("balance=1")
+	b.botch(lasting, "balance=7")
+	for range 2 * verdict.ListedSplits {
+		blip()
+	}
+	splits := p.sweep(t, p.capture()).Splits
+	Equal(t, "listed", len(splits), verdict.ListedSplits)
+	Equal(t, "the earliest", splits[0].ID.String(), "a:1")
+	Equal(t, "the next", *splits[1].ID, lasting.id)
+}
+
 func TestADifferenceThatNoReplayCanExplainIsListed(t *testing.T) {
 	w := newWorld("")
 	for replica, order := range map[string]string{"a": "pq", "b": "qp"} {
