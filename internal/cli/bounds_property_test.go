@@ -289,49 +289,58 @@ func (r *boundedRoom) goesBack() bool {
 }
 
 func TestAnExportGivesItsSourcesAnswerOrRefuses(t *testing.T) {
-	eachBoundedRoom(t, 3, func(r *boundedRoom) {
-		from := r.whole
-		if r.IntN(4) == 0 {
-			from, _ = r.withhold()
+	eachBoundedRoom(t, 3, (*boundedRoom).checkExports)
+}
+
+// In these rooms a file agreed on two replicas where its source didn't, or lacked its own --since.
+func TestAnExportAnswersForAnyTwoReplicas(t *testing.T) {
+	for _, seed := range []uint64{100857, 101405, 101845} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 3).checkExports() })
+	}
+}
+
+func (r *boundedRoom) checkExports() {
+	from := r.whole
+	if r.IntN(4) == 0 {
+		from, _ = r.withhold()
+	}
+	for range 3 {
+		own, file := r.bounds(), filepath.Join(r.t.TempDir(), "part")
+		want := r.bisect(from, own)
+		if code, _, notes := r.run(from, append([]string{"export", "r", "--out", file}, boundArgs(own)...)...); code != 0 {
+			if want != nil && !refused(want) {
+				r.t.Errorf("export %v exits %d: %s", boundArgs(own), code, notes)
+			}
+			continue
+		}
+		mayRefuse := func(got *verdict.Report) bool {
+			return !own.Since.IsZero() && refused(got) && (got.Reason == source.Earlier || got.Reason == source.Expired || refused(want))
+		}
+		some := own
+		some.Replicas = []string{r.Replicas[0], r.Replicas[1+r.IntN(len(r.Replicas)-1)]}
+		if got, want := r.bisect(file, some), r.bisect(from, some); reportGist(got) != reportGist(want) && !refused(got) {
+			r.t.Errorf("the export of %v, asked about %v: %s; its source: %s", boundArgs(own), some.Replicas, reportGist(got), reportGist(want))
+		}
+		for _, q := range []verdict.Query{own, {}} {
+			if got := r.bisect(file, q); reportGist(got) != reportGist(want) && !mayRefuse(got) {
+				r.t.Errorf("the export of %v, asked %v: %s; its source: %s", boundArgs(own), boundArgs(q), reportGist(got), reportGist(want))
+			}
 		}
 		for range 3 {
-			own, file := r.bounds(), filepath.Join(r.t.TempDir(), "part")
-			want := r.bisect(from, own)
-			if code, _, notes := r.run(from, append([]string{"export", "r", "--out", file}, boundArgs(own)...)...); code != 0 {
-				if want != nil && !refused(want) {
-					r.t.Errorf("export %v exits %d: %s", boundArgs(own), code, notes)
-				}
-				continue
+			q := verdict.Query{Since: own.Since, Until: own.Until}
+			*[]*verdict.Bound{&q.Since, &q.Until}[r.IntN(2)] = r.bound()
+			got, want := r.bisect(file, q), r.bisect(from, q)
+			if reportGist(got) != reportGist(want) && !refused(got) {
+				r.t.Errorf("the export of %v, asked %v: %s; its source: %s", boundArgs(own), boundArgs(q), reportGist(got), reportGist(want))
 			}
-			mayRefuse := func(got *verdict.Report) bool {
-				return !own.Since.IsZero() && refused(got) && (got.Reason == source.Earlier || got.Reason == source.Expired || refused(want))
-			}
-			some := own
-			some.Replicas = []string{r.Replicas[0], r.Replicas[1+r.IntN(len(r.Replicas)-1)]}
-			if got, want := r.bisect(file, some), r.bisect(from, some); reportGist(got) != reportGist(want) && !refused(got) {
-				r.t.Errorf("the export of %v, asked about %v: %s; its source: %s", boundArgs(own), some.Replicas, reportGist(got), reportGist(want))
-			}
-			for _, q := range []verdict.Query{own, {}} {
-				if got := r.bisect(file, q); reportGist(got) != reportGist(want) && !mayRefuse(got) {
-					r.t.Errorf("the export of %v, asked %v: %s; its source: %s", boundArgs(own), boundArgs(q), reportGist(got), reportGist(want))
-				}
-			}
-			for range 3 {
-				q := verdict.Query{Since: own.Since, Until: own.Until}
-				*[]*verdict.Bound{&q.Since, &q.Until}[r.IntN(2)] = r.bound()
-				got, want := r.bisect(file, q), r.bisect(from, q)
-				if reportGist(got) != reportGist(want) && !refused(got) {
-					r.t.Errorf("the export of %v, asked %v: %s; its source: %s", boundArgs(own), boundArgs(q), reportGist(got), reportGist(want))
-				}
-				a, _ := r.place()
-				args := append([]string{"cat", "r", a}, boundArgs(q)...)
-				_, whole, _ := r.run(from, args...)
-				if code, out, _ := r.run(file, args...); code == 0 && out != whole && want != nil {
-					r.t.Errorf("the export of %v: %v prints %v; its source %v", boundArgs(own), args, positions(out), positions(whole))
-				}
+			a, _ := r.place()
+			args := append([]string{"cat", "r", a}, boundArgs(q)...)
+			_, whole, _ := r.run(from, args...)
+			if code, out, _ := r.run(file, args...); code == 0 && out != whole && want != nil {
+				r.t.Errorf("the export of %v: %v prints %v; its source %v", boundArgs(own), args, positions(out), positions(whole))
 			}
 		}
-	})
+	}
 }
 
 func TestASplitIsNamedBeforeABoundOrAfterIt(t *testing.T) {

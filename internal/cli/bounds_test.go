@@ -315,6 +315,26 @@ func TestBounds(t *testing.T) {
 			bisect r a b --until a:10 => 3 12-12 \(gap\)
 			bisect r a c --until a:10 => 3 16-16 \(gap\)
 			bisect r a d --until a:10 => 1 d misapplied event x:5.*11-11 \(gap\)`},
+		"a --since just after a gap": {"a: x1-20 \n b: x1-4 x5-9~ x10 check x11-20 \n c: x1-6 x7! x8-14 x15! x16-20 \n d: x1-4 x5-9~ check x10-20", `
+			bisect r --since b:10 => 1 c misapplied event x:15
+			bisect r --since b:11 => 1 c misapplied event x:15
+			bisect r a c d --since d:10 => 1 c misapplied event x:15
+			cat r a --since b:10 => 0 \[10 11 `},
+		"a gap in which the clock stepped back": {"a: x1-20 \n b: x1-5 x6-10@100 x11!~@7 x12-20@50 \n c: x1-10 x11~ x12-20", `
+			bisect r a b --until T8 => 3 b lacks position 11 
+			cat r b --until T8 => 3 11-11
+			bisect r a c --until T8 => 0
+			export r --until a:9 => 0
+			bisect r a b --until T8 => 3 `},
+		"a split just after a range with nothing to compare": {"a: x1 y1@100 x2 \n b: y1 x1!@100 x2", `
+			bisect r --until T50 => 3 disjoint
+			bisect r --since T51 => 1 b misapplied`},
+		"a drift that an event before --since found on a replica that lagged": {"a: x1 x2 y1-9 z1-3 \n b: x1 z1-3 drift x2 y1-9", `
+			bisect r --since a:5 => 3 \(earlier\)
+			bisect r --since a:5 --quick => 3 \(earlier\)`},
+		"splits that no diff shows": {"a: x1-3 z1 \n b: x1-3 y1 x2 \n c: x1-3 drift hash", `
+			bisect r a b => 1 twice.*show r x:2[^\n]*\n$
+			bisect r a c => 1 drifted[^#]*$`},
 		"a cut that a log lacks part of": {"a: x1-20 \n b: x1-4 x6-20 \n c: x1-5", `
 			cat r b --until a:8 => 0 \[1 2 3 4 5 6 7\]
 			cat r a --since b:18 => 0 \[19 20\]

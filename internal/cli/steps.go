@@ -77,7 +77,7 @@ func (b *bisectCall) stepsAfter(v *render.Verdict) (steps []render.Step) {
 		} else if until := b.asked().Until; until != "" {
 			flags = []string{"--at", until}
 		}
-		if pair[0] != pair[1] && !slices.Equal(c.Keys, []string{history.WholeKey}) { // a whole state has no keys
+		if pair[0] != pair[1] && len(c.Keys) > 0 && !slices.Equal(c.Keys, []string{history.WholeKey}) { // a whole state has no keys
 			steps = append(steps, b.step("the keys that still differ", "diff", []string{v.Room, pair[0], pair[1]}, flags...))
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,9 @@ func (x *excerpt) findEnds() error {
 			return err
 		}
 		kept := x.kept[l.Replica]
-		kept.To = 0
+		if kept.To = 0; l.Replica == x.Since.Replica { // which may be concurrent with --until
+			kept.To = x.Since.Pos
+		}
 		for _, part := range []*scope.Part{x.parts[l.Replica], holding} {
 			kept.To = max(kept.To, part.Last())
 			for _, m := range slices.Concat(part.Missing, part.Edge) {
@@ -382,10 +385,11 @@ func (x *excerpt) openWindow() error {
 }
 
 // seekClock moves away from a record's time, in growing steps, until a test holds. With right clocks the first step does.
+// It stops before any time that a record can have, since a gap in which the clock went back lies in every range.
 func seekClock(e *timeline.Entry, step time.Duration, test func(time.Time) (bool, error)) (time.Time, error) {
 	const longest = 10 * 365 * 24 * time.Hour
 	for t := time.Unix(0, e.Time).UTC().Add(step); ; t = t.Add(step) {
-		if holds, err := test(t); holds || err != nil {
+		if holds, err := test(t); holds || err != nil || t.Before(time.Unix(0, math.MinInt64)) {
 			return t, err
 		}
 		if step.Abs() < longest {

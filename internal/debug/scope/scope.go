@@ -115,10 +115,7 @@ func read(room *timeline.Room, q Query, forest func() (*lineage.Forest, error)) 
 	}
 	var cuts errgroup.Group
 	if q.Since.Replica != "" {
-		cuts.Go(func() (err error) {
-			r.Before, err = r.CutAt(q.Since.Replica, max(r.Since.Pos, 1)-1)
-			return err
-		})
+		cuts.Go(r.readSince)
 	}
 	if q.Until.Replica != "" {
 		cuts.Go(r.readUntil)

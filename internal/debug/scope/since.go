@@ -7,6 +7,52 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
+// readSince finds Before. After a gap a cut lacks the gap's events, and the next check says which those were.
+func (r *Range) readSince() error {
+	owner, err := r.Room.Log(r.Since.Replica)
+	if err != nil {
+		return err
+	}
+	progress, err := owner.ProgressAt(max(r.Since.Pos, 1) - 1)
+	if err != nil {
+		return err
+	}
+	if r.Before = progress.Cut.Filled(); !progress.Gapped {
+		return nil
+	}
+	forest, err := r.forest()
+	if err != nil {
+		return err
+	}
+	life, check := forest.At(history.Place{Replica: owner.Replica, Pos: r.Since.Pos}), r.Since.Pos
+	if life == nil || life.FollowsGap() && (!life.Replaced || life.Base == check) {
+		return nil
+	} else if life.FollowsGap() {
+		check = life.End + 1
+	}
+	later := history.NewCut(r.Room.Origins)
+	for e, err := range owner.Scan(r.Since.Pos, check) {
+		if err != nil || e.Pos == check && e.Kind != history.Check {
+			return err
+		} else if e.Kind == history.Event {
+			later.Add(e.Dot)
+		}
+	}
+	stated, err := r.CutAt(owner.Replica, check)
+	if err != nil {
+		return err
+	}
+	for top := range stated.Tops() {
+		for top.Seq > 0 && later.Has(top) {
+			top.Seq--
+		}
+		if top.Seq > 0 {
+			r.Before.AddThrough(top)
+		}
+	}
+	return nil
+}
+
 // First returns the position at which the range begins in a log, or one past its end.
 func (r *Range) First(l *timeline.Log) (history.Pos, error) {
 	switch {

@@ -122,9 +122,34 @@ func (l *Log) LastBy(t time.Time) (history.Pos, error) {
 				return nil
 			})
 		}
-		err = group.Wait()
-		return slices.Max(append(lasts, later-1)), err
+		if err := group.Wait(); err != nil {
+			return 0, err
+		}
+		return l.lastStepInGap(slices.Max(append(lasts, later-1)))
 	})
+}
+
+// lastStepInGap returns the end of the last missing range across which the clock went back, if that is past a position. Nothing says how far it went.
+func (l *Log) lastStepInGap(after history.Pos) (history.Pos, error) {
+	saved := l.Saved(after+1, l.End)
+	steps := make([]history.Pos, len(saved))
+	var group errgroup.Group
+	group.SetLimit(skipWorkers)
+	for i := 1; i < len(saved); i++ {
+		group.Go(func() error {
+			before, err := l.At(saved[i-1].To)
+			if err != nil {
+				return err
+			}
+			next, err := l.At(saved[i].From)
+			if err == nil && next.Time < before.Time {
+				steps[i] = next.Pos - 1
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Max(append(steps, after)), err
 }
 
 // mayBeBy lists the saved ranges in which a record that is no later than t may follow the first that is.

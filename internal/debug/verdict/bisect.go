@@ -185,6 +185,10 @@ func (in *inquiry) showsBeforeSince(c *Culprit) (bool, error) {
 		if before, err := in.extent.bounds.Precedes(at); before || err != nil {
 			return before, err
 		}
+		// An event lies before a position even on a replica that came to it late.
+		if e, err := in.extent.Entry(at); err != nil || in.extent.since != nil && e.Kind == history.Event && in.extent.since.Has(e.Dot) && c.Kind == Drift {
+			return err == nil, err
+		}
 	}
 	return false, nil
 }

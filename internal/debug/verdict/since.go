@@ -31,11 +31,18 @@ func (in *inquiry) decideAcrossSince(f *findings) error {
 	before := newInquiry(in.ctx, in.src, q)
 	before.replayer, before.asked = in.replayer, in.asked
 	_ = before.readBook(nil) // it can do without marks
-	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil || before.judge() != nil || before.report.Outcome != Agree {
+	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil || !before.findsNoSplit() {
 		return err
 	}
 	in.agreedBefore = true
 	return in.decide(f)
+}
+
+// findsNoSplit reports whether a measured range agrees, or ends before some replica shares an event.
+func (in *inquiry) findsNoSplit() bool {
+	err := in.judge()
+	refused, ok := errors.AsType[*refusal](err)
+	return ok && refused.reason == source.Disjoint || err == nil && in.report.Outcome == Agree
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended

@@ -13,13 +13,14 @@ import (
 // Outline is all that a verdict on a range is drawn from.
 type Outline struct {
 	splits []string // each in the range, and whether any two replicas differed where it begins
-	apart  []string // the pairs that did
+	apart  []string // the pairs that did, and those that show each split
 	untied bool     // some lineage in use has no match with the others
 }
 
 // Shows reports whether one view of a room has lost nothing of another's, whichever replicas are compared.
 func (o Outline) Shows(whole Outline) bool {
-	return (!o.untied || whole.untied) && slices.Equal(o.splits, whole.splits) && !slices.ContainsFunc(whole.apart, func(pair string) bool { return !slices.Contains(o.apart, pair) })
+	lacks := func(pair string) bool { _, found := slices.BinarySearch(o.apart, pair); return !found }
+	return (!o.untied || whole.untied) && slices.Equal(o.splits, whole.splits) && !slices.ContainsFunc(whole.apart, lacks)
 }
 
 // Survey outlines a range. It names no culprit, so the reducer needn't be the replicas'.
@@ -57,6 +58,9 @@ func (in *inquiry) survey() (o Outline, err error) {
 	}
 	for _, found := range current {
 		o.splits = append(o.splits, fmt.Sprint(identify(found.Split), found.blamed, f.healed(found)))
+		for _, s := range found.sightings {
+			o.apart = append(o.apart, fmt.Sprint(s.pair(), identify(found.Split)))
+		}
 	}
 	// An older split is named if all those in the range have healed.
 	mayBeNamed := len(current) > 0 && !slices.ContainsFunc(current, func(found *finding) bool { return !f.healed(found) })
@@ -72,8 +76,8 @@ func (in *inquiry) survey() (o Outline, err error) {
 		for _, s := range found.sightings {
 			if apart, err := f.apartAtStart(s); err != nil {
 				return o, err
-			} else if x, y := s.incident.Sides[0].Replica, s.incident.Sides[1].Replica; apart {
-				o.apart = append(o.apart, fmt.Sprintf("%q %q", min(x, y), max(x, y)))
+			} else if apart {
+				o.apart = append(o.apart, s.pair())
 			}
 		}
 	}
@@ -83,4 +87,10 @@ func (in *inquiry) survey() (o Outline, err error) {
 		o.untied, err = true, nil
 	}
 	return Outline{slices.Compact(o.splits), slices.Compact(o.apart), o.untied}, err
+}
+
+// pair names the two replicas that a split was seen between.
+func (s sighting) pair() string {
+	x, y := s.incident.Sides[0].Replica, s.incident.Sides[1].Replica
+	return fmt.Sprintf("%q %q", min(x, y), max(x, y))
 }

@@ -20,6 +20,7 @@
 package verdict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -343,11 +344,13 @@ func (in *inquiry) judgeFully() error {
 		return err
 	}
 	if in.report.Outcome == Agree {
-		if err := in.confirmAgreement(found); err != nil {
+		if err := cmp.Or(found.checkNamed(), in.confirmAgreement(found)); err != nil {
 			return err
 		}
 	}
-	in.report.Apart = found.apart()
+	if in.report.Apart, err = found.apart(); err != nil {
+		return err
+	}
 	in.report.Behind, err = found.behind()
 	in.report.Behind = slices.DeleteFunc(in.report.Behind, func(b Behind) bool { // no message to one that has left is late
 		return slices.ContainsFunc(in.extent.logs, func(l *log) bool { return l.Replica == b.Replica && l.sealed() })
