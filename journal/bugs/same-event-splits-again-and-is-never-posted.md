@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The ledger knew an incident by kind, event and replica alone.
 
-**Fix.** It also has the time of the record that shows it, and a count among equals. A lasting split doesn't take the place of a healed one that another record showed.
+**Fix.** It also has the time of the record that shows it, and a count among equals. A lasting split doesn't take the place of one that another record showed, and that has healed or left the list.
 
 **Test.** `TestAnEventThatSplitsARoomAgainIsPostedAgain` in `internal/debug/sweep`.
 

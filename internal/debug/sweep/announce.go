@@ -3,6 +3,7 @@ package sweep
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -108,7 +109,7 @@ func (s *Sweeper) duePosts(postedLately map[string]time.Time) (posts [][]*postin
 	}
 	for group, members := range partition(due, func(p *posting) string { return p.Group }) {
 		if postedLately[group].IsZero() && slices.ContainsFunc(members, func(p *posting) bool { return now.Sub(p.due) >= gatherFor }) {
-			posts = slices.AppendSeq(posts, slices.Chunk(members, maxPosted))
+			posts = slices.AppendSeq(posts, slices.Chunk(members, cmp.Or(s.postSize, maxPosted)))
 		}
 	}
 	slices.SortStableFunc(posts, func(a, b []*posting) int { return a[0].tries - b[0].tries })
@@ -139,7 +140,9 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		s.postWarnings.Do(func() { s.options.Log.Warn("the webhook failed", "room", post[0].Room, "error", err) })
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.status.WebhookFailures++
+		if s.status.WebhookFailures++; errors.Is(err, errTooLarge) && len(post) > 1 {
+			s.postSize = len(post) / 2
+		}
 		return false
 	}
 	s.withLedgers(post, func(l *ledger, posted []*posting) error {

@@ -55,6 +55,8 @@ func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
 	}{
 		"beside the first":                      {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
 		"in the same second":                    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
+		"once the first has expired unhealed":   {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
+		"not if it is listed again":             {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(1, false)}}, 1},
 		"once the first has expired":            {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true)}, {repeat(2, false)}}, 2},
 		"not if another record shows the first": {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(2, false)}, {repeat(2, true)}, {repeat(3, true)}}, 1},
 	} {
@@ -162,6 +164,22 @@ func TestABadDeployIsPostedInSeconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAGroupThatIsTooLargeForItsReceiverIsPostedInParts(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.groups, w.hook = true, func(post []Finding) error { return map[bool]error{true: errTooLarge}[len(post) > 100] }
+		w.startSweeper()
+		var want []string
+		for _, name := range roomNames(1000) {
+			w.split(name)
+			want = append(want, name+" a:1")
+		}
+		time.Sleep(2 * time.Minute)
+		if w.wantPosted(want...); len(w.posts) > 25 {
+			t.Errorf("%d posts", len(w.posts))
+		}
+	})
 }
 
 func TestRejectedPostsHoldUpNoOther(t *testing.T) {

@@ -28,7 +28,7 @@ type entry struct {
 	Incident
 	Found     time.Time `json:"found"`
 	Announced bool      // the webhook has taken it
-	Healed    bool      `cbor:",omitempty"` // when it was last listed
+	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
 
 	inherited bool // another sweeper found it
 }
@@ -58,8 +58,10 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
 			fresh = append(fresh, f)
 		}
-		e := l.entries[f.Incident]
-		e.Healed, l.unsaved = f.Healed, l.unsaved || e.Healed != f.Healed
+		l.setOver(l.entries[f.Incident], f.Healed)
+	}
+	for _, e := range unlisted {
+		l.setOver(e, true)
 	}
 	if excess := len(l.entries) - maxEntries; excess > 0 {
 		oldest := slices.SortedFunc(maps.Values(unlisted), func(a, b *entry) int { return a.Found.Compare(b.Found) })
@@ -74,13 +76,15 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 	return fresh, err
 }
 
+func (l *ledger) setOver(e *entry, over bool) { e.Over, l.unsaved = over, l.unsaved || e.Over != over }
+
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
-// A lasting one doesn't take that of a healed one which another record showed.
+// A lasting one doesn't take that of one that is over, and that another record showed.
 func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if again := e.Healed && !f.Healed && old.Shown != f.Shown; f.restates(old) && !again {
+		if again := e.Over && !f.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again {
 			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)

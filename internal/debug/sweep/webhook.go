@@ -12,6 +12,8 @@ import (
 	"net/url"
 )
 
+var errTooLarge = errors.New("it answered that the post is too large")
+
 // Webhook returns an Options.Post that sends JSON in a form to an http or https URL.
 func Webhook(target string, header http.Header, form Form) (func(context.Context, []Finding) error, error) {
 	if u, err := url.Parse(target); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -42,6 +44,9 @@ func Webhook(target string, header http.Header, form Form) (func(context.Context
 		}
 		defer response.Body.Close()
 		_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
+		if response.StatusCode == http.StatusRequestEntityTooLarge {
+			return errTooLarge
+		}
 		switch response.StatusCode / 100 {
 		case 2:
 			return nil

@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -15,7 +16,10 @@ import (
 func TestWebhook(t *testing.T) {
 	posted := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/ok" {
+		if r.URL.Path == "/small" {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		} else if r.URL.Path != "/ok" {
 			http.Redirect(w, r, "/ok", http.StatusFound)
 			return
 		}
@@ -33,6 +37,7 @@ func TestWebhook(t *testing.T) {
 	if post("/moved") == nil {
 		t.Error("a redirect passed for delivery")
 	}
+	Equal(t, "too large", errors.Is(post("/small"), errTooLarge), true)
 	server.Close()
 	if err := post("/secret"); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("got %v", err)
