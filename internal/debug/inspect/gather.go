@@ -45,6 +45,9 @@ type gatherer struct {
 }
 
 func newGatherer(p *Point, keys []string) (_ *gatherer, err error) {
+	if err := p.forest.ProbeStart(p.life.Root()); err != nil {
+		return nil, err
+	}
 	g := &gatherer{point: p, life: p.life, values: map[string][]byte{}, doubted: map[string]bool{}, unproven: p.life.Attached, next: p.Pos, stride: 256}
 	if len(keys) > 0 {
 		g.wanted = map[string]bool{}

@@ -74,7 +74,9 @@ func lacksKeys(log *timeline.Log, cut *history.Cut, before history.Pos) (bool, e
 		return false, err
 	}
 	first := forest.Of(log.Replica)[0]
-	if !first.Attached && (first.Start != timeline.AfterExpiry || !cut.HasHoles()) {
+	if err := forest.ProbeStart(first); err != nil {
+		return false, err
+	} else if !first.Attached && (first.Start != timeline.AfterExpiry || !cut.HasHoles()) {
 		return false, nil
 	}
 	for _, saved := range log.Saved(log.Expired+1, before-1) {

@@ -600,7 +600,14 @@ func (c *comparison) judgeSkip(s *stretch, e *event, side int, v *verdicts) {
 		}
 	}
 	if !slices.EqualFunc(inputs, e.inputs[other], value.equals) {
-		keys = differing(e.keys, inputs, c.replay(e.steps[other], e.keys, inputs))
+		// A key that a blind side never shows is no reason to give up on the others.
+		own := slices.Clone(inputs)
+		for i := range inputs {
+			if !inputs[i].Known && !c.whole() {
+				inputs[i] = e.inputs[other][i]
+			}
+		}
+		keys = differing(e.keys, own, c.replay(e.steps[other], e.keys, inputs))
 	}
 	split := c.about(e, Skip, side, keys)
 	if at := split.At[side]; at != c.sides[side].Root.At && c.forest() != nil && c.forest().At(at) != nil && c.forest().At(at).Begins != at {

@@ -63,6 +63,11 @@ func (f *Forest) link(known map[history.Place]Link, version uint64, sized bool) 
 	if err := each(unknown, f.readStart); err != nil {
 		return err
 	}
+	for _, life := range f.Lives { // first, so that no older guess closes a circle against one of these
+		if !life.Inferred {
+			f.attach(life)
+		}
+	}
 	frontier := ^uint64(0) // no record is new below this size
 	var grown []*Life
 	for _, life := range f.Lives {

@@ -222,68 +222,6 @@ func (f *Forest) Between(after, through history.Place) iter.Seq2[*timeline.Entry
 	}
 }
 
-// Records yields a record of each of some events that any log holds.
-func (f *Forest) Records(events *history.Cut) iter.Seq2[*timeline.Entry, error] {
-	return func(yield func(*timeline.Entry, error) bool) {
-		for i := 0; i < len(f.Lives) && events.Size() > 0; i++ {
-			taken := history.NewCut(events.Origins())
-			for e, err := range f.Lives[i].Records(events) {
-				if !yield(e, err) || err != nil {
-					return
-				}
-				taken.Add(e.Dot)
-			}
-			events = events.Without(taken)
-		}
-	}
-}
-
-// Records yields the life's own first record of each of some events, in order.
-func (life *Life) Records(events *history.Cut) iter.Seq2[*timeline.Entry, error] {
-	return func(yield func(*timeline.Entry, error) bool) {
-		held, from, err := life.holding(events)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		taken, left := history.NewCut(events.Origins()), held.Size()
-		if left == 0 {
-			return
-		}
-		for e, err := range life.Log.Scan(from, life.End) {
-			if err != nil {
-				yield(nil, err)
-				return
-			} else if e.Kind == history.Event && held.Has(e.Dot) && taken.Add(e.Dot) {
-				if left--; !yield(e, nil) || left == 0 {
-					return
-				}
-			}
-		}
-	}
-}
-
-// holding returns those of some events that the life has records of, and a position that is past none of those.
-func (life *Life) holding(events *history.Cut) (*history.Cut, history.Pos, error) {
-	first, err := life.First()
-	if err != nil {
-		return nil, 0, err
-	}
-	last, err := life.Last()
-	if err != nil {
-		return nil, 0, err
-	}
-	held := last.Cut.Without(first.Cut).Intersect(events)
-	if held.Size() == 0 {
-		return held, 0, nil
-	}
-	before, err := life.Seek(life.Base, func(c *history.Cut) bool { return c.Intersect(held).Size() > 0 })
-	if err != nil {
-		return nil, 0, err
-	}
-	return held, before.Pos + 1, nil
-}
-
 // State is every key's value as a lineage's records left it.
 type State struct {
 	Values   map[string]uint64

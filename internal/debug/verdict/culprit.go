@@ -245,6 +245,7 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 		}
 	}
 	slices.SortFunc(shown, (*judge.Split).Compare)
+	claim.From = nil
 	for _, s := range shown {
 		left := witness{Key: s.Keys[0]}
 		if s.Left.Replica != "" && !f.extent.expired(s.Left) {
@@ -253,6 +254,8 @@ func (f *findings) describeDrift(found *finding, actual int, c *Culprit, claim *
 				return err
 			}
 			left.Value = lineage.After(e, left.Key)
+		} else if len(s.From) > 0 {
+			left.Value = s.From[0].Value
 		}
 		claim.From, claim.Left = append(claim.From, left), append(claim.Left, s.Left)
 	}

@@ -57,6 +57,7 @@ type end struct {
 	continued bool         // a restore goes on from its last record
 	cut       *history.Cut // the events that it has applied, once they are known
 	lost      *history.Cut // those from before a blind root, or nil
+	finds     *firstFinds
 }
 
 func (e *end) place() history.Place { return e.life.Place(e.pos) }

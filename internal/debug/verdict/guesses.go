@@ -1,15 +1,12 @@
 package verdict
 
 import (
-	"bytes"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/marks"
 )
 
 // Two things in a lineage are guesses: that a log with no opening restore began empty, and where a
@@ -47,18 +44,13 @@ func (f *findings) doubtStarts() (changed bool, _ error) {
 
 // lackedPastTheRange returns the origins' first events that a lineage's root never applies, and only hears of past the end of the range.
 func (f *findings) lackedPastTheRange(e *end) (*history.Cut, error) {
-	lacked, root := history.NewCut(f.origins), e.life.Root()
+	root := e.life.Root()
 	if !f.endsEarly() || e.cut == nil || root.Stop == root.End {
-		return lacked, nil
+		return history.NewCut(f.origins), nil
 	}
-	last, err := root.Last()
+	lacked, err := root.LackedFirsts()
 	if err != nil {
 		return nil, err
-	}
-	for first, through := range last.Cut.Holes() {
-		if first.Seq == 1 {
-			lacked.AddThrough(history.Dot{Origin: first.Origin, Seq: through})
-		}
 	}
 	return lacked.Without(e.cut.Filled()), nil
 }
@@ -66,16 +58,11 @@ func (f *findings) lackedPastTheRange(e *end) (*history.Cut, error) {
 // occupied reports whether a root seems to have skipped an event, and yet finds a value at its first use of that key, in the range or past it.
 // The pass hasn't seen it skip the unseen events.
 func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, error) {
-	skipped, found, differs := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for e, err := range f.extent.Records(unseen) {
-		if err != nil {
-			return false, err
-		}
-		for _, c := range e.Changes {
-			skipped[strings.Clone(c.Key)] = skipped[c.Key] || !bytes.Equal(c.Before, c.After)
-		}
+	skipped, err := f.extent.KeysChangedBy(unseen)
+	if err != nil {
+		return false, err
 	}
-	maps.DeleteFunc(skipped, func(_ string, changed bool) bool { return !changed })
+	found, differs := map[string]bool{}, map[string]bool{}
 	note := func(into map[string]bool, at history.Place, keys []string) {
 		if life := f.extent.At(at); life != nil && life.Root() == root {
 			for _, key := range keys {
@@ -106,32 +93,13 @@ func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, erro
 	}
 	// A key's first use may lie days on. If the sweeper has passed that and it found a value, that made a split, or the root is Attached already.
 	if f.sweeps || f.report.Background.Examined > 0 {
-		tail, err := valuesFound(root, maps.Clone(skipped), f.book.Anchors)
+		tail, err := root.ValuesFound(maps.Clone(skipped), f.book.Anchors[root.Begins.Replica].Pos)
 		if maps.DeleteFunc(skipped, func(key string, _ bool) bool { return !differs[key] && !tail[key] }); err != nil {
 			return false, err
 		}
 	}
-	written, err := valuesFound(root, skipped, nil)
+	written, err := root.ValuesFound(skipped, 0)
 	return len(written) > 0, err
-}
-
-// valuesFound returns those of some keys in which a root's first record past some anchors shows a value from before it. It uses the keys up.
-func valuesFound(root *lineage.Life, keys map[string]bool, past map[string]marks.Anchor) (map[string]bool, error) {
-	found := map[string]bool{}
-	for life := root; life != nil && len(keys) > 0; life = life.Restart() {
-		for e, err := range life.Log.Scan(max(life.Base, past[life.Begins.Replica].Pos)+1, life.End) {
-			if err != nil || len(keys) == 0 {
-				return found, err
-			}
-			for _, c := range e.Changes {
-				if keys[c.Key] && (e.Kind != history.Event || len(c.Before) > 0) {
-					found[strings.Clone(c.Key)] = true
-				}
-				delete(keys, c.Key)
-			}
-		}
-	}
-	return found, nil
 }
 
 func (found *finding) restsOnStart() bool {
@@ -157,7 +125,9 @@ func lacksAFirstEvent(cut *history.Cut) bool {
 // that is wrong, unless it has no split of its own, and two replicas agree against this one.
 func (f *findings) unconvicted(found *finding) bool {
 	guessed := f.guessBehind(found)
-	if guessed == nil {
+	if len(found.From) > 0 && found.Shared { // see coldDrift
+		return true
+	} else if guessed == nil {
 		return f.beforeAnyHash(found)
 	}
 	against := map[string]bool{}
@@ -182,7 +152,7 @@ func (f *findings) unconvicted(found *finding) bool {
 			return (other.blamed.Replica == "" || at == other.blamed) && guessed.Source.Through(guessed.From.Pos, at)
 		})
 	}
-	return len(against) < 2 || slices.ContainsFunc(f.extent.ends, seconds) || slices.ContainsFunc(f.all, inSource)
+	return len(against) < 2 || slices.ContainsFunc(f.extent.ends, seconds) || slices.ContainsFunc(f.all, inSource) || f.spoiledSource(guessed, found)
 }
 
 // beforeAnyHash reports whether a drift's two records lie in two replicas' logs, and the first began in a running room and had

@@ -55,6 +55,8 @@ func (f *findings) settled() (settled bool, _ error) {
 		shown, abandoned := found.Shown(), slices.ContainsFunc(found.sightings, func(s sighting) bool { return !s.incident.Healed() })
 		if abandoned && f.healed(found) && f.hasUnsourced() { // it may live on there, which only a difference that haste misses would show
 			return false, nil
+		} else if f.guessBehind(found) != nil { // any split may bear on who is named
+			return false, nil
 		}
 		if !slices.ContainsFunc(f.frontier.places, func(at history.Place) bool { return shown == at || f.leadsTo(shown, at) }) {
 			continue

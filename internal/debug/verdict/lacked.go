@@ -157,7 +157,7 @@ func (f *findings) unmended(s sighting) bool {
 }
 
 // keepsDamage reports whether a blind lineage may go on from the end of a split's wrong side, and either lists
-// a damaged key just as that left it, or never gives one, with no hash to say that it has changed.
+// a damaged key just as that left it, or never gives one, and no hash says that it has changed.
 func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 	wrong, right := s.incident.Sides[s.side], s.incident.Sides[1-s.side]
 	if goesOn, err := f.mayGoOnFrom(e.life.Root(), wrong); !goesOn {
@@ -170,6 +170,10 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 		now, err := f.extent.Left(key, e.place())
 		if err != nil || !now.Known && !compared {
 			return true, err
+		} else if !now.Known {
+			if kept, err := f.keptTheRest(e, wrong); kept || err != nil {
+				return true, err
+			}
 		}
 		was, err := f.extent.Left(key, wrong)
 		if err != nil {
@@ -186,6 +190,34 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// keptTheRest reports whether the keys on which a blind lineage still differs account for all that its snapshot's hash has changed since a place.
+func (f *findings) keptTheRest(e *end, at history.Place) (bool, error) {
+	first, err := e.life.Root().First()
+	if err != nil {
+		return false, err
+	}
+	last, err := f.extent.At(at).Last()
+	if err != nil {
+		return false, err
+	}
+	change := first.State.Lo - last.State.Lo
+	for key := range f.unsourced[e.life.Root()] {
+		if key == anyKey {
+			continue
+		}
+		found, err := f.firstFind(e, key)
+		if err != nil {
+			return false, err
+		}
+		left, err := f.extent.Left(key, at)
+		if err != nil || !left.Known || found.at.Pos == 0 {
+			return false, err
+		}
+		change -= found.hash - left.Hash
+	}
+	return change == 0, nil
 }
 
 // mayGoOnFrom reports whether a root's snapshot may have been taken at the last record of another lineage.

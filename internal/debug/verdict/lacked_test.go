@@ -1,11 +1,14 @@
 package verdict_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
 )
 
 // runningRoom has both logs begin with no restore, after some events.
@@ -70,9 +73,6 @@ func TestARestartOfALateLogMendsNothing(t *testing.T) {
 func TestABadRestartAfterASkip(t *testing.T) {
 	for _, form := range []string{"state", "hash"} {
 		t.Run(form, func(t *testing.T) {
-			if form == "hash" {
-				OpenBug(t, "bad-restart-after-a-skip-is-refused-as-earlier")
-			}
 			p, a, b := newPlay()
 			b.apply(a.make("y+1"))
 			a.make("k=2")
@@ -128,4 +128,112 @@ func TestABadFirstSnapshotIsNamedFromFewReplays(t *testing.T) {
 			t.Errorf("a swept room took %d replays", swept.Replayed)
 		}
 	}
+}
+
+func TestAColdKeyDriftsAfterEqualOpeningHashes(t *testing.T) {
+	for _, c := range []struct{ name, replicas, drifts, next, want string }{
+		{"the first of three", "abc", "a", "title+1", "drift on a [title] between [22 23]"},
+		{"the second of three", "abc", "b", "title+1", "drift on b [title] between [22 23]"},
+		{"healed", "abc", "c", "title=5", "drift on c [title] between [22 23] healed"},
+		{"one of two", "ab", "a", "title+1", "drift [title] between [22 23]"},
+		{"two of four", "abcd", "ac", "title+1", "drift [title] between [22 23]"},
+		{"all alike", "abc", "abc", "title+1", "agree"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p, a, _ := newPlay()
+			for _, name := range c.replicas[2:] {
+				p.cast(string(name))
+			}
+			everywhere := func(payload string) {
+				made := a.make("%s", payload)
+				for _, other := range p.actors[1:] {
+					other.apply(made)
+				}
+			}
+			everywhere("title=1")
+			beginCapture(p.actors...)
+			for _, each := range p.actors {
+				each.log("restore", "hash")
+			}
+			for range 20 {
+				everywhere("n+1")
+			}
+			for _, each := range p.actors {
+				if each.log("check", "hash"); strings.Contains(c.drifts, each.name) {
+					each.secretly("title=9")
+				}
+			}
+			everywhere(c.next)
+			everywhere("n+1")
+			p.want(t, c.want)
+		})
+	}
+}
+
+func TestTwoThatShareAFaultOutvoteNoLoader(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	made := c.make("k+1")
+	a.botch(made, "k+2")
+	b.botch(made, "k+2")
+	beginCapture(c)
+	c.log("restore", "state")
+	run(3, "k+1", a, b, c)
+	p.want(t, "drift [k] between [0 1]")
+}
+
+// The merge has the parent's effect, so the hash has changed by more than the lost key.
+func TestABadMergeOfALateParentIsNoLastingSkip(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		p, a, b := newPlay()
+		b.apply(a.make("y+1"))
+		a.make("k=2")
+		b.apply(a.make("x+1"))
+		b.secretly("k=2")
+		delete(b.state, "y")
+		b.log("restore", form)
+		b.apply(a.make("x+1"), a.make("y+1"))
+		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && !r.Culprit.Healed {
+			t.Errorf("by its %s it got %s", form, gist(r))
+		}
+	}
+}
+
+func TestAStaleGuessOverridesNoNamedSource(t *testing.T) {
+	p, a, b := newPlay()
+	b.apply(a.make("n+1"))
+	beginCapture(a, b)
+	a.log("restore", "state")
+	b.log("restore", "state")
+	for _, name := range []string{"b2", "b3"} {
+		b.log("check", "state")
+		next := p.cast(name)
+		next.state, next.cut, next.heads = b.state, b.cut, b.heads
+		next.log("restore", "state")["from"] = object{"replica": b.name, "pos": len(b.records)}
+		b = next
+	}
+	run(2, "n+1", a, b)
+	all, src := p.actors, &memory.Source{Interval: 16, SpanSize: 64}
+	for _, arrived := range [][]*actor{{all[3]}, {all[1]}, {all[2], all[0]}} {
+		p.actors = arrived
+		p.captureMore(src, 0)
+		for _, each := range arrived {
+			src.SetTail(room, each.name, source.Closed)
+		}
+		p.sweep(t, src)
+	}
+	Equal(t, "the replicas that are behind", len(ask(t, src, verdict.Query{Reducer: p.reducer()}).Behind), 0)
+}
+
+func TestASkipIsNamedThoughOneOfItsKeysIsUnknown(t *testing.T) {
+	p, a, b := newPlay()
+	lost := []deed{b.make("k=1 n+1"), b.make("n+1")}
+	beginCapture(b)
+	b.log("restore", "hash")
+	lost = append(lost, b.make("n+1"))
+	a.make("k=1 n+1")
+	b.apply(a.make("n+1"))
+	a.apply(lost...)
+	run(3, "n+1", a, b)
+	p.want(t, "skipped a:1 on b [n]")
 }

@@ -15,9 +15,11 @@ const replayedAtOnce = 256
 
 // whereItArose returns a split as it is, unless it is the drift of a whole state at a restore, and the loader
 // holds just what the reducer makes of its source's events. Then the source misapplied one, and its snapshot
-// left that out. Both lineages share those records, so the judge had no reason to replay them.
+// left that out. Both lineages share those records, so the judge had no reason to replay them. See also coldDrift and beforeTheLoader.
 func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*judge.Split, error) {
-	if split.Kind != judge.Drift || f.extent.expired(split.Shown()) {
+	if split.Kind == judge.Earlier {
+		return f.coldDrift(split, incident)
+	} else if split.Kind != judge.Drift || f.extent.expired(split.Shown()) {
 		return split, nil
 	}
 	shown := split.Shown()

@@ -33,16 +33,12 @@ type fault struct {
 // beforeTheLoader returns a drift as it is, unless it is that of a snapshot whose source is a guess, and
 // the loader holds just what the source would have but for a fault. Then that fault is the split.
 func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
-	mended, known := f.mendings[life]
-	if !known {
-		var err error
-		if mended, err = f.mend(life); err != nil {
-			return nil, err
-		}
-		if f.mendings == nil {
-			f.mendings = map[*lineage.Life]map[string]*mending{}
-		}
-		f.mendings[life] = mended
+	if slices.ContainsFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Log != life.Source.Log && other.Size < life.Size }) {
+		return drift, nil
+	}
+	mended, err := f.mend(life)
+	if err != nil {
+		return nil, err
 	}
 	var first *fault
 	var change uint64
@@ -65,11 +61,21 @@ func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident,
 	return arose, nil
 }
 
-// mend replays the lineage of a life's guessed source, if no other log had begun by then, and returns the keys that come out otherwise.
+// spoiledSource reports whether a guessed source's own records show a fault that bears on its loader's drift.
+// One that the other replicas share makes no split, and they would outvote the only sound one.
+func (f *findings) spoiledSource(life *lineage.Life, drift *finding) bool {
+	mended, err := f.mend(life)
+	return err != nil || len(mended) > 0 && slices.ContainsFunc(drift.sightings, func(s sighting) bool { // nothing unread convicts
+		return len(s.Keys) == 0 || mended[s.Keys[0]] != nil
+	})
+}
+
+// mend replays the lineage of a life's guessed source, and returns the keys that come out otherwise.
 func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
-	root := life.Root()
-	if root.Attached || slices.ContainsFunc(f.extent.Lives, func(other *lineage.Life) bool { return other.Log != life.Source.Log && other.Size < life.Size }) {
-		return nil, nil
+	if mended, known := f.mendings[life]; known || life.Root().Attached {
+		return mended, nil
+	} else if f.mendings == nil {
+		f.mendings = map[*lineage.Life]map[string]*mending{}
 	}
 	sound, applied, err := f.soundPart(life)
 	if err != nil {
@@ -92,6 +98,7 @@ func (f *findings) mend(life *lineage.Life) (map[string]*mending, error) {
 		life.Sound = sound
 		f.book.Links = f.extent.Links()
 	}
+	f.mendings[life] = mended
 	return mended, nil
 }
 

@@ -20,7 +20,7 @@ func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 	merge := h.Gaps[0]
 	restore := h.room.At(history.Place{Replica: merge.Replica, Pos: merge.To})
 	// With no "from", a replica that loads the merged state may as well have spoiled its own, and passed that on.
-	if pos, named := c.Positions[c.Replica]; named && c.Replica != merge.Replica && !h.flawless() {
+	if pos, named := c.Positions[c.Replica]; named && pos > 0 && c.Replica != merge.Replica && !h.flawless() {
 		if shown := h.room.At(history.Place{Replica: c.Replica, Pos: pos}); isRestore(shown) && lastRecord(shown.Prev) == restore && h.mayRestart(shown) != nil {
 			return true
 		}

@@ -1,0 +1,115 @@
+package lineage
+
+import (
+	"bytes"
+	"strings"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/timeline"
+)
+
+// ProbeStart is DoubtStart for a reader that makes no pass, and so has no split to go by.
+func (f *Forest) ProbeStart(root *Life) error {
+	if root.Start != timeline.Born || root.Blind() {
+		return nil
+	}
+	lacked, err := root.LackedFirsts()
+	if err != nil || lacked.Size() == 0 {
+		return err
+	}
+	keys, err := f.KeysChangedBy(lacked)
+	if err != nil {
+		return err
+	}
+	found, err := root.ValuesFound(keys, 0)
+	if err == nil {
+		_, err = f.DoubtStart(root, nil, len(found) > 0, root.Version)
+	}
+	return err
+}
+
+// LackedFirsts returns the origins' first events that a life has heard of by its end, and never applies.
+func (life *Life) LackedFirsts() (*history.Cut, error) {
+	last, err := life.Last()
+	if err != nil {
+		return nil, err
+	}
+	lacked := history.NewCut(last.Cut.Origins())
+	for first, through := range last.Cut.Holes() {
+		if first.Seq == 1 {
+			lacked.AddThrough(history.Dot{Origin: first.Origin, Seq: through})
+		}
+	}
+	return lacked, nil
+}
+
+// KeysChangedBy returns the keys that some events changed, in a log that holds them.
+func (f *Forest) KeysChangedBy(events *history.Cut) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for i := 0; i < len(f.Lives) && events.Size() > 0; i++ {
+		held, from, err := f.Lives[i].holding(events)
+		if err != nil {
+			return nil, err
+		} else if held.Size() == 0 {
+			continue
+		}
+		taken, left := history.NewCut(events.Origins()), held.Size()
+		for e, err := range f.Lives[i].Log.Scan(from, f.Lives[i].End) {
+			if err != nil {
+				return nil, err
+			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
+				continue
+			}
+			for _, c := range e.Changes {
+				if !bytes.Equal(c.Before, c.After) {
+					keys[strings.Clone(c.Key)] = true
+				}
+			}
+			if left--; left == 0 {
+				break
+			}
+		}
+		events = events.Without(taken)
+	}
+	return keys, nil
+}
+
+// holding returns those of some events that the life has records of, and a position that is past none of those.
+func (life *Life) holding(events *history.Cut) (*history.Cut, history.Pos, error) {
+	first, err := life.First()
+	if err != nil {
+		return nil, 0, err
+	}
+	last, err := life.Last()
+	if err != nil {
+		return nil, 0, err
+	}
+	held := last.Cut.Without(first.Cut).Intersect(events)
+	if held.Size() == 0 {
+		return held, 0, nil
+	}
+	before, err := life.Seek(life.Base, func(c *history.Cut) bool { return c.Intersect(held).Size() > 0 })
+	if err != nil {
+		return nil, 0, err
+	}
+	return held, before.Pos + 1, nil
+}
+
+// ValuesFound returns those of some keys in which a root's first record past a position shows a value from before it. It uses the keys up.
+func (life *Life) ValuesFound(keys map[string]bool, past history.Pos) (map[string]bool, error) {
+	found := map[string]bool{}
+	for ; life != nil && len(keys) > 0; life = life.Restart() {
+		for e, err := range life.Log.Scan(max(life.Base, past)+1, life.End) {
+			if err != nil || len(keys) == 0 {
+				return found, err
+			}
+			for _, c := range e.Changes {
+				if keys[c.Key] && (e.Kind != history.Event || len(c.Before) > 0) {
+					found[strings.Clone(c.Key)] = true
+				}
+				delete(keys, c.Key)
+			}
+		}
+	}
+	return found, nil
+}
