@@ -70,6 +70,7 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	if f != nil && !complete {
 		found = slices.Clone(f.Splits)
 	}
+	listed := f != nil && len(f.Splits) > 0
 	s.mu.Unlock()
 	if f == nil || len(culprits) == 0 && !complete {
 		return nil
@@ -83,6 +84,9 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	}
 	f.lock()
 	defer f.unlock()
+	if len(found)+len(f.ledger.entries) == 0 && !listed {
+		return nil
+	}
 	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)

@@ -44,9 +44,6 @@ type ledger struct {
 
 // enter sets Found in each finding, and returns those that no sweeper had found.
 func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fresh []Finding, err error) {
-	if len(found)+len(l.entries) == 0 {
-		return nil, nil
-	}
 	if err := l.load(ctx, nodes); err != nil {
 		return nil, err
 	}
