@@ -16,7 +16,7 @@ Status: fixed, with a residue that has twins
 2. They bar it wherever they lie in the range.
 3. A difference is dropped only if it is gone before each side has all the events that the other has lost. Until then one of those may have touched the key on one side alone.
 
-**Test.** `TestAHealedSplitThatRestsOnLostRecordsIsNoAgreement` in `internal/cli`, and `TestADifferenceThatOutlastsTheEdgeOfRetentionIsNoAgreement` in `internal/debug/verdict`. The property test excuses nothing now, and passed 2,500 rooms. `TestOpenBugADifferenceThatHealsAtTheEdgeOfRetention` there shows what is left.
+**Test.** `TestAHealedSplitThatRestsOnLostRecordsIsNoAgreement` in `internal/cli`, and `TestADifferenceThatOutlastsTheEdgeOfRetentionIsNoAgreement` in `internal/debug/verdict`. The property test excuses nothing now, and passed 2,500 rooms. `TestOpenBugADifferenceThatHealsAtTheEdgeOfRetention` there shows what is left, and `TestTwinsOfADifferenceThatHealsAtTheEdgeOfRetention` a sound room with the same records.
 
 **Cost.** A `--since` at the very edge of retention, or between a gap and the check after it, is refused where it agreed. A healthy room whose keys depend on the state can be refused as `expired` while a false match lies across that edge. That was 1 of 300 generated boards, each asked 17 times as it expired: seed 6124 of `TestAHealthyBusyRoomAgreesThroughoutExpiry/on_a_board`, which agreed before.
 

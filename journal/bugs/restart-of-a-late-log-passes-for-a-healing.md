@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A resync that gives only a hash and no `from`, at the very cut where a late log stood, leaves the same records. Its split is reported as not healed until a record gives the key, or the other side logs a check.
 
-**What failed on the way.** Taking the restore for a restart was not tried: a resync would then be named as a drift once its key is next used.
+**What failed on the way.** Taking the restore for a restart was not tried: a resync would then be named as a drift once its key is next used. The first form of the fix also kept the split of a late log that had stated its hash, though a resync then shows: `TestAResyncOfALateLogThatHadStatedItsHashHeals`.

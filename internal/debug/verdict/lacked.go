@@ -163,10 +163,13 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 	if goesOn, err := f.mayGoOnFrom(e.life.Root(), wrong); !goesOn {
 		return false, err
 	}
-	compared := !f.extent.At(wrong).Root().Attached || slices.ContainsFunc(f.inUse, func(other *end) bool {
+	compared := !f.unhashed(wrong) || slices.ContainsFunc(f.inUse, func(other *end) bool {
 		return other.life.Root() != e.life.Root() && f.holds(other, s.incident, 1-s.side) && !f.unhashed(other.place())
 	})
 	for _, key := range s.incident.Damage {
+		if strings.HasPrefix(key, anyKey) { // only hashes show it, and they would again
+			continue
+		}
 		now, err := f.extent.Left(key, e.place())
 		if err != nil || !now.Known && !compared {
 			return true, err

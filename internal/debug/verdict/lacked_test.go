@@ -1,6 +1,8 @@
 package verdict_test
 
 import (
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
+	"example.com/splitpoint/reducer"
 )
 
 // runningRoom has both logs begin with no restore, after some events.
@@ -236,4 +239,42 @@ func TestASkipIsNamedThoughOneOfItsKeysIsUnknown(t *testing.T) {
 	a.apply(lost...)
 	run(3, "n+1", a, b)
 	p.want(t, "skipped a:1 on b [n]")
+}
+
+// In one room b gets k wrong, and a later write heals that. The other is sound: an event raises k only while that is 1, and a had
+// the later write first. Once b's record of that event has expired, the two leave the same records.
+func TestTwinsOfADifferenceThatHealsAtTheEdgeOfRetention(t *testing.T) {
+	var kept [2]string
+	for i, sound := range []bool{false, true} {
+		p, a, b := newPlay()
+		p.rule = func(event reducer.Event, state reducer.State) error {
+			if slices.Contains(words(event), "raise") && string(state.Get("k")) == "1" {
+				state.Set("k", []byte("9"))
+			}
+			return compute(event, state)
+		}
+		b.botch(a.make("k=1"), map[bool]string{false: "k=9", true: "k=1"}[sound])
+		late := a.make("k=2")
+		a.apply(b.make("n+1 raise"))
+		for _, side := range []string{"before", "after"} { // it changed nothing there
+			delete(a.records[2][side].(object), "k")
+		}
+		b.apply(late)
+		p.want(t, map[bool]string{false: "misapplied a:1 on b [k] healed", true: "agree"}[sound])
+		kept[i] = string(Must(json.Marshal([]any{a.records, b.records[2:], b.values()})))
+	}
+	Equal(t, "the records that are kept", kept[0], kept[1])
+}
+
+func TestAResyncOfALateLogThatHadStatedItsHashHeals(t *testing.T) {
+	p, a, b := runningRoom()
+	twice := a.make("k+1")
+	b.apply(twice)
+	a.apply(twice)
+	a.log("check", "hash")
+	run(5, "n+1", a, b)
+	a.secretly("k=1")
+	a.log("restore", "hash")
+	run(5, "n+1", a, b)
+	p.want(t, "duplicate a:1 on a [k] healed")
 }
