@@ -195,6 +195,9 @@ func (x *excerpt) keepOpenHoles() error {
 	for seen := map[*lineage.Life]bool{}; len(lives) > 0; lives = lives[1:] {
 		if life := lives[0]; !seen[life] {
 			seen[life], x.kept[life.Begins.Replica].To, lives = true, history.MaxPos, append(lives, life.Copies...)
+			if next := life.Next(); next != nil {
+				lives = append(lives, next)
+			}
 		}
 	}
 	return nil

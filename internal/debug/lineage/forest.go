@@ -240,6 +240,17 @@ func (life *Life) Restart() *Life {
 	return nil
 }
 
+// Next returns the life whose restore replaced this one, wherever its snapshot came from, or nil.
+func (life *Life) Next() *Life {
+	if !life.Replaced || life.tree.forest == nil {
+		return nil
+	}
+	if next := life.tree.forest.At(life.Place(life.End + 1)); next != nil && next.Start == timeline.Restored && next.Base == life.End+1 {
+		return next
+	}
+	return nil
+}
+
 // Place is a position in the life's log.
 func (life *Life) Place(pos history.Pos) history.Place {
 	return history.Place{Replica: life.Begins.Replica, Pos: pos}

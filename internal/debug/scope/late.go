@@ -20,7 +20,7 @@ func Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
 	return Applies(life, at.Cut.Filled().Without(at.Cut))
 }
 
-// Applies returns those of some events that a life applies, or its replica does after a restart or a move.
+// Applies returns those of some events that a life applies, or its replica does after a restore or a move that didn't bring them.
 func Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
 	return applies(life, holes, func(life *lineage.Life) ([]*lineage.Life, error) { return onward(life), nil })
 }
@@ -55,39 +55,62 @@ func AppliesPastGaps(forest *lineage.Forest, life *lineage.Life, holes *history.
 }
 
 func applies(life *lineage.Life, holes *history.Cut, onward func(*lineage.Life) ([]*lineage.Life, error)) (*history.Cut, error) {
-	late := history.NewCut(holes.Origins())
-	for lives := []*lineage.Life{life}; len(lives) > 0 && !late.Contains(holes); lives = lives[1:] {
-		first, err := lives[0].First()
+	type stage struct {
+		*lineage.Life
+		holes *history.Cut // that it still lacked before
+	}
+	late, seen := history.NewCut(holes.Origins()), map[*lineage.Life]bool{}
+	for stages := []stage{{life, holes}}; len(stages) > 0 && !late.Contains(holes); stages = stages[1:] {
+		s := stages[0]
+		if seen[s.Life] || s.holes.Size() == 0 {
+			continue
+		}
+		seen[s.Life] = true
+		first, err := s.First()
 		if err != nil {
 			return nil, err
 		}
-		last, err := lives[0].Last()
+		last, err := s.Last()
 		if err != nil {
 			return nil, err
 		}
-		next, err := onward(lives[0])
+		next, err := onward(s.Life)
 		if err != nil {
 			return nil, err
 		}
-		late, lives = late.Union(last.Cut.Without(first.Cut).Intersect(holes)), append(lives, next...)
+		late = late.Union(last.Cut.Without(first.Cut).Intersect(s.holes))
+		for _, life := range next {
+			stages = append(stages, stage{life, s.holes.Without(last.Cut)})
+		}
 	}
 	return late, nil
 }
 
-// onward returns the lives in which a life's replica goes on from its last record, under any name.
+// onward returns the lives in which a life's replica goes on after its last record, under any name.
 func onward(life *lineage.Life) []*lineage.Life {
 	if restart := life.Restart(); restart != nil {
 		return []*lineage.Life{restart}
 	} else if !life.Replaced && (life.End < life.Log.End || life.Log.Tail == source.Live) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(life.Copies), func(next *lineage.Life) bool { return next.From.Pos < life.End })
+	lives := slices.DeleteFunc(slices.Clone(life.Copies), func(next *lineage.Life) bool { return next.From.Pos < life.End })
+	if next := life.Next(); next != nil {
+		lives = append(lives, next)
+	}
+	return lives
 }
 
 // MayHold returns a missing range in which a life's replica may have gone on to apply an event that its records never do, or nothing.
 func MayHold(forest *lineage.Forest, life *lineage.Life, dot history.Dot) ([]source.Missing, error) {
-	for lives := []*lineage.Life{life}; len(lives) > 0; lives = append(lives[1:], onward(lives[0])...) {
+	seen := map[*lineage.Life]bool{}
+	for lives := []*lineage.Life{life}; len(lives) > 0; lives = lives[1:] {
 		life, l := lives[0], lives[0].Log
+		if begun, err := life.First(); err != nil {
+			return nil, err
+		} else if seen[life] || len(seen) > 0 && begun.Cut.Has(dot) { // a snapshot brought it
+			continue
+		}
+		seen[life], lives = true, append(lives, onward(life)...)
 		if life.End == l.End && (l.Tail == source.Silent || l.Tail == source.Unreachable) {
 			return []source.Missing{Tail(l, 0)}, nil
 		}

@@ -23,6 +23,7 @@ type findings struct {
 	bySplit          map[*judge.Split]*finding
 	damaging         map[string][]*judge.Incident // by key
 	drifts           *driftIndex
+	arrived          map[string]*history.Cut // by replica, the late parents that came while the query waited
 	atSince          map[[2]*lineage.Life][2]replay.AtCut
 	unsourced        map[*lineage.Life]map[string]bool
 	inUse            []*end
@@ -97,6 +98,10 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			e.lost = first.Cut
 		}
 	}
+	lateness, err := f.latenessOf(closed)
+	if err != nil {
+		return nil, err
+	}
 	known := map[identity]*finding{}
 	var own []*judge.Incident // between two lives of one replica
 	for incident, err := range f.withLateRepeats(closed, known) {
@@ -112,12 +117,12 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 		}
 		f.incidents = append(f.incidents, incident)
 		for _, split := range incident.Splits {
-			if split.Kind == judge.Rounding {
+			if split.Kind == judge.Rounding || f.premature(split, incident) {
 				continue
 			}
-			if early, err := f.premature(split, incident); err != nil {
+			if late, err := lateness.excuses(split, incident); err != nil {
 				return nil, err
-			} else if early {
+			} else if late {
 				continue
 			}
 			shown := split
@@ -165,24 +170,15 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 	return f, nil
 }
 
-// premature reports whether only the end of a lineage shows a split, and the range goes on past that: its log runs
-// into a gap, or the replica that took over from it applied the event that it seemed to have skipped.
-func (f *findings) premature(split *judge.Split, incident *judge.Incident) (bool, error) {
+// premature reports whether only the end of a lineage shows a split, though its log runs into a gap and the range goes on past that.
+func (f *findings) premature(split *judge.Split, incident *judge.Incident) bool {
 	cutShort := func(side int) bool {
 		return f.cutShort(incident.Sides[side]) && !slices.ContainsFunc(f.extent.ends, func(e *end) bool { return f.holds(e, incident, side) && !f.cutShort(e.place()) })
 	}
-	if split.Kind != judge.Skip {
-		return split.Lacking[0] && cutShort(0) || split.Lacking[1] && cutShort(1), nil
+	if split.Kind == judge.Skip {
+		return cutShort(split.Side)
 	}
-	at := incident.Sides[split.Side]
-	if cutShort(split.Side) {
-		return true, nil
-	}
-	life, dot := f.extent.At(at), f.origins.Dot(split.ID)
-	if incident.Forked == 0 || !slices.ContainsFunc(f.endsOf[life], func(e *end) bool { return e.continued && !e.inUse && e.stop() == at.Pos }) {
-		return false, nil
-	}
-	return life.Ahead(life.End, func(first, last *history.Cut) bool { return last.Has(dot) && !first.Has(dot) })
+	return split.Lacking[0] && cutShort(0) || split.Lacking[1] && cutShort(1)
 }
 
 // cutShort reports whether a log runs into a gap after some place, with no more than restarts on the way, and the range goes on past that.

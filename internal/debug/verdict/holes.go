@@ -71,7 +71,7 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 // One that closed with a check may be about to go on from that snapshot.
 func (r *sweptRoom) openLogOf(f *findings, found *finding) (_ *timeline.Log, shown history.Place, _ error) {
 	for _, s := range found.sightings {
-		lacks, err := f.lacks(s)
+		lacks, err := f.lacks(s.Split)
 		if err != nil {
 			return nil, shown, err
 		}

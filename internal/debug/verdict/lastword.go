@@ -65,7 +65,7 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		common = common.Intersect(f.extent.until)
 	}
 	for _, e := range []*end{x, y} {
-		if f.endsEarly() && e.cut.HasHoles() {
+		if common = common.Without(f.arrivedFor(e)); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
 			late, err := f.comesLate(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {
 				return "", err

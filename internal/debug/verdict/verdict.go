@@ -318,10 +318,7 @@ func (in *inquiry) find() (*findings, error) {
 			}
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return found, found.dropLateParents()
+	return found, err
 }
 
 func (in *inquiry) judgeFully() error {

@@ -55,6 +55,29 @@ func (p *plan) jumble(acts []sim.Act) []sim.Act {
 	return acts
 }
 
+// delayPastRestores has one of the events before each restore come after it, unless the replica applies it there anyway.
+// No snapshot may lie between, since that would have to bring the event.
+func (p *plan) delayPastRestores(acts []sim.Act) []sim.Act {
+	for i := len(acts) - 1; i > 0; i-- {
+		if acts[i].Kind != sim.Load {
+			continue
+		}
+		end := i
+		if acts[i-1].Kind == sim.Save && acts[i-1].Snapshot == acts[i].Snapshot {
+			end--
+		}
+		at := end - 1 - p.IntN(6)
+		if at < 0 || slices.ContainsFunc(acts[at:end], func(a sim.Act) bool { return a.Kind != sim.Apply }) {
+			continue
+		}
+		if late := acts[at]; end < i {
+			acts = slices.Insert(acts, i+1, late)
+		}
+		acts = slices.Delete(acts, at, at+1)
+	}
+	return acts
+}
+
 func (p *plan) misdirect(acts []sim.Act) []sim.Act {
 	if a := &acts[p.IntN(len(acts))]; canon.Member(a.Payload, "key") != nil {
 		key := canon.AppendText(nil, pick(p, "k0", "k4", "elsewhere"))

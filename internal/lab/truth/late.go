@@ -73,24 +73,57 @@ func (h *hearing) precedingHides(p *pair) bool {
 	})
 }
 
-// onward returns the record at a place, and those with which its replica goes on from there, through restarts and moves.
-func (j *Judge) onward(from history.Place) []*sim.Moment {
-	path := []*sim.Moment{j.room.At(from)}
+// onward returns the record at a place, and those with which its replica goes on from there, through restores and moves.
+// It stops short of a snapshot that brings some event.
+func (j *Judge) onward(from history.Place, lacked history.ID) []*sim.Moment {
+	path, seen := []*sim.Moment{j.room.At(from)}, map[*sim.Moment]bool{}
+	add := func(m *sim.Moment) {
+		for p := m; p != nil && isRestore(m); p = p.Prev {
+			if isEvent(p) && p.Record.ID == lacked {
+				return
+			}
+		}
+		if !seen[m] {
+			path, seen[m] = append(path, m), true
+		}
+	}
 	for i := 0; i < len(path); i++ {
 		last := path[i]
 		if next := last.Record.Pos + 1; int(next) <= len(j.room.Log(last.Replica)) {
-			if m := j.room.At(history.Place{Replica: last.Replica, Pos: next}); lastRecord(m.Prev) == last {
-				path = append(path, m)
+			m := j.room.At(history.Place{Replica: last.Replica, Pos: next})
+			if add(m); lastRecord(m.Prev) == last {
 				continue
 			}
 		}
 		for _, replica := range j.room.Replicas {
 			for _, m := range j.room.Moments[replica] {
 				if isRestore(m) && lastRecord(m.Prev) == last {
-					path = append(path, m)
+					add(m)
 				}
 			}
 		}
 	}
 	return path
+}
+
+// noteLateParents finds the skips that are none, since the replica left that lineage and then applied the event.
+// That is sure only if the view shows it, and that the lineage is out of use.
+func (h *hearing) noteLateParents(l *lineage) {
+	tip := history.Place{Replica: l.replica, Pos: l.tip().Record.Pos}
+	for _, f := range l.faults {
+		if f.kind != verdict.Skipped {
+			continue
+		}
+		id := h.events[f.event].id
+		path := h.onward(tip, id)
+		at := slices.IndexFunc(path, func(m *sim.Moment) bool { return isEvent(m) && m.Record.ID == id })
+		f.mayCome = at >= 0 && (!l.inUse || !h.Until.IsZero())
+		f.comes = f.mayCome && !l.mayBeInUse && h.seesAll() && all(path[:at], func(m *sim.Moment) bool {
+			return !isRestore(m) || m.Record.Pos > 1 && m.Replica == l.replica || m.Record.Extra.From.Pos > 0
+		})
+	}
+}
+
+func (l *lineage) awaitsEvent() bool {
+	return slices.ContainsFunc(l.faults, func(f *fault) bool { return f.mayCome })
 }

@@ -110,8 +110,9 @@ type fault struct {
 	held    *events     // by then
 	// moot is a skip that matters only after a drift which nothing has shown yet. Had that come later, the records would be the same.
 	moot bool
-	// comes is a skip as of a page's state only: the replica goes on to apply the event.
-	comes bool
+	// comes is a skip only as of a page's state, or of one that was left: the replica goes on to apply the event.
+	// With mayCome alone, the view may not show that.
+	comes, mayCome bool
 
 	// The rest is for drifts.
 	shown    *sim.Moment

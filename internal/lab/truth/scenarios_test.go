@@ -103,6 +103,7 @@ var scenarios = []scenario{
 	}},
 	{"a fault among lives", anything, func(p *plan) { p.lives(); p.fault(p.event()) }},
 	{"healthy, in any order at all", agreement, func(p *plan) { p.rewrite(p.jumble) }},
+	{"parents that come late among lives", anything, func(p *plan) { p.small(); p.lives(); p.rewrite(p.delayPastRestores) }},
 	{"healthy, other parents under one id", agreement, func(p *plan) { p.edit = p.forgetParents }},
 	{"content names another key", anything, func(p *plan) { p.rewrite(p.misdirect) }},
 	{"a run of skipped events", anything, func(p *plan) { p.rewrite(p.skipRun) }},

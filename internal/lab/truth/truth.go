@@ -34,6 +34,7 @@ type Judge struct {
 	numbers  map[history.ID]int
 	lineages []*lineage
 	pairs    map[[2]*lineage]*pair
+	paged    bool // it knows only a page's lineages
 }
 
 // View is the part of a room that a query saw. The zero value is all of it.
@@ -78,11 +79,12 @@ func (j *Judge) ofPage(view View) *Judge {
 		}
 	}
 	page := newJudge(j.room, func(m *sim.Moment) bool { return led[m] })
+	page.paged = true
 	for _, state := range states {
 		l := page.newLineage(j.room.At(state))
 		l.inUse, l.mayBeInUse, page.lineages = true, true, append(page.lineages, l)
 		for _, f := range l.faults {
-			f.comes = f.kind == verdict.Skipped && slices.ContainsFunc(j.onward(state), func(m *sim.Moment) bool {
+			f.comes = f.kind == verdict.Skipped && slices.ContainsFunc(j.onward(state, page.events[f.event].id), func(m *sim.Moment) bool {
 				return isEvent(m) && m.Record.ID == page.events[f.event].id && !slices.ContainsFunc(view.Gaps, func(gap source.Range) bool {
 					return gap.Replica == m.Replica && gap.From <= m.Record.Pos && m.Record.Pos <= gap.To
 				})
@@ -126,6 +128,9 @@ func (j *Judge) Check(report *verdict.Report, view View) *Mistake {
 	for _, l := range j.lineages {
 		if len(view.Replicas) == 0 || slices.Contains(view.Replicas, l.replica) {
 			h.compared = append(h.compared, l)
+		}
+		if !j.paged {
+			h.noteLateParents(l)
 		}
 	}
 	if m := h.checkForm(); m != nil {

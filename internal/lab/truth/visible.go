@@ -48,7 +48,7 @@ func (h *hearing) visible() (found []split) {
 	}
 	h.anyPair(func(p *pair) bool {
 		for _, s := range p.stretches {
-			if h.seesAll() && s.differs() {
+			if h.seesAll() && s.differs() && !p.sides[0].awaitsEvent() && !p.sides[1].awaitsEvent() {
 				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
 					found[len(found)-1].span = &s.events
 					found = append(found, h.keyByKey(p, s)...)
@@ -94,7 +94,7 @@ func (p *pair) plain(s *stretch) bool {
 
 // shows reports whether another lineage has come far enough to be compared with a fault, and doesn't share it.
 func (h *hearing) shows(f *fault, other *lineage) bool {
-	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) || f.comes || h.mayPrecede(f) {
+	if !h.seesAll() && (f.kind != verdict.Misapplied && !h.wellInside(f, other) || h.room.Whole > 0) || other.has(f) || f.comes || f.mayCome || h.mayPrecede(f) {
 		return false
 	}
 	if f.kind == verdict.Drift && h.driftsAlone(f, other) {

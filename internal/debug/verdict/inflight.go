@@ -1,0 +1,177 @@
+package verdict
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// parentPoll is how often a query looks whether an event that is on its way has come.
+const parentPoll = 200 * time.Millisecond
+
+// youth returns how much of holeGrace a hole had left at some moment, by that and by its log's own clock.
+func (f *findings) youth(shown history.Place, moment time.Time) (time.Duration, error) {
+	if shown.Pos == 0 || f.extent.expired(shown) {
+		return 0, nil
+	}
+	e, err := f.extent.Entry(shown)
+	if err != nil {
+		return 0, err
+	}
+	return holeGrace - max(moment.Sub(timeOf(e)), e.Log.Time.Sub(timeOf(e)), 0), nil
+}
+
+// goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.
+func (f *findings) goesOnIn(e *end, tail source.Tail) (logs []*timeline.Log) {
+	if e.life.Log.Tail == tail {
+		return []*timeline.Log{e.life.Log}
+	}
+	for i := 0; i < len(f.extent.ends) && e.continued && (f.endsEarly() || !f.staysAt(e)); i++ {
+		if heir := f.extent.ends[i]; heir.life.Log.Tail == tail && heir.life.Through(heir.pos, e.place()) {
+			logs = append(logs, heir.life.Log)
+		}
+	}
+	return logs
+}
+
+// arrivedFor returns the events that a lineage's replica applied while the query waited.
+func (f *findings) arrivedFor(e *end) *history.Cut {
+	arrived := history.NewCut(f.origins)
+	if len(f.arrived) > 0 {
+		for _, log := range f.goesOnIn(e, source.Live) {
+			if cut := f.arrived[log.Replica]; cut != nil {
+				arrived = arrived.Union(cut)
+			}
+		}
+	}
+	return arrived
+}
+
+// awaitParents gives the young holes of live logs the rest of their grace. The range stays as it is, since a busy room always has a new one.
+func (x *lateness) awaitParents(incidents []*judge.Incident) error {
+	if x.sweeps || !slices.ContainsFunc(x.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Live && x.asked.Sub(l.Time) < holeGrace }) {
+		return nil
+	}
+	type doubt struct {
+		lack
+		shown    history.Place
+		incident *judge.Incident
+	}
+	var doubts []doubt
+	for _, incident := range incidents {
+		for _, split := range incident.Splits {
+			lacks, err := x.lacks(split)
+			if err != nil {
+				return err
+			}
+			for _, l := range lacks {
+				doubts = append(doubts, doubt{l, split.At[l.side], incident})
+			}
+		}
+	}
+	slices.SortFunc(doubts, func(a, b doubt) int { return judge.ComparePlaces(b.shown, a.shown) })
+	awaited, old := map[*timeline.Log]*history.Cut{}, map[string]bool{}
+	var longest time.Duration
+	for _, d := range doubts {
+		if old[d.shown.Replica] {
+			continue
+		}
+		left, err := x.youth(d.shown, x.asked)
+		if err != nil {
+			return err
+		} else if old[d.shown.Replica] = left <= 0; left <= 0 {
+			continue
+		}
+		logs, err := x.lacking(d.lack, d.incident)
+		if err != nil {
+			return err
+		}
+		for _, log := range logs {
+			if awaited[log] == nil {
+				awaited[log] = history.NewCut(x.origins)
+			}
+			awaited[log].Add(d.dot)
+			longest = max(longest, left)
+		}
+	}
+	return x.await(awaited, x.asked.Add(longest))
+}
+
+// lacking returns the live logs in which an event may yet come for one side of an incident.
+func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.Log, _ error) {
+	if came, err := x.came(l, incident); came || err != nil {
+		return nil, err
+	}
+	for _, e := range x.holders(incident, l.side) {
+		lives := x.extent.Of(e.life.Begins.Replica)
+		if last := lives[len(lives)-1]; last != e.life && !last.Restarts() {
+			if first, err := last.First(); err != nil {
+				return nil, err
+			} else if first.Cut.Has(l.dot) { // a snapshot has brought it
+				continue
+			}
+		}
+		logs = append(logs, x.goesOnIn(e, source.Live)...)
+	}
+	return logs, nil
+}
+
+// await reads on in some live logs until each has applied some events, or capture has passed a deadline.
+func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.Time) error {
+	read := map[*timeline.Log]history.Pos{}
+	f.arrived = map[string]*history.Cut{}
+	for log := range awaited {
+		read[log], f.arrived[log.Replica] = log.End, history.NewCut(f.origins)
+	}
+	for len(awaited) > 0 {
+		last := !time.Now().Before(deadline)
+		head, err := f.src.FreshHead(f.ctx, f.Room, slices.Sorted(maps.Keys(f.arrived)))
+		if err != nil {
+			return err
+		}
+		room := timeline.At(f.ctx, f.src, f.Room, head)
+		for log, events := range awaited {
+			now, err := room.Log(log.Replica)
+			if err != nil || now.Epoch != log.Epoch || now.Tail != source.Live || len(now.Lacks(read[log]+1, now.End)) > 0 {
+				return timeline.ErrRearranged // it has done more than grow, so the query begins again
+			}
+			for e, err := range now.Scan(read[log]+1, now.End) {
+				if err != nil {
+					return err
+				} else if e.Kind == history.Event && events.Has(f.origins.Dot(e.ID)) {
+					f.arrived[log.Replica].Add(f.origins.Dot(e.ID))
+				}
+			}
+			if read[log] = max(read[log], now.End); last || f.arrived[log.Replica].Contains(events) {
+				delete(awaited, log)
+			}
+		}
+		if len(awaited) > 0 {
+			if err := wait.For(f.ctx, min(parentPoll, time.Until(deadline))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// cutOff returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
+func (f *findings) cutOff(e *end, shown history.Place) (missing []source.Missing, _ error) {
+	w := f.extent.Room.Window
+	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
+		return nil, nil
+	}
+	left, err := f.youth(shown, w.Through)
+	for _, log := range f.goesOnIn(e, source.Excerpt) {
+		if left > 0 {
+			missing = append(missing, unflushedFrom(log.Replica, log.End+1))
+		}
+	}
+	return missing, err
+}

@@ -1,0 +1,166 @@
+package verdict
+
+import (
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/lineage"
+)
+
+// The pass takes each hole at the end of a lineage for a skip. It is none if the replica goes on
+// to apply the event: past the range, after a rollback, under another name, or in a moment.
+
+// lack is an event that one side of a split had gone on without. If it only came late, there is no split.
+type lack struct {
+	side int
+	dot  history.Dot
+}
+
+// lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.
+func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
+	if s.Kind == judge.Skip {
+		return []lack{{s.Side, f.origins.Dot(s.ID)}}, nil
+	}
+	if s.Kind != judge.OwnDrift || s.Lacking == [2]bool{} || f.extent.expired(s.At[0]) || f.extent.expired(s.At[1]) {
+		return nil, nil
+	}
+	var cuts [2]*history.Cut
+	for side, at := range s.At {
+		if cuts[side], err = f.extent.cutAt(at.Replica, at.Pos); err != nil {
+			return nil, err
+		}
+	}
+	for side, cut := range cuts {
+		events := cuts[1-side].Without(cut)
+		for _, dot := range slices.AppendSeq(slices.Collect(events.Tops()), events.Firsts()) {
+			if events.Has(dot) {
+				lacks = append(lacks, lack{side, dot})
+			}
+		}
+	}
+	return lacks, nil
+}
+
+// lateness finds the splits that rest on an event which only came late.
+type lateness struct {
+	*findings
+	lacked map[history.Place]*history.Cut // by each side of some incidents
+	late   map[[2]history.Place]*history.Cut
+	held   map[holding][]*end
+}
+
+// holding is what decides which lineages a side of an incident stands for.
+type holding struct {
+	at     history.Place
+	ended  bool
+	forked uint64
+}
+
+func (f *findings) latenessOf(incidents []*judge.Incident) (*lateness, error) {
+	x := &lateness{f, map[history.Place]*history.Cut{}, map[[2]history.Place]*history.Cut{}, map[holding][]*end{}}
+	for _, incident := range incidents {
+		for _, split := range incident.Splits {
+			lacks, err := f.lacks(split)
+			if err != nil {
+				return nil, err
+			}
+			for _, l := range lacks {
+				at := incident.Sides[l.side]
+				if x.lacked[at] == nil {
+					x.lacked[at] = history.NewCut(f.origins)
+				}
+				x.lacked[at].Add(l.dot)
+			}
+		}
+	}
+	return x, x.awaitParents(incidents)
+}
+
+// excuses reports whether a split rests on an event that each replica on its side went on to apply.
+func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, error) {
+	lacks, err := x.lacks(split)
+	for i := 0; i < len(lacks) && err == nil; i++ {
+		var came bool
+		if came, err = x.came(lacks[i], incident); came {
+			return true, err
+		}
+	}
+	return false, err
+}
+
+func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
+	holders := x.holders(incident, l.side)
+	for _, e := range holders {
+		if cut, err := x.cutOf(e); err != nil {
+			return false, err
+		} else if cut.Has(l.dot) || x.arrivedFor(e).Has(l.dot) {
+			continue
+		} else if !x.endsEarly() && x.staysAt(e) {
+			return false, nil
+		}
+		comes, err := x.comes(e.life, incident.Sides[l.side], l.dot)
+		if !comes && err == nil {
+			comes, err = x.heirHas(e, l.dot)
+		}
+		if !comes {
+			return false, err
+		}
+	}
+	return len(holders) > 0 && x.extent.At(incident.Sides[l.side]) != nil, nil
+}
+
+// holders returns the lineages on one side of an incident.
+func (x *lateness) holders(incident *judge.Incident, side int) []*end {
+	key := holding{incident.Sides[side], incident.Ended[side], incident.Forked}
+	if _, known := x.held[key]; !known {
+		x.held[key] = slices.DeleteFunc(slices.Clone(x.extent.ends), func(e *end) bool { return !x.holds(e, incident, side) })
+	}
+	return x.held[key]
+}
+
+// heirHas reports whether the pass saw an event applied by a lineage that goes on from one which has ended, or that replaces it.
+// The cuts can't tell if a restore's claims its holes, as a plain version vector does.
+func (x *lateness) heirHas(e *end, dot history.Dot) (bool, error) {
+	for e.life.Replaced || e.pos == e.life.Log.End && ended(e.life.Log) {
+		for i := 0; i < len(x.extent.ends) && e.continued; i++ {
+			if heir := x.extent.ends[i]; heir.life.Through(heir.pos, e.place()) {
+				if cut, err := x.cutOf(heir); err != nil || cut.Has(dot) {
+					return err == nil, err
+				}
+			}
+		}
+		next := e.life.Next()
+		if next == nil {
+			break
+		} else if first, err := next.First(); err != nil || first.Cut.Has(dot) {
+			return false, err
+		}
+		for next.Heir() != nil {
+			next = next.Heir()
+		}
+		if len(x.endsOf[next]) == 0 {
+			break
+		}
+		e = x.endsOf[next][0]
+		if cut, err := x.cutOf(e); err != nil || cut.Has(dot) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// comes reports whether a life's replica goes on to apply one of the events that a side lacked.
+func (x *lateness) comes(life *lineage.Life, side history.Place, dot history.Dot) (_ bool, err error) {
+	key := [2]history.Place{life.Begins, side}
+	if x.late[key] == nil {
+		x.late[key], err = x.comesLate(life, x.lacked[side])
+	}
+	return err == nil && x.late[key].Has(dot), err
+}
+
+// staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.
+// One may pass for in use only because its heir isn't compared.
+func (f *findings) staysAt(e *end) bool {
+	return e.inUse && (e.continued || !ended(e.life.Log) || slices.Contains(f.extent.Room.Members, e.life.Begins.Replica))
+}

@@ -1,0 +1,159 @@
+package verdict_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+)
+
+// loads has a replica restore what another held at a record, which must be as it stands now or a copy of then.
+func (a *actor) loads(from actor, pos int) object {
+	a.state, a.cut, a.heads = maps.Clone(from.state), maps.Clone(from.cut), slices.Clone(from.heads)
+	fields := a.log("restore", "state")
+	fields["from"] = object{"replica": from.name, "pos": pos}
+	return fields
+}
+
+func (a *actor) frozen() actor {
+	then := *a
+	then.state, then.cut, then.heads = maps.Clone(a.state), maps.Clone(a.cut), slices.Clone(a.heads)
+	return then
+}
+
+func TestAParentThatComesAfterARollbackIsNoSkip(t *testing.T) {
+	for comes, want := range map[bool]string{true: "agree", false: "skipped a:1 on b [k] healed; lasting skipped a:1 on b [k]"} {
+		p, a, b := newPlay()
+		run(5, "k+1", a, b)
+		saved := b.frozen()
+		parent, child := a.make("k+1"), a.make("j+1")
+		b.apply(child)
+		if b.loads(saved, 5); comes {
+			b.apply(parent)
+		}
+		b.apply(child)
+		run(5, "n+1", a, b)
+		p.want(t, want)
+		Equal(t, "until the hole", ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")}).Outcome == verdict.Agree, comes)
+	}
+}
+
+func TestASkipLastsInACopyThoughItsSourceRollsBack(t *testing.T) {
+	p, a, b := newPlay()
+	c := p.cast("c")
+	run(5, "k+1", a, b)
+	saved := b.frozen()
+	parent, child := a.make("k+1"), a.make("j+1")
+	b.apply(child)
+	run(40, "n+1", a, b)
+	c.loads(*b, len(b.records))["except"] = [][]string{{"a:1", "a:1"}}
+	b.loads(saved, 5)
+	b.apply(parent, child)
+	p.want(t, "skipped a:1 on b [k]")
+}
+
+func TestAParentThatComesAfterAMoveIsNoSkip(t *testing.T) {
+	for _, payloads := range [][2]string{{"k<1", "k<2"}, {"k+1", "k+2"}} {
+		for _, except := range []bool{true, false} {
+			p, a, b := newPlay()
+			run(5, "n+1", a, b)
+			parent, child := a.make("%s", payloads[0]), a.make("%s", payloads[1])
+			b.apply(child)
+			heir := p.cast("b2")
+			if restore := heir.loads(*b, 6); except {
+				restore["except"] = [][]string{{"a:1", "a:1"}}
+			}
+			heir.apply(parent)
+			run(5, "n+1", a, heir)
+			if p.want(t, "agree"); except {
+				p.want(t, "agree", verdict.Query{Replicas: []string{"a", "b"}})
+			}
+		}
+	}
+}
+
+// growing lets a test add records whenever a query asks for a fresh head.
+type growing struct {
+	*memory.Source
+	grow func()
+}
+
+func (g growing) FreshHead(ctx context.Context, room string, replicas []string) (source.Head, error) {
+	g.grow()
+	return g.Source.FreshHead(ctx, room, replicas)
+}
+
+func TestAQueryWaitsForAParentThatIsOnItsWay(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		age, takes, waits time.Duration
+		want              string
+	}{
+		"it comes":        {0, time.Second, time.Second, "agree"},
+		"it never comes":  {4 * time.Second, never, 6 * time.Second, "skipped a:1 on b [k]"},
+		"the hole is old": {time.Minute, never, 0, "skipped a:1 on b [k]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				p, a, b := newPlay()
+				began := time.Now()
+				run(5, "k+1", a, b)
+				parent := a.make("k+1")
+				b.apply(a.make("j+1"), a.make("j+1"))
+				for _, line := range slices.Concat(a.records, b.records) {
+					line["time"] = began.Add(-c.age)
+				}
+				src := p.capture()
+				src.SetTail(room, "a", source.Live)
+				src.SetTail(room, "b", source.Live)
+				report := Must(verdict.Bisect(t.Context(), growing{src, func() {
+					if time.Since(began) >= c.takes && len(b.records) == 7 {
+						b.apply(parent)
+						a.records = nil
+						p.captureMore(src, 7)
+						src.SetTail(room, "b", source.Live)
+					}
+				}}, verdict.Query{Room: room, Reducer: p.reducer()}))
+				Equal(t, "the answer", gist(report), c.want)
+				Equal(t, "the wait", time.Since(began), c.waits)
+			})
+		})
+	}
+}
+
+// madeAt is an export of live logs.
+type madeAt struct {
+	*memory.Source
+	moment time.Time
+}
+
+func (m madeAt) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := m.Source.Head(ctx, room)
+	head.Window = &source.Window{Through: m.moment}
+	return head, err
+}
+
+func TestAnExportThatEndsInAYoungHoleNamesNoSkip(t *testing.T) {
+	p, a, b := newPlay()
+	run(5, "k+1", a, b)
+	a.make("k+1")
+	b.apply(a.make("j+1"))
+	logged := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	for _, line := range slices.Concat(a.records, b.records) {
+		line["time"] = logged
+	}
+	src := p.capture()
+	src.SetTail(room, "a", source.Excerpt)
+	src.SetTail(room, "b", source.Excerpt)
+	for age, want := range map[time.Duration]string{time.Second: "unflushed", time.Minute: "skipped a:1 on b [k]"} {
+		report := Must(verdict.Bisect(t.Context(), madeAt{src, logged.Add(age)}, verdict.Query{Room: room, Reducer: p.reducer()}))
+		Equal(t, "the answer", gist(report), want)
+	}
+}

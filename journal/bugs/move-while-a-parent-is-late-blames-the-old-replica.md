@@ -1,0 +1,17 @@
+# A move while a parent is late blames the old replica
+
+Status: fixed
+
+**Found by** a model tester of the core.
+
+**How it showed.** Two `set`s of one key reached a replica in reverse order, and it moved between them. The old name was blamed for `skipped`. With the heir left out of the query, two `add`s did it too.
+
+**Cause.** The skip healed at a match before its lane was retired, and only retired lanes were held against their heirs. An heir that wasn't compared was never looked at.
+
+**Fix.** [The rule for a rollback](crash-while-a-parent-is-late-blames-a-healthy-replica.md), which doesn't ask where the incident closed or whether the heir is compared.
+
+**Test.** `TestAParentThatComesAfterAMoveIsNoSkip` in `internal/debug/verdict` fails without the fix. The find's script passes.
+
+**Cost.** None measured.
+
+**What failed on the way.** An heir whose restore claims the parent, with no `except`, is heard only if it is compared and applies the event within the range.
