@@ -60,7 +60,7 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 			case <-b.passed:
 				return nil, nil
 			case <-impatient:
-				p.post(func() { answer <- b.behind() })
+				p.post(func() { answer <- b.behind(p) })
 			case behind := <-answer:
 				return behind, nil
 			case <-ctx.Done():
@@ -76,14 +76,17 @@ func (b *barrier) isPast(w *awaited) bool {
 }
 
 // behind lists the partitions of the logs that the barrier still waits for.
-func (b *barrier) behind() (partitions []cluster.Partition) {
-	if b.waits == nil { // what the host has yet to append may be for any log
+func (b *barrier) behind(p *pump) (partitions []cluster.Partition) {
+	if b.waits == nil || p.session != p.link.Session() { // what the host has yet to append may be for any log
 		for partition := range cluster.Partition(cluster.Partitions) {
 			partitions = append(partitions, partition)
 		}
 		return partitions
 	}
 	var listed [cluster.Partitions]bool
+	for _, partition := range p.past.untold {
+		listed[partition], partitions = true, append(partitions, partition)
+	}
 	b.waits = slices.DeleteFunc(b.waits, func(w awaited) bool {
 		if listed[w.partition] { // which spares a cache miss for most of 300,000 logs
 			return false
@@ -141,7 +144,8 @@ func (p *pump) passBarriers() {
 		for len(b.waits) > 0 && b.isPast(&b.waits[0]) {
 			b.waits = b.waits[1:]
 		}
-		if len(b.waits) == 0 {
+		passed := len(b.waits) == 0 && p.hasRetold()
+		if passed {
 			for w := range p.suspects {
 				if b.flush {
 					p.reportExpired(w)
@@ -149,6 +153,6 @@ func (p *pump) passBarriers() {
 			}
 			close(b.passed)
 		}
-		return len(b.waits) == 0 || b.ctx.Err() != nil
+		return passed || b.ctx.Err() != nil
 	})
 }

@@ -311,7 +311,7 @@ func (p *pump) declared(w *writer, asked *declaration, answer *protocol.Outcome)
 	if w.phase == writing {
 		w.rememberBase()
 	}
-	w.told, w.end = asked.told, max(w.end, asked.Claim.End)
+	w.told, w.end, w.closed = asked.told, max(w.end, asked.Claim.End), asked.Claim.Closed
 	switch c := &asked.Claim; {
 	case c.Drained && c.Session == p.session:
 		p.inherit(w, c.End)

@@ -42,6 +42,7 @@ type pump struct {
 	hurry     bool               // that round is not to wait
 	barriers  []*barrier
 	recovery  recovery
+	past      past
 	pace      pace
 
 	shippingBytes, calls int                 // in progress
@@ -85,9 +86,10 @@ func (p *pump) start() {
 	p.running.Go(func() { p.link.Vouch(p.ctx, p.vouchBarrier, func() { p.post(p.changeSession) }) })
 }
 
-// changeSession has every open run declared again in full, under the link's new session.
+// changeSession has every run declared again, under the link's new session.
 func (p *pump) changeSession() {
 	p.session, p.life, p.hurry = p.link.Session(), p.life+1, true
+	p.retell()
 	now := time.Now()
 	for _, w := range p.first {
 		p.admit(w, now)
@@ -214,7 +216,7 @@ func (p *pump) finish(w *writer) {
 	l.queue.Remove()
 	l.dirty = true
 	l.mu.Unlock()
-	if w.next != nil {
+	if p.remember(w); w.next != nil {
 		w.next.follows = max(w.epoch, w.follows)
 	}
 	w.phase, w.tracker = finished, tracker{}

@@ -28,6 +28,7 @@ type writer struct {
 	claimed   bool    // it has done so
 	overtaken bool    // as in protocol.Opening
 	adrift    bool    // its last record was dropped as expired, short of the log's end, so the replica may have started over
+	closed    bool    // the nodes have heard of its close
 	waits     uint8   // how often it has waited for the run before it to end
 
 	fate     fate

@@ -151,3 +151,51 @@ func TestAHostThatHasMissedEventsClosesNoLogOfItsDeadPredecessor(t *testing.T) {
 		})
 	}
 }
+
+func TestARunThatClosedSinceTheBackupIsAGapToo(t *testing.T) {
+	for _, noticed := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			rec := r.recorder("recorder")
+			use := func(from, to int, letter string) {
+				step(rec, from, to, letter)
+				Check(Must(rec.Log("r", "a")).Close())
+				r.flush(rec)
+			}
+			use(1, 10, "x")
+			r.awaitWhole()
+			restore := r.putAllBack(noticed)
+			use(11, 15, "y")
+			use(16, 20, "y")
+			time.Sleep(3 * time.Second)
+			restore()
+			expect := func(end int) {
+				log, lost := Must(r.reader.Head(r.soon(), "r")).Logs[0], source.Range{Replica: "a", From: 11, To: 20}
+				Equal(r.T, "the log", []any{int(log.End), log.Tail, log.Missing}, []any{end, source.Closed, []source.Missing{{Range: lost, Reason: source.Gap}}})
+			}
+			expect(20)
+			use(21, 30, "z")
+			expect(30)
+		})
+	}
+}
+
+func TestClosedRunsStayWholeWhenNodesLoseTheirDisksInTurn(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		rec := r.recorder("recorder")
+		for n, letter := range []string{"x", "y", "z"} {
+			step(rec, 10*n+1, 10*n+10, letter)
+			Check(Must(rec.Log("r", "a")).Close())
+		}
+		r.flush(rec)
+		for _, name := range r.names() {
+			r.awaitWhole()
+			r.wipe(name)
+		}
+		r.awaitWhole()
+		time.Sleep(5 * time.Second)
+		r.flush(rec)
+		r.expect("r", "x1-10 y11-20 z21-30 closed")
+	})
+}

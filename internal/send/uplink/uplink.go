@@ -174,6 +174,9 @@ func (l *Link) Reaches(partition cluster.Partition) bool {
 // Erased reports whether the cluster is known to have erased a room.
 func (l *Link) Erased(room string) bool { return l.to.Map().Erased.Has(room) }
 
+// Retention is how long the nodes keep records, or zero for a destination that is no cluster.
+func (l *Link) Retention() time.Duration { return l.to.Map().Retention }
+
 // Lap is history.Lap for the destination's retention.
 func (l *Link) Lap() time.Duration {
 	if retention := l.to.Map().Retention; retention > 0 {
