@@ -7,6 +7,7 @@
 //	vouch.go            which recorders are alive
 //	roll.go             which may hold runs that no node knows
 //	hangup.go           which of those were killed
+//	knock.go            whether there is one of another version
 //	rollcopy.go         how the nodes agree on the roll
 //	rollfile.go         and remember it
 //	silence.go          which logs the others have left open
@@ -175,6 +176,8 @@ func (n *Node) openStore(options Options) (err error) {
 
 // Register has the server answer for the node.
 func (n *Node) Register(server *wire.Server) {
+	n.expectKnock()
+	server.OnOtherProtocol = n.vouches.noteKnock
 	server.HandleLent(protocol.Append, n.append)
 	protocol.Open.Handle(server, n.open)
 	protocol.Declare.Handle(server, n.declare)

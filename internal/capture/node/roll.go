@@ -196,5 +196,6 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 			reply.Unheard = append(reply.Unheard, s.entry(id, v.now()))
 		}
 	}
+	reply.OtherVersion = v.awaitKnock(ctx, called)
 	return reply, ctx.Err()
 }

@@ -39,6 +39,7 @@ type vouches struct {
 	sessions           map[protocol.Session]*session
 	connected          int           // of the sessions, as of the last forget
 	backlog            time.Duration // their median
+	knocked            moment        // as in noteKnock, or zero
 	closes             chan struct{} // has a value while a closed connection is news to watchHangUps
 	ledger
 }

@@ -68,7 +68,9 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 			failure = r.err
 			continue
 		}
-		called.addCall(r.value)
+		if called.addCall(r.value); r.value.OtherVersion {
+			return fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrCutOff)
+		}
 		waiting = append(waiting, r.value.Waiting...)
 		if answered++; answered >= len(nodes)-1 && len(called.awaited()) == 0 {
 			break

@@ -81,4 +81,6 @@ type RollReply struct {
 	Unheard []Enrolled `cbor:",omitempty"`
 	// Waiting are those of the Absent that have answered, but wait for their hosts' input.
 	Waiting []Session `cbor:",omitempty"`
+	// OtherVersion says that a recorder which doesn't speak the protocol has tried to connect since the call.
+	OtherVersion bool `cbor:",omitempty"`
 }

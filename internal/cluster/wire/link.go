@@ -25,8 +25,9 @@ const (
 )
 
 var (
-	errRevoked     = errors.New("the other end's credential is revoked")
-	errSelfRevoked = fmt.Errorf("%w: this credential is revoked", ErrDenied)
+	errRevoked       = errors.New("the other end's credential is revoked")
+	errOtherProtocol = errors.New("the other end doesn't speak " + protocolName)
+	errSelfRevoked   = fmt.Errorf("%w: this credential is revoked", ErrDenied)
 )
 
 // link is what the two ends of a connection have in common.
@@ -71,10 +72,9 @@ func (l *link) handshake(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Con
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	state := l.conn.ConnectionState()
-	if state.NegotiatedProtocol != protocolName {
-		return fmt.Errorf("the other end doesn't speak %s", protocolName)
+	if l.remote = cluster.IdentityOf(state.PeerCertificates[0]); state.NegotiatedProtocol != protocolName {
+		return errOtherProtocol
 	}
-	l.remote = cluster.IdentityOf(state.PeerCertificates[0])
 	return l.checkRevoked(l.view.Map())
 }
 

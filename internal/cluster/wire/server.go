@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ type Server struct {
 	log    *slog.Logger
 	tls    *tls.Config
 	routes [256]*route
+	// OnOtherProtocol, if set before Serve, is told of each valid credential that is refused for its program's version.
+	OnOtherProtocol func(cluster.Identity)
 
 	// Sockets must not take the files that the store needs.
 	handshakes   *porch.Porch
@@ -52,7 +55,20 @@ func NewServer(view *cluster.View, log *slog.Logger) *Server {
 	}
 	const mostHandshakes = 2048
 	files := porch.FileLimit()
-	return &Server{view: view, log: log, tls: tlsConfig(view), handshakes: porch.New(min(files/8, mostHandshakes)), mostSessions: files / 2}
+	return &Server{view: view, log: log, tls: serverConfig(view), handshakes: porch.New(min(files/8, mostHandshakes)), mostSessions: files / 2}
+}
+
+// serverConfig lets a client of another protocol finish its handshake, and so show who it is.
+func serverConfig(view *cluster.View) *tls.Config {
+	config, other := tlsConfig(view), tlsConfig(view)
+	other.NextProtos = nil
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, protocolName) {
+			return config, nil
+		}
+		return other, nil
+	}
+	return config
 }
 
 // Handle has each call of m answered on a goroutine that has no other.
@@ -101,6 +117,8 @@ func (s *Server) serve(ctx context.Context, raw net.Conn, running *workers) {
 	err := l.handshake(raw, tls.Server, s.tls)
 	if errors.Is(err, errRevoked) {
 		l.explainRevocation()
+	} else if errors.Is(err, errOtherProtocol) && s.OnOtherProtocol != nil && l.checkRevoked(s.view.Map()) == nil {
+		s.OnOtherProtocol(l.remote)
 	}
 	if err == nil {
 		defer s.sessions.Add(-1)
