@@ -113,10 +113,10 @@ func (l *Log) Append(e *Event) error {
 // restart, a rollback, a late join or a resync from a peer.
 func (l *Log) Restore(s *State) (err error) {
 	r := s.record(history.Restore)
-	if s.Provenance == "" {
-		r.Extra.Cut = encodeCut(s.Cut)
-	} else if err = s.Provenance.read(l.Room(), r.Extra); err != nil {
-		return errors.Join(err, l.Skip(s.Pos))
+	if r.Extra.Cut = encodeCut(s.Cut); s.Provenance != "" {
+		if err = s.Provenance.read(l.Room(), r.Extra); err != nil {
+			return errors.Join(err, l.Skip(s.Pos))
+		}
 	}
 	return l.appendNoted(r, 0)
 }

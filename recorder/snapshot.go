@@ -58,7 +58,8 @@ func (l *Log) Snapshot(s *State) (Provenance, error) {
 	return Provenance(provenancePrefix + base64.RawURLEncoding.EncodeToString(b)), err
 }
 
-// read gives a restore its cut and its source. A snapshot of another room, such as a template, has no source in this one.
+// read gives a restore its cut and its source. A snapshot of another room, such as a template,
+// has neither in this one, whose origins number their events anew. It leaves the cut as it is.
 func (p Provenance) read(room string, into *history.Extra) error {
 	text, known := strings.CutPrefix(string(p), provenancePrefix)
 	b, err := base64.RawURLEncoding.DecodeString(text)
@@ -68,8 +69,11 @@ func (p Provenance) read(room string, into *history.Extra) error {
 	}
 	in := field.NewReader(b[:end])
 	source, replica, pos := in.Text(), in.Text(), in.Uint()
+	if source != room {
+		return nil
+	}
 	switch into.Cut = in.Bytes(); { // the pump checks every cut
-	case source != room || pos == 0:
+	case pos == 0:
 	case in.Done():
 		into.From = history.Place{Replica: replica, Pos: history.Pos(pos)}
 	default:

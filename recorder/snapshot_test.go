@@ -55,7 +55,7 @@ func TestASnapshotSuppliesTheCheckTheCutAndTheSource(t *testing.T) {
 		const cut = `"cut":{"skipped":1,"u":2},"except":[["skipped:1","skipped:1"]],"state":{"k":1}`
 		Equal(w.T, "the check", w.line("r", "a", 4), `4,"check":{`+cut+`}}`)
 		Equal(w.T, "the restore", w.line("r", "b", 1), `1,"restore":{`+cut+`,"from":{"replica":"a","pos":4}}}`)
-		Equal(w.T, "one in another room", w.line("copy", "b", 1), `1,"restore":{`+cut+`}}`)
+		Equal(w.T, "one in another room", w.line("copy", "b", 1), `1,"restore":{"cut":{},"state":{"k":1}}}`)
 		Equal(w.T, "a check after it", w.line("r", "b", 3),
 			`3,"check":{"cut":{"skipped":1,"u":2,"v":1},"except":[["skipped:1","skipped:1"]],"whole":{"hash":"h"}}}`)
 	})
