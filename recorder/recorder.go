@@ -119,7 +119,8 @@ func Open(options Options) (_ *Recorder, err error) {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
 	r.pump = newPump(r)
-	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano()}
+	place := r.spool.Place()
+	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano(), Mounts: place.Mounts, Folder: place.Folder}
 	r.pump.start()
 	return r, nil
 }

@@ -26,7 +26,7 @@ const diskPatience = 2 * time.Second
 // spools that had an owner at our start are looked at again, ever more seldom, for dyingPatience.
 const firstLook, dyingPatience = 50 * time.Millisecond, time.Minute
 
-// spoolID tells a spool folder from those of other machines and paths. If it fails to, a dead recorder is only waited for longer, or less long.
+// spoolID tells a spool folder from those of other host names and paths.
 func spoolID(folder string) uint64 {
 	host, _ := os.Hostname()
 	path, _ := filepath.Abs(folder)

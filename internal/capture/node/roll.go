@@ -108,12 +108,14 @@ func (v *vouches) excuseSucceeded(heirs ...*session) {
 }
 
 // succeededBy reports whether a recorder has sent the session's spool, or began later in its folder and found none.
+// A folder that only has the same name will do once the session is known to be dead.
 func (s *session) succeededBy(heir *session) bool {
 	if s.seat.File != 0 && slices.Contains(heir.sent, s.seat.File) {
 		return true
 	}
 	later := heir.first > s.last && (heir.seat.Since > s.seat.Since || s.seat.Since == 0)
-	return heir.inherited && later && s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && !slices.Contains(heir.unsent, s.seat.File)
+	there := s.seat.Spool != 0 && heir.seat.Spool == s.seat.Spool && (s.hungUp || !s.seat.Apart(heir.seat))
+	return heir.inherited && later && there && !slices.Contains(heir.unsent, s.seat.File)
 }
 
 // excuseSealed takes an operator's word that a run's recorder is gone for good.

@@ -252,6 +252,34 @@ func TestANeighbourOnItsSpoolFolderDoesNotAnswerForARecorderThatItFoundAlive(t *
 	})
 }
 
+func TestAFolderOfTheSameNameOnAnotherDiskAnswersOnlyForTheDead(t *testing.T) {
+	for name, c := range map[string]struct {
+		mounts, folder uint64
+		killed, waited bool
+	}{
+		"another container and disk":           {mounts: 2, folder: 2, waited: true},
+		"the same, after a kill":               {mounts: 2, folder: 2, killed: true},
+		"another container on its volume":      {mounts: 2, folder: 1},
+		"its own container, with a new folder": {mounts: 1, folder: 2},
+		"a recorder that can't tell":           {},
+	} {
+		withCluster(t, 1, func(r *rig) {
+			vouch := func(from *client.Client, request protocol.VouchRequest) {
+				Must(protocol.Vouch.Call(r.soon(), from.Wire().Peer("n0"), request))
+			}
+			first := r.client(r.admin)
+			vouch(first, protocol.VouchRequest{Session: protocol.Session{1}, Seat: protocol.Seat{Spool: 1, File: 1, Since: 1, Mounts: 1, Folder: 1}})
+			if c.killed {
+				Check(first.Close())
+			}
+			time.Sleep(time.Minute)
+			seat := protocol.Seat{Spool: 1, File: 2, Since: 2, Mounts: c.mounts, Folder: c.folder}
+			vouch(r.client(r.admin), protocol.VouchRequest{Session: protocol.Session{2}, Seat: seat, Inherited: true, Leaving: true})
+			Equal(r.T, name, errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrUnheard), c.waited)
+		})
+	}
+}
+
 func TestAnOlderNeighbourDoesNotAnswerForARecorderOnceTheNodesHaveRestarted(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		spool := r.TempDir()

@@ -98,6 +98,7 @@ type Spool struct {
 	// damaged says that an orphan has entries that no Leftover shows.
 	damaged bool
 	trouble atomic.Pointer[error]
+	folder  atomic.Uint64 // as in Place
 
 	mu         sync.Mutex // never held across a call to the disk, and taken after a queue's
 	free       [2][]page  // stacks, so that the same few pages are used again; the second is for twins
@@ -215,6 +216,7 @@ func (s *Spool) name(makeDir func(string) error) error {
 		return errors.Join(err, os.Remove(file.Name()), file.Close())
 	}
 	s.file = file
+	s.folder.Store(folderID(dir))
 	return nil
 }
 
