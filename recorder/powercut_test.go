@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,5 +62,26 @@ func TestASpoolWhoseHeadersNeverReachedTheDiskIsSent(t *testing.T) {
 		w.must(w.start(recorder.Options{}).Close(w.soon()))
 		w.expect("r", "1-20 closed")
 		Equal(w.T, "the files that are left", len(Must(os.ReadDir(w.spool))), 0)
+	})
+}
+
+func TestARunThatNoNodeHasHeardOutlastsAPowerCut(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		var synced atomic.Pointer[[]byte]
+		rec := w.start(recorder.Options{})
+		path, _ := w.spoolFile()
+		rec.OnSync(func() { synced.Store(new(Must(os.ReadFile(path)))) })
+		w.must(w.write(rec, "r", 1, 5).Close())
+		time.Sleep(time.Minute)
+		Equal(w.T, "a sync while the nodes answer", synced.Load() != nil, false)
+
+		synced.Store(new(Must(os.ReadFile(path)))) // as the kernel has written it back by itself
+		w.set(down, w.Map().Nodes...)
+		w.write(rec, "r", 6, 10)
+		time.Sleep(time.Second)
+		crash(rec)
+		w.must(os.WriteFile(path, *synced.Load(), 0o600))
+		w.sendSpool()
+		w.expect("r", "1-10 silent")
 	})
 }

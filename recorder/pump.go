@@ -34,6 +34,8 @@ type pump struct {
 	wakeups  chan struct{}
 	results  chan func()
 
+	syncSpool func() // tests count its calls
+
 	first     map[line]*writer   // the run whose turn it is
 	suspects  map[*writer]*Error // see suspect
 	unsettled writerSet          // those that may have work left
@@ -60,7 +62,7 @@ type pump struct {
 
 func newPump(r *Recorder) *pump {
 	p := &pump{
-		recorder: r, link: uplink.New(r.options.Destination, r.options.Now()),
+		recorder: r, syncSpool: r.spool.Sync, link: uplink.New(r.options.Destination, r.options.Now()),
 		stopped: make(chan struct{}), adopted: make(chan struct{}), wakeups: make(chan struct{}, 1), results: make(chan func(), 64),
 		first: map[line]*writer{}, suspects: map[*writer]*Error{}, callSize: protocol.MaxBatch, largeBytes: semaphore.NewWeighted(streamBytes),
 	}
@@ -71,6 +73,7 @@ func newPump(r *Recorder) *pump {
 
 func (p *pump) start() {
 	p.running.Go(p.run)
+	p.running.Go(p.keepUnheard)
 	p.running.Go(func() {
 		select {
 		case <-p.link.Clock.Set():

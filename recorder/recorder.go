@@ -97,6 +97,9 @@ type Recorder struct {
 	dirty  []*writer               // those with news for the pump
 	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
 	finish sync.Once
+
+	newRuns []*writer     // for keepUnheard, and guarded by mu too
+	opened  chan struct{} // has a value from when there are some until it comes for them
 }
 
 // Open starts a recorder. It doesn't wait for the network, and on Linux at most a second for the spool's disk.
@@ -114,7 +117,7 @@ func Open(options Options) (_ *Recorder, err error) {
 			return nil, err
 		}
 	}
-	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}}
+	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
@@ -202,6 +205,7 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	r.logs[id] = newLog(r, id, queue)
 	r.logs[id].dirty, r.logs[id].writer.began = true, time.Now()
 	r.tell(r.logs[id])
+	r.noteNewRun(&r.logs[id].writer)
 	return r.logs[id], nil
 }
 

@@ -20,6 +20,12 @@ type faultyFile struct {
 	storage
 	beforeWrite func() error
 	beforeRead  func(from, to int64) error
+	beforeSync  func()
+}
+
+func (f *faultyFile) Sync() error {
+	f.beforeSync()
+	return f.storage.Sync()
 }
 
 func (f *faultyFile) WriteAt(b []byte, offset int64) (int, error) {
@@ -254,4 +260,21 @@ func TestASpoolTakesEntriesBeforeItsDiskAnswers(t *testing.T) {
 			Equal(t, "its segment is gone", findSegment(orphan.path) == nil, true)
 		})
 	}
+}
+
+func TestASlowSyncHoldsNothingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		syncs := make(chan struct{})
+		s, q := onFaultyFile(t, &faultyFile{beforeSync: func() { syncs <- struct{}{} }})
+		for range 5 {
+			s.Sync()
+			synctest.Wait()
+		}
+		backlog(q, 0, 30_000)
+		Equal(t, "entries", len(numbers(t, q)), 30_000)
+		<-syncs
+		<-syncs // for all that were asked for during the first
+		synctest.Wait()
+		Equal(t, "trouble", s.Trouble(), nil)
+	})
 }

@@ -1,8 +1,11 @@
 package spool
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +28,7 @@ type spiller struct {
 	dirty    []atomic.Uint64 // a bit for each block of memory that the file lacks
 	asleep   atomic.Bool
 	wakeups  chan struct{}
+	syncs    chan struct{} // has a value while a Sync has yet to begin
 	stopping chan struct{}
 	stopped  chan struct{}
 
@@ -36,7 +40,7 @@ type spiller struct {
 func newSpiller(s *Spool) *spiller {
 	return &spiller{
 		Spool: s, dirty: make([]atomic.Uint64, memoryPages/blockPages/64),
-		wakeups: make(chan struct{}, 1), stopping: make(chan struct{}), stopped: make(chan struct{}),
+		wakeups: make(chan struct{}, 1), syncs: make(chan struct{}, 1), stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 }
 
@@ -56,6 +60,7 @@ func (sp *spiller) changed(pages ...page) {
 // run polls while there is work, since waking it would cost an append a system call.
 func (sp *spiller) run() {
 	defer close(sp.stopped)
+	go sp.keepSynced()
 	timer := time.NewTimer(mirrorEvery)
 	defer timer.Stop()
 	for {
@@ -75,6 +80,32 @@ func (sp *spiller) run() {
 			timer.Reset(min(max(mirrorEvery, 9*time.Since(began)), 5*mirrorEvery))
 		case !sp.asleep.Swap(true):
 			timer.Reset(mirrorEvery) // for a change that came too soon to wake it
+		}
+	}
+}
+
+// Sync has what the file holds by now outlast a power cut. It doesn't wait for that.
+func (s *Spool) Sync() {
+	select {
+	case s.spiller.syncs <- struct{}{}:
+	default:
+	}
+}
+
+// keepSynced is apart from run, which a slow fsync must not hold up.
+func (sp *spiller) keepSynced() {
+	for {
+		select {
+		case <-sp.syncs:
+		case <-sp.stopping:
+			return
+		}
+		folder, err := os.Open(filepath.Dir(sp.path))
+		if err == nil {
+			err = errors.Join(sp.file.Sync(), folder.Sync(), folder.Close())
+		}
+		if err != nil && !errors.Is(err, os.ErrClosed) {
+			sp.note(err)
 		}
 	}
 }

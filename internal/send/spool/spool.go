@@ -79,6 +79,7 @@ var ErrSilent = errors.New("it doesn't answer")
 type storage interface {
 	ReadAt(b []byte, offset int64) (int, error)
 	WriteAt(b []byte, offset int64) (int, error)
+	Sync() error
 	Close() error
 }
 

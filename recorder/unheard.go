@@ -1,0 +1,40 @@
+package recorder
+
+import (
+	"slices"
+	"time"
+
+	"example.com/splitpoint/internal/base/wait"
+)
+
+// unheardPatience is several times what an opening takes, and what the spool's file lags.
+const unheardPatience = time.Second / 2
+
+// keepUnheard has the spool synced whenever a new run is slow to reach the nodes.
+// Until it does only the spool tells of it, and without that its log would read as closed.
+func (p *pump) keepUnheard() {
+	for r := p.recorder; ; {
+		select {
+		case <-r.opened:
+		case <-p.ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		runs := r.newRuns
+		r.newRuns = nil
+		r.mu.Unlock()
+		_ = wait.For(p.ctx, unheardPatience)
+		p.post(func() {
+			if slices.ContainsFunc(runs, func(w *writer) bool { return w.phase == unopened && !w.claimed }) {
+				p.syncSpool()
+			}
+		})
+	}
+}
+
+// noteNewRun needs r.mu.
+func (r *Recorder) noteNewRun(w *writer) {
+	if r.newRuns = append(r.newRuns, w); len(r.newRuns) == 1 {
+		r.opened <- struct{}{}
+	}
+}
