@@ -31,7 +31,18 @@ import (
 // counters is a room whose replicas follow scripts. Each origin's events add 1 to a key of its own name.
 type counters struct {
 	*memory.Source
-	past map[string]counterState // by REPLICA:POS
+	past  map[string]counterState // by REPLICA:POS
+	lists map[string][]string
+}
+
+func (c *counters) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := c.Source.Head(ctx, room)
+	for i, l := range head.Logs {
+		if listed := c.lists[l.Replica]; listed != nil {
+			head.Logs[i].Members = listed
+		}
+	}
+	return head, err
 }
 
 type counterState struct {
@@ -51,8 +62,10 @@ var counterStep = regexp.MustCompile(`^([a-z]+)(\d+)(?:-(\d+))?([!~_]*)(?:@(\d+)
 //	live        says so of the log's tail, as do silent and sealed
 //	expire=8    lets the log's start go, through a checkpoint
 //	members=a,b declares the room's replicas
+//	lists=a,b   is this log's last members line
+//	at=90       has the next record come at that second
 func newCounters(script string) *counters {
-	c := &counters{&memory.Source{Interval: 2, SpanSize: 4}, map[string]counterState{}}
+	c := &counters{&memory.Source{Interval: 2, SpanSize: 4}, map[string]counterState{}, map[string][]string{}}
 	for line := range strings.Lines(strings.TrimSpace(script)) {
 		replica, steps, _ := strings.Cut(strings.TrimSpace(line), ": ")
 		for step := range strings.FieldsSeq(steps) {
@@ -97,6 +110,10 @@ func (c *counters) play(replica, step string) {
 		c.Expire("r", replica, history.Pos(number(argument)))
 	case "members":
 		c.SetMembers("r", strings.Split(argument, ",")...)
+	case "lists":
+		c.lists[replica] = strings.Split(argument, ",")
+	case "at":
+		s.second = number(argument) - 1
 	case "drift":
 		s.counts[cmp.Or(argument, "x")] += 7
 	case "hash":

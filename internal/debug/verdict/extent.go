@@ -352,7 +352,9 @@ func (x *extent) endAtStops(until Bound) error {
 			}
 		}
 	}
-	return cmp.Or(err, x.endAtSources(until))
+	err = cmp.Or(err, x.endAtSources(until))
+	x.standIn()
+	return err
 }
 
 // awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.

@@ -10,10 +10,10 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// LoneDrift proves the drift that a record shows from that record's own lineage, for a peer
-// whose log doesn't reach so far. If that log does, Bisect is the judge, and there is no culprit.
+// LoneDrift proves the drift that a record shows from that record's own lineage, for a peer's
+// state whose lineage doesn't go on so far. If it does, Bisect is the judge, and there is no culprit.
 // A record that is no event is taken to show one: the caller has found that its hash is off.
-func LoneDrift(ctx context.Context, src source.Source, q Query, at history.Place, peer string) (*Report, error) {
+func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history.Place) (*Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
@@ -23,43 +23,43 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at history.Place
 			return err
 		}
 		in.report.Outcome = Agree
-		if reaches, err := reachesWhole(room, peer, at); err != nil || reaches && peer != at.Replica {
-			return err
-		}
-		c, claim, err := describeLone(room, at)
+		forest, err := lineage.Trace(room)
 		if err != nil {
 			return err
 		}
-		c.Evidence.Pair = [2]string{peer, at.Replica}
+		if reaches, err := reachesWhole(forest, peer, at); err != nil || reaches && peer.Replica != at.Replica {
+			return err
+		}
+		c, claim, err := describeLone(forest, at)
+		if err != nil {
+			return err
+		}
+		c.Evidence.Pair = [2]string{peer.Replica, at.Replica}
 		in.report.Outcome, in.report.Culprit = Split, c
 		return in.prove(room, claim, c)
 	})
 }
 
-// reachesWhole reports whether a replica's log has no gap, and all the events of some place.
-func reachesWhole(room *timeline.Room, replica string, at history.Place) (bool, error) {
-	own, err := room.Log(at.Replica)
+// reachesWhole reports whether a state's replica goes on from it, with no gap, to all the events of some place.
+func reachesWhole(forest *lineage.Forest, state, at history.Place) (bool, error) {
+	own, err := forest.Log(at.Replica)
 	if err != nil {
 		return false, err
 	}
 	there, err := own.ProgressAt(at.Pos)
-	if err != nil {
+	life := forest.At(state)
+	if err != nil || life == nil || len(life.Log.Missing) > 0 {
 		return false, err
 	}
-	log, err := room.Log(replica)
-	if err != nil || len(log.Missing) > 0 {
-		return false, err
+	for life.Restart() != nil {
+		life = life.Restart()
 	}
-	last, err := log.ProgressAt(log.End)
+	last, err := life.Last()
 	return err == nil && last.Cut.Contains(there.Cut), err
 }
 
 // describeLone names the keys that a record didn't find as its lineage had left them.
-func describeLone(room *timeline.Room, at history.Place) (*Culprit, *claim, error) {
-	forest, err := lineage.Trace(room)
-	if err != nil {
-		return nil, nil, err
-	}
+func describeLone(forest *lineage.Forest, at history.Place) (*Culprit, *claim, error) {
 	e, err := forest.Entry(at)
 	if err != nil {
 		return nil, nil, err

@@ -12,17 +12,35 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// decideAcrossSince is decide. But it says that the replicas already differed only if the range before doesn't agree.
+// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a drift
+// to the range before, only if that doesn't agree. The match that shows a drift may come much later.
 func (in *inquiry) decideAcrossSince(f *findings) error {
 	in.agreedBefore = false
 	err := in.decide(f)
-	if refused, ok := errors.AsType[*refusal](err); !ok || refused.reason != source.Earlier || len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
+	refused, ok := errors.AsType[*refusal](err)
+	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
+	differed, drifted := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasDrift()
+	if !differed && !drifted || !in.agreesBefore() {
 		return err
+	} else if excerpt {
+		return &refusal{reason: source.Earlier, detail: "a state had drifted before the file's range, and only records in it show that"}
 	}
-	if w := in.extent.Room.Window; w != nil && !w.Since.IsZero() {
-		return err // the file doesn't hold that range
+	in.agreedBefore = true
+	return in.decide(f)
+}
+
+func (f *findings) hasDrift() bool { return slices.ContainsFunc(f.all, f.isRetainedDrift) }
+
+func (f *findings) isRetainedDrift(found *finding) bool {
+	return found.Kind == judge.Drift && !f.blind(found) && !f.extent.expired(found.Shown())
+}
+
+// agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
+func (in *inquiry) agreesBefore() bool {
+	if len(in.States) > 0 || in.Since.Time.IsZero() && in.Since.Pos <= 1 {
+		return false
 	}
-	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace}
+	q := Query{Room: in.Room, Replicas: in.Replicas, Until: in.Since, Reducer: in.Reducer, Exhaustive: in.Exhaustive, Oracle: in.Oracle, Pace: in.Pace, Clocks: in.Clocks}
 	if q.Until.Replica == "" {
 		q.Until.Time = q.Until.Time.Add(-time.Nanosecond)
 	} else {
@@ -31,18 +49,12 @@ func (in *inquiry) decideAcrossSince(f *findings) error {
 	before := newInquiry(in.ctx, in.src, q)
 	before.replayer, before.asked = in.replayer, in.asked
 	_ = before.readBook(nil) // it can do without marks
-	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil || !before.findsNoSplit() {
-		return err
+	if in.sat += before.sat; before.measure(in.extent.Room.Head()) != nil {
+		return false
 	}
-	in.agreedBefore = true
-	return in.decide(f)
-}
-
-// findsNoSplit reports whether a measured range agrees, or ends before some replica shares an event.
-func (in *inquiry) findsNoSplit() bool {
-	err := in.judge()
+	err := before.judge()
 	refused, ok := errors.AsType[*refusal](err)
-	return ok && refused.reason == source.Disjoint || err == nil && in.report.Outcome == Agree
+	return ok && refused.reason == source.Disjoint || err == nil && before.report.Outcome == Agree
 }
 
 // precedes reports whether a split lies before --since. It does only if a range that ended
@@ -52,7 +64,7 @@ func (f *findings) precedes(found *finding) (bool, error) {
 		return false, nil
 	}
 	if f.agreedBefore {
-		if differed, err := f.differedAtStart(found); differed || err != nil {
+		if differed, err := f.differedAtStart(found); differed || err != nil || f.isRetainedDrift(found) {
 			return false, err
 		}
 	}
