@@ -343,9 +343,6 @@ func TestBounds(t *testing.T) {
 			bisect r a c --until T8 => 0
 			export r --until a:9 => 0
 			bisect r a b --until T8 => 3 `},
-		"a split just after a range with nothing to compare": {"a: x1 y1@100 x2 \n b: y1 x1!@100 x2", `
-			bisect r --until T50 => 3 disjoint
-			bisect r --since T51 => 1 b misapplied`},
 		"a drift that an event before --since found on a replica that lagged": {"a: x1 x2 y1-9 z1-3 \n b: x1 z1-3 drift x2 y1-9", `
 			bisect r --since a:5 => 3 \(earlier\)
 			bisect r --since a:5 --quick => 3 \(earlier\)`},

@@ -3,8 +3,12 @@ package cli
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func TestAStateThatMovesOutOfSightStaysInUse(t *testing.T) {
@@ -53,4 +57,12 @@ func TestADriftThatOnlyALaterMatchShowsIsAfterSince(t *testing.T) {
 		bisect r --since T11 => 1 b's state drifted
 		export r --since T11 => 0
 		bisect r => 3 earlier`)
+}
+
+func TestASplitIsNamedAfterARangeWithNothingToCompare(t *testing.T) {
+	r, bound := newBoundedRoom(t, 100363, 1), time.Date(2026, 1, 1, 0, 0, 0, 23e6, time.UTC)
+	before := r.bisect(r.whole, verdict.Query{Until: verdict.Bound{Time: bound}})
+	after := r.bisect(r.whole, verdict.Query{Since: verdict.Bound{Time: bound.Add(time.Nanosecond)}})
+	Equal(t, "the first half", before.Reason, source.Disjoint)
+	Equal(t, "the second", reportGist(after), reportGist(r.bisect(r.whole, verdict.Query{})))
 }
