@@ -324,6 +324,7 @@ func (c *comparison) judgeEvent(s *stretch, e *event, unequal bool, v *verdicts)
 		}
 	}
 	switch {
+	case sameInputs && len(apart) > 0 && c.hidesInputs(s, e):
 	case sameInputs && len(apart) > 0:
 		split := c.about(e, Disputed, Neither, apart)
 		c.unlisted(split, e, 0)

@@ -1,6 +1,7 @@
 package verdict_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -101,4 +102,42 @@ func TestTwoReplicasThatEachGoWrongOnTheirOwnEventDoNotConvictTheReducer(t *test
 	b.apply(x)
 	run(10, "n+1", a, b)
 	p.want(t, "misapplied x:1 on a [*]")
+}
+
+// holdsBack has a sum and, outside its hash, a negative payload that it adds with the next event.
+var holdsBack = reducer.Func("holds back", func(event reducer.Event, state reducer.State) error {
+	var s [2]int
+	n := Must(strconv.Atoi(string(event.Payload)))
+	if Check(json.Unmarshal(state.Get(history.WholeKey), &s)); n < 0 && s[0] == 0 {
+		s[1] = n
+	} else {
+		s = [2]int{s[0] + s[1] + n}
+	}
+	state.Set(history.WholeKey, Must(json.Marshal(s)))
+	state.Set("hash", fmt.Appendf(nil, `"%d"`, s[0]))
+	return nil
+})
+
+func TestEqualHashesAfterOtherEventsAreNoDisputeIfTheReducerGivesEachOutcome(t *testing.T) {
+	w := newWorld("")
+	event := func(replica string, pos int, id string, n, before, after int) {
+		state := ""
+		if pos == 1 || replica == "c" && pos == 2 {
+			state = `,"state":[0,0]`
+		}
+		w.write(replica, pos, `"id":%q,"payload":%d,"whole":{"before":"%d","after":"%d"%s}`, id, n, before, after, state)
+	}
+	event("a", 1, "q:1", 10, 0, 10)
+	event("a", 2, "q:2", -1, 10, 9)
+	event("a", 3, "p:1", 100, 9, 109)
+	event("b", 1, "p:1", 100, 0, 100)
+	event("b", 2, "q:1", 10, 100, 110)
+	event("b", 3, "q:2", -1, 110, 109)
+	w.write("c", 1, `"restore":{"cut":{"q":1},"from":{"replica":"a","pos":1},"whole":{"hash":"0"}}`)
+	event("c", 2, "q:2", -1, 0, 0)
+	event("c", 3, "p:1", 100, 0, 99)
+	for _, replicas := range [][]string{nil, {"b", "c"}} {
+		culprit := ask(t, w, verdict.Query{Reducer: holdsBack, Replicas: replicas}).Culprit
+		Equal(t, fmt.Sprint(replicas), fmt.Sprint(culprit.Kind, " on ", culprit.Replica), "drift on c")
+	}
 }
