@@ -44,7 +44,11 @@ them. It also holds the records around the range that a verdict rests on. With
 		}
 		defer src.Close()
 		bar := app.startProgress("exporting")
-		summary, err := archive.Export(cmd.Context(), out, src, archive.Request{Room: args[0], Since: since, Until: until, Reducer: app.Reducer, Progress: bar.Update})
+		var summary archive.Summary
+		err = awaitReplicas(cmd.Context(), src, args[0], func() (err error) {
+			summary, err = archive.Export(cmd.Context(), out, src, archive.Request{Room: args[0], Since: since, Until: until, Reducer: app.Reducer, Progress: bar.Update})
+			return err
+		})
 		bar.Stop()
 		if err == nil {
 			app.printExport(out, summary)

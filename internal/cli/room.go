@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,11 +27,26 @@ func (from *sourceFlags) withRoom(ctx context.Context, name string, work func(*t
 	defer src.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // ends the reading ahead
-	room, err := inspect.Open(ctx, src, name)
-	if err != nil {
-		return err
+	return awaitReplicas(ctx, src, name, func() error {
+		room, err := inspect.Open(ctx, src, name)
+		if err != nil {
+			return err
+		}
+		return work(room)
+	})
+}
+
+// awaitReplicas calls the roll if work fails on a replica's name, and tries again: that log may be with a recorder that has yet to send it.
+func awaitReplicas(ctx context.Context, src source.Source, room string, work func() error) error {
+	unknown := work()
+	caller, can := src.(source.RollCaller)
+	if !can || !errors.Is(unknown, timeline.ErrNoReplica) {
+		return unknown
 	}
-	return work(room)
+	if err := caller.CallRoll(ctx, room); err != nil {
+		return fmt.Errorf("%w, but %w", unknown, err)
+	}
+	return work()
 }
 
 // findLogs looks replicas up by name. A member that was never captured is missing, not unknown.
