@@ -354,6 +354,7 @@ func (f *Forest) infer(life *Life) error {
 		fit
 		misses  int  // the keys that the life doesn't find as it left them
 		running bool // its log's running hash is the restore's, so it has no drift
+		gauged  bool // its records say what its state's hash is, whatever came before them
 		alien   bool // its own hash isn't the restore's
 	}
 	var choices []choice
@@ -388,7 +389,10 @@ func (f *Forest) infer(life *Life) error {
 		}
 		if state.Complete && !state.whole {
 			choices[i].state = state.MayHash(life.restore.Extra.State)
+		} else if state.stated && !state.whole {
+			choices[i].state = choices[i].state || state.MayHash(life.restore.Extra.State)
 		}
+		choices[i].gauged = state.stated || whole
 		if !choices[i].state && len(choices) > 1 {
 			if choices[i].misses, err = life.misses(state); err != nil {
 				return err
@@ -420,7 +424,7 @@ func (f *Forest) infer(life *Life) error {
 	}
 	// A restore can be held against its source only if no missing record could be the true one.
 	hidden, err := f.mayHide(life, best.donor.Log == life.Log)
-	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() })
+	blind := len(choices) > 1 && slices.ContainsFunc(choices, func(c choice) bool { return c.donor.Root().Blind() && (!c.gauged || best.donor.Log != life.Log) })
 	if err != nil || hidden && best.cut == claimsMore || !best.state && (hidden || blind || unwatched && best.running) {
 		return err
 	}

@@ -230,7 +230,9 @@ type State struct {
 
 	sum, hidden uint64 // of Values, and what the last hash that listed no keys stated beyond that
 	whole       bool   // an event was of a reducer that can't be split by key
-	found       bool   // an event has shown a drift since, which may be that change
+	drifted     bool   // an event has shown a drift since, which may be that change
+	found       uint64 // what those drifts add up to
+	stated      bool   // some record has given the state's hash
 }
 
 // StateAt reads a lineage from its root through a place.
@@ -259,8 +261,8 @@ func (s *State) Advance(f *Forest, through history.Place) error {
 
 // Take follows one record, and tells drifted of each key that it doesn't find as it was left.
 func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uint64)) {
-	if e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
-		s.hidden, s.found = e.Extra.State.Lo-s.sum, false
+	if s.stated = s.stated || e.Kind != history.Event; e.Kind != history.Event && (!e.Extra.Listed || e.Whole()) {
+		s.hidden, s.found, s.drifted = e.Extra.State.Lo-s.sum, 0, false
 		return
 	}
 	s.whole = s.whole || e.Whole()
@@ -271,9 +273,11 @@ func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uin
 			found = c.After
 		}
 		if (known || s.Complete && !e.Whole()) && left != Hash(c.Key, found) {
-			if s.found = true; drifted != nil {
+			if s.found, s.drifted = s.found+Hash(c.Key, found)-left, true; drifted != nil {
 				drifted(c.Key, left, Hash(c.Key, found))
 			}
+		} else if !known && !s.Complete {
+			s.hidden -= Hash(c.Key, found)
 		}
 		after := Hash(c.Key, c.After)
 		s.Values[strings.Clone(c.Key)], s.sum = after, s.sum+after-left
@@ -298,7 +302,7 @@ func (s *State) Take(e *timeline.Entry, drifted func(key string, left, found uin
 	s.Complete, s.hidden = true, 0
 }
 
-// MayHash reports whether a complete state may have a hash.
+// MayHash reports whether a state that is complete, or whose hash has been stated, may have a hash.
 func (s *State) MayHash(hash history.StateHash) bool {
-	return hash.Lo == s.sum+s.hidden || s.found && hash.Lo == s.sum
+	return hash.Lo == s.sum+s.hidden || s.drifted && s.Complete && hash.Lo == s.sum || !s.Complete && hash.Lo == s.sum+s.hidden-s.found
 }

@@ -278,3 +278,43 @@ func TestAResyncOfALateLogThatHadStatedItsHashHeals(t *testing.T) {
 	run(5, "n+1", a, b)
 	p.want(t, "duplicate a:1 on a [k] healed")
 }
+
+func TestABadRestartInAnOlderRoomIsADrift(t *testing.T) {
+	for _, start := range []string{"state", "hash", "expired", "whole"} {
+		for fault, want := range map[string]string{"restart": "drift on b", "resync": "drift on a"} {
+			t.Run(start+"/"+fault, func(t *testing.T) {
+				p, a, b := newPlay()
+				for _, each := range []*actor{a, b, p.cast("c")} {
+					each.whole = start == "whole"
+				}
+				if run(3, "n+1", a, p.actors[1:]...); start != "expired" {
+					beginCapture(p.actors...)
+					for _, each := range p.actors {
+						each.log("restore", start)
+					}
+				}
+				run(40, "n+1", a, p.actors[1:]...)
+				for _, each := range p.actors {
+					each.log("check", "hash")
+				}
+				if run(2, "n+1", a, p.actors[1:]...); fault == "resync" { // from a, whose running hash misses its drift
+					a.secretly("n+7")
+					run(2, "n+1", a, p.actors[1:]...)
+				}
+				b.secretly("n+7")
+				b.log("restore", "state")
+				run(2, "n+1", a, p.actors[1:]...)
+				src := p.capture()
+				for i := 0; i < len(p.actors) && start == "expired"; i++ {
+					src.Expire(room, p.actors[i].name, 16)
+				}
+				for range 2 {
+					if got := gist(ask(t, src, verdict.Query{Reducer: p.reducer()})); !strings.HasPrefix(got, want) || strings.Contains(got, "healed") {
+						t.Errorf("got %s, want %s", got, want)
+					}
+					p.sweep(t, src)
+				}
+			})
+		}
+	}
+}
