@@ -29,9 +29,15 @@ type feeder struct {
 	logs    map[logName]*fedLog // those that have not been closed
 	broken  uint64              // the last line that named no log
 	doubted bool                // some log in doubt may be open
+	cleared map[logName]bool    // the logs that were closed since there was a broken line, and so hadn't lost it
 }
 
+// mostCleared bounds the memory of those. One that is forgotten is in doubt again.
+const mostCleared = 1 << 16
+
 type logName struct{ room, replica string }
+
+func (n logName) clone() logName { return logName{strings.Clone(n.room), strings.Clone(n.replica)} }
 
 type fedLog struct {
 	log       *recorder.Log // nil unless the recorder has it open
@@ -69,7 +75,11 @@ func (f *feeder) take(line *lines.Line) error {
 	case line.End && line.Room == "":
 		return f.closeAll()
 	case line.End:
-		return f.close(name, f.find(name), (*recorder.Log).End)
+		l := f.find(name)
+		if f.inDoubt(l) { // so the replica had the room, and the log must not pass for what an earlier run closed
+			return f.stop(name, l)
+		}
+		return f.close(name, l, (*recorder.Log).End)
 	}
 	l := f.find(name)
 	if line.Members != nil {
@@ -89,7 +99,7 @@ func (f *feeder) skip(bad *lines.Error) error {
 	if bad.Stray {
 		return nil
 	} else if bad.Room == "" {
-		f.broken, f.doubted = bad.Line, true
+		f.broken, f.doubted, f.cleared = bad.Line, true, map[logName]bool{}
 		return nil
 	}
 	name := logName{bad.Room, bad.Replica}
@@ -106,7 +116,10 @@ func (f *feeder) find(name logName) *fedLog {
 	l := f.logs[name]
 	if l == nil {
 		l = &fedLog{sound: 1} // so only a broken line puts it in doubt
-		f.logs[logName{strings.Clone(name.room), strings.Clone(name.replica)}] = l
+		if f.cleared[name] {
+			l.sound = f.in.Number()
+		}
+		f.logs[name.clone()] = l
 	}
 	return l
 }
@@ -158,7 +171,12 @@ func (f *feeder) close(name logName, l *fedLog, how func(*recorder.Log) error) e
 		return nil
 	}
 	err := f.use(name, l, nil, how)
-	delete(f.logs, name)
+	if delete(f.logs, name); len(f.cleared) == mostCleared {
+		clear(f.cleared)
+	}
+	if f.broken > 0 {
+		f.cleared[name.clone()] = true
+	}
 	return err
 }
 

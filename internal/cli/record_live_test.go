@@ -46,9 +46,14 @@ func (f readerFunc) Read([]byte) (int, error) {
 }
 
 func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
+	const endOfA = `{"room":"r","replica":"a","end":true}` + "\n"
 	for input, want := range map[string]string{
 		likes(5, 5) + strings.Replace(likes(1, 1), `"r"`, `""`, 1):        "closed",
 		`{"room":"r","replica":"a","members":["a"]}` + "\n" + likes(5, 5): "silent",
+		"{\n" + endOfA:                                "silent",
+		likes(6, 6) + endOfA + "{\n" + endOfA:         "silent",
+		"{\n" + likes(6, 6) + endOfA + endOfA:         "closed",
+		"{\n" + likes(6, 6) + endOfA + "{\n" + endOfA: "silent",
 		likes(5, 5):                          "closed",
 		likes(5, 5) + "{\n":                  "silent",
 		"{\n" + likes(5, 5):                  "silent",
