@@ -124,6 +124,7 @@ func Open(options Options) (_ *Recorder, err error) {
 	r.pump = newPump(r)
 	place := r.spool.Place()
 	r.pump.link.Seat = protocol.Seat{Spool: spoolID(r.options.Spool), File: r.spool.ID(), Since: time.Now().UnixNano(), Mounts: place.Mounts, Folder: place.Folder}
+	r.pump.link.Embedded = options.Input == hook.Host
 	r.pump.start()
 	return r, nil
 }

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The [roll call](agree-over-unheard-move.md) took a recorder that waits for its host as present, to [spare other rooms](one-stuck-recorder-refuses-other-servers-rooms.md). But the opening of a log can wait in the queue too.
 
-**Fix.** It is absent unless it has caught up within 1.5 s.
+**Fix.** It is absent unless it has caught up within 10 s, or 1.5 s if it is a `record`.
 
 **Test.** `TestAReplicaMayHaveMovedIntoAHostsQueue` in `internal/capture/node`.
 

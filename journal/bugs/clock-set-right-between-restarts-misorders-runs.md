@@ -18,6 +18,6 @@ The claim still says that the run is undated. All of that log's counted runs mus
 
 **What failed on the way.** At first the note went by the system's time and not the host's own, and the run no longer counted as undated. The find's script, which shifts `time.Now`, then got its false `drift` back.
 
-**Residue.** After a reboot, on macOS, or on a file system with no extended attributes, nothing links the two clocks. A run at true time 10 by a clock 5 s fast, and one at 15 by a right clock, leave the same spool, and belong on either side of a run at 12. Such a run stays where its clock put it: the room is refused where the values don't join, and runs that begin with restores aren't compared.
+**Residue.** After a reboot, on macOS, or on a file system with no extended attributes, nothing links the two clocks. A run at true time 10 by a clock 5 s fast, and one at 15 by a right clock, leave the same spool, and belong on either side of a run at 12. `TestNoSpoolTellsAFastClockFromALaterRunAfterAReboot` plays two such pasts. Such a run stays where its clock put it: the room is refused where the values don't join, and runs that begin with restores aren't compared.
 
 **Expected to fail.** `TestOpenBugAnUndatedRunLiesInTheWrongPlace` in `internal/capture/node`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a recorder was then counted as present if it answered. That [gave a false `agree`](bisect-agrees-while-catch-up-says-the-queue-is-behind.md), which is worse, and was undone: the input that waits may be that replica's. What is left of the fix is that the refusal comes after 1.5 s and says why, and that rooms in which no closed replica lacks events are answered.
 
-**Test.** `TestARecorderThatWaitsForItsHostKeepsNoWholeRoomFromItsVerdict` in `internal/capture/node`.
+**Test.** `TestARecordThatWaitsForItsInputKeepsNoWholeRoomFromItsVerdict` in `internal/capture/node`.

@@ -15,3 +15,5 @@ Status: fixed, with a residue
 **Cost.** Up to two fsyncs a second while logs are opened and the nodes are slow or out of reach.
 
 **Residue.** A run that was opened in the last second before the power failed, or while the disk failed too. `Recorder.Log` could wait for the disk or a node, but either would let capture stall the product.
+
+**Expected to fail.** `TestOpenBugARunThatBeginsJustBeforeAPowerCut` in `recorder`.

@@ -15,3 +15,5 @@ Status: fixed, with a residue
 **Cost.** About 200 bytes and its names for each such run, up to 32,768, and a declaration for each whenever two nodes have lost their disks.
 
 **Residue.** The runs of a recorder that has ended since the backup, and those before a recorder's last 32,768. Nothing then tells of them: the nodes hold the same as if they had never been, and the restore has lost every copy.
+
+**Expected to fail.** `TestOpenBugARunOfARecorderThatEndedSinceTheBackup` in `internal/capture/node`.

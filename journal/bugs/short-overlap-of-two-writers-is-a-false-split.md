@@ -20,6 +20,6 @@ The sweeper's cheap way of following a log didn't see a seam turn into `chain` a
 
 **What failed on the way.** Comparing at every seam would cost each head two reads a run, and would refuse a real drift at a plain restart.
 
-**Residue.** Writers with no common key whose stamps overlap by under 0.1 s. Take one past in which they overlap by 20 ms, and one with a clean handover to a server whose clock is 20 ms slow and whose calls take 20 ms. Claims, stamps and values are the same in both, and the first is a fork while the second is whole.
+**Residue.** Writers with no common key whose stamps overlap by under 0.1 s. Take one past in which they overlap by 20 ms, and one with a clean handover to a server whose clock is 40 ms slow and whose calls take longer than that. Claims, stamps and values are the same in both, and the first is a fork while the second is whole. `TestNoNodeCanTellAShortOverlapFromASlowClock` plays both.
 
 **Expected to fail.** `TestOpenBugWritersThatOverlapByLessThanClocksMayDiffer` in `internal/capture/node`.

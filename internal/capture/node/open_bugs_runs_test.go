@@ -5,6 +5,7 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/hook"
 )
 
 func TestOpenBugAMoveToAServerThatNoNodeHasHeard(t *testing.T) {
@@ -104,10 +105,10 @@ func TestOpenBugAClosedRoomOnAServerWhoseConnectionsWereClosed(t *testing.T) {
 	})
 }
 
-func TestOpenBugAClosedRoomInAHostsQueue(t *testing.T) {
+func TestOpenBugAClosedRoomInAHalfWrittenLine(t *testing.T) {
 	OpenBug(t, "agree-when-no-replica-is-behind-after-a-move-to-a-cut-off-server")
 	withCluster(t, 3, func(r *rig) {
-		r.queueing() // which holds the room's next load
+		r.queueing(hook.Live) // which holds the room's next load
 		r.unload("a", "b")
 		time.Sleep(time.Minute)
 		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
@@ -125,5 +126,18 @@ func TestOpenBugARecorderThatEndsWhileAllNodesAreDown(t *testing.T) {
 		r.start(r.names()...)
 		time.Sleep(20 * time.Second)
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestOpenBugARunOfARecorderThatEndedSinceTheBackup(t *testing.T) {
+	OpenBug(t, "restore-of-all-nodes-blames-a-reloaded-replica")
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		restore := r.putAllBack(true)
+		r.record("r", 11, 20, "y")
+		restore()
+		r.expect("r", "x1-10 gap11-20 closed")
 	})
 }

@@ -36,7 +36,7 @@ type attendance struct {
 	// As in its last protocol.VouchRequest.
 	inherited                bool
 	sent, unsent, unreadable []uint64
-	behind                   int // the partitions that it left out
+	waits                    bool // it left out every partition, and isn't Embedded
 }
 
 func (s *session) entry(id protocol.Session, now moment) protocol.Enrolled {
@@ -80,7 +80,8 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
 	v.setHungUp(s, false)
-	s.hearsay, s.closed, s.seat, s.behind = false, 0, request.Seat, len(request.Behind)
+	s.hearsay, s.closed, s.seat = false, 0, request.Seat
+	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
 	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable
 	if v.advance(s, turn, now); news {
 		v.excuseSucceeded(s)
@@ -175,7 +176,7 @@ func (n *Node) roll(ctx context.Context, _ *wire.Session, partition cluster.Part
 	}
 	for id, s := range roll {
 		answered := func() bool { return s.proofFor(&partition).vouched > called }
-		waiting := func() bool { return s.vouched > called && s.behind == cluster.Partitions }
+		waiting := func() bool { return s.vouched > called && s.waits }
 		for !answered() && s.enrolled && !s.turn.Excused() && ctx.Err() == nil {
 			now := v.now()
 			gone := now-called >= pokeAbsent || now-s.last > protocol.MaxLag || (s.hungUp && now-max(s.last, s.closed) >= pokeAbsent)

@@ -19,6 +19,7 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/hook"
 	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
@@ -151,11 +152,11 @@ func TestAReplicaMayHaveFailedOverToARecorderThatIsCutOff(t *testing.T) {
 }
 
 // queueing starts a recorder whose host's queue is stuck until the returned function is called.
-func (r *rig) queueing() (rec *recorder.Recorder, drain func()) {
+func (r *rig) queueing(input hook.Input) (rec *recorder.Recorder, drain func()) {
 	drained := make(chan struct{})
 	config := Must(r.admin.Authority.Issue("stuck", cluster.RoleRecorder, r.admin.Map))
 	rec = Must(recorder.Open(recorder.Options{
-		Destination: uplink.Cluster(config, r.dialer("stuck")), Spool: r.TempDir(),
+		Destination: uplink.Cluster(config, r.dialer("stuck")), Spool: r.TempDir(), Input: input,
 		CatchUp: func(ctx context.Context) error {
 			select {
 			case <-drained:
@@ -169,21 +170,34 @@ func (r *rig) queueing() (rec *recorder.Recorder, drain func()) {
 }
 
 func TestAReplicaMayHaveMovedIntoAHostsQueue(t *testing.T) {
+	for _, input := range []hook.Input{hook.Host, hook.Live} {
+		withCluster(t, 3, func(r *rig) {
+			stuck, drain := r.queueing(input)
+			r.leaveBehind()
+			time.Sleep(time.Minute)
+			Equal(r.T, "while it is queued", r.answer(r.reader), "refused unflushed")
+			addOne(Must(stuck.Log("r", "a")), 2, 99)
+			drain()
+			time.Sleep(5 * time.Second)
+			Equal(r.T, "afterwards", r.answer(r.reader), "misapplied on a")
+		})
+	}
+}
+
+func TestAClosedRoomMayBeLoadedInAHostsQueue(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		stuck, drain := r.queueing()
-		r.leaveBehind()
+		_, drain := r.queueing(hook.Host)
+		r.unload("a", "b")
 		time.Sleep(time.Minute)
-		Equal(r.T, "while it is queued", r.answer(r.reader), "refused unflushed")
-		addOne(Must(stuck.Log("r", "a")), 2, 99)
-		drain()
-		time.Sleep(5 * time.Second)
-		Equal(r.T, "afterwards", r.answer(r.reader), "misapplied on a")
+		Equal(r.T, "while the queue is stuck", r.answer(r.reader), "refused unflushed")
+		time.AfterFunc(5*time.Second, drain)
+		Equal(r.T, "if it drains during the query", r.answer(r.reader), "agree ")
 	})
 }
 
-func TestARecorderThatWaitsForItsHostKeepsNoWholeRoomFromItsVerdict(t *testing.T) {
+func TestARecordThatWaitsForItsInputKeepsNoWholeRoomFromItsVerdict(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
-		r.queueing()
+		r.queueing(hook.Live)
 		r.unload("a", "b")
 		time.Sleep(time.Minute)
 		began := time.Now()

@@ -91,7 +91,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 func unheard(absent []protocol.Enrolled, waiting []protocol.Session) error {
 	silent := slices.DeleteFunc(slices.Clone(absent), func(e protocol.Enrolled) bool { return slices.Contains(waiting, e.Session) })
 	if len(silent) == 0 {
-		return fmt.Errorf("%w (recorder %x, until its host has given it what is queued or half written)", source.ErrUnheard, absent[0].Session[:4])
+		return fmt.Errorf("%w (recorder %x, until it has read what waits in its input, or is half written)", source.ErrUnheard, absent[0].Session[:4])
 	}
 	who := fmt.Sprintf("recorder %x", silent[0].Session[:4])
 	if len(silent) > 1 {

@@ -86,7 +86,7 @@ type RollReply struct {
 	Present, Absent []Session
 	// Unheard has the entries of those that have not vouched, unless they have Left.
 	Unheard []Enrolled `cbor:",omitempty"`
-	// Waiting are those of the Absent that have answered, but wait for their hosts' input.
+	// Waiting are those of the Absent that have answered, but wait for their input, and aren't Embedded.
 	Waiting []Session `cbor:",omitempty"`
 	// OtherVersion says that a recorder which doesn't speak the protocol has tried to connect since the call.
 	OtherVersion bool `cbor:",omitempty"`

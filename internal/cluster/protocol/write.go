@@ -211,6 +211,9 @@ type VouchRequest struct {
 	Echo    Token
 	Behind  []cluster.Partition // those that the echo says nothing about
 	Backlog time.Duration       // how long its records have lately waited to be sent
+	// Embedded says that it runs in a server, whose queue it waits for only while that is behind. Otherwise
+	// it reads lines, and may wait without end: for the rest of one that an idle writer buffers, or for a long file.
+	Embedded bool `cbor:",omitempty"`
 	Seat
 	// Inherited says that it has sent all that dead recorders had left in its folder. Of the spools
 	// that it found there, each a Seat.File, it has then Sent some, and the rest are Unsent. Of those, the Unreadable have no owner.

@@ -81,6 +81,7 @@ const (
 // Link is safe for concurrent use.
 type Link struct {
 	Seat     protocol.Seat            // set before Vouch is called
+	Embedded bool                     // likewise, as in protocol.VouchRequest
 	Heritage atomic.Pointer[Heritage] // nil while dead recorders' spools wait to be sent
 
 	Clock *Clock

@@ -72,7 +72,7 @@ type Heritage struct{ Sent, Unsent, Unreadable []uint64 }
 
 // introduce adds what every vouch says of the recorder.
 func (l *Link) introduce(request *protocol.VouchRequest) {
-	request.Seat, request.Backlog = l.Seat, time.Duration(l.backlog.Load())
+	request.Seat, request.Embedded, request.Backlog = l.Seat, l.Embedded, time.Duration(l.backlog.Load())
 	request.Inherited, request.Sent, request.Unsent, request.Unreadable = false, nil, nil, nil
 	if h := l.Heritage.Load(); h != nil {
 		request.Sent = h.Sent[max(len(h.Sent)-protocol.MaxSpools, 0):]
