@@ -99,7 +99,9 @@ func (b *bisectCall) refuseAlert(room *verdict.Report, unfound error) *verdict.R
 	r.Outcome, r.Culprit, r.Lasting, r.Behind, r.Quick = verdict.Refused, nil, nil, nil, false
 	var lacking *source.MissingError
 	if !errors.As(unfound, &lacking) || len(lacking.Missing) == 0 {
-		r.Reason, r.Detail = source.Unavailable, unfound.Error()
+		if r.Reason, r.Detail = source.Unavailable, unfound.Error(); errors.Is(unfound, inspect.ErrLateStart) {
+			r.Reason, r.Missing = source.Earlier, nil
+		}
 		return &r
 	}
 	r.Reason, r.Detail, r.Missing = source.Gravest(lacking.Missing).Reason, "", nil

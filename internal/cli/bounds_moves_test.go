@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,42 @@ func TestASplitIsNamedAfterARangeWithNothingToCompare(t *testing.T) {
 	after := r.bisect(r.whole, verdict.Query{Since: verdict.Bound{Time: bound.Add(time.Nanosecond)}})
 	Equal(t, "the first half", before.Reason, source.Disjoint)
 	Equal(t, "the second", reportGist(after), reportGist(r.bisect(r.whole, verdict.Query{})))
+}
+
+func TestASplitOfOneReplicasLivesIsAfterTheBoundBeforeAPeerLoadsOne(t *testing.T) {
+	for _, fault := range []string{"x2!", "x2 x2"} {
+		newShell(t, newCounters("a: x1 "+fault+" from=a:1 x2 at=20 check y1 \n b: x1 from=a:"+fmt.Sprint(5+strings.Count(fault, " "))+" y1")).expect(`
+			bisect r => 1 event x:2
+			bisect r --until T10 => 0
+			bisect r --since T11 => 1 event x:2
+			bisect r --since T22 => 0`)
+	}
+}
+
+func TestAPageFromBeforeALateLogsFirstCheckBlamesNobody(t *testing.T) {
+	page := func(x, y int) string {
+		return fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": x, "y": 3}), hashOfCounts(map[string]int{"x": y, "y": 3}))
+	}
+	for room, want := range map[string]string{
+		"a: y1-3_ x1-5_ x6-10 check \n b: y1-3_ x1-5_ x6-8 check":                   `3 \(earlier\)`,
+		"a: y1-3_ x1-5_ x6-10 \n b: y1-3_ x1-5_ x6-8":                               `3 \(earlier\)`,
+		"a: y1-3_ x1-3_ x4-10 check expire=2 \n b: y1-3_ x1-3_ x4-8 check expire=2": `3 \(expired\)`,
+		"a: y1-3_ x1-10 y4 check \n b: y1-3_ x1-8 y4":                               `3 \(earlier\)`,
+		"a: y1-3_ x1-5_ check x6-10 \n b: y1-3_ x1-5_ check x6-8":                   `0 b lacks event x:8`,
+	} {
+		newShell(t, newCounters(room)).expect(page(9, 7) + " => " + want)
+	}
+}
+
+func TestAPageOfTwoStatesThatHadDriftedAlikeIsOnlyBehind(t *testing.T) {
+	hash := func(x int) history.StateHash { return hashOfCounts(map[string]int{"x": x, "y": 7}) }
+	newShell(t, newCounters("a: drift=y x1-5 check \n b: drift=y x1-3 check")).expect(fmt.Sprintf("bisect r --hash a=%s --hash b=%s => 0 b lacks event x:3", hash(4), hash(2)))
+}
+
+func TestALaggingHashAtAnUnknownEndIsRefused(t *testing.T) {
+	page := fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 4}), hashOfCounts(map[string]int{"x": 3}))
+	newShell(t, newCounters("a: x1-5 \n b: x1-3 sealed")).expect(page + ` => 3 from 4 on \(gap\)`)
+	newShell(t, newCounters("a: x1-5 \n b: x1-3 live")).expect("export r => 0\n" + page + " => 0 b lacks event x:4")
+	concurrent := fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 2, "y": 1}), hashOfCounts(map[string]int{"x": 3}))
+	newShell(t, newCounters("a: x1-2 y1 x3-9 \n b: x1-9 y1")).expect("export r --until a:2 => 0\n" + concurrent + ` => 3 \(unflushed\)`)
 }

@@ -384,6 +384,8 @@ func TestBounds(t *testing.T) {
 			bisect r --since T50 --quick => 3 \(earlier\)`},
 		"other replicas, of which one has had no check since a gap": {"a: x1-20 \n b: x1-14 x15~ x16-20 \n c: x1 x2~ x3-20", `
 			bisect r --since T10 => 3 Next\n[^#]*# what is saved`},
+		"other replicas, of which one has its check since a gap inside the range": {"a: x1-20 \n b: x1-14 x15~ x16-20 \n c: x1 x2~ x3-12 check x13-20", `
+			bisect r --since T10 => 3 Next\n(  # the newest[^#]*)?  # what is saved`},
 		"a gap whose events a restore dropped": {"a: x1-15 y1 \n b: x1-5 y1!~ from=a:5 x6-15 y1", `
 			bisect r --since a:10 => 3 \(gap\)
 			bisect r --since b:12 => 0

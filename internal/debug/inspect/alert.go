@@ -140,7 +140,10 @@ func findHashes(ctx context.Context, src source.Source, head source.Head, q Aler
 }
 
 func (s *search) alert(x, y sighting) *Alert {
-	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}, unshown: [2]history.Place{x.unshown, y.unshown}}
+	a := &Alert{Hashes: [2]Sighting{x.Sighting, y.Sighting}, records: [2]uint64{x.record, y.record}}
+	if x.added != y.added { // or they had drifted alike
+		a.unshown = [2]history.Place{x.unshown, y.unshown}
+	}
 	for i, seen := range a.Hashes {
 		if log, err := s.room.Log(seen.Replica); err == nil {
 			if a.epochs[i] = log.Epoch; seen.Time.UnixNano() >= s.moment {
@@ -148,7 +151,7 @@ func (s *search) alert(x, y sighting) *Alert {
 			}
 			if seen.Pos < log.End {
 				a.next[i] = log.Lacks(seen.Pos+1, seen.Pos+1)
-			} else if log.Tail == source.Silent || log.Tail == source.Unreachable {
+			} else if w := s.room.Window; log.Tail != source.Closed && log.Tail != source.Live && (log.Tail != source.Excerpt || w != nil && !w.Until.IsZero()) {
 				a.next[i] = []source.Missing{scope.Tail(log, 0)}
 			}
 		}
@@ -219,12 +222,15 @@ func (s *search) whyNotFound() error {
 		if replica, _, named := strings.Cut(strings.TrimRight(w.text, "="), "="); named && w.replica == "" {
 			return fmt.Errorf("--hash %q: %w %q among those compared", w.text, timeline.ErrNoReplica, replica)
 		}
-		if len(s.lacks(w)) == 0 {
+		if len(s.lacks(w)) == 0 && w.late == "" {
 			return fmt.Errorf("the hash %q is nowhere in a history that is whole: check the room, the replica and the hash, and whether its server died just after opening the log", w.text)
 		}
 		unfound = append(unfound, w)
 	}
-	return Lacking(s.lacks(unfound...))
+	if missing := s.lacks(unfound...); len(missing) > 0 {
+		return Lacking(missing)
+	}
+	return fmt.Errorf("%w on replica %q, so its state hashes before its first check are unknown", ErrLateStart, unfound[0].late)
 }
 
 func (s *search) lacks(hashes ...*wanted) (missing []source.Missing) {

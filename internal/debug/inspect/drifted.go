@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -23,6 +24,7 @@ type trueHash struct {
 	missed, unsure history.StateHash
 	anchors        int // checks and restores so far
 	blind          bool
+	late           bool // the running hash lacks the keys from before capture, so the first check shows no drift
 }
 
 // term is a key's part of the state hash, and how many anchors had passed when a record gave it.
@@ -33,9 +35,10 @@ type term struct {
 
 // take returns what the drifts that a record is the first to show have added to the state's hash.
 func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash) {
-	if e.Kind == history.Check && !h.blind {
+	if e.Kind == history.Check && !h.blind && !h.late {
 		shown = e.Extra.State.Sub(h.running.Add(h.missed))
 	}
+	h.late = h.late && !anchors(e)
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
 		if e.Extra.Listed {
@@ -130,10 +133,11 @@ func (d *driftSearch) read() (err error) {
 	for _, root := range d.forest.Lives {
 		if root.Needed && root.Source == nil {
 			first, err := root.First()
-			if err != nil {
+			if err = cmp.Or(err, d.forest.ProbeStart(root)); err != nil {
 				return err
 			}
 			h := &trueHash{terms: map[string]term{}, complete: !root.Blind() && first.State == history.StateHash{}, running: first.State, blind: first.Blind}
+			h.late = root.Attached || root.Start == timeline.AfterExpiry && first.Cut.HasHoles()
 			if err := d.follow(root, h); err != nil {
 				return err
 			}
@@ -153,13 +157,17 @@ func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 		if h.blind || !d.looksOn(w, at.Replica) {
 			continue
 		}
-		later := d.sums[w.ours.Sub(h.running.Add(h.missed))]
+		if h.late {
+			w.late = at.Replica
+		}
+		added := w.ours.Sub(h.running.Add(h.missed))
+		later := d.sums[added]
 		i := slices.IndexFunc(later, func(set []drift) bool { return !slices.ContainsFunc(set, passed) })
 		if h.is(*w.ours) {
 			w.note(d.sighting(w, e))
 		} else if i >= 0 {
 			seen := d.sighting(w, e)
-			seen.unshown = later[i][0].at
+			seen.unshown, seen.added = later[i][0].at, added
 			w.note(seen)
 		}
 	}

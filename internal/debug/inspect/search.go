@@ -32,14 +32,16 @@ type wanted struct {
 	replica, text string
 	ours          *history.StateHash
 	asValue       []byte
+	late          string      // a replica on which it may be from before a late log's first check
 	nearest       [2]sighting // the nearest so far, and the nearest on any other replica
 }
 
 type sighting struct {
 	Sighting
-	distance uint64        // from the search's moment
-	record   uint64        // a hash of what lies there
-	unshown  history.Place // the later record that shows a drift which the state already had, if any
+	distance uint64            // from the search's moment
+	record   uint64            // a hash of what lies there
+	unshown  history.Place     // the later record that shows a drift which the state already had, if any
+	added    history.StateHash // to its hash, by such drifts
 }
 
 func (x sighting) compare(y sighting) int {
@@ -212,7 +214,7 @@ func (s *search) advance(f *front) (read int64, err error) {
 }
 
 func (s *search) sighting(w *wanted, e *timeline.Entry) sighting {
-	return sighting{Sighting{Hash: w.text, Replica: e.Log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, s.distance(e.Time), digest(e), history.Place{}}
+	return sighting{Sighting: Sighting{Hash: w.text, Replica: e.Log.Replica, Pos: e.Pos, Time: time.Unix(0, e.Time).UTC()}, distance: s.distance(e.Time), record: digest(e)}
 }
 
 func digest(e *timeline.Entry) uint64 { return xxh3.Hash(e.AppendContent(nil)) + uint64(e.Time) }

@@ -99,8 +99,7 @@ func (in *inquiry) tryOthers(r *refusal) {
 	if r.reason != source.Unavailable && countGaps(in.extent.logs) <= leadGaps {
 		refused, extent, replicas := in.report, in.extent, in.Replicas
 		in.Replicas = others
-		unplaced := func(e *end) bool { return e.inUse && e.life.Root().FollowsGap() }
-		whole := in.measureWhole(extent.Room.Head(), false) && len(in.extent.edges) == 0 && !slices.ContainsFunc(in.extent.ends, unplaced)
+		whole := in.measureWhole(extent.Room.Head(), false) && len(in.extent.edges) == 0 && (&findings{inquiry: in}).checkPlaced() == nil
 		if in.report, in.extent, in.Replicas = refused, extent, replicas; !whole {
 			return
 		}

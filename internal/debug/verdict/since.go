@@ -12,27 +12,27 @@ import (
 	"example.com/splitpoint/internal/format/source"
 )
 
-// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a drift
-// to the range before, only if that doesn't agree. The match that shows a drift may come much later.
+// decideAcrossSince is decide. But it says that the replicas already differed, or leaves a split
+// to the range before, only if that doesn't agree. The match that shows one, or the peer that holds its other side, may come much later.
 func (in *inquiry) decideAcrossSince(f *findings) error {
 	in.agreedBefore = false
 	err := in.decide(f)
 	refused, ok := errors.AsType[*refusal](err)
 	excerpt := in.extent.Room.Window != nil && !in.extent.Room.Window.Since.IsZero() // which holds only a part of that range
-	differed, drifted := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasDrift()
-	if !differed && !drifted || !in.agreesBefore() {
+	differed, passed := ok && refused.reason == source.Earlier && !excerpt, err == nil && in.report.Outcome == Agree && f.hasRetained()
+	if !differed && !passed || !in.agreesBefore() {
 		return err
 	} else if excerpt {
-		return &refusal{reason: source.Earlier, detail: "a state had drifted before the file's range, and only records in it show that"}
+		return &refusal{reason: source.Earlier, detail: "a split lies before the file's range, and only records in it show that"}
 	}
 	in.agreedBefore = true
 	return in.decide(f)
 }
 
-func (f *findings) hasDrift() bool { return slices.ContainsFunc(f.all, f.isRetainedDrift) }
+func (f *findings) hasRetained() bool { return slices.ContainsFunc(f.all, f.isRetained) }
 
-func (f *findings) isRetainedDrift(found *finding) bool {
-	return found.Kind == judge.Drift && !f.blind(found) && !f.extent.expired(found.Shown())
+func (f *findings) isRetained(found *finding) bool {
+	return !f.blind(found) && !f.extent.expired(found.Shown())
 }
 
 // agreesBefore reports whether there is a range before --since, and it agrees or ends before some replica shares an event.
@@ -64,7 +64,7 @@ func (f *findings) precedes(found *finding) (bool, error) {
 		return false, nil
 	}
 	if f.agreedBefore {
-		if differed, err := f.differedAtStart(found); differed || err != nil || f.isRetainedDrift(found) {
+		if differed, err := f.differedAtStart(found); differed || err != nil || f.isRetained(found) {
 			return false, err
 		}
 	}

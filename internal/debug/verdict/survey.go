@@ -62,8 +62,8 @@ func (in *inquiry) survey() (o Outline, err error) {
 			o.apart = append(o.apart, fmt.Sprint(s.pair(), identify(found.Split)))
 		}
 	}
-	if len(current) == 0 && f.hasDrift() && in.agreesBefore() {
-		o.splits = append(o.splits, "a drift lies across the start")
+	if len(current) == 0 && f.hasRetained() && in.agreesBefore() {
+		o.splits = append(o.splits, "a split lies across the start")
 	}
 	// An older split is named if all those in the range have healed.
 	mayBeNamed := len(current) > 0 && !slices.ContainsFunc(current, func(found *finding) bool { return !f.healed(found) })
