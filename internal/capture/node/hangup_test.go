@@ -104,6 +104,55 @@ func TestTheCloseOfARecordersLastConnectionIsNoKill(t *testing.T) {
 	})
 }
 
+func TestARecorderThatHasCalledAgainIsNoLongerKilledOnANodeThatMissedThat(t *testing.T) {
+	for _, restartAll := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			next, drop := r.behindProxy()
+			r.unload("a", "b")
+			time.Sleep(time.Second)
+			drop(r.names()...)
+			time.Sleep(time.Second)
+			r.kill("n2")
+			r.heal()
+			time.Sleep(10 * time.Second)
+			Equal(r.T, "once it is back", r.answer(r.reader), "agree ")
+			r.cut("next", "*")
+			loadAndSplit(next)
+			if time.Sleep(15 * time.Second); restartAll {
+				r.kill("n0", "n1")
+				r.start("n0", "n1")
+			}
+			r.start("n2")
+			for range 3 {
+				time.Sleep(4 * time.Second)
+				Equal(r.T, "with the node that missed its return", r.answer(r.reader), "refused unflushed")
+			}
+		})
+	}
+}
+
+func TestARecorderThatHasCalledAgainCanStillBeKilledOrExcused(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		next, drop := r.behindProxy()
+		r.unload("a", "b")
+		time.Sleep(time.Second)
+		drop(r.names()...)
+		time.Sleep(time.Second)
+		r.kill("n2")
+		r.heal()
+		time.Sleep(10 * time.Second)
+		crash(next)
+		time.Sleep(15 * time.Second)
+		r.start("n2")
+		r.awaitReady("n2")
+		Equal(r.T, "after its kill", r.answer(r.reader), "agree ")
+		r.excuseAbsent(1)
+		Equal(r.T, "after its excuse", r.reader.CallRoll(r.soon(), "r"), nil)
+	})
+}
+
 func TestAStaleCallAndItsCloseAreNoKill(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		next := r.recorder("next")
@@ -137,6 +186,23 @@ func TestOnlyAFreshTokenShowsThatARecorderWasCalling(t *testing.T) {
 			Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), cutOff)
 		})
 	}
+}
+
+func TestACallThatWasHeldUpDoesNotBringAKilledRecorderBack(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		request, slow, killed := protocol.VouchRequest{Session: protocol.Session{1}}, r.client(r.admin), r.client(r.admin)
+		request.Echo = Must(protocol.Vouch.Call(r.soon(), slow.Wire().Peer("n2"), request)).Token
+		time.Sleep(10 * time.Second)
+		for _, node := range []string{"n0", "n1"} {
+			Must(protocol.Vouch.Call(r.soon(), killed.Wire().Peer(node), protocol.VouchRequest{Session: request.Session}))
+		}
+		Check(killed.Close())
+		time.Sleep(10 * time.Second)
+		Must(protocol.Vouch.Call(r.soon(), slow.Wire().Peer("n2"), request))
+		Check(slow.Close())
+		time.Sleep(time.Minute)
+		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), false)
+	})
 }
 
 func TestAKillIsKnownThoughOneNodeIsCutOff(t *testing.T) {

@@ -70,6 +70,7 @@ func (v *vouches) setHungUp(s *session, hungUp bool) {
 // note takes in a call.
 func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 	now, turn := s.touched, s.turn
+	fresh := now-s.met <= hangUpWithin // or else it may have been held up since before a kill
 	if s.last = now; s.first == 0 {
 		s.first = now
 	}
@@ -77,9 +78,11 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 		turn = protocol.Left
 	} else if turn.Excused() && turn != protocol.Left { // a call that was under way may come after the leave
 		turn++
+	} else if s.hungUp && fresh && turn != protocol.Left { // which outranks the nodes that still take it for killed
+		turn += 2
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
-	v.setHungUp(s, false)
+	v.setHungUp(s, s.hungUp && !fresh)
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded
 	s.inherited, s.sent, s.unsent, s.unreadable = request.Inherited, request.Sent, request.Unsent, request.Unreadable

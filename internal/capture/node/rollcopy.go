@@ -51,8 +51,8 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 		if s.first == 0 && !theirs.Turn.Excused() { // it has been silent here for all this life, and the peer knows for how much longer
 			s.last = min(s.last, at)
 		}
-		if theirs.HungUp && (s.first == 0 || at > s.met) {
-			v.setHungUp(s, true)
+		if hungUp := theirs.HungUp && (s.first == 0 || at > s.met); theirs.Turn > s.turn || (theirs.Turn == s.turn && hungUp) {
+			v.setHungUp(s, hungUp)
 		}
 		s.hearsay = hearsay
 		v.advance(s, theirs.Turn, at)

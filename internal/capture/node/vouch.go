@@ -187,11 +187,15 @@ func (n *Node) answerVouch(ctx context.Context, from *wire.Session, request prot
 		s.met = max(s.met, s.touched-time.Since(from.Began), 1)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
+	issued := moment(request.Echo.Serial)
+	echoes := request.Echo.Life == v.life && issued > 0 && issued < s.touched
+	if echoes {
+		s.met = max(s.met, issued)
+	}
 	if v.note(s, &request); request.Leaving {
 		v.awaitStored(ctx) // or a kill of all nodes would bring it back
 	}
-	if issued := moment(request.Echo.Serial); request.Echo.Life == v.life && issued > 0 && issued < s.touched {
-		s.met = max(s.met, issued)
+	if echoes {
 		s.echoed(issued, s.touched, slices.Compact(request.Behind))
 		s.heard = time.Now().Add(s.vouched - s.touched)
 		due := issued + min(max(minVouchInterval, time.Duration(v.connected)*time.Millisecond), maxVouchInterval)

@@ -21,7 +21,7 @@ var (
 	ListFirstRoll = method[None, []FirstEnrolled](61, "list first roll", cluster.RoleNode, 256)
 )
 
-// Turn counts how often a session was excused and came back. The highest stands.
+// Turn counts how often a session was excused or taken for killed, and came back. The highest stands.
 type Turn uint32
 
 // Left is the turn of a session that has taken leave, which no later call undoes.
