@@ -22,9 +22,10 @@ const rememberedRooms = 4096
 
 // Client is a source.Source over a cluster. It is safe for concurrent use.
 type Client struct {
-	wire  *wire.Client
-	views *lru.Cache[string, *view]
-	pace  pace
+	wire    *wire.Client
+	views   *lru.Cache[string, *view]
+	pace    pace
+	keepers keepers
 	// coordinating admits openings and declarations by their logs: see admit.
 	coordinating *semaphore.Weighted
 

@@ -85,7 +85,7 @@ func unavailableFrom(missing []source.Missing, last source.Range) []source.Missi
 
 // look polls a room's nodes, and remembers the view for the reads that follow.
 func (c *Client) look(ctx context.Context, room string, want level) (*view, error) {
-	for began, doubts := time.Now(), 0; ; {
+	for began, doubts, unserved := time.Now(), 0, 0; ; {
 		v, t, doubtful, err := c.lookOnce(ctx, room, want)
 		switch {
 		case err != nil:
@@ -111,10 +111,19 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 			// Likewise one node may have told of a close, and the others answered before the last records came.
 			doubts++
 		default:
+			var keepers []string
 			for _, log := range v.logs {
-				if log.Settle(ctx, roomStore{c, room}, room) != nil && ctx.Err() != nil { // any other failure is among its Missing
+				err := log.Settle(ctx, roomStore{c, room}, room)
+				if err != nil && ctx.Err() != nil { // any other failure is among its Missing
 					return nil, ctx.Err()
 				}
+				keepers = append(keepers, sole(v, err)...)
+			}
+			if len(keepers) > 0 && unserved < 3 { // the first failure may be a pass of expiry
+				if unserved, want = unserved+1, everyone; unserved > 1 && v.level == everyone {
+					c.keepers.distrust(keepers)
+				}
+				continue
 			}
 			c.views.Add(room, v)
 			return v, nil
@@ -140,7 +149,7 @@ func (c *Client) lookOnce(ctx context.Context, room string, want level) (v *view
 		return nil, nil, false, err
 	}
 	t = &tallies[0]
-	v = &view{room: room, logs: succession.Resolve(t.answers), level: t.level, live: map[protocol.Session]bool{}}
+	v = &view{room: room, logs: c.keepers.resolve(t.answers), level: t.level, live: map[protocol.Session]bool{}}
 	mu.Lock()
 	defer mu.Unlock()
 	took := time.Since(began)

@@ -57,9 +57,12 @@ func (c *Client) withView(ctx context.Context, room string, try func(*view) erro
 		}
 		// Only a view that is taken after a failure can tell that the records had not just expired.
 		tried := v
-		if v, err = c.look(ctx, room, everyone); err == nil && retried && v.expired() == tried.expired() {
+		if v, err = c.look(ctx, room, everyone); err != nil || !retried || v.expired() != tried.expired() {
+			continue
+		} else if v.level < everyone || !c.keepers.distrust(sole(v, failure)) {
 			return failure
 		}
+		v, err = c.look(ctx, room, everyone)
 	}
 	return err
 }
