@@ -58,6 +58,7 @@ type Options struct {
 	FS     disk.FS
 	Dial   wire.Dialer
 	Now    func() time.Time // the wall clock, which may be wrong
+	Clock  func() time.Time // see store.Options
 	Memory int64            // see store.Options
 	Logger *slog.Logger
 }
@@ -151,7 +152,7 @@ func (n *Node) openStore(options Options) (err error) {
 		return err
 	}
 	n.store, err = store.Open(store.Options{
-		Dir: options.Dir, FS: options.FS, Now: n.now, Memory: options.Memory, Logger: n.log,
+		Dir: options.Dir, FS: options.FS, Now: n.now, Clock: options.Clock, Memory: options.Memory, Logger: n.log,
 		Retention: n.view.Map().Retention, Horizon: n.horizon, Review: reviewExpiry, MergeClaims: mergeClaims, ClaimBase: claimBase, Erased: n.isErased,
 	})
 	if err != nil {

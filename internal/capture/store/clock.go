@@ -26,14 +26,26 @@ const mostLost = 64
 // Now returns the time by the clock of Block.Arrived.
 func (s *Store) Now() time.Time { return s.clock.steady.Add(s.uptime()) }
 
+// Clock returns a Now that outlives the store, since a store that has failed can't save its reading.
+// It is nil if the disk may have been changed for another.
+func (s *Store) Clock() func() time.Time {
+	if errors.Is(s.Err(), ErrStale) {
+		return nil
+	}
+	began, steady := s.clock.began, s.clock.steady
+	return func() time.Time { return steady.Add(time.Since(began)) }
+}
+
 func (s *Store) uptime() time.Duration { return time.Since(s.clock.began) }
 
-// startClock goes on from the last reading in the index: this clock's, and the wall clock's.
+// startClock goes on from Options.Clock, or else from the last reading in the index: this clock's, and the wall clock's.
 func (s *Store) startClock() error {
 	wall := s.options.Now().Round(0)
 	s.clock.began, s.clock.steady = time.Now(), wall
 	saved, err := s.index.get([]byte(clockKey))
-	if saved != nil {
+	if s.options.Clock != nil {
+		s.clock.steady = s.options.Clock()
+	} else if saved != nil {
 		in := field.NewReader(saved)
 		steady, then := time.Unix(0, int64(in.Uint())), time.Unix(0, int64(in.Uint()))
 		s.clock.steady = steady.Add(min(max(wall.Sub(then), 0), s.options.Retention/mostDowntime))

@@ -44,9 +44,10 @@ var (
 // RunNode runs the node in Dir, until ctx ends or the node is removed from the cluster.
 func RunNode(ctx context.Context, options NodeOptions) error {
 	options.OnReady = sync.OnceFunc(options.OnReady)
+	var clock func() time.Time
 	for pause := leastPause; ; {
 		began := time.Now()
-		err := runNode(ctx, options, began.Add(pause))
+		err := runNode(ctx, options, began.Add(pause), &clock)
 		if errors.Is(err, store.ErrFull) && !errors.Is(err, errReopen) {
 			options.Log.Warn("can't start until the disk has room", "error", err)
 			_ = wait.For(ctx, pause)
@@ -62,8 +63,8 @@ func RunNode(ctx context.Context, options NodeOptions) error {
 	}
 }
 
-// runNode is one life of the node, which doesn't end for a reopening before the time given.
-func runNode(ctx context.Context, options NodeOptions, lasts time.Time) (err error) {
+// runNode is one life of the node, which doesn't end for a reopening before the time given. It hands its store's clock on to the next.
+func runNode(ctx context.Context, options NodeOptions, lasts time.Time, clock *func() time.Time) (err error) {
 	// Checked before the claim, which would leave files in any folder named by mistake.
 	if _, err := os.Stat(filepath.Join(options.Dir, clusterdir.NodeFile)); err != nil {
 		return fmt.Errorf("%s is no node's folder: %w", options.Dir, err)
@@ -91,13 +92,14 @@ func runNode(ctx context.Context, options NodeOptions, lasts time.Time) (err err
 		return err
 	}
 	bulk.UseHugePages(2 << 30)
-	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Logger: options.Log})
+	n, err := node.Open(node.Options{View: view, Dir: filepath.Join(options.Dir, clusterdir.DataDir), Clock: *clock, Logger: options.Log})
 	if err != nil {
 		return err
 	}
 	opened.Store(n)
 	var reopen bool
 	defer func() {
+		*clock = n.Store().Clock()
 		if err = errors.Join(err, n.Close()); reopen {
 			err = errors.Join(err, errReopen)
 		}
