@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -88,5 +89,23 @@ func TestAnIndexOfAnotherVersionIsRefused(t *testing.T) {
 		if _, err := Open(s.options); err == nil || !strings.Contains(err.Error(), "index has version [1]") {
 			t.Errorf("opening it gave %v", err)
 		}
+	})
+}
+
+// Both rooms' records lie behind holes, so they get no floors. The scrub comes once the pass is done with the first.
+func TestAScrubDuringAPassBringsBackNothingThatHasLapsed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		first, second := packtest.NewLog("q", "a", 1, 6), packtest.NewLog("r", "a", 1, 6)
+		s := Must(Open(Options{Dir: "data", FS: vfs.NewMem(), Memory: 1 << 20, Retention: 10 * time.Minute, Review: func(ctx context.Context, x *Expiry) error {
+			_, err := x.Store.Scrub(ctx, 0)
+			return err
+		}}))
+		defer s.Close()
+		put(t, s, first.Run(1, 4, 6))
+		put(t, s, second.Run(1, 4, 6))
+		Check(s.Flush(t.Context()))
+		time.Sleep(15 * time.Minute)
+		Equal(t, "the bytes in blocks", s.Stats().BlockBytes, int64(0))
+		Equal(t, "what it says that it can't read", holdingOf(s, first, 1).Damaged, []Stretch{{4, 6}})
 	})
 }

@@ -199,6 +199,9 @@ func (s *Store) mendFrom(at location, b Block) error {
 	if err != nil || !slices.ContainsFunc(opened.Extents, mends) {
 		return err
 	}
+	if _, due := s.deadlines(); at.file.period <= due { // a pass of expiry may have unlisted it, and be about to delete the file
+		return nil
+	}
 	defer s.unflushed.Store(true)
 	return s.adopt(at, b)
 }
