@@ -85,3 +85,31 @@ func TestARunThatNoNodeHasHeardOutlastsAPowerCut(t *testing.T) {
 		w.expect("r", "1-10 silent")
 	})
 }
+
+func TestOpenBugARunIsJoinedOnToWhatPrecededALostOne(t *testing.T) {
+	OpenBug(t, "power-cut-drops-a-middle-run-with-no-gap")
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{})
+		give := func(from, to int) {
+			log := w.open(rec, "room")
+			for n := from; n <= to; n++ {
+				w.must(log.Append(counted(n)))
+			}
+			w.must(log.Close())
+		}
+		give(1, 5)
+		_, early := w.spoolFile()
+		give(6, 10)
+		crash(rec)
+		path, content := w.spoolFile()
+		for at := 0; at < len(early); at += sector { // both heads of the first run are lost
+			if bytes.Contains(early[at:][:sector], []byte("\x04room\x01a")) {
+				clear(content[at:][:sector])
+			}
+		}
+		w.must(os.WriteFile(path, content, 0o600))
+		w.sendSpool()
+		Equal(w.T, "the second run passes for the whole log", w.summary("room") == "1-5 closed", false)
+	})
+}

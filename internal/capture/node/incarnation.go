@@ -66,6 +66,8 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 	reply, err := ask(ctx, peer, protocol.Witness, w.shown(peer.Name()))
 	if err != nil {
 		return err
+	} else if reply.Unproven {
+		return errors.Join(errUnproven, w.learnOfPast(peer.Name(), reply.Most))
 	}
 	for name, incarnation := range reply.Incarnations {
 		if name != w.name {
@@ -79,8 +81,20 @@ func (w *wear) exchange(ctx context.Context, peer *wire.Peer) error {
 	return err
 }
 
+// learnOfPast takes a word that may be about another cluster's node. It counts only against a disk with no past,
+// or two emptied nodes would begin anew beside the last copy.
+func (w *wear) learnOfPast(witness string, shown protocol.Wear) error {
+	if w.atStart != (protocol.Wear{}) || shown == (protocol.Wear{}) {
+		return nil
+	}
+	return w.learn(witness, shown)
+}
+
 func (n *Node) witness(_ context.Context, from *wire.Session, shown protocol.Wear) (protocol.WitnessReply, error) {
 	most, err := n.wear.witness(from.Name, shown)
+	if n.unproven.Load() {
+		return protocol.WitnessReply{Most: protocol.Wear{Commits: min(most.Generation, 1)}, Unfilled: true, Unproven: true}, err
+	}
 	return protocol.WitnessReply{Most: most, Incarnations: n.wear.incarnations(), Unfilled: n.wear.behind.Load() || !n.standing.filled.Load()}, err
 }
 

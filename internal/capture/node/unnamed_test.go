@@ -24,7 +24,12 @@ func TestAnotherClustersOldBackupThatStartsFirstReachesNoPeer(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.record("r", 1, 10, "y")
 		r.record("foreign", 1, 10, "y")
-		r.awaitWhole()
+		for range 3 { // so that it knows of more wear on its peers than their namesakes have
+			r.kill(r.names()...)
+			r.start(r.names()...)
+			r.awaitWhole()
+			time.Sleep(2 * time.Second)
+		}
 		staging = r.snapshot("n0")
 	})
 	withCluster(t, 3, func(r *rig) {
@@ -39,10 +44,11 @@ func TestAnotherClustersOldBackupThatStartsFirstReachesNoPeer(t *testing.T) {
 		Equal(t, "it asks to be opened again", r.hosts["n0"].node.Store().Mendable(), true)
 		r.kill("n0")
 		Equal(t, "it is then refused", strings.Contains(r.startUnnamed("n0", r.hosts["n0"].fs), "another cluster's"), true)
+		r.record("r", 11, 20, "z") // the others carry on
 
 		r.rollBack("n0", own)
 		r.awaitWhole()
-		r.expect("r", "x1-10 closed")
+		r.expect("r", "x1-10 z11-20 closed")
 	})
 }
 

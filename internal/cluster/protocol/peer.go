@@ -112,6 +112,8 @@ type WitnessReply struct {
 	Incarnations Incarnations
 	// Unfilled says that the peer is new or behind, and so may know nothing of a caller that has a past.
 	Unfilled bool `cbor:",omitempty"`
+	// Unproven says that its data may be another cluster's. Most then only tells whether the caller has a past.
+	Unproven bool `cbor:",omitempty"`
 }
 
 // Less reports whether w is the earlier.
