@@ -367,6 +367,9 @@ func TestBounds(t *testing.T) {
 			bisect r => 3 Next\n[^#]*# the newest whole range[^#]*# what is saved`},
 		"a repeat at the cut of a replica that is behind": {"a: x1-10 \n b: x1-10 x5 x11-12", `
 			diff r a b => 1 "count":11`},
+		"a repeat at that cut, before a restart or a move": {"a: x1-10 \n b: x1-10 x5 x11 from=b:12 x12 \n c: from=b:12 x12", `
+			diff r a b => 1 "count":11
+			diff r a c => 1 "count":11`},
 		"a restore from a lost tail, before --since": {"a: x1-30 \n b: x1-4 x5-6~ sealed \n c: from=b:6 x7-30", `
 			bisect r a c --since a:25 => 3 b lacks positions 5-6
 			export r --since a:25 => 0

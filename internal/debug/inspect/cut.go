@@ -207,24 +207,31 @@ func lostSource(forest *lineage.Forest, root *lineage.Life) error {
 
 // along constructs a cut's state in the lineage of a position of a life, from one of its lives that begins inside the cut.
 func along(forest *lineage.Forest, life *lineage.Life, end history.Pos, start *lineage.Life, cut *history.Cut, r *replay.Replayer) (*Point, error) {
-	p := &Point{Events: cut.Size(), forest: forest, life: life, replayer: r}
-	if life == start { // this takes in the repeats and checks after the cut's last event
-		var err error
-		if end, _, err = scope.LastInside(life, end, cut); err != nil {
-			return nil, err
-		}
+	through := end
+	for next := life; next != start; next = next.Source {
+		through = next.From.Pos
 	}
 	last, err := life.Log.ProgressAt(end)
 	if err != nil {
 		return nil, err
 	}
+	reached, err := start.Log.ProgressAt(through)
+	if err != nil {
+		return nil, err
+	}
+	if reached.Cut.Contains(cut.Intersect(last.Cut)) { // this takes in the repeats and checks after the cut's last event
+		if end, _, err = scope.LastInside(start, through, cut); err != nil {
+			return nil, err
+		}
+		if last, err = start.Log.ProgressAt(end); err != nil {
+			return nil, err
+		}
+		life, through = start, end
+	}
+	p := &Point{Events: cut.Size(), forest: forest, life: life, replayer: r}
 	if cut.Contains(last.Cut) {
 		p.Place, p.Hash, p.Sure = life.Place(end), last.State, !last.Blind
 		return p, nil
-	}
-	through := end
-	for next := life; next != start; next = next.Source {
-		through = next.From.Pos
 	}
 	from, err := start.Seek(through, func(c *history.Cut) bool { return !cut.Contains(c) })
 	if err == nil && from.Pos > through {
