@@ -201,6 +201,7 @@ func (c *comparison) judge(s *stretch) {
 	}
 	if unequal && !s.blind && c.sight() != Gapped {
 		c.judgeUnlisted(s, &v)
+		c.judgeBorrowed(s, &v)
 	}
 	if c.sight() != Gapped {
 		c.setAside(drifts, &v)
@@ -382,6 +383,32 @@ func (c *comparison) judgeUnlisted(s *stretch, v *verdicts) {
 	unexplained, known := c.unexplained(s, v), len(v.splits)
 	if c.judgeOn(s, unexplained, v); len(unexplained) > 0 && len(unexplained) < len(s.keys) && len(v.splits) == known && len(v.shared) == 0 {
 		c.judgeOn(s, s.keys, v)
+	}
+}
+
+// judgeBorrowed looks for the cause of a new difference on a side whose whole state is lost to replay, as after an
+// earlier fault. If the stretch begins equal, the other side's state stands for it.
+func (c *comparison) judgeBorrowed(s *stretch, v *verdicts) {
+	if !c.whole() || len(s.keys) != 1 || !s.novel || len(v.splits)+len(v.shared) > 0 {
+		return
+	}
+	k := s.keys[0]
+	for side, steps := range s.steps {
+		state, borrowed := c.borrow(k.start[side], k.start[1-side])
+		for i := 0; i < len(steps) && borrowed; i++ {
+			step, e := steps[i], c.byDot[steps[i].Dot]
+			if step.Kind != Applied || step.Use(k.name) == nil || !state.equals(found(step, step.Use(k.name))) {
+				break
+			}
+			after := c.replay(step, s.keys, []value{state})[0]
+			if after.differs(left(step, step.Use(k.name))) && c.inRange(e) && e.applied(1-side) && !c.stale(e) && c.reproduces(e, 1-side) {
+				split := c.about(e, Misapplied, side, names(s.keys))
+				split.From, v.splits = c.given(s.keys, []value{state}), append(v.splits, split)
+			}
+			if state = after; !after.equals(left(step, step.Use(k.name))) {
+				break
+			}
+		}
 	}
 }
 

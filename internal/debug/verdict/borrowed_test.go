@@ -1,0 +1,18 @@
+package verdict_test
+
+import "testing"
+
+// No snapshot follows b's drift, so replay never reaches b's state again. Its second fault comes from a state that a never held.
+func TestASecondFaultIsNamedFromTheOtherSidesWholeState(t *testing.T) {
+	p, a, b := newPlay()
+	a.whole, b.whole = true, true
+	run(5, "k+1", a, b)
+	b.secretly("k+7")
+	run(5, "k=1", a, b)
+	run(5, "n+1", a, b)
+	fromA, fromB := a.make("i+1"), b.make("j+1")
+	a.apply(fromB)
+	b.botch(fromA, "i+2")
+	run(5, "n+1", a, b)
+	p.want(t, "drift on b [*] between [5 6] healed; lasting misapplied a:1 on b [*]")
+}
