@@ -439,7 +439,8 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 			}
 		}
 		var unheard, holes []history.Dot
-		for first := range heard.Without(l.Cut.Union(l.skipped)).Firsts() {
+		lacking := heard.Without(l.Cut.Union(l.skipped))
+		for first := range lacking.Firsts() {
 			if l.Cut.Reaches(first) {
 				holes = append(holes, first)
 			} else {
@@ -449,8 +450,8 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 		if len(unheard)+len(holes) == 0 {
 			continue
 		}
-		if slices.ContainsFunc(holes, ended.Cut.Has) {
-			return true, nil // it has yet to be decided
+		if len(holes) > 0 && lacking.Intersect(ended.Cut).Intersect(l.Cut.Filled()).Size() > 0 {
+			return true, nil // a hole has yet to be decided, perhaps behind one that no log holds
 		}
 		found, err := l.life.Ahead(l.At.Pos+1, func(first, last *history.Cut) bool {
 			return slices.ContainsFunc(unheard, last.Reaches) || slices.ContainsFunc(holes, func(d history.Dot) bool { return last.Has(d) && !first.Has(d) })

@@ -147,8 +147,15 @@ func (f *findings) unconvicted(found *finding) bool {
 		return e.life.Log != guessed.Log && e.life.Through(e.pos, found.blamed) && !f.traced(found.blamed, e.place())
 	}
 	inSource := func(other *finding) bool {
-		placed := other.Kind != judge.Earlier || other.ID.Seq == 0 // any event of its stretch may stand for a difference with no cause
-		return placed && slices.ContainsFunc(other.At[:], func(at history.Place) bool {
+		if other.Kind == judge.Earlier && other.ID.Seq != 0 { // any event of its stretch may stand for a difference with no cause
+			return slices.ContainsFunc(other.sightings, func(s sighting) bool {
+				through := func(at history.Place) bool {
+					return slices.ContainsFunc(s.incident.Sides[:], func(side history.Place) bool { return f.extent.At(side).Through(side.Pos, at) })
+				}
+				return !s.incident.Healed() && through(guessed.From) && !through(found.blamed)
+			})
+		}
+		return slices.ContainsFunc(other.At[:], func(at history.Place) bool {
 			return (other.blamed.Replica == "" || at == other.blamed) && guessed.Source.Through(guessed.From.Pos, at)
 		})
 	}

@@ -262,10 +262,11 @@ func TestLateCaptures(t *testing.T) {
 // These late captures once failed.
 func TestPinnedLateCaptures(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
-		"a_bug_that_comes_back_after_restores": {97},
+		"a_bug_that_comes_back_after_restores": {97, 3030},
+		"a_fault_in_a_whole_state":             {3030},
 		"a_fault_among_restarts":               {324},
 		"a_fault_on_a_board":                   {260},
-		"a_fleet_that_deploys":                 {203},
+		"a_fleet_that_deploys":                 {203, 216},
 		"all_wrong_alike_then_a_split":         {364},
 		"healthy_parents_come_late":            {60},
 		"many_faults":                          {485},
