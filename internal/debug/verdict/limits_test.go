@@ -3,6 +3,7 @@ package verdict_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -110,8 +111,9 @@ func cpuTime() time.Duration {
 }
 
 // The larger room takes a second or two of work. It once took time by the cube of its events.
+// The bounds on memory are about three times the need. The loose one on time is for work that allocates nothing.
 func TestAReplicaThatKeepsLosingKeysIsNamed(t *testing.T) {
-	for _, shape := range []struct{ events, keys, loseEvery, checkEvery int }{{600, 50, 1, 20}, {8000, 50, 1, 20}, {8000, 203, 10, 100}} {
+	for _, shape := range []struct{ events, keys, loseEvery, checkEvery, kilobytesEach int }{{600, 50, 1, 20, 200}, {8000, 50, 1, 20, 200}, {8000, 203, 10, 100, 12}} {
 		p, a, b := newPlay()
 		for n := range shape.events {
 			key := fmt.Sprint("k", n%shape.keys)
@@ -122,14 +124,22 @@ func TestAReplicaThatKeepsLosingKeysIsNamed(t *testing.T) {
 				b.log("check", "hash")
 			}
 		}
-		src, began := p.capture(), cpuTime()
+		src, before, began := p.capture(), bytesAllocated(), cpuTime()
 		report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
 		if !strings.HasPrefix(gist(report), "drift on b") || int(report.Culprit.Between[1]) != shape.checkEvery+1 {
 			t.Fatal(gist(report))
 		} else if work := cpuTime() - began; work > time.Duration(shape.events)*5*time.Millisecond {
 			t.Fatalf("%+v took %v", shape, work)
+		} else if each := (bytesAllocated() - before) / 1000 / shape.events; each > shape.kilobytesEach || int(report.Replayed) > 3*shape.events {
+			t.Fatalf("%+v took %d kB for each event, and %d replays", shape, each, report.Replayed)
 		}
 	}
+}
+
+func bytesAllocated() int {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int(stats.TotalAlloc)
 }
 
 func TestEveryReplicaCountsHoweverManyThereAre(t *testing.T) {
