@@ -169,7 +169,7 @@ func (q question) judgeRefusal() string {
 	if q.Until == 0 && r.Gap != nil && !namesGap && r.log(r.Gap.Replica).saved.by(q.Began) > r.Gap.To {
 		return falseRange
 	}
-	if q.mayRefuse(namesGap) || q.unheard && strings.Contains(q.Report.Detail, goneOn) {
+	if q.mayRefuse(namesGap) || q.mayHaveGoneOn() {
 		return ""
 	}
 	return needless
@@ -177,6 +177,14 @@ func (q question) judgeRefusal() string {
 
 // goneOn is in the refusal of a closed log that a recorder which is cut off may have opened again. The nodes can't know that it hasn't.
 const goneOn = "may have gone on elsewhere"
+
+// mayHaveGoneOn says whether a refusal is for such logs alone: those that had been given their last line, in a range that has no end.
+func (q question) mayHaveGoneOn() bool {
+	return q.unheard && q.Until == 0 && strings.Contains(q.Report.Detail, goneOn) && !slices.ContainsFunc(q.Report.Missing, func(m missing) bool {
+		log := q.room.log(m.Replica)
+		return m.From != log.sent.by(q.ended)+1 || slices.ContainsFunc(log.sent, func(s step) bool { return s.pos >= m.From })
+	})
+}
 
 // mayRefuse says whether the range was anything but whole and flushed.
 func (q question) mayRefuse(namesGap bool) bool {

@@ -133,8 +133,12 @@ func TestOnlyARecorderThatIsCutOffExcusesTheRefusalOfAClosedRoom(t *testing.T) {
 	for _, c := range []struct {
 		writer, detail string
 		asked          int64
+		last           uint64 // the position that the log has in the end
 		want           bool
-	}{{cutOff, goneOn, 15, false}, {cutOff, goneOn, 21, true}, {cutOff, goneOn, 8, true}, {cutOff, "", 15, true}, {live, goneOn, 15, true}} {
+	}{
+		{cutOff, goneOn, 15, 1, false}, {cutOff, goneOn, 21, 1, true}, {cutOff, goneOn, 8, 1, true},
+		{cutOff, "", 15, 1, true}, {live, goneOn, 15, 1, true}, {cutOff, goneOn, 15, 2, true},
+	} {
 		refusal := &report{Outcome: "refused", Reason: "unflushed", Detail: c.detail, Missing: []missing{{Replica: "a", From: 2}}}
 		findings := judge([]entry{
 			{Room: "closed", Truth: &truth{Writer: live}},
@@ -144,6 +148,7 @@ func TestOnlyARecorderThatIsCutOffExcusesTheRefusalOfAClosedRoom(t *testing.T) {
 			{At: at(10), Room: "other", Replica: "a", Sent: &line{Pos: 1}},
 			{At: at(20), Room: "other", Replica: "a", Saved: 1},
 			{At: at(c.asked + 1), Room: "closed", Answer: &answer{Command: "bisect", Began: at(c.asked), Exit: 3, Report: refusal}},
+			{At: at(30), Room: "closed", Replica: "a", Sent: &line{Pos: c.last}},
 		}, phases{{}})
 		if got := slices.ContainsFunc(findings, func(f finding) bool { return f.kind == needless }); got != c.want {
 			t.Errorf("%+v: %v", c, findings)
