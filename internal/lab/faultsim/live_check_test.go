@@ -69,7 +69,7 @@ func (r *replica) readBack(ctx context.Context, src source.Source) map[*liveReco
 	if lacking, ok := errors.AsType[*source.MissingError](err); ok {
 		log.Missing = append(log.Missing, lacking.Missing...)
 	} else if err != nil && !errors.Is(err, source.ErrNoRoom) {
-		room.checkError(err)
+		room.checkError(err, asked)
 		return nil
 	}
 	unreachable := log.Tail == source.Unreachable
@@ -192,7 +192,7 @@ func (room *liveRoom) checkReason(reason source.Reason, answer any) {
 	}
 }
 
-func (room *liveRoom) checkError(err error) {
+func (room *liveRoom) checkError(err error, asked time.Time) {
 	room.note("%s: %v", room.name, err)
 	_, isMissing := errors.AsType[*source.MissingError](err)
 	unsaved := func(r *replica) bool { return len(r.records) == 0 || r.records[0].acked.IsZero() }
@@ -200,7 +200,9 @@ func (room *liveRoom) checkError(err error) {
 	case isMissing || errors.Is(err, source.ErrUnavailable) || room.ctx.Err() != nil:
 	case errors.Is(err, context.DeadlineExceeded):
 		room.violate(liveness, "%s: a query got no answer in %v", room.name, mostRecovery)
-	case !slices.ContainsFunc(room.replicas, unsaved):
+	case errors.Is(err, source.ErrNoRoom) && slices.ContainsFunc(room.replicas, func(r *replica) bool { return !r.unsavedAt(asked) }):
+		room.violate(promise1, "%s has acknowledged records, but: %v", room.name, err)
+	case !errors.Is(err, source.ErrNoRoom) && !lacksAReplica(err), !slices.ContainsFunc(room.replicas, unsaved):
 		room.violate(promise4, "%s: an error in place of a verdict or a refusal: %v", room.name, err)
 	}
 }
@@ -218,7 +220,7 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 	room.mu.Lock()
 	defer room.mu.Unlock()
 	if err != nil {
-		room.checkError(err)
+		room.checkError(err, asked)
 		return nil
 	}
 	answer := fmt.Sprintf("%s, asked at %v: %s", room.name, asked.Sub(room.began), describe(report))
@@ -244,9 +246,9 @@ func (room *liveRoom) bisect(ctx context.Context, src source.Source) *verdict.Re
 	default:
 		switch {
 		case report.Reason == source.Disjoint && room.onlyOneHasBegun(report, asked):
-		case unheardOf:
+		case report.Reason == source.Earlier && unheardOf:
 			room.tally.UnheardOf++
-		case !room.tooOld(room.began, time.Now()):
+		default:
 			room.violate(promise4, "a refusal for a false reason: %s", answer)
 		}
 	}

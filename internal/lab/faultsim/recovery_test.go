@@ -130,7 +130,7 @@ func (w *world) checkOwed(l *ledger, log *source.Log, when string) (whole bool) 
 	defer w.mu.Unlock()
 	owed := func(e *entry) bool { return e.owed && !l.contested && !w.mayHaveExpired(e, time.Now()) }
 	if log == nil {
-		if l.highest(owed) > 0 && !w.expiring() {
+		if l.highest(owed) > 0 && !w.tooOld(l.room.began(), time.Now()) { // expiry may overtake a read
 			w.violate(liveness, "%s, %v can't be read", when, l)
 		}
 		return false

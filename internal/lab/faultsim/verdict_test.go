@@ -10,6 +10,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/sweep"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/sim"
@@ -101,9 +102,14 @@ func (w *world) checkError(r *room, logs []*ledger, err error, asked time.Time) 
 		if slices.ContainsFunc(r.logs, func(l *ledger) bool { return !unsaved(l) }) {
 			w.violate(promise1, "%s has acknowledged records, but: %v", r.name, err)
 		}
-	case !slices.ContainsFunc(logs, unsaved):
+	case !lacksAReplica(err) || !slices.ContainsFunc(logs, unsaved):
 		w.violate(promise4, "%s: an error in place of a verdict or a refusal: %v", r.name, err)
 	}
+}
+
+// lacksAReplica reports whether an error says that a name is unknown, or that only one is known.
+func lacksAReplica(err error) bool {
+	return errors.Is(err, timeline.ErrNoReplica) || strings.Contains(err.Error(), "two replicas or more")
 }
 
 // reach returns how far a log must go to hold every event up to a bound.
@@ -234,7 +240,7 @@ func (q *question) checkRefusal() {
 			q.violate(promise4, "acknowledged events are left out: %v", q)
 		}
 	case source.Expired:
-		if !q.expiring() {
+		if !q.tooOld(q.room.began(), time.Now()) {
 			q.violate(promise4, "nothing can have expired: %v", q)
 		}
 	default:
