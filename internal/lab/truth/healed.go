@@ -9,21 +9,33 @@ import (
 )
 
 func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
-	if !h.seesEnd() || h.Late || h.lostLineage() {
+	if !h.Until.IsZero() || len(h.Gaps) > 0 && !h.Merged || h.lostLineage() {
 		return nil
 	}
 	sided := s.fault != nil && c.Replica != "" && c.Kind != verdict.Content
 	switch {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
+	case !c.Healed && (h.Merged && h.precedesMerge(s) || h.Late && h.precedesCapture(s)): // no record may show the match that healed it
+	case h.Merged && h.precedesMerge(s): // the debugger may wrongly call that healed: journal/bugs/merge-heals-a-split-that-lasts.md
 	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse) || !h.faultInUse()):
 		return mistake("not healed, though all end equal", "%s", c.Kind)
-	case !c.Healed && h.restoresFromLost() && !h.allEndEqual(): // nothing says that the split isn't in that snapshot
+	case !c.Healed && sided && h.restoresFromLost() && h.stillDiffer(s.fault.keys): // by the definition, such a restore heals nothing on those
 	case !c.Healed && sided && h.healed(s.fault) && (len(c.Keys) > 0 || !s.fault.unnamed()):
 		return mistake("not healed, though equal again", "%s", h.describe(s))
 	case c.Healed && s.fault != nil && h.lasts(s.fault):
 		return mistake("healed, though never equal again", "%s", h.describe(s))
 	}
 	return nil
+}
+
+// precedesMerge reports whether a split may lie in what was merged, or in the lineage that the merge left behind.
+func (h *hearing) precedesMerge(s split) bool {
+	return s.fault == nil || s.fault.event == none || h.cutAt(verdict.Bound{Replica: h.Gaps[0].Replica, Pos: h.Gaps[0].To}).has(s.fault.event)
+}
+
+// precedesCapture reports whether a split may lie before some late log's first record.
+func (h *hearing) precedesCapture(s split) bool {
+	return s.fault == nil || s.fault.event == none || h.Unplaced || h.uncaptured().has(s.fault.event)
 }
 
 // unnamed reports whether a drift was shown by a hash alone, and its key drifted again before any record gave it. While
@@ -91,6 +103,16 @@ func (h *hearing) restoresFromLost() bool {
 		return slices.ContainsFunc(l.steps, func(s step) bool {
 			return h.kept(s) && isRestore(s.Moment) && lastRecord(s.Prev) != nil && !h.kept(step{lastRecord(s.Prev), none})
 		})
+	})
+}
+
+// stillDiffer reports whether two lineages in use end with other events, or with other values in one of some keys.
+func (h *hearing) stillDiffer(keys []string) bool {
+	return h.anyPair(func(p *pair) bool {
+		a, b := p.sides[0], p.sides[1]
+		return h.bothInUse(p) && !p.endsEqual() && (!p.level() || len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool {
+			return !bytes.Equal(a.state[key], b.state[key]) || !bytes.Equal(a.logged[key], b.logged[key])
+		}))
 	})
 }
 

@@ -31,6 +31,35 @@ func (h *hearing) lostDrift(f *fault) bool {
 		slices.ContainsFunc(f.lineage.steps[:f.step+1], func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
 }
 
+// unwitnessed reports whether a view has lost what a drift's own log would show it by: the key's earlier value, the state beneath a hash, or a snapshot's source.
+func (h *hearing) unwitnessed(f *fault) bool {
+	unlinked := len(f.lineage.steps) - len(h.linked(f.lineage))
+	return !h.seesStart() && (len(f.carriers) > 0 || !isEvent(f.shown) || !h.gives(f.lineage.steps[min(unlinked, f.step):f.step], f.keys[0]))
+}
+
+// keptAlone reports whether the records that are kept of some lineage share no event with another replica's.
+func (h *hearing) keptAlone() bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return !slices.ContainsFunc(h.linked(l), func(s step) bool {
+			return s.event != none && h.kept(s) && slices.ContainsFunc(h.events[s.event].moments, func(m *sim.Moment) bool {
+				return m.Replica != s.Replica && h.kept(step{m, s.event}) && slices.ContainsFunc(h.compared, func(other *lineage) bool { return other.replica == m.Replica })
+			})
+		})
+	})
+}
+
+// opensAtAnEnd reports whether a late log's opening restore has the cut at which another's ends, with no members line to say if that is still in use.
+func (h *hearing) opensAtAnEnd() bool {
+	return h.Late && h.room.Members == nil && slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		for replica, pos := range h.Expired {
+			if replica != l.replica && h.cutAt(verdict.Bound{Replica: replica, Pos: pos}).equal(l.counted) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // twinIsLost reports whether a hash shows a drift that no kept record puts a key to, and only lost records showed another lineage's like it.
 func (h *hearing) twinIsLost(f *fault) bool {
 	before := f.lineage.steps[:f.step]
@@ -61,19 +90,25 @@ func (h *hearing) unsourced(f *fault) bool {
 	return slices.ContainsFunc(h.carriers(f), func(m *sim.Moment) bool { return m.Record.Extra.From.Pos == 0 })
 }
 
-// beganApart reports whether a drift may be how an opening restore shows what went wrong before the capture.
-// It names a replica only if that is where it went wrong, or all the others share it.
-func (h *hearing) beganApart(c *verdict.Culprit) bool {
+// uncaptured returns the events that some late log had before it began.
+func (h *hearing) uncaptured() *events {
 	lost := new(events)
 	for replica, pos := range h.Expired {
 		lost.join(h.cutAt(verdict.Bound{Replica: replica, Pos: pos}))
 	}
+	return lost
+}
+
+// beganApart reports whether a drift may be how an opening restore shows what went wrong before the capture.
+// It names a replica only if that is where it went wrong, or all the others share it.
+func (h *hearing) beganApart(c *verdict.Culprit) bool {
+	lost := h.uncaptured()
 	uncaptured := func(l *lineage) bool {
 		return slices.ContainsFunc(l.faults, func(f *fault) bool {
 			return f.planted.After < h.Expired[f.planted.Replica] || c.Replica == "" && (lost.covers(f.held) || lost.has(f.event))
 		})
 	}
-	if c.Between == nil || c.Between[0] > 1 || !slices.ContainsFunc(h.lineages, uncaptured) && !h.anyPair(h.orderMatters) {
+	if c.Between == nil || c.Between[0] > 1 || !slices.ContainsFunc(h.lineages, uncaptured) && !h.anyPair(h.orderMatters) || !h.fitsDamage(c, lost) {
 		return false
 	}
 	return c.Replica == "" || h.anyPair(h.orderMatters) || all(h.lineages, func(l *lineage) bool { return l.replica == c.Replica || uncaptured(l) }) ||

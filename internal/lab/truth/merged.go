@@ -14,11 +14,19 @@ func (h *hearing) flawless() bool {
 	return all(h.lineages, func(l *lineage) bool { return len(l.faults) == 0 && !l.hidesDrift }) && !h.anyPair(h.orderMatters)
 }
 
+// merges reports whether a lineage passes through the merge.
+func (h *hearing) merges(l *lineage) bool {
+	return h.Merged && slices.ContainsFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Record != nil && !h.kept(s) })
+}
+
 // mergedApart reports whether a drift may be how a merge's restore shows an earlier difference. It names
 // the replica that merged only if something had gone wrong there, or on two others.
 func (h *hearing) mergedApart(c *verdict.Culprit) bool {
 	merge := h.Gaps[0]
 	restore := h.room.At(history.Place{Replica: merge.Replica, Pos: merge.To})
+	if !h.fitsDamage(c, h.cut(restore)) {
+		return false
+	}
 	// With no "from", a replica that loads the merged state may as well have spoiled its own, and passed that on.
 	if pos, named := c.Positions[c.Replica]; named && pos > 0 && c.Replica != merge.Replica && !h.flawless() {
 		if shown := h.room.At(history.Place{Replica: c.Replica, Pos: pos}); isRestore(shown) && lastRecord(shown.Prev) == restore && h.mayRestart(shown) != nil {

@@ -36,7 +36,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if h.Merged && !c.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}
-	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.endsEarly() && h.cameLate(c, e) {
+	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
 	if len(faults) == 0 {
@@ -78,10 +78,10 @@ func (h *hearing) inheritsSkip(f *fault, replica string) bool {
 	})
 }
 
-// cameLate reports whether a replica applied an event after a descendant. Until it came, it was skipped.
+// cameLate reports whether a replica applied an event after a descendant, and the range may end or a merge began before it came. Until then it was skipped.
 func (h *hearing) cameLate(c *verdict.Culprit, e int) bool {
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		return l.held.has(e) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
+		return l.held.has(e) && (h.endsEarly() || h.merges(l) && !h.kept(l.steps[l.at[e]])) && slices.ContainsFunc(l.steps[:l.at[e]], func(s step) bool {
 			return s.Moment != nil && s.event != none && s.Replica == c.Replica && h.ancestors(s.event).has(e)
 		})
 	})
@@ -148,7 +148,7 @@ func (h *hearing) divides(f *fault) bool {
 			return theirs != nil && (len(f.keys) > 0 || theirs.Changed() || s == nil || !s.alike())
 		case f.kind == verdict.Content:
 			return theirs != nil && h.differInEffect(f.planted.Record, theirs)
-		case !other.hasLike(f) || h.endsEarly() || h.Unplaced: // a bound may fall between like faults, and a log's first record of an event may be its repeat
+		case !other.hasLike(f) || h.endsEarly(f.lineage, other) || h.Unplaced: // a bound may fall between like faults, and a log's first record of an event may be its repeat
 			return true
 		case f.kind == verdict.Misapplied:
 			return s == nil || !s.alike() || slices.ContainsFunc(f.planted.Record.Changes, func(c history.Change) bool {
@@ -243,7 +243,7 @@ func (h *hearing) recognizeOrder(c *verdict.Culprit, e int) ([]split, *Mistake) 
 			if x == nil || y == nil || !a.held.has(with) || !b.held.has(e) || a.at[e] > a.at[with] || b.at[e] < b.at[with] {
 				continue
 			}
-			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && !h.endsEarly() && !h.mayMatchSooner(h.pair(a, b), e, with) {
+			if s := h.pair(a, b).of[e]; s != nil && all(s.cells, (*cell).clean) && !h.endsEarly(a, b) && !h.mayMatchSooner(h.pair(a, b), e, with) {
 				m = mistake("an order that no match shows", "%s and %s", c.ID, c.With)
 			} else if h.commute(x, y) && h.commute(b.record(e), a.record(with)) {
 				m = mistake("an order of events that commute", "%s and %s", c.ID, c.With)
@@ -288,7 +288,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 	if c.ID != nil {
 		return nil, mistake("malformed", "no event is to blame for a drift")
 	}
-	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c.Replica) || h.outvoted(c.Replica)) {
+	if h.room.OwnHash && len(c.Keys) == 0 && (h.ownHashShowsDrift(c) || h.outvoted(c.Replica)) {
 		return []split{{}}, nil
 	}
 	if h.Late && h.beganApart(c) || h.Merged && h.mergedApart(c) {
@@ -356,7 +356,7 @@ func (h *hearing) suspects(f *fault, replica string) []*sim.Moment {
 func (h *hearing) leavesOpen(f *fault, replica string) bool {
 	if replica == "" {
 		before := lastRecord(f.planted.Prev) // a drift just after a restore with no hash leaves the records of one in its snapshot
-		return f.atStart || h.unsourced(f) || !h.seesStart() || before != nil && isHashless(before) && before.Record.Extra.From.Pos == 0
+		return f.atStart || h.unsourced(f) || h.unwitnessed(f) || before != nil && isHashless(before) && before.Record.Extra.From.Pos == 0
 	}
 	others := map[string]bool{}
 	for _, l := range h.compared {
@@ -364,7 +364,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			others[l.replica] = others[l.replica] || l.hasLike(f)
 		}
 	}
-	return (f.atStart || !h.seesStart() || h.unsourced(f) && f.held.empty() && f.shown.Record.Pos == 1 && h.tellsOf(replica, f.keys[0])) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
+	return (f.atStart || h.unwitnessed(f) || h.unsourced(f) && f.held.empty() && f.shown.Record.Pos == 1 && h.tellsOf(replica, f.keys[0])) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
 }
 
 // tellsOf reports whether a replica's log gives a key's value, or a hash of its state.
@@ -373,10 +373,13 @@ func (h *hearing) tellsOf(replica, key string) bool {
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.
-func (h *hearing) ownHashShowsDrift(replica string) bool {
+// On a replica that is named, it did so by the end of the place that is given.
+func (h *hearing) ownHashShowsDrift(c *verdict.Culprit) bool {
 	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
 		at := slices.IndexFunc(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == sim.Drift })
-		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool { return isEvent(s.Moment) && (replica == "" || s.Replica == replica) })
+		return at >= 0 && slices.ContainsFunc(l.steps[at:], func(s step) bool {
+			return isEvent(s.Moment) && (c.Replica == "" || s.Replica == c.Replica && c.Between != nil && s.Record.Pos == c.Between[1])
+		})
 	})
 }
 

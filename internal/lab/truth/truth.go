@@ -152,13 +152,15 @@ func (h *hearing) seesEveryLog() bool {
 }
 
 // endsEarly reports whether a split may come from a range that ends before the logs do, as a lead's may, or from
-// a lineage that a merge ended. That end is one more match.
-func (h *hearing) endsEarly() bool { return !h.Until.IsZero() || h.report.Lead != nil || h.Merged }
+// one of some lineages that a merge ended. That end is one more match.
+func (h *hearing) endsEarly(lineages ...*lineage) bool {
+	return !h.Until.IsZero() || h.report.Lead != nil || slices.ContainsFunc(lineages, h.merges)
+}
 
-// mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view.
+// mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view: members lines say only that its name has gone.
 func (h *hearing) mayUse(l *lineage) bool {
 	return l.mayBeInUse || len(l.heirs) > 0 && all(l.heirs, func(m *sim.Moment) bool {
-		return m.Record.Pos <= h.Expired[m.Replica] || len(h.Replicas) > 0 && !slices.Contains(h.Replicas, m.Replica)
+		return m.Record.Pos <= h.Expired[m.Replica] && h.room.Members == nil || len(h.Replicas) > 0 && !slices.Contains(h.Replicas, m.Replica)
 	})
 }
 
@@ -241,9 +243,9 @@ func (h *hearing) checkRefusal() *Mistake {
 	case source.Gap:
 		due = len(h.Gaps) > 0 && !h.Merged
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 && (!h.Merged || !h.flawless() || h.behindTheMerge()) || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
+		due = len(h.Gaps) > 0 && (!h.Merged || h.behindTheMerge()) || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
 	case "disjoint":
-		due = !h.seesAll() || h.alone() != nil && len(h.visible()) == 0
+		due = !h.Since.IsZero() || !h.Until.IsZero() || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":
 		due = !h.room.TwoBuilds && slices.ContainsFunc(h.compared, func(l *lineage) bool { return slices.ContainsFunc(l.faults, h.beliesReducer) })
 	default:
@@ -310,6 +312,11 @@ func (h *hearing) awaitsParent(l *lineage) bool {
 // orderMatters reports whether an event that overwrites a key, and another on that key, were applied in both orders.
 // An early end may show that, though no other match does, and so may one whose difference could be a passing one.
 func (h *hearing) orderMatters(p *pair) bool {
+	return h.crosses(p, func(int, int, string) bool { return true })
+}
+
+// crosses reports whether two such events, with a key that they share, pass a test.
+func (h *hearing) crosses(p *pair, test func(x, y int, key string) bool) bool {
 	a, b := p.sides[0], p.sides[1]
 	both := a.held.without(a.held.without(b.held)).list()
 	overwrites := map[int]bool{}
@@ -319,7 +326,7 @@ func (h *hearing) orderMatters(p *pair) bool {
 	return slices.ContainsFunc(both, func(x int) bool {
 		return slices.ContainsFunc(both, func(y int) bool {
 			return a.at[x] < a.at[y] && b.at[x] > b.at[y] && p.of[x] == p.of[y] && (overwrites[x] || overwrites[y]) &&
-				slices.ContainsFunc(p.keys(x), func(key string) bool { return slices.Contains(p.keys(y), key) })
+				slices.ContainsFunc(p.keys(x), func(key string) bool { return slices.Contains(p.keys(y), key) && test(x, y, key) })
 		})
 	})
 }
@@ -382,7 +389,7 @@ func (h *hearing) checkEnds() *Mistake {
 // checkBehind demands the events that a replica in use lacks and another in use holds. It also
 // allows those that were skipped, and those that only a lineage which is no longer in use holds.
 func (h *hearing) checkBehind() *Mistake {
-	if !h.seesEnd() || h.Unplaced || h.Late && h.room.Members == nil { // a log may have had an event before it began, or go on from another's end
+	if !h.seesEnd() || h.Unplaced || h.opensAtAnEnd() { // a log may have had an event before it began, or go on from another's end
 		return nil
 	}
 	listed := 0

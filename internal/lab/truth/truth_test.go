@@ -169,6 +169,10 @@ func TestAllowancesAreForRoomsWithTheSameRecords(t *testing.T) {
 			style: sim.Style{Whole: 9, From: true}, rooms: [2][2]acts{{{load, drift, y}, {x, save, y}}, {{spoiled, y}, {x, save, y}}},
 			right: drifted("a", 1, 2), wrong: drifted("a", 2, 3),
 		},
+		"a whole state with no source is spoiled on the way, or just after": {
+			style: sim.Style{Whole: 9}, rooms: [2][2]acts{{{spoiled, y}, {x, save, y}}, {{load, drift, y}, {x, save, y}}},
+			right: drifted("", 1, 2), wrong: drifted("b", 1, 2),
+		},
 		"a blank copy is taken after a repeat, or before": {
 			style: sim.Style{Whole: 9}, rooms: [2][2]acts{{{load}, {x, x, save}}, {{load}, {x, save, x}}},
 			right: agree, wrong: repeated,
