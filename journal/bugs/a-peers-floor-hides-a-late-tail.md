@@ -12,7 +12,7 @@ Status: fixed, with a residue
 
 **Test.** `TestANodeThatMissedALateTailMakesNoOtherExpireIt` in `internal/capture/node`, with a case for each half.
 
-**Cost.** A refill asks each other home once more about the rooms that have floors, and waits up to 5 s for one that hangs.
+**Cost.** A refill asks each other home once more about the rooms that have floors, and every half minute waits up to 5 s for one that hangs.
 
 **What failed on the way.** The first fix had only the second half, and the test still failed, before its refill.
 

@@ -30,12 +30,12 @@ It has no such file, so any node started on it.
 
 With no peer ready the node took the folder for its own, and its peers copied the foreign runs when they came.
 
-**Fix:** Until it can tell, such a node only answers its peers' questions: it takes no part in repair, saves nothing, and doesn't vote if it has two peers or more. It asks five times a second. The data is its own once a peer knows one of its runs, or all have answered and none has a room. If a ready home or all peers know none, it stops with the refusal.
+**Fix:** Until it can tell, such a node only answers its peers' questions: it takes no part in repair, saves nothing, and doesn't vote if it has two peers or more. It asks five times a second. The data is its own once a peer knows one of its runs, or all but one have answered and none of those has a room. If a ready home or all peers know none, it stops with the refusal.
 
 **Test:** `TestAnotherClustersOldBackupThatStartsFirstReachesNoPeer`, and for the opposite cases `TestAnEarlierReleasesDataStartsOneNodeAtATime`, in `internal/capture/node`.
 
-**Cost:** At the upgrade a node waits for a peer that shares one of its first 512 rooms. Backups of very different ages that share none need the empty `data/owner`.
+**Cost:** At the upgrade a node waits for a peer that shares a run with it. Backups of very different ages that share none need the empty `data/owner`.
 
 **What failed on the way:** On paper, withholding its witness too: two emptied peers would then start as a new cluster beside the only copy.
 
-**Residue:** In a cluster of two, a node that starts on another cluster's backup from release 34e9928 or before answers from it until its peer is up. In any cluster it keeps that backup if all its peers are empty. It is shown by `TestOpenBugAnotherClustersOldBackupPassesWhileAllPeersAreDown` in `internal/capture/node`. Those releases stored nothing that depends on the cluster's keys, so its own cluster could have written the same bytes, and then the node must answer, since one node may be lost. No test makes the two folders byte for byte, since runs have random tags.
+**Residue:** In a cluster of two, a node that starts on another cluster's backup from release 34e9928 or before answers from it until its peer is up. In any cluster it keeps that backup if all its peers are empty, or one of them is down and the others are. It is shown by `TestOpenBugAnotherClustersOldBackupPassesWhileAllPeersAreDown` in `internal/capture/node`. Those releases stored nothing that depends on the cluster's keys, so its own cluster could have written the same bytes, and then the node must answer, since one node may be lost. No test makes the two folders byte for byte, since runs have random tags.

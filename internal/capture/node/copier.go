@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ type copier struct {
 	streams *semaphore.Weighted
 	// These keep the rounds of two peers from fetching the same claims, or the same records.
 	comparing, copying [groups]turn
+	silentHomes        sync.Map // when each last let a floor wait in vain
 
 	bytes atomic.Uint64
 }

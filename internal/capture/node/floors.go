@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/capture/store"
@@ -10,8 +11,8 @@ import (
 	"example.com/splitpoint/internal/cluster/protocol"
 )
 
-// homePatience is how long a floor waits for the word of another home.
-const homePatience = 5 * peerPatience
+// A floor waits so long for the word of another home that has answered before. If that is in vain, none waits for it during homeRest.
+const homePatience, homeRest = 5 * peerPatience, 30 * peerPatience
 
 // copyFloors takes over the peer's expiry of records that aren't here. It leaves those that another home still has to the
 // round with that one: it may keep them for a late tail that the peer never had, and a floor after a tail hides it.
@@ -40,12 +41,15 @@ func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[store.Run
 	}
 	kept := map[store.RunID][]protocol.Run{}
 	for name, rooms := range byHome {
-		home := r.cluster.Wire().Peer(name)
-		if home.Silence() > homePatience {
+		if at, was := r.copier.silentHomes.Load(name); was && time.Since(at.(time.Time)) < homeRest {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(ctx, homePatience)
-		_ = eachHolding(ctx, home, rooms, func(rooms []string, theirs []protocol.Holding) error {
+		patience := peerPatience
+		if r.standing.hasHeard(name) {
+			patience = homePatience
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		_ = eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, func(rooms []string, theirs []protocol.Holding) error {
 			for i, holding := range theirs {
 				for _, log := range holding.Logs {
 					for j := 0; j < len(log.Runs) && len(log.Runs) > 1; j++ {
@@ -56,6 +60,9 @@ func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[store.Run
 			}
 			return nil
 		})
+		if ctx.Err() != nil {
+			r.copier.silentHomes.Store(name, time.Now())
+		}
 		cancel()
 	}
 	return kept

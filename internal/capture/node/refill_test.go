@@ -106,3 +106,19 @@ func TestARefillListsNoMoreThanItsMemoryAllows(t *testing.T) {
 		}
 	})
 }
+
+func TestAPausedHomeHoldsUpFloorsOnlyOnce(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.kill("n0")
+		rec := r.recorder("recorder")
+		for i := range 200 {
+			give(rec, fmt.Sprint("r", i), 1, 2, "x")
+		}
+		Check(rec.Close(r.soon()))
+		r.outlive()
+		r.cut("n0", "n2")
+		r.start("n0")
+		Equal(r.T, "it is ready", r.readyWithin(4*time.Second, "n0"), true)
+		r.expectExpired("n0", 200, 2, 0)
+	})
+}

@@ -144,6 +144,12 @@ func (s *standing) heardSince(m *cluster.Map, nodes int) time.Time {
 	return times[len(times)-nodes]
 }
 
+func (s *standing) hasHeard(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.heard[name].IsZero()
+}
+
 func (s *standing) heardAll(m *cluster.Map) bool { return !s.heardSince(m, len(m.Nodes)).IsZero() }
 
 func (s *standing) isNewcomer() bool { return s.joined.Load() > 0 }

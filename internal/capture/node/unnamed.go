@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/splitpoint/internal/base/disk"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
-	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // claimUnnamed is for an open store that doesn't say whose it is, as no earlier release's does. It goes by what is in it, before anyone can read that.
@@ -48,6 +50,9 @@ var errUnproven = errors.New("the data doesn't say whose it is, and too few peer
 
 // prove goes on asking about such data. If that turns out to be another cluster's, the next opening refuses it.
 func (n *Node) prove(ctx context.Context, fs disk.FS, dir string) {
+	if n.unproven.Load() {
+		n.log.Warn("waiting for a peer that knows this data, which is an earlier release's; an empty file here says that it is the node's own", "file", fs.PathJoin(dir, ownerFile))
+	}
 	for n.unproven.Load() && wait.For(ctx, peerPatience/5) == nil {
 		if own, err := n.askIfOwn(ctx, fs, dir); err != nil {
 			n.store.Fail(fmt.Errorf("%w: %w", store.ErrStale, err))
@@ -61,37 +66,89 @@ func (n *Node) prove(ctx context.Context, fs disk.FS, dir string) {
 	}
 }
 
-// askIfOwn compares the store's first rooms with the peers'. Claims outlive their records, and no two runs have one epoch.
-// So the data is the node's own if a peer knows one of their runs, or no peer has any room. It is another cluster's, which
-// is an error, if none knows any though a ready home has answered, or all have.
+// askIfOwn compares the store's rooms with the peers'. Claims outlive their records, and no two runs have one epoch. So the data is the
+// node's own if a peer knows one of its runs. It passes for that if the peers have no rooms, of which one may be down. It is another
+// cluster's, which is an error, if none knows any though a ready home has answered, or all have.
 func (n *Node) askIfOwn(ctx context.Context, fs disk.FS, dir string) (own bool, _ error) {
 	rooms, _, err := n.roomsFrom("")
 	if rooms = slices.DeleteFunc(rooms, n.isErased); err != nil || len(rooms) == 0 {
 		return err == nil, err
 	}
-	m, request := n.view.Map(), protocol.HeadRequest{Rooms: rooms[:min(len(rooms), roomsPerCall)], Some: true}
-	peers := &cluster.Map{Nodes: slices.DeleteFunc(slices.Clone(m.Nodes), func(node cluster.Node) bool { return node.Name == n.name })}
-	foreign, all := false, true
-	for p, answer := range client.AskEach(ctx, n.cluster, peers, 3*peerPatience, protocol.Head, request) {
-		all = all && answer.Err == nil
-		for i, theirs := range answer.Reply.Rooms[:min(len(answer.Reply.Rooms), len(request.Rooms))] {
-			mine, err := n.store.Room(rooms[i])
-			if err != nil || shareARun(mine, theirs) {
-				return err == nil, err
-			}
-			foreign = foreign || (theirs.Standing.Ready && theirs.Standing.Settled && n.view.Map().IsHome(cluster.PartitionOf(rooms[i]), peers.Nodes[p].Name))
-		}
+	peers := slices.DeleteFunc(slices.Clone(n.view.Map().Nodes), func(node cluster.Node) bool { return node.Name == n.name })
+	words := make([]likeness, len(peers))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i, peer := range peers {
+		asking.Go(func() error {
+			return n.liken(ctx, n.cluster.Wire().Peer(peer.Name), rooms[:min(len(rooms), roomsPerCall)], &words[i])
+		})
 	}
-	if all && !foreign {
-		for _, answer := range client.AskEach(ctx, n.cluster, peers, 3*peerPatience, protocol.Rooms, protocol.RoomsRequest{}) {
-			all, foreign = all && answer.Err == nil, foreign || len(answer.Reply.Rooms) > 0
-		}
+	if err := asking.Wait(); errors.Is(err, errShared) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
-	if foreign {
+	words = slices.DeleteFunc(words, func(l likeness) bool { return !l.answered })
+	hasRooms := slices.ContainsFunc(words, func(l likeness) bool { return l.hasRooms })
+	if slices.ContainsFunc(words, func(l likeness) bool { return l.readyHome }) || (hasRooms && len(words) == len(peers)) {
 		return false, fmt.Errorf("%s seems to hold another cluster's data, since the peers know none of its logs: put this node's own back, or if it is that, say so with an empty file %s",
 			dir, fs.PathJoin(dir, ownerFile))
 	}
-	return all, nil
+	return !hasRooms && len(words) >= min(len(peers), max(len(peers)-1, 1)), nil
+}
+
+// likeness is what a peer has said that shares no run with the store.
+type likeness struct {
+	answered, hasRooms bool
+	readyHome          bool // to a room that the store has
+}
+
+// errShared ends the asking.
+var errShared = errors.New("a peer knows one of the store's runs")
+
+// liken asks a peer about the store's first rooms and then, since it may have been down when those were made, about
+// the first that both have. A peer that doesn't answer is no error.
+func (n *Node) liken(ctx context.Context, peer *wire.Peer, first []string, l *likeness) error {
+	compare := func(rooms []string) (answered bool, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, 3*peerPatience)
+		defer cancel()
+		reply, silence := protocol.Head.Call(ctx, peer, protocol.HeadRequest{Rooms: rooms, Some: true})
+		for i, theirs := range reply.Rooms[:min(len(reply.Rooms), len(rooms))] {
+			mine, err := n.store.Room(rooms[i])
+			if err != nil {
+				return false, err
+			} else if shareARun(mine, theirs) {
+				return true, errShared
+			}
+			l.readyHome = l.readyHome || (theirs.Standing.Ready && theirs.Standing.Settled && n.view.Map().IsHome(cluster.PartitionOf(rooms[i]), peer.Name()))
+		}
+		return silence == nil, nil
+	}
+	if answered, err := compare(first); !answered || err != nil {
+		return err
+	}
+	var common []string
+	for from, more := "", true; more && len(common) < roomsPerCall; {
+		limited, cancel := context.WithTimeout(ctx, 3*peerPatience)
+		page, silence := protocol.Rooms.Call(limited, peer, protocol.RoomsRequest{From: from})
+		if cancel(); silence != nil {
+			return nil //nolint:nilerr // it hasn't answered
+		}
+		for _, room := range page.Rooms {
+			mine, err := n.store.Room(room)
+			if err != nil {
+				return err
+			} else if len(mine.Logs) > 0 && len(common) < roomsPerCall {
+				common = append(common, room)
+			}
+			l.hasRooms, from = true, room+"\x00"
+		}
+		more = page.More && len(page.Rooms) > 0
+	}
+	var err error
+	if l.answered = len(common) == 0; !l.answered {
+		l.answered, err = compare(common)
+	}
+	return err
 }
 
 func shareARun(mine store.Room, theirs protocol.Holding) bool {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +72,42 @@ func TestAnEarlierReleasesDataStartsOneNodeAtATime(t *testing.T) {
 				r.record("r", 11, 20, "y")
 				r.expect("r", "x1-10 y11-20 closed")
 				Must(r.hosts["n0"].fs.Stat("data/owner"))
+			})
+		})
+	}
+}
+
+// Node n1 has missed the rooms whose names come first, or all rooms.
+func TestAnEarlierReleasesDataIsProvedThoughAPeerHasMissedMuch(t *testing.T) {
+	for name, c := range map[string]struct{ shared, emptied bool }{
+		"the third is down":         {shared: true},
+		"the third has a new disk":  {shared: true, emptied: true},
+		"the peer has none of them": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				if c.shared {
+					r.record("zebra", 1, 10, "x")
+					r.awaitWhole()
+				}
+				time.Sleep(time.Minute) // for its notes of its peers to reach the disk
+				r.kill("n1")
+				rec := r.recorder("recorder")
+				for i := range 520 {
+					give(rec, fmt.Sprint("r", i), 1, 1, "x")
+				}
+				Check(rec.Close(r.soon()))
+				r.kill("n0", "n2")
+				started := []string{"n1", "n0"}
+				if c.emptied {
+					r.hosts["n2"].fs, started = vfs.NewCrashableMem(), append(started, "n2")
+				}
+				for _, name := range started {
+					Check(r.hosts[name].fs.RemoveAll("data/owner"))
+				}
+				r.start(started...)
+				r.awaitReady(started...)
+				r.expect("r0", "x1-1 closed")
 			})
 		})
 	}
