@@ -77,3 +77,12 @@ func TestOpenBugAPageCallsALostLateParentSkipped(t *testing.T) {
 	OpenBug(t, "page-calls-a-lost-late-parent-skipped")
 	newShell(t, newCounters(lostLateParent)).expect(pageOf(3, 1, 2, 1) + " --around T3 => 0 b lacks event x:2")
 }
+
+func TestALagIsNotBlamedOnADriftThatCameAfterACheck(t *testing.T) {
+	for _, between := range []string{"check check check", "hash hash hash"} {
+		room := newCounters("a: y1 x1 x2@7 x3@10 " + between + " \n b: y1 x1 x2@7 x3@10 " + between)
+		room.past["b"].counts["x"]--
+		room.play("b", "check")
+		newShell(t, room).expect(pageOf(3, 1, 2, 1) + " --around T9 => 0 b lacks event x:3")
+	}
+}

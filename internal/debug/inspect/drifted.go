@@ -21,28 +21,31 @@ type trueHash struct {
 	complete bool // a key that is not in terms is absent
 	running  history.StateHash
 	// Missed is what drifts have added since the last check or restore, and unsure what those have that may have come before it.
-	missed, unsure history.StateHash
-	anchors        int // checks and restores so far
-	blind          bool
-	late           bool // the running hash lacks the keys from before capture, so the first check shows no drift
+	missed, unsure   history.StateHash
+	anchors          int // checks and restores so far
+	records, checked int // so far, and up to the last that gave the state, or a hash that shows all earlier drifts
+	blind            bool
+	late             bool // the running hash lacks the keys from before capture, so the first check shows no drift
 }
 
-// term is a key's part of the state hash, and how many anchors had passed when a record gave it.
+// term is a key's part of the state hash, and how many anchors and records had passed when one gave it.
 type term struct {
-	hash    history.StateHash
-	anchors int
+	hash             history.StateHash
+	anchors, records int
 }
 
-// take returns what the drifts that a record is the first to show have added to the state's hash.
-func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash) {
+// take returns what the drifts that a record is the first to show have added to the state's hash,
+// and how many records had passed before they can all have happened.
+func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) {
+	h.records, after = h.records+1, h.checked
 	if e.Kind == history.Check && !h.blind && !h.late {
-		shown = e.Extra.State.Sub(h.running.Add(h.missed))
+		shown, h.checked = e.Extra.State.Sub(h.running.Add(h.missed)), h.records
 	}
 	h.late = h.late && !anchors(e)
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
 		if e.Extra.Listed {
-			h.terms, h.complete = map[string]term{}, true
+			h.terms, h.complete, h.checked = map[string]term{}, true, h.records
 		}
 	}
 	for _, c := range e.Changes {
@@ -51,14 +54,17 @@ func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash) {
 			if h.missed, shown = h.missed.Add(added), shown.Add(added); left.anchors < h.anchors {
 				h.unsure = h.unsure.Add(added)
 			}
+			if added != (history.StateHash{}) {
+				after = max(after, left.records)
+			}
 		}
 		key := c.Key
 		if !known {
 			key = strings.Clone(key) // so that it holds on to no page of the log
 		}
-		h.terms[key] = term{history.KeyHash(c.Key, c.After), h.anchors}
+		h.terms[key] = term{history.KeyHash(c.Key, c.After), h.anchors, h.records}
 	}
-	return shown
+	return shown, after
 }
 
 func (h *trueHash) is(hash history.StateHash) bool {
@@ -79,6 +85,7 @@ type driftSearch struct {
 type drift struct {
 	at    history.Place
 	added history.StateHash
+	after int // of its lineage's records
 }
 
 // mostSums bounds the sets of drifts that are tried, and mostTogether how many may be shown from a set's first to its last.
@@ -149,10 +156,12 @@ func (d *driftSearch) read() (err error) {
 // look notes the hashes that a lineage has after a record, also by drifts that later records show.
 func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 	at := history.Place{Replica: e.Log.Replica, Pos: e.Pos}
-	if added := h.take(e); added != (history.StateHash{}) && d.sums == nil {
-		d.drifts = append(d.drifts, drift{at, added})
+	if added, after := h.take(e); added != (history.StateHash{}) && d.sums == nil {
+		d.drifts = append(d.drifts, drift{at, added, after})
 	}
-	passed := func(x drift) bool { return x.at == at || !d.forest.At(x.at).Through(x.at.Pos, at) }
+	absent := func(x drift) bool {
+		return x.at == at || x.after > h.records || !d.forest.At(x.at).Through(x.at.Pos, at)
+	}
 	for _, w := range d.unfound {
 		if h.blind || !d.looksOn(w, at.Replica) {
 			continue
@@ -162,7 +171,7 @@ func (d *driftSearch) look(e *timeline.Entry, h *trueHash) {
 		}
 		added := w.ours.Sub(h.running.Add(h.missed))
 		later := d.sums[added]
-		i := slices.IndexFunc(later, func(set []drift) bool { return !slices.ContainsFunc(set, passed) })
+		i := slices.IndexFunc(later, func(set []drift) bool { return !slices.ContainsFunc(set, absent) })
 		if h.is(*w.ours) {
 			w.note(d.sighting(w, e))
 		} else if i >= 0 {
