@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Each retry had the whole group.
 
-**Fix.** After an answer of 413 the sweeper halves its posts.
+**Fix.** After an answer of 413 that post is tried again in halves.
 
 **Test.** `TestAGroupThatIsTooLargeForItsReceiverIsPostedInParts` in `internal/debug/sweep`.
 
-**Cost.** Posts stay that small until the sweeper restarts. A receiver that gives another status for a large post is still retried whole, and `SplitpointWebhookStuck` pages.
+**Cost.** A receiver that gives another status for a large post is still retried whole, and `SplitpointWebhookStuck` pages.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A room lists its earliest and its newest 63, healed or not, and the queue of posts was rebuilt from that list.
 
-**Fix.** The oldest split that lasts keeps a place. A post stays queued if its split leaves a list that is full.
+**Fix.** Splits that last [keep their places](third-lasting-split-in-a-burst-is-never-posted.md). A post stays queued if its split leaves a list that is full.
 
-**Test.** `TestManyHealedSplitsDoNotHideOneThatLasts` in `internal/debug/verdict`, and `TestASplitThatNewerOnesPushOutOfTheListIsStillPosted` in `internal/debug/sweep`.
+**Test.** `TestManyHealedSplitsDoNotHideThoseThatLast` in `internal/debug/verdict`, and `TestASplitThatNewerOnesPushOutOfTheListIsStillPosted` in `internal/debug/sweep`.
 
 **Cost.** A room's queue can hold as many posts as its ledger has entries, 4,096. Those that have left the list are lost if the sweeper stops, and of over 63 incidents between two visits only the listed ones are posted.

@@ -32,6 +32,7 @@ type posting struct {
 	file  *file
 	due   time.Time
 	tries int
+	most  int // findings in a post that has it
 	// crowdedOut says that it left a list that was full, so it wasn't withdrawn.
 	crowdedOut bool
 }
@@ -60,7 +61,7 @@ func (s *Sweeper) queue(f *file) {
 		if e.inherited {
 			due = due.Add(callTimeout)
 		}
-		f.unposted = append(f.unposted, &posting{Finding: split, file: f, due: later(due, time.Now())})
+		f.unposted = append(f.unposted, &posting{Finding: split, file: f, most: maxPosted, due: later(due, time.Now())})
 	}
 }
 
@@ -109,7 +110,8 @@ func (s *Sweeper) duePosts(postedLately map[string]time.Time) (posts [][]*postin
 	}
 	for group, members := range partition(due, func(p *posting) string { return p.Group }) {
 		if postedLately[group].IsZero() && slices.ContainsFunc(members, func(p *posting) bool { return now.Sub(p.due) >= gatherFor }) {
-			posts = slices.AppendSeq(posts, slices.Chunk(members, cmp.Or(s.postSize, maxPosted)))
+			most := slices.MinFunc(members, func(a, b *posting) int { return a.most - b.most }).most
+			posts = slices.AppendSeq(posts, slices.Chunk(members, most))
 		}
 	}
 	slices.SortStableFunc(posts, func(a, b []*posting) int { return a[0].tries - b[0].tries })
@@ -140,8 +142,10 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		s.postWarnings.Do(func() { s.options.Log.Warn("the webhook failed", "room", post[0].Room, "error", err) })
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.status.WebhookFailures++; errors.Is(err, errTooLarge) && len(post) > 1 {
-			s.postSize = len(post) / 2
+		if s.status.WebhookFailures++; errors.Is(err, errTooLarge) {
+			for _, p := range post {
+				p.most = (len(post) + 1) / 2
+			}
 		}
 		return false
 	}

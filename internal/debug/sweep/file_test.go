@@ -49,10 +49,18 @@ func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
 	repeat := func(second int64, healed bool) *verdict.Culprit {
 		return &verdict.Culprit{Kind: verdict.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: healed}
 	}
+	skip := func(replica string) *verdict.Culprit {
+		c := repeat(1, false)
+		c.Kind, c.Replica = verdict.Skipped, replica
+		return c
+	}
 	for name, c := range map[string]struct {
 		visits [][]*verdict.Culprit
 		posts  int
 	}{
+		"after another's skip":                  {[][]*verdict.Culprit{{skip("a")}, {repeat(1, false)}}, 2},
+		"after its own skip":                    {[][]*verdict.Culprit{{skip("b")}, {repeat(2, false)}}, 2},
+		"on another replica":                    {[][]*verdict.Culprit{{skip("a")}, {skip("b")}}, 2},
 		"beside the first":                      {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(2, false)}, {repeat(2, false)}}, 2},
 		"in the same second":                    {[][]*verdict.Culprit{{repeat(1, false)}, {repeat(1, true), repeat(1, false)}}, 2},
 		"once the first has expired unhealed":   {[][]*verdict.Culprit{{repeat(1, false)}, nil, {repeat(2, false)}}, 2},
@@ -179,6 +187,14 @@ func TestAGroupThatIsTooLargeForItsReceiverIsPostedInParts(t *testing.T) {
 		if w.wantPosted(want...); len(w.posts) > 25 {
 			t.Errorf("%d posts", len(w.posts))
 		}
+		w.mu.Lock()
+		w.posts = nil
+		w.mu.Unlock()
+		for _, name := range roomNames(90) {
+			w.split("later " + name)
+		}
+		time.Sleep(promise)
+		Equal(t, "posts of a later group", len(w.posts), 1)
 	})
 }
 

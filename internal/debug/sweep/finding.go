@@ -135,7 +135,9 @@ func (f Finding) addTo(found []Finding) []Finding {
 // tail can move a drift's record, but not change its time.
 func (f Finding) restates(old Incident) bool {
 	if old.ID != "" {
-		return old.ID == f.ID || old.ID == f.With
+		// But a skip or a repeat is one replica's own, and no other split.
+		own := func(i Incident) bool { return i.Kind == verdict.Skipped || i.Kind == verdict.Duplicate }
+		return (old.ID == f.ID || old.ID == f.With) && (!own(old) && !own(f.Incident) || old.Kind == f.Kind && old.Replica == f.Replica)
 	}
 	switch {
 	case f.ID != "":

@@ -67,7 +67,6 @@ type Sweeper struct {
 	contested time.Time        // when it last gained partitions that another sweeper may still have been at work on
 	files     map[string]*file // by room
 	serial    uint64           // of the last notice
-	postSize  int              // half of the last post that was too large for the webhook, or 0
 }
 
 // New returns a Sweeper that is yet to Run.

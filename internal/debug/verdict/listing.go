@@ -24,7 +24,7 @@ const (
 	relistAfter = 10 * time.Second
 	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
 	quickListing = time.Second
-	// ListedSplits is the most that are listed of one room: its earliest, the oldest that lasts, and its newest.
+	// ListedSplits is the most that are listed of one room: its earliest, its newest, and others that last.
 	ListedSplits = 64
 	// Every query reads the book, so a listed split has only so many keys, and names of so many bytes.
 	listedKeys, listedNameBytes = 64, 256
@@ -178,12 +178,7 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 		return life.Size + uint64(found.Shown().Pos-life.Base)
 	}
 	chosen := slices.SortedFunc(maps.Keys(firsts), func(x, y *finding) int { return cmp.Or(cmp.Compare(events(x), events(y)), x.Compare(y.Split)) })
-	if excess := len(chosen) - ListedSplits + 1; excess > 0 {
-		if i := slices.IndexFunc(chosen[:excess], func(found *finding) bool { return !f.healed(found) }); i >= 0 {
-			chosen[excess] = chosen[i]
-		}
-		chosen = chosen[excess:]
-	}
+	chosen = f.thin(chosen, ListedSplits-1)
 	if earliest != nil {
 		chosen = slices.Insert(chosen, 0, earliest)
 	}
@@ -216,6 +211,22 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 		l.Unexplained = fmt.Sprintf("replicas %q and %q differ, and the records don't show why: bisect says what is missing", shorten(sides[0].Replica), shorten(sides[1].Replica))
 	}
 	return nil
+}
+
+// thin keeps the most findings that fit: half are the newest, and of the others those that last come first.
+func (f *findings) thin(byAge []*finding, most int) []*finding {
+	excess := len(byAge) - most
+	if excess <= 0 {
+		return byAge
+	}
+	older := slices.DeleteFunc(slices.Clone(byAge[:len(byAge)-most/2]), func(found *finding) bool {
+		goes := excess > 0 && f.healed(found)
+		if goes {
+			excess--
+		}
+		return goes
+	})
+	return append(older[excess:], byAge[len(byAge)-most/2:]...)
 }
 
 // describeBriefly returns nil for a split that can't be proved.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/lines"
@@ -140,7 +141,7 @@ func TestAReplicaWithNoCutSinceAGapIsListed(t *testing.T) {
 	Equal(t, "after a check", sweep(t, s).Unwatched, "")
 }
 
-func TestManyHealedSplitsDoNotHideOneThatLasts(t *testing.T) {
+func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	p, a, b := newPlay()
 	blip := func() {
 		b.botch(a.make("cursor=1"), "cursor=7")
@@ -148,15 +149,32 @@ func TestManyHealedSplitsDoNotHideOneThatLasts(t *testing.T) {
 		run(2*pace, "n+1", a, b)
 	}
 	blip()
-	lasting := a.make("balance=1")
-	b.botch(lasting, "balance=7")
+	var want, got []history.ID
+	for i := range 5 {
+		lasting := a.make("balance%d=1", i)
+		b.botch(lasting, fmt.Sprintf("balance%d=7", i))
+		want = append(want, lasting.id)
+	}
 	for range 2 * verdict.ListedSplits {
 		blip()
 	}
 	splits := p.sweep(t, p.capture()).Splits
 	Equal(t, "listed", len(splits), verdict.ListedSplits)
 	Equal(t, "the earliest", splits[0].ID.String(), "a:1")
-	Equal(t, "the next", *splits[1].ID, lasting.id)
+	for _, c := range splits {
+		if !c.Healed {
+			got = append(got, *c.ID)
+		}
+	}
+	Equal(t, "those that last", got, want)
+}
+
+func TestAReplicaThatHasMovedSinceItsGapIsNotListed(t *testing.T) {
+	w := newWorld("a: p:1 x+1, p:2 x+1, p:3 x+1\nb: p:1 x+1, p:2 x+1, p:3 x+1")
+	w.Lose(room, source.Range{Replica: "b", From: 2, To: 2}, source.Gap)
+	Equal(t, "listed before the move", sweep(t, w.sweeper(w)).Unwatched != "", true)
+	w.write("c", 1, `"restore":{"cut":{"p":3},"from":{"replica":"b","pos":3},"state":{"x":3}}`)
+	Equal(t, "after it", sweep(t, w.sweeper(w)).Unwatched, "")
 }
 
 func TestADifferenceThatNoReplayCanExplainIsListed(t *testing.T) {
