@@ -292,9 +292,9 @@ func TestAnExportGivesItsSourcesAnswerOrRefuses(t *testing.T) {
 	eachBoundedRoom(t, 3, (*boundedRoom).checkExports)
 }
 
-// In these rooms a file agreed on two replicas where its source didn't, or lacked its own --since.
+// In these rooms a file agreed where its source didn't, lacked its own --since, or took a time past its end for a wrong call.
 func TestAnExportAnswersForAnyTwoReplicas(t *testing.T) {
-	for _, seed := range []uint64{100857, 101405, 101845} {
+	for _, seed := range []uint64{100857, 101405, 101845, 200012, 201989} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 3).checkExports() })
 	}
 }

@@ -6,10 +6,10 @@
 
 **Cause.** The latest `members` lines put `b` out of use, though they were written after the range, in which its successor had not begun.
 
-**Fix.** A log's last state stays in use if it is loaded, and only by lives that the query doesn't read. A named replica that begins past the range puts in use the lineage that it loaded. See `verdict/standin.go`.
+**Fix.** A log's last state stays in use if it is loaded, and only by a compared replica past the range. A named replica that begins past the range puts in use the lineage that it loaded. See `verdict/standin.go`.
 
 **Test.** `TestAStateThatMovesOutOfSightStaysInUse` in `internal/cli`.
 
-**Cost.** Such a replica may be listed as `behind`, as it is in a room with no `members` lines.
+**Cost.** None.
 
 **What failed on the way.** A replica that leaves after the range with no successor is still out of use in it. A `members` line has no time, so that looks the same as leaving before it.

@@ -253,9 +253,12 @@ func (r *Range) checkOrder() error {
 
 // reversed is no wrong call if one of the bounds is an export's own: the other lies outside the file.
 func (r *Range) reversed() error {
-	if w := r.Room.Window; w != nil && r.Since == w.Since {
+	w := r.Room.Window
+	if w != nil && r.Since == w.Since {
 		r.Unread = r.leftOut()
-	} else if w != nil && r.Until == w.Until {
+	}
+	// So does a time past its end, which a record with a slow clock may have.
+	if w != nil && len(r.Unread) == 0 && (r.Until == w.Until && r.Since != w.Since || !w.Until.IsZero() && r.Since.Replica != "" && r.Until.Replica == "" && r.Until.Time.After(w.Through)) {
 		for _, l := range r.Room.Logs {
 			if l.Tail == source.Excerpt {
 				r.Unread = append(r.Unread, Tail(l, 0))
@@ -277,6 +280,19 @@ func (r *Range) checkWindow() error {
 	before, err := history.ReadCut(r.Room.Origins, w.Before)
 	if err == nil && (r.Before != nil && !r.Before.Contains(before) || r.Before == nil && r.Since.Time.Before(w.From)) {
 		r.Unread = r.leftOut()
+	}
+	if err != nil || r.Before == nil || r.Since.Replica == w.Since.Replica && r.Since.Pos >= w.Since.Pos {
+		return err
+	}
+	// The bound's own log has in the range all that it applies again after a rollback.
+	owner, err := r.Room.Log(r.Since.Replica)
+	for i := 0; err == nil && i < len(owner.Restores) && len(r.Unread) == 0; i++ {
+		if pos := owner.Restores[i]; pos >= r.Since.Pos {
+			var restored *history.Cut
+			if restored, err = r.CutAt(owner.Replica, pos); err == nil && !restored.Contains(before) {
+				r.Unread = r.leftOut()
+			}
+		}
 	}
 	return err
 }

@@ -334,6 +334,9 @@ func (in *inquiry) judgeFully() error {
 		in.lasting = 0
 		return in.judgeFully()
 	}
+	if err := found.followHeirs(); err != nil {
+		return err
+	}
 	if err := in.decideAcrossSince(found); err != nil {
 		return err
 	}
