@@ -24,6 +24,7 @@ type findings struct {
 	damaging         map[string][]*judge.Incident // by key
 	drifts           *driftIndex
 	arrived          map[string]*history.Cut // by replica, the late parents that came while the query waited
+	differing        map[*end]bool
 	atSince          map[[2]*lineage.Life][2]replay.AtCut
 	unsourced        map[*lineage.Life]map[string]bool
 	inUse            []*end

@@ -144,7 +144,9 @@ func (f *findings) leftBy(e *end, events *history.Cut, rounded bool) (map[string
 
 // unmended reports whether a lineage in use began with a snapshot of unknown source that may be the wrong side's own, and shows no healing.
 func (f *findings) unmended(s sighting) bool {
-	if s.side == judge.Neither || !f.inSight(s.incident, 1-s.side) {
+	if s.side == judge.Neither {
+		return f.unmended(sighting{s.Split, s.incident, 0}) || f.unmended(sighting{s.Split, s.incident, 1})
+	} else if !f.inSight(s.incident, 1-s.side) {
 		return false
 	}
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
@@ -166,9 +168,12 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 	compared := !f.unhashed(wrong) || slices.ContainsFunc(f.inUse, func(other *end) bool {
 		return other.life.Root() != e.life.Root() && f.holds(other, s.incident, 1-s.side) && !f.unhashed(other.place())
 	})
+	compared = compared && !f.differsStill(e)
 	for _, key := range s.incident.Damage {
 		if strings.HasPrefix(key, anyKey) { // only hashes show it, and they would again
 			continue
+		} else if slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return f.parts(i, e) }) { // another split may have taken the blame
+			return true, nil
 		}
 		now, err := f.extent.Left(key, e.place())
 		if err != nil || !now.Known && !compared {
@@ -181,7 +186,7 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 		was, err := f.extent.Left(key, wrong)
 		if err != nil {
 			return false, err
-		} else if !now.Known || !was.Known || now.Hash != was.Hash {
+		} else if !now.Known || (!was.Known || now.Hash != was.Hash) && !f.differsStill(e) {
 			continue
 		}
 		// With no later event on either side, the judge had no reason to compare it.
@@ -193,6 +198,23 @@ func (f *findings) keepsDamage(e *end, s sighting) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// differsStill reports whether a split lasts between a lineage and another in use. The judge then doesn't compare their hashes.
+func (f *findings) differsStill(e *end) bool {
+	if _, known := f.differing[e]; !known {
+		if f.differing == nil {
+			f.differing = map[*end]bool{}
+		}
+		f.differing[e] = slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return !olderThanRecords(i) && f.parts(i, e) })
+	}
+	return f.differing[e]
+}
+
+// parts reports whether an incident still has a lineage apart from another in use.
+func (f *findings) parts(i *judge.Incident, e *end) bool {
+	apart := func(side int) bool { return f.holds(e, i, side) && f.owners(i, 1-side).inUse }
+	return !i.Healed() && !i.Splits[0].Aside && (apart(0) || apart(1))
 }
 
 // keptTheRest reports whether the keys on which a blind lineage still differs account for all that its snapshot's hash has changed since a place.
@@ -223,7 +245,7 @@ func (f *findings) keptTheRest(e *end, at history.Place) (bool, error) {
 	return change == 0, nil
 }
 
-// mayGoOnFrom reports whether a root's snapshot may have been taken at the last record of another lineage.
+// mayGoOnFrom reports whether a root's snapshot may have been taken at the last record of another lineage, or merged into its own log's.
 func (f *findings) mayGoOnFrom(root *lineage.Life, at history.Place) (bool, error) {
 	life := f.extent.At(at)
 	if life == nil || life.Root() == root || root.From.Pos != 0 || root.Awaits.Pos != 0 || root.Begins != life.Place(at.Pos+1) && (at.Pos != life.Log.End || root.Log == life.Log) {
@@ -239,9 +261,9 @@ func (f *findings) mayGoOnFrom(root *lineage.Life, at history.Place) (bool, erro
 	}
 	for top := range last.Cut.Tops() {
 		// Of an origin that a late log has only heard of, it may have had more.
-		if first.Cut.Top(top.Origin) < top.Seq || first.Cut.Top(top.Origin) > top.Seq && last.Cut.Has(top) {
+		if first.Cut.Top(top.Origin) < top.Seq || first.Cut.Top(top.Origin) > top.Seq && last.Cut.Has(top) && root.Log != life.Log {
 			return false, nil
 		}
 	}
-	return first.Cut.Contains(last.Cut) && (life.Root().Attached || last.Cut.Filled().Contains(first.Cut)), nil
+	return first.Cut.Contains(last.Cut) && (root.Log == life.Log || life.Root().Attached || last.Cut.Filled().Contains(first.Cut)), nil
 }

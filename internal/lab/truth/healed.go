@@ -16,7 +16,6 @@ func (h *hearing) checkHealed(c *verdict.Culprit, s split) *Mistake {
 	switch {
 	case c.Kind == verdict.Misapplied && s.fault == nil: // a diverted cascade, whose key no record gives again
 	case !c.Healed && (h.Merged && h.precedesMerge(s) || h.Late && h.precedesCapture(s)): // no record may show the match that healed it
-	case h.Merged && h.precedesMerge(s): // the debugger may wrongly call that healed: journal/bugs/merge-heals-a-split-that-lasts.md
 	case !c.Healed && !sided && h.allEndEqual() && (c.Replica == "" || h.anyPair(h.bothInUse) || !h.faultInUse()):
 		return mistake("not healed, though all end equal", "%s", c.Kind)
 	case !c.Healed && sided && h.restoresFromLost() && h.stillDiffer(s.fault.keys): // by the definition, such a restore heals nothing on those

@@ -152,7 +152,10 @@ func TestPinnedMerges(t *testing.T) {
 		"healthy_in_any_order_at_all":           {12},
 		"most_replicas_share_a_bug":             {2},
 		"bad_restore":                           {152},
-		"two_faults_ancestral":                  {2},
+		"two_faults_ancestral":                  {1, 2, 40036},
+		"two_faults_concurrent":                 {40000, 40003},
+		"first_event":                           {40016},
+		"many_faults":                           {41001, 41037},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
