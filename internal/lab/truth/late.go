@@ -124,6 +124,16 @@ func (h *hearing) noteLateParents(l *lineage) {
 	}
 }
 
-func (l *lineage) awaitsEvent() bool {
-	return slices.ContainsFunc(l.faults, func(f *fault) bool { return f.mayCome })
+// awaitsEvent reports whether a stretch may differ by a late parent: it follows the hole, on that event's keys or on a board.
+func (h *hearing) awaitsEvent(p *pair, s *stretch) bool {
+	for side, l := range p.sides {
+		if slices.ContainsFunc(l.faults, func(f *fault) bool {
+			return f.mayCome && slices.ContainsFunc(s.cells, func(c *cell) bool {
+				return c.step[side] >= f.step && (h.room.Product != sim.KV{} || slices.Contains(p.keys(f.event), c.key))
+			})
+		}) {
+			return true
+		}
+	}
+	return false
 }

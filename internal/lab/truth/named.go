@@ -302,7 +302,7 @@ func (h *hearing) recognizeDrift(c *verdict.Culprit) (meant []split, m *Mistake)
 		{"a false drift", func(*fault) bool { return true }},
 		{"wrong keys for drift", func(f *fault) bool {
 			keyed := isEvent(f.shown) && !f.atStart && h.seesStart() && len(f.carriers) == 0 && h.room.Whole == 0 // its own log gives the key
-			return len(c.Keys) == 0 && !keyed || slices.Contains(c.Keys, f.keys[0]) || h.unsourced(f)
+			return len(c.Keys) == 0 && !keyed || slices.Contains(c.Keys, f.keys[0])
 		}},
 		{"an innocent replica for drift", func(f *fault) bool { return len(h.suspects(f, c.Replica)) > 0 || h.leavesOpen(f, c.Replica) }},
 		{"a drift in another place", func(f *fault) bool {
@@ -364,12 +364,7 @@ func (h *hearing) leavesOpen(f *fault, replica string) bool {
 			others[l.replica] = others[l.replica] || l.hasLike(f)
 		}
 	}
-	return (f.atStart || h.unwitnessed(f) || h.unsourced(f) && f.held.empty() && f.shown.Record.Pos == 1 && h.tellsOf(replica, f.keys[0])) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
-}
-
-// tellsOf reports whether a replica's log gives a key's value, or a hash of its state.
-func (h *hearing) tellsOf(replica, key string) bool {
-	return slices.ContainsFunc(h.room.Log(replica), func(r history.Record) bool { return r.Kind != history.Event || r.Change(key) != nil })
+	return (f.atStart || h.unwitnessed(f)) && len(others) >= 2 && !slices.Contains(slices.Collect(maps.Values(others)), false)
 }
 
 // ownHashShowsDrift reports whether a lineage of the replica, or with none any, drifted before an event whose own hash could show it.

@@ -283,30 +283,11 @@ func (h *hearing) beliesReducer(f *fault) bool {
 // provablySound reports whether nothing ever went wrong, and the end shows as much, whatever was lost of the start.
 func (h *hearing) provablySound() bool {
 	return (len(h.Expired) == 0 || h.Until.IsZero()) && all(h.compared, func(l *lineage) bool {
-		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" }) && !h.awaitsParent(l)
+		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
 	}) && !h.anyPair(func(p *pair) bool {
 		needsReplay := len(h.Expired) > 0 || slices.Contains(slices.Collect(maps.Values(p.unmatched)), true)
 		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual() || (!h.Until.IsZero() || !all(p.stretches, (*stretch).alike)) && h.orderMatters(p)
 	})
-}
-
-// awaitsParent reports whether a lineage, at --until, lacks an ancestor of an event that it has. As of then, it has skipped that.
-func (h *hearing) awaitsParent(l *lineage) bool {
-	if h.Until.IsZero() || h.Until.Replica != "" && h.Until.Replica != l.replica {
-		return false
-	}
-	held, heard := new(events), new(events)
-	for _, s := range l.steps {
-		if !isEvent(s.Moment) {
-			continue
-		}
-		if s.Replica == h.Until.Replica && s.Record.Pos > h.Until.Pos || h.Until.Replica == "" && s.Record.Time > h.Until.Time.UnixNano() {
-			break
-		}
-		held.add(h.numbers[s.Record.ID])
-		heard.join(h.ancestors(h.numbers[s.Record.ID]))
-	}
-	return !held.covers(heard)
 }
 
 // orderMatters reports whether an event that overwrites a key, and another on that key, were applied in both orders.

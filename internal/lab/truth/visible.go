@@ -48,7 +48,7 @@ func (h *hearing) visible() (found []split) {
 	}
 	h.anyPair(func(p *pair) bool {
 		for _, s := range p.stretches {
-			if h.seesAll() && s.differs() && !p.sides[0].awaitsEvent() && !p.sides[1].awaitsEvent() {
+			if h.seesAll() && s.differs() && !h.awaitsEvent(p, s) {
 				if found = append(found, split{}); s.beginsClean() && p.plain(s) {
 					found[len(found)-1].span = &s.events
 					found = append(found, h.keyByKey(p, s)...)
