@@ -85,7 +85,7 @@ type lineage struct {
 	hidesDrift bool
 	continued  bool // a restore may continue from its last record, and no members line says more
 
-	heirs []*sim.Moment // the restores whose "from" names its last record or, with members lines, another at that cut
+	heirs []*sim.Moment // the restores whose "from" names its last record, if no members line says more
 
 	// A restore with no "from" may or may not be said to continue from another replica's last record.
 	inUse, mayBeInUse bool
@@ -309,9 +309,6 @@ func (j *Judge) findLineages() {
 		if j.room.Members != nil {
 			l.mayBeInUse = slices.Contains(j.room.Members, l.replica)
 			l.inUse = l.mayBeInUse && !l.unstated()
-			l.heirs = slices.DeleteFunc(slices.Clone(restores), func(m *sim.Moment) bool {
-				return m.Replica == l.replica || m.Record.Extra.From.Replica != l.replica || !j.cut(m).equal(l.counted)
-			})
 			continue
 		}
 		l.inUse, l.mayBeInUse = true, true

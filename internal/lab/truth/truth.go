@@ -157,10 +157,10 @@ func (h *hearing) endsEarly(lineages ...*lineage) bool {
 	return !h.Until.IsZero() || h.report.Lead != nil || slices.ContainsFunc(lineages, h.merges)
 }
 
-// mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view: members lines say only that its name has gone.
+// mayUse reports whether a lineage may count as in use. The restores that continue it may all be out of view.
 func (h *hearing) mayUse(l *lineage) bool {
 	return l.mayBeInUse || len(l.heirs) > 0 && all(l.heirs, func(m *sim.Moment) bool {
-		return m.Record.Pos <= h.Expired[m.Replica] && h.room.Members == nil || len(h.Replicas) > 0 && !slices.Contains(h.Replicas, m.Replica)
+		return m.Record.Pos <= h.Expired[m.Replica] || len(h.Replicas) > 0 && !slices.Contains(h.Replicas, m.Replica)
 	})
 }
 
@@ -345,7 +345,7 @@ func (h *hearing) checkSplits() *Mistake {
 func (h *hearing) checkNamed(c *verdict.Culprit, rivals []split) *Mistake {
 	meant, m := h.recognize(c)
 	for _, s := range meant {
-		if m = cmp.Or(h.checkEarliest(s, rivals), h.checkHealed(c, s), h.checkWitnessed(c, s)); m == nil {
+		if m = cmp.Or(h.checkEarliest(s, rivals), h.checkHealedWithHeirs(c, s), h.checkWitnessed(c, s)); m == nil {
 			break
 		}
 	}

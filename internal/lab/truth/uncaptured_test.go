@@ -3,7 +3,6 @@ package truth_test
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -172,19 +171,16 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 	}
 }
 
-// The members lines drop b, whose state goes on in c. Only a query that leaves c out may take b for that state.
-func TestAStateThatMovesIsInUseOnlyOutOfSight(t *testing.T) {
+// The members lines drop b, whose wrong state goes on in c. A query that leaves c out may not call that healed.
+func TestASplitThatMovesOutOfSightHasNotHealed(t *testing.T) {
 	x1, x2 := write(id("x", 1), "add", "k"), write(id("x", 2), "add", "k")
-	story := storyOf([][]sim.Act{{x1, x2}, {x1, {Kind: sim.Save}}, {{Kind: sim.Load}, x2}})
+	story := storyOf([][]sim.Act{{x1, x2}, {ignored(x1), {Kind: sim.Save}}, {{Kind: sim.Load}, x2}})
 	story[1].Left = true
 	judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Members: true}))
-	report := verdict.Report{Outcome: verdict.Agree, Behind: []verdict.Behind{{Replica: "b", First: x2.ID, Events: 1, Since: time.Unix(2, 0)}}}
-	if m := judge.Check(&report, truth.View{Replicas: []string{"a", "b"}}); m != nil {
-		t.Error(m)
-	}
-	for _, view := range []truth.View{{}, {Expired: map[string]history.Pos{"c": 1}}} {
-		if judge.Check(&report, view) == nil {
-			t.Errorf("%s: b may be behind", describeView(view))
+	for _, healed := range []bool{false, true} {
+		culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: healed}
+		if m := judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: &culprit}, truth.View{Replicas: []string{"a", "b"}}); (m != nil) != healed {
+			t.Errorf("healed %v: %v", healed, m)
 		}
 	}
 }
