@@ -75,6 +75,21 @@ The fourth read these later corrections. The check's own code had not changed si
 | Sweeper, f3744f7 | A takeover is told by the dead sweeper's share, not by visits from both. | Yes, and it covers more rooms. |
 | Node, c5411c0 and cdeead2 | Rot hits every block, a wait is bounded, and a recorder vouches before it is read. | Yes: only set-ups changed. |
 
+A fifth model, which had written none of them, read those since 9d1693f. [The judge of real states](real-states.md#which-allowances-are-still-needed) has its own list.
+
+| Test | The correction, and its reason | As strict? |
+| --- | --- | --- |
+| This check, dc1a925 | A closed room may be refused while a recorder is cut off, which may have opened it. | **No**: open logs and `--until` passed too, and no longer do. With the default flags some recorder is always cut off, so only `--cut-off 0` demands a closed room's verdict during faults. |
+| This check, 9b57851 | A skip on a killed recorder may be listed as a difference. | Looser, and right: the parent may have come after its last word. `bisect` is judged as before. |
+| Simulation, a811691 | `disjoint` goes by the events before `--until`. | Looser under `--until` only, where that is the definition. |
+| Verdicts, b3407f1 | A bound of 5 ms an event, since a ratio was near its limit. | **No**: that is 24 to 260 times the need, and passed time by the square. Allocations and replays are now counted too. |
+| Node, a4d61d9 | Two nodes of three see a kill, not one. | Looser, and right: one node's view is that of `TestTheCloseOfARecordersLastConnectionIsNoKill`, which must refuse. |
+| Node | A closed room is refused beside a host's stuck queue, and one with a replica behind beside any input that waits. | Looser, and right: the same past may hold a split in that queue. |
+| Node, b07d1b2 | A recorder is cut off until its `Append` returns. | Yes: only the set-up changed. |
+| Membership, 62c52da and b927c94 | Maps are counted, and not told by their versions. | Yes, but that versions needn't be consecutive. |
+
+It also counted the simulation's excuses in 900 schedules, and narrowed those that were wider than their use. While a log has saved nothing, an error may only be about a name. `expired` needs a room that is old enough, an unheard run excuses only `earlier`, and age excuses no other reason. 2,000 new schedules pass, 800 of them with expiry.
+
 ## Failures found
 
 | Commit | What happened | Cause | Fix |

@@ -141,6 +141,29 @@ The judge later came to check rank under every bound and loss, and `healed` unde
 
 A hole in a lineage that its replica left is no skip if the replica then applies the event (`noteLateParents`). The judge used to demand that it be named, which is [a false culprit](bugs/crash-while-a-parent-is-late-blames-a-healthy-replica.md) if the event was only late, and the two leave the same records. It now rejects that name where the view shows the event come, and accepts either answer where it may not. Such a lineage's unequal matches are not demanded, but its other faults are.
 
+## Which allowances are still needed
+
+A model that had written none of these changes gave some 60 allowances a switch each. It judged every accepted report again with each one off, in the quick share, 5,700 late captures, as many merges, and some of the features' and the tiny rooms.
+
+| Allowance | What it passed beyond its reason | Now |
+| --- | --- | --- |
+| A drift at an opening restore or a merge's (`beganApart`, `mergedApart`) | Any key, and any replica if an order mattered anywhere in the room | The key really went wrong, on that replica, on two that outvote it, or by an order before that restore (`fitsDamage`). Twins. |
+| `healed` in a late capture or a merged room | Everything | Judged, but for "not healed" on a split from before the capture, and a split from before the merge |
+| A merge ends a lineage (`endsEarly`, `cameLate`) | Any two lineages, and any late parent | Only the lineage that merged, and a parent that the merge brought. Twins for the parent. |
+| `behind` in a late capture with no members lines | Everything | Only where an opening restore has another log's last cut |
+| `disjoint` after a loss | Everything | Only if the kept records share no event |
+| A drift with no replica after a loss (`leavesOpen`) | One that two kept records show | Only if its own log can't show it. Twins for the restore with no hash. |
+| A drift in own hashes | Any place | Not before it happened |
+| `restoresFromLost` | Any split, while anything differed | One whose keys still differ. It follows the definition, and has no twins. |
+| `linked` | Nothing | Twins |
+| A late parent in a lineage that was left (`awaitsEvent`) | All its unequal matches | Those after the hole, on that event's keys |
+
+Four went, since no room needed them: the replica that others outvote at their start, any keys for a drift with no `from`, a refusal while a parent is awaited at `--until`, and a second reason to refuse a merged room with a fault. `leftUnequal` is needed by 8 of 8,000 rooms with no orderly replica, and the like faults of a log with no opening restore by 2 of 4,500 late captures.
+
+Judging `healed` showed at once that a merge, or the restart of a late log, healed splits that last: about one merged room in 150.
+
+These have no twins: `outvoted`, `leftUnequal`, `precedingHides`, a merge's drift on its loader or on an outvoted replica, an order that a merge's end shows, and `behindTheMerge`. The widest allowance has none either: once a room's start is out of view, any refusal as `expired` or `earlier` passes, unless the room is sound or its only fault is plainly in view. One late capture in six uses it.
+
 ## Cost
 
 With pages, a room of the campaign takes about 0.2 s of a busy core, and the quick share 22 s on two. Before those: making a tiny room and judging it takes 40 to 190 µs on a busy shared machine. A room of the campaign takes about 0.1 s for its 14 queries, of which the judge has 4%. A number is decoded digit by digit into a room's choices, so any share can be run without listing the rest.
