@@ -210,6 +210,19 @@ func TestADriftIsPostedOnceWhateverItIsHeldAgainst(t *testing.T) {
 	})
 }
 
+func TestADriftIsPostedOnceThoughALaterRecordShowsWhoseItIs(t *testing.T) {
+	withWorld(t, func(w *world) {
+		w.startSweeper()
+		hashes, key := driftIn("m", ""), driftIn("m", "m")
+		hashes.Time, key.Time, key.Between[1] = time.Unix(1, 0), time.Unix(2, 0), 6
+		for _, c := range []*verdict.Culprit{hashes, key} {
+			w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{c} })
+			time.Sleep(promise)
+		}
+		w.wantPosted("r ")
+	})
+}
+
 func TestADriftIsPostedOnceThoughALateTailMovesIt(t *testing.T) {
 	withWorld(t, func(w *world) {
 		for _, at := range []struct {

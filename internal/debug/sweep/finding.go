@@ -148,7 +148,16 @@ func (f Finding) restates(old Incident) bool {
 		return old.Pos == f.Pos && (old.Replica == f.Replica || old.Replica == "")
 	}
 	moved := old.Shown != 0 && old.Shown == f.Shown
-	return (old.Pos == f.Pos || moved) && slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
+	return (old.Pos == f.Pos || moved) && f.sharesLog(old)
+}
+
+// explains reports whether f may be the key of a drift that only own hashes had shown, on no replica.
+func (f Finding) explains(old Incident) bool {
+	return old.Replica == "" && f.Replica != "" && old.Shown <= f.Shown && f.sharesLog(old)
+}
+
+func (f Finding) sharesLog(old Incident) bool {
+	return slices.ContainsFunc(strings.Fields(old.Logs), func(log string) bool { return strings.Contains(f.Logs, log) })
 }
 
 // Group is the findings of one kind and cause.

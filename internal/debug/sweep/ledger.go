@@ -81,7 +81,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if again := e.Over && !f.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again {
+		if again := e.Over && !f.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again || !e.Over && f.explains(old) {
 			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)

@@ -53,10 +53,10 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 				h.Through = history.Place{Replica: log.Replica, Pos: vouched.End}
 			}
 		}
-		switch h.Lasted = old && ended(log) || h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
+		switch h.Lasted = old && r.readToItsEnd(log) || h.Through.Pos > 0 && r.book.Anchors[h.Through.Replica].Pos >= h.Through.Pos; {
 		case h.Lasted:
 			kept = append(kept, found)
-		case old && log.Tail != source.Live:
+		case old && log.Tail != source.Live && !ended(log):
 			unheard = append(unheard, found)
 		case l.holeDue.IsZero() || h.Since.Add(holeGrace).Before(l.holeDue):
 			l.holeDue = h.Since.Add(holeGrace)
@@ -80,7 +80,7 @@ func (r *sweptRoom) openLogOf(f *findings, found *finding) (_ *timeline.Log, sho
 			log, err := r.extent.Log(at.Replica)
 			if shown = s.At[lack.side]; err != nil {
 				continue
-			} else if !ended(log) {
+			} else if !r.readToItsEnd(log) {
 				return log, shown, nil
 			} else if log.Tail == source.Closed && at.Pos == log.End && !r.extent.expired(at) {
 				if last, err := log.At(at.Pos); err != nil || last.Kind == history.Check {
@@ -90,6 +90,11 @@ func (r *sweptRoom) openLogOf(f *findings, found *finding) (_ *timeline.Log, sho
 		}
 	}
 	return nil, shown, nil
+}
+
+// readToItsEnd reports whether a log has ended, and the pass has had all of it. The head may be the newer of the two.
+func (r *sweptRoom) readToItsEnd(log *timeline.Log) bool {
+	return ended(log) && r.book.Anchors[log.Replica].Pos >= log.End
 }
 
 // holeAt returns what is known of a hole that shows at some place.

@@ -185,7 +185,8 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 	known := l.named
 	l.Listing, l.named = Listing{WrongReducer: stranger}, map[identity]*Culprit{}
 	for _, found := range chosen {
-		c := known[identify(found.Split)]
+		named := identify(cmp.Or(found.cause, found).Split)
+		c := known[named]
 		if c == nil || stranger {
 			if c, err = f.describeBriefly(found, stranger); !stranger && errors.As(err, new(*refusal)) {
 				return r.listSplits(f, current, unnamed, true)
@@ -196,7 +197,7 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 		if c != nil {
 			again := *c
 			again.Healed = f.healed(found)
-			l.Splits, l.named[identify(found.Split)] = append(l.Splits, &again), c
+			l.Splits, l.named[named] = append(l.Splits, &again), c
 		} else {
 			unnamed = append(unnamed, found)
 		}

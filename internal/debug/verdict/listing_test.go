@@ -72,6 +72,45 @@ func TestAHoleInAGrowingLogIsListedSoonAfterItsGraceByCallsWhenDue(t *testing.T)
 	})
 }
 
+func TestAParentThatComesBehindManyEventsIsNotListedAtAClose(t *testing.T) {
+	for _, tail := range []source.Tail{source.Closed, source.Live} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:1 x+1")
+			w.SetTail(room, "b", source.Live)
+			s := w.sweeper(w)
+			s.Pace = 0
+			for second := range 30 {
+				switch second {
+				case 1:
+					for n := 3; n < 70; n++ {
+						w.play("a", fmt.Sprintf("p:%d x+1", n))
+						w.play("b", fmt.Sprintf("p:%d x+1", n))
+					}
+				case 4:
+					w.play("b", "p:2 x+1")
+					w.SetTail(room, "b", tail)
+				}
+				if swept := Must(s.Sweep(t.Context(), room)); len(swept.Splits) > 0 || second > 20 && !swept.Due.IsZero() {
+					t.Fatalf("after %d s: %+v", second, swept)
+				}
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func TestADriftThatOwnHashesShowedFirstIsListedByItsKeyOnceThatShowsIt(t *testing.T) {
+	w := newWorld("a: p:1 x+1 own 1, p:2 y+1 own 2, p:3 y+1 own 3\nb: p:1 x+1 own 1, p:2 y+1 own 9, p:3 y+1 own 8")
+	s := w.sweeper(w)
+	Equal(t, "splits at first", len(sweep(t, s).Splits), 1)
+	for replica, before := range map[string]int{"a": 1, "b": 7} {
+		w.write(replica, 4, `"id":"p:4","payload":"x+1","before":{"x":%d},"after":{"x":%d},"own_hash":"4%[1]d"`, before, before+1)
+	}
+	for _, c := range sweep(t, s).Splits {
+		Equal(t, "a listed split", fmt.Sprint(c.Kind, " on ", c.Replica, c.Keys), "drift on b[x]")
+	}
+}
+
 func TestAHoleInALogThatClosedToMoveHasItsGraceToo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, a, b := newPlay()

@@ -268,7 +268,7 @@ func (r *sweptRoom) follow() (grew, followed bool, err error) {
 	if records == 0 {
 		return false, r.dirty, nil
 	}
-	if records < r.Pending()/8 && time.Since(r.listed.at) < relistAfter { // each match goes through all that waits
+	if records < r.Pending()/8 && time.Since(r.listed.at) < relistAfter && r.listed.holeDue.IsZero() { // each match goes through all that waits
 		r.dirty = true
 		return true, true, nil
 	}
