@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `TestAParentThatComesAfterAMoveIsNoSkip` in `internal/debug/verdict` fails without the fix. The find's script passes.
 
-**Cost.** None measured.
+**Cost.** A query with `--until` or two hashes that meets a skip, which a later restore's cut claims, reads the rest of that log for the event.
 
-**What failed on the way.** An heir whose restore claims the parent, with no `except`, is heard only if it is compared and applies the event within the range.
+**What failed on the way.** Cuts can't show the event come if the restore claims it, with no `except`, so past a bound the records are read (`TestABoundMakesNoSkipOfAParentThatARestartClaims`, and seed 7000022 of the campaign). With no bound, such an heir is heard only if it is compared. An export with `--until` doesn't keep those records.

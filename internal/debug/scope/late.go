@@ -54,6 +54,39 @@ func AppliesPastGaps(forest *lineage.Forest, life *lineage.Life, holes *history.
 	return late.Union(recorded), nil
 }
 
+// AppliesClaimed returns those of some holes that a life's replica applies after a restart or a move whose cut
+// claims them, as a plain version vector does. Only the records can tell, so it may read the rest of the log.
+func AppliesClaimed(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+	late := history.NewCut(holes.Origins())
+	for lives := []*lineage.Life{life}; len(lives) > 0 && !late.Contains(holes); lives = lives[1:] {
+		life := lives[0]
+		for _, next := range onward(life) {
+			if next.Source == life && next.From.Pos == life.End && (next.Sure || next.Restarts()) {
+				lives = append(lives, next)
+			}
+		}
+		first, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		claimed := first.Cut.Intersect(holes).Without(late)
+		left := claimed.Size()
+		if left == 0 || life.Source == nil {
+			continue
+		}
+		for e, err := range life.Log.Scan(life.Base+1, life.End) {
+			if err != nil {
+				return nil, err
+			} else if e.Kind == history.Event && claimed.Has(e.Dot) && late.Add(e.Dot) {
+				if left--; left == 0 {
+					break
+				}
+			}
+		}
+	}
+	return late, nil
+}
+
 func applies(life *lineage.Life, holes *history.Cut, onward func(*lineage.Life) ([]*lineage.Life, error)) (*history.Cut, error) {
 	type stage struct {
 		*lineage.Life

@@ -6,6 +6,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/scope"
 )
 
 // The pass takes each hole at the end of a lineage for a skip. It is none if the replica goes on
@@ -151,12 +152,22 @@ func (x *lateness) heirHas(e *end, dot history.Dot) (bool, error) {
 }
 
 // comes reports whether a life's replica goes on to apply one of the events that a side lacked.
-func (x *lateness) comes(life *lineage.Life, side history.Place, dot history.Dot) (_ bool, err error) {
+func (x *lateness) comes(life *lineage.Life, side history.Place, dot history.Dot) (bool, error) {
 	key := [2]history.Place{life.Begins, side}
 	if x.late[key] == nil {
-		x.late[key], err = x.comesLate(life, x.lacked[side])
+		late, err := x.comesLate(life, x.lacked[side])
+		if err == nil && x.endsEarly() { // past the range the pass has seen nothing
+			var claimed *history.Cut
+			if claimed, err = scope.AppliesClaimed(life, x.lacked[side].Without(late)); err == nil {
+				late = late.Union(claimed)
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+		x.late[key] = late
 	}
-	return err == nil && x.late[key].Has(dot), err
+	return x.late[key].Has(dot), nil
 }
 
 // staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.

@@ -79,6 +79,24 @@ func TestAParentThatComesAfterAMoveIsNoSkip(t *testing.T) {
 	}
 }
 
+// The restore's cut is a plain version vector, which claims the parent.
+func TestABoundMakesNoSkipOfAParentThatARestartClaims(t *testing.T) {
+	for _, payload := range []string{"k<1", "j+1"} {
+		for _, comes := range []bool{true, false} {
+			p, a, b := newPlay()
+			run(5, "n+1", a, b)
+			parent, child := a.make("%s", payload), a.make("k<2")
+			b.apply(child)
+			if b.loads(*b, 6); comes {
+				b.apply(parent)
+			}
+			run(5, "n+1", a, b)
+			report := ask(t, p.capture(), verdict.Query{Reducer: p.reducer(), Until: at("b:6")})
+			Equal(t, gist(report)+" is agreement", report.Outcome == verdict.Agree, comes)
+		}
+	}
+}
+
 // growing lets a test add records whenever a query asks for a fresh head.
 type growing struct {
 	*memory.Source

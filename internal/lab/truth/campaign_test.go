@@ -500,6 +500,7 @@ func TestPinnedSeeds(t *testing.T) {
 		"two_builds":                                {157, 256, 1010, 11182, 20012, 40164},
 		"two_errors_cancel":                         {20020},
 		"very_hot_key_ragged":                       {3337, 42006},
+		"parents_that_come_late_among_lives":        {7000022},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
