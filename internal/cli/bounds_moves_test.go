@@ -110,3 +110,20 @@ func TestALaggingHashAtAnUnknownEndIsRefused(t *testing.T) {
 	concurrent := fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 2, "y": 1}), hashOfCounts(map[string]int{"x": 3}))
 	newShell(t, newCounters("a: x1-2 y1 x3-9 \n b: x1-9 y1")).expect("export r --until a:2 => 0\n" + concurrent + ` => 3 \(unflushed\)`)
 }
+
+// The page has b right after y:1, with y drifted.
+func TestAPageIsNotPutBeforeARecordThatFoundTheKeySound(t *testing.T) {
+	page := fmt.Sprintf("bisect r --hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 1, "y": 1}), hashOfCounts(map[string]int{"x": 1, "y": 8}))
+	for between, want := range map[string]string{
+		"x2 drift=y y2":                 "1 b's state drifted",
+		"x2 hash drift=y y2":            "2 nowhere",
+		"x2 check drift=y y2":           "2 nowhere",
+		"x2 hash drift=y hash":          "2 nowhere",
+		"x2 drift=y hash hash":          "1 b's state drifted",
+		"x2 drift=y drift hash hash y2": "1 b's state drifted",
+	} {
+		t.Run(between, func(t *testing.T) {
+			newShell(t, newCounters("a: x1 y1 x2 y2 \n b: x1 y1 "+between)).expect(page + " => " + want)
+		})
+	}
+}

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestALagIsNotBlamedOnADriftThatCameAfterACheck` in `internal/cli`.
 
 **Cost.** None known.
+
+**What failed on the way, later.** Any check at first ended the time in which a drift was tried. If a hash had shown two drifts as one, a page with only the first was then nowhere. Now only a check that leaves no drift unaccounted for does, and the record that finds the drift proves it even where the verdict from there on refuses. `TestAPageIsNotPutBeforeARecordThatFoundTheKeySound` in `internal/cli` has both.

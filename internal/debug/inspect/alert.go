@@ -276,7 +276,7 @@ func (a *Alert) AddUnshown(ctx context.Context, src source.Source, q verdict.Que
 	}
 	if report.Replayed += there.Replayed; there.Culprit == nil || there.Culprit.Kind != verdict.Drift {
 		// The other replica may have moved, left or died since the page.
-		lone, err := verdict.LoneDrift(ctx, src, q, at, a.States()[1-slices.Index(a.unshown[:], at)])
+		lone, err := verdict.LoneDrift(ctx, src, q, at, a.States()[1-slices.Index(a.unshown[:], at)], there.Outcome == verdict.Agree)
 		if err != nil {
 			return err
 		} else if lone.Outcome != verdict.Agree {

@@ -24,6 +24,7 @@ type trueHash struct {
 	missed, unsure   history.StateHash
 	anchors          int // checks and restores so far
 	records, checked int // so far, and up to the last that gave the state, or a hash that shows all earlier drifts
+	sound            int // the same, up to the last that left no drift unaccounted for
 	blind            bool
 	late             bool // the running hash lacks the keys from before capture, so the first check shows no drift
 }
@@ -37,15 +38,19 @@ type term struct {
 // take returns what the drifts that a record is the first to show have added to the state's hash,
 // and how many records had passed before they can all have happened.
 func (h *trueHash) take(e *timeline.Entry) (shown history.StateHash, after int) {
-	h.records, after = h.records+1, h.checked
+	// A hash may show several drifts as one, and an event that then finds one of them dates it before that check.
+	h.records, after = h.records+1, h.sound
 	if e.Kind == history.Check && !h.blind && !h.late {
-		shown, h.checked = e.Extra.State.Sub(h.running.Add(h.missed)), h.records
+		if shown = e.Extra.State.Sub(h.running.Add(h.missed)); shown == (history.StateHash{}) && h.sound == h.checked {
+			h.sound = h.records
+		}
+		after, h.checked = h.checked, h.records
 	}
 	h.late = h.late && !anchors(e)
 	if h.running = h.running.After(e.Record); e.Kind != history.Event {
 		h.missed, h.unsure, h.blind, h.anchors = history.StateHash{}, history.StateHash{}, false, h.anchors+1
 		if e.Extra.Listed {
-			h.terms, h.complete, h.checked = map[string]term{}, true, h.records
+			h.terms, h.complete, h.checked, h.sound = map[string]term{}, true, h.records, h.records
 		}
 	}
 	for _, c := range e.Changes {

@@ -11,9 +11,9 @@ import (
 )
 
 // LoneDrift proves the drift that a record shows from that record's own lineage, for a peer's
-// state whose lineage doesn't go on so far. If it does, Bisect is the judge, and there is no culprit.
+// state whose lineage doesn't go on so far. If it does, and Bisect has agreed there, there is no culprit.
 // A record that is no event is taken to show one: the caller has found that its hash is off.
-func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history.Place) (*Report, error) {
+func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history.Place, agreed bool) (*Report, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	in := newInquiry(ctx, src, q)
@@ -27,7 +27,7 @@ func LoneDrift(ctx context.Context, src source.Source, q Query, at, peer history
 		if err != nil {
 			return err
 		}
-		if reaches, err := reachesWhole(forest, peer, at); err != nil || reaches && peer.Replica != at.Replica {
+		if reaches, err := reachesWhole(forest, peer, at); err != nil || agreed && reaches && peer.Replica != at.Replica {
 			return err
 		}
 		c, claim, err := describeLone(forest, at)
