@@ -2,12 +2,15 @@ package cli
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"os"
 	"strings"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/format/lines"
+	"example.com/splitpoint/internal/lab/memory"
 )
 
 func TestOpenBugASplitInTheWritersBufferIsNoAgreement(t *testing.T) {
@@ -26,4 +29,14 @@ func TestOpenBugASplitInTheWritersBufferIsNoAgreement(t *testing.T) {
 	Must(bufio.NewReader(acks).ReadString('\n'))
 	Must(buffer.WriteString(strings.Replace(asB.Replace(likes(5, 5)), `"count":5`, `"count":99`, 1)))
 	c.run("", 3, "unflushed", "bisect", "r", "--json")
+}
+
+func TestOpenBugDecimalsThatRoundToOneDoubleDiffer(t *testing.T) {
+	OpenBug(t, "decimals-that-round-to-one-double-agree")
+	room := new(memory.Source)
+	for replica, total := range map[string]string{"a": "12345678901234.567", "b": "12345678901234.566"} {
+		line := fmt.Sprintf(`{"room":"r","replica":%q,"pos":1,"check":{"cut":{},"state":{"total":%s}}}`, replica, total)
+		Check(room.Append("r", replica, Must(new(lines.Parser).Parse([]byte(line))).Record))
+	}
+	newShell(t, room).expect("bisect r => 1")
 }
