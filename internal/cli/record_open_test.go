@@ -40,3 +40,11 @@ func TestOpenBugDecimalsThatRoundToOneDoubleDiffer(t *testing.T) {
 	}
 	newShell(t, room).expect("bisect r => 1")
 }
+
+func TestOpenBugABrokenLineOfAClosedLogThatNoLaterLineNames(t *testing.T) {
+	OpenBug(t, "end-after-a-broken-line-leaves-a-log-closed")
+	c := capture{t, t.TempDir()}
+	c.run(likes(1, 5), 0, "saved", "record")
+	c.pipe(likes(6, 6)[:1] + "\n" + `{"end":true}`)
+	c.run("", 0, "silent", "replicas", "r")
+}

@@ -15,3 +15,5 @@ Status: fixed, with a residue
 **Cost.** After a broken line, `record` keeps the names of up to 65,536 closed logs.
 
 **Residue.** A closed log that no later line names. The broken line may be any closed log's in the cluster, or none's, and the input is the same.
+
+**Expected to fail.** `TestOpenBugABrokenLineOfAClosedLogThatNoLaterLineNames` in `internal/cli`.
