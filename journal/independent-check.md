@@ -79,7 +79,7 @@ A fifth model, which had written none of them, read those since 9d1693f. [The ju
 
 | Test | The correction, and its reason | As strict? |
 | --- | --- | --- |
-| This check, dc1a925 | A closed room may be refused while a recorder is cut off, which may have opened it. | **No**: open logs and `--until` passed too, and no longer do. With the default flags some recorder is always cut off, so only `--cut-off 0` demands a closed room's verdict during faults. |
+| This check, dc1a925 | A closed room may be refused while a recorder is cut off, which may have opened it. | **No**: open logs and `--until` passed too, and no longer do. With the default flags some recorder is always cut off, so only `--cut-off 0` demands a closed room's verdict during faults. Eight runs of its test pass with that. |
 | This check, 9b57851 | A skip on a killed recorder may be listed as a difference. | Looser, and right: the parent may have come after its last word. `bisect` is judged as before. |
 | Simulation, a811691 | `disjoint` goes by the events before `--until`. | Looser under `--until` only, where that is the definition. |
 | Verdicts, b3407f1 | A bound of 5 ms an event, since a ratio was near its limit. | **No**: that is 24 to 260 times the need, and passed time by the square. Allocations and replays are now counted too. |

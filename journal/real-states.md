@@ -148,7 +148,7 @@ A model that had written none of these changes gave some 60 allowances a switch 
 | Allowance | What it passed beyond its reason | Now |
 | --- | --- | --- |
 | A drift at an opening restore or a merge's (`beganApart`, `mergedApart`) | Any key, and any replica if an order mattered anywhere in the room | The key really went wrong, on that replica, on two that outvote it, or by an order before that restore (`fitsDamage`). Twins. |
-| `healed` in a late capture or a merged room | Everything | Judged, but for "not healed" on a split from before the capture, and a split from before the merge |
+| `healed` in a late capture or a merged room | Everything | Judged, but for "not healed" on a split from before the capture or the merge |
 | A merge ends a lineage (`endsEarly`, `cameLate`) | Any two lineages, and any late parent | Only the lineage that merged, and a parent that the merge brought. Twins for the parent. |
 | `behind` in a late capture with no members lines | Everything | Only where an opening restore has another log's last cut |
 | `disjoint` after a loss | Everything | Only if the kept records share no event |
@@ -160,9 +160,9 @@ A model that had written none of these changes gave some 60 allowances a switch 
 
 Four went, since no room needed them: the replica that others outvote at their start, any keys for a drift with no `from`, a refusal while a parent is awaited at `--until`, and a second reason to refuse a merged room with a fault. `leftUnequal` is needed by 8 of 8,000 rooms with no orderly replica, and the like faults of a log with no opening restore by 2 of 4,500 late captures.
 
-Judging `healed` showed at once that a merge, or the restart of a late log, healed splits that last: about one merged room in 150.
+Judging `healed` showed at once that [a merge healed splits that last](bugs/merge-heals-a-split-that-lasts.md), in about one merged room of 150. So does about one late capture in 1,500.
 
-These have no twins: `outvoted`, `leftUnequal`, `precedingHides`, a merge's drift on its loader or on an outvoted replica, an order that a merge's end shows, and `behindTheMerge`. The widest allowance has none either: once a room's start is out of view, any refusal as `expired` or `earlier` passes, unless the room is sound or its only fault is plainly in view. One late capture in six uses it.
+These have no twins: `outvoted`, `leftUnequal`, `precedingHides`, a merge's drift on its loader or on an outvoted replica, an order that a merge's end shows, and `behindTheMerge`. The widest allowance has none either: once a room's start is out of view, any refusal as `expired` or `earlier` passes, unless the room is sound or all its faults are plainly in view. One late capture in six uses it.
 
 ## Cost
 

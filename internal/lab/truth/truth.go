@@ -243,7 +243,7 @@ func (h *hearing) checkRefusal() *Mistake {
 	case source.Gap:
 		due = len(h.Gaps) > 0 && !h.Merged
 	case source.Expired, "earlier":
-		due = len(h.Gaps) > 0 && (!h.Merged || h.behindTheMerge()) || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible()
+		due = len(h.Gaps) > 0 && (!h.Merged || h.behindTheMerge()) || h.anyPair(h.leftUnequal) || h.Unplaced && h.passesForBehind() || !h.seesStart() && !h.provablySound() && !h.onlyFaultIsVisible() && !h.allFaultsAreVisible()
 	case "disjoint":
 		due = !h.Since.IsZero() || !h.Until.IsZero() || !h.seesAll() && h.keptAlone() || h.alone() != nil && len(h.visible()) == 0
 	case "reducer":
@@ -270,6 +270,15 @@ func (h *hearing) onlyFaultIsVisible() bool {
 	return planted == 1 && len(visible) == 1 && h.anyPair(func(p *pair) bool {
 		f := visible[0].fault
 		return p.sides[0] == f.lineage && h.wellInside(f, p.sides[1]) && h.shows(f, p.sides[1]) || p.sides[1] == f.lineage && h.wellInside(f, p.sides[0]) && h.shows(f, p.sides[0])
+	}) && !h.anyPair(h.orderMatters)
+}
+
+// allFaultsAreVisible reports whether each of a room's faults came after all that is lost and shows against every other replica, and no order matters.
+func (h *hearing) allFaultsAreVisible() bool {
+	return len(h.visible()) > 0 && all(h.compared, func(l *lineage) bool {
+		return !l.hidesDrift && all(l.faults, func(f *fault) bool {
+			return all(h.compared, func(other *lineage) bool { return other == l || h.wellInside(f, other) && h.shows(f, other) })
+		})
 	}) && !h.anyPair(h.orderMatters)
 }
 

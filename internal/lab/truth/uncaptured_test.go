@@ -140,6 +140,10 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 			room: []acts{{x1, x2}, {x1, x2}}, view: expired,
 			report: verdict.Report{Outcome: verdict.Refused, Reason: "disjoint"}, class: "a needless refusal as disjoint",
 		},
+		"two faults came after all that is lost": {
+			room: []acts{{y, x1, x2, x3}, {y, x1, ignored(x2), ignored(x3)}}, view: expired,
+			report: verdict.Report{Outcome: verdict.Refused, Reason: source.Expired}, class: "a needless refusal as expired",
+		},
 		"two kept records show whose drift it is": {
 			room: []acts{{x1, x2, x3}, {x1, x2, extra, x3}}, view: expired,
 			report: driftIn("k", "", 2, 3, nil), class: "an innocent replica for drift",
