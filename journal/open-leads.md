@@ -37,7 +37,6 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Logs and nodes
 
-- A mistyped address in `admin add` may stop a cluster of one until that address reaches the new node, since a change then needs both.
 - `cat` once said `chain` for a sound run at the edge of retention, just after a disk had filled. `describe` in `node/holding.go` reads a floor after its snapshot.
 - `keptElsewhere` ignores a draining node that holds a late tail.
 - A spool's head that a power cut keeps from just before its run is named passes for the first release's.
