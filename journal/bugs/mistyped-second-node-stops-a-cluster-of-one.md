@@ -10,6 +10,6 @@ Status: open
 
 **Fix.** None was tried. Every choice under such a map needs the first node's vote, so that vote alone could decide a change that only takes out a node which it has never heard from. Until then, make the wrong address reach the new node, as by a port forward, and add a third.
 
-**Test.** `TestOpenBugAMistypedSecondNodeCanBeTakenOutAgain` in `internal/capture/node`, which is expected to fail.
+**Test.** `TestOpenBugAMistypedSecondNodeCanBeTakenOutAgain` in `internal/cluster/membership`, which is expected to fail.
 
 **Cost.** None known.

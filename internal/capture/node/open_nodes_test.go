@@ -7,9 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
-	"example.com/splitpoint/internal/cluster/wire"
 )
 
 func TestOpenBugARollbackBeneathTheFileSystemWithNoWitnessUp(t *testing.T) {
@@ -64,18 +62,5 @@ func TestOpenBugAFirstFolderThatNoPeerReachesAnswersAFileAsOld(t *testing.T) {
 		r.wipe("n0")
 		time.Sleep(10 * time.Second)
 		Equal(t, "room r", r.describe(r.client(r.admin), "r"), "unavailable")
-	})
-}
-
-func TestOpenBugAMistypedSecondNodeCanBeTakenOutAgain(t *testing.T) {
-	OpenBug(t, "mistyped-second-node-stops-a-cluster-of-one")
-	withCluster(t, 1, func(r *rig) {
-		admin := wire.NewClient(cluster.NewView(r.admin), wire.ClientOptions{Dial: r.dialer("admin")})
-		defer admin.Close()
-		node := cluster.Node{Name: "n1", Addr: "mistyped:1", Credential: Must(r.admin.Authority.Issue("n1", cluster.RoleNode, r.admin.Map)).ID}
-		Must(membership.Change(r.soon(), admin, membership.Add(node)))
-		if _, err := membership.Change(r.soon(), admin, membership.RemoveLost(node)); err != nil {
-			t.Error(err)
-		}
 	})
 }
