@@ -8,16 +8,16 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
-| `TestCampaign` | `a_bug_that_comes_back_after_restores` 7200121 | Past retention a split is called healed, though never equal again. |
-| | `parents_that_come_late_among_lives` 132 | `behind` names the child first, if a restart's cut claims the late parent (`firstOf` in `verdict/behind.go`). |
+| `TestCampaign` | `a_bug_that_comes_back_after_restores` 7200121 and 8000028 | Past retention a split is called healed, though never equal again. |
+| | `parents_that_come_late_among_lives` 132, 7000040, 70114, 70153, 9000023 and 9000084 | A restart's cut claims a late parent, in about 1 such room in 100. `behind` names the child first (`firstOf` in `verdict/behind.go`), or past retention there is a needless `expired` or a false `duplicate`, which looks undecidable. |
 | | `one_fault_ragged` 3009 and 5214, `a_fault_among_lives_in_a_small_room` 750099, `very_hot_key_ragged` 750190, `a_fault_with_own_hashes` 780166 | The judge calls an `expired` needless. `TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts` shows that it isn't, and the judge has no allowance for it. |
 | `TestLateCaptures` | `healthy_other_parents_under_one_id` 223, `a_fault_among_lives` 549, `a_merge_bug_among_lives` 427, `bad_restore` 404, `one_fault_ragged` 443, `healthy_lives` 1116, 2002 and 2028, `healthy_with_own_hashes` 2119, `a_fault_in_a_whole_state` 1103, `parents_that_come_late_among_lives` 4069 | A needless `earlier`, or one that depends on the way of asking, in logs with no opening restore |
 | | `a_snapshot_that_is_spoiled_on_the_way` 1002, `a_fault_among_lives` 20 and 1036, `bad_restore` 1114 | A wrong snapshot from before capture, with no `from`, is named where it is loaded. The judge wants where it arose. |
+| | `many_faults` 60014, `one_bug_many_times` 60056, `bad_restore` 60073 | Not the earliest; in the last, an innocent replica for a drift |
 | | `one_key_drifts_on_most_replicas` 402, `shared_faults_of_any_kind` 428, `one_fault` 1066 and 2017 | The judge rejects a `drift` with no replica at an opening restore. In the first, a replica had really drifted just there. |
-| | `a_bug_that_comes_back_after_restores` 40032 and 40047, `one_bug_many_times` 40062 | A wrong `healed` |
-| | `two_errors_cancel` 40074 | `agree` over a misapplied event that is in view |
 | `TestMergedSnapshots` | `a_fault_in_a_whole_board` 1109 and 1216 | `healed`, though they end unequal, where a whole log's last record is a merge's restore with no `from` |
 | | `bad_restore` 41066 | Whether a replica is named, by the way of asking |
+| `TestFeatures` | `a_healthy_board` 40028, `three_faults_on_one_key` 40009 | A needless `expired`; not healed, though all end equal |
 
 - Healthy Yjs rooms with many loads were refused as `expired` in about 1 query of 15, under a retention of 15 s. Generated rooms with many moves don't show it. By reading, `checkTied` refuses while a closed log that stopped before the others' retention has yet to expire itself.
 - A `misapplied` event was three times named as a `drift` in about 22,000 of a tester's rooms. In the one that was read, only one log holds the event, and another opens after it with a restore that has no `from`.
@@ -31,6 +31,9 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - A loader with no `from` is outvoted by two replicas of another build, where only the builds differ.
 - A replica that leaves after `--until` with no successor is out of use in the range, since a `members` line has no time. An idle range in which it differed then agrees.
 - If the range before a bound names another split, one that only later records show is in neither half.
+- A suggested `diff` can exit 2 or 3 with no key: `TestSuggestedCommandsDoWhatTheySay`, seeds 200032 and 201103.
+- `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
+- If a bound is a rollback, the split may be named only by `--since` one position later.
 - With two hashes, `same` and `diverged` get no second search for a drift. A drifted hash is "nowhere" if its replica then moved with no `check`.
 - A Yjs export agreed where its source refused as `earlier`. One with both bounds dropped its source's `lasting`.
 - `show` lists only the first application of a `duplicate`. The suggested `diff` shows nothing for a drift of `own_hash` alone.
@@ -56,4 +59,5 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 ## Checkers that excuse too much
 
-[The judge of real states](real-states.md) and [the independent check](independent-check.md) list the allowances that are still unproved.
+- Once a room's start is out of view, the judge of real states accepts any refusal as `expired` or `earlier`, unless the room is sound or all its faults are plainly in view. [Some narrower allowances](real-states.md#which-allowances-are-still-needed) have no twin rooms either.
+- With its default flags `tools/faultcheck` always has a recorder cut off, so it demands a closed room's verdict during faults only with `--cut-off 0`.
