@@ -25,10 +25,21 @@ The later fixes, in the same way:
 | The slowest `agree` on 21 small live rooms, ms | 457, 1,378, 1,427 | 1,094, 376, 785 |
 | The whole run, s | 49, 46, 45 | 45, 45, 46 |
 
+| Three runs each | 9c810b3 | c14d29f |
+| --- | --- | --- |
+| Node CPU-s per million records | 11.5, 9.1, 9.5 | 9.3, 9.6, 9.3 |
+| Sweeper's | 5.6, 4.7, 4.9 | 4.9, 5.5, 4.9 |
+| Senders' | 11.2, 9.6, 10.3 | 9.8, 10.7, 10.0 |
+| `agree` on 21 small live rooms: the median, ms | 65, 71, 66 | 64, 65, 81 |
+| ... the slowest | 948, 1,638, 1,090 | 1,407, 1,401, 1,387 |
+| The whole run, s | 45, 44, 45 | 45, 45, 43 |
+
 ## Availability
 
 - While any recorder is paused or cut off, or its machine has vanished, no room with a closed log in use gets `agree`, until it is back or `seal --silent-for` covers it.
 - While a recorder is dead with no successor on its spool folder, rooms in which a closed replica is behind are refused, as are unknown names. That lasts until `seal` covers it, and probably covers most Yjs rooms.
+- The same holds for closed rooms after a kill that half the nodes missed, while a recorder of an older release runs, and while a Go server's queue is over 10 s behind.
+- A query that meets a hole younger than 10 s at a live end waits for it, and an export that ends in one refuses.
 - A node whose folder was copied or restored needs every peer once before it is ready.
 - A cluster of one node answers nothing between `admin add` and the second node's start.
 - After the upgrade every room is swept again.
