@@ -8,8 +8,11 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
-| `TestCampaign` | `a_bug_that_comes_back_after_restores` 7200121 and 8000028 | Past retention a split is called healed, though never equal again. |
-| | `three_faults_on_one_key` 7000003 and 8000042 | A page agrees over a healed drift of a key's first value. Past the page that log names a parent which no log holds, so it passes for [one that began late](bugs/blind-start-hides-a-healed-split.md), as it must for [a healthy room](bugs/until-blames-a-drift-on-a-late-log-of-a-room-that-agrees.md). 9c810b3 named the drift. |
+| `TestCampaign` | `a_bug_that_comes_back_after_restores` 7200121, 8000028 and 11000190 | Past retention a split is called healed, though never equal again. |
+| | `three_faults_on_one_key` 7000003, 8000042 and 11000343 | A page agrees over a healed drift of a key's first value. Past the page that log names a parent which no log holds, so it passes for [one that began late](bugs/blind-start-hides-a-healed-split.md), as it must for [a healthy room](bugs/until-blames-a-drift-on-a-late-log-of-a-room-that-agrees.md). 9c810b3 named the drift. |
+| | `one_bug_many_times` 11000205, `a_fault_with_own_hashes` 11000275 | Not healed, though equal again |
+| | `a_fault_among_lives` 11000120 | Whether `positions` has a replica whose lineage was left, by the way of asking. It passes on 9c810b3. |
+| | `healthy_in_any_order_at_all` 11000280, `parents_that_come_late_among_lives` 11000379 | A page lies between an event and its late parent, and is rightly `behind`. The judge wants a split. |
 | | `parents_that_come_late_among_lives` 132, 7000040, 70114, 70153, 9000023 and 9000084 | A restart's cut claims a late parent, in about 1 such room in 100. `behind` names the child first (`firstOf` in `verdict/behind.go`), or past retention there is a needless `expired` or a false `duplicate`, which looks undecidable. |
 | | `one_fault_ragged` 3009 and 5214, `a_fault_among_lives_in_a_small_room` 750099, `very_hot_key_ragged` 750190, `a_fault_with_own_hashes` 780166 | The judge calls an `expired` needless. `TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts` shows that it isn't, and the judge has no allowance for it. |
 | `TestLateCaptures` | `healthy_other_parents_under_one_id` 223, `a_fault_among_lives` 549, `a_merge_bug_among_lives` 427, `bad_restore` 404, `one_fault_ragged` 443, `healthy_lives` 1116, 2002 and 2028, `healthy_with_own_hashes` 2119, `a_fault_in_a_whole_state` 1103, `parents_that_come_late_among_lives` 4069 | A needless `earlier`, or one that depends on the way of asking, in logs with no opening restore |
