@@ -50,6 +50,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - `refile` passes over a file with no durable bytes, so after a failed write and a shortened retention they stay until the old period is due.
 - After 16,384 recorders have come and gone while a node was down, it may bring back some that had left.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, or one of two nodes down.
+- On an overloaded machine, 37 of 400 recorders that closed cleanly while two of four nodes were faulty stayed on the roll as cut off, and closed rooms were refused. `Link.Leave` tries once, briefly, and passes over nodes that seem slow.
 - `moving` excuses any number of nodes that are behind and have failed, though its comment assumes one.
 - A `drain` of the second node of four had not ended after 150 s, with a fault every 10 s. A fourth node beside three full ones freed no space in 35 s.
 
