@@ -38,6 +38,8 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - A suggested `diff` can exit 2 or 3 with no key: `TestSuggestedCommandsDoWhatTheySay`, seeds 200032 and 201103.
 - `--since` after a gap with no later check is wider than asked. A file from `export --since` refuses a named pair of which one had left, where its source agrees, and may list a replica that has moved as `behind`.
 - If a bound is a rollback, the split may be named only by `--since` one position later.
+- A named pair reported a split as lasting where the whole room says healed in 60 of about 1,460 queries, mostly with both sides moved. Twice it said healed after a bad restore, where the other named replica had left.
+- With late parents, `--since` is refused as `earlier` in a few rooms where 9c810b3 named a split.
 - With two hashes, `same` and `diverged` get no second search for a drift. A drifted hash is "nowhere" if its replica then moved with no `check`.
 - A Yjs export agreed where its source refused as `earlier`. One with both bounds dropped its source's `lasting`.
 - `show` lists only the first application of a `duplicate`. The suggested `diff` shows nothing for a drift of `own_hash` alone.
@@ -50,7 +52,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - `refile` passes over a file with no durable bytes, so after a failed write and a shortened retention they stay until the old period is due.
 - After 16,384 recorders have come and gone while a node was down, it may bring back some that had left.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, or one of two nodes down.
-- On an overloaded machine, 37 of 400 recorders that closed cleanly while two of four nodes were faulty stayed on the roll as cut off, and closed rooms were refused. `Link.Leave` tries once, briefly, and passes over nodes that seem slow.
+- `tools/faultcheck/namespaces.sh` fails at its end on about 40 needless refusals of closed rooms, in two runs of two, and did not before [a kill needed most nodes' word](bugs/one-reset-connection-makes-a-silent-recorder-pass-for-killed.md). Probably one of the 37 recorders that it kills amid its faults [counts as cut off](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md).
 - `moving` excuses any number of nodes that are behind and have failed, though its comment assumes one.
 - A `drain` of the second node of four had not ended after 150 s, with a fault every 10 s. A fourth node beside three full ones freed no space in 35 s.
 

@@ -59,6 +59,7 @@ var counterStep = regexp.MustCompile(`^([a-z]+)(\d+)(?:-(\d+))?([!~_]*)(?:@(\d+)
 //	drift       adds 7 to x with no record, and drift=y to y
 //	check       logs the state, and hash only its hash
 //	from=a:3    restores what a held there; with a ! it spoils that
+//	load=a:3    does so with no "from"; with /x:2 either says that its cut lacks that event
 //	live        says so of the log's tail, as do silent and sealed
 //	expire=8    lets the log's start go, through a checkpoint
 //	members=a,b declares the room's replicas
@@ -120,14 +121,20 @@ func (c *counters) play(replica, step string) {
 		put(object{"check": object{"cut": s.cut, "hash": hashOfCounts(s.counts)}}, false)
 	case "check":
 		put(object{"check": snapshot()}, false)
-	case "from":
+	case "from", "load":
+		argument, hole, _ := strings.Cut(argument, "/")
 		place, spoiled := strings.CutSuffix(argument, "!")
 		from := c.past[place]
 		if s.counts, s.cut, s.second = maps.Clone(from.counts), maps.Clone(from.cut), max(s.second, from.second); spoiled {
 			s.counts["x"] += 7
 		}
 		restore := snapshot()
-		restore["from"] = object{"replica": strings.Split(place, ":")[0], "pos": from.pos}
+		if word == "from" {
+			restore["from"] = object{"replica": strings.Split(place, ":")[0], "pos": from.pos}
+		}
+		if hole != "" {
+			restore["except"] = [][2]string{{hole, hole}}
+		}
 		put(object{"restore": restore}, false)
 	default:
 		m := counterStep.FindStringSubmatch(step)
