@@ -1,15 +1,17 @@
-# A capture that began late calls a split healed that lasts
+# A split that lives on in a late log's snapshot is called healed
 
-Status: open
+Status: fixed
 
-**Found by.** A model reviewer of the checkers, once the judge of real states checked `healed` in late captures.
+**Found by.** The project's own `TestLateCaptures`, once its judge checked `healed` there.
 
-**How it showed.** In 3 of 4,300 generated rooms the culprit is real but said to have healed, though the replicas were never equal again on its keys. Each has several faults on one replica, and the report names another split as `lasting`.
+**How it showed.** The culprit was given as healed, with a later split as `lasting`, though its key was never equal again.
 
-**Cause.** Not traced. In one room the replica restarts from its own wrong state, with only a hash and no `from`. In another the wrong event came before the other logs begin.
+**Cause.** A split counted as carried on by a snapshot of unknown source only if that snapshot's difference was a finding of its own. It is none if a later split on the key answers for it, or while one side lacks events that the other has lost. And a fault that only a loader's drift showed counted as healed once any one of its keys had.
 
-**Fix.** None has been tried.
+**Fix.** Such a split lasts if the snapshot is newer than its event and the key still differs, whatever the cause (`verdict/unsourced.go`). Each key of a loader's drift heals by itself.
 
-**Test.** `TestOpenBugALateCaptureCallsALastingSplitHealed` in `internal/lab/truth`.
+**Test.** `TestASplitThatALateSnapshotCarriesOnHasNotHealed` in `internal/lab/truth`.
 
-**Cost.** None.
+**Cost.** A split that a resync with no `from` ended is given as not healed, if a later one has the same key apart.
+
+**What failed on the way.** Nothing.

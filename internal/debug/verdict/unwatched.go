@@ -56,9 +56,14 @@ func (f *findings) beforeTheLoader(drift *judge.Split, incident *judge.Incident,
 	if first == nil || change != drift.Change || !f.extent.At(source).Through(source.Pos, first.at) {
 		return drift, nil
 	}
-	arose := &judge.Split{Kind: first.kind, Side: 1 - drift.Side, ID: first.id, Keys: first.keys, Witnessed: true, Aside: drift.Aside}
+	arose := &judge.Split{Kind: first.kind, Side: 1 - drift.Side, ID: first.id, Keys: first.keys, Change: drift.Change, Witnessed: true, Aside: drift.Aside}
 	arose.At[arose.Side] = first.at
 	return arose, nil
+}
+
+// keptByTheLoader reports whether a fault that only a loader's drift shows still has the two apart on one key. Each key heals by itself.
+func (f *findings) keptByTheLoader(s sighting) bool {
+	return (s.Kind == judge.Misapplied || s.Kind == judge.Duplicate) && s.Change != 0 && f.inSight(s.incident, 0) && f.inSight(s.incident, 1)
 }
 
 // spoiledSource reports whether a guessed source's own records show a fault that bears on its loader's drift.

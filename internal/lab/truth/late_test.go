@@ -76,3 +76,9 @@ func TestAFalseMatchAtTheEdgeOfRetentionRefusesNothing(t *testing.T) {
 		t.Error(failed.String())
 	}
 }
+
+func TestASplitThatALateSnapshotCarriesOnHasNotHealed(t *testing.T) {
+	examineLateSeed(t, "a_bug_that_comes_back_after_restores", 40047)
+	examineLateSeed(t, "a_bug_that_comes_back_after_restores", 40032)
+	examineLateSeed(t, "one_bug_many_times", 40062)
+}
