@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** Such a range is refused as `earlier`, since nothing in it says that the late log has those events.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** At first a real skip past the range counted too, and a page agreed over a healed drift on its key (`TestASkipPastAPageExcusesNoDrift` in `internal/lab/truth`). An event that descends from one of the log's records can't precede it.

@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"example.com/splitpoint/history"
@@ -17,7 +18,7 @@ func (f *Forest) ProbeStart(root *Life) error {
 	if err != nil || lacked.Size() == 0 {
 		return err
 	}
-	keys, err := f.KeysChangedBy(lacked)
+	keys, err := f.KeysChangedBy(lacked, root)
 	if err != nil {
 		return err
 	}
@@ -43,9 +44,18 @@ func (life *Life) LackedFirsts() (*history.Cut, error) {
 	return lacked, nil
 }
 
-// KeysChangedBy returns the keys that some events changed, in a log that holds them.
-func (f *Forest) KeysChangedBy(events *history.Cut) (map[string]bool, error) {
+// KeysChangedBy returns the keys that some events which a root lacks changed, in a log that holds them.
+// It leaves out those that descend from one of the root's records, since they can't precede its capture.
+func (f *Forest) KeysChangedBy(events *history.Cut, root *Life) (map[string]bool, error) {
 	keys := map[string]bool{}
+	if events.Size() == 0 {
+		return keys, nil
+	}
+	last, err := root.Last()
+	if err != nil {
+		return nil, err
+	}
+	later := last.Cut.Clone()
 	for i := 0; i < len(f.Lives) && events.Size() > 0; i++ {
 		held, from, err := f.Lives[i].holding(events)
 		if err != nil {
@@ -60,8 +70,11 @@ func (f *Forest) KeysChangedBy(events *history.Cut) (map[string]bool, error) {
 			} else if e.Kind != history.Event || !held.Has(e.Dot) || !taken.Add(e.Dot) {
 				continue
 			}
+			if slices.ContainsFunc(e.ParentDots, later.Has) || e.Dot.Seq > 1 && later.Has(history.Dot{Origin: e.Dot.Origin, Seq: e.Dot.Seq - 1}) {
+				later.Add(e.Dot)
+			}
 			for _, c := range e.Changes {
-				if !bytes.Equal(c.Before, c.After) {
+				if !later.Has(e.Dot) && !bytes.Equal(c.Before, c.After) {
 					keys[strings.Clone(c.Key)] = true
 				}
 			}

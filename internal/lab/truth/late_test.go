@@ -82,3 +82,11 @@ func TestASplitThatALateSnapshotCarriesOnHasNotHealed(t *testing.T) {
 	examineLateSeed(t, "a_bug_that_comes_back_after_restores", 40032)
 	examineLateSeed(t, "one_bug_many_times", 40062)
 }
+
+func TestASkipPastAPageExcusesNoDrift(t *testing.T) {
+	for _, seed := range []uint64{7000003, 8000042} {
+		if failed := newTrial(scenarioNamed("three_faults_on_one_key"), seed).anyStyle().examine(t.Context()); failed != nil {
+			t.Error(failed.String())
+		}
+	}
+}
