@@ -9,7 +9,6 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 | Test | Scenario and seed | What differs |
 | --- | --- | --- |
 | `TestCampaign` | `a_bug_that_comes_back_after_restores` 7200121, 8000028 and 11000190 | Past retention a split is called healed, though never equal again. |
-| | `three_faults_on_one_key` 7000003, 8000042 and 11000343 | A page agrees over a healed drift of a key's first value. Past the page that log names a parent which no log holds, so it passes for [one that began late](bugs/blind-start-hides-a-healed-split.md), as it must for [a healthy room](bugs/until-blames-a-drift-on-a-late-log-of-a-room-that-agrees.md). 9c810b3 named the drift. |
 | | `one_bug_many_times` 11000205, `a_fault_with_own_hashes` 11000275 | Not healed, though equal again |
 | | `a_fault_among_lives` 11000120 | Whether `positions` has a replica whose lineage was left, by the way of asking. It passes on 9c810b3. |
 | | `healthy_in_any_order_at_all` 11000280, `parents_that_come_late_among_lives` 11000379 | A page lies between an event and its late parent, and is rightly `behind`. The judge wants a split. |
@@ -18,6 +17,7 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 | `TestLateCaptures` | `healthy_other_parents_under_one_id` 223, `a_fault_among_lives` 549, `a_merge_bug_among_lives` 427, `bad_restore` 404, `one_fault_ragged` 443, `healthy_lives` 1116, 2002 and 2028, `healthy_with_own_hashes` 2119, `a_fault_in_a_whole_state` 1103, `parents_that_come_late_among_lives` 4069 | A needless `earlier`, or one that depends on the way of asking, in logs with no opening restore |
 | | `a_snapshot_that_is_spoiled_on_the_way` 1002, `a_fault_among_lives` 20 and 1036, `bad_restore` 1114 | A wrong snapshot from before capture, with no `from`, is named where it is loaded. The judge wants where it arose. |
 | | `many_faults` 60014, `one_bug_many_times` 60056, `bad_restore` 60073 | Not the earliest; in the last, an innocent replica for a drift |
+| | `a_fault_in_a_whole_state` 4091, `state_that_only_own_hashes_cover` 3023, `most_replicas_repeat_an_event` 4059 | A replica that may be healthy is named; in the last, a duplicate that all share |
 | | `one_key_drifts_on_most_replicas` 402, `shared_faults_of_any_kind` 428, `one_fault` 1066 and 2017 | The judge rejects a `drift` with no replica at an opening restore. In the first, a replica had really drifted just there. |
 | `TestMergedSnapshots` | `a_fault_in_a_whole_board` 1109 and 1216 | `healed`, though they end unequal, where a whole log's last record is a merge's restore with no `from` |
 | | `bad_restore` 41066 | Whether a replica is named, by the way of asking |
