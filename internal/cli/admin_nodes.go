@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -13,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/clusterdir"
 	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/cluster/wire"
 )
 
 // newNodeCommand is an admin command that is given a new node, and where to write its folder.
@@ -52,7 +55,10 @@ func newAdminReplace(app *App) *cobra.Command {
 		Short: "Give a lost node's rooms to a new one",
 		Long: `Replace gives the name and zone of a node that is down for good to a new one, and
 revokes the old one's credential. The new node refills from the others, and no
-other room moves. To retire a node that works, add another and remove it.`,
+other room moves. To retire a node that works, add another and remove it.
+
+It also mends a wrong address: if the node itself runs at the given one, it keeps
+its credential and its data.`,
 		Example: "  splitpoint admin replace b=b2.example:7400 --cluster ./prod/admin.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -64,10 +70,30 @@ other room moves. To retire a node that works, add another and remove it.`,
 		if node.Zone != "" && node.Zone != old.Zone {
 			return fmt.Errorf("a replacement stays in its zone, %q: remove the node and add another instead", old.Zone)
 		}
+		there := a.redirected(old.Addr, node.Addr)
+		defer there.Close()
+		if membership.Answers(a.ctx, there, old.Name) {
+			if _, err := membership.Change(a.ctx, there, membership.SetAddr(old, node.Addr)); err != nil {
+				return err
+			}
+			fmt.Fprintf(a.Stdout, "Node %s already runs at %s, so only its address was changed.\n", old.Name, node.Addr)
+			return nil
+		}
 		return a.enrol(node, dir, func(credential string) error {
 			return a.change(membership.Replace(old, node.Addr, credential))
 		})
 	})
+}
+
+// redirected is a client that looks for a node at another address than the map's. Where that was
+// mistyped the node still has its vote, and a cluster of two can't be changed without it.
+func (a *admin) redirected(from, to string) *wire.Client {
+	return wire.NewClient(a.nodes.View(), wire.ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == from {
+			addr = to
+		}
+		return wire.DialTCP(ctx, addr)
+	}})
 }
 
 // pending returns the credential that an unfinished command has left in a node's folder, or nil.

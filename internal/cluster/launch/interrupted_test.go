@@ -71,3 +71,26 @@ func TestVerifyNamesTheRoomsOfAFolderWhoseCatalogIsDamaged(t *testing.T) {
 	Equal(t, "exit code", verify.ProcessState.ExitCode(), 3)
 	wantText(t, string(out), "room r:")
 }
+
+func TestAMistypedAddressOfTheSecondNodeIsMendedByReplace(t *testing.T) {
+	t.Parallel()
+	dir, addrs := t.TempDir(), Must(launch.FreeAddrs(2))
+	mistyped, meant := addrs[0], addrs[1]
+	c, admin := start(t, launch.Options{Dir: dir, Nodes: 1}), filepath.Join(dir, "admin.json")
+	run(t, 0, events("before", "a", 10), "record", "--complete", "--cluster", c.File)
+	run(t, 0, "", "admin", "add", "node-2="+mistyped, "--cluster", admin)
+	wantText(t, run(t, 2, "", "admin", "replace", "node-2="+meant, "--cluster", admin), "majority") // it runs nowhere
+
+	second := c.Node("node-2")
+	running := serve(t, "node", "--dir", second.Dir, "--listen", meant)
+	wantText(t, run(t, 0, "", "admin", "replace", "node-2="+meant, "--cluster", admin), "only its address")
+	run(t, 0, events("after", "a", 10), "record", "--complete", "--cluster", c.File)
+
+	terminate(t, running)
+	c.Nodes = append(c.Nodes, second)
+	Check(second.Restart(t.Context())) // at the map's address
+	run(t, 0, "", "status", "--wait", "--cluster", c.File)
+	c.Nodes[0].Kill()
+	wantSaved(t, c.File, "before", 10)
+	wantSaved(t, c.File, "after", 10)
+}

@@ -16,6 +16,14 @@ func find(m *cluster.Map, name string) (*cluster.Node, error) {
 	return nil, fmt.Errorf("the cluster has no node %q", name)
 }
 
+func findSame(m *cluster.Map, old cluster.Node) (*cluster.Node, error) {
+	node, err := find(m, old.Name)
+	if err == nil && node.Credential != old.Credential {
+		return nil, fmt.Errorf("node %s has been replaced meanwhile", old.Name)
+	}
+	return node, err
+}
+
 // Add adds an active node.
 func Add(node cluster.Node) Edit {
 	return func(m *cluster.Map) error {
@@ -79,15 +87,26 @@ func drop(m *cluster.Map, node cluster.Node) error {
 // credential, and revokes the old credential.
 func Replace(old cluster.Node, addr, credential string) Edit {
 	return func(m *cluster.Map) error {
-		node, err := find(m, old.Name)
-		if err != nil || node.Credential == credential {
-			return err
+		if now, _ := m.Node(old.Name); now.Credential == credential {
+			return nil
 		}
-		if node.Credential != old.Credential {
-			return fmt.Errorf("node %s has been replaced meanwhile", old.Name)
+		node, err := findSame(m, old)
+		if err != nil {
+			return err
 		}
 		node.Addr, node.Credential = addr, credential
 		return Revoke(old.Credential)(m)
+	}
+}
+
+// SetAddr gives a node another address.
+func SetAddr(old cluster.Node, addr string) Edit {
+	return func(m *cluster.Map) error {
+		node, err := findSame(m, old)
+		if err == nil {
+			node.Addr = addr
+		}
+		return err
 	}
 }
 
