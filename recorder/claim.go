@@ -264,6 +264,9 @@ func (w *writer) begin(asked *protocol.Opening, opened *protocol.Opened) bool {
 	if opened.Tail.Pos > opened.Base.Pos {
 		w.resumed, w.end, w.wrote = opened.Tail.Pos, opened.Tail.Pos, true
 	}
+	if !w.recovered {
+		w.log.recorder.doubts.inherit(w.log)
+	}
 	if w.phase = writing; w.told.based {
 		w.rememberBase()
 	}

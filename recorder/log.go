@@ -153,11 +153,12 @@ func (l *Log) Skip(pos history.Pos) error {
 
 // Doubt says that a record may have been missed, whose position isn't known. Until the log has
 // gone past all that it had when it was opened, it doesn't count as up to date, and Close is Stop.
+// That holds too if this recorder opens the log again.
 func (l *Log) Doubt() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err == nil {
-		l.doubted.Store(true)
+		l.recorder.doubts.raise(l)
 		l.touch()
 	}
 }
@@ -310,7 +311,7 @@ func (l *Log) end(how ending) error {
 	}
 	l.err = ErrClosed
 	kept := how
-	if how != going && l.doubted.Load() { // the next recorder wouldn't know of the doubt
+	if how != going && !l.writer.inherited && l.recorder.doubts.touches(l) { // the next recorder wouldn't know of the doubt
 		kept = stopped
 	}
 	l.queue.SetWord(wordClosed, bit(kept == closed)*(1+l.last))

@@ -219,6 +219,7 @@ func (p *pump) finish(w *writer) {
 	l.queue.Remove()
 	l.dirty = true
 	l.mu.Unlock()
+	p.recorder.doubts.bequeath(w)
 	if p.remember(w); w.next != nil {
 		w.next.follows = max(w.epoch, w.follows)
 	}

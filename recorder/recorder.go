@@ -91,6 +91,7 @@ type Recorder struct {
 	pump    *pump
 	lost    atomic.Uint64
 	missed  atomic.Bool // the host has said that it has missed events
+	doubts  doubts
 
 	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
@@ -118,6 +119,7 @@ func Open(options Options) (_ *Recorder, err error) {
 		}
 	}
 	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
+	r.doubts.last = map[protocol.LogID]*Log{}
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}

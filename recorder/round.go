@@ -79,7 +79,7 @@ func (r *round) step(w *writer) bool {
 	}
 	reach := w.reach(&n)
 	if reach > w.found { // it will be declared, if it isn't saved
-		w.log.doubted.Store(false)
+		r.recorder.doubts.clear(w.log)
 	}
 	if n.ending != going && (w.log.doubted.Load() || w.adrift && r.recorder.options.Input != hook.Complete) {
 		n.ending = stopped

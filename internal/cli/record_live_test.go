@@ -70,6 +70,37 @@ func TestLiveInputThatMayHaveLostALineReopensAClosedLog(t *testing.T) {
 	}
 }
 
+func TestALogThatOneEndLineLeavesOpenIsNotClosedByTheNext(t *testing.T) {
+	const (
+		end     = `{"room":"r","replica":"a","end":true}` + "\n"
+		torn    = `{"room":"r","replica":"a","po` + "\n"
+		members = `{"room":"r","replica":"a","members":["a"]}` + "\n"
+		restore = `{"room":"r","replica":"a","pos":6,"restore":{"cut":{},"state":{}}}` + "\n"
+	)
+	conflict := strings.Replace(likes(5, 5), `"n":1`, `"n":2`, 1)
+	for input, want := range map[string]string{
+		"{\n" + likes(5, 5) + end + end:                          "silent",
+		"{\n" + likes(5, 5) + end + end + end:                    "silent",
+		torn + likes(5, 5) + end + end:                           "silent",
+		"{\n" + likes(5, 5) + `{"end":true}` + "\n" + end:        "silent",
+		"{\n" + likes(5, 5) + end + likes(5, 5) + `{"end":true}`: "silent",
+		"{\n" + likes(5, 5) + end + members + end:                "silent",
+		conflict + end + end:                                     "silent",
+		"{\n" + likes(5, 5) + end + likes(6, 6) + end + end:      "closed",
+		"{\n" + likes(6, 6) + end + members + end:                "closed",
+		"{\n" + likes(6, 6) + end + likes(6, 6) + end:            "closed",
+		conflict + end + restore + end + end:                     "closed",
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Log(input)
+			c := capture{t, t.TempDir()}
+			c.run(likes(1, 5), 0, "saved", "record")
+			c.pipe(input)
+			c.run("", 0, want, "replicas", "r")
+		})
+	}
+}
+
 func TestAcknowledgementsEscapeControls(t *testing.T) {
 	c := capture{t, t.TempDir()}
 	c.run(strings.ReplaceAll(likes(1, 1), `"r"`, "\"r\u009b\u202e\""), 0, `{"room":"r\u009b\u202e"`, "record")

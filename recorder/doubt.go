@@ -1,0 +1,68 @@
+package recorder
+
+import (
+	"sync"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/send/hook"
+)
+
+// doubts carries a doubt from one run of a log to the next. The record that may have
+// been missed is the log's, so a later run that adds nothing must not close it either.
+type doubts struct {
+	mu sync.Mutex
+	// last has each log in doubt, with its last run that is so, or nil once that has finished.
+	last map[protocol.LogID]*Log
+}
+
+// raise puts a run in doubt.
+func (d *doubts) raise(l *Log) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l.doubted.Store(true)
+	d.last[l.id] = l
+}
+
+// touches reports whether a run is in doubt, or may come to be by an earlier one.
+func (d *doubts) touches(l *Log) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, raised := d.last[l.id]
+	return raised || l.doubted.Load()
+}
+
+// inherit is for a run whose turn has come.
+func (d *doubts) inherit(l *Log) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if last, raised := d.last[l.id]; raised && last == nil {
+		l.doubted.Store(true)
+		d.last[l.id] = l
+	}
+}
+
+// clear is for a run that has gone past all that its log had.
+func (d *doubts) clear(l *Log) {
+	if !l.doubted.Load() {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l.doubted.Store(false); d.last[l.id] == l {
+		delete(d.last, l.id)
+	}
+}
+
+// bequeath is for a run that has finished. One whose last lines of live input were dropped leaves a doubt too.
+func (d *doubts) bequeath(w *writer) {
+	l := w.log
+	dropped := (w.fate == dropping || w.adrift) && !w.recovered && l.recorder.options.Input == hook.Live
+	if !dropped && !l.doubted.Load() {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if last := d.last[l.id]; last == nil || last == l {
+		d.last[l.id] = nil
+	}
+}
