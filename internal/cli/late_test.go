@@ -1,22 +1,79 @@
 package cli
 
 import (
+	"fmt"
+	"strings"
 	"testing"
-
-	. "example.com/splitpoint/internal/base/expect"
 )
 
-func TestALateLogWhoseFirstEventHasNoParentsIsNotTakenForWhole(t *testing.T) {
-	for _, peer := range []string{"a: w1 y1 z1 y2", "a: w1_ y1_ z1 y2"} {
-		s := newShell(t, newCounters(peer+" \n b: w1_ y1_ z1 y2"))
-		_, replayed := s.run("replay r b")
-		_, recorded := s.run("cat r b")
-		Equal(t, "the hashes", printedHash.FindAllString(replayed, -1), printedHash.FindAllString(recorded, -1))
-		s.expect(`state r b => 3 began in a running room`)
-	}
+func TestABoundBeforeALateParentThatARestartClaims(t *testing.T) {
+	newShell(t, newCounters("a: x1-5 \n b: x1 x3 from=b:2 x2 x4-5")).expect("bisect r => 0 \n bisect r --until b:2 => 0")
 }
 
-func TestALogThatSkippedAFirstEventStillGivesItsState(t *testing.T) {
-	s := newShell(t, newCounters("a: z1 y1 y2 \n b: z1 y2"))
-	s.expect(`state r b => 0`)
+func TestANamedReplicaThatMovedWithALateParent(t *testing.T) {
+	newShell(t, newCounters("a: x1-5 \n b: x1 x3 \n c: from=b:2 x2 x4-5")).expect("bisect r => 0 \n bisect r a b => 0")
+}
+
+func TestATimeBeforeAMoveWithNoFromAndALateParent(t *testing.T) {
+	newShell(t, newCounters("a: x1-3 x4@20 x5 \n b: x1 x3@4 \n c: at=10 load=b:2 x2 x4-5")).expect("bisect r => 0 \n bisect r --until T5 => 0")
+}
+
+func TestTwoMovesWithALateParent(t *testing.T) {
+	newShell(t, newCounters("a: x1-5 members=a,d \n b: x1 x3 \n c: load=b:2/x:2 \n d: load=c:1/x:2 x2 x4-5")).expect("bisect r => 0")
+}
+
+func TestOneHeirDoesNotGoOnForTwoThatEndedWithAHole(t *testing.T) {
+	const room = "a: x1-5 \n b: x1 x3 \n c: x1 x3 \n d: load=b:2/x:2 x2 x4-5"
+	newShell(t, newCounters(room)).expect("bisect r => 1 skipped event x:2")
+	newShell(t, newCounters(room+"\n e: load=c:2/x:2 x2 x4-5")).expect("bisect r => 0")
+}
+
+// hopping returns a room in which b applies x:3 without x:2 at second 4, and then restarts (r), moves (m) and
+// applies another event (e). It returns the name that it has in the end.
+func hopping(hops, restore, except, parent string) (room, name string) {
+	name, pos, events := "b", 2, 0
+	room = "b: x1 x3@4 at=10"
+	for _, hop := range hops {
+		load := fmt.Sprintf("%s=%s:%d%s", restore, name, pos, except)
+		switch pos++; hop {
+		case 'r':
+			room += " " + load
+		case 'm':
+			name, pos = name+"b", 1
+			room += fmt.Sprintf("\n %s: at=10 %s", name, load)
+		case 'e':
+			events++
+			room += fmt.Sprint(" y", events)
+		}
+	}
+	rest := fmt.Sprintf("y%d@20 x4-5", events+1)
+	return fmt.Sprintf("a: x1-3 at=10 y1-%d at=20 x4-5\n %s %s %s", events+1, room, parent, rest), name
+}
+
+func TestAParentIsLateOrSkippedHoweverItsReplicaGoesOn(t *testing.T) {
+	for hops := range strings.FieldsSeq("r m rr rm mr mm mmm mrm rer mem mme emm rem") {
+		for _, restore := range []string{"from", "load"} {
+			for _, except := range []string{"", "/x:2"} {
+				for parent, want := range map[string]string{"x2": "0", "": "1 b skipped event x:2"} {
+					room, name := hopping(hops, restore, except, parent)
+					t.Run(fmt.Sprint(hops, " ", restore, except, " ", parent), func(t *testing.T) {
+						t.Parallel()
+						for _, members := range []string{"", " members=a," + name} {
+							src := newCounters(room + members)
+							for _, question := range []string{"", "a b", "--until b:2", "--until T5", "--until T10", "--until T11", "a b --until T5"} {
+								newShell(t, src).expect("bisect r " + question + " => " + want)
+							}
+							for _, until := range []string{"b:2", "T5", "T10"} {
+								newShell(t, src).expect("export r --until " + until + " => 0 \n bisect r => " + want)
+							}
+							hashes := fmt.Sprintf("--hash a=%s --hash b=%s --around T4", hashOfCounts(map[string]int{"x": 3}), hashOfCounts(map[string]int{"x": 2}))
+							if newShell(t, src).expect("bisect r " + hashes + " => " + want); parent != "" {
+								newShell(t, src).expect("bisect r a b --since T5 => 0 \n bisect r --since T11 => 0 \n diff r a b --at T5 => 0 \n diff r a b --at T10 => 0 \n diff r a b => 0")
+							}
+						}
+					})
+				}
+			}
+		}
+	}
 }

@@ -1,6 +1,6 @@
 # A named pair blames a replica that moved while a parent was late
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the fixes to verdicts and ranges.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** A claimed parent is sought only under a bound, or on compared lineages. `followHeirs` then takes the split's absence from its wider pass for lasting.
 
-**Fix.** None was tried.
+**Fix.** [One search](bound-before-a-claimed-late-parent-exits-2.md) follows the replica, whether or not its heir is compared. So does the wait for a parent in flight, and a gap or a silent end in that heir's log refuses the skip.
 
-**Test.** `TestOpenBugANamedReplicaThatMovedWithALateParent` in `internal/cli`, which is expected to fail.
+**Test.** `TestANamedReplicaThatMovedWithALateParent` in `internal/cli` fails without the fix. The find's script passes.
 
-**Cost.** None known.
+**Cost.** A query that names a replica with a real skip reads the log of an heir whose cut claims the event.

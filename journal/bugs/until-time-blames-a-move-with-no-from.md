@@ -1,15 +1,15 @@
 # `--until TIME` names a skip before a move with no `from` and a late parent
 
-Status: open
+Status: fixed
 
 **Found by.** A model tester of the fixes to verdicts and ranges.
 
 **How it showed.** The whole room agreed, but a time between the child and the move, or a page of that moment, named a skip. The restore had no `except`.
 
-**Cause.** By reading, `scope.AppliesClaimed` follows only heirs that are sure, or restarts.
+**Cause.** The search behind a claiming cut followed only heirs that are sure, or restarts.
 
-**Fix.** None was tried.
+**Fix.** [One search](bound-before-a-claimed-late-parent-exits-2.md) follows every heir, as a query with no bound did.
 
-**Test.** `TestOpenBugATimeBeforeAMoveWithNoFromAndALateParent` in `internal/cli`, which is expected to fail.
+**Test.** `TestATimeBeforeAMoveWithNoFromAndALateParent` in `internal/cli` fails without the fix. The find's script passes.
 
 **Cost.** None known.

@@ -165,6 +165,7 @@ func (x *excerpt) keepLateParents(l *timeline.Log, events *history.Cut) error {
 // keepOpenHoles keeps all that a replica went on to do, under any name, if that may show that it didn't skip an event.
 func (x *excerpt) keepOpenHoles() error {
 	var lives []*lineage.Life
+	sequel := scope.Sequel{Forest: x.forest}
 	for _, life := range x.forest.Lives {
 		through := min(life.End, x.kept[life.Begins.Replica].To)
 		if life.Base > through {
@@ -174,7 +175,7 @@ func (x *excerpt) keepOpenHoles() error {
 		if err != nil {
 			return err
 		}
-		late, err := scope.Applies(life, at.Cut.Filled().Without(at.Cut))
+		late, err := sequel.Applies(life, at.Cut.Filled().Without(at.Cut))
 		if err != nil {
 			return err
 		}
@@ -183,7 +184,7 @@ func (x *excerpt) keepOpenHoles() error {
 			if open {
 				break
 			}
-			lacking, err := scope.MayHold(x.forest, life, first)
+			lacking, err := sequel.MayHold(life, first)
 			if open = len(lacking) > 0; err != nil {
 				return err
 			}
@@ -194,10 +195,11 @@ func (x *excerpt) keepOpenHoles() error {
 	}
 	for seen := map[*lineage.Life]bool{}; len(lives) > 0; lives = lives[1:] {
 		if life := lives[0]; !seen[life] {
-			seen[life], x.kept[life.Begins.Replica].To, lives = true, history.MaxPos, append(lives, life.Copies...)
-			if next := life.Next(); next != nil {
-				lives = append(lives, next)
+			onward, err := life.Onward()
+			if err != nil {
+				return err
 			}
+			seen[life], x.kept[life.Begins.Replica].To, lives = true, history.MaxPos, slices.Concat(lives, life.Copies, onward)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package scope
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/splitpoint/history"
@@ -10,167 +11,232 @@ import (
 )
 
 // A range may end between an event and its parent. Only what follows says whether the parent was skipped, or came late.
+//
+// It came late if the replica applies it by a record of its own, after any restarts, rollbacks and moves whose
+// snapshots lack it. A snapshot lacks what its lineage has no record of, whatever its cut claims: a plain
+// version vector has no holes. So that may take reading the rest of a log.
+
+// Sequel follows replicas past a point at which they lack some events.
+type Sequel struct {
+	*lineage.Forest
+	// PastGaps takes a log to have gone on through its gaps with no restore.
+	PastGaps bool
+	// Read, which is optional, saves reading some lives again.
+	Read map[*lineage.Life]Reading
+}
+
+// Reading says that through a position of some life, its lineage has applied nothing outside a cut.
+type Reading struct {
+	Through history.Pos
+	Cut     *history.Cut
+}
 
 // Late returns the events that a life has heard of at a position and only applies afterwards.
-func Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
+func (s Sequel) Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
 	at, err := life.Log.ProgressAt(pos)
 	if err != nil {
 		return nil, err
 	}
-	return Applies(life, at.Cut.Filled().Without(at.Cut))
-}
-
-// Applies returns those of some events that a life applies, or its replica does after a restore or a move that didn't bring them.
-func Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
-	return applies(life, holes, func(life *lineage.Life) ([]*lineage.Life, error) { return onward(life), nil })
-}
-
-// AppliesPastGaps is Applies, but takes a log to have gone on through its gaps with no restore.
-func AppliesPastGaps(forest *lineage.Forest, life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
-	recorded := history.NewCut(holes.Origins())
-	late, err := applies(life, holes, func(life *lineage.Life) ([]*lineage.Life, error) {
-		own := forest.Of(life.Begins.Replica)
-		own = own[slices.Index(own, forest.At(life.Begins))+1:]
-		if len(own) == 0 {
-			return onward(life), nil
-		} else if own[0].Start != timeline.Restored {
-			return own[:1], nil
-		} else if stated, err := life.Log.At(own[0].Base); err != nil || stated.Kind != history.Check {
-			return onward(life), err
-		}
-		// The check's cut may claim an event that has yet to come, so only the records can tell.
-		for e, err := range life.Log.Scan(own[0].Base+1, own[0].End) {
-			if err != nil {
-				return nil, err
-			} else if e.Kind == history.Event && holes.Has(e.Dot) {
-				recorded.Add(e.Dot)
-			}
-		}
-		return own[:1], nil
-	})
+	holes, err := s.unapplied(life, pos, at.Cut, at.Cut.Filled())
 	if err != nil {
 		return nil, err
 	}
-	return late.Union(recorded), nil
+	return s.Applies(life, holes)
 }
 
-// AppliesClaimed returns those of some holes that a life's replica applies after a restart or a move whose cut
-// claims them, as a plain version vector does. Only the records can tell, so it may read the rest of the log.
-func AppliesClaimed(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+// Applies returns those of the events that a life lacks at some point which it goes on to apply, or its replica does after a restore or a move that didn't bring them.
+func (s Sequel) Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
 	late := history.NewCut(holes.Origins())
-	for lives := []*lineage.Life{life}; len(lives) > 0 && !late.Contains(holes); lives = lives[1:] {
-		life := lives[0]
-		for _, next := range onward(life) {
-			if next.Source == life && next.From.Pos == life.End && (next.Sure || next.Restarts()) {
-				lives = append(lives, next)
-			}
-		}
-		first, err := life.First()
-		if err != nil {
-			return nil, err
-		}
-		claimed := first.Cut.Intersect(holes).Without(late)
-		left := claimed.Size()
-		if left == 0 || life.Source == nil {
+	err := s.follow(life, holes, func(_ *lineage.Life, before, after *history.Cut) (bool, error) {
+		late = late.Union(before.Without(after))
+		return !late.Contains(holes), nil
+	})
+	return late, err
+}
+
+// follow visits each life in which a replica goes on without some events, with those that it lacks before and after, until told to stop.
+func (s Sequel) follow(life *lineage.Life, holes *history.Cut, visit func(life *lineage.Life, before, after *history.Cut) (more bool, _ error)) error {
+	type stage struct {
+		*lineage.Life
+		holes    *history.Cut
+		inherits bool // it goes on from the state that lacked them
+	}
+	seen := map[*lineage.Life]bool{}
+	for stages := []stage{{life, holes, true}}; len(stages) > 0; stages = stages[1:] {
+		life, before := stages[0].Life, stages[0].holes
+		if seen[life] || before.Size() == 0 {
 			continue
 		}
-		for e, err := range life.Log.Scan(life.Base+1, life.End) {
+		seen[life] = true
+		first, err := life.First()
+		if err == nil && !stages[0].inherits {
+			before, err = s.unapplied(life, life.Base, first.Cut, before)
+		}
+		if err != nil {
+			return err
+		} else if before.Size() == 0 {
+			continue
+		}
+		last, err := life.Last()
+		if err != nil {
+			return err
+		}
+		claimed, err := s.unrecorded(life, life.End, before.Intersect(first.Cut))
+		if err != nil {
+			return err
+		}
+		after := before.Without(last.Cut).Union(claimed)
+		if more, err := visit(life, before, after); !more || err != nil {
+			return err
+		} else if after.Size() == 0 {
+			continue
+		}
+		onward, stated, err := s.onward(life)
+		if err != nil {
+			return err
+		}
+		for _, next := range onward {
+			stages = append(stages, stage{next, after, stated || next.Source == life})
+		}
+	}
+	return nil
+}
+
+// onward is Life.Onward, or the life after a gap. If that begins with a check, its cut may claim an event that has yet to come.
+func (s Sequel) onward(life *lineage.Life) (lives []*lineage.Life, stated bool, _ error) {
+	if later := s.after(life); s.PastGaps && len(later) > 0 {
+		if later[0].Start != timeline.Restored {
+			return later[:1], false, nil
+		} else if e, err := life.Log.At(later[0].Base); err != nil || e.Kind == history.Check {
+			return later[:1], true, err
+		}
+	}
+	lives, err := life.Onward()
+	return lives, false, err
+}
+
+// after returns the later lives of a life's log.
+func (s Sequel) after(life *lineage.Life) []*lineage.Life {
+	own := s.Of(life.Begins.Replica)
+	i, _ := slices.BinarySearchFunc(own, life.Base+1, func(l *lineage.Life, base history.Pos) int { return cmp.Compare(l.Base, base) })
+	return own[i:]
+}
+
+// unapplied returns those of some events that a lineage lacks at a position, where its log has some cut.
+func (s Sequel) unapplied(life *lineage.Life, pos history.Pos, cut, events *history.Cut) (*history.Cut, error) {
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	claimed := events.Intersect(first.Cut)
+	if life.Source == nil || claimed.Size() == 0 {
+		return events.Without(cut), nil
+	}
+	taken, err := life.Source.Log.ProgressAt(life.From.Pos)
+	if err == nil {
+		claimed, err = s.unapplied(life.Source, life.From.Pos, taken.Cut, claimed)
+	}
+	if err == nil {
+		claimed, err = s.unrecorded(life, pos, claimed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return events.Without(cut).Union(claimed), nil
+}
+
+// unrecorded returns those of some events that a life has no record of, through a position.
+func (s Sequel) unrecorded(life *lineage.Life, through history.Pos, events *history.Cut) (*history.Cut, error) {
+	found := history.NewCut(events.Origins())
+	seek := func(sought *history.Cut, from, to history.Pos) error {
+		left := sought.CountOutside(found)
+		if left == 0 || from > to {
+			return nil
+		}
+		for e, err := range life.Log.Scan(from, to) {
 			if err != nil {
-				return nil, err
-			} else if e.Kind == history.Event && claimed.Has(e.Dot) && late.Add(e.Dot) {
+				return err
+			} else if e.Kind == history.Event && sought.Has(e.Dot) && found.Add(e.Dot) {
 				if left--; left == 0 {
 					break
 				}
 			}
 		}
-	}
-	return late, nil
-}
-
-func applies(life *lineage.Life, holes *history.Cut, onward func(*lineage.Life) ([]*lineage.Life, error)) (*history.Cut, error) {
-	type stage struct {
-		*lineage.Life
-		holes *history.Cut // that it still lacked before
-	}
-	late, seen := history.NewCut(holes.Origins()), map[*lineage.Life]bool{}
-	for stages := []stage{{life, holes}}; len(stages) > 0 && !late.Contains(holes); stages = stages[1:] {
-		s := stages[0]
-		if seen[s.Life] || s.holes.Size() == 0 {
-			continue
-		}
-		seen[s.Life] = true
-		first, err := s.First()
-		if err != nil {
-			return nil, err
-		}
-		last, err := s.Last()
-		if err != nil {
-			return nil, err
-		}
-		next, err := onward(s.Life)
-		if err != nil {
-			return nil, err
-		}
-		late = late.Union(last.Cut.Without(first.Cut).Intersect(s.holes))
-		for _, life := range next {
-			stages = append(stages, stage{life, s.holes.Without(last.Cut)})
-		}
-	}
-	return late, nil
-}
-
-// onward returns the lives in which a life's replica goes on after its last record, under any name.
-func onward(life *lineage.Life) []*lineage.Life {
-	if restart := life.Restart(); restart != nil {
-		return []*lineage.Life{restart}
-	} else if !life.Replaced && (life.End < life.Log.End || life.Log.Tail == source.Live) {
 		return nil
 	}
-	lives := slices.DeleteFunc(slices.Clone(life.Copies), func(next *lineage.Life) bool { return next.From.Pos < life.End })
-	if next := life.Next(); next != nil {
-		lives = append(lives, next)
+	read, known := s.Read[life]
+	if !known {
+		read = Reading{life.Base, events}
 	}
-	return lives
+	err := seek(events.Intersect(read.Cut), life.Base+1, min(read.Through, through))
+	if err == nil {
+		err = seek(events, read.Through+1, through)
+	}
+	return events.Without(found), err
+}
+
+// Logs returns the logs at whose ends a life's replica may go on, under any name.
+func (s Sequel) Logs(life *lineage.Life) (logs []*timeline.Log, _ error) {
+	seen := map[*lineage.Life]bool{life: true}
+	for lives := []*lineage.Life{life}; len(lives) > 0; lives = lives[1:] {
+		if life := lives[0]; life.End == life.Log.End {
+			logs = append(logs, life.Log)
+		}
+		onward, err := lives[0].Onward()
+		if err != nil {
+			return nil, err
+		}
+		for _, next := range onward {
+			if !seen[next] {
+				seen[next], lives = true, append(lives, next)
+			}
+		}
+	}
+	return logs, nil
 }
 
 // MayHold returns a missing range in which a life's replica may have gone on to apply an event that its records never do, or nothing.
-func MayHold(forest *lineage.Forest, life *lineage.Life, dot history.Dot) ([]source.Missing, error) {
-	seen := map[*lineage.Life]bool{}
-	for lives := []*lineage.Life{life}; len(lives) > 0; lives = lives[1:] {
-		life, l := lives[0], lives[0].Log
-		if begun, err := life.First(); err != nil {
-			return nil, err
-		} else if seen[life] || len(seen) > 0 && begun.Cut.Has(dot) { // a snapshot brought it
-			continue
-		}
-		seen[life], lives = true, append(lives, onward(life)...)
-		if life.End == l.End && (l.Tail == source.Silent || l.Tail == source.Unreachable) {
-			return []source.Missing{Tail(l, 0)}, nil
-		}
-		gap := l.Lacks(life.End+1, life.End+1)
-		if len(gap) == 0 || life.Replaced {
-			continue
-		}
-		// A check after the gap may show that the event still hadn't come.
-		own := forest.Of(l.Replica)
-		own = own[slices.Index(own, forest.At(life.Begins))+1:]
-		i := slices.IndexFunc(own, func(next *lineage.Life) bool { return next.Start == timeline.Restored })
-		if i < 0 {
-			return gap, nil
-		}
-		stated, err := l.At(own[i].Base)
-		if err != nil {
-			return nil, err
-		}
-		first, err := own[i].First()
-		if err != nil {
-			return nil, err
-		}
-		last, err := own[i].Last()
-		if err != nil || stated.Kind != history.Check || !first.Cut.Reaches(dot) || last.Cut.Has(dot) {
-			return gap, err
-		}
-		lives = append(lives, own[i])
+func (s Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.Missing, err error) {
+	hole := history.NewCut(s.Room.Origins)
+	hole.Add(dot)
+	for lives := []*lineage.Life{life}; len(lives) > 0 && len(missing) == 0 && err == nil; lives = lives[1:] {
+		err = s.follow(lives[0], hole, func(life *lineage.Life, _, _ *history.Cut) (bool, error) {
+			l := life.Log
+			if life.End == l.End && (l.Tail == source.Silent || l.Tail == source.Unreachable) {
+				missing = []source.Missing{Tail(l, 0)}
+			} else if gap := l.Lacks(life.End+1, life.End+1); len(gap) > 0 && !life.Replaced {
+				if next, err := s.stillLacks(life, dot); err != nil {
+					return false, err
+				} else if next == nil {
+					missing = gap
+				} else if !slices.Contains(lives, next) {
+					lives = append(lives, next)
+				}
+			}
+			return len(missing) == 0, nil
+		})
 	}
-	return nil, nil
+	return missing, err
+}
+
+// stillLacks returns the life whose check shows that an event hadn't come in the gap after another, and that never applies it, or nil.
+func (s Sequel) stillLacks(life *lineage.Life, dot history.Dot) (*lineage.Life, error) {
+	later := s.after(life)
+	i := slices.IndexFunc(later, func(next *lineage.Life) bool { return next.Start == timeline.Restored })
+	if i < 0 {
+		return nil, nil
+	}
+	stated, err := life.Log.At(later[i].Base)
+	if err != nil {
+		return nil, err
+	}
+	first, err := later[i].First()
+	if err != nil {
+		return nil, err
+	}
+	last, err := later[i].Last()
+	if err != nil || stated.Kind != history.Check || !first.Cut.Reaches(dot) || last.Cut.Has(dot) {
+		return nil, err
+	}
+	return later[i], nil
 }

@@ -35,7 +35,7 @@ func (f *findings) behind() ([]Behind, error) {
 	for _, e := range placed {
 		heard := e.cut.Filled()
 		if len(f.States) > 0 && e.cut.HasHoles() { // a page may have just the parent that is on its way
-			late, err := f.comesLate(e.life, heard.Without(e.cut))
+			late, err := f.sequel().Applies(e.life, heard.Without(e.cut))
 			if err != nil {
 				return nil, err
 			}

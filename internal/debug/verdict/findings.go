@@ -10,6 +10,7 @@ import (
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/pass"
 	"example.com/splitpoint/internal/debug/replay"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 )
 
@@ -24,6 +25,7 @@ type findings struct {
 	damaging         map[string][]*judge.Incident // by key
 	drifts           *driftIndex
 	arrived          map[string]*history.Cut // by replica, the late parents that came while the query waited
+	read             map[*lineage.Life]scope.Reading
 	differing        map[*end]bool
 	atSince          map[[2]*lineage.Life][2]replay.AtCut
 	unsourced        map[*lineage.Life]map[string]bool
@@ -99,6 +101,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			e.lost = first.Cut
 		}
 	}
+	f.read = in.extent.readings(cuts)
 	lateness, err := f.latenessOf(closed)
 	if err != nil {
 		return nil, err

@@ -28,29 +28,29 @@ func (f *findings) youth(shown history.Place, moment time.Time) (time.Duration, 
 }
 
 // goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.
-func (f *findings) goesOnIn(e *end, tail source.Tail) (logs []*timeline.Log) {
+func (f *findings) goesOnIn(e *end, tail source.Tail) ([]*timeline.Log, error) {
 	if e.life.Log.Tail == tail {
-		return []*timeline.Log{e.life.Log}
+		return []*timeline.Log{e.life.Log}, nil
+	} else if !f.endsEarly() && f.staysAt(e) {
+		return nil, nil
 	}
-	for i := 0; i < len(f.extent.ends) && e.continued && (f.endsEarly() || !f.staysAt(e)); i++ {
-		if heir := f.extent.ends[i]; heir.life.Log.Tail == tail && heir.life.Through(heir.pos, e.place()) {
-			logs = append(logs, heir.life.Log)
-		}
-	}
-	return logs
+	logs, err := f.sequel().Logs(e.life)
+	return slices.DeleteFunc(logs, func(l *timeline.Log) bool { return l.Tail != tail }), err
 }
 
 // arrivedFor returns the events that a lineage's replica applied while the query waited.
-func (f *findings) arrivedFor(e *end) *history.Cut {
+func (f *findings) arrivedFor(e *end) (*history.Cut, error) {
 	arrived := history.NewCut(f.origins)
-	if len(f.arrived) > 0 {
-		for _, log := range f.goesOnIn(e, source.Live) {
-			if cut := f.arrived[log.Replica]; cut != nil {
-				arrived = arrived.Union(cut)
-			}
+	if len(f.arrived) == 0 {
+		return arrived, nil
+	}
+	logs, err := f.goesOnIn(e, source.Live)
+	for _, log := range logs {
+		if cut := f.arrived[log.Replica]; cut != nil {
+			arrived = arrived.Union(cut)
 		}
 	}
-	return arrived
+	return arrived, err
 }
 
 // awaitParents gives the young holes of live logs the rest of their grace. The range stays as it is, since a busy room always has a new one.
@@ -117,7 +117,10 @@ func (x *lateness) lacking(l lack, incident *judge.Incident) (logs []*timeline.L
 				continue
 			}
 		}
-		logs = append(logs, x.goesOnIn(e, source.Live)...)
+		live, err := x.goesOnIn(e, source.Live)
+		if logs = append(logs, live...); err != nil {
+			return nil, err
+		}
 	}
 	return logs, nil
 }
@@ -167,11 +170,12 @@ func (f *findings) cutOff(e *end, shown history.Place) (missing []source.Missing
 	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
 		return nil, nil
 	}
-	left, err := f.youth(shown, w.Through)
-	for _, log := range f.goesOnIn(e, source.Excerpt) {
-		if left > 0 {
-			missing = append(missing, unflushedFrom(log.Replica, log.End+1))
-		}
+	if left, err := f.youth(shown, w.Through); left <= 0 || err != nil {
+		return nil, err
+	}
+	logs, err := f.goesOnIn(e, source.Excerpt)
+	for _, log := range logs {
+		missing = append(missing, unflushedFrom(log.Replica, log.End+1))
 	}
 	return missing, err
 }

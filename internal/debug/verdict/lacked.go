@@ -9,7 +9,6 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
-	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -106,12 +105,12 @@ func (f *findings) listedEvents(listing *timeline.Entry, x, y *end) (*history.Cu
 		return nil, err
 	}
 	events := heard.Union(claimed.Filled())
-	late, err := scope.Applies(x.life, events.Without(x.cut))
+	late, err := f.sequel().Applies(x.life, events.Without(x.cut))
 	if err != nil {
 		return nil, err
 	}
 	events = events.Without(late)
-	if late, err = scope.Applies(y.life, events.Without(y.cut)); err != nil || late.Size() > 0 {
+	if late, err = f.sequel().Applies(y.life, events.Without(y.cut)); err != nil || late.Size() > 0 {
 		return history.NewCut(f.origins), err
 	}
 	return events, nil

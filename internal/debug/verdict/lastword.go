@@ -65,8 +65,12 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		common = common.Intersect(f.extent.until)
 	}
 	for _, e := range []*end{x, y} {
-		if common = common.Without(f.arrivedFor(e)); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
-			late, err := f.comesLate(e.life, e.cut.Filled().Without(e.cut))
+		arrived, err := f.arrivedFor(e)
+		if err != nil {
+			return "", err
+		}
+		if common = common.Without(arrived); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
+			late, err := f.sequel().Applies(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {
 				return "", err
 			}

@@ -95,16 +95,16 @@ func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
 	for _, e := range holders {
 		if cut, err := x.cutOf(e); err != nil {
 			return false, err
-		} else if cut.Has(l.dot) || x.arrivedFor(e).Has(l.dot) {
+		} else if cut.Has(l.dot) {
+			continue
+		} else if arrived, err := x.arrivedFor(e); err != nil {
+			return false, err
+		} else if arrived.Has(l.dot) {
 			continue
 		} else if !x.endsEarly() && x.staysAt(e) {
 			return false, nil
 		}
-		comes, err := x.comes(e.life, incident.Sides[l.side], l.dot)
-		if !comes && err == nil {
-			comes, err = x.heirHas(e, l.dot)
-		}
-		if !comes {
+		if comes, err := x.comes(e, incident.Sides[l.side], l.dot); !comes {
 			return false, err
 		}
 	}
@@ -120,54 +120,33 @@ func (x *lateness) holders(incident *judge.Incident, side int) []*end {
 	return x.held[key]
 }
 
-// heirHas reports whether the pass saw an event applied by a lineage that goes on from one which has ended, or that replaces it.
-// The cuts can't tell if a restore's claims its holes, as a plain version vector does.
-func (x *lateness) heirHas(e *end, dot history.Dot) (bool, error) {
-	for e.life.Replaced || e.pos == e.life.Log.End && ended(e.life.Log) {
-		for i := 0; i < len(x.extent.ends) && e.continued; i++ {
-			if heir := x.extent.ends[i]; heir.life.Through(heir.pos, e.place()) {
-				if cut, err := x.cutOf(heir); err != nil || cut.Has(dot) {
-					return err == nil, err
-				}
-			}
-		}
-		next := e.life.Next()
-		if next == nil {
-			break
-		} else if first, err := next.First(); err != nil || first.Cut.Has(dot) {
-			return false, err
-		}
-		for next.Heir() != nil {
-			next = next.Heir()
-		}
-		if len(x.endsOf[next]) == 0 {
-			break
-		}
-		e = x.endsOf[next][0]
-		if cut, err := x.cutOf(e); err != nil || cut.Has(dot) {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
-// comes reports whether a life's replica goes on to apply one of the events that a side lacked.
-func (x *lateness) comes(life *lineage.Life, side history.Place, dot history.Dot) (bool, error) {
-	key := [2]history.Place{life.Begins, side}
+// comes reports whether a lineage's replica goes on to apply one of the events that a side lacked.
+func (x *lateness) comes(e *end, side history.Place, dot history.Dot) (bool, error) {
+	key := [2]history.Place{e.place(), side}
 	if x.late[key] == nil {
-		late, err := x.comesLate(life, x.lacked[side])
-		if err == nil && x.endsEarly() { // past the range the pass has seen nothing
-			var claimed *history.Cut
-			if claimed, err = scope.AppliesClaimed(life, x.lacked[side].Without(late)); err == nil {
-				late = late.Union(claimed)
-			}
-		}
+		late, err := x.sequel().Applies(e.life, x.lacked[side].Without(e.cut))
 		if err != nil {
 			return false, err
 		}
 		x.late[key] = late
 	}
 	return x.late[key].Has(dot), nil
+}
+
+// sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
+func (f *findings) sequel() scope.Sequel {
+	return scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
+}
+
+// readings returns what the pass's last cuts say of the lives that led to them.
+func (x *extent) readings(cuts map[history.Place]*history.Cut) map[*lineage.Life]scope.Reading {
+	read := map[*lineage.Life]scope.Reading{}
+	for at, cut := range cuts {
+		for life, pos := x.At(at), at.Pos; life != nil && read[life].Through < pos; life, pos = life.Source, life.From.Pos {
+			read[life] = scope.Reading{Through: pos, Cut: cut}
+		}
+	}
+	return read
 }
 
 // staysAt reports whether a replica is known to be left in a lineage's last state, whoever has loaded that.

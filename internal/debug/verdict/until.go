@@ -3,22 +3,12 @@ package verdict
 import (
 	"fmt"
 
-	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/format/source"
 )
 
 // endsEarly reports whether the logs may go on past the range.
 func (q *Query) endsEarly() bool { return !q.Until.IsZero() || len(q.States) > 0 }
-
-// comesLate returns those of some events that a life goes on to apply. A gap on the way refuses a bound, but not a page.
-func (f *findings) comesLate(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
-	if len(f.States) > 0 {
-		return scope.AppliesPastGaps(f.extent.Forest, life, holes)
-	}
-	return scope.Applies(life, holes)
-}
 
 // checkNeverCame refuses a split that rests on a hole, if the records past the range may hold the event, and are missing.
 // Later records can't refuse a page, whose state does lack the event, so its report says what it assumes.
@@ -37,8 +27,8 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 				continue
 			}
 			lacking, err := f.cutOff(e, s.At[doubted.side])
-			if len(lacking) == 0 && err == nil && f.endsEarly() {
-				lacking, err = scope.MayHold(f.extent.Forest, e.life, doubted.dot)
+			if len(lacking) == 0 && err == nil && (f.endsEarly() || len(f.Replicas) > 0 && !f.staysAt(e)) {
+				lacking, err = scope.Sequel{Forest: f.extent.Forest, Read: f.read}.MayHold(e.life, doubted.dot)
 			}
 			if missing = append(missing, lacking...); len(lacking) == 0 {
 				return err

@@ -1,0 +1,97 @@
+package lineage
+
+import (
+	"slices"
+
+	"example.com/splitpoint/internal/format/source"
+)
+
+// Onward returns the lives in which a life's replica may go on after its last record, under any name.
+func (life *Life) Onward() ([]*Life, error) {
+	if restart := life.Restart(); restart != nil {
+		return []*Life{restart}, nil
+	} else if !life.Replaced && (life.End < life.Log.End || life.Log.Tail == source.Live) {
+		return nil, nil
+	}
+	lives, err := life.loaders()
+	if next := life.Next(); next != nil && !slices.Contains(lives, next) {
+		lives = append(lives, next)
+	}
+	if len(lives) == 0 && err == nil && life.left() {
+		return life.likeLoaders()
+	}
+	return lives, err
+}
+
+// left reports whether the life is the last of a log that nothing is known to go on with.
+func (life *Life) left() bool {
+	return life.End == life.Log.End && life.Log.Tail != source.Live && life.Log.Tail != source.Excerpt
+}
+
+// loaders returns the copies that were taken after the life's last event.
+func (life *Life) loaders() (lives []*Life, _ error) {
+	for _, next := range slices.Backward(life.Copies) {
+		if next.From.Pos < life.End {
+			if fits, err := next.couldLoad(life); !fits || err != nil {
+				return lives, err
+			}
+		}
+		lives = append(lives, next)
+	}
+	return lives, nil
+}
+
+// likeLoaders returns the lives that could have loaded this one's last state, though they are linked to another
+// place that held it: with no `from` that is a guess. There are none if they are too few for all that ended there.
+func (life *Life) likeLoaders() (lives []*Life, _ error) {
+	f := life.tree.forest
+	if f == nil {
+		return nil, nil
+	}
+	last, err := life.Last()
+	if err != nil {
+		return nil, err
+	}
+	least, most := last.Cut.Size(), last.Cut.Filled().Size()
+	for _, next := range f.Lives {
+		if next.Source == nil || next.Size < least || next.Size > most || next.Log == life.Log || life.Through(life.End, next.Begins) {
+			continue
+		}
+		if fits, err := next.couldLoad(life); err != nil {
+			return nil, err
+		} else if restore, err := next.Log.At(next.Base); err != nil {
+			return nil, err
+		} else if fits && restore.Extra.From.Pos == 0 {
+			lives = append(lives, next)
+		}
+	}
+	if len(lives) == 0 || life.Size >= least { // one that only passed the state on takes none of them from another
+		return lives, nil
+	}
+	spare := len(lives)
+	for _, other := range f.Lives {
+		if !other.left() || other.Size >= least {
+			continue
+		}
+		if fits, err := lives[0].couldLoad(other); err != nil {
+			return nil, err
+		} else if spare -= count(fits); spare < 0 {
+			return nil, nil
+		}
+	}
+	return lives, nil
+}
+
+// couldLoad reports whether the life's restore has another's last cut and state. It changes neither.
+func (life *Life) couldLoad(donor *Life) (bool, error) {
+	last, err := donor.Last()
+	if err != nil || life.Size < last.Cut.Size() {
+		return false, err
+	}
+	probe := &Life{Life: life.Life}
+	if err := probe.readRestore(); err != nil {
+		return false, err
+	}
+	fit, err := probe.fit(donor, last)
+	return fit.state && fit.cut > claimsMore, err
+}
