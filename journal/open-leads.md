@@ -62,7 +62,6 @@ Rooms that fail `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1 -
 - Loads of a Yjs document that no later load continues stay in use, and slow its queries.
 - After an upgrade from 9c810b3, 400 rooms with 899 posts gave six more, all drifts. Two look like old ones at new positions.
 - A later incident on the same event isn't posted if it has healed when first seen, and the earlier one has left the list.
-- The posts of splits that have left a full list are lost if the sweeper stops.
 
 ## Checkers that excuse too much
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestManyHealedSplitsDoNotHideThoseThatLast` in `internal/debug/verdict`, and `TestASplitThatNewerOnesPushOutOfTheListIsStillPosted` in `internal/debug/sweep`.
 
-**Cost.** A room's queue can hold as many posts as its ledger has entries, 4,096. Those that have left the list are lost if the sweeper stops, and of over 63 incidents between two visits only the listed ones are posted.
+**Cost.** A room's queue can hold as many posts as its ledger has entries, 4,096. Those that have left the list [were lost if the sweeper stopped](restart-drops-the-posts-that-left-a-full-list.md), and of over 63 incidents between two visits [only the listed ones are posted](burst-of-incidents-is-posted-only-in-part.md).

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/splitpoint/internal/base/wait"
-	"example.com/splitpoint/internal/debug/verdict"
 )
 
 const (
@@ -33,27 +32,22 @@ type posting struct {
 	due   time.Time
 	tries int
 	most  int // findings in a post that has it
-	// crowdedOut says that it left a list that was full, so it wasn't withdrawn.
-	crowdedOut bool
 }
 
 // queue brings a file's postings in line with its splits and its ledger. It needs the file's turn, and s.mu.
 func (s *Sweeper) queue(f *file) {
-	old := f.unposted
-	f.unposted = nil
-	for _, p := range old {
-		p.crowdedOut = !slices.ContainsFunc(f.Splits, func(split Finding) bool { return split.Incident == p.Incident }) && (p.crowdedOut || len(f.Splits) >= verdict.ListedSplits)
-		if e := f.ledger.entries[p.Incident]; p.crowdedOut && e != nil && !e.Announced {
-			f.unposted = append(f.unposted, p)
-		}
+	old := map[Incident]*posting{}
+	for _, p := range f.unposted {
+		old[p.Incident] = p
 	}
-	for _, split := range f.Splits {
+	f.unposted = nil
+	for _, split := range append(f.ledger.owed(f.Splits), f.Splits...) {
 		e := f.ledger.entries[split.Incident]
 		if s.options.Post == nil || e == nil || e.Announced {
 			continue
 		}
-		if i := slices.IndexFunc(old, func(p *posting) bool { return p.Incident == split.Incident }); i >= 0 {
-			f.unposted = append(f.unposted, old[i])
+		if p := old[split.Incident]; p != nil {
+			f.unposted = append(f.unposted, p)
 			continue
 		}
 		// The last owner gets time to notice that it has lost the room, and to end a post that it may have begun.
@@ -153,7 +147,7 @@ func (s *Sweeper) post(ctx context.Context, post []*posting) bool {
 		for _, p := range posted {
 			for incident, e := range l.entries {
 				if incident == p.Incident || l.entries[p.Incident] == nil && p.restates(incident) {
-					e.Announced, l.unsaved = true, true
+					e.Announced, e.Owed, l.unsaved = true, nil, true
 				}
 			}
 		}

@@ -66,11 +66,13 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	if len(culprits) > 0 {
 		f = s.open(room)
 	}
-	var found []Finding
-	if f != nil && !complete {
-		found = slices.Clone(f.Splits)
+	var listed, found, crowded []Finding
+	if f != nil {
+		listed = f.Splits
 	}
-	listed := f != nil && len(f.Splits) > 0
+	if !complete {
+		found = slices.Clone(listed)
+	}
 	s.mu.Unlock()
 	if f == nil || len(culprits) == 0 && !complete {
 		return nil
@@ -84,10 +86,13 @@ func (s *Sweeper) fileSplits(ctx context.Context, room string, culprits []*verdi
 	}
 	f.lock()
 	defer f.unlock()
-	if len(found)+len(f.ledger.entries) == 0 && !listed {
+	if len(found)+len(f.ledger.entries) == 0 && len(listed) == 0 {
 		return nil
 	}
-	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found)
+	if s.options.Post != nil && len(found) >= verdict.ListedSplits {
+		crowded = listed
+	}
+	fresh, err := f.ledger.enter(ctx, s.options.Cluster, found, crowded)
 	for _, split := range fresh {
 		s.options.Log.Warn("found a split", "room", room, "kind", split.Kind, "event", split.ID, "replica", split.Replica)
 	}

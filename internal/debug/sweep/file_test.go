@@ -97,10 +97,15 @@ func TestAllThatOneRecordShowsToHaveDriftedIsOneIncident(t *testing.T) {
 }
 
 func TestASplitThatNewerOnesPushOutOfTheListIsStillPosted(t *testing.T) {
+	t.Run("by its sweeper", func(t *testing.T) { testCrowdedOut(t, false) })
+	t.Run("by the next", func(t *testing.T) { testCrowdedOut(t, true) })
+}
+
+func testCrowdedOut(t *testing.T, restart bool) {
 	withWorld(t, func(w *world) {
 		var up atomic.Bool
 		w.hook = func([]Finding) error { return map[bool]error{false: io.EOF}[up.Load()] }
-		w.startSweeper()
+		_, crash := w.startSweeper()
 		for _, positions := range [][2]history.Pos{{100, 100}, {1, 1}, {1, verdict.ListedSplits}, {2, verdict.ListedSplits + 1}} { // the first is withdrawn
 			var found []*verdict.Culprit
 			for pos := positions[0]; pos <= positions[1]; pos++ {
@@ -109,7 +114,14 @@ func TestASplitThatNewerOnesPushOutOfTheListIsStillPosted(t *testing.T) {
 			w.change("r", func(r *counters) { r.found.Splits = found })
 			time.Sleep(promise)
 		}
+		if restart {
+			crash()
+			_, crash = w.startSweeper()
+		}
 		up.Store(true)
+		time.Sleep(10 * promise)
+		crash()
+		w.startSweeper()
 		time.Sleep(10 * promise)
 		w.wantPosted(slices.Repeat([]string{"r "}, verdict.ListedSplits+1)...)
 	})

@@ -29,6 +29,8 @@ type entry struct {
 	Found     time.Time `json:"found"`
 	Announced bool      // the webhook has taken it
 	Over      bool      `cbor:",omitempty"` // it has healed, or is no longer listed
+	// Owed is the finding, if it left a full list before it was posted.
+	Owed *Finding `cbor:",omitempty"`
 
 	inherited bool // another sweeper found it
 }
@@ -43,7 +45,8 @@ type ledger struct {
 }
 
 // enter sets Found in each finding, and returns those that no sweeper had found.
-func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fresh []Finding, err error) {
+// Those of crowded that are no longer listed only made way, and still get their post.
+func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Finding) (fresh []Finding, err error) {
 	if err := l.load(ctx, nodes); err != nil {
 		return nil, err
 	}
@@ -56,6 +59,12 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 			fresh = append(fresh, f)
 		}
 		l.setOver(l.entries[f.Incident], f.Healed)
+		l.entries[f.Incident].Owed = nil
+	}
+	for _, f := range crowded {
+		if e := unlisted[f.Incident]; e != nil && !e.Announced {
+			e.Owed, l.unsaved = &f, true
+		}
 	}
 	for _, e := range unlisted {
 		l.setOver(e, true)
@@ -74,6 +83,17 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found []Finding) (fre
 }
 
 func (l *ledger) setOver(e *entry, over bool) { e.Over, l.unsaved = over, l.unsaved || e.Over != over }
+
+// owed returns the unposted findings that are no longer listed, the oldest first.
+func (l *ledger) owed(listed []Finding) (owed []Finding) {
+	for _, e := range l.entries {
+		if e.Owed != nil && !e.Announced && !slices.ContainsFunc(listed, func(f Finding) bool { return f.Incident == e.Incident }) {
+			owed = append(owed, *e.Owed)
+		}
+	}
+	slices.SortFunc(owed, func(a, b Finding) int { return a.Found.Compare(b.Found) })
+	return owed
+}
 
 // add enters a finding, which is new unless it takes the place of one that is no longer listed.
 // A lasting one doesn't take that of one that is over, and that another record showed.

@@ -208,6 +208,17 @@ func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	Equal(t, "those that last", got, want)
 }
 
+func TestOpenBugEachIncidentOfABurstIsHandedToTheSweeper(t *testing.T) {
+	OpenBug(t, "burst-of-incidents-is-posted-only-in-part")
+	p, a, b := newPlay()
+	for range 2 * verdict.ListedSplits {
+		b.botch(a.make("cursor=1"), "cursor=7")
+		b.apply(a.make("cursor=2"))
+		run(2*pace, "n+1", a, b)
+	}
+	Equal(t, "incidents", len(p.sweep(t, p.capture()).Splits), 2*verdict.ListedSplits)
+}
+
 func TestAReplicaThatHasMovedSinceItsGapIsNotListed(t *testing.T) {
 	w := newWorld("a: p:1 x+1, p:2 x+1, p:3 x+1\nb: p:1 x+1, p:2 x+1, p:3 x+1")
 	w.Lose(room, source.Range{Replica: "b", From: 2, To: 2}, source.Gap)

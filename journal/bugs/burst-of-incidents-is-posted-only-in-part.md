@@ -1,0 +1,15 @@
+# Of a burst of incidents in one room, only the listed ones are posted
+
+Status: open
+
+**Found by.** A model tester of the sweeper's fixes. It is what [that fix](third-lasting-split-in-a-burst-is-never-posted.md) leaves.
+
+**How it showed.** A room with 128 healed incidents between two visits gets 64 posts.
+
+**Cause.** The webhook is fed from the room's list, which has its earliest incident, its newest 31, and of the others first those that last. The room is paged in any case, and `bisect` knows every split.
+
+**Fix.** None was built. Each listed split is proved by replays and lies in the book that every query reads, so the list can't simply grow. The sweeper would need a place in the room's incidents up to which it has posted, though late records can put new ones before it.
+
+**Test.** `TestOpenBugEachIncidentOfABurstIsHandedToTheSweeper` in `internal/debug/verdict`, which is expected to fail.
+
+**Cost.** None known.
