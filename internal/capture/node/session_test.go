@@ -7,9 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -99,6 +102,41 @@ func TestWhatAnyRestoreOfAllNodesHasLostIsAGap(t *testing.T) {
 			Equal(t, fmt.Sprint("noticed: ", noticed), r.describe(r.reader, "r"), "x1-10 gap11-20 live")
 		})
 	}
+}
+
+func TestWhatARestoreHasLostStaysAGapAsItsRunBeginsToExpire(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec, n := r.recorder("recorder"), 0
+		write := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(retention / 50) {
+				n++
+				r.save(rec, "r", n, n, "x")
+			}
+		}
+		write(retention * 7 / 10)
+		r.awaitWhole()
+		restore, lost := r.putAllBack(true), source.Range{Replica: "a", From: history.Pos(n + 1), To: history.Pos(n + 3)}
+		r.save(rec, "r", n+1, n+3, "y")
+		n += 3
+		restore()
+		for Must(r.reader.Head(r.soon(), "r")).Logs[0].Expired == 0 {
+			write(retention / 50)
+		}
+		room := Must(inspect.Open(r.soon(), r.reader, "r"))
+		log, listed := room.Logs[0], 0
+		Equal(r.T, "the gap is retained", log.Expired < lost.From-1, true)
+		for pos := log.Expired; pos <= log.End; pos++ {
+			if _, err := r.reader.Checkpoint(r.soon(), "r", "a", pos); err != nil {
+				r.Errorf("the checkpoint for %d: %v", pos, err)
+			}
+		}
+		err := Must(inspect.List(room, "a", source.Bound{}, source.Bound{})).Walk(true, inspect.Walk, func(*timeline.Entry, history.StateHash) error {
+			listed++
+			return nil
+		})
+		Equal(r.T, "what is missing", fmt.Sprint(err), fmt.Sprintf(`replica "a" lacks positions %d-%d (gap)`, lost.From, lost.To))
+		Equal(r.T, "the records", listed, n-3-int(log.Expired))
+	})
 }
 
 func TestARestartBeginsNoSession(t *testing.T) {

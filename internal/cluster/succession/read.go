@@ -270,8 +270,9 @@ func (l *Log) Checkpoint(ctx context.Context, store Store, pos history.Pos) (his
 		gone := source.Range{Replica: l.Replica, From: 1, To: l.Expired}
 		return history.Checkpoint{}, &source.MissingError{Missing: []source.Missing{{Range: gone, Reason: source.Expired}}}
 	}
+	holes := l.Holes() // across which no store looks back
 	groups := l.Groups(func(p Piece) Set {
-		return Between(max(p.trusted(), l.Expired), pos).Union(Between(l.Expired, l.Expired))
+		return Between(max(p.trusted(), l.Expired), pos).Without(holes).Union(Between(l.Expired, l.Expired))
 	})
 	for i, g := range slices.Backward(groups) {
 		c, err := store.Checkpoint(ctx, g.Needs, i == 0 && l.Expired > 0)
