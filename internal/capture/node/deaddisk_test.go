@@ -9,7 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/inspect"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // The node goes on answering from its memory, and is soon the only one to have the start of what is retained.
@@ -47,6 +50,10 @@ func TestANodeWhoseDiskHasDiedHoldsUpNoVerdict(t *testing.T) {
 					return uint64(Must(r.hosts[name].node.Store().Room("r")).Logs[0].Runs[0].Expired)
 				}
 				Equal(r.T, "it keeps more than the others", 0 < expired("n0") && expired("n0") < min(expired("n1"), expired("n2")), true)
+				fresh := r.client(r.admin) // as each command is, and most don't begin again as a verdict does
+				log := Must(inspect.Open(r.soon(), fresh, "r")).Logs[0]
+				Equal(r.T, "where the log begins", uint64(log.Expired), min(expired("n1"), expired("n2")))
+				Check(inspect.Walk(log, log.Expired+1, log.End, func(*timeline.Entry, history.StateHash) error { return nil }))
 				Equal(r.T, "the verdict", r.answer(r.reader), "agree ")
 			})
 		})

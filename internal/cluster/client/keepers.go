@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ const distrustFor = time.Minute
 type keepers struct {
 	mu         sync.Mutex
 	distrusted map[string]time.Time
+	tried      map[string]time.Time
 }
 
 // sole returns the nodes that alone keep the start of a log in which a read has failed.
@@ -33,15 +35,63 @@ func sole(v *view, failure error) (nodes []string) {
 			continue
 		}
 		for _, p := range log.Pieces {
-			first := max(p.From-p.Move.By, p.Run.Expired()+1)
-			holders := slices.DeleteFunc(slices.Clone(p.Run.Copies), func(c succession.Copy) bool { return !c.Held.Has(first) })
-			gone := func(c succession.Copy) bool { return c.Expired >= first && c.Expired+p.Move.By >= m.From }
-			if len(holders) == 1 && slices.ContainsFunc(p.Run.Copies, gone) {
-				nodes = append(nodes, holders[0].Node)
+			if node, _, alone := keeperOf(p, m.From); alone {
+				nodes = append(nodes, node)
 			}
 		}
 	}
 	return nodes
+}
+
+// keeperOf returns the node that alone keeps a piece's first retained position, if another has expired that one and through another.
+func keeperOf(p succession.Piece, through history.Pos) (node string, pos history.Pos, alone bool) {
+	first := max(p.From-p.Move.By, p.Run.Expired()+1)
+	gone := func(c succession.Copy) bool { return c.Expired >= first && c.Expired+p.Move.By >= through }
+	if !slices.ContainsFunc(p.Run.Copies, gone) {
+		return "", 0, false
+	}
+	holders := slices.DeleteFunc(slices.Clone(p.Run.Copies), func(c succession.Copy) bool { return !c.Held.Has(first) })
+	if len(holders) != 1 {
+		return "", 0, false
+	}
+	return holders[0].Node, first + p.Move.By, true
+}
+
+// lookFromStart is look for a head. It tries out a node that alone keeps the start of a log, since
+// otherwise that start would move under the first read, which only some readers can begin again from.
+func (c *Client) lookFromStart(ctx context.Context, room string) (*view, error) {
+	v, err := c.look(ctx, room, whole)
+	if err != nil {
+		return nil, err
+	}
+	for _, log := range v.logs {
+		for _, p := range log.Pieces {
+			node, pos, alone := keeperOf(p, 0)
+			if !alone || !c.keepers.due(node) {
+				continue
+			}
+			if _, err = c.Checkpoint(ctx, room, log.Replica, log.Expired); err == nil {
+				_, err = c.Blocks(ctx, room, source.Range{Replica: log.Replica, From: pos, To: pos})
+			}
+			if err != nil {
+				return c.look(ctx, room, whole)
+			}
+		}
+	}
+	return v, nil
+}
+
+// due reports whether a node is to be tried out, and then it isn't again for a while.
+func (k *keepers) due(node string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if at, known := k.tried[node]; known && time.Since(at) <= distrustFor {
+		return false
+	} else if k.tried == nil {
+		k.tried = map[string]time.Time{}
+	}
+	k.tried[node] = time.Now()
+	return true
 }
 
 // distrust reports whether any of the nodes was trusted until now. All nodes must have answered, so that a view without these is whole.

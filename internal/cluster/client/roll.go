@@ -147,7 +147,7 @@ func (c *Client) askRolls(ctx context.Context, ask call[[]protocol.Enrolled], in
 
 // lookTwice is look, for a reader. A room that isn't found may still be on its way.
 func (c *Client) lookTwice(ctx context.Context, room string) (*view, error) {
-	v, err := c.look(ctx, room, whole)
+	v, err := c.lookFromStart(ctx, room)
 	if !errors.Is(err, source.ErrNoRoom) {
 		return v, err
 	}
