@@ -127,3 +127,51 @@ func TestAPageIsNotPutBeforeARecordThatFoundTheKeySound(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaThatMayHaveLeftAfterTheRangeIsInUse(t *testing.T) {
+	const room = "a: x1-3 %s lists=a,c \n c: x1-3 %[1]s lists=a,c \n b: x1 x2! x3 lists=a,b,c"
+	for _, export := range []string{"export r", "export r --until T1200"} {
+		newShell(t, newCounters(fmt.Sprintf(room, "x4@3601"))).expect(export + ` => 0
+			bisect r --since T600 --until T1200 => 3 earlier
+			bisect r a b --since T600 --until T1200 => 3 earlier
+			bisect r a c --since T600 --until T1200 => 0
+			bisect r --until T1200 --json => 1 "healed":false
+			bisect r --until a:3 --json => 1 "healed":false`)
+	}
+	newShell(t, newCounters(fmt.Sprintf(room, "x4@900 x5@3601"))).expect(`
+		bisect r --json => 1 "healed":true
+		bisect r --until a:4 --json => 1 "healed":true
+		bisect r --since T600 --until T1200 => 0`)
+}
+
+func TestTheRangeBeforeARollbackEndsBeforeIt(t *testing.T) {
+	newShell(t, newCounters("a: x1-3 from=a:1 x2-3 \n b: x1 x2 drift x3")).expect(`
+		bisect r --since a:4 => 3 the range before this one.*--until a:3
+		bisect r --until a:3 => 1
+		bisect r --until a:4 => 0`)
+}
+
+func TestNoDiffIsSuggestedThatCannotShowTheSplit(t *testing.T) {
+	for _, seed := range []uint64{200032, 201103} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 2).checkSuggestions() })
+	}
+}
+
+func TestANamedReplicasSplitLastsOnItsHeir(t *testing.T) {
+	const peers = "a: x1-2 y1 x3@100 members=a,b2,c \n c: x1-2 y1 x3@100 \n"
+	for name, room := range map[string]string{
+		"a restart and a move with no from":       peers + "b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 x3",
+		"a rollback and a move with no from":      peers + "b: x1 x2! y1 z1 load=b:3 \n b2: at=90 load=b:5 x3",
+		"a third replica held the same state":     "a: x1-2 y1 x3@100 members=a,aa,b2 \n aa: x1 x2! y1 load=a:3 x3@100 \n b: x1 x2! y1 \n b2: at=90 load=b:3 x3",
+		"the peer loaded the heir, and went back": "b: x1 x2! y1 \n b2: from=b:3 x3@100 \n a: x1-2 y1 from=b2:1 from=a:3 x3@100 members=a,b2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			newShell(t, newCounters(room)).expect(`
+				bisect r => 1 healed +no
+				bisect r a b => 1 healed +no
+				bisect r a b --since T50 => 3 earlier`)
+		})
+	}
+	newShell(t, newCounters("a: x1-2 y1 x3 members=a,b2,c \n c: x1-2 y1 x3 \n b: x1-2 load=a:3! \n b2: load=b:3 x3")).expect("bisect r a b => 1 healed +no")
+	newShell(t, newCounters(peers+"b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 load=a:3 x3")).expect("bisect r a b => 1 healed +yes")
+}

@@ -6,14 +6,20 @@ import (
 	. "example.com/splitpoint/internal/base/expect"
 )
 
-// It leaves the same records as the room of TestRecordKeepsWhatCameBeforeABadLine, which has to agree.
+// A bound answers for what a dead recorder had saved, so the healthy room has to agree.
+func TestASilentTailAtTheCutOfUntilLeavesTwoPasts(t *testing.T) {
+	var twins []string
+	for _, unsent := range []string{"", "x5~"} {
+		s := newShell(t, newCounters("a: x1-10 silent \n b: x1-10 "+unsent+" silent"))
+		s.expect(`bisect r --until a:10 => 0 "b" is compared through position 10.*silent`)
+		_, a := s.run("cat r a")
+		_, b := s.run("cat r b")
+		twins = append(twins, a+b)
+	}
+	Equal(t, "the twins' records", twins[0], twins[1])
+}
+
 func TestOpenBugARepeatInASilentTailAtTheCutOfUntil(t *testing.T) {
 	OpenBug(t, "until-passes-over-a-gap-at-its-cut")
 	newShell(t, newCounters("a: x1-10 silent \n b: x1-10 x5~ silent")).expect(`bisect r --until a:10 => 3 \(unflushed\)`)
-}
-
-func TestOpenBugANamedReplicaThatRestartsAndMovesWithNoFrom(t *testing.T) {
-	OpenBug(t, "named-pair-calls-a-split-healed-after-a-restart-and-a-move")
-	room := newCounters("a: x1-2 y1 x3@100 members=a,b2,c \n c: x1-2 y1 x3@100 \n b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 x3")
-	newShell(t, room).expect("bisect r => 1 healed +no \n bisect r a b => 1 healed +no")
 }

@@ -452,46 +452,48 @@ func TestHealthyReplicasNeverDiffer(t *testing.T) {
 }
 
 func TestSuggestedCommandsDoWhatTheySay(t *testing.T) {
-	eachBoundedRoom(t, 2, func(r *boundedRoom) {
-		file, q := r.whole, verdict.Query{}
-		if r.IntN(2) == 0 {
-			file, _ = r.withhold()
+	eachBoundedRoom(t, 2, (*boundedRoom).checkSuggestions)
+}
+
+func (r *boundedRoom) checkSuggestions() {
+	file, q := r.whole, verdict.Query{}
+	if r.IntN(2) == 0 {
+		file, _ = r.withhold()
+	}
+	if r.IntN(2) == 0 {
+		q = r.bounds()
+	}
+	var first struct {
+		verdict.Report
+		Next []struct{ Why, Command string }
+	}
+	code, out, _ := r.run(file, append([]string{"bisect", "r", "--json"}, boundArgs(q)...)...)
+	if code == 2 {
+		return
+	}
+	Check(json.Unmarshal([]byte(out), &first))
+	for _, step := range first.Next {
+		args := strings.Fields(strings.Replace(step.Command, " --local "+file, "", 1))[1:]
+		code, out, notes := r.run(file, append(args, "--json")...)
+		var next verdict.Report
+		if args[0] == "bisect" && code != 2 {
+			Check(json.Unmarshal([]byte(out), &next))
 		}
-		if r.IntN(2) == 0 {
-			q = r.bounds()
+		var holds bool
+		switch {
+		case strings.Contains(step.Why, "proves the lead"):
+			holds = culpritGist(next.Culprit) == culpritGist(first.Lead)
+		case strings.Contains(step.Why, "whole range"):
+			holds = code != 2 && len(next.Missing) == 0
+		case strings.Contains(step.Why, "that are whole"):
+			holds = code != 2 && (len(next.Missing) == 0 || next.Reason == source.Expired)
+		case args[0] == "diff":
+			holds = out != "" || code == 3 && file != r.whole || code == 2 && !r.Listed
+		default:
+			holds = code != 2
 		}
-		var first struct {
-			verdict.Report
-			Next []struct{ Why, Command string }
+		if !holds {
+			r.t.Errorf("after %v, %q suggests %v, which exits %d: %.300s%s", boundArgs(q), step.Why, args, code, out, notes)
 		}
-		code, out, _ := r.run(file, append([]string{"bisect", "r", "--json"}, boundArgs(q)...)...)
-		if code == 2 {
-			return
-		}
-		Check(json.Unmarshal([]byte(out), &first))
-		for _, step := range first.Next {
-			args := strings.Fields(strings.Replace(step.Command, " --local "+file, "", 1))[1:]
-			code, out, notes := r.run(file, append(args, "--json")...)
-			var next verdict.Report
-			if args[0] == "bisect" && code != 2 {
-				Check(json.Unmarshal([]byte(out), &next))
-			}
-			var holds bool
-			switch {
-			case strings.Contains(step.Why, "proves the lead"):
-				holds = culpritGist(next.Culprit) == culpritGist(first.Lead)
-			case strings.Contains(step.Why, "whole range"):
-				holds = code != 2 && len(next.Missing) == 0
-			case strings.Contains(step.Why, "that are whole"):
-				holds = code != 2 && (len(next.Missing) == 0 || next.Reason == source.Expired)
-			case args[0] == "diff":
-				holds = out != "" || code == 3 && file != r.whole || code == 2 && !r.Listed
-			default:
-				holds = code != 2
-			}
-			if !holds {
-				r.t.Errorf("after %v, %q suggests %v, which exits %d: %.300s%s", boundArgs(q), step.Why, args, code, out, notes)
-			}
-		}
-	})
+	}
 }

@@ -102,7 +102,11 @@ func (b *bisectCall) stepsAfterRefusal(v *render.Verdict) (steps []render.Step) 
 		v.Lead.Command = steps[0].Command
 	}
 	if v.Reason == source.Earlier && !b.query.Since.IsZero() {
-		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, &verdict.Range{Until: b.asked().Since}))
+		until := b.query.Since
+		if until.Pos > 1 { // the position itself may be a rollback, whose cut ends before the split
+			until.Pos--
+		}
+		steps = append(steps, b.bisectStep("the range before this one", b.query.Replicas, &verdict.Range{Until: (*boundFlag)(&until).String()}))
 	}
 	const mostNamed = 16 // a longer command is of no use to a reader
 	if n := len(v.Others); n > 0 && n < len(v.Replicas) && n <= mostNamed {

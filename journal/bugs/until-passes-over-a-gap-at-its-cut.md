@@ -1,6 +1,8 @@
 # `--until` on another replica's position passed over a gap at that very cut
 
-Status: fixed, with a residue
+Status: open
+
+Fixed for gaps, and for live or unreachable tails. The residue is undecidable, with two pasts.
 
 **Found by.** The property test of withheld records, in 1 of 5,000 generated rooms. It fails on 9d1693f too.
 
@@ -16,4 +18,6 @@ Status: fixed, with a residue
 
 **What failed on the way.** To refuse every verdict there breaks `TestRangesAndRefusals`, "lost after until", which demands the split. So a split is named, with a note on the gap. A repeat in that gap may rank before it.
 
-**Residue.** A log that is silent from that cut on still counts as whole through it. A repeat that its dead recorder never sent leaves the same records as the healthy room of `TestRecordKeepsWhatCameBeforeABadLine`, which demands `agree`, as `docs/recording.md` promises. `TestOpenBugARepeatInASilentTailAtTheCutOfUntil` shows it. To refuse both, add `source.Silent` beside `source.Unreachable` in `Range.On`.
+**Residue.** A log that is silent from that cut on still counts as whole through it, and the report has a note that says so. A repeat that its dead recorder never sent leaves the same records as a healthy room, as `TestASilentTailAtTheCutOfUntilLeavesTwoPasts` shows. That room has to agree: `docs/recording.md` promises that `bisect --until` answers for what is saved of an open log. `TestOpenBugARepeatInASilentTailAtTheCutOfUntil` is expected to fail.
+
+To refuse both was tried, by adding `source.Silent` beside `source.Unreachable` in `Range.On`. It breaks that promise, and `TestRecordKeepsWhatCameBeforeABadLine`, for every idle room whose recorders have died.

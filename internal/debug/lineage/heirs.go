@@ -17,7 +17,7 @@ func (life *Life) Onward() ([]*Life, error) {
 	if next := life.Next(); next != nil && !slices.Contains(lives, next) {
 		lives = append(lives, next)
 	}
-	if len(lives) == 0 && err == nil && life.left() {
+	if len(lives) == 0 && err == nil {
 		return life.likeLoaders()
 	}
 	return lives, err
@@ -41,11 +41,11 @@ func (life *Life) loaders() (lives []*Life, _ error) {
 	return lives, nil
 }
 
-// likeLoaders returns the lives that could have loaded this one's last state, though they are linked to another
-// place that held it: with no `from` that is a guess. There are none if they are too few for all that ended there.
-func (life *Life) likeLoaders() (lives []*Life, _ error) {
+// MayHaveLoaded returns the lives that could have loaded the last state of a log that has ended, though
+// they may be linked to another place that held it: with no `from` that is a guess.
+func (life *Life) MayHaveLoaded() (lives []*Life, _ error) {
 	f := life.tree.forest
-	if f == nil {
+	if f == nil || !life.left() {
 		return nil, nil
 	}
 	last, err := life.Last()
@@ -65,11 +65,24 @@ func (life *Life) likeLoaders() (lives []*Life, _ error) {
 			lives = append(lives, next)
 		}
 	}
-	if len(lives) == 0 || life.Size >= least { // one that only passed the state on takes none of them from another
+	return lives, nil
+}
+
+// likeLoaders is MayHaveLoaded, but there are none if they are too few for all that ended there.
+func (life *Life) likeLoaders() ([]*Life, error) {
+	lives, err := life.MayHaveLoaded()
+	if len(lives) == 0 || err != nil {
+		return nil, err
+	}
+	last, err := life.Last()
+	if err != nil {
+		return nil, err
+	}
+	least, spare := last.Cut.Size(), len(lives)
+	if life.Size >= least { // one that only passed the state on takes none of them from another
 		return lives, nil
 	}
-	spare := len(lives)
-	for _, other := range f.Lives {
+	for _, other := range life.tree.forest.Lives {
 		if !other.left() || other.Size >= least {
 			continue
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // apart returns the last states of two replicas in use that a split still has apart, or nil.
@@ -19,12 +21,12 @@ func (f *findings) apart() ([]history.Place, error) {
 		return nil, err
 	}
 	var best []history.Place
-	merit := -1
+	merit, useless := -1, map[[2]*end]bool{}
 	for _, incident := range f.incidents {
 		if incident.Healed() {
 			continue
 		}
-		var sides []history.Place
+		var sides []*end
 		own := 0
 		for side := range incident.Sides {
 			for _, replica := range []string{c.Evidence.Pair[0], c.Evidence.Pair[1], ""} {
@@ -32,7 +34,7 @@ func (f *findings) apart() ([]history.Place, error) {
 					return (replica == "" || e.life.Begins.Replica == replica) && f.holds(e, incident, side) && (repeat == nil || e.cut.Filled().Contains(repeat))
 				})
 				if i >= 0 {
-					sides, own = append(sides, f.inUse[i].place()), own+count(replica != "")
+					sides, own = append(sides, f.inUse[i]), own+count(replica != "")
 					break
 				}
 			}
@@ -40,14 +42,80 @@ func (f *findings) apart() ([]history.Place, error) {
 		if slices.ContainsFunc(incident.Damage, func(key string) bool { _, named := slices.BinarySearch(c.Keys, key); return named }) {
 			own += 3
 		}
-		if len(sides) == 2 && sides[0].Replica != sides[1].Replica && own > merit {
-			best, merit = sides, own
+		if len(sides) < 2 || sides[0].life.Log == sides[1].life.Log || own <= merit || useless[[2]*end(sides)] {
+			continue
+		}
+		if shows, err := f.showsBetween(c, sides); err != nil {
+			return nil, err
+		} else if useless[[2]*end(sides)] = !shows; shows {
+			best, merit = []history.Place{sides[0].place(), sides[1].place()}, own
 		}
 	}
 	if len(best) == 2 && (best[0].Replica == c.Evidence.Pair[1] || best[1].Replica == c.Evidence.Pair[0]) {
 		slices.Reverse(best)
 	}
 	return best, nil
+}
+
+// showsBetween reports whether two lineages can be seen to differ by a split on the events that both have.
+func (f *findings) showsBetween(c *Culprit, pair []*end) (bool, error) {
+	if err := each(pair, func(e *end) error { _, err := f.cutOf(e); return err }); err != nil {
+		return false, err
+	}
+	common := pair[0].cut.Filled().Intersect(pair[1].cut.Filled())
+	if f.extent.until != nil {
+		common = common.Intersect(f.extent.until)
+	}
+	for _, id := range []*history.ID{c.ID, c.With} {
+		if id != nil && !common.Has(f.origins.Dot(*id)) {
+			return false, nil
+		}
+	}
+	at := history.Place{Replica: c.Replica, Pos: c.Positions[c.Replica]}
+	life := f.extent.At(at)
+	if life == nil || at.Pos < life.FirstRecord() || c.Kind != Misapplied && c.Kind != Drift {
+		return true, nil
+	}
+	if given, err := givenWithin(life, at.Pos, c.Keys, common); !given || err != nil {
+		return false, err
+	}
+	return untouchedOutside(life, at.Pos, c.Keys, common)
+}
+
+func touches(e *timeline.Entry, keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return e.Change(key) != nil })
+}
+
+// givenWithin reports whether the first record from a position on that gives some keys lies in a cut, if it is near. A check may give only a hash.
+func givenWithin(life *lineage.Life, pos history.Pos, keys []string, cut *history.Cut) (bool, error) {
+	for e, err := range life.Log.Scan(pos, min(pos+lastRecords, life.End)) {
+		if err != nil || e.Kind != history.Event && e.Extra.Listed || e.Pos == pos && e.Kind != history.Check {
+			return err == nil, err
+		} else if e.Kind == history.Event && touches(e, keys) {
+			return cut.Has(e.Dot), nil
+		}
+	}
+	return true, nil
+}
+
+// untouchedOutside reports whether no event outside a cut came to some keys before a wrong record did. No replay can stand in for that one.
+func untouchedOutside(life *lineage.Life, pos history.Pos, keys []string, cut *history.Cut) (bool, error) {
+	progress, err := life.Log.ProgressAt(pos)
+	if err != nil || cut.Contains(progress.Cut) {
+		return err == nil, err
+	}
+	left := progress.Cut.CountOutside(cut)
+	for e, err := range life.Log.Backward(life.FirstRecord(), pos) {
+		if err != nil || left == 0 {
+			return err == nil, err
+		} else if e.Kind != history.Event || cut.Has(e.Dot) {
+			continue
+		}
+		if left--; e.Pos < pos && touches(e, keys) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // repeatsCut returns the events that a replica had when it applied one again, or nil for any other split.

@@ -247,7 +247,14 @@ func (x *extent) silent() (replicas []string) {
 }
 
 // checkEdges refuses to agree over what is missing at the very cut of --until. A split is named all the same, with a note.
+// A log that is silent from that cut on gets only the note, since a bound answers for what a dead recorder had saved.
 func (in *inquiry) checkEdges() error {
+	for _, l := range in.extent.logs {
+		if l.part != nil && l.part.AtCut && l.Tail == source.Silent {
+			in.report.Notes = append(in.report.Notes, fmt.Sprintf(
+				"replica %q is compared through position %d, at the cut of --until. Its recorder is silent, so a later repeat or restore at that cut would not show", l.Replica, l.End))
+		}
+	}
 	edges := in.extent.edges
 	if len(edges) == 0 {
 		return nil
@@ -352,9 +359,13 @@ func (x *extent) endAtStops(until Bound) error {
 			}
 		}
 	}
-	err = cmp.Or(err, x.endAtSources(until))
-	x.standIn()
-	return err
+	if err != nil || until.IsZero() {
+		return err
+	}
+	if err := x.endAtSources(); err != nil {
+		return err
+	}
+	return x.standIn()
 }
 
 // awaitsMore reports whether what a live log has yet to flush may bear on the range: it may lie in it, or be a parent that comes late.
@@ -373,8 +384,8 @@ func (x *extent) awaitsMore(l *log) (bool, error) {
 
 // endAtSources compares the lineages of the snapshots that were restored past --until, as far as they lie before it.
 // That adds only those from replicas which aren't compared themselves.
-func (x *extent) endAtSources(until Bound) error {
-	for i := 0; i < len(x.logs) && !until.IsZero() && len(x.logs) < len(x.Room.Logs); i++ {
+func (x *extent) endAtSources() error {
+	for i := 0; i < len(x.logs) && len(x.logs) < len(x.Room.Logs); i++ {
 		for _, life := range x.Of(x.logs[i].Replica) {
 			if !life.Compared {
 				if err := x.endAtSource(life.Source, life.From.Pos); err != nil {

@@ -4,17 +4,20 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
 )
 
 // standIn keeps a state in use that goes on under another name, if that begins past the range.
 // The members lines say only that the old name has gone.
-func (x *extent) standIn() {
-	for _, e := range x.ends {
-		if l := e.life.Log; !e.inUse && !e.continued && e.pos == l.End && slices.Contains(x.replicas, l.Replica) {
-			e.inUse = slices.ContainsFunc(x.unseenHeirs(e.life), func(heir string) bool { return slices.Contains(x.replicas, heir) })
+func (x *extent) standIn() error {
+	for _, e := range x.leavers() {
+		heirs, read, err := x.heirs(e.life)
+		if err != nil {
+			return err
 		}
+		e.inUse = !read && slices.ContainsFunc(heirs, func(heir string) bool { return slices.Contains(x.replicas, heir) })
 	}
 	// A replica that begins past the range is compared by the lineage that it loaded.
 	for _, l := range x.logs {
@@ -33,15 +36,56 @@ func (x *extent) standIn() {
 			e.inUse = e.inUse || e.life == life && !slices.Contains(x.replicas, life.Begins.Replica)
 		}
 	}
+	return x.keepLeavers()
 }
 
-// unseenHeirs lists the replicas that load the last state of a life, unless the query reads one of them.
-func (x *extent) unseenHeirs(life *lineage.Life) (heirs []string) {
+// leavers lists the last states of the compared replicas that are out of use, and that no restore is seen to go on from.
+func (x *extent) leavers() []*end {
+	return slices.DeleteFunc(slices.Clone(x.ends), func(e *end) bool {
+		return e.inUse || e.continued || e.pos < e.life.Log.End || !slices.Contains(x.replicas, e.life.Begins.Replica)
+	})
+}
+
+// keepLeavers keeps a replica in use that had all the events of a range which ends early. A members line has no
+// time, so only an event that it lacks can show it to have left before the bound, and not after.
+func (x *extent) keepLeavers() error {
+	events, leavers := history.NewCut(x.Room.Origins), x.leavers()
+	for i := 0; i < len(x.ends) && len(leavers) > 0; i++ {
+		if e := x.ends[i]; e.inUse {
+			cut, err := x.cutAt(e.life.Begins.Replica, e.pos)
+			if err != nil {
+				return err
+			}
+			events = events.Union(cut)
+		}
+	}
+	if x.until != nil {
+		events = events.Intersect(x.until)
+	}
+	return each(leavers, func(e *end) error {
+		if e.life.ReachedAt == e.pos && e.life.Reach < events.Size() {
+			return nil
+		}
+		cut, err := x.cutAt(e.life.Begins.Replica, e.pos)
+		e.inUse = err == nil && cut.Contains(events)
+		return err
+	})
+}
+
+// heirs lists the replicas that may load the last state of a life, and reports whether the query reads one that is linked to it.
+func (x *extent) heirs(life *lineage.Life) (heirs []string, read bool, _ error) {
 	for _, next := range life.Copies {
 		if next.From.Pos == life.End || life.ReachedAt == life.End && next.Size >= life.Reach {
-			if next.Needed {
-				return nil
-			}
+			heirs, read = append(heirs, next.Begins.Replica), read || next.Needed
+		}
+	}
+	guessed, err := life.MayHaveLoaded()
+	// Of two restores of one state with no `from`, nothing says which is the copy.
+	if from := life.Source; from != nil && life.Inferred && from.Inferred && from.Restored() && life.From.Pos == from.Base && life.Reach == life.Size {
+		guessed = append(guessed, from)
+	}
+	for _, next := range guessed {
+		if !next.Compared {
 			heirs = append(heirs, next.Begins.Replica)
 		}
 	}
@@ -55,15 +99,29 @@ func (x *extent) unseenHeirs(life *lineage.Life) (heirs []string) {
 			heirs = append(heirs, heir)
 		}
 	}
-	return heirs
+	return heirs, read, err
 }
 
 // followHeirs keeps a split from passing for healed only because a named replica has moved to one that isn't named.
 // It passes over the range again, with those too. If that can't be done, nothing shows that the split healed.
 func (f *findings) followHeirs() error {
 	x := f.extent
+	if len(f.Replicas) == 0 || len(f.States) > 0 || len(f.all) == 0 {
+		return nil
+	}
+	var moved []*end
+	for _, e := range x.ends {
+		if e.inUse || e.pos < e.life.Log.End {
+			continue
+		}
+		if heirs, _, err := x.heirs(e.life); err != nil {
+			return err
+		} else if slices.ContainsFunc(heirs, func(heir string) bool { return !slices.Contains(f.Replicas, heir) }) {
+			moved = append(moved, e)
+		}
+	}
 	retired := slices.DeleteFunc(slices.Clone(f.all), func(found *finding) bool {
-		return len(f.Replicas) == 0 || len(f.States) > 0 || !f.healed(found) || !slices.ContainsFunc(found.sightings, f.hasMoved)
+		return !slices.ContainsFunc(found.sightings, func(s sighting) bool { return f.goesOn(s, moved) }) || !f.healed(found)
 	})
 	if len(retired) == 0 {
 		return nil
@@ -72,7 +130,11 @@ func (f *findings) followHeirs() error {
 	linked := true // a file may have left out an heir's restore
 	for i := 0; i < len(q.Replicas); i++ {
 		if lives := x.Of(q.Replicas[i]); len(lives) > 0 {
-			for _, heir := range x.unseenHeirs(lives[len(lives)-1]) {
+			heirs, _, err := x.heirs(lives[len(lives)-1])
+			if err != nil {
+				return err
+			}
+			for _, heir := range heirs {
 				if !slices.Contains(q.Replicas, heir) {
 					q.Replicas = append(q.Replicas, heir)
 				}
@@ -80,7 +142,7 @@ func (f *findings) followHeirs() error {
 		}
 		linked = linked && (x.Room.Window == nil || x.Room.Window.Continued[q.Replicas[i]] == "")
 	}
-	healed, wider := map[identity]bool{}, newInquiry(f.ctx, f.src, q)
+	healed, alike, wider := map[identity]bool{}, map[identity]bool{}, newInquiry(f.ctx, f.src, q)
 	wider.replayer, wider.asked = f.replayer, f.asked
 	_ = wider.readBook(nil) // it can do without marks
 	if f.sat += wider.sat; linked && wider.measure(x.Room.Head()) == nil && len(wider.extent.missing) == 0 {
@@ -96,17 +158,26 @@ func (f *findings) followHeirs() error {
 		for _, found := range all.all {
 			healed[identify(found.Split)] = all.healed(found)
 		}
+		// An heir with no `from` may be linked to another replica that got the same event wrong in the same way.
+		own := map[identity]bool{}
+		for _, found := range f.all {
+			own[identify(found.Split)] = true
+		}
+		for _, found := range all.all {
+			if id := identify(found.Split); !healed[id] && !own[id] && found.ID.Seq != 0 {
+				alike[identity{kind: found.Kind, x: found.ID}] = true
+			}
+		}
 	}
 	for _, found := range retired {
-		found.lasts = !healed[identify(found.Split)]
+		found.lasts = !healed[identify(found.Split)] || alike[identity{kind: found.Kind, x: found.ID}]
 	}
 	return nil
 }
 
-// hasMoved reports whether a side that was never seen to heal is held by a lineage that goes on unseen.
-func (f *findings) hasMoved(s sighting) bool {
-	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(f.extent.ends, func(e *end) bool {
-		holds := s.side != 1 && f.holds(e, s.incident, 0) || s.side != 0 && f.holds(e, s.incident, 1)
-		return holds && !e.inUse && e.pos == e.life.Log.End && len(f.extent.unseenHeirs(e.life)) > 0
+// goesOn reports whether a side that was never seen to heal is held by one of some lineages.
+func (f *findings) goesOn(s sighting, moved []*end) bool {
+	return !s.incident.Healed() && !s.Aside && slices.ContainsFunc(moved, func(e *end) bool {
+		return s.side != 1 && f.holds(e, s.incident, 0) || s.side != 0 && f.holds(e, s.incident, 1)
 	})
 }

@@ -1,0 +1,15 @@
+# An idle range agreed once its wrong replica had left
+
+**Found by** a model developer, by reading.
+
+**How it showed.** A replica misapplied an event, the room stood idle, and the replica was later dropped from the members. `bisect --since --until` on the idle time agreed, and `--until` called the split healed, though the replica was in use and wrong throughout.
+
+**Cause.** A `members` line has no time, and the latest counted for every range. Only a record past the bound, or a move, kept a replica in use.
+
+**Fix.** Under `--until`, `keepLeavers` keeps a replica in use that has all the range's events.
+
+**Test.** `TestAReplicaThatMayHaveLeftAfterTheRangeIsInUse` in `internal/cli`.
+
+**Cost.** If it had really left before an idle range, that is refused as `earlier`. The records are the same.
+
+**What failed on the way.** Nothing.
