@@ -77,3 +77,18 @@ func TestAParentIsLateOrSkippedHoweverItsReplicaGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportKeepsTheParentThatAJoinerClaims(t *testing.T) {
+	newShell(t, newCounters("a: x1-5 y1-4 \n b: x1 x3 x2 x4-5 y1-4 \n c: from=b:2 x4-5 y1-3 x2@30 y4")).
+		expect("bisect r --until T5 => 0 \n export r --until T5 => 0 \n bisect r => 0")
+}
+
+func TestARollbackToBeforeALateParentThatItClaimsIsNoDrift(t *testing.T) {
+	for _, room := range []string{"b: x1 x3 x2 load=b:2 x2 x4-5", "b: x1 x3 check x2 load=b:3 x2 x4-5", "b: x1 x3 x2 x4-5 \n c: load=b:2 x2 x4-5"} {
+		newShell(t, newCounters("a: x1-3 y1-2 \n "+room)).expect("bisect r => 0")
+	}
+}
+
+func TestBehindNamesALateParentThatARestartClaims(t *testing.T) {
+	newShell(t, newCounters("a: x1 \n b: x1 x3 from=b:2 x2 x4")).expect(`bisect r --json => 0 "replica":"a","first":"x:2"`)
+}

@@ -171,20 +171,20 @@ func (x *excerpt) keepOpenHoles() error {
 		if life.Base > through {
 			continue
 		}
-		at, err := life.Log.ProgressAt(through)
+		holes, err := sequel.Holes(life, through)
 		if err != nil {
 			return err
 		}
-		late, err := sequel.Applies(life, at.Cut.Filled().Without(at.Cut))
+		late, err := sequel.Applies(life, holes)
 		if err != nil {
 			return err
 		}
 		open := late.Size() > 0
-		for first := range at.Cut.Holes() {
-			if open {
-				break
+		for _, dot := range slices.AppendSeq(slices.Collect(holes.Firsts()), holes.Tops()) {
+			if open || !holes.Has(dot) {
+				continue
 			}
-			lacking, err := sequel.MayHold(life, first)
+			lacking, err := sequel.MayHold(life, dot)
 			if open = len(lacking) > 0; err != nil {
 				return err
 			}

@@ -78,9 +78,10 @@ func Match(logs []*timeline.Log, r *replay.Replayer, within ...source.Bound) ([]
 			return nil, err
 		}
 	}
+	sequel := scope.Sequel{Forest: forest}
 	for i := 0; i < len(logs) && len(logs) > 1; i++ {
 		if life := forest.At(history.Place{Replica: logs[i].Replica, Pos: ends[i]}); life != nil {
-			late, err := scope.Sequel{Forest: forest}.Late(life, ends[i])
+			late, err := sequel.Late(life, ends[i])
 			if err != nil {
 				return nil, err
 			}

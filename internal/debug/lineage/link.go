@@ -261,6 +261,11 @@ type fit struct {
 	cut   int
 }
 
+// merits ranks the places in one life. The state decides where a cut may claim a parent that came later.
+func (f fit) merits() []int {
+	return []int{count(f.state && f.cut > claimsMore), f.cut, count(f.state)}
+}
+
 // How a restore's cut compares with a possible source's.
 const (
 	claimsMore  = 1 + iota // than the source has heard of
@@ -469,10 +474,10 @@ func (life *Life) bestIn(donor *Life) (best history.Pos, bestFit fit, err error)
 			return 0, fit{}, err
 		}
 		leaves := e == nil || e.Kind == history.Event && !life.cut.Has(e.Dot)
-		// Only repeats and checks lie between the places at the last cut.
-		if leaves || lacking == 0 || at.Cut.HasHoles() && (e.Kind != history.Event || at.Cut.Has(e.Dot)) {
+		// Only repeats, checks and late parents lie between the places that have heard of all the cut.
+		if leaves || lacking == 0 || at.Cut.HasHoles() && (e.Kind != history.Event || at.Cut.Has(e.Dot) || at.Cut.Filled().Contains(life.cut)) {
 			fit, err := life.fit(donor, at)
-			if fit.cut > bestFit.cut || fit.cut == bestFit.cut && (fit.state || !bestFit.state) {
+			if slices.Compare(fit.merits(), bestFit.merits()) >= 0 {
 				best, bestFit = at.Pos, fit
 			}
 			if leaves || err != nil {

@@ -16,13 +16,16 @@ import (
 // snapshots lack it. A snapshot lacks what its lineage has no record of, whatever its cut claims: a plain
 // version vector has no holes. So that may take reading the rest of a log.
 
-// Sequel follows replicas past a point at which they lack some events.
+// Sequel follows replicas past a point at which they lack some events. It is not safe for concurrent use.
 type Sequel struct {
 	*lineage.Forest
 	// PastGaps takes a log to have gone on through its gaps with no restore.
 	PastGaps bool
 	// Read, which is optional, saves reading some lives again.
 	Read map[*lineage.Life]Reading
+
+	claims map[*lineage.Life]*history.Cut // what its restore claims, and its lineage has no record of
+	never  map[*lineage.Life]*history.Cut // events that it was read to its end for
 }
 
 // Reading says that through a position of some life, its lineage has applied nothing outside a cut.
@@ -31,13 +34,18 @@ type Reading struct {
 	Cut     *history.Cut
 }
 
-// Late returns the events that a life has heard of at a position and only applies afterwards.
-func (s Sequel) Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
+// Holes returns the events that a life has heard of at a position, and its lineage hasn't applied.
+func (s *Sequel) Holes(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
 	at, err := life.Log.ProgressAt(pos)
 	if err != nil {
 		return nil, err
 	}
-	holes, err := s.unapplied(life, pos, at.Cut, at.Cut.Filled())
+	return s.unapplied(life, pos, at.Cut, at.Cut.Filled())
+}
+
+// Late returns those of them that it goes on to apply.
+func (s *Sequel) Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) {
+	holes, err := s.Holes(life, pos)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +53,7 @@ func (s Sequel) Late(life *lineage.Life, pos history.Pos) (*history.Cut, error) 
 }
 
 // Applies returns those of the events that a life lacks at some point which it goes on to apply, or its replica does after a restore or a move that didn't bring them.
-func (s Sequel) Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
+func (s *Sequel) Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, error) {
 	late := history.NewCut(holes.Origins())
 	err := s.follow(life, holes, func(_ *lineage.Life, before, after *history.Cut) (bool, error) {
 		late = late.Union(before.Without(after))
@@ -55,7 +63,7 @@ func (s Sequel) Applies(life *lineage.Life, holes *history.Cut) (*history.Cut, e
 }
 
 // follow visits each life in which a replica goes on without some events, with those that it lacks before and after, until told to stop.
-func (s Sequel) follow(life *lineage.Life, holes *history.Cut, visit func(life *lineage.Life, before, after *history.Cut) (more bool, _ error)) error {
+func (s *Sequel) follow(life *lineage.Life, holes *history.Cut, visit func(life *lineage.Life, before, after *history.Cut) (more bool, _ error)) error {
 	type stage struct {
 		*lineage.Life
 		holes    *history.Cut
@@ -96,14 +104,14 @@ func (s Sequel) follow(life *lineage.Life, holes *history.Cut, visit func(life *
 			return err
 		}
 		for _, next := range onward {
-			stages = append(stages, stage{next, after, stated || next.Source == life})
+			stages = append(stages, stage{next, after, stated || next.Source == life || next.Log != life.Log})
 		}
 	}
 	return nil
 }
 
 // onward is Life.Onward, or the life after a gap. If that begins with a check, its cut may claim an event that has yet to come.
-func (s Sequel) onward(life *lineage.Life) (lives []*lineage.Life, stated bool, _ error) {
+func (s *Sequel) onward(life *lineage.Life) (lives []*lineage.Life, stated bool, _ error) {
 	if later := s.after(life); s.PastGaps && len(later) > 0 {
 		if later[0].Start != timeline.Restored {
 			return later[:1], false, nil
@@ -116,26 +124,15 @@ func (s Sequel) onward(life *lineage.Life) (lives []*lineage.Life, stated bool, 
 }
 
 // after returns the later lives of a life's log.
-func (s Sequel) after(life *lineage.Life) []*lineage.Life {
+func (s *Sequel) after(life *lineage.Life) []*lineage.Life {
 	own := s.Of(life.Begins.Replica)
 	i, _ := slices.BinarySearchFunc(own, life.Base+1, func(l *lineage.Life, base history.Pos) int { return cmp.Compare(l.Base, base) })
 	return own[i:]
 }
 
 // unapplied returns those of some events that a lineage lacks at a position, where its log has some cut.
-func (s Sequel) unapplied(life *lineage.Life, pos history.Pos, cut, events *history.Cut) (*history.Cut, error) {
-	first, err := life.First()
-	if err != nil {
-		return nil, err
-	}
-	claimed := events.Intersect(first.Cut)
-	if life.Source == nil || claimed.Size() == 0 {
-		return events.Without(cut), nil
-	}
-	taken, err := life.Source.Log.ProgressAt(life.From.Pos)
-	if err == nil {
-		claimed, err = s.unapplied(life.Source, life.From.Pos, taken.Cut, claimed)
-	}
+func (s *Sequel) unapplied(life *lineage.Life, pos history.Pos, cut, events *history.Cut) (*history.Cut, error) {
+	claimed, err := s.claimed(life, events)
 	if err == nil {
 		claimed, err = s.unrecorded(life, pos, claimed)
 	}
@@ -145,8 +142,44 @@ func (s Sequel) unapplied(life *lineage.Life, pos history.Pos, cut, events *hist
 	return events.Without(cut).Union(claimed), nil
 }
 
+// claimed returns those of some events that a life's restore claims, though its source hadn't applied them.
+func (s *Sequel) claimed(life *lineage.Life, events *history.Cut) (*history.Cut, error) {
+	if claims := s.claims[life]; claims != nil {
+		return claims.Intersect(events), nil
+	}
+	first, err := life.First()
+	if err != nil {
+		return nil, err
+	}
+	asked := events.Intersect(first.Cut)
+	if life.Source == nil || asked.Size() == 0 {
+		return history.NewCut(events.Origins()), nil
+	}
+	taken, err := life.Source.Log.ProgressAt(life.From.Pos)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := s.unapplied(life.Source, life.From.Pos, taken.Cut, asked)
+	if err == nil && asked.Contains(first.Cut) {
+		remember(&s.claims, life, claims)
+	}
+	return claims, err
+}
+
+func remember(cuts *map[*lineage.Life]*history.Cut, life *lineage.Life, events *history.Cut) {
+	if *cuts == nil {
+		*cuts = map[*lineage.Life]*history.Cut{}
+	} else if known := (*cuts)[life]; known != nil {
+		events = events.Union(known)
+	}
+	(*cuts)[life] = events
+}
+
 // unrecorded returns those of some events that a life has no record of, through a position.
-func (s Sequel) unrecorded(life *lineage.Life, through history.Pos, events *history.Cut) (*history.Cut, error) {
+func (s *Sequel) unrecorded(life *lineage.Life, through history.Pos, events *history.Cut) (*history.Cut, error) {
+	if never := s.never[life]; events.Size() == 0 || never != nil && never.Contains(events) {
+		return events, nil
+	}
 	found := history.NewCut(events.Origins())
 	seek := func(sought *history.Cut, from, to history.Pos) error {
 		left := sought.CountOutside(found)
@@ -172,11 +205,14 @@ func (s Sequel) unrecorded(life *lineage.Life, through history.Pos, events *hist
 	if err == nil {
 		err = seek(events, read.Through+1, through)
 	}
-	return events.Without(found), err
+	if events = events.Without(found); err == nil && through == life.End {
+		remember(&s.never, life, events)
+	}
+	return events, err
 }
 
 // Logs returns the logs at whose ends a life's replica may go on, under any name.
-func (s Sequel) Logs(life *lineage.Life) (logs []*timeline.Log, _ error) {
+func (s *Sequel) Logs(life *lineage.Life) (logs []*timeline.Log, _ error) {
 	seen := map[*lineage.Life]bool{life: true}
 	for lives := []*lineage.Life{life}; len(lives) > 0; lives = lives[1:] {
 		if life := lives[0]; life.End == life.Log.End {
@@ -196,7 +232,7 @@ func (s Sequel) Logs(life *lineage.Life) (logs []*timeline.Log, _ error) {
 }
 
 // MayHold returns a missing range in which a life's replica may have gone on to apply an event that its records never do, or nothing.
-func (s Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.Missing, err error) {
+func (s *Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.Missing, err error) {
 	hole := history.NewCut(s.Room.Origins)
 	hole.Add(dot)
 	for lives := []*lineage.Life{life}; len(lives) > 0 && len(missing) == 0 && err == nil; lives = lives[1:] {
@@ -220,7 +256,7 @@ func (s Sequel) MayHold(life *lineage.Life, dot history.Dot) (missing []source.M
 }
 
 // stillLacks returns the life whose check shows that an event hadn't come in the gap after another, and that never applies it, or nil.
-func (s Sequel) stillLacks(life *lineage.Life, dot history.Dot) (*lineage.Life, error) {
+func (s *Sequel) stillLacks(life *lineage.Life, dot history.Dot) (*lineage.Life, error) {
 	later := s.after(life)
 	i := slices.IndexFunc(later, func(next *lineage.Life) bool { return next.Start == timeline.Restored })
 	if i < 0 {

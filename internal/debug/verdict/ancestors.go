@@ -30,10 +30,20 @@ func mentionParents(cut *history.Cut, e *timeline.Entry) {
 
 // locate finds a lineage's first record of an event, or nothing if that isn't on record.
 func locate(life *lineage.Life, id history.ID, hint history.Pos) (history.Place, error) {
-	for ; life != nil; life, hint = life.Source, life.From.Pos {
+	for last, through := life, history.Pos(history.MaxPos); life != nil; life, hint, through = life.Source, life.From.Pos, life.From.Pos {
 		pos, has, err := life.Locate(id, hint, false)
-		if err != nil || has && (pos > life.Base || life.Start == timeline.Born) {
+		switch {
+		case err != nil, has && pos <= through && (pos > life.Base || life.Start == timeline.Born):
 			return life.Place(pos), err
+		case !has && life == last:
+			return history.Place{}, nil
+		case !has || pos > through:
+			dot := life.Log.Room.Origins.Dot(id)
+			e, err := last.FirstSince(life.Place(through), last.End, func(d history.Dot) bool { return d == dot })
+			if e == nil {
+				return history.Place{}, err
+			}
+			return history.Place{Replica: e.Log.Replica, Pos: e.Pos}, nil
 		}
 	}
 	return history.Place{}, nil

@@ -157,7 +157,9 @@ func firstOf(e *end, set *history.Cut) (*timeline.Entry, error) {
 			continue
 		}
 		pos, found, err := life.FirstOutside(rest.Union(first.Cut), through-min(through, history.Pos(e.cut.CountOutside(rest))))
-		if !found || err != nil {
+		if err == nil && life != e.life && (!found || pos > through) {
+			return e.life.FirstSince(life.Place(through), e.pos, set.Has)
+		} else if !found || err != nil {
 			return nil, err
 		}
 		return life.Log.At(pos)

@@ -134,8 +134,8 @@ func (x *lateness) comes(e *end, side history.Place, dot history.Dot) (bool, err
 }
 
 // sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
-func (f *findings) sequel() scope.Sequel {
-	return scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
+func (f *findings) sequel() *scope.Sequel {
+	return &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
 }
 
 // readings returns what the pass's last cuts say of the lives that led to them.

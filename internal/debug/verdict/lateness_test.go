@@ -175,3 +175,16 @@ func TestAnExportThatEndsInAYoungHoleNamesNoSkip(t *testing.T) {
 		Equal(t, "the answer", gist(report), want)
 	}
 }
+
+// The parent is overwritten, so the heir's state and cut are also those of a replica that has it.
+func TestAMoveWithNoFromThatFitsAnotherReplicaMakesNoSkip(t *testing.T) {
+	p, a, b := newPlay()
+	run(5, "n+1", a, b)
+	parent, child := a.make("k<1"), a.make("k<2")
+	b.apply(child)
+	heir := p.cast("b2")
+	delete(heir.loads(*b, 6), "from")
+	heir.apply(parent)
+	run(5, "n+1", a, heir)
+	p.want(t, "agree")
+}

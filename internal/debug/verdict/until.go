@@ -15,6 +15,7 @@ func (q *Query) endsEarly() bool { return !q.Until.IsZero() || len(q.States) > 0
 func (f *findings) checkNeverCame(found *finding, report *Report) error {
 	var missing []source.Missing
 	var doubted lack
+	sequel := scope.Sequel{Forest: f.extent.Forest, Read: f.read}
 	for i := 0; i < len(found.sightings); i++ {
 		s := found.sightings[i]
 		lacks, err := f.lacks(s.Split)
@@ -28,7 +29,7 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 			}
 			lacking, err := f.cutOff(e, s.At[doubted.side])
 			if len(lacking) == 0 && err == nil && (f.endsEarly() || len(f.Replicas) > 0 && !f.staysAt(e)) {
-				lacking, err = scope.Sequel{Forest: f.extent.Forest, Read: f.read}.MayHold(e.life, doubted.dot)
+				lacking, err = sequel.MayHold(e.life, doubted.dot)
 			}
 			if missing = append(missing, lacking...); len(lacking) == 0 {
 				return err

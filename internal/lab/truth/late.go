@@ -137,3 +137,29 @@ func (h *hearing) awaitsEvent(p *pair, s *stretch) bool {
 	}
 	return false
 }
+
+// claimedOutOfView returns the retained first records that change a lineage by an event which an earlier restore's cut had claimed,
+// if that restore or its source has expired. Those are also the records of a repeat of an event that was at first ignored.
+func (h *hearing) claimedOutOfView(l *lineage) (late []step) {
+	origins := new(history.Origins)
+	expired := func(m *sim.Moment) bool { return m != nil && m.Record.Pos <= h.Expired[m.Replica] }
+	for i, restore := range l.steps {
+		if restore.Moment == nil || !isRestore(restore.Moment) || !expired(restore.Moment) && !expired(lastRecord(restore.Prev)) {
+			continue
+		}
+		claimed, err := history.ReadCut(origins, restore.Record.Extra.Cut)
+		for _, s := range l.steps[i:] {
+			if err == nil && s.event != none && h.kept(s) && s.Record.Changed() && claimed.Has(origins.Dot(s.Record.ID)) {
+				late = append(late, s)
+			}
+		}
+	}
+	return late
+}
+
+// passesForRepeat reports whether a duplicate is one of those records.
+func (h *hearing) passesForRepeat(c *verdict.Culprit, e int) bool {
+	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
+		return slices.ContainsFunc(h.claimedOutOfView(l), func(s step) bool { return s.event == e && s.Replica == c.Replica })
+	})
+}

@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/internal/lab/sim"
@@ -247,7 +248,23 @@ func (p *pair) endsApart() bool {
 	a, b := p.sides[0], p.sides[1]
 	x, y := a.tip().Record.Extra, b.tip().Record.Extra
 	ownHashes := x != nil && y != nil && x.OwnHash != "" && y.OwnHash != "" && a.held.equal(b.held)
-	return p.level() && !a.state.Equal(b.state) && (ownHashes || !a.logged.Equal(b.logged))
+	return p.level() && p.differ(a.state, b.state) && (ownHashes || p.differ(a.logged, b.logged))
+}
+
+// differ compares the two sides' last states, but for the keys of a parent that one has and the other is yet to apply.
+func (p *pair) differ(x, y sim.State) bool {
+	x, y = maps.Clone(x), maps.Clone(y)
+	for side, l := range p.sides {
+		for _, f := range l.faults {
+			if f.comes && p.sides[1-side].held.has(f.event) {
+				for _, key := range p.keys(f.event) {
+					delete(x, key)
+					delete(y, key)
+				}
+			}
+		}
+	}
+	return !x.Equal(y)
 }
 
 // endsUnequal is endsApart, or a key that differs after its last use on both sides.

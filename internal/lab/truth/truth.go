@@ -292,7 +292,7 @@ func (h *hearing) beliesReducer(f *fault) bool {
 // provablySound reports whether nothing ever went wrong, and the end shows as much, whatever was lost of the start.
 func (h *hearing) provablySound() bool {
 	return (len(h.Expired) == 0 || h.Until.IsZero()) && all(h.compared, func(l *lineage) bool {
-		return all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
+		return len(h.claimedOutOfView(l)) == 0 && all(l.steps, func(s step) bool { return s.Moment != nil && s.Fault == "" })
 	}) && !h.anyPair(func(p *pair) bool {
 		needsReplay := len(h.Expired) > 0 || slices.Contains(slices.Collect(maps.Values(p.unmatched)), true)
 		return slices.ContainsFunc(p.stretches, (*stretch).differs) || needsReplay && !p.endsEqual() || (!h.Until.IsZero() || !all(p.stretches, (*stretch).alike)) && h.orderMatters(p)

@@ -1,0 +1,15 @@
+# A late parent is named as a `duplicate` once the restore that claims it has expired
+
+Status: open
+
+**Found by.** The project's own campaign.
+
+**How it showed.** A replica restarted between an event and its parent, with a cut that had no `except`. Once that restore or its source had expired, the parent was named as a `duplicate`, or the room was refused as `expired`.
+
+**Cause.** Two pasts leave these records: the snapshot lacked the event, or the replica had ignored it and then applied it again.
+
+**Fix.** None is possible. `TestTwinsOfAnExpiredRestartThatClaimsALateParent` in `internal/lab/truth` shows the two pasts. A restore that lists its holes in `except` isn't affected.
+
+**Test.** `TestOpenBugAnExpiredClaimMakesALateParentADuplicate` in `internal/cli`, which is expected to fail.
+
+**Cost.** None known.
