@@ -24,6 +24,7 @@ type view struct {
 	logs  []*succession.Log
 	level level
 	live  map[protocol.Session]bool
+	heard time.Time // as in protocol.HeadReply
 }
 
 // Head implements source.Source.
@@ -67,6 +68,7 @@ func (v *view) head(live map[protocol.Session]bool) source.Head {
 				log.Missing = unavailableFrom(log.Missing, source.Range{Replica: l.Replica, From: from, To: log.End})
 			}
 		}
+		log.Unproved = l.Unproved(v.heard)
 		log.Running = log.Tail == source.Live && !log.Inherited
 		head.Logs = append(head.Logs, log)
 	}
@@ -135,13 +137,16 @@ func (c *Client) look(ctx context.Context, room string, want level) (*view, erro
 func (c *Client) lookOnce(ctx context.Context, room string, want level) (v *view, t *tally, doubtful bool, err error) {
 	var mu sync.Mutex
 	var vouches []protocol.Live
+	var heard []int64
 	began := time.Now()
 	p := poll{rooms: []string{room}, want: want, accept: majority, lingers: true}
 	p.ask = func(ctx context.Context, node *wire.Peer, _ []int) ([]protocol.Holding, error) {
 		reply, err := protocol.Head.Call(ctx, node, protocol.HeadRequest{Rooms: p.rooms})
 		mu.Lock()
 		defer mu.Unlock()
-		vouches = append(vouches, reply.Live...)
+		if vouches = append(vouches, reply.Live...); err == nil {
+			heard = append(heard, reply.Heard)
+		}
 		return reply.Rooms, err
 	}
 	tallies, err := p.run(ctx, c)
@@ -153,6 +158,9 @@ func (c *Client) lookOnce(ctx context.Context, room string, want level) (v *view
 	mu.Lock()
 	defer mu.Unlock()
 	took := time.Since(began)
+	if len(heard) > 0 { // a recorder may be on one node's roll alone
+		v.heard = time.UnixMicro(slices.Min(heard))
+	}
 	for _, vouch := range vouches {
 		if vouch.Steady >= took && vouch.Age+took <= protocol.MaxLag {
 			v.live[vouch.Session] = true

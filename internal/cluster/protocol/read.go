@@ -38,6 +38,9 @@ type HeadRequest struct {
 type HeadReply struct {
 	Rooms []Holding
 	Live  []Live // those of the open logs' sessions that have vouched within MaxLag
+	// Heard is the time, in Unix microseconds, through which the recorders on the roll have all vouched for the room.
+	// It is zero if that isn't known, and unless one whole room was asked for.
+	Heard int64
 }
 
 // PokeRequest asks whether a session echoes a token that is issued from now on.

@@ -61,6 +61,9 @@ func EpochAt(t time.Time) uint64 {
 	}
 }
 
+// TimeOf returns the moment that an epoch stands for.
+func TimeOf(epoch uint64) time.Time { return time.UnixMicro(int64(epoch >> randomBits)) }
+
 // NextEpoch returns an epoch a little above another.
 func NextEpoch(after uint64) uint64 { return after + 1 + rand.Uint64N(1<<randomBits) }
 

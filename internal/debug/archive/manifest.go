@@ -37,6 +37,7 @@ type logEntry struct {
 	Missing   []hole            `json:"missing,omitempty"`
 	Restores  []history.Pos     `json:"restores,omitempty"`
 	Resumes   []history.Pos     `json:"resumes,omitempty"`
+	Unproved  []history.Pos     `json:"unproved,omitempty"`
 	Inherited bool              `json:"inherited,omitempty"`
 	Running   bool              `json:"running,omitempty"`
 	Members   []string          `json:"members,omitempty"`
@@ -70,6 +71,7 @@ func (l *logEntry) log() source.Log {
 		log.Missing = append(log.Missing, l.missing(h.From, h.To, h.Reason))
 	}
 	log.Restores, log.Resumes = append(log.Restores, l.Restores...), append(log.Resumes, l.Resumes...)
+	log.Unproved = append(log.Unproved, l.Unproved...)
 	return log
 }
 

@@ -121,6 +121,11 @@ func (p *Plan) outlineLog(ctx context.Context, src source.Source, log source.Log
 			l.Missing = append(l.Missing, hole{r.From, r.To, m.Reason})
 		}
 	}
+	for _, pos := range log.Unproved {
+		if pos > l.Expired && pos <= l.End+1 {
+			l.Unproved = append(l.Unproved, pos)
+		}
+	}
 	for _, pos := range log.Restores {
 		if kept.Has(pos) {
 			if l.Restores = append(l.Restores, pos); slices.Contains(log.Resumes, pos) {

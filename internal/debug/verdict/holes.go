@@ -64,7 +64,8 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 		holes = append(holes, h)
 	}
 	l.Holes = merged(holes)
-	return kept, unheard, nil
+	kept, held, err := r.holdUnproved(kept)
+	return kept, append(unheard, held...), err
 }
 
 // openLogOf returns the log that may yet get the event of a skip, or nil, and where its hole shows.

@@ -1,12 +1,15 @@
 package verdict
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -21,7 +24,11 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 	var shown, doubts []source.Missing
 	if outcome == nil {
 		shown = in.doubts()
-		doubts = append(in.slightDoubts(shown), shown...)
+		between, err := in.doubtsBetweenRuns()
+		if err != nil {
+			return err
+		}
+		doubts = earliestOfEach(slices.Concat(between, in.slightDoubts(shown), shown))
 	}
 	if !can || (len(doubts) == 0 && !errors.Is(outcome, timeline.ErrNoReplica) && !errors.Is(outcome, errOneReplica)) {
 		return outcome
@@ -31,12 +38,11 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 		if len(shown) == 0 {
 			err = nil
 		} else {
-			doubts = shown
+			doubts = earliestOfEach(shown)
 		}
 	}
 	switch {
 	case errors.Is(err, source.ErrUnheard) && outcome == nil:
-		slices.SortStableFunc(doubts, func(a, b source.Missing) int { return strings.Compare(a.Replica, b.Replica) })
 		return &refusal{reason: source.Unflushed, detail: fmt.Sprintf("replica %q may have gone on elsewhere: %v; --until asks about the range before that", doubts[0].Replica, err), missing: doubts}
 	case errors.Is(err, source.ErrUnheard):
 		return fmt.Errorf("%w, but %w", outcome, err)
@@ -55,6 +61,14 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 		return err
 	}
 	return in.missMembers()
+}
+
+// earliestOfEach sorts doubts by replica, and keeps each one's first.
+func earliestOfEach(doubts []source.Missing) []source.Missing {
+	slices.SortFunc(doubts, func(a, b source.Missing) int {
+		return cmp.Or(strings.Compare(a.Replica, b.Replica), cmp.Compare(a.From, b.From))
+	})
+	return slices.CompactFunc(doubts, func(a, b source.Missing) bool { return a.Replica == b.Replica })
 }
 
 // missMembers refuses to agree over a replica in doubt that a running peer lists as a member.
@@ -140,6 +154,79 @@ func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing
 		}
 	}
 	return doubts
+}
+
+// doubtsBetweenRuns lists the places in the range at which one may lie before a later run. They are slight too.
+// For a split only those count that its replica had come to before it applied the culprit.
+func (in *inquiry) doubtsBetweenRuns() (doubts []source.Missing, _ error) {
+	for _, l := range in.extent.logs {
+		if len(l.Unproved) == 0 {
+			continue
+		}
+		first, err := in.extent.bounds.First(l.Log)
+		if err != nil {
+			return nil, err
+		}
+		last := l.part.Last()
+		if len(in.States) == 0 && (l.part.Open || in.Until.Replica != l.Replica) {
+			last++ // a run just before the next record may lie in the range, though that doesn't
+		}
+		for _, pos := range l.Unproved {
+			precedes := func(c *Culprit) bool {
+				if c == nil || in.Quick && c.Replica != l.Replica {
+					return false
+				}
+				at, applied := c.Positions[l.Replica]
+				return !applied || at >= pos
+			}
+			if r := in.report; first <= pos && pos <= last && (r.Culprit == nil || precedes(r.Culprit) || precedes(r.Lasting)) {
+				doubts = append(doubts, unflushedFrom(l.Replica, pos))
+			}
+		}
+	}
+	return doubts, nil
+}
+
+// holdUnproved returns apart the findings that such a run may explain, while a recorder is cut off.
+// If one has just come, they are left to the next visit.
+func (r *sweptRoom) holdUnproved(current []*finding) (kept, held []*finding, _ error) {
+	var logs []string
+	for _, found := range current {
+		before := len(logs)
+		for _, at := range found.At {
+			if log, err := r.extent.Log(at.Replica); err == nil && found.Kind != judge.Misapplied && restsOnUnproved(log, at.Pos) {
+				logs = append(logs, at.Replica)
+			}
+		}
+		if len(logs) > before {
+			held = append(held, found)
+		} else {
+			kept = append(kept, found)
+		}
+	}
+	caller, can := r.src.(source.RollCaller)
+	if !can || len(held) == 0 {
+		return current, nil, nil
+	}
+	if err := caller.CallRoll(r.ctx, r.Room); err != nil && !errors.Is(err, source.ErrUnheard) {
+		return nil, nil, err
+	} else if !errors.Is(err, source.ErrCutOff) {
+		head, err := r.src.Head(r.ctx, r.Room)
+		if err != nil || !slices.ContainsFunc(logs, func(replica string) bool { return r.hasChanged(replica, head) }) {
+			return current, nil, err
+		}
+	}
+	if r.listed.holeDue.IsZero() {
+		r.listed.holeDue = time.Now().Add(holeGrace)
+	}
+	return kept, held, nil
+}
+
+// restsOnUnproved reports whether the state that a record found came across an unproved position, with no restore since.
+func restsOnUnproved(log *timeline.Log, at history.Pos) bool {
+	return slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool {
+		return pos <= at && !slices.ContainsFunc(log.Restores, func(restore history.Pos) bool { return pos <= restore && restore < at })
+	})
 }
 
 // mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.

@@ -102,6 +102,9 @@ type Log struct {
 	// Resumes are those of them that begin a run with automatic positions. No gap
 	// would show that a run just before one has yet to reach a node.
 	Resumes []history.Pos
+	// Unproved are the positions, in order, at which such a run begins or is about to, and which some recorder has not
+	// vouched for the room since. It may have a run that lies before, so only a roll call shows that the log is whole there.
+	Unproved []history.Pos
 	// Inherited says that its writer has died, and is vouched for only by the recorder that sent its spool.
 	// As after a close, the replica may have gone on elsewhere.
 	Inherited bool

@@ -1,0 +1,136 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
+	"example.com/splitpoint/reducer/kv"
+)
+
+// stayAway has b apply the first event at home, and the second on a server that is cut off, where it leaves some count.
+// Meanwhile a has applied three. It returns both recorders, with b's log closed.
+func (r *rig) stayAway(count int) (home, away *recorder.Recorder) {
+	r.retain(time.Hour)
+	home, away = r.recorder("home"), r.recorder("away")
+	for n := 1; n <= 3; n++ {
+		addOne(Must(home.Log("r", "a")), n, n)
+	}
+	addOne(Must(home.Log("r", "b")), 1, 1)
+	Check(Must(home.Log("r", "b")).Close())
+	time.Sleep(5 * time.Second)
+	r.cut("away", "*")
+	log := Must(away.Log("r", "b"))
+	addOne(log, 2, count)
+	Check(log.Close())
+	time.Sleep(time.Second)
+	return home, away
+}
+
+func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
+	for name, comeBack := range map[string]func(a, b *recorder.Log){
+		"it is resynced":    func(_, b *recorder.Log) { Check(b.Restore(counterAt(2, 2))); addOne(b, 3, 3) },
+		"it is rolled back": func(_, b *recorder.Log) { Check(b.Restore(counterAt(1, 1))); addOne(b, 2, 2); addOne(b, 3, 3) },
+		"it is only opened": func(_, _ *recorder.Log) {},
+		"a peer goes wrong": func(a, b *recorder.Log) { Check(b.Restore(counterAt(3, 3))); addOne(b, 4, 4); addOne(a, 4, 77) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				home, away := r.stayAway(99)
+				comeBack(Must(home.Log("r", "a")), Must(home.Log("r", "b")))
+				r.flush(home)
+				for _, when := range []string{"at once", "once its connections are given up"} {
+					Equal(r.T, when, r.answer(r.reader), "refused unflushed")
+					time.Sleep(time.Minute)
+				}
+				Equal(r.T, "an export", r.answer(r.exported()), "refused unflushed")
+				before := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 1}}
+				Equal(r.T, "the range before", Must(verdict.Bisect(r.soon(), r.reader, before)).Outcome, verdict.Agree)
+				r.restartInTurn()
+				Equal(r.T, "after the nodes' restart", r.answer(r.reader), "refused unflushed")
+				r.heal()
+				r.flush(away)
+				time.Sleep(5 * time.Second) // for it to answer the roll again
+				Equal(r.T, "after the cut", r.answer(r.reader), "misapplied on b")
+			})
+		})
+	}
+}
+
+func TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped(t *testing.T) {
+	for arrives, want := range map[bool]string{true: "agree  []", false: "skipped on b [skipped]"} {
+		withCluster(t, 3, func(r *rig) {
+			home, away := r.stayAway(2)
+			addOne(Must(home.Log("r", "b")), 3, 3)
+			r.flush(home)
+			sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+			answers := func() string {
+				var listed []verdict.Kind
+				for range 4 {
+					time.Sleep(6 * time.Second)
+					if swept := Must(sweeper.Sweep(r.soon(), "r")); len(swept.Splits) > 0 {
+						listed = []verdict.Kind{swept.Splits[0].Kind}
+					}
+				}
+				return fmt.Sprint(r.answer(r.reader), " ", listed)
+			}
+			Equal(r.T, "during the cut", answers(), "refused unflushed []")
+			if arrives {
+				r.heal()
+				r.flush(away)
+			} else {
+				crash(away)
+				Check(r.reader.Excuse(r.soon(), Must(r.reader.Absent(r.soon(), 0))))
+			}
+			Equal(r.T, "after it", answers(), want)
+		})
+	}
+}
+
+func TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after func(a, b *recorder.Log)
+		want          string
+	}{
+		"a run that began before the cut": {before: func(_, b *recorder.Log) { Check(b.Restore(counterAt(1, 1))) }, want: "agree "},
+		"a room that began after it":      {want: "agree "},
+		"a split before the later run": {
+			before: func(a, b *recorder.Log) { addOne(a, 2, 2); addOne(b, 2, 99); Check(b.Close()) },
+			after:  func(_, b *recorder.Log) { Check(b.Restore(counterAt(2, 2))) },
+			want:   "misapplied on b",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				home := r.recorder("home")
+				r.recorder("away")
+				logs := func() (a, b *recorder.Log) { return Must(home.Log("r", "a")), Must(home.Log("r", "b")) }
+				if c.before != nil {
+					r.unload("a", "b")
+					c.before(logs())
+				}
+				time.Sleep(6 * time.Second)
+				r.cut("away", "*")
+				time.Sleep(time.Minute)
+				if c.before == nil {
+					a, b := logs()
+					addOne(a, 1, 1)
+					addOne(b, 1, 1)
+				} else if c.after != nil {
+					c.after(logs())
+				} else {
+					a, b := logs()
+					addOne(a, 2, 2)
+					addOne(b, 2, 2)
+				}
+				r.flush(home)
+				Equal(r.T, "the answer", r.answer(r.reader), c.want)
+			})
+		})
+	}
+}
