@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 	"example.com/splitpoint/reducer/kv"
 )
@@ -61,23 +64,90 @@ func TestARunOnARecorderThatIsCutOffMayLieBetweenOthers(t *testing.T) {
 	}
 }
 
+// watch returns a function that sweeps the room for a while, and then gives its verdict, and the kind of split that was listed or is a lead.
+func (r *rig) watch() func() string {
+	sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
+	return func() string {
+		var named []verdict.Kind
+		for range 4 {
+			time.Sleep(6 * time.Second)
+			if swept := Must(sweeper.Sweep(r.soon(), "r")); len(swept.Splits) > 0 {
+				named = []verdict.Kind{swept.Splits[0].Kind}
+			}
+		}
+		if lead := Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}})).Lead; lead != nil {
+			named = append(named, lead.Kind)
+		}
+		return fmt.Sprint(r.answer(r.reader), " ", named)
+	}
+}
+
+func TestALateParentMayBeAppliedOnARecorderThatIsCutOff(t *testing.T) {
+	for _, fate := range []string{"it stays", "it moves on", "it never went"} {
+		t.Run(fate, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				tracking := func(name string) *recorder.Recorder {
+					config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
+					rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer(name)), Spool: r.TempDir(), TrackCuts: true}))
+					r.Cleanup(func() { crash(rec) })
+					return rec
+				}
+				home, away := tracking("home"), tracking("away")
+				apply := func(log *recorder.Log, n, found int) {
+					Check(log.Append(&recorder.Event{
+						ID: history.ID{Origin: "u", Seq: uint64(n)}, Parents: []history.ID{{Origin: "u", Seq: uint64(n - 1)}}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+						Changes: []history.Change{{Key: "k", Before: counterAt(0, found).Values["k"], After: counterAt(0, found+1).Values["k"]}},
+					}))
+				}
+				move := func(log *recorder.Log, state *recorder.State, to *recorder.Recorder) *recorder.Log {
+					state.Provenance = Must(log.Snapshot(state))
+					Check(log.Close())
+					time.Sleep(time.Second)
+					next := Must(to.Log("r", "b"))
+					Check(next.Restore(state))
+					return next
+				}
+				a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+				addOne(a, 1, 1)
+				apply(a, 2, 1)
+				apply(a, 3, 2)
+				addOne(b, 1, 1)
+				apply(b, 3, 1)
+				time.Sleep(5 * time.Second)
+				r.cut("away", "*")
+				holed, want := &recorder.State{Values: counterAt(0, 2).Values}, "agree  []"
+				if fate == "it never went" {
+					Must(b.Snapshot(holed))
+					Check(b.Close())
+					want = "skipped on b [skipped]"
+				} else {
+					b = move(b, holed, away)
+					apply(b, 2, 2)
+				}
+				if fate == "it moves on" {
+					move(b, counterAt(3, 3), home)
+				}
+				r.flush(home)
+				answers := r.watch()
+				Equal(r.T, "during the cut", answers(), "refused unflushed []")
+				bounded := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "b", Pos: 2}}
+				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, verdict.Refused)
+				r.heal()
+				r.flush(away)
+				Equal(r.T, "after it", answers(), want)
+			})
+		})
+	}
+}
+
 func TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped(t *testing.T) {
 	for arrives, want := range map[bool]string{true: "agree  []", false: "skipped on b [skipped]"} {
 		withCluster(t, 3, func(r *rig) {
 			home, away := r.stayAway(2)
 			addOne(Must(home.Log("r", "b")), 3, 3)
 			r.flush(home)
-			sweeper := verdict.NewSweeper(r.reader, nil, kv.Reducer{})
-			answers := func() string {
-				var listed []verdict.Kind
-				for range 4 {
-					time.Sleep(6 * time.Second)
-					if swept := Must(sweeper.Sweep(r.soon(), "r")); len(swept.Splits) > 0 {
-						listed = []verdict.Kind{swept.Splits[0].Kind}
-					}
-				}
-				return fmt.Sprint(r.answer(r.reader), " ", listed)
-			}
+			answers := r.watch()
 			Equal(r.T, "during the cut", answers(), "refused unflushed []")
 			if arrives {
 				r.heal()

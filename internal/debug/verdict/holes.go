@@ -64,7 +64,7 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 		holes = append(holes, h)
 	}
 	l.Holes = merged(holes)
-	kept, held, err := r.holdUnproved(kept)
+	kept, held, err := r.holdUnproved(f, kept)
 	return kept, append(unheard, held...), err
 }
 

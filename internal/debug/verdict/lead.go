@@ -63,7 +63,9 @@ func (in *inquiry) seekLead(r *refusal) {
 			}
 		}
 		whole, err := in.report.Range, in.judge()
-		if err == nil && in.report.Culprit != nil {
+		if err == nil && in.mayBeLate(in.report.Culprit) {
+			continue
+		} else if err == nil && in.report.Culprit != nil {
 			r.lead, refused.Whole = in.report.Culprit, whole
 			return
 		}

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/splitpoint/history"
-	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -28,7 +26,7 @@ func (in *inquiry) awaitUnheard(outcome error) error {
 		if err != nil {
 			return err
 		}
-		doubts = earliestOfEach(slices.Concat(between, in.slightDoubts(shown), shown))
+		doubts = earliestOfEach(slices.Concat(between, in.doubtsOfSkip(in.report.Culprit), in.doubtsOfSkip(in.report.Lasting), in.slightDoubts(shown), shown))
 	}
 	if !can || (len(doubts) == 0 && !errors.Is(outcome, timeline.ErrNoReplica) && !errors.Is(outcome, errOneReplica)) {
 		return outcome
@@ -187,46 +185,24 @@ func (in *inquiry) doubtsBetweenRuns() (doubts []source.Missing, _ error) {
 	return doubts, nil
 }
 
-// holdUnproved returns apart the findings that such a run may explain, while a recorder is cut off.
-// If one has just come, they are left to the next visit.
-func (r *sweptRoom) holdUnproved(current []*finding) (kept, held []*finding, _ error) {
-	var logs []string
-	for _, found := range current {
-		before := len(logs)
-		for _, at := range found.At {
-			if log, err := r.extent.Log(at.Replica); err == nil && found.Kind != judge.Misapplied && restsOnUnproved(log, at.Pos) {
-				logs = append(logs, at.Replica)
-			}
-		}
-		if len(logs) > before {
-			held = append(held, found)
-		} else {
-			kept = append(kept, found)
-		}
+// doubtsOfSkip lists where one may have applied an event that seems skipped. That makes it a late parent, in whatever range.
+func (in *inquiry) doubtsOfSkip(c *Culprit) []source.Missing {
+	if c == nil || c.Kind != Skipped {
+		return nil
 	}
-	caller, can := r.src.(source.RollCaller)
-	if !can || len(held) == 0 {
-		return current, nil, nil
+	switch log, err := in.extent.Log(c.Replica); {
+	case err == nil && len(log.Unproved) > 0:
+		return []source.Missing{unflushedFrom(c.Replica, log.Unproved[0])}
+	case err == nil && log.Unwritten() && !c.Healed:
+		return []source.Missing{unflushedFrom(c.Replica, log.End+1)}
 	}
-	if err := caller.CallRoll(r.ctx, r.Room); err != nil && !errors.Is(err, source.ErrUnheard) {
-		return nil, nil, err
-	} else if !errors.Is(err, source.ErrCutOff) {
-		head, err := r.src.Head(r.ctx, r.Room)
-		if err != nil || !slices.ContainsFunc(logs, func(replica string) bool { return r.hasChanged(replica, head) }) {
-			return current, nil, err
-		}
-	}
-	if r.listed.holeDue.IsZero() {
-		r.listed.holeDue = time.Now().Add(holeGrace)
-	}
-	return kept, held, nil
+	return nil
 }
 
-// restsOnUnproved reports whether the state that a record found came across an unproved position, with no restore since.
-func restsOnUnproved(log *timeline.Log, at history.Pos) bool {
-	return slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool {
-		return pos <= at && !slices.ContainsFunc(log.Restores, func(restore history.Pos) bool { return pos <= restore && restore < at })
-	})
+// mayBeLate reports whether a recorder that is cut off may have applied a lead's skipped event.
+func (in *inquiry) mayBeLate(lead *Culprit) bool {
+	caller, can := in.src.(source.RollCaller)
+	return can && len(in.doubtsOfSkip(lead)) > 0 && errors.Is(caller.CallRoll(in.ctx, in.Room), source.ErrCutOff)
 }
 
 // mayPrecedeCulprit reports whether a lineage may yet go wrong on an event before the culprit.

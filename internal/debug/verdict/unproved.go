@@ -1,0 +1,85 @@
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// holdUnproved returns apart the findings that a run which no node knows may explain, while a
+// recorder is cut off. If such a run has just come, they are left to a later visit.
+func (r *sweptRoom) holdUnproved(f *findings, current []*finding) (kept, held []*finding, _ error) {
+	caller, can := r.src.(source.RollCaller)
+	if !can {
+		return current, nil, nil
+	}
+	var replicas []string
+	for _, found := range current {
+		doubted, err := r.logsInDoubt(f, found)
+		if err != nil {
+			return nil, nil, err
+		} else if replicas = append(replicas, doubted...); len(doubted) > 0 {
+			held = append(held, found)
+		} else {
+			kept = append(kept, found)
+		}
+	}
+	if len(held) == 0 {
+		return current, nil, nil
+	}
+	if err := caller.CallRoll(r.ctx, r.Room); err != nil && !errors.Is(err, source.ErrUnheard) {
+		return nil, nil, err
+	} else if !errors.Is(err, source.ErrCutOff) {
+		head, err := r.src.Head(r.ctx, r.Room)
+		if err != nil || !slices.ContainsFunc(replicas, func(replica string) bool { return r.hasChanged(replica, head) }) {
+			return current, nil, err
+		}
+	}
+	if r.listed.holeDue.IsZero() {
+		r.listed.holeDue = time.Now().Add(holeGrace)
+	}
+	return kept, held, nil
+}
+
+// logsInDoubt lists the replicas of which such a run may have brought about a finding's state, or applied
+// its skipped event. One that is listed already has been through a roll call.
+func (r *sweptRoom) logsInDoubt(f *findings, found *finding) (replicas []string, _ error) {
+	if found.Kind == judge.Misapplied || r.listed.named[identify(cmp.Or(found.cause, found).Split)] != nil {
+		return nil, nil
+	}
+	for _, at := range found.At {
+		if log, err := r.extent.Log(at.Replica); err == nil && restsOnUnproved(log, at.Pos) {
+			replicas = append(replicas, at.Replica)
+		}
+	}
+	for _, s := range found.sightings {
+		lacks, err := f.lacks(s.Split)
+		if err != nil {
+			return nil, err
+		}
+		for _, lack := range lacks {
+			end := s.incident.Sides[lack.side]
+			if log, err := r.extent.Log(end.Replica); err == nil && slices.Contains(log.Unproved, end.Pos+1) {
+				replicas = append(replicas, end.Replica)
+			}
+		}
+	}
+	log, _, err := r.openLogOf(f, found)
+	if log != nil && log.Unwritten() {
+		replicas = append(replicas, log.Replica)
+	}
+	return replicas, err
+}
+
+// restsOnUnproved reports whether the state that a record found came across an unproved position, with no restore since.
+func restsOnUnproved(log *timeline.Log, at history.Pos) bool {
+	return slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool {
+		return pos <= at && !slices.ContainsFunc(log.Restores, func(restore history.Pos) bool { return pos <= restore && restore < at })
+	})
+}
