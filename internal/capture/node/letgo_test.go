@@ -47,6 +47,21 @@ func TestADrainEndsThoughALogIsOpenedAgainAndAgain(t *testing.T) {
 	})
 }
 
+// An opening goes on once two nodes have answered, and one of those may be the draining one.
+func TestAnOpeningCopiesNothingBackToADrainedNode(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.drain("n2", func() {})
+		for pos := 1; pos <= 60; pos++ {
+			r.record("r", pos, pos, "x")
+			if held := r.holds("n2", "r"); held > 0 {
+				r.Fatalf("after %d openings it holds %d records", pos, held)
+			}
+		}
+		r.expect("r", "x1-60 closed")
+	})
+}
+
 func TestADrainDoesNotWaitForARoomToStopExpiring(t *testing.T) {
 	withCluster(t, 4, func(r *rig) {
 		r.retain(time.Minute)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/succession"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -72,13 +73,14 @@ func (c *Client) secureTail(ctx context.Context, r claimed, last succession.Piec
 	return nil
 }
 
-// helpers lists the room's candidates but the holder: first those that answered.
+// helpers lists the room's candidates but the holder: first the active ones that answered. A home
+// that was only late may have the records already, and a copy on a draining node prolongs its drain.
 func (c *Client) helpers(r claimed, holder string) []string {
 	var answered, others []string
 	for _, node := range c.candidates(r.view.room) {
-		switch {
+		switch listed, _ := c.Map().Node(node); {
 		case node == holder:
-		case slices.ContainsFunc(r.answers, func(a succession.Answer) bool { return a.Node == node }):
+		case listed.State == cluster.Active && slices.ContainsFunc(r.answers, func(a succession.Answer) bool { return a.Node == node }):
 			answered = append(answered, node)
 		default:
 			others = append(others, node)
