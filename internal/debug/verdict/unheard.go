@@ -155,7 +155,6 @@ func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing
 }
 
 // doubtsBetweenRuns lists the places in the range at which one may lie before a later run. They are slight too.
-// For a split only those count that its replica had come to before it applied the culprit.
 func (in *inquiry) doubtsBetweenRuns() (doubts []source.Missing, _ error) {
 	for _, l := range in.extent.logs {
 		if len(l.Unproved) == 0 {
@@ -170,19 +169,28 @@ func (in *inquiry) doubtsBetweenRuns() (doubts []source.Missing, _ error) {
 			last++ // a run just before the next record may lie in the range, though that doesn't
 		}
 		for _, pos := range l.Unproved {
-			precedes := func(c *Culprit) bool {
-				if c == nil || in.Quick && c.Replica != l.Replica {
-					return false
-				}
-				at, applied := c.Positions[l.Replica]
-				return !applied || at >= pos
-			}
-			if r := in.report; first <= pos && pos <= last && (r.Culprit == nil || precedes(r.Culprit) || precedes(r.Lasting)) {
+			if r := in.report; first <= pos && pos <= last && (r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)) {
 				doubts = append(doubts, unflushedFrom(l.Replica, pos))
 			}
 		}
 	}
 	return doubts, nil
+}
+
+// mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.
+func (in *inquiry) mayUndo(l *log, pos history.Pos, c *Culprit) bool {
+	if c == nil || in.Quick && c.Replica != l.Replica {
+		return false
+	} else if at, applied := c.Positions[l.Replica]; applied && at < pos {
+		return false
+	}
+	at := c.Positions[c.Replica]
+	if c.Kind != Misapplied || at == 0 { // any other kind rests on the records before it
+		return true
+	}
+	before, err := in.extent.cutAt(c.Replica, at-1)
+	had, hadErr := in.extent.cutAt(l.Replica, pos-1)
+	return err != nil || hadErr != nil || !had.Contains(before)
 }
 
 // doubtsOfSkip lists where one may have applied an event that seems skipped. That makes it a late parent, in whatever range.
