@@ -92,3 +92,37 @@ func TestARollbackToBeforeALateParentThatItClaimsIsNoDrift(t *testing.T) {
 func TestBehindNamesALateParentThatARestartClaims(t *testing.T) {
 	newShell(t, newCounters("a: x1 \n b: x1 x3 from=b:2 x2 x4")).expect(`bisect r --json => 0 "replica":"a","first":"x:2"`)
 }
+
+func TestALogThatIsSealedWithAYoungHoleHasSkippedNothing(t *testing.T) {
+	for name, c := range map[string]struct{ room, commands string }{
+		"one other": {"a: x1-9 \n b: x1-2 x4 sealed", `
+			bisect r => 3 b lacks positions from 4 on \(gap\)
+			bisect r --until a:4 => 3 \(gap\)
+			export r --until a:4 => 0
+			bisect r => 3 \(gap\)`},
+		"a bound before its end": {"a: x1-9 \n b: x1-2 x4-8 sealed", `
+			bisect r --until b:3 => 3 \(gap\)
+			export r --until b:3 => 0
+			bisect r => 3 \(gap\)`},
+		"two others": {"a: x1-9 \n c: x1-9 \n b: x1-2 x4 sealed", `
+			bisect r => 0 Sealed
+			bisect r a b => 3 \(gap\)`},
+		"another split":       {"a: x1-9 \n c: x1-6 x7! x8-9 \n b: x1-2 x4 sealed", "bisect r => 1 c misapplied event x:7"},
+		"after a move":        {"a: x1-9 \n b: x1-2 x4 \n c: from=b:3 sealed", "bisect r => 3 c lacks positions from 2 on"},
+		"the hole has lasted": {"a: x1-9 \n b: x1-2 x4 x5@20 sealed", "bisect r => 1 b skipped event x:3"},
+		"a copy keeps it":     {"a: x1-9 \n b: x1-2 x4 sealed \n c: from=b:3 x5-9", "bisect r => 1 skipped event x:3"},
+	} {
+		t.Run(name, func(t *testing.T) { newShell(t, newCounters(c.room)).expect(c.commands) })
+	}
+	hashes := fmt.Sprintf("--hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 4}), hashOfCounts(map[string]int{"x": 3}))
+	newShell(t, newCounters("a: x1-9 \n b: x1-2 x4 sealed")).expect("bisect r " + hashes + " => 1 assumed to have skipped")
+}
+
+func TestShowFindsALateParentThatARestartClaims(t *testing.T) {
+	newShell(t, newCounters("a: x1-4 \n b: x1 x3 from=b:2 x2 x4 \n c: from=b:2 x4 \n d: from=b:4 x4")).expect(`
+		show r x:2 => 0 b applied it at position 4.*c has not applied it.*d has it from a snapshot`)
+}
+
+func TestASpoiledMoveWithNoFromMakesNoSkipOfALateParent(t *testing.T) {
+	newShell(t, newCounters("a: x1 x3 x2 x4-5 \n b: x1 x3 \n c: load=b:2!/x:2 x2 x4-5")).expect("bisect r --json => 1 .culprit.:..id.:null,.kind.:.drift")
+}

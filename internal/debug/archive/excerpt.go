@@ -19,21 +19,23 @@ type excerpt struct {
 	window *source.Window
 	parts  map[string]*scope.Part
 	kept   map[string]*source.Range
+	holed  bool // a live log may yet get a parent of an event in the range
 }
 
 // keep returns the positions to keep of each log, and fills in the window that they make.
-func keep(bounds *scope.Range, window *source.Window) (ranges []source.Range, err error) {
+// They are premature if the range has a young hole, which a live log may yet fill.
+func keep(bounds *scope.Range, window *source.Window) (ranges []source.Range, premature bool, err error) {
 	x := &excerpt{Range: bounds, window: window, parts: map[string]*scope.Part{}, kept: map[string]*source.Range{}}
 	if x.forest, err = bounds.Lineages(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for _, l := range x.Room.Logs {
 		part, err := x.On(l)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if tail := scope.Tail(l, 0); l.Tail == source.Excerpt && slices.Contains(part.Missing, tail) {
-			return nil, &source.MissingError{Missing: []source.Missing{tail}}
+			return nil, false, &source.MissingError{Missing: []source.Missing{tail}}
 		}
 		x.parts[l.Replica], x.kept[l.Replica] = part, &source.Range{Replica: l.Replica, From: 1, To: history.MaxPos}
 	}
@@ -46,7 +48,22 @@ func keep(bounds *scope.Range, window *source.Window) (ranges []source.Range, er
 	for _, l := range x.Room.Logs {
 		ranges = append(ranges, *x.kept[l.Replica])
 	}
-	return ranges, err
+	if x.holed && err == nil {
+		premature, err = x.endsLately()
+	}
+	return ranges, premature, err
+}
+
+// endsLately reports whether the range ends within a hole's grace of now, by any log's clock.
+func (x *excerpt) endsLately() (bool, error) {
+	for _, l := range x.Room.Logs {
+		if stop := x.parts[l.Replica].Last(); stop > l.Expired && len(l.Lacks(stop, stop)) == 0 {
+			if last, err := l.At(stop); err != nil || x.Asked.Sub(time.Unix(0, last.Time)) < scope.Grace {
+				return true, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // findEnds keeps every record of the range's events, also on the bound's own log and on one that lags, and the snapshots' sources.
@@ -180,6 +197,15 @@ func (x *excerpt) keepOpenHoles() error {
 			return err
 		}
 		open := late.Size() > 0
+		if !late.Contains(holes) {
+			logs, err := sequel.Logs(life)
+			if err != nil {
+				return err
+			}
+			for _, l := range logs {
+				open, x.holed = open || l.Tail == source.Sealed, x.holed || l.Tail == source.Live
+			}
+		}
 		for _, dot := range slices.AppendSeq(slices.Collect(holes.Firsts()), holes.Tops()) {
 			if open || !holes.Has(dot) {
 				continue

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/marks"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -31,7 +32,7 @@ func Export(ctx context.Context, path string, src source.Source, q Request) (sum
 	outrun := false
 	for range exportTries {
 		var plan Plan
-		if plan, err = q.plan(ctx, src); err == nil {
+		if plan, err = q.planInTime(ctx, src); err == nil {
 			plan.NewestFirst = outrun
 			summary, err = Write(ctx, path, src, plan)
 		}
@@ -44,13 +45,27 @@ func Export(ctx context.Context, path string, src source.Source, q Request) (sum
 	return summary, err
 }
 
-func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err error) {
+// planInTime gives a parent that is on its way time to come. A file that stops short would call it skipped for good.
+func (q Request) planInTime(ctx context.Context, src source.Source) (Plan, error) {
+	deadline := time.Now().Add(scope.Grace)
+	for pause := 200 * time.Millisecond; ; pause *= 2 {
+		left := time.Until(deadline)
+		plan, premature, err := q.plan(ctx, src)
+		if err != nil || !premature || left <= 0 {
+			return plan, err
+		} else if err := wait.For(ctx, min(pause, time.Until(deadline))); err != nil {
+			return plan, err
+		}
+	}
+}
+
+func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, premature bool, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop() // ends the reading ahead
 	plan = Plan{Room: q.Room, Progress: q.Progress}
 	head, err := src.Head(ctx, q.Room)
 	if err != nil {
-		return plan, fmt.Errorf("room %q: %w", q.Room, err)
+		return plan, premature, fmt.Errorf("room %q: %w", q.Room, err)
 	}
 	window := &source.Window{Through: time.Now().UTC()}
 	window.Since, window.Until = scope.Defaults(head.Window, q.Since, q.Until)
@@ -58,7 +73,7 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	var swept []source.Mark
 	if window.Until.IsZero() || !window.Since.IsZero() {
 		if swept, err = CollectMarks(ctx, src, q.Room); err != nil {
-			return plan, err
+			return plan, premature, err
 		}
 	}
 	if window.Until.IsZero() {
@@ -68,11 +83,11 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	if caller, can := src.(source.RollCaller); can {
 		err := caller.CallRoll(ctx, q.Room)
 		if window.Unheard, window.CutOff = errors.Is(err, source.ErrUnheard), errors.Is(err, source.ErrCutOff); err != nil && !window.Unheard {
-			return plan, err
+			return plan, premature, err
 		}
 	}
 	if plan.Head, err = src.FreshHead(ctx, q.Room, nil); err != nil {
-		return plan, err
+		return plan, premature, err
 	}
 	if head.Window != nil {
 		window.Through, window.Continued = head.Window.Through, maps.Clone(head.Window.Continued)
@@ -80,7 +95,7 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 		window.Through = time.Time{}
 	}
 	if plan.Head.Window = window; window.Since.IsZero() && window.Until.IsZero() {
-		return plan, nil
+		return plan, premature, nil
 	}
 	var replicas []string
 	for _, log := range plan.Head.Logs {
@@ -92,10 +107,10 @@ func (q Request) plan(ctx context.Context, src source.Source) (plan Plan, err er
 	room.CacheBytes, room.Clocks = 96<<20, marks.Clocks(ctx, src, q.Room)
 	bounds, err := scope.New(room, scope.Query{Since: window.Since, Until: window.Until, Replicas: replicas, Asked: asked})
 	if err != nil {
-		return plan, err
+		return plan, premature, err
 	}
-	if plan.Ranges, err = keep(bounds, window); err == nil && !window.Since.IsZero() {
+	if plan.Ranges, premature, err = keep(bounds, window); err == nil && !window.Since.IsZero() {
 		err = q.widen(ctx, src, room, whole, swept, &plan)
 	}
-	return plan, err
+	return plan, premature, err
 }

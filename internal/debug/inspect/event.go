@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
@@ -90,6 +91,7 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 	event, known := &Event{ID: id}, false
 	var hint history.Pos
 	var missing []source.Missing
+	var sequel *scope.Sequel
 	for _, log := range room.Logs {
 		fate := NotApplied
 		lacking := log.Lacks(log.Expired+1, log.End)
@@ -103,7 +105,18 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		if err != nil {
 			return nil, err
 		}
-		if known = known || has; has {
+		if known = known || has; has && len(positions) == 0 {
+			if sequel == nil {
+				forest, err := lineage.Trace(room)
+				if sequel = (&scope.Sequel{Forest: forest}); err != nil {
+					return nil, err
+				}
+			}
+			if positions, has, err = behindClaims(sequel, log, room.Origins.Dot(id)); err != nil {
+				return nil, err
+			}
+		}
+		if has {
 			fate = Inherited
 		}
 		for _, pos := range positions {
@@ -128,6 +141,30 @@ func findEvent(room *timeline.Room, id history.ID, r *replay.Replayer) (*Event, 
 		return nil, errors.Join(fmt.Errorf("no replica's saved history has the event %q", id), Lacking(missing))
 	}
 	return event, nil
+}
+
+// behindClaims is locate for a log whose cuts have an event though it never adds it. A restore's may claim one that its snapshot lacks.
+func behindClaims(sequel *scope.Sequel, log *timeline.Log, dot history.Dot) (positions []history.Pos, has bool, _ error) {
+	for _, life := range sequel.Of(log.Replica) {
+		if first, err := life.First(); err != nil {
+			return nil, false, err
+		} else if !first.Cut.Has(dot) {
+			continue
+		}
+		holes, err := sequel.Holes(life, life.Base)
+		if err != nil {
+			return nil, false, err
+		} else if has = has || !holes.Has(dot); !holes.Has(dot) {
+			continue
+		}
+		e, err := life.FirstSince(life.Begins, life.End, func(d history.Dot) bool { return d == dot })
+		if err != nil {
+			return nil, false, err
+		} else if e != nil {
+			positions = append(positions, e.Pos)
+		}
+	}
+	return positions, has, nil
 }
 
 // Applications finds where a replica applied an event. One that was rolled back may have done so several times.

@@ -95,7 +95,7 @@ func (life *Life) likeLoaders() ([]*Life, error) {
 	return lives, nil
 }
 
-// couldLoad reports whether the life's restore has another's last cut and state. It changes neither.
+// couldLoad reports whether the life's restore has another's last cut, and its state if any log's. It changes neither.
 func (life *Life) couldLoad(donor *Life) (bool, error) {
 	last, err := donor.Last()
 	if err != nil || life.Size < last.Cut.Size() {
@@ -106,5 +106,5 @@ func (life *Life) couldLoad(donor *Life) (bool, error) {
 		return false, err
 	}
 	fit, err := probe.fit(donor, last)
-	return fit.state && fit.cut > claimsMore, err
+	return (fit.state || life.Guessed) && fit.cut > claimsMore, err
 }

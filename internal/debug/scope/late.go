@@ -3,6 +3,7 @@ package scope
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
@@ -15,6 +16,9 @@ import (
 // It came late if the replica applies it by a record of its own, after any restarts, rollbacks and moves whose
 // snapshots lack it. A snapshot lacks what its lineage has no record of, whatever its cut claims: a plain
 // version vector has no holes. So that may take reading the rest of a log.
+
+// Grace is how long a hole at the end of a log must last to be taken for a skip.
+const Grace = 10 * time.Second
 
 // Sequel follows replicas past a point at which they lack some events. It is not safe for concurrent use.
 type Sequel struct {

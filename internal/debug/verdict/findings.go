@@ -12,6 +12,7 @@ import (
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // findings is what the pass found between the compared lineages.
@@ -25,6 +26,7 @@ type findings struct {
 	damaging         map[string][]*judge.Incident // by key
 	drifts           *driftIndex
 	arrived          map[string]*history.Cut // by replica, the late parents that came while the query waited
+	sealedHoles      []source.Missing        // the ends of sealed logs, past which a parent may have come
 	read             map[*lineage.Life]scope.Reading
 	differing        map[*end]bool
 	atSince          map[[2]*lineage.Life][2]replay.AtCut

@@ -8,6 +8,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/base/wait"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/scope"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
@@ -16,15 +17,47 @@ import (
 const parentPoll = 200 * time.Millisecond
 
 // youth returns how much of holeGrace a hole had left at some moment, by that and by its log's own clock.
-func (f *findings) youth(shown history.Place, moment time.Time) (time.Duration, error) {
-	if shown.Pos == 0 || f.extent.expired(shown) {
-		return 0, nil
-	}
-	e, err := f.extent.Entry(shown)
-	if err != nil {
+// That clock may be slow, but a hole is no older than the other side's record of the event.
+func (f *findings) youth(l lack, moment time.Time) (time.Duration, error) {
+	shown, err := f.retained(l.shown)
+	if shown == nil {
 		return 0, err
 	}
-	return holeGrace - max(moment.Sub(timeOf(e)), e.Log.Time.Sub(timeOf(e)), 0), nil
+	age := moment.Sub(timeOf(shown))
+	if left := holeGrace - shown.Log.Time.Sub(timeOf(shown)); left <= 0 {
+		return left, nil
+	} else if held, err := f.retained(l.held); err != nil {
+		return 0, err
+	} else if held != nil {
+		age = min(age, moment.Sub(timeOf(held)))
+	}
+	return holeGrace - max(age, shown.Log.Time.Sub(timeOf(shown)), 0), nil
+}
+
+// retained returns the record at a place, or nil if there is none any more.
+func (f *findings) retained(at history.Place) (*timeline.Entry, error) {
+	if at.Pos == 0 || f.extent.expired(at) {
+		return nil, nil
+	}
+	return f.extent.Entry(at)
+}
+
+// pastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
+func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
+	if !slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Sealed }) {
+		return nil, nil
+	}
+	logs, err := f.goesOnIn(e, source.Sealed)
+	if len(logs) == 0 || err != nil {
+		return nil, err
+	}
+	shown, err := f.retained(l.shown)
+	for _, log := range logs {
+		if shown != nil && log.Time.Sub(timeOf(shown)) < holeGrace {
+			missing = append(missing, scope.Tail(log, 0))
+		}
+	}
+	return missing, err
 }
 
 // goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.
@@ -55,12 +88,13 @@ func (f *findings) arrivedFor(e *end) (*history.Cut, error) {
 
 // awaitParents gives the young holes of live logs the rest of their grace. The range stays as it is, since a busy room always has a new one.
 func (x *lateness) awaitParents(incidents []*judge.Incident) error {
-	if x.sweeps || !slices.ContainsFunc(x.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Live && x.asked.Sub(l.Time) < holeGrace }) {
+	logs := x.extent.Room.Logs
+	if x.sweeps || !slices.ContainsFunc(logs, func(l *timeline.Log) bool { return l.Tail == source.Live }) ||
+		!slices.ContainsFunc(logs, func(l *timeline.Log) bool { return x.asked.Sub(l.Time) < holeGrace }) {
 		return nil
 	}
 	type doubt struct {
 		lack
-		shown    history.Place
 		incident *judge.Incident
 	}
 	var doubts []doubt
@@ -71,7 +105,7 @@ func (x *lateness) awaitParents(incidents []*judge.Incident) error {
 				return err
 			}
 			for _, l := range lacks {
-				doubts = append(doubts, doubt{l, split.At[l.side], incident})
+				doubts = append(doubts, doubt{l, incident})
 			}
 		}
 	}
@@ -82,7 +116,7 @@ func (x *lateness) awaitParents(incidents []*judge.Incident) error {
 		if old[d.shown.Replica] {
 			continue
 		}
-		left, err := x.youth(d.shown, x.asked)
+		left, err := x.youth(d.lack, x.asked)
 		if err != nil {
 			return err
 		} else if old[d.shown.Replica] = left <= 0; left <= 0 {
@@ -165,12 +199,12 @@ func (f *findings) await(awaited map[*timeline.Log]*history.Cut, deadline time.T
 }
 
 // cutOff returns the rest of an export's log if a lineage's hole was young when the file was made, or nothing.
-func (f *findings) cutOff(e *end, shown history.Place) (missing []source.Missing, _ error) {
+func (f *findings) cutOff(e *end, l lack) (missing []source.Missing, _ error) {
 	w := f.extent.Room.Window
 	if w == nil || !w.Until.IsZero() || w.Through.IsZero() {
 		return nil, nil
 	}
-	if left, err := f.youth(shown, w.Through); left <= 0 || err != nil {
+	if left, err := f.youth(l, w.Through); left <= 0 || err != nil {
 		return nil, err
 	}
 	logs, err := f.goesOnIn(e, source.Excerpt)

@@ -69,6 +69,13 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		if err != nil {
 			return "", err
 		}
+		if len(f.sealedHoles) > 0 {
+			if sealed, err := f.goesOnIn(e, source.Sealed); err != nil {
+				return "", err
+			} else if len(sealed) > 0 {
+				arrived = e.cut.Filled().Without(e.cut)
+			}
+		}
 		if common = common.Without(arrived); (f.endsEarly() || !f.staysAt(e)) && e.cut.HasHoles() {
 			late, err := f.sequel().Applies(e.life, e.cut.Filled().Without(e.cut))
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/format/source"
 )
 
 // The pass takes each hole at the end of a lineage for a skip. It is none if the replica goes on
@@ -16,12 +17,14 @@ import (
 type lack struct {
 	side int
 	dot  history.Dot
+	// shown is that side's record which shows the hole, and held the other's which shows the event.
+	shown, held history.Place
 }
 
 // lacks returns a skip's event or, of those by which the cuts of two own hashes differ, each origin's first and last.
 func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
 	if s.Kind == judge.Skip {
-		return []lack{{s.Side, f.origins.Dot(s.ID)}}, nil
+		return []lack{{s.Side, f.origins.Dot(s.ID), s.At[s.Side], s.At[1-s.Side]}}, nil
 	}
 	if s.Kind != judge.OwnDrift || s.Lacking == [2]bool{} || f.extent.expired(s.At[0]) || f.extent.expired(s.At[1]) {
 		return nil, nil
@@ -36,7 +39,7 @@ func (f *findings) lacks(s *judge.Split) (lacks []lack, err error) {
 		events := cuts[1-side].Without(cut)
 		for _, dot := range slices.AppendSeq(slices.Collect(events.Tops()), events.Firsts()) {
 			if events.Has(dot) {
-				lacks = append(lacks, lack{side, dot})
+				lacks = append(lacks, lack{side, dot, s.At[side], s.At[1-side]})
 			}
 		}
 	}
@@ -78,7 +81,7 @@ func (f *findings) latenessOf(incidents []*judge.Incident) (*lateness, error) {
 	return x, x.awaitParents(incidents)
 }
 
-// excuses reports whether a split rests on an event that each replica on its side went on to apply.
+// excuses reports whether a split rests on an event that each replica on its side went on to apply, or may have past a seal.
 func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, error) {
 	lacks, err := x.lacks(split)
 	for i := 0; i < len(lacks) && err == nil; i++ {
@@ -92,23 +95,36 @@ func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, 
 
 func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
 	holders := x.holders(incident, l.side)
-	for _, e := range holders {
-		if cut, err := x.cutOf(e); err != nil {
-			return false, err
-		} else if cut.Has(l.dot) {
-			continue
-		} else if arrived, err := x.arrivedFor(e); err != nil {
-			return false, err
-		} else if arrived.Has(l.dot) {
-			continue
-		} else if !x.endsEarly() && x.staysAt(e) {
-			return false, nil
-		}
-		if comes, err := x.comes(e, incident.Sides[l.side], l.dot); !comes {
-			return false, err
-		}
+	if len(holders) == 0 || x.extent.At(incident.Sides[l.side]) == nil {
+		return false, nil
 	}
-	return len(holders) > 0 && x.extent.At(incident.Sides[l.side]) != nil, nil
+	var sealed []source.Missing
+	for _, e := range holders {
+		if got, err := x.got(e, l, incident); err != nil {
+			return false, err
+		} else if got {
+			continue
+		}
+		lost, err := x.pastSeal(e, l)
+		if len(lost) == 0 || len(x.States) > 0 {
+			return false, err
+		}
+		sealed = append(sealed, lost...)
+	}
+	x.sealedHoles = append(x.sealedHoles, sealed...)
+	return true, nil
+}
+
+// got reports whether one lineage's replica has a record of an event that its side lacked.
+func (x *lateness) got(e *end, l lack, incident *judge.Incident) (bool, error) {
+	if cut, err := x.cutOf(e); err != nil || cut.Has(l.dot) {
+		return err == nil, err
+	} else if arrived, err := x.arrivedFor(e); err != nil || arrived.Has(l.dot) {
+		return err == nil, err
+	} else if !x.endsEarly() && x.staysAt(e) {
+		return false, nil
+	}
+	return x.comes(e, incident.Sides[l.side], l.dot)
 }
 
 // holders returns the lineages on one side of an incident.

@@ -3,12 +3,14 @@ package verdict_test
 import (
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
@@ -187,4 +189,48 @@ func TestAMoveWithNoFromThatFitsAnotherReplicaMakesNoSkip(t *testing.T) {
 	heir.apply(parent)
 	run(5, "n+1", a, heir)
 	p.want(t, "agree")
+}
+
+// awaiting is a live room in which b's clock is some time slow, and its parent comes a second from now.
+func awaiting(slow time.Duration) (*play, source.Source) {
+	p, a, b := newPlay()
+	began := time.Now()
+	run(5, "k+1", a, b)
+	parent := a.make("k+1")
+	b.apply(a.make("j+1"), a.make("j+1"))
+	for _, line := range a.records {
+		line["time"] = began
+	}
+	for _, line := range b.records {
+		line["time"] = began.Add(-slow)
+	}
+	src := p.capture()
+	src.SetTail(room, "a", source.Live)
+	src.SetTail(room, "b", source.Live)
+	return p, growing{src, func() {
+		if time.Since(began) >= time.Second && len(b.records) == 7 {
+			b.apply(parent)
+			a.records = nil
+			p.captureMore(src, 7)
+			src.SetTail(room, "b", source.Live)
+		}
+	}}
+}
+
+func TestAQueryWaitsForTheParentOfAReplicaWhoseClockIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, src := awaiting(time.Hour)
+		Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "agree")
+	})
+}
+
+func TestAnExportWithABoundWaitsForAParentThatIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, src := awaiting(0)
+		path := filepath.Join(t.TempDir(), "part")
+		Must(archive.Export(t.Context(), path, src, archive.Request{Room: room, Until: at("b:6"), Reducer: p.reducer()}))
+		file := Must(archive.Open(t.Context(), path, nil))
+		defer file.Close()
+		Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), file, verdict.Query{Room: room, Reducer: p.reducer()}))), "agree")
+	})
 }

@@ -27,7 +27,10 @@ func (f *findings) checkNeverCame(found *finding, report *Report) error {
 			if !f.holds(e, s.incident, doubted.side) {
 				continue
 			}
-			lacking, err := f.cutOff(e, s.At[doubted.side])
+			lacking, err := f.cutOff(e, doubted)
+			if len(lacking) == 0 && err == nil {
+				lacking, err = f.pastSeal(e, doubted)
+			}
 			if len(lacking) == 0 && err == nil && (f.endsEarly() || len(f.Replicas) > 0 && !f.staysAt(e)) {
 				lacking, err = sequel.MayHold(e.life, doubted.dot)
 			}
