@@ -7,6 +7,9 @@ func (v *vouches) heardThrough(partition cluster.Partition) int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := v.now()
+	if v.knocked > 0 && now-v.knocked < pokeAbsent { // a recorder of another version never vouches
+		return 0
+	}
 	oldest := now
 	for _, s := range v.sessions {
 		if s.enrolled && !s.turn.Excused() && !s.hungUp && (!s.waits || s.gone(now)) {

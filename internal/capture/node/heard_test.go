@@ -1,13 +1,17 @@
 package node_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/send/uplink"
@@ -203,4 +207,77 @@ func TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARunOnARecorderOfAnotherVersionMayLieBetweenOthers(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.unload("a", "b")
+		defer r.knock(cluster.RoleRecorder)() // where b applies the second event
+		home := r.recorder("home")
+		time.Sleep(10 * time.Second)
+		addOne(Must(home.Log("r", "a")), 2, 2)
+		addOne(Must(home.Log("r", "a")), 3, 3)
+		addOne(Must(home.Log("r", "b")), 3, 3)
+		r.flush(home)
+		time.Sleep(10 * time.Second)
+		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
+	})
+}
+
+func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing.T) {
+	for name, c := range map[string]struct {
+		members []string
+		cut     bool
+		want    string
+	}{
+		"with no lists":                  {nil, true, "refused unflushed"},
+		"its peers list it":              {[]string{"a", "b", "c"}, true, "refused unflushed"},
+		"its server is on no roll":       {[]string{"a", "b", "c"}, false, "refused unflushed"},
+		"its peers leave it out":         {[]string{"a", "b"}, true, "agree "},
+		"with no lists, and with no cut": {nil, false, "agree "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.unload("a", "b", "c")
+				r.outlive()
+				home := r.recorder("home")
+				r.recorder("away")
+				for _, replica := range []string{"a", "b"} {
+					log := Must(home.Log("r", replica, c.members...))
+					Check(log.Restore(counterAt(1, 1)))
+					addOne(log, 2, 2)
+				}
+				if time.Sleep(6 * time.Second); c.cut {
+					r.cut("away", "*")
+				}
+				Equal(r.T, "the answer", r.answer(r.reader), c.want)
+				Equal(r.T, "an export", r.answer(r.exported()), c.want)
+			})
+		})
+	}
+}
+
+func TestAReportNamesASealedRunThatAnotherHasFollowed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		home, dead := r.recorder("home"), r.recorder("dead")
+		addOne(Must(home.Log("r", "a")), 1, 1)
+		addOne(Must(home.Log("r", "a")), 2, 2)
+		addOne(Must(dead.Log("r", "b")), 1, 1)
+		r.flush(dead)
+		crash(dead)
+		Check(Must(home.Log("r", "b")).Restore(counterAt(1, 1)))
+		addOne(Must(home.Log("r", "b")), 2, 2)
+		r.flush(home)
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "where it is sealed", Must(r.client(r.admin).Seal(r.soon(), protocol.LogID{Room: "r", Replica: "b"})), history.Pos(1))
+		for _, src := range []source.Source{r.reader, r.exported()} {
+			report := Must(verdict.Bisect(r.soon(), src, verdict.Query{Room: "r", Reducer: kv.Reducer{}}))
+			Equal(r.T, "the JSON", string(Must(json.Marshal(report.Logs))), `[{"replica":"a","from":1,"to":2},{"replica":"b","from":1,"to":3,"sealed_after":[1]}]`)
+			var text strings.Builder
+			Check((&render.Verdict{Report: report}).Text(&text))
+			Equal(r.T, text.String(), strings.Contains(text.String(), "Replica b was sealed after position 1"), true)
+		}
+	})
 }

@@ -19,7 +19,7 @@ var (
 )
 
 // Seal ends those of a log's runs whose recorders are gone for good, each at its last
-// position known, and returns where the log then ends. It stops no recorder: a run that brings more is open again.
+// position known, and returns where the last of them ends in the log. It stops no recorder: a run that brings more is open again.
 // If any sessions are given it ends only their runs.
 func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.Session) (history.Pos, error) {
 	log, err := c.wholeLog(ctx, id, everyone)
@@ -50,6 +50,12 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.S
 	}
 	if log, err = c.wholeLog(ctx, id, whole); err != nil {
 		return 0, err
+	}
+	last := claims[len(claims)-1].Claim.Epoch
+	for i := len(log.Pieces) - 2; i >= 0 && log.Pieces[len(log.Pieces)-1].Run.Epoch > last; i-- {
+		if log.Pieces[i].Run.Epoch <= last {
+			return log.Pieces[i].To, nil
+		}
 	}
 	return log.End, nil
 }

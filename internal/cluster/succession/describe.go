@@ -83,6 +83,11 @@ func (l *Log) Describe(everyone bool, live map[protocol.Session]bool) source.Log
 			log.Resumes = append(log.Resumes, p.From)
 		}
 	}
+	for _, pos := range l.seals {
+		if pos >= l.Expired {
+			log.Seals = append(log.Seals, pos)
+		}
+	}
 	switch {
 	case slices.ContainsFunc(l.Open, func(r *Run) bool { return r.Abandoned || !live[r.Session] }):
 		log.Tail = source.Silent

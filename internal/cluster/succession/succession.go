@@ -48,7 +48,8 @@ type Log struct {
 	Open, Followed, Outrun []*Run
 
 	sealed             bool
-	forkedEarlier      bool // among its expired positions, by records that have not expired
+	seals              []history.Pos // as in source.Log, with those that have expired
+	forkedEarlier      bool          // among its expired positions, by records that have not expired
 	captured, readable Set
 	lapsed             Set // expired in some run
 	broken, unsure     Set
@@ -198,6 +199,9 @@ func (l *Log) follow(r *Run) {
 	lifted := r.Fencing && l.fence(r)
 	switch {
 	case r.counts() && reach > 0:
+		if l.sealed {
+			l.seals = append(l.seals, l.End)
+		}
 		if len(l.Open) > 0 {
 			l.End++
 			for _, open := range l.Open {

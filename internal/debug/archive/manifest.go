@@ -38,6 +38,7 @@ type logEntry struct {
 	Restores  []history.Pos     `json:"restores,omitempty"`
 	Resumes   []history.Pos     `json:"resumes,omitempty"`
 	Unproved  []history.Pos     `json:"unproved,omitempty"`
+	Seals     []history.Pos     `json:"seals,omitempty"`
 	Inherited bool              `json:"inherited,omitempty"`
 	Running   bool              `json:"running,omitempty"`
 	Members   []string          `json:"members,omitempty"`
@@ -71,7 +72,7 @@ func (l *logEntry) log() source.Log {
 		log.Missing = append(log.Missing, l.missing(h.From, h.To, h.Reason))
 	}
 	log.Restores, log.Resumes = append(log.Restores, l.Restores...), append(log.Resumes, l.Resumes...)
-	log.Unproved = append(log.Unproved, l.Unproved...)
+	log.Unproved, log.Seals = append(log.Unproved, l.Unproved...), append(log.Seals, l.Seals...)
 	return log
 }
 

@@ -97,11 +97,14 @@ func (v *Verdict) story(width int) story {
 
 func sealed(logs []verdict.Log) (lines []string) {
 	for _, log := range logs {
+		for _, pos := range log.SealedAfter {
+			lines = append(lines, fmt.Sprintf("Replica %s was sealed after position %d. What it applied before it went on elsewhere was never captured.", Name(log.Replica), pos))
+		}
 		if log.Sealed {
 			lines = append(lines, fmt.Sprintf("Replica %s has left. What it applied after position %d was never captured.", Name(log.Replica), log.To))
 		}
 	}
-	return fold(lines, "more replica")
+	return fold(lines, "more seal")
 }
 
 func (v *Verdict) tellCase(s *story) {

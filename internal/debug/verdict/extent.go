@@ -26,6 +26,7 @@ const sideBySide = 8
 type extent struct {
 	*lineage.Forest
 	replicas []string
+	departed []string // as present gives them
 	logs     []*log
 	// ends has the last state of each compared lineage.
 	ends []*end
@@ -74,9 +75,8 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	room := timeline.At(in.ctx, in.src, in.Room, head)
 	room.Origins, room.CacheBytes, room.Clocks = in.origins, in.cacheBytes, in.Clocks
 	x := &extent{replicas: in.Replicas}
-	var departed []string
 	if len(x.replicas) == 0 {
-		x.replicas, departed = present(room)
+		x.replicas, x.departed = present(room)
 	}
 	var together []*timeline.Log
 	for _, replica := range x.replicas {
@@ -103,7 +103,7 @@ func (in *inquiry) measure(head source.Head) (err error) {
 	if !in.Since.IsZero() || !in.Until.IsZero() {
 		in.report.Range = &Range{Since: in.Since.String(), Until: in.Until.String()}
 	}
-	for _, replica := range departed {
+	for _, replica := range x.departed {
 		in.report.Notes = append(in.report.Notes, fmt.Sprintf("replica %q is not compared: its log has ended, and all of it has expired", replica))
 	}
 	x.bounds, err = scope.New(room, scope.Query{Since: in.Since, Until: in.Until, Replicas: x.replicas, Asked: in.asked, Forest: x.Forest})
@@ -118,7 +118,7 @@ func (in *inquiry) measure(head source.Head) (err error) {
 // describeLogs puts in the report what was compared of each log.
 func (in *inquiry) describeLogs() {
 	for _, l := range in.extent.logs {
-		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, Sealed: l.Tail == source.Sealed})
+		in.report.Logs = append(in.report.Logs, Log{Replica: l.Replica, From: l.Expired + 1, To: l.End, Sealed: l.Tail == source.Sealed, SealedAfter: l.Seals})
 		if !in.Since.Time.IsZero() && l.Expired > 0 && in.extent.Room.Window == nil {
 			if first, err := in.extent.bounds.First(l.Log); err == nil && first == l.Expired+1 {
 				in.report.Notes = append(in.report.Notes, fmt.Sprintf("the range begins where retention does for replica %q, after position %d", l.Replica, l.Expired))

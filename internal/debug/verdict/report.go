@@ -91,6 +91,8 @@ type Log struct {
 	From    history.Pos `json:"from"`
 	To      history.Pos `json:"to"`
 	Sealed  bool        `json:"sealed,omitempty"` // the replica has left, and may have gone on past To
+	// SealedAfter is as source.Log.Seals.
+	SealedAfter []history.Pos `json:"sealed_after,omitempty"`
 }
 
 // Probe is one comparison of two replicas' state hashes at a constructed cut.

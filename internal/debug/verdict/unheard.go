@@ -115,12 +115,30 @@ func unflushedFrom(replica string, from history.Pos) source.Missing {
 	return source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed}
 }
 
+// mayHaveReturned lists the closed logs that are left out for having expired, unless the members leave them out too.
+func (in *inquiry) mayHaveReturned() (logs []*timeline.Log) {
+	x := in.extent
+	for _, replica := range x.departed {
+		l, err := x.Room.Log(replica)
+		if err == nil && len(in.States) == 0 && l.Unwritten() && (len(x.Room.Members) == 0 || slices.Contains(x.Room.Members, replica)) {
+			logs = append(logs, l)
+		}
+	}
+	return logs
+}
+
 // doubts lists where the records hint at such a run: after the log of a replica that is in use, lacks
 // events and has no writer, or before a restore that begins a run and shows a drift.
 func (in *inquiry) doubts() (doubts []source.Missing) {
 	r := in.report
 	for _, l := range in.extent.logs {
 		if r.Outcome == Agree && in.mayGoOn(l) && r.behindOf(l.Replica) != nil {
+			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
+		}
+	}
+	for _, l := range in.mayHaveReturned() {
+		lists := func(peer *log) bool { return peer.Running && slices.Contains(peer.Members, l.Replica) }
+		if r.Outcome == Agree && slices.ContainsFunc(in.extent.logs, lists) {
 			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
@@ -149,6 +167,11 @@ func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing
 		if l != nil && e.inUse && (r.Outcome == Agree || in.mayPrecedeCulprit(e)) {
 			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 			delete(unwritten, l.Replica)
+		}
+	}
+	for _, l := range in.mayHaveReturned() {
+		if r.Outcome == Agree || !in.Quick {
+			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
 	return doubts

@@ -105,6 +105,8 @@ type Log struct {
 	// Unproved are the positions, in order, at which such a run begins or is about to, and which some recorder has not
 	// vouched for the room since. It may have a run that lies before, so only a roll call shows that the log is whole there.
 	Unproved []history.Pos
+	// Seals are the positions at which a sealed run ends, and one with automatic positions follows with no gap to show what was lost.
+	Seals []history.Pos
 	// Inherited says that its writer has died, and is vouched for only by the recorder that sent its spool.
 	// As after a close, the replica may have gone on elsewhere.
 	Inherited bool

@@ -1,0 +1,15 @@
+# A replica whose log had expired was left out, though it was loaded again on a cut-off server
+
+Status: fixed
+
+**Found by** a model tester of the cluster.
+
+**How it showed.** A room that had been idle for longer than the retention was loaded again, with one replica on a server that was cut off. That one went wrong. `bisect` agreed, though both live peers listed it.
+
+**Cause.** A log that has ended and wholly expired isn't compared, and only the compared logs were looked at for a run that no node knows.
+
+**Fix.** Such a log is in doubt like any closed one that lacks events, unless the lists of members leave it out. So the roll is called, and there is no `agree` while a live peer lists it.
+
+**Test.** `TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff` in `internal/capture/node`.
+
+**Cost.** A room whose live replicas go on listing one that has left stays refused after that one's log has expired, as it was before.
