@@ -39,7 +39,7 @@ type recovery struct {
 	turn    *spool.Turn
 	orphans []spool.Orphan
 	left    int // logs
-	// heritage sorts the other spools that the folder had at our start. Its lists are only ever replaced.
+	// heritage sorts the other spools that the folder had at our start, or lately before. Its lists are only ever replaced.
 	heritage uplink.Heritage
 	// inherited has each log's last run that was sent whole, until our host can no longer go on with the log.
 	inherited map[protocol.LogID]*writer
@@ -59,8 +59,8 @@ func (p *pump) recover() {
 		p.running.Go(func() {
 			select {
 			case <-own.Named():
-				others := own.Others()
-				p.post(func() { r.heritage.Unsent = others })
+				others, spent := own.Others(), own.Spent()
+				p.post(func() { r.heritage.Unsent, r.heritage.Sent = others, spent })
 				if p.adoptLate(spool.Adopt(options.Spool, options.Destination.ID())) {
 					close(p.adopted)
 					p.watch(own.Neighbours())
@@ -77,7 +77,7 @@ func (p *pump) recover() {
 			break
 		}
 	}
-	r.heritage.Unsent = own.Others()
+	r.heritage.Unsent, r.heritage.Sent = own.Others(), own.Spent()
 	orphans, err := spool.Adopt(options.Spool, options.Destination.ID())
 	p.adopt(orphans, err, false)
 	close(p.adopted)

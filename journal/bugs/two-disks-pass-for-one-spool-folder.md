@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestAFolderOfTheSameNameOnAnotherDiskAnswersOnlyForTheDead` in `internal/capture/node`, and `TestAPlaceTellsFoldersApart` in `internal/send/spool`.
 
-**Cost.** Two optional fields in a vouch and in the roll. A server that vanishes, and comes back under its name with another disk, no longer ends the wait for its last recorder: `seal --silent-for` does. Other systems than Linux, and recorders that don't send the fields, go by the names alone. Two machines that were cloned from one disk with the folder on it still pass for one.
+**Cost.** Two optional fields in a vouch and in the roll. A server that vanishes, and comes back under its name with another disk, no longer ends the wait for its last recorder: `seal --silent-for` does. Other systems than Linux, and recorders that don't send the fields, go by the names alone. Two machines that were cloned from one disk [were a bug of their own](cloned-disk-excuses-a-cut-off-server.md).

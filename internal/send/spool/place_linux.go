@@ -1,8 +1,13 @@
 package spool
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -16,11 +21,44 @@ func mountsID() uint64 {
 	return xxh3.HashString(string(bootID()) + namespace)
 }
 
-// folderID takes in the time of birth, since two disks that were set up alike have the same inodes.
+// folderID takes in the boot and the device, since a copy of a disk has the same inodes and times of birth.
 func folderID(dir string) uint64 {
 	var stat unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
 		return 0
 	}
-	return xxh3.HashString(fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec))
+	return xxh3.HashString(fmt.Sprint(string(bootID()), " ", stat.Dev_major, stat.Dev_minor, stat.Ino, stat.Btime.Sec, stat.Btime.Nsec))
+}
+
+// A folder has an attribute for each of its last spent spools, so that processes which end at once overwrite none.
+// Its name is spentPrefix and the ID in hexadecimal, and its value the time.
+const (
+	spentPrefix = "user.splitpoint.spent."
+	mostSpent   = 16
+)
+
+func spentName(id uint64) string { return spentPrefix + strconv.FormatUint(id, 16) }
+
+// noteSpent may fail, since not every file system has attributes. A recorder is then only waited for longer.
+func noteSpent(dir string, id uint64) {
+	spent := listSpent(dir)
+	for _, old := range spent[:max(len(spent)+1-mostSpent, 0)] {
+		_ = unix.Removexattr(dir, spentName(old))
+	}
+	_ = unix.Setxattr(dir, spentName(id), fmt.Appendf(nil, "%016x", time.Now().UnixNano()), 0)
+}
+
+// listSpent returns the oldest first.
+func listSpent(dir string) (ids []uint64) {
+	names, times := make([]byte, 64<<10), map[uint64][]byte{}
+	size, _ := unix.Listxattr(dir, names)
+	for name := range strings.SplitSeq(string(names[:max(size, 0)]), "\x00") {
+		digits, ours := strings.CutPrefix(name, spentPrefix)
+		if id, err := strconv.ParseUint(digits, 16, 64); ours && err == nil {
+			ids, times[id] = append(ids, id), make([]byte, 16)
+			_, _ = unix.Getxattr(dir, name, times[id])
+		}
+	}
+	slices.SortFunc(ids, func(a, b uint64) int { return bytes.Compare(times[a], times[b]) })
+	return ids
 }

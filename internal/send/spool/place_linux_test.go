@@ -3,6 +3,8 @@ package spool
 import (
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	. "example.com/splitpoint/internal/base/expect"
 )
 
@@ -18,4 +20,40 @@ func TestAPlaceTellsFoldersApart(t *testing.T) {
 	Equal(t, "the same folder", placeIn(dir), first)
 	Equal(t, "another folder", other.Folder != first.Folder, true)
 	Equal(t, "in the same namespace", other.Mounts == first.Mounts && first.Mounts != 0, true)
+}
+
+func TestAFolderRemembersItsLastSpentSpools(t *testing.T) {
+	dir := t.TempDir()
+	if err := unix.Setxattr(dir, "user.other", []byte("x"), 0); err != nil {
+		t.Skipf("the file system has no attributes: %v", err)
+	}
+	create := func() *Spool {
+		s := Must(Create(dir, "here", 1<<20))
+		<-s.Named()
+		return s
+	}
+	var spent []uint64
+	for range mostSpent + 3 {
+		s := create()
+		spent = append(spent, s.ID())
+		Check(s.Close())
+	}
+	unsent := create()
+	Must(unsent.NewQueue([]byte("log")))
+	Check(unsent.Close())
+	s := create()
+	defer func() { Check(s.Close()) }()
+	Equal(t, "spent", s.Spent(), spent[3:])
+	orphan := Must(Adopt(dir, "here"))[0]
+	orphan.Queues[0].Remove()
+	Check(orphan.Close())
+	Equal(t, "with one that another has sent", s.Spent(), append(spent[4:], unsent.ID()))
+}
+
+func TestAnotherMachinesCopyOfAFolderIsAnotherPlace(t *testing.T) {
+	dir, ours := t.TempDir(), bootID
+	here := folderID(dir)
+	defer func() { bootID = ours }()
+	bootID = func() []byte { return []byte("another machine's") }
+	Equal(t, "the same place", folderID(dir) == here, false)
 }

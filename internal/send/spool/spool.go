@@ -276,6 +276,7 @@ func (s *Spool) Close() error {
 	case needless && s.damaged:
 		err = os.Rename(s.path, withSuffix(s.path, damagedSuffix))
 	case needless && s.file != nil:
+		noteSpent(filepath.Dir(s.path), s.ID())
 		err = os.Remove(s.path)
 	}
 	if errors.Is(err, fs.ErrNotExist) { // an adopter that couldn't see the segment has deleted it
