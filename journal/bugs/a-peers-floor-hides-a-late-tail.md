@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **What failed on the way.** The first fix had only the second half, and the test still failed, before its refill.
 
-**Residue.** A floor is never lowered. So the records that a tail needs have two copies where one node had expired them, and one if the other holder was out of reach while a third was refilled. The answer then [depends on who is in reach](expired-fork-depends-on-who-answers.md).
+**Residue.** A floor is never lowered. So the records that a tail needs have two copies where one node had expired them. The answer then [depends on who is in reach](expired-fork-depends-on-who-answers.md).

@@ -9,18 +9,19 @@ import (
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/succession"
 )
 
-// A floor waits so long for the word of another home that has answered before. If that is in vain, none waits for it during homeRest.
+// A floor waits so long for the word of another node that has answered before. If that is in vain, none waits for it during homeRest.
 const homePatience, homeRest = 5 * peerPatience, 30 * peerPatience
 
-// copyFloors takes over the peer's expiry of records that aren't here. It leaves those that another home still has to the
+// copyFloors takes over the peer's expiry of records that aren't here. It leaves those that another node still has to the
 // round with that one: it may keep them for a late tail that the peer never had, and a floor after a tail hides it.
 func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 	for rooms := range slices.Chunk(rooms, roomsPerCall) {
 		elsewhere := r.keptElsewhere(ctx, rooms)
 		err := askInPages(ctx, r, protocol.Floors, rooms, func(room string, theirs []protocol.RunFloors) error {
-			return r.takeFloors(room, theirs, elsewhere)
+			return r.takeFloors(room, theirs, elsewhere[room])
 		})
 		if err != nil {
 			return err
@@ -29,51 +30,84 @@ func (r *round) copyFloors(ctx context.Context, rooms []string) error {
 	return nil
 }
 
-// keptElsewhere returns what the rooms' other homes hold of logs with several runs, as far as they answer.
-func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[store.RunID][]protocol.Run {
-	byHome := map[string][]string{}
+// kept is what other nodes hold of a room's logs with several runs.
+type kept struct {
+	answers []succession.Answer
+	partial bool // one of them hasn't answered
+}
+
+// keptElsewhere asks the nodes that may have been the rooms' homes lately. The peer is asked only if one of those is silent.
+func (r *round) keptElsewhere(ctx context.Context, rooms []string) map[string]*kept {
+	byNode, all := map[string][]string{}, map[string]*kept{}
 	for _, room := range rooms {
-		for _, home := range r.m.Homes(cluster.PartitionOf(room)) {
-			if home.Name != r.name && home.Name != r.peer.Name() {
-				byHome[home.Name] = append(byHome[home.Name], room)
+		all[room] = new(kept)
+		p := cluster.PartitionOf(room)
+		for i, node := range r.m.Order(p) {
+			if node.Name != r.name && node.Name != r.peer.Name() && (i < len(protocol.Candidates(r.m, p)) || node.State != cluster.Active) {
+				byNode[node.Name] = append(byNode[node.Name], room)
 			}
 		}
 	}
-	kept := map[store.RunID][]protocol.Run{}
-	for name, rooms := range byHome {
-		if at, was := r.copier.silentHomes.Load(name); was && time.Since(at.(time.Time)) < homeRest {
-			continue
-		}
+	for name, rooms := range byNode {
+		r.askKept(ctx, name, rooms, all)
+	}
+	r.askKept(ctx, r.peer.Name(), slices.DeleteFunc(slices.Clone(rooms), func(room string) bool { return !all[room].partial }), all)
+	return all
+}
+
+func (r *round) askKept(ctx context.Context, name string, rooms []string, all map[string]*kept) {
+	if at, was := r.copier.silentHomes.Load(name); !was || time.Since(at.(time.Time)) >= homeRest {
 		patience := peerPatience
 		if r.standing.hasHeard(name) {
 			patience = homePatience
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
-		_ = eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, func(rooms []string, theirs []protocol.Holding) error {
+		defer cancel()
+		err := eachHolding(ctx, r.cluster.Wire().Peer(name), rooms, func(rooms []string, theirs []protocol.Holding) error {
 			for i, holding := range theirs {
-				for _, log := range holding.Logs {
-					for j := 0; j < len(log.Runs) && len(log.Runs) > 1; j++ {
-						id := store.RunID{Room: rooms[i], Replica: log.Replica, Epoch: log.Runs[j].Claim.Epoch}
-						kept[id] = append(kept[id], log.Runs[j])
-					}
-				}
+				holding.Logs = slices.DeleteFunc(holding.Logs, func(log protocol.Log) bool { return len(log.Runs) < 2 })
+				all[rooms[i]].answers = append(all[rooms[i]].answers, succession.Answer{Node: name, Holding: holding})
 			}
 			return nil
 		})
-		if ctx.Err() != nil {
+		if err == nil {
+			return
+		} else if ctx.Err() != nil {
 			r.copier.silentHomes.Store(name, time.Now())
 		}
-		cancel()
 	}
-	return kept
+	for _, room := range rooms {
+		all[room].partial = true
+	}
 }
 
-func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere map[store.RunID][]protocol.Run) error {
+// has reports whether a node has all of a run's records after one position and up to another, but those that it has expired.
+func (k *kept) has(id store.RunID, after, to history.Pos) bool {
+	return slices.ContainsFunc(k.answers, func(a succession.Answer) bool {
+		other := findRun(a.Holding, id.Replica, id.Epoch)
+		return len(other.Extents) > 0 && other.Expired < to && isWhole(other, max(other.Expired, after), to)
+	})
+}
+
+// hiddenTails names the replicas that have records before their logs' floors, which the silent node may still show.
+func (k *kept) hiddenTails(mine succession.Answer) (replicas []string) {
+	if !k.partial {
+		return nil
+	}
+	for _, log := range succession.Resolve(append(slices.Clip(k.answers), mine)) {
+		if log.HidesRecords() {
+			replicas = append(replicas, log.Replica)
+		}
+	}
+	return replicas
+}
+
+func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere *kept) error {
 	mine, err := r.holding(room, nil)
 	if err != nil {
 		return err
 	}
-	floors := store.Floors{}
+	floors, hidden := store.Floors{}, elsewhere.hiddenTails(succession.Answer{Node: r.name, Holding: mine})
 	var past protocol.Past
 	for i, f := range theirs {
 		if i == 0 || f.Replica != theirs[i-1].Replica {
@@ -85,9 +119,7 @@ func (r *round) takeFloors(room string, theirs []protocol.RunFloors, elsewhere m
 			continue
 		}
 		last := newer[len(newer)-1].Pos
-		kept := f.Epoch > past.Oldest && slices.ContainsFunc(elsewhere[id], func(other protocol.Run) bool {
-			return other.Expired < last && isWhole(&other, max(other.Expired, run.Expired), last)
-		})
+		kept := f.Epoch > past.Oldest && (elsewhere.has(id, run.Expired, last) || slices.Contains(hidden, f.Replica))
 		if !kept && wantsFloor(last, run, past.Oldest) && !past.Covers(&run.Claim, last) {
 			floors[id] = newer
 		}

@@ -105,9 +105,27 @@ func describe(s *store.Store, log protocol.LogID, stored *store.Run) (protocol.R
 		if err != nil {
 			return run, err
 		}
+		if last.Pos != run.Expired { // that floor may have gone since the run was read
+			if now, err := storedRun(s, log, stored.Epoch); err != nil {
+				return run, err
+			} else if now.Expired != run.Expired {
+				return describe(s, log, now)
+			}
+		}
 		run.Extents = []protocol.Extent{{From: run.Expired + 1, To: run.Expired, Prev: last.Chain, Chain: last.Chain}}
 	}
 	return run, nil
+}
+
+// storedRun returns an empty run if the store has none.
+func storedRun(s *store.Store, log protocol.LogID, epoch uint64) (*store.Run, error) {
+	room, err := s.Log(log.Room, log.Replica)
+	for _, held := range room.Logs {
+		if i := slices.IndexFunc(held.Runs, func(r store.Run) bool { return r.Epoch == epoch }); i >= 0 && held.Replica == log.Replica {
+			return &held.Runs[i], err
+		}
+	}
+	return &store.Run{Epoch: epoch}, err
 }
 
 // findLog returns one log of a holding, or an empty one.

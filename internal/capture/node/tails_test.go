@@ -11,6 +11,7 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/recorder"
@@ -234,6 +235,42 @@ func TestANodeThatMissedALateTailMakesNoOtherExpireIt(t *testing.T) {
 					r.expect(fmt.Sprint("r", i), "expired1-15 closed")
 				}
 				Equal(r.T, "what the third keeps in the end", r.hosts["n0"].node.Store().Stats().BlockBytes, int64(0))
+			})
+		})
+	}
+}
+
+func TestALateTailOutlivesTheDrainOfTheOneHomeThatWaitedForIt(t *testing.T) {
+	const rooms = 12
+	for name, cut := range map[string]bool{"it is in reach": false, "it is cut off at first": true} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.edit(membership.SetCopies(2))
+				r.recordInRooms(rooms, 1, 5)
+				r.recordInRooms(rooms, 11, 15)
+				time.Sleep(retention * 9 / 10)
+				r.hosts["n1"].full.Store(true)
+				time.Sleep(10 * time.Second)
+				late := r.recorder("late")
+				for i := range rooms {
+					give(late, fmt.Sprint("r", i), 6, 10, "y")
+				}
+				Check(late.Close(r.soon()))
+				time.Sleep(retention * 4 / 10)
+				r.hosts["n1"].full.Store(false)
+				r.awaitWhole()
+				expectTails := func() {
+					for i := range rooms {
+						r.expect(fmt.Sprint("r", i), "expired1-5 y6-10 x11-15 closed")
+					}
+				}
+				expectTails()
+				if cut {
+					r.cut("n0", "n1", "n2")
+					time.AfterFunc(30*time.Second, r.heal)
+				}
+				r.drain("n0", func() {})
+				expectTails()
 			})
 		})
 	}

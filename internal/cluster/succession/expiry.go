@@ -2,6 +2,7 @@ package succession
 
 import (
 	"context"
+	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -50,4 +51,12 @@ func (l *Log) Alone(p Piece) history.Pos {
 		return 0
 	}
 	return own[len(own)-1].To - p.Move.By
+}
+
+// HidesRecords reports whether some that are within their own retention lie before where readers begin.
+func (l *Log) HidesRecords() bool {
+	return slices.ContainsFunc(l.Runs, func(r *Run) bool {
+		retained := r.Held.Intersect(Between(r.Expired()+1, history.MaxPos))
+		return !r.dormant && len(retained) > 0 && retained[0].From+r.shift <= l.Expired
+	})
 }
