@@ -10,6 +10,6 @@ Status: fixed, with a residue
 
 **Fix.** While all homes answer within half a second, [a reader now waits for them](verdict-flips-while-one-node-keeps-expired-records.md), and the answer stays the same.
 
-**Residue.** It still changes when the one home that keeps the fork is down or cut off. No fix is possible for readers that do without a node. Nodes can't expire at one instant, so there is a time when one of three has, and a time when two have. Whatever a reader makes of one answer of each kind, in one of those times another pair of nodes gives it the other answer. Going by the node that has expired most would only move that time, and let one wrong clock hide acknowledged records. Both answers are true of the range that they name.
+**Residue.** It still changes when the one home that keeps the fork is down or cut off. No fix is possible for readers that do without a node. Nodes can't expire at one instant, so there is a time when one of three has, and a time when two have. Whatever a reader makes of one answer of each kind, in one of those times another pair of nodes gives it the other answer. `TestNoReaderCanTellWhatASilentNodeHasExpired` plays both pasts. Going by the node that has expired most would only move that time, and let one wrong clock hide acknowledged records. Both answers are true of the range that they name.
 
 **Expected to fail.** `TestOpenBugAForkThatHasExpiredOnSomeNodesComesAndGoes` in `internal/capture/node`.

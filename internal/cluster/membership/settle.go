@@ -78,7 +78,8 @@ func onlyActivates(before, after *cluster.Map) bool {
 func moving(status *protocol.NodeStatus, toBeEmpty bool) string {
 	switch {
 	case status.Behind && status.Failure != "" && !toBeEmpty:
-		// It is the one node that a new home does without. It can't go: what it has lost may have one copy.
+		// A new home does without one such node, and with more stays unsettled, so that readers ask every node.
+		// It can't go: what it has lost may have one copy.
 	case (!status.Ready && !status.Refilled) || (!status.Settled && status.Failure == ""):
 		return "fetching its rooms"
 	case status.Strays != 0 && toBeEmpty:
