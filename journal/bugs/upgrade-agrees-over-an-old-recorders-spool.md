@@ -1,6 +1,6 @@
 # During an upgrade, `bisect` agreed over a split that waited in an old recorder's spool
 
-Status: fixed, with a residue
+Status: fixed
 
 **Found by** a model tester of the cluster and its upgrade.
 
@@ -16,4 +16,4 @@ Status: fixed, with a residue
 
 **What failed on the way.** On paper: enrolling the sessions that stored claims name. That misses a recorder with no open log, and one that was killed long before the upgrade would [refuse every closed room](upgrade-after-a-killed-recorder-refuses-every-closed-room.md).
 
-**Residue.** An old recorder that is paused or cut off, or has stopped with its successor yet to start, is [a server that has never reached a node](agree-over-unheard-move.md) of this release. Only its open logs refuse.
+An old recorder that [stops trying](upgrade-agrees-over-a-paused-old-recorder.md) is a bug of its own.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
@@ -15,6 +16,7 @@ import (
 // A kill closes all of a recorder's connections at once. A proxy may close some, and the recorder gives up those on
 // which it hears nothing. So it has hung up only if most nodes have seen its connections close since any last met it,
 // and no node that met it about as lately has been left with an open or silent one.
+// One that is killed soon after its first call may have yet to reach most nodes, so only those that met it count, if they are two or more.
 
 const (
 	// A recorder echoes a token sooner than hangUpWithin, and one that is cut off waits longer before it gives up a connection.
@@ -40,13 +42,32 @@ func (v *vouches) noteClosed(s *session, from *wire.Session) {
 	}
 }
 
+// isStuck reports whether a session has long said that it is behind in a partition where no opening of its has come since.
+// It may then hold a run that no node knows, and that is older than capture may lag, so the node is no witness of its kill.
+func (s *session) isStuck() bool {
+	return !s.waits && slices.ContainsFunc(s.apart, func(p straggler) bool { return s.last-max(p.vouched, p.opened, s.first) > protocol.MaxLag })
+}
+
+// noteOpenings takes in those of some claims that name their recorders.
+func (v *vouches) noteOpenings(claims []protocol.LogClaim) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i := range claims {
+		if s := v.sessions[claims[i].Claim.Session]; s != nil && len(s.apart) > 0 {
+			if p := s.stragglerIn(cluster.PartitionOf(claims[i].Log.Room)); p != nil {
+				p.opened = v.now()
+			}
+		}
+	}
+}
+
 func (n *Node) sightings(_ context.Context, _ *wire.Session, sessions []protocol.Session) ([]protocol.Sighting, error) {
 	v := n.vouches
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now, seen := v.now(), make([]protocol.Sighting, len(sessions))
 	for i, id := range sessions {
-		if s := v.sessions[id]; s != nil && s.met > 0 {
+		if s := v.sessions[id]; s != nil && s.met > 0 && (s.closed == 0 || !s.isStuck()) {
 			if seen[i].Met = now - s.met; s.closed > 0 {
 				seen[i].Closed = now - s.closed
 			}
@@ -67,7 +88,7 @@ type testimony map[string]sighted
 // sighted is a protocol.Sighting by this node's clock.
 type sighted struct{ met, closed time.Time }
 
-// showsKill applies the rule above, in a cluster of so many nodes.
+// showsKill applies the rule above, where so many nodes count.
 func (t testimony) showsKill(nodes int) bool {
 	var lastMet time.Time
 	for _, s := range t {
@@ -141,7 +162,14 @@ func (n *Node) hearWitnesses(ctx context.Context, closings []closing, heard map[
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range closings {
-		if s := v.sessions[c.session]; s != nil && s.closed == c.at && heard[c].showsKill(len(m.Nodes)) {
+		s, count := v.sessions[c.session], len(m.Nodes)
+		if s == nil || s.closed != c.at {
+			continue
+		}
+		if s.turned == s.first && s.closed-s.first <= protocol.MaxLag { // neither its roll nor a peer's had it before
+			count = min(count, max(len(heard[c]), 2))
+		}
+		if heard[c].showsKill(count) {
 			v.setHungUp(s, true)
 		}
 	}

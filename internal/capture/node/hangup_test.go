@@ -262,3 +262,83 @@ func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 		})
 	}
 }
+
+func TestAKillIsKnownThoughItsRecorderHadYetToReachMostNodes(t *testing.T) {
+	for _, nodes := range []int{4, 5} {
+		withCluster(t, nodes, func(r *rig) {
+			r.unload("a", "b")
+			r.cut("dead", r.names()[2:]...)
+			dead := r.recorder("dead")
+			time.Sleep(time.Second)
+			crash(dead)
+			time.Sleep(time.Minute)
+			Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+		})
+	}
+}
+
+func TestFewClosedConnectionsAreNoKillOfOneThatHasLivedLongerOrHasOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		reaches, closed int
+		lives           time.Duration
+	}{
+		"its only one":       {reaches: 1, closed: 1, lives: time.Second},
+		"two of three":       {reaches: 3, closed: 2, lives: time.Second},
+		"both, after a time": {reaches: 2, closed: 2, lives: time.Minute},
+	} {
+		withCluster(t, 5, func(r *rig) {
+			r.unload("a", "b")
+			r.cut("next", r.names()[c.reaches:]...)
+			_, drop := r.behindProxy()
+			time.Sleep(c.lives)
+			r.cut("next", "*")
+			drop(r.names()[:c.closed]...)
+			time.Sleep(time.Minute)
+			Equal(r.T, name, r.answer(r.reader), "refused unflushed")
+		})
+	}
+}
+
+func TestAKilledRecorderThatCouldNotOpenALogIsWaitedFor(t *testing.T) {
+	withCluster(t, 6, func(r *rig) {
+		r.retain(time.Hour)
+		spool, homes := r.TempDir(), r.order("r")[:2]
+		dead := r.recorderOn("dead", spool)
+		r.unload("a", "b")
+		r.awaitWhole()
+		r.kill(homes...)
+		loadAndSplit(dead)
+		time.Sleep(15 * time.Second)
+		crash(dead)
+		time.Sleep(2 * time.Second)
+		r.start(homes...)
+		r.awaitReady(homes...)
+		Equal(r.T, "once the homes are back", r.answer(r.reader), "refused unflushed")
+		r.restartInTurn()
+		Equal(r.T, "after the nodes' restart", r.answer(r.reader), "refused unflushed")
+		Check(r.recorderOn("heir", spool).Close(r.soon()))
+		Equal(r.T, "once its spool is sent", r.answer(r.reader), "misapplied on a")
+	})
+}
+
+func TestARecorderWhoseOpeningHasComeThroughIsKilledLikeAnyOther(t *testing.T) {
+	for opens, want := range map[bool]bool{true: false, false: true} {
+		withCluster(t, 3, func(r *rig) {
+			dead := r.client(r.admin)
+			request := protocol.VouchRequest{Session: protocol.Session{1}, Behind: []cluster.Partition{cluster.PartitionOf("other")}}
+			tokens := map[string]protocol.Token{}
+			for began := time.Now(); time.Since(began) < 15*time.Second; {
+				for _, node := range r.names() {
+					request.Echo = tokens[node]
+					tokens[node] = Must(protocol.Vouch.Call(r.soon(), dead.Wire().Peer(node), request)).Token
+				}
+			}
+			if opens {
+				opening := protocol.Opening{Log: protocol.LogID{Room: "other", Replica: "a"}, Epoch: protocol.EpochAt(time.Now()), Tag: 1}
+				Must(dead.Open(r.soon(), protocol.OpenRequest{Session: request.Session, Logs: []protocol.Opening{opening}}))
+			}
+			Check(dead.Close())
+			Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), want)
+		})
+	}
+}

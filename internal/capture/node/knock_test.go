@@ -48,9 +48,74 @@ func TestARecorderOfAnotherVersionMayHoldAnyRoom(t *testing.T) {
 		_, err := r.reader.Head(r.soon(), "new")
 		Equal(r.T, "a room that only it may have", errors.Is(err, source.ErrUnheard), true)
 		stop()
-		Equal(r.T, "once it has stopped", r.answer(r.reader), "agree ")
+		time.Sleep(time.Minute)
+		Equal(r.T, "once it is paused, or has stopped", r.answer(r.reader), "refused unflushed")
+		r.kill(r.names()...)
+		r.start(r.names()...)
+		r.recorder("elsewhere")
+		Equal(r.T, "after the nodes' restart, and another server's", r.answer(r.reader), "refused unflushed")
+		Check(r.recorder("old").Close(r.soon()))
+		Equal(r.T, "once it has a successor", r.answer(r.reader), "agree ")
 		defer r.knock(cluster.RoleReader)()
 		time.Sleep(time.Second)
 		Equal(r.T, "with a debugger of that version", r.answer(r.reader), "agree ")
 	})
+}
+
+func TestWhatEndsTheWaitForARecorderOfAnotherVersion(t *testing.T) {
+	knock := func(r *rig, role cluster.Role, lasting time.Duration) {
+		stop := r.knock(role)
+		time.Sleep(lasting)
+		stop()
+		time.Sleep(time.Second)
+	}
+	for name, c := range map[string]struct {
+		past func(r *rig)
+		want string
+	}{
+		"it was only a debugger": {want: "agree ", past: func(r *rig) {
+			for range 3 {
+				knock(r, cluster.RoleRecorder|cluster.RoleReader, 700*time.Millisecond)
+				time.Sleep(time.Second)
+			}
+		}},
+		"it kept trying with a debugger's credential": {want: "refused unflushed", past: func(r *rig) {
+			knock(r, cluster.RoleRecorder|cluster.RoleReader, 3*time.Second)
+		}},
+		"an operator has excused it": {want: "agree ", past: func(r *rig) {
+			knock(r, cluster.RoleRecorder, time.Second)
+			time.Sleep(time.Minute)
+			r.excuseAbsent(1)
+		}},
+		"a neighbour was upgraded while it ran": {want: "refused unflushed", past: func(r *rig) {
+			stop := r.knock(cluster.RoleRecorder)
+			time.Sleep(time.Second)
+			r.recorder("old")
+			time.Sleep(time.Second)
+			stop()
+		}},
+		"a successor finds a spool that has an owner": {want: "refused unflushed", past: func(r *rig) {
+			knock(r, cluster.RoleRecorder, time.Second)
+			spool := r.TempDir()
+			r.cut("unheard", "*")
+			r.recorderOn("unheard", spool)
+			r.recorderOn("old", spool)
+		}},
+		"that owner is of this version": {want: "agree ", past: func(r *rig) {
+			knock(r, cluster.RoleRecorder, time.Second)
+			spool := r.TempDir()
+			r.recorderOn("neighbour", spool)
+			r.recorderOn("old", spool)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				r.unload("a", "b")
+				c.past(r)
+				time.Sleep(time.Minute)
+				Equal(r.T, "the answer", r.answer(r.reader), c.want)
+			})
+		})
+	}
 }

@@ -27,11 +27,12 @@ type attendance struct {
 	turn     protocol.Turn
 	turned   moment // when that last changed
 	seat     protocol.Seat
-	first    moment // its first call in this life, or zero
-	last     moment // its last that is known of, which may be before the start
-	hungUp   bool   // as in protocol.Enrolled
-	met      moment // the last in this life at which it is known to have heard the node, or zero
-	closed   moment // when its end closed the connection soon after that, or zero
+	origin   protocol.Session // as in originOf
+	first    moment           // its first call in this life, or zero
+	last     moment           // its last that is known of, which may be before the start
+	hungUp   bool             // as in protocol.Enrolled
+	met      moment           // the last in this life at which it is known to have heard the node, or zero
+	closed   moment           // when its end closed the connection soon after that, or zero
 
 	// As in its last protocol.VouchRequest.
 	inherited                bool
@@ -100,10 +101,10 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 // excuseSucceeded excuses the sessions that one of some heirs answers for.
 func (v *vouches) excuseSucceeded(heirs ...*session) {
 	now := v.now()
-	for _, s := range v.sessions {
+	for id, s := range v.sessions {
 		switch {
 		case !s.enrolled || s.turn.Excused() || !s.gone(now):
-		case slices.ContainsFunc(heirs, s.succeededBy):
+		case slices.ContainsFunc(heirs, func(heir *session) bool { return s.succeededBy(heir) || v.tookOver(heir, id) }):
 			v.advance(s, s.turn.Excuse(), now)
 		case s.seat.File != 0 && slices.ContainsFunc(heirs, func(heir *session) bool { return slices.Contains(heir.unreadable, s.seat.File) }):
 			v.setHungUp(s, true) // it is dead, though nobody knows what it had
@@ -131,8 +132,9 @@ func (v *vouches) excuseSealed(run *protocol.Run) {
 	}
 }
 
-// prune strikes off those that have been excused for long, given since when all nodes have been in touch. It returns the absent.
-func (v *vouches) prune(inTouch time.Duration) (absent []protocol.Session) {
+// prune strikes off those that have been excused for long, given since when all nodes have been in touch. It returns
+// the absent, and the excused that may yet come back.
+func (v *vouches) prune(inTouch time.Duration) (absent, mayReturn []protocol.Session) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.excuseSucceeded(v.heirs()...)
@@ -140,7 +142,9 @@ func (v *vouches) prune(inTouch time.Duration) (absent []protocol.Session) {
 	var excused []*session
 	for id, s := range v.sessions {
 		if s.enrolled && s.turn.Excused() {
-			excused = append(excused, s)
+			if excused = append(excused, s); s.turn != protocol.Left {
+				mayReturn = append(mayReturn, id)
+			}
 		} else if s.enrolled && s.gone(now) {
 			absent = append(absent, id)
 		}
@@ -152,7 +156,7 @@ func (v *vouches) prune(inTouch time.Duration) (absent []protocol.Session) {
 			v.noteChange()
 		}
 	}
-	return absent
+	return absent, mayReturn
 }
 
 // heirs returns the sessions that may answer for others. It needs v.mu.

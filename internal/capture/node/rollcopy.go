@@ -13,7 +13,8 @@ import (
 )
 
 // A node that starts takes each peer's roll before it counts that peer as heard.
-// After that it only asks them about the absent, whose excuse or end it may have missed.
+// After that it only asks them about the absent, whose excuse or end it may have missed,
+// and about the excused, who may have come back to a peer that is at a lower turn.
 
 const rollInterval = 5 * time.Second
 
@@ -59,6 +60,20 @@ func (v *vouches) enrol(roll []protocol.Enrolled, hearsay bool) {
 	}
 }
 
+// recall waits again for those that a node has met since their excuse.
+func (v *vouches) recall(sessions []protocol.Session, seen []protocol.Sighting, asked time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i := range min(len(sessions), len(seen)) {
+		s, met := v.sessions[sessions[i]], v.now()-time.Since(asked)-seen[i].Met
+		if s != nil && seen[i].Met > 0 && s.turn.Excused() && s.turn != protocol.Left && met > s.turned {
+			s.last = max(s.last, met)
+			v.setHungUp(s, false)
+			v.advance(s, s.turn+1, met)
+		}
+	}
+}
+
 func (n *Node) listRoll(_ context.Context, _ *wire.Session, only []protocol.Session) ([]protocol.Enrolled, error) {
 	return n.vouches.list(only), nil
 }
@@ -90,7 +105,14 @@ func (n *Node) tendRoll(ctx context.Context) {
 		if n.store.Now().Sub(n.standing.heardSince(m, len(m.Nodes))) > protocol.MaxLag {
 			apart = time.Now()
 		}
-		for absent := range slices.Chunk(n.vouches.prune(time.Since(apart)), protocol.MaxBatch) {
+		absent, excused := n.vouches.prune(time.Since(apart))
+		for excused := range slices.Chunk(excused, protocol.MaxBatch) {
+			asked := time.Now()
+			for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.Sightings, excused) {
+				n.vouches.recall(excused, answer.Reply, asked)
+			}
+		}
+		for absent := range slices.Chunk(absent, protocol.MaxBatch) {
 			for i, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.ListRoll, absent) {
 				if m.Nodes[i].Name != n.name { // or it would confirm its own hearsay
 					n.vouches.enrol(answer.Reply, false)

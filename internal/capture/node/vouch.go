@@ -54,6 +54,7 @@ type proof struct {
 type straggler struct {
 	partition cluster.Partition
 	proof
+	opened moment // when the session last opened a log there while it was behind, or zero
 }
 
 type session struct {
@@ -119,12 +120,19 @@ func (p proof) renewed(issued, now moment) proof {
 // proofFor returns the proof for a partition, or with none the newest of all.
 func (s *session) proofFor(partition *cluster.Partition) proof {
 	if partition != nil {
-		byPartition := func(a straggler, p cluster.Partition) int { return cmp.Compare(a.partition, p) }
-		if i, apart := slices.BinarySearchFunc(s.apart, *partition, byPartition); apart {
-			return s.apart[i].proof
+		if p := s.stragglerIn(*partition); p != nil {
+			return p.proof
 		}
 	}
 	return s.proof
+}
+
+func (s *session) stragglerIn(partition cluster.Partition) *straggler {
+	byPartition := func(a straggler, p cluster.Partition) int { return cmp.Compare(a.partition, p) }
+	if i, apart := slices.BinarySearchFunc(s.apart, partition, byPartition); apart {
+		return &s.apart[i]
+	}
+	return nil
 }
 
 // echoed takes in a vouch. Each is true by itself, so their order doesn't matter.
@@ -135,12 +143,12 @@ func (s *session) echoed(issued, now moment, behind []cluster.Partition) {
 	for len(behind) > 0 || len(old) > 0 {
 		switch {
 		case len(old) == 0 || (len(behind) > 0 && behind[0] < old[0].partition):
-			s.apart, behind = append(s.apart, straggler{behind[0], before}), behind[1:]
+			s.apart, behind = append(s.apart, straggler{partition: behind[0], proof: before}), behind[1:]
 		case len(behind) > 0 && behind[0] == old[0].partition:
 			s.apart, behind, old = append(s.apart, old[0]), behind[1:], old[1:]
 		default:
 			if p := old[0].renewed(issued, now); p.vouched < s.vouched || now-p.steadySince < protocol.MaxLag {
-				s.apart = append(s.apart, straggler{old[0].partition, p})
+				s.apart = append(s.apart, straggler{old[0].partition, p, old[0].opened})
 			}
 			old = old[1:]
 		}
@@ -184,7 +192,7 @@ func (n *Node) answerVouch(ctx context.Context, from *wire.Session, request prot
 	s := v.session(request.Session)
 	if s.connection != from.Context() || s.connection.Err() != nil { // its end may have overtaken this call
 		context.AfterFunc(from.Context(), func() { v.noteClosed(s, from) })
-		s.met = max(s.met, s.touched-time.Since(from.Began), 1)
+		s.met, s.origin = max(s.met, s.touched-time.Since(from.Began), 1), originOf(from.Caller)
 	}
 	s.connection, s.backlog = from.Context(), request.Backlog
 	issued := moment(request.Echo.Serial)

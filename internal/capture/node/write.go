@@ -99,13 +99,14 @@ func (n *Node) putClaims(_ context.Context, from *wire.Session, claims []protoco
 		if err := checkClaim(&claims[i]); err != nil {
 			return nil, err
 		}
-		if seal := (protocol.Claim{Epoch: c.Claim.Epoch, End: c.Claim.End, Sealed: true}); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
+		if seal := protocol.Seal(c.Claim.Epoch, c.Claim.End); from.Role&protocol.Coordinators == 0 && !seal.Includes(c.Claim) {
 			return nil, fmt.Errorf("%w: an operator may only seal", wire.ErrDenied)
 		}
 	}
 	if err := n.checkMembers(claims); err != nil {
 		return nil, err
 	}
+	n.vouches.noteOpenings(claims)
 	incarnations, err := n.acknowledge(func() error { return n.saveClaims(claims) })
 	if err != nil {
 		return nil, err

@@ -61,23 +61,30 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 	nodes, answered, called := c.candidates(room), 0, roll{}
 	var waiting []protocol.Session
 	var failure error
+	pending, news := slices.Clone(nodes), []protocol.Enrolled(nil)
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	for r := range askAll(asking, c, nodes, protocol.MaxLag+patience, ask) {
-		if r.err != nil {
+		if pending = slices.DeleteFunc(pending, func(node string) bool { return node == r.node }); r.err != nil {
 			failure = r.err
 			continue
 		}
 		if called.addCall(r.value); r.value.OtherVersion {
 			return fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrCutOff)
 		}
-		waiting = append(waiting, r.value.Waiting...)
-		if answered++; answered >= len(nodes)-1 && len(called.awaited()) == 0 {
+		waiting, news = append(waiting, r.value.Waiting...), nil
+		if answered++; len(pending) != 1 {
+			continue
+		}
+		// The last node may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its list.
+		lingered := time.Now().Add(lingerFor)
+		if news = c.newsOf(ctx, pending[0], called); len(news) == 0 && len(called.awaited()) == 0 {
 			break
-		} else if answered == len(nodes)-1 { // a recorder that can save reaches two nodes, so the last adds little
-			time.AfterFunc(lingerFor, stop)
+		} else if len(news) == 0 {
+			time.AfterFunc(time.Until(lingered), stop)
 		}
 	}
+	called.add(news...)
 	if absent := called.awaited(); len(absent) > 0 {
 		return cmp.Or(ctx.Err(), unheard(absent, waiting))
 	}
@@ -85,6 +92,17 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", source.ErrUnavailable, failure))
 	}
 	return ctx.Err()
+}
+
+// newsOf returns the entries of a node's roll that call for more waiting than those known. A node that is slow to list them counts as down.
+func (c *Client) newsOf(ctx context.Context, node string, known roll) []protocol.Enrolled {
+	ctx, cancel := context.WithTimeout(ctx, lingerFor)
+	defer cancel()
+	listed, _ := protocol.ListRoll.Call(ctx, c.wire.Peer(node), nil)
+	return slices.DeleteFunc(listed, func(e protocol.Enrolled) bool {
+		old, is := known[e.Session]
+		return e.Turn.Excused() || (is && e.Turn <= old.Turn)
+	})
 }
 
 // unheard names the command that stops the wait for the absent, and for no recorder that has called since.

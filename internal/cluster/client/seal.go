@@ -33,7 +33,7 @@ func (c *Client) Seal(ctx context.Context, id protocol.LogID, only ...protocol.S
 	var claims []protocol.LogClaim
 	for _, run := range open {
 		if (len(only) == 0 || slices.Contains(only, run.Session)) && c.isGone(ctx, id.Room, run) {
-			claims = append(claims, protocol.LogClaim{Log: id, Claim: protocol.Claim{Epoch: run.Epoch, End: run.Last.To, Sealed: true}})
+			claims = append(claims, protocol.LogClaim{Log: id, Claim: protocol.Seal(run.Epoch, run.Last.To)})
 		}
 	}
 	if len(claims) == 0 {

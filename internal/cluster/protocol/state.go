@@ -20,7 +20,7 @@ type Claim struct {
 	Base    Base
 	End     history.Pos // the run has positions up to this one, captured or not
 	Closed  bool        // and no more, by its recorder's word
-	Sealed  bool        // or by an operator's, which a record past End voids
+	Sealed  bool        // or by an operator's, which a record past SealedAt voids
 	// Unfenced says of a Fencing run that it was opened without all candidates but
 	// one, so an earlier run may have saved records beyond Base.
 	Unfenced bool
@@ -56,7 +56,23 @@ type Claim struct {
 	// Undated says that Epoch is by a clock that nobody could check, since its recorder died before it heard a node.
 	Undated bool
 	// Jumps are those of its gaps that another run has filled, in order. Nodes note them as the records around them expire.
+	// Each seal adds an empty one, from sealMark to its own position.
 	Jumps []Jump
+}
+
+const sealMark = history.MaxPos + 1
+
+// Seal is an operator's claim that a run ends at a position. That is kept apart from End, which its recorder may raise.
+func Seal(epoch uint64, end history.Pos) Claim {
+	return Claim{Epoch: epoch, End: end, Sealed: true, Jumps: []Jump{{From: sealMark, To: end}}}
+}
+
+// SealedAt returns the position of a Sealed run's last seal. Those of earlier releases have only End.
+func (c *Claim) SealedAt() history.Pos {
+	if n := len(c.Jumps); n > 0 && c.Jumps[n-1].From == sealMark {
+		return c.Jumps[n-1].To
+	}
+	return c.End
 }
 
 // Jump is a gap in a run.

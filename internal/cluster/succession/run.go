@@ -69,7 +69,9 @@ func (r *Run) add(node string, held *protocol.Run) {
 		}
 	}
 	for _, j := range held.Claim.Jumps {
-		r.gaps, r.links = append(r.gaps, Between(j.From, min(j.To, history.MaxPos))...), append(r.links, link{j.From - 1, j.Prev})
+		if gap := Between(j.From, min(j.To, history.MaxPos)); len(gap) > 0 {
+			r.gaps, r.links = append(r.gaps, gap...), append(r.links, link{j.From - 1, j.Prev})
+		}
 	}
 	r.gaps = SetOf(r.gaps)
 }
@@ -88,7 +90,9 @@ func (r *Run) begun() bool {
 }
 
 // Ended reports whether the run is known to bring no more. One that no node knows of won't.
-func (r *Run) Ended() bool { return r.Closed || (r.Sealed && r.Last.To <= r.End) || len(r.Copies) == 0 }
+func (r *Run) Ended() bool {
+	return r.Closed || (r.Sealed && r.Last.To <= r.SealedAt()) || len(r.Copies) == 0
+}
 
 // counts reports whether the run's positions are automatic. One with no Tag is from before runs could move.
 func (r *Run) counts() bool { return (r.Tag != 0 && !r.Numbered) || r.pushed }

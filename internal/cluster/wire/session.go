@@ -21,11 +21,17 @@ const (
 	maxOpenBytes = 128 << 20
 )
 
-// Session is a client's connection, as the server sees it. It is comparable, so it may key a map.
-type Session struct {
-	cluster.Identity // of the client's credential, which many clients may share
+// Caller is what a handshake shows of a client.
+type Caller struct {
+	cluster.Identity        // of the client's credential, which many clients may share
+	Host             string // its address, without the port
 	// Began is when the handshake did, so the client has heard the server since.
 	Began time.Time
+}
+
+// Session is a client's connection, as the server sees it. It is comparable, so it may key a map.
+type Session struct {
+	Caller
 
 	server   *Server
 	link     *link

@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+func TestARecorderThatOneNodeKnowsIsWaitedFor(t *testing.T) {
+	for _, afterKill := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			r.unload("a", "b")
+			if afterKill {
+				crash(r.recorder("dead"))
+				time.Sleep(time.Minute)
+			}
+			r.cut("n0", "n1", "n2")
+			r.cut("next", "n1", "n2")
+			next := r.recorder("next")
+			time.Sleep(time.Second)
+			Equal(r.T, "while it has nothing", r.answer(r.reader), "agree ")
+			loadAndSplit(next)
+			time.Sleep(15 * time.Second)
+			Equal(r.T, "while it can't save", r.answer(r.reader), "refused unflushed")
+			time.AfterFunc(3*time.Second, func() { r.kill("n0") })
+			Equal(r.T, "if that node fails during the call", r.answer(r.reader), "refused unflushed")
+		})
+	}
+}
+
+func TestAnExcuseAtAHigherTurnDoesNotHideALaterCall(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		next := r.recorder("next")
+		r.save(next, "other", 1, 1, "x")
+		entry := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0]
+		r.unload("a", "b")
+		entry.Turn = entry.Turn.Excuse()
+		Must(protocol.Excuse.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.Enrolled{entry})) // the others miss it
+		time.Sleep(10 * time.Second)
+		r.cut("n0", "n1", "n2")
+		r.cut("next", "*")
+		time.Sleep(15 * time.Second)
+		Must(r.reader.Seal(r.soon(), protocol.LogID{Room: "other", Replica: "a"}))
+		time.Sleep(time.Second)
+		r.heal()
+		r.cut("next", "n0")
+		time.Sleep(15 * time.Second)
+		r.cut("next", "*")
+		loadAndSplit(next)
+		Equal(r.T, "at once", r.answer(r.reader), "refused unflushed")
+		time.Sleep(time.Minute)
+		Equal(r.T, "once the nodes have compared their rolls", r.answer(r.reader), "refused unflushed")
+	})
+}
