@@ -12,7 +12,7 @@ import (
 // What the recorder keeps in its spool, under the spool's version. Each run of
 // a log is a queue:
 //
-//	label   room, replica, count, members
+//	label   room, replica, count, members, and the tag of the prior run while that is in the spool too
 //	words   as below
 //	entry   number(8) flags(1) stamp tag content
 //
@@ -75,21 +75,27 @@ func readEntry(b []byte) entry {
 	return entry{binary.LittleEndian.Uint64(b), in.Byte(), in.Int(), in.Uint(), in.Rest(), 0}
 }
 
-func label(id protocol.LogID, members []string) []byte {
+func label(id protocol.LogID, members []string, prior uint64) []byte {
 	b := field.Uints(field.Text(field.Text(nil, id.Room), id.Replica), uint64(len(members)))
 	for _, member := range members {
 		b = field.Text(b, member)
 	}
+	if prior != 0 {
+		b = field.Uints(b, prior)
+	}
 	return b
 }
 
-func readLabel(b []byte) (id protocol.LogID, members []string) {
+func readLabel(b []byte) (id protocol.LogID, members []string, prior uint64) {
 	in := field.NewReader(b)
 	id.Room, id.Replica = in.Text(), in.Text()
 	for range in.Count() {
 		members = append(members, in.Text())
 	}
-	return id, members
+	if !in.Done() {
+		prior = in.Uint()
+	}
+	return id, members, prior
 }
 
 func bit(set bool) uint64 {

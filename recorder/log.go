@@ -40,9 +40,11 @@ type Log struct {
 	queue     *spool.Queue // removed once the pump has finished with the log
 	passed    uint64       // as wordPassed
 	succeeded bool         // a later run is known to have records
+	prior     uint64       // as in its label
 	offset    uint64       // as wordOffset, also once the queue is removed
 
 	id      protocol.LogID
+	link    link
 	saved   atomic.Uint64
 	doubted atomic.Bool // see Doubt
 	writer  writer      // the pump's
@@ -274,7 +276,7 @@ func (l *Log) announce(members []string) error {
 	}
 	l.members, l.roster = members, l.roster+1
 	l.touch()
-	return l.queue.SetLabel(label(l.id, members))
+	return l.queue.SetLabel(label(l.id, members, l.prior))
 }
 
 // Close says that the replica applies no more events here, and that all are appended. It doesn't

@@ -86,30 +86,73 @@ func TestARunThatNoNodeHasHeardOutlastsAPowerCut(t *testing.T) {
 	})
 }
 
-func TestOpenBugARunIsJoinedOnToWhatPrecededALostOne(t *testing.T) {
-	OpenBug(t, "power-cut-drops-a-middle-run-with-no-gap")
-	inWorld(t, 3, func(w *world) {
-		w.set(down, w.Map().Nodes...)
-		rec := w.start(recorder.Options{})
-		give := func(from, to int) {
-			log := w.open(rec, "room")
-			for n := from; n <= to; n++ {
-				w.must(log.Append(counted(n)))
-			}
-			w.must(log.Close())
+// fate is how far the nodes had got with a run whose heads a power cut takes.
+type fate int
+
+const (
+	unheard fate = iota
+	unclosed
+	sent
+)
+
+// loseHeads has a server give some runs of five records each, and sends its spool without one's heads.
+func (w *world) loseHeads(runs, lost int, how fate) {
+	heard := how == unclosed
+	rec := w.start(recorder.Options{})
+	var before, early []byte
+	for run := 1; run <= runs; run++ {
+		if !heard || run > lost {
+			w.set(down, w.Map().Nodes...)
 		}
-		give(1, 5)
-		_, early := w.spoolFile()
-		give(6, 10)
-		crash(rec)
-		path, content := w.spoolFile()
-		for at := 0; at < len(early); at += sector { // both heads of the first run are lost
-			if bytes.Contains(early[at:][:sector], []byte("\x04room\x01a")) {
-				clear(content[at:][:sector])
-			}
+		if run == lost {
+			_, before = w.spoolFile()
 		}
-		w.must(os.WriteFile(path, content, 0o600))
+		log := w.open(rec, "room")
+		for n := 5*run - 4; n <= 5*run; n++ {
+			w.must(log.Append(counted(n)))
+		}
+		if run == lost {
+			_, early = w.spoolFile()
+		}
+		if heard && run == lost {
+			w.set(down, w.Map().Nodes...)
+		}
+		w.must(log.Close())
+	}
+	crash(rec)
+	path, content := w.spoolFile()
+	if how == sent {
 		w.sendSpool()
-		Equal(w.T, "the second run passes for the whole log", w.summary("room") == "1-5 closed", false)
-	})
+	}
+	isHead := func(file []byte, at int) bool {
+		return at < len(file) && bytes.Contains(file[at:][:sector], []byte("\x04room\x01a"))
+	}
+	for at := 0; at < len(early); at += sector {
+		if isHead(early, at) && !isHead(before, at) {
+			clear(content[at:][:sector])
+		}
+	}
+	w.must(os.WriteFile(path, content, 0o600))
+	w.sendSpool()
+}
+
+func TestARunThatAPowerCutHasLostLeavesAGapBeforeTheNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		runs, lost int
+		how        fate
+		want       string
+	}{
+		"the first":              {2, 1, unheard, "2-6 closed"},
+		"one in the middle":      {3, 2, unheard, "1-5 7-11 closed"},
+		"one that the nodes had": {2, 1, unclosed, "1-5 7-11 closed"},
+		"one that was sent":      {3, 2, sent, "1-15 closed"},
+		"none":                   {3, 0, unheard, "1-15 closed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 3, func(w *world) {
+				w.loseHeads(c.runs, c.lost, c.how)
+				w.expect("room", c.want)
+			})
+		})
+	}
 }

@@ -95,6 +95,7 @@ type Recorder struct {
 
 	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
+	ending map[protocol.LogID]*Log // the last run of each log that has left logs, until it has finished
 	dirty  []*writer               // those with news for the pump
 	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
 	finish sync.Once
@@ -118,7 +119,7 @@ func Open(options Options) (_ *Recorder, err error) {
 			return nil, err
 		}
 	}
-	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
+	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, ending: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
 	r.doubts.last = map[protocol.LogID]*Log{}
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
@@ -200,16 +201,24 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	}
 	names := id.Room + id.Replica // a copy, and one cache miss for the two
 	id.Room, id.Replica = names[:len(id.Room)], names[len(id.Room):]
-	queue, err := r.spool.NewQueue(label(id, nil))
+	var prior uint64
+	earlier := r.ending[id]
+	if earlier != nil {
+		prior = earlier.link.tag
+	}
+	queue, err := r.spool.NewQueue(label(id, nil, prior))
 	if err != nil {
 		return nil, err
 	}
 	nameRun(queue, r.pump.link.Clock, bit(r.options.CatchUp == nil)*flagComplete)
-	r.logs[id] = newLog(r, id, queue)
-	r.logs[id].dirty, r.logs[id].writer.began = true, time.Now()
-	r.tell(r.logs[id])
-	r.noteNewRun(&r.logs[id].writer)
-	return r.logs[id], nil
+	l := newLog(r, id, queue)
+	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now(), prior, l.writer.tag
+	if r.logs[id] = l; earlier != nil {
+		earlier.link.successor = l
+	}
+	r.tell(l)
+	r.noteNewRun(&l.writer)
+	return l, nil
 }
 
 // tell gives the pump a log to look at. It needs r.mu.
@@ -223,8 +232,11 @@ func (r *Recorder) tell(l *Log) {
 func (r *Recorder) forget(l *Log) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.logs[l.id] == l {
-		delete(r.logs, l.id)
+	if r.logs[l.id] != l {
+		return
+	}
+	if delete(r.logs, l.id); !l.link.finished {
+		r.ending[l.id] = l
 	}
 }
 

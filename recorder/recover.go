@@ -144,7 +144,7 @@ func (p *pump) borrow(orphan spool.Orphan) {
 		r.lent = map[protocol.LogID][]spool.Leftover{}
 	}
 	for _, queue := range orphan.Queues {
-		id, _ := readLabel(queue.Label)
+		id, _, _ := readLabel(queue.Label)
 		r.lent[id] = append(r.lent[id], queue)
 	}
 	p.running.Go(func() {
@@ -161,7 +161,7 @@ func (p *pump) takeOver(orphan spool.Orphan) {
 	r, all := &p.recovery, orphan.Queues
 	r.borrowed, orphan.Queues = slices.DeleteFunc(r.borrowed, func(o spool.Orphan) bool { return o.Spool == orphan.Spool }), nil
 	for _, queue := range all {
-		id, _ := readLabel(queue.Label)
+		id, _, _ := readLabel(queue.Label)
 		if i := slices.IndexFunc(r.lent[id], func(q spool.Leftover) bool { return q.Queue == queue.Queue }); i >= 0 {
 			r.lent[id], orphan.Queues = slices.Delete(r.lent[id], i, i+1), append(orphan.Queues, queue)
 		}

@@ -15,7 +15,7 @@ const lastRoster = math.MaxUint32
 
 // revive puts a dead recorder's run in line, unless another has sent it.
 func (p *pump) revive(q spool.Leftover, late bool) {
-	id, members := readLabel(q.Label)
+	id, members, prior := readLabel(q.Label)
 	report := func(err error) { p.report(&Error{Room: id.Room, Replica: id.Replica, Recovered: true, Err: err}) }
 	if q.Removed() {
 		q.Remove()
@@ -57,6 +57,7 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 	case l.ending == going, l.ending == left && !q.Whole, l.ending == closed && q.Word(wordClosed) == 0:
 		l.ending = stopped // nothing says where it ends, or that it added nothing
 	}
+	p.standIn(&l.writer, prior)
 	p.recovery.left++
 	p.admit(&l.writer, time.Now())
 }

@@ -1,0 +1,59 @@
+package recorder
+
+import (
+	"time"
+
+	"example.com/splitpoint/internal/cluster/protocol"
+)
+
+// A power cut may keep a run's queue and lose that of the run before it, which then passes for one that was
+// sent. Automatic positions would be joined on with no gap, so a label names the prior run until that has finished.
+
+// link ties a log's runs together until the earlier has finished. Recorder.mu guards it.
+type link struct {
+	tag       uint64 // the run's first
+	successor *Log
+	finished  bool
+}
+
+// releaseSuccessor is for a run that has finished, and whose queue is about to go.
+func (r *Recorder) releaseSuccessor(l *Log) {
+	r.mu.Lock()
+	next := l.link.successor
+	if l.link.finished, l.link.successor = true, nil; r.ending[l.id] == l {
+		delete(r.ending, l.id)
+	}
+	waits := next != nil && !next.link.finished
+	r.mu.Unlock()
+	if waits {
+		next.mu.Lock()
+		defer next.mu.Unlock()
+		next.prior = 0
+		_ = next.queue.SetLabel(label(next.id, next.members, 0)) // a shorter one takes no room
+	}
+}
+
+// standIn puts an empty, unclosed run in line before a recovered one, if that names a prior run
+// which the spool has lost. It has the lost one's tag, so nothing changes if the nodes know that.
+func (p *pump) standIn(w *writer, prior uint64) {
+	if prior == 0 || w.based() {
+		return
+	}
+	for earlier := p.first[w.line()]; earlier != nil; earlier = earlier.next {
+		if earlier.tag == prior {
+			return
+		}
+	}
+	queue, err := p.recorder.spool.NewQueue(label(w.log.id, nil, 0))
+	if err != nil {
+		p.report(w.errorAt(0, 0, err))
+		return
+	}
+	queue.SetWord(wordTag, prior)
+	queue.SetWord(wordEpoch, protocol.EpochPlus(w.epoch, -time.Microsecond))
+	queue.SetWord(wordFlags, bit(w.hostTime)*flagHostTime|uint64(stopped)<<endingShift)
+	lost := &restoreLog(p.recorder, w.log.id, queue, nil, nil).writer
+	lost.late = w.late
+	p.recovery.left++
+	p.admit(lost, time.Now())
+}
