@@ -1,77 +1,162 @@
 package node_test
 
 import (
-	"fmt"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	. "example.com/splitpoint/internal/base/expect"
-	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/membership"
+	"example.com/splitpoint/internal/format/source"
 )
 
-// A reader hears n0, on which a fork has expired, and n2, which keeps it. It could repeat its last answer only by knowing what n1 had.
-func TestNoReaderCanTellWhatASilentNodeHasExpired(t *testing.T) {
-	var before, heard [2]string
-	for i, secondKeeps := range []bool{false, true} {
-		withCluster(t, 3, func(r *rig) {
-			first, second := r.recorder("first"), r.recorder("second")
-			Must(first.Log("r", "a"))
-			r.flush(first)
-			r.save(second, "r", 1, 10, "y")
-			r.save(first, "r", 1, 10, "x")
-			r.awaitWhole()
-			if secondKeeps {
-				r.kill("n1")
-			} else {
-				r.kill("n2")
-			}
-			if time.Sleep(retention * 7 / 10); secondKeeps {
-				r.start("n1")
-				r.awaitReady("n1")
-				r.kill("n2")
-			}
-			time.Sleep(retention * 7 / 10)
-			r.start("n2")
-			r.awaitWhole()
-			r.cut("reader", map[bool]string{false: "n2", true: "n0"}[secondKeeps])
-			before[i] = r.describe(r.reader, "r")
-			r.heal()
-			time.Sleep(10 * time.Second)
-			for _, node := range []string{"n0", "n2"} {
-				for _, run := range Must(protocol.Head.Call(r.soon(), r.reader.Wire().Peer(node), protocol.HeadRequest{Rooms: []string{"r"}})).Rooms[0].Logs[0].Runs {
-					heard[i] += fmt.Sprintln(node, "has expired", run.Expired, "of", run.Last())
+// Each test here plays two pasts that leave the same bytes within a query's reach, and in which different
+// records were acknowledged. The first must be answered, so the second gets the same answer until more is in reach.
+
+// remains returns all that some stopped nodes would start from.
+func (r *rig) remains(names ...string) map[string]string {
+	files := map[string]string{}
+	for _, name := range names {
+		fs := r.hosts[name].fs
+		var walk func(path string)
+		walk = func(path string) {
+			if Must(fs.Stat(path)).IsDir() {
+				for _, child := range Must(fs.List(path)) {
+					walk(fs.PathJoin(path, child))
 				}
+				return
 			}
-		})
+			file := Must(fs.Open(path))
+			defer file.Close()
+			files[name+path] = string(Must(io.ReadAll(file)))
+		}
+		walk("/")
+		files[name] = string(r.hosts[name].config.Marshal())
 	}
-	Equal(t, "what the two nodes say", heard[1], heard[0])
-	Equal(t, "what n1 and the node that is like it gave", before, [2]string{"expired1-10 live", "chain1-10 live"})
+	return files
 }
 
-// Without data/owner, as earlier releases wrote it, a folder has nothing of its cluster's keys. So the same bytes may be
-// a node's own, from which it must answer while its peer is down, or another cluster's.
-func TestNoNodeCanTellItsOwnOldBackupFromAnothersWhileItsPeerIsDown(t *testing.T) {
-	var backup *vfs.MemFS
-	var answers [2]string
-	for i, letter := range []string{"y", "x"} {
-		withCluster(t, 2, func(r *rig) {
-			r.record("r", 1, 10, letter)
-			r.awaitWhole()
-			if r.kill("n0", "n1"); backup == nil {
-				for _, h := range r.hosts {
-					Equal(t, "files that name the cluster", r.traces(h.config.ClusterID(), h.config.ID), []string{"n0/data/owner", "n1/data/owner"})
-				}
-				backup = r.snapshot("n0")
+func TestARollbackWithNoWitnessUpIsTheTwinOfALostNode(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		r.kill(r.names()...)
+		images := map[string]*vfs.MemFS{}
+		for _, name := range r.names() {
+			images[name] = r.hosts[name].fs
+		}
+		putBack := func(names ...string) {
+			for _, name := range names {
+				r.hosts[name].fs = images[name].CrashClone(vfs.CrashCloneCfg{})
 			}
-			r.hosts["n0"].fs = backup.CrashClone(vfs.CrashCloneCfg{})
-			Check(r.hosts["n0"].fs.RemoveAll("data/owner"))
+		}
+		answer := func() string {
+			r.start("n0", "n2")
+			r.awaitReady("n0", "n2")
+			return r.describe(r.reader, "r")
+		}
+
+		// The power fails, and n1 is lost: the one loss that saved records must survive.
+		putBack("n0", "n2")
+		first := r.remains("n0", "n2")
+		Equal(t, "the first past", answer(), "x1-10 closed")
+		r.kill(r.names()...)
+
+		// n0 and n1 come back and save more. Then n1 stops, and n0's volume is rolled back.
+		putBack(r.names()...)
+		r.start("n0", "n1")
+		r.record("r", 11, 20, "y")
+		time.Sleep(2 * time.Second)
+		r.kill("n0", "n1")
+		putBack("n0")
+		Equal(t, "what is within reach", r.remains("n0", "n2"), first)
+		Equal(t, "the second past", answer(), "x1-10 closed")
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 y11-20 closed")
+	})
+}
+
+func TestAFirstFolderThatNoPeerReachesIsTheTwinOfAFirstStart(t *testing.T) {
+	withCluster(t, 1, func(r *rig) {
+		config := r.hosts["n0"].config
+		unpack := func() map[string]string {
+			r.kill(r.names()...)
+			r.hosts["n0"].config, r.hosts["n0"].fs = config, vfs.NewCrashableMem()
+			return r.remains("n0")
+		}
+		answer := func() string { // to the cluster file of the set-up
 			r.start("n0")
-			time.Sleep(10 * time.Second)
-			answers[i] = r.describe(r.reader, "r")
-		})
-	}
-	Equal(t, "its own", answers[0], "y1-10 closed")
-	Equal(t, "another's", answers[1], answers[0])
+			r.awaitReady("n0")
+			return r.describe(r.client(r.admin), "r")
+		}
+
+		// A cluster of one node starts for the first time.
+		first := unpack()
+		Equal(t, "the first past", answer(), source.ErrNoRoom.Error())
+
+		// It grows and saves a room. Then its second node is down, and its first is lost and unpacked again.
+		r.join(membership.Add, false)
+		r.awaitWhole()
+		r.record("r", 1, 10, "x")
+		time.Sleep(2 * time.Second)
+		Equal(t, "what is within reach", unpack(), first)
+		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.awaitWhole()
+		r.kill("n1")
+		Equal(t, "once a peer has called", r.describe(r.client(r.admin), "r"), "x1-10 closed")
+	})
+}
+
+func TestTwoFirstFoldersAreTheTwinOfAFirstStartWithANodeLost(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		configs := map[string]*cluster.Config{}
+		for name, h := range r.hosts {
+			configs[name] = h.config
+		}
+		unpack := func(names ...string) map[string]string {
+			r.kill(r.names()...)
+			for _, name := range names {
+				r.hosts[name].config, r.hosts[name].fs = configs[name], vfs.NewCrashableMem()
+			}
+			return r.remains("n0", "n2")
+		}
+		answer := func() string {
+			r.start("n0", "n2")
+			r.awaitReady("n0", "n2")
+			return r.describe(r.reader, "r")
+		}
+
+		// A cluster starts for the first time, and n1 is dead: the one loss that it must work with.
+		first := unpack(r.names()...)
+		Equal(t, "the first past", answer(), source.ErrNoRoom.Error())
+
+		// All three start and save a room. Then n1 is down, and the others are lost and unpacked again.
+		unpack(r.names()...)
+		r.start(r.names()...)
+		r.record("r", 1, 10, "x")
+		r.awaitWhole()
+		time.Sleep(2 * time.Second)
+		Equal(t, "what is within reach", unpack("n0", "n2"), first)
+		Equal(t, "the second past", answer(), source.ErrNoRoom.Error())
+
+		r.start("n1")
+		time.Sleep(5 * time.Second)
+		r.reopenIfAsked("n0")
+		r.reopenIfAsked("n2")
+		r.awaitWhole()
+		r.kill("n1")
+		r.expect("r", "x1-10 closed")
+	})
 }
