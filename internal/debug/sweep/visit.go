@@ -142,8 +142,9 @@ func (s *Sweeper) visit(ctx context.Context, r *room, unswept time.Time) {
 	if due := later(swept.Due, now.Add(time.Second)); !swept.Due.IsZero() && (r.timer == nil || r.due.After(due)) {
 		s.schedule(r, &s.quiet, due)
 	}
-	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) { // the rate so far is mostly that of its quiet time
-		s.schedule(r, &s.busy, r.turnAfter(now, minPace))
+	// The rate so far is mostly that of its quiet time. The next visit tells the new one, unless it comes before any new record.
+	if hastened && (r.timer == nil || r.due.Sub(now) > minPace) {
+		s.schedule(r, &s.busy, r.turnAfter(now.Add(beat), minPace))
 	}
 }
 
