@@ -189,7 +189,9 @@ func (r *round) open(w *writer, n *news) bool {
 		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
-	w.told.roster, w.told.life = n.roster, w.life()
+	if w.told.roster = n.roster; !w.asked { // a node may keep the first try's session, which only a declaration outranks
+		w.asked, w.told.life = true, w.life()
+	}
 	unvouched := bit(w.recovered)
 	return r.openings[unvouched].add(r.pump, w, opening, func() { r.sendOpenings(unvouched) })
 }

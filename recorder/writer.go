@@ -26,6 +26,7 @@ type writer struct {
 	turn
 	herald    *writer // the run before it, while that waits for this one to claim the log
 	claimed   bool    // it has done so
+	asked     bool    // it has sent an opening
 	overtaken bool    // as in protocol.Opening
 	adrift    bool    // its last record was dropped as expired, short of the log's end, so the replica may have started over
 	closed    bool    // the nodes have heard of its close

@@ -14,6 +14,7 @@ import (
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/recorder"
 )
 
 func TestARecordersNewSessionDelaysNoVerdict(t *testing.T) {
@@ -37,6 +38,34 @@ func TestARecordersNewSessionDelaysNoVerdict(t *testing.T) {
 				r.Errorf("it took %v", took)
 			}
 			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// A node that has taken an opening keeps its session, unless a declaration outranks it. Which of two others it keeps is chance, so there are many recorders.
+func TestAnOpeningThatIsRetriedInANewSessionIsVouchedFor(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		var recorders []*recorder.Recorder
+		for i := range 12 {
+			recorders = append(recorders, r.recorder(fmt.Sprint("recorder", i)))
+			r.save(recorders[i], fmt.Sprint("old", i), 1, 1, "x")
+		}
+		r.awaitWhole()
+		nodes := r.reader.Map().Nodes
+		r.kill(nodes[2].Name)
+		r.hosts[nodes[1].Name].full.Store(true)
+		time.Sleep(5 * time.Second)
+		for i, rec := range recorders {
+			addOne(Must(rec.Log(fmt.Sprint("new", i), "a")), 1, 1)
+		}
+		time.Sleep(3 * time.Second)
+		r.edit(membership.RemoveLost(nodes[2]))
+		time.Sleep(5 * time.Second)
+		r.hosts[nodes[1].Name].full.Store(false)
+		r.flush(recorders...)
+		time.Sleep(15 * time.Second)
+		for i := range recorders {
+			Equal(r.T, "the tail", Must(r.reader.FreshHead(r.soon(), fmt.Sprint("new", i), nil)).Logs[0].Tail, source.Live)
 		}
 	})
 }
