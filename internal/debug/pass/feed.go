@@ -226,15 +226,19 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		return err
 	}
 	hidden.Unsure = hidden.Unsure || f.At(l.Checked) == nil
+	var drifts []uint64
+	note := func(_ string, left, found uint64) {
+		hidden.Change, drifts = hidden.Change-(found-left), append(drifts, found-left)
+	}
 	for e, err := range f.Between(l.Checked, previous) {
 		if err != nil {
 			return err
 		}
 		l.inferAbsent(e, hidden)
-		l.values.Take(e, func(_ string, left, found uint64) { hidden.Change -= found - left })
+		l.values.Take(e, note)
 	}
 	l.values.Take(e, func(key string, left, found uint64) {
-		hidden.Change -= found - left
+		note(key, left, found)
 		l.see(key, found, l.N, l.At)
 		err = cmp.Or(err, p.look(l, key, found))
 	})
@@ -244,6 +248,9 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 	if l.Checked, l.values.At = l.At, l.At; gauges { // the rest is what it held before its records begin
 		return nil
 	}
+	if f.At(l.Root.At) == nil && p.judgedAll(l, drifts) {
+		hidden.Change = 0
+	}
 	if l.Residue += hidden.Change; hidden.Change != 0 && hidden.Change != hidden.Found && (!e.Extra.Listed || l.Residue != 0) {
 		l.Hidden = append(l.Hidden, hidden)
 	}
@@ -251,6 +258,25 @@ func (p *Pass) check(l *lane, e *timeline.Entry, previous history.Place) error {
 		return p.forgetHidden(l)
 	}
 	return nil
+}
+
+// judgedAll reports whether the judge has seen all the drifts that a check's hash takes in, though their records may
+// have expired since. Any of the last ones, which have just been read again, may be yet to be judged.
+func (p *Pass) judgedAll(l *lane, last []uint64) bool {
+	for _, pair := range p.pairs {
+		side := slices.Index(pair.Lanes[:], l.ID)
+		if side < 0 || pair.Drifted[side] == 0 {
+			continue
+		}
+		rest := l.Skew - l.Offset - l.Residue - pair.Drifted[side]
+		for i := len(last) - 1; i >= 0 && rest != 0; i-- {
+			rest -= last[i]
+		}
+		if rest == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // noteListing notes the first record that lists the state of a lane whose capture began late.

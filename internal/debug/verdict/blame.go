@@ -39,7 +39,7 @@ func (f *findings) blame() {
 		for side := range 2 {
 			// A log with no opening restore may have begun as the others did, unless it finds a key otherwise.
 			silent := found.At[side].Pos == 0 && !slices.ContainsFunc(found.sightings, func(s sighting) bool { return len(s.Keys) > 0 })
-			if p := (party{found, side}); !silent && f.voices(p) == 1 && f.outvote(opponents(p), opponents) {
+			if p := (party{found, side}); !silent && f.voices(p) == 1 && f.outvote(opponents(p), opponents) && !f.seconded(p) {
 				convicted = append(convicted, p)
 			}
 		}
@@ -78,6 +78,25 @@ func (f *findings) outvote(against []party, opponents func(party) []party) bool 
 		}
 	}
 	return voices >= 2
+}
+
+// seconded reports whether a third replica may hold what one side of an unequal start does, though it began at another cut.
+// Its log then opens with a state that this side held, or it differs from the other side too.
+func (f *findings) seconded(p party) bool {
+	if p.Kind != judge.UnequalStart {
+		return false
+	}
+	through := func(end, at history.Place) bool { return f.extent.At(end).Through(end.Pos, at) }
+	own, other := p.At[p.side], p.At[1-p.side]
+	opensAlike := func(life *lineage.Life) bool {
+		return life.Compared && life.Base == 1 && life.Source != nil && !life.Sure && !life.Guessed && through(life.From, own)
+	}
+	return slices.ContainsFunc(f.extent.Lives, opensAlike) || slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool {
+		opposes := func(side int) bool {
+			return through(i.Sides[side], other) && !through(i.Sides[1-side], own) && !through(i.Sides[1-side], other)
+		}
+		return olderThanRecords(i) && (opposes(0) || opposes(1))
+	})
 }
 
 // overlapping returns a function that lists the parties to some splits which overlap one, itself included.

@@ -114,18 +114,46 @@ func (f *findings) alike(wrong *end, found *finding) bool {
 
 func (f *findings) seekAlike(wrong *end, found *finding) bool {
 	dot := f.origins.Dot(found.ID)
+	lost := func(e *end) bool { return found.ID.Seq != 0 && e.lost != nil && e.lost.Has(dot) }
 	reached := func(e *end) bool {
-		if inherits := e.life.Through(e.pos, found.blamed); inherits || found.ID.Seq == 0 || e.life.Root().FollowsGap() || e.lost != nil && e.lost.Has(dot) {
+		if inherits := e.life.Through(e.pos, found.blamed); inherits || found.ID.Seq == 0 || e.life.Root().FollowsGap() {
 			return inherits
 		}
 		_, failed := f.cutOf(wrong)
 		cut, err := f.cutOf(e)
-		return failed == nil && err == nil && cut.Reaches(dot) && e.matches(wrong) // the list of those behind meets any error again
+		if failed != nil || err != nil || !e.matches(wrong) { // the list of those behind meets any error again
+			return false
+		} else if lost(e) { // then only the keys can say
+			return e.inUse && !f.parted(e, wrong) && f.endAlike(e, wrong, found.Keys)
+		}
+		return cut.Reaches(dot)
 	}
-	return slices.ContainsFunc(f.extent.ends, func(e *end) bool {
+	// While another split has two apart, their hashes say nothing of this one's keys.
+	unknown := func(e *end) bool {
+		return e != wrong && lost(e) && !e.life.Through(e.pos, found.blamed) && f.parted(e, wrong) && !f.endAlike(e, wrong, found.Keys)
+	}
+	return !slices.ContainsFunc(f.inUse, unknown) && slices.ContainsFunc(f.extent.ends, func(e *end) bool {
 		return e != wrong && (e.inUse || e.continued && e.pos == e.life.Log.End) && !slices.ContainsFunc(found.sightings, func(s sighting) bool {
 			return s.side != judge.Neither && !s.Aside && f.holds(e, s.incident, 1-s.side)
 		}) && reached(e)
+	})
+}
+
+// parted reports whether some incident still has two lineages apart.
+func (f *findings) parted(x, y *end) bool {
+	return slices.ContainsFunc(f.incidents, func(i *judge.Incident) bool { return !i.Healed() && !i.Splits[0].Aside && f.between(i, x, y) })
+}
+
+func (f *findings) between(i *judge.Incident, x, y *end) bool {
+	return f.holds(x, i, 0) && f.holds(y, i, 1) || f.holds(x, i, 1) && f.holds(y, i, 0)
+}
+
+// endAlike reports whether two lineages' records leave the same in each of some keys.
+func (f *findings) endAlike(x, y *end, keys []string) bool {
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key string) bool {
+		ours, failed := f.extent.Left(key, x.place())
+		theirs, err := f.extent.Left(key, y.place())
+		return failed != nil || err != nil || !ours.Known || !theirs.Known || ours.Hash != theirs.Hash // nothing unread heals
 	})
 }
 

@@ -149,12 +149,24 @@ func (f *findings) unmended(s sighting) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
-		if !e.life.Root().Restored() || e.life.Through(e.pos, s.incident.Sides[1-s.side]) {
+		if f.unstated(e, s.incident.Sides[s.side]) {
+			return true
+		} else if !e.life.Root().Restored() || e.life.Through(e.pos, s.incident.Sides[1-s.side]) {
 			return false
 		}
 		keeps, err := f.keepsDamage(e, s)
 		return keeps || err != nil // nothing unread heals
 	})
+}
+
+// unstated reports whether a lineage ends in the restore that follows some record, of a whole state whose hash and source are both unknown.
+func (f *findings) unstated(e *end, after history.Place) bool {
+	life := e.life
+	if e.pos != life.Base || life.Begins != (history.Place{Replica: after.Replica, Pos: after.Pos + 1}) || !life.Restored() || life.Source != nil && !life.Guessed {
+		return false
+	}
+	restore, err := f.extent.Entry(life.Begins)
+	return err != nil || restore.Whole() && len(restore.Changes) == 0 && restore.Extra.From.Pos == 0 // nothing unread heals
 }
 
 // keepsDamage reports whether a blind lineage may go on from the end of a split's wrong side, and either lists

@@ -42,7 +42,7 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 		f.spoilers[shown] = wrong
 	}
 	if wrong == nil {
-		return split, nil
+		return f.unlessOlder(split, incident, life)
 	}
 	at := history.Place{Replica: wrong.Log.Replica, Pos: wrong.Pos}
 	arose := &judge.Split{Kind: judge.Misapplied, Side: split.Side, ID: wrong.ID, Keys: []string{history.WholeKey}, Witnessed: true, Aside: split.Aside}
@@ -51,6 +51,25 @@ func (f *findings) whereItArose(split *judge.Split, incident *judge.Incident) (*
 	}
 	arose.At[arose.Side] = at
 	return arose, nil
+}
+
+// unlessOlder returns the drift of a whole state at a restore as it is, unless the source may have misapplied an event that has
+// expired: replay bears out none of its records that are left. Nothing then says that it had a sound snapshot to give.
+func (f *findings) unlessOlder(drift *judge.Split, incident *judge.Incident, life *lineage.Life) (*judge.Split, error) {
+	// Another lineage that came to the source's state by itself bears that out too.
+	other := incident.Sides[1-drift.Side]
+	if life.Source.Start != timeline.AfterExpiry || !f.extent.At(other).Through(other.Pos, life.From) && !incident.Healed() && !olderThanRecords(incident) {
+		return drift, nil
+	}
+	if whole, err := life.Whole(); !whole {
+		return drift, err
+	}
+	if decided, _, err := f.lastReplayed(life.Source, life.From.Pos); decided != nil || err != nil {
+		return drift, err
+	}
+	older := *drift
+	older.Kind = judge.Earlier
+	return &older, nil
 }
 
 // spoiler returns the source's event that explains what a record found after a restore, or nil.
@@ -63,8 +82,8 @@ func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.E
 	if e.Kind == history.Event {
 		loaded = e.Changes[0].Before
 	}
-	wrong, err := f.firstUnreproduced(life.Source, life.From.Pos)
-	if wrong == nil {
+	wrong, right, err := f.lastReplayed(life.Source, life.From.Pos)
+	if wrong == nil || right {
 		return nil, err
 	}
 	state := replay.BeforeKey(wrong, 0)
@@ -88,25 +107,27 @@ func (f *findings) spoiler(life *lineage.Life, shown history.Place) (*timeline.E
 	return wrong, nil
 }
 
-// firstUnreproduced returns the event since which replay hasn't known a life's state up to a position, if that event is at fault.
-func (f *findings) firstUnreproduced(life *lineage.Life, through history.Pos) (*timeline.Entry, error) {
+// lastReplayed returns a life's last event up to a position that replay either reproduces or finds at fault, or nil.
+func (f *findings) lastReplayed(life *lineage.Life, through history.Pos) (_ *timeline.Entry, right bool, _ error) {
 	for e, err := range life.Log.Backward(life.Base+1, through) {
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		} else if e.Kind != history.Event || !e.Changed() {
 			continue
 		}
-		verdict, err := f.replayer.Verify(e)
-		if err != nil || verdict == replay.Right {
-			return nil, err
-		} else if verdict == replay.Unknown {
+		switch verdict, err := f.replayer.Verify(e); {
+		case err != nil:
+			return nil, false, err
+		case verdict == replay.Right:
+			return e, true, nil
+		case verdict == replay.Unknown:
 			continue
 		}
 		if doubts, err := f.replayer.Doubts(e); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if !doubts {
-			return e, nil
+			return e, false, nil
 		}
 	}
-	return nil, nil
+	return nil, false, nil
 }

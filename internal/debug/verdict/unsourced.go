@@ -5,6 +5,7 @@ import (
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // A difference that a snapshot of unknown source brought along needn't be a finding of its own. A later split on
@@ -18,7 +19,9 @@ func (f *findings) loadedSince(s sighting) bool {
 	}
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
 		root := e.life.Root()
-		if !root.Restored() || f.holds(e, s.incident, 0) || f.holds(e, s.incident, 1) {
+		// The wrong replica may also have loaded a state whose lineage runs back into what has expired.
+		reloaded := root.Start == timeline.AfterExpiry && e.life != root && e.life.Begins.Replica == s.incident.Sides[s.side].Replica
+		if !root.Restored() && !reloaded || f.holds(e, s.incident, 0) || f.holds(e, s.incident, 1) {
 			return false
 		} else if first, err := root.First(); err != nil || !first.Cut.Has(f.origins.Dot(s.ID)) {
 			return err != nil // nothing unread heals
@@ -34,10 +37,7 @@ func (f *findings) loadedSince(s sighting) bool {
 
 // endApart reports whether two lineages are seen to end unequal on a key: by a split, or by their last records of it, which are of one event.
 func (f *findings) endApart(x, y *end, key string) (bool, error) {
-	between := func(i *judge.Incident) bool {
-		return f.holds(x, i, 0) && f.holds(y, i, 1) || f.holds(x, i, 1) && f.holds(y, i, 0)
-	}
-	if slices.ContainsFunc(f.damagers(key), between) {
+	if slices.ContainsFunc(f.damagers(key), func(i *judge.Incident) bool { return f.between(i, x, y) }) {
 		return true, nil
 	} else if _, err := f.cutOf(x); err != nil {
 		return false, err

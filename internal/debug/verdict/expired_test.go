@@ -1,0 +1,90 @@
+package verdict_test
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+)
+
+// What has expired neither convicts a replica nor counts twice.
+
+func TestALoaderIsNotBlamedOnceItsSourcesFaultHasExpired(t *testing.T) {
+	for _, c := range []struct {
+		lossyAt, loaded int
+		third           bool
+		want            string
+	}{
+		{3, 20, false, "expired"}, {3, 20, true, "expired"}, {99, 19, false, "drift on b"}, {99, 19, true, "drift on b"},
+	} {
+		for _, swept := range []bool{false, true} {
+			w := newWorld("")
+			w.Interval = 4
+			w.write("a", 21, `"check":{"cut":{"p":20},"whole":{"hash":%q}}`, w.addOnes("a", c.lossyAt))
+			w.write("b", 1, `"restore":{"cut":{"p":20},"from":{"replica":"a","pos":21},"whole":{"hash":"%d"}}`, c.loaded)
+			w.write("b", 2, `"id":"p:21","payload":1,"whole":{"before":"%d","after":"%d","state":%[1]d}`, c.loaded, c.loaded+1)
+			if c.third {
+				w.addOnes("c", 99)
+			}
+			if swept {
+				sweep(t, verdict.NewSweeper(w, w, adder))
+			}
+			Equal(t, "what has expired", int(w.Expire(room, "a", 12)), 12)
+			if c.third {
+				w.Expire(room, "c", 12)
+			}
+			report := ask(t, w, verdict.Query{Reducer: adder})
+			got := string(report.Reason)
+			if report.Culprit != nil {
+				got = fmt.Sprint(report.Culprit.Kind, " on ", report.Culprit.Replica)
+			}
+			Equal(t, fmt.Sprintf("%+v, swept %v", c, swept), got, c.want)
+		}
+	}
+}
+
+func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
+	for _, form := range []string{"state", "hash"} {
+		for _, next := range []string{"a check", "two checks", "a join", "a check since", "a new drift"} {
+			t.Run(form+"/"+next, func(t *testing.T) {
+				p, a, b := newPlay()
+				heal := func() {
+					run(1, "k=1", a, b)
+					a.secretly("k=7")
+					run(1, "k=2", a, b)
+				}
+				if heal(); next == "a check since" {
+					a.log("check", form)
+					b.log("check", form)
+					heal()
+				}
+				run(60, "n+1", a, b)
+				src, sent := p.capture(), len(a.records)
+				p.sweep(t, src)
+				src.Expire(room, "a", 32)
+				src.Expire(room, "b", 32)
+				if next == "a new drift" {
+					a.secretly("idle=1")
+				}
+				if a.log("check", form); next == "two checks" {
+					b.log("check", form)
+				}
+				run(20, "n+1", a, b)
+				p.captureMore(src, sent)
+				if next == "a join" {
+					c := p.cast("c")
+					c.state, c.cut = maps.Clone(a.state), maps.Clone(a.cut)
+					c.log("restore", form)["from"] = object{"replica": "a", "pos": len(a.records)}
+					(&play{actors: []*actor{c}}).captureMore(src, 0)
+				}
+				for range 2 {
+					report := ask(t, src, verdict.Query{Reducer: p.reducer()})
+					Equal(t, "whether "+gist(report)+" is to agree", report.Outcome == verdict.Agree, next != "a new drift")
+					p.sweep(t, src)
+				}
+			})
+		}
+	}
+}
