@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// An excused session is remembered until all nodes have been in touch for excusedFor, since
-	// one that has missed the excuse would bring it back. Past mostExcused the oldest go anyway.
+	// one that has missed the excuse would bring it back. Past mostExcused some go anyway: first those that came while a node was away.
 	excusedFor  = 10 * time.Minute
 	mostExcused = 1 << 14
 )
@@ -132,9 +133,9 @@ func (v *vouches) excuseSealed(run *protocol.Run) {
 	}
 }
 
-// prune strikes off those that have been excused for long, given since when all nodes have been in touch. It returns
-// the absent, and the excused that may yet come back.
-func (v *vouches) prune(inTouch time.Duration) (absent, mayReturn []protocol.Session) {
+// prune strikes off those that have been excused for long, given for how long all nodes have been in touch, and how
+// long ago all last answered. It returns the absent, and the excused that may yet come back.
+func (v *vouches) prune(inTouch, away time.Duration) (absent, mayReturn []protocol.Session) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.excuseSucceeded(v.heirs()...)
@@ -149,7 +150,13 @@ func (v *vouches) prune(inTouch time.Duration) (absent, mayReturn []protocol.Ses
 			absent = append(absent, id)
 		}
 	}
-	slices.SortFunc(excused, func(a, b *session) int { return int(b.turned - a.turned) })
+	rank := func(s *session) int {
+		if s.first > 0 && now-s.first+protocol.MaxLag >= away {
+			return 0
+		}
+		return 1
+	}
+	slices.SortFunc(excused, func(a, b *session) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(b.turned, a.turned)) })
 	for i, s := range excused {
 		if i >= mostExcused || min(now-s.turned, inTouch) > excusedFor {
 			s.attendance = attendance{}

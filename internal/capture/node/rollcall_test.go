@@ -56,3 +56,25 @@ func TestAnExcuseAtAHigherTurnDoesNotHideALaterCall(t *testing.T) {
 		Equal(r.T, "once the nodes have compared their rolls", r.answer(r.reader), "refused unflushed")
 	})
 }
+
+func TestANodeThatWasDownBringsBackNoRecorderThoughManyHaveComeAndGone(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		old := r.recorder("old")
+		r.unload("a", "b")
+		time.Sleep(5 * time.Second)
+		r.kill("n2")
+		time.Sleep(time.Second)
+		Check(old.Close(r.soon()))
+		time.Sleep(time.Second)
+		many := make([]protocol.Enrolled, 17000)
+		for i := range many {
+			many[i] = protocol.Enrolled{Session: protocol.Session{1, byte(i), byte(i >> 8)}, Turn: protocol.Left}
+		}
+		Check(r.reader.Excuse(r.soon(), many))
+		time.Sleep(20 * time.Second)
+		r.start("n2")
+		r.awaitReady("n2")
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}

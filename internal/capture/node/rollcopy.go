@@ -102,10 +102,11 @@ func (n *Node) copyRoll(ctx context.Context, peer *wire.Peer) error {
 func (n *Node) tendRoll(ctx context.Context) {
 	for apart := time.Now(); wait.For(ctx, rollInterval) == nil; {
 		m := n.view.Map()
-		if n.store.Now().Sub(n.standing.heardSince(m, len(m.Nodes))) > protocol.MaxLag {
+		away := n.store.Now().Sub(n.standing.heardSince(m, len(m.Nodes)))
+		if away > protocol.MaxLag {
 			apart = time.Now()
 		}
-		absent, excused := n.vouches.prune(time.Since(apart))
+		absent, excused := n.vouches.prune(time.Since(apart), away)
 		for excused := range slices.Chunk(excused, protocol.MaxBatch) {
 			asked := time.Now()
 			for _, answer := range client.AskEach(ctx, n.cluster, m, peerPatience/2, protocol.Sightings, excused) {
