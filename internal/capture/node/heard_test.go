@@ -281,3 +281,30 @@ func TestAReportNamesASealedRunThatAnotherHasFollowed(t *testing.T) {
 		}
 	})
 }
+
+func TestASpoolThatComesAfterASealUndoesIt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		spool := r.TempDir()
+		dead := r.recorderOn("dead", spool)
+		step(dead, 1, 5, "x")
+		r.flush(dead)
+		r.cut("dead", "*")
+		step(dead, 6, 10, "x")
+		crash(dead)
+		time.Sleep(15 * time.Second)
+		Must(r.client(r.admin).Seal(r.soon(), protocol.LogID{Room: "r", Replica: "a"}))
+		r.flush(r.recorderOn("heir", spool))
+		time.Sleep(3 * time.Second)
+		r.expect("r", "x1-10 live")
+
+		next := r.recorder("next")
+		Must(next.Log("r", "a", "a"))
+		Check(next.Close(r.soon()))
+		r.expect("r", "x1-10 closed")
+		last := r.recorder("last")
+		step(last, 11, 12, "y")
+		r.flush(last)
+		Equal(r.T, "seals", len(Must(r.reader.Head(r.soon(), "r")).Logs[0].Seals), 0)
+	})
+}
