@@ -247,6 +247,26 @@ func TestARunThatClosedSinceTheBackupIsAGapToo(t *testing.T) {
 	}
 }
 
+func TestTheMembersOfARunThatClosedSinceTheBackupAreDeclaredAgain(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		rec := r.recorder("recorder")
+		use := func(pos int, members ...string) {
+			log := Must(rec.Log("r", "a", members...))
+			step(rec, pos, pos, "x")
+			Check(log.Close())
+			r.flush(rec)
+		}
+		use(1, "a", "b")
+		r.awaitWhole()
+		restore := r.putAllBack(true)
+		use(2, "a", "c")
+		time.Sleep(3 * time.Second)
+		restore()
+		Equal(r.T, "the members", Must(r.reader.Head(r.soon(), "r")).Members, []string{"a", "c"})
+	})
+}
+
 func TestClosedRunsStayWholeWhenNodesLoseTheirDisksInTurn(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {
 		r.retain(time.Hour)
