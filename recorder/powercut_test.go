@@ -156,3 +156,23 @@ func TestARunThatAPowerCutHasLostLeavesAGapBeforeTheNext(t *testing.T) {
 		})
 	}
 }
+
+// A power cut may leave just what was synced, and that is the same as if the log had stayed closed.
+func TestNothingDurableTellsOfARunInItsFirstMoments(t *testing.T) {
+	for opens, whole := range map[bool]string{false: "1-5 closed", true: "1-10 closed"} {
+		inWorld(t, 3, func(w *world) {
+			var syncs atomic.Int64
+			rec := w.start(recorder.Options{})
+			rec.OnSync(func() { syncs.Add(1) })
+			w.must(w.write(rec, "r", 1, 5).Close())
+			time.Sleep(time.Minute)
+			if w.set(down, w.Map().Nodes...); opens {
+				w.write(rec, "r", 6, 10)
+			}
+			Equal(w.T, "the syncs, and what the nodes have", []any{syncs.Load(), w.summary("r")}, []any{int64(0), "1-5 closed"})
+			crash(rec)
+			w.sendSpool()
+			w.expect("r", whole)
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 func TestOpenBugASplitInTheWritersBufferIsNoAgreement(t *testing.T) {
 	OpenBug(t, "agree-while-the-split-waits-in-the-writers-buffer")
-	c, asB := capture{t, t.TempDir()}, strings.NewReplacer(`"replica":"a"`, `"replica":"b"`)
+	c := capture{t, t.TempDir()}
 	c.run(likes(1, 5), 0, "saved", "record")
 	stdin, pipe, err := os.Pipe()
 	Check(err)

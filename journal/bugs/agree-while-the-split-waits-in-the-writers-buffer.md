@@ -11,3 +11,5 @@ Status: open
 **Why it is open:** Two pasts give `record` the same bytes at the same times. In one, b has applied ten more events, wrongly, and holds their lines. In the other, b never received them. The first needs a refusal, and the second needs `agree` with b behind. Only the writer can tell them apart, by flushing or by a new kind of line that every idle writer would have to send, without which all existing writers' rooms would be refused.
 
 **Test:** `TestOpenBugASplitInTheWritersBufferIsNoAgreement` in `internal/cli`, which is expected to fail.
+
+**Two pasts:** `TestRecordCannotTellWhatItsWriterBuffers` in `internal/cli`.

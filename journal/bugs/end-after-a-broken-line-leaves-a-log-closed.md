@@ -17,3 +17,5 @@ Status: fixed, with a residue
 **Residue.** A closed log that no later line names. The broken line may be any closed log's in the cluster, or none's, and the input is the same.
 
 **Expected to fail.** `TestOpenBugABrokenLineOfAClosedLogThatNoLaterLineNames` in `internal/cli`.
+
+**Two pasts.** The residue is undecidable: `TestRecordCannotTellWhoseABrokenLineWas` in `internal/cli`. To refuse both would take every closed room of the cluster, for good.

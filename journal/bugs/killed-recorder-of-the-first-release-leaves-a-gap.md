@@ -11,3 +11,5 @@ Status: open
 **Why it is open:** In that release `Recorder.Stop`, for a server that had missed events, wrote just what a kill leaves: `wordClosed` at zero, and no flag. So one file stands for a whole run and for one with a hole at its end, and taking it for whole would give verdicts over the second. Close such recorders before the upgrade, or seal their logs after it.
 
 **Test:** `TestOpenBugAKilledRecorderOfTheFirstReleaseLeavesWholeLogs` in `recorder`, which is expected to fail.
+
+**Two pasts:** `TestTheFirstReleaseSpoolsAKillAndAMissedEventAlike` in `internal/lab/upgrade` runs that release, and finds the two files equal byte for byte.

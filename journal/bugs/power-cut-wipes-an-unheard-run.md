@@ -17,3 +17,5 @@ Status: fixed, with a residue
 **Residue.** A run that was opened in the last second before the power failed, or while the disk failed too. `Recorder.Log` could wait for the disk or a node, but either would let capture stall the product.
 
 **Expected to fail.** `TestOpenBugARunThatBeginsJustBeforeAPowerCut` in `recorder`.
+
+**Two pasts.** `TestNothingDurableTellsOfARunInItsFirstMoments` in `recorder`. The other past is a log that stayed closed. A [later run's label](power-cut-drops-a-middle-run-with-no-gap.md) tells of the lost one, if that reaches the disk.

@@ -247,3 +247,18 @@ func TestAnOldSpoolAfterEmptyRunsIsStillRounded(t *testing.T) {
 	Check(record(now, "new", `{"room":"r","replica":"b","end":true}`+"\n", "--complete").Run())
 	s.run(now, 0, "bisect", "r")
 }
+
+// After a kill the log is whole, and after Stop it lacks its last events.
+func TestTheFirstReleaseSpoolsAKillAndAMissedEventAlike(t *testing.T) {
+	t.Parallel()
+	s, old := site{t, t.TempDir()}, build(t, "fb16ec3")
+	s.up(old)()
+	server := s.start(old, "spool")
+	server.do("count r a 1 3")
+	spooled := func() []byte { return Must(os.ReadFile(Must(filepath.Glob(filepath.Join(s.dir, "spool/*.spool")))[0])) }
+	killed := spooled() // its memory is that file
+	server.ask("miss 1")
+	Check(server.cmd.Wait())
+	Equal(t, "it has the events", bytes.Count(killed, []byte(`"op":"add"`)) > 0, true)
+	Equal(t, "the spools are equal", bytes.Equal(killed, spooled()), true)
+}

@@ -9,6 +9,7 @@
 //	close ROOM REPLICA
 //	flush SECONDS
 //	stop SECONDS                     close the recorder, and exit
+//	miss SECONDS                     the same with Recorder.Stop, as after missing an event
 package main
 
 import (
@@ -33,7 +34,7 @@ func main() {
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		words := strings.Fields(in.Text())
 		fmt.Println(strings.ReplaceAll(fmt.Sprint(obey(rec, words[0], words[1:])), "\n", "; "))
-		if words[0] == "stop" {
+		if words[0] == "stop" || words[0] == "miss" {
 			return
 		}
 	}
@@ -44,11 +45,14 @@ func obey(rec *recorder.Recorder, verb string, args []string) error {
 		n, _ := strconv.ParseUint(args[i], 10, 64)
 		return n
 	}
-	if verb == "flush" || verb == "stop" {
+	if verb == "flush" || verb == "stop" || verb == "miss" {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(number(0))*time.Second)
 		defer cancel()
-		if verb == "stop" {
+		switch verb {
+		case "stop":
 			return rec.Close(ctx)
+		case "miss":
+			return rec.Stop(ctx)
 		}
 		return rec.Flush(ctx)
 	}
