@@ -14,7 +14,7 @@ import (
 type barrier struct {
 	ctx    context.Context
 	before func()    // unless nil, the pump calls it just before it raises the barrier
-	flush  bool      // the host waits, so rounds don't, and recovered logs count too
+	flush  bool      // the host waits, so rounds don't, and recovered logs count in full
 	waits  []awaited // nil until it is raised
 	passed chan struct{}
 }
@@ -72,6 +72,9 @@ func (p *pump) vouchBarrier(ctx context.Context) uplink.Wait {
 
 // isPast reports whether the barrier need wait no longer for a run. A flush gets an error for one that is adrift, and its host knows of a doubt.
 func (b *barrier) isPast(w *awaited) bool {
+	if w.writer.recovered && !b.flush { // once the nodes know it, it keeps its own log from reading as whole
+		return w.writer.phase != unopened
+	}
 	return w.writer.covers(&w.news) && (b.flush || !w.writer.unsure() || w.writer.phase == finished)
 }
 
@@ -128,7 +131,7 @@ func (p *pump) raise(b *barrier) {
 	p.gather()
 	b.waits = make([]awaited, 0, len(p.unsettled))
 	for _, w := range p.unsettled {
-		if b.flush || !w.recovered {
+		if b.flush || !w.recovered || w.phase == unopened && p.first[w.line()] == w && !w.based() {
 			b.waits = append(b.waits, awaited{w.partition, w, w.log.look()})
 		}
 	}

@@ -308,3 +308,30 @@ func TestASpoolThatComesAfterASealUndoesIt(t *testing.T) {
 		Equal(r.T, "seals", len(Must(r.reader.Head(r.soon(), "r")).Logs[0].Seals), 0)
 	})
 }
+
+func TestAnHeirDoesNotVouchOverARunThatNoNodeHasTaken(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		r.unload("a", "b")
+		spool := r.TempDir()
+		dead := r.recorderOn("dead", spool)
+		fill := func(full bool) {
+			for _, name := range r.names() {
+				r.hosts[name].full.Store(full)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		fill(true)
+		addOne(Must(dead.Log("r", "a")), 2, 99)
+		addOne(Must(dead.Log("r", "b")), 2, 2)
+		time.Sleep(time.Second)
+		crash(dead)
+		heir := r.recorderOn("heir", spool)
+		time.Sleep(15 * time.Second)
+		Equal(r.T, "while the disks are full", r.answer(r.reader), "refused unflushed")
+		fill(false)
+		r.flush(heir)
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "once there is room", r.answer(r.reader), "misapplied on a")
+	})
+}
