@@ -126,3 +126,13 @@ func TestShowFindsALateParentThatARestartClaims(t *testing.T) {
 func TestASpoiledMoveWithNoFromMakesNoSkipOfALateParent(t *testing.T) {
 	newShell(t, newCounters("a: x1 x3 x2 x4-5 \n b: x1 x3 \n c: load=b:2!/x:2 x2 x4-5")).expect("bisect r --json => 1 .culprit.:..id.:null,.kind.:.drift")
 }
+
+func TestARestoreThatClaimsALateParentIsNoLastWord(t *testing.T) {
+	newShell(t, newCounters("a: x1-3 check \n b: x1 x3 from=b:2 x4 x2")).expect("bisect r => 0")
+}
+
+func TestAMoveWhileAnExpiredParentIsLateAgrees(t *testing.T) {
+	const rest = " expire=2 \n c: from=b:4/x:2 x2 x6-8"
+	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1 x3-5"+rest)).expect("bisect r => 0")
+	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1! x3-5"+rest)).expect(`bisect r => 3 \(expired\)`)
+}

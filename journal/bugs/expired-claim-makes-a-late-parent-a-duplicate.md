@@ -4,7 +4,7 @@ Status: open
 
 **Found by.** The project's own campaign.
 
-**How it showed.** A replica restarted between an event and its parent, with a cut that had no `except`. Once that restore or its source had expired, the parent was named as a `duplicate`, or the room was refused as `expired`.
+**How it showed.** A replica restarted between an event and its parent, with a cut that had no `except`. Once that restore or its source had expired, the parent was named as a `duplicate`, or the room was refused as `expired`. A model fixer then saw the same false `duplicate`, mostly as a lead, where a gap hides the restore's source, or a check with such a cut follows a gap.
 
 **Cause.** Two pasts leave these records: the snapshot lacked the event, or the replica had ignored it and then applied it again.
 

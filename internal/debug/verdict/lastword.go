@@ -100,17 +100,28 @@ func (f *findings) lastDifference(x, y *end) (string, error) {
 		}
 	}
 	a, b := ours.at, theirs.at
+	what := ""
 	switch {
 	case !level && len(f.all) > 0: // one may have stopped before a split healed
 	case a == nil || b == nil || a.Extra == nil || b.Extra == nil:
 	case (!level || x.life.Root().Attached || y.life.Root().Attached) && (f.skips(x, y, common) || f.skips(y, x, common)):
 	case a.Extra.OwnHash != "" && b.Extra.OwnHash != "" && a.Extra.OwnHash != b.Extra.OwnHash:
-		return "in the product's own hash", nil
+		what = "in the product's own hash"
 	case a.Whole() && b.Whole() && len(a.Changes) > 0 && len(b.Changes) > 0 && !sameValue(a, b, history.WholeKey),
 		a.Kind != history.Event && b.Kind != history.Event && !a.Whole() && !b.Whole() && a.Rounded == b.Rounded && a.Extra.State != b.Extra.State:
-		return "in the hash of the state", nil
+		what = "in the hash of the state"
 	}
-	return "", nil
+	for i, at := range []*timeline.Entry{a, b} {
+		if what == "" {
+			break
+		}
+		// A restore's cut may have claimed a parent that came only after that record.
+		e := [2]*end{x, y}[i]
+		if holes, err := f.sequel().Holes(e.life, at.Pos); err != nil || holes.Intersect(e.cut).Intersect(common).Size() > 0 {
+			return "", err
+		}
+	}
+	return what, nil
 }
 
 // skips reports whether a lineage has gone on without one of some events that another has, which a hash may count.

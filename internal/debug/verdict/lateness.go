@@ -83,6 +83,15 @@ func (f *findings) latenessOf(incidents []*judge.Incident) (*lateness, error) {
 
 // excuses reports whether a split rests on an event that each replica on its side went on to apply, or may have past a seal.
 func (x *lateness) excuses(split *judge.Split, incident *judge.Incident) (bool, error) {
+	for side := 0; side < 2 && split.Kind == judge.Earlier && split.Side == judge.Neither; side++ {
+		unmatched := x.movedUnmatched
+		if incident.Healed() {
+			unmatched = x.healedUnmatched
+		}
+		if excused, err := unmatched(incident, side); excused || err != nil {
+			return excused, err
+		}
+	}
 	lacks, err := x.lacks(split)
 	for i := 0; i < len(lacks) && err == nil; i++ {
 		var came bool
@@ -113,6 +122,34 @@ func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
 	}
 	x.sealedHoles = append(x.sealedHoles, sealed...)
 	return true, nil
+}
+
+// movedUnmatched reports whether one side moved while a parent was late. That end is no match, so what it seems to
+// show of a blind start is left to its heir, which is compared in its place.
+func (x *lateness) movedUnmatched(incident *judge.Incident, side int) (bool, error) {
+	holders := x.holders(incident, side)
+	for _, e := range holders {
+		cut, err := x.cutOf(e)
+		if err != nil || e.inUse || !e.continued || x.endsEarly() {
+			return false, err
+		}
+		if late, err := x.sequel().Applies(e.life, cut.Filled().Without(cut)); err != nil || late.Size() == 0 {
+			return false, err
+		}
+	}
+	return len(holders) > 0, nil
+}
+
+// healedUnmatched reports whether a difference from before a blind start was last seen while one side had yet to get
+// a late parent that the other has lost. That event alone may have been the difference.
+func (x *lateness) healedUnmatched(incident *judge.Incident, side int) (bool, error) {
+	at, others := incident.Apart[side], x.holders(incident, 1-side)
+	life := x.extent.At(at)
+	if life == nil || len(others) == 0 || others[0].lost == nil {
+		return false, nil
+	}
+	late, err := x.sequel().Late(life, at.Pos)
+	return err == nil && late.Intersect(others[0].lost).Size() > 0, err
 }
 
 // got reports whether one lineage's replica has a record of an event that its side lacked.

@@ -234,3 +234,25 @@ func TestAnExportWithABoundWaitsForAParentThatIsOnItsWay(t *testing.T) {
 		Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), file, verdict.Query{Room: room, Reducer: p.reducer()}))), "agree")
 	})
 }
+
+// Only b has k<1 on record, and only after it has moved. By then k<2 has overwritten it.
+func TestAnExpiredParentThatIsOverwrittenBeforeAMoveLeavesNoDifference(t *testing.T) {
+	for comes, want := range map[bool]verdict.Outcome{true: verdict.Agree, false: verdict.Refused} {
+		p, a, b := newPlay()
+		run(15, "n+1", a, b)
+		parent, child := a.make("k<1"), a.make("j+1")
+		b.apply(child)
+		run(3, "n+1", a, b)
+		run(1, "k<2", a, b)
+		run(3, "n+1", a, b)
+		heir := p.cast("b2")
+		if heir.loads(*b, len(b.records))["except"] = [][]string{{"a:1", "a:1"}}; comes {
+			heir.apply(parent)
+		}
+		run(5, "n+1", a, heir)
+		src := p.capture()
+		src.Expire(room, "a", 16)
+		src.Expire(room, "b", 16)
+		Equal(t, "the outcome", ask(t, src, verdict.Query{Reducer: p.reducer()}).Outcome, want)
+	}
+}
