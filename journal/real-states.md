@@ -156,6 +156,7 @@ A model that had written none of these changes gave some 60 allowances a switch 
 | A drift in own hashes | Any place | Not before it happened |
 | `restoresFromLost` | Any split, while anything differed | One whose keys still differ. It follows the definition, and has no twins. |
 | `linked` | Nothing | Twins |
+| A late parent that an expired restore claims (`claimedOutOfView`) | Nothing | Twins |
 | A late parent in a lineage that was left (`awaitsEvent`) | All its unequal matches | Those after the hole, on that event's keys |
 
 Four went, since no room needed them: the replica that others outvote at their start, any keys for a drift with no `from`, a refusal while a parent is awaited at `--until`, and a second reason to refuse a merged room with a fault. `leftUnequal` is needed by 8 of 8,000 rooms with no orderly replica, and the like faults of a log with no opening restore by 2 of 4,500 late captures.
