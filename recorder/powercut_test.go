@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/send/spool"
 	"example.com/splitpoint/recorder"
 )
 
@@ -175,4 +177,23 @@ func TestNothingDurableTellsOfARunInItsFirstMoments(t *testing.T) {
 			w.expect("r", whole)
 		})
 	}
+}
+
+func TestAHeadFromBeforeItsRunWasNamedIsNotTheFirstReleases(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.set(down, w.Map().Nodes...)
+		rec := w.start(recorder.Options{})
+		w.write(rec, "r", 1, 5)
+		crash(rec)
+		orphan := Must(spool.Adopt(w.spool, w.ID()))[0]
+		for word := range spool.Words {
+			orphan.Queues[0].SetWord(word, 0)
+		}
+		w.must(orphan.Close())
+		w.sendSpool()
+		w.expect("r", "1-5 silent")
+		for epoch := range w.log("r").runs {
+			Equal(w.T, "its long numbers count as rounded", history.RoundedIn(epoch), false)
+		}
+	})
 }

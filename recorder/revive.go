@@ -31,9 +31,13 @@ func (p *pump) revive(q spool.Leftover, late bool) {
 		nameRun(q.Queue, p.link.Clock, uint64(stopped)<<endingShift)
 		q.Newest, q.Cut = nil, false
 	}
-	if q.Word(wordEpoch) == 0 { // the first release never opened it
+	if q.Word(wordEpoch) == 0 { // the first release never opened it, or a power cut has kept its head from before it was named
+		epoch := protocol.EpochAt(p.firstTime(q))
+		if q.Version() == 1 {
+			epoch = history.RoundedEpoch(epoch)
+		}
 		q.SetWord(wordTag, newTag())
-		q.SetWord(wordEpoch, history.RoundedEpoch(protocol.EpochAt(p.firstTime(q))))
+		q.SetWord(wordEpoch, epoch)
 		q.SetWord(wordFlags, q.Word(wordFlags)|flagHostTime)
 	}
 	if flags := q.Word(wordFlags); flags&flagCounted == 0 && q.Newest != nil && readEntry(q.Newest).flags&entryCounted != 0 {

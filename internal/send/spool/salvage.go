@@ -22,6 +22,9 @@ type Leftover struct {
 	offset time.Duration // of its owner's clock, or zero: see NoteClock
 }
 
+// Version is that of the queue's spool.
+func (q Leftover) Version() int { return int(q.body.spool.version) }
+
 // survey is what an orphan's pages say of themselves.
 type survey struct {
 	places map[place]page
