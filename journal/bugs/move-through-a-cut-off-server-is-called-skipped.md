@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped` in `internal/capture/node`.
 
 **Cost.** A real skip or drift in such a place is listed and posted only once that recorder is back or sealed.
+
+**What failed on the way.** At first a finding was put off whenever its log had changed during the roll call, and the call's wait counted as the listing's work. A log that was opened again and again then never had its split listed: `TestALogThatIsOpenedAgainAndAgainHasItsSplitListed`. It is now put off once.

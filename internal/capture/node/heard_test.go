@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -333,5 +335,42 @@ func TestAnHeirDoesNotVouchOverARunThatNoNodeHasTaken(t *testing.T) {
 		r.flush(heir)
 		time.Sleep(5 * time.Second)
 		Equal(r.T, "once there is room", r.answer(r.reader), "misapplied on a")
+	})
+}
+
+// reopening has the log opened again during each roll call.
+type reopening struct {
+	*client.Client
+	reopen func()
+}
+
+func (c reopening) CallRoll(ctx context.Context, room string) error {
+	c.reopen()
+	return c.Client.CallRoll(ctx, room)
+}
+
+func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		home, n := r.recorder("home"), 2
+		r.recorder("far")
+		r.cut("far", "n0", "n1") // so that those know no vouch of it, though it answers the roll
+		addOne(Must(home.Log("r", "a")), 1, 1)
+		addOne(Must(home.Log("r", "a")), 2, 2)
+		addOne(Must(home.Log("r", "b")), 1, 1)
+		reopen := func() {
+			n++
+			Check(Must(home.Log("r", "b")).Close())
+			addOne(Must(home.Log("r", "a")), n, n)
+			addOne(Must(home.Log("r", "b")), n, n)
+			r.flush(home)
+		}
+		reopen()
+		sweeper, listed := verdict.NewSweeper(reopening{r.reader, reopen}, nil, kv.Reducer{}), 0
+		for range 4 {
+			time.Sleep(6 * time.Second)
+			listed = len(Must(sweeper.Sweep(r.soon(), "r")).Splits)
+		}
+		Equal(r.T, "a split is listed", listed > 0, true)
 	})
 }

@@ -49,13 +49,14 @@ type listed struct {
 	Holes []hole `json:",omitempty"`
 
 	at, visited  time.Time
-	took         time.Duration
+	took, waited time.Duration   // the second for a roll call, which is no work
 	oldest       []history.Place // the steps that had waited longest at the last visit
 	lanes        []history.Place // where the pass stood then
 	owed         bool
 	holeDue      time.Time // as Swept.Due
 	savedPending int
 	named        map[identity]*Culprit
+	called       map[identity]bool // the findings for which the roll has been called
 }
 
 func readListed(stored []byte) (l listed) {
@@ -89,13 +90,14 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, nil
 	}
 	began, before := time.Now(), r.book.Listing
+	l.waited = 0
 	if err := r.listAgain(stranger, behind); errors.Is(err, pass.ErrWrongGuess) {
 		r.logs, r.dirty, l.owed = nil, true, true
 		return false, nil // the next visit's pass goes back, with the hint
 	} else if err != nil {
 		return false, err
 	}
-	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)
+	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)-l.waited
 	l.owed = !l.holeDue.IsZero()
 	if behind {
 		l.Stir++ // so that it is listed again
@@ -185,7 +187,7 @@ func (r *sweptRoom) listSplits(f *findings, current, unnamed []*finding, strange
 	known := l.named
 	l.Listing, l.named = Listing{WrongReducer: stranger}, map[identity]*Culprit{}
 	for _, found := range chosen {
-		named := identify(cmp.Or(found.cause, found).Split)
+		named := found.listedAs()
 		c := known[named]
 		if c == nil || stranger {
 			if c, err = f.describeBriefly(found, stranger); !stranger && errors.As(err, new(*refusal)) {

@@ -13,14 +13,20 @@ import (
 )
 
 // holdUnproved returns apart the findings that a run which no node knows may explain, while a
-// recorder is cut off. If such a run has just come, they are left to a later visit.
+// recorder is cut off. If such a run may just have come, they are left to the next visit.
 func (r *sweptRoom) holdUnproved(f *findings, current []*finding) (kept, held []*finding, _ error) {
 	caller, can := r.src.(source.RollCaller)
 	if !can {
 		return current, nil, nil
 	}
 	var replicas []string
+	called := r.listed.called
+	r.listed.called = map[identity]bool{}
 	for _, found := range current {
+		if id := found.listedAs(); called[id] || r.listed.named[id] != nil { // it has outlasted a roll call
+			r.listed.called[id], kept = true, append(kept, found)
+			continue
+		}
 		doubted, err := r.logsInDoubt(f, found)
 		if err != nil {
 			return nil, nil, err
@@ -33,24 +39,31 @@ func (r *sweptRoom) holdUnproved(f *findings, current []*finding) (kept, held []
 	if len(held) == 0 {
 		return current, nil, nil
 	}
-	if err := caller.CallRoll(r.ctx, r.Room); err != nil && !errors.Is(err, source.ErrUnheard) {
+	began := time.Now()
+	err := caller.CallRoll(r.ctx, r.Room)
+	if r.listed.waited = time.Since(began); err != nil && !errors.Is(err, source.ErrUnheard) {
 		return nil, nil, err
-	} else if !errors.Is(err, source.ErrCutOff) {
-		head, err := r.src.Head(r.ctx, r.Room)
-		if err != nil || !slices.ContainsFunc(replicas, func(replica string) bool { return r.hasChanged(replica, head) }) {
-			return current, nil, err
-		}
+	} else if errors.Is(err, source.ErrCutOff) {
+		r.listed.holeDue = cmp.Or(r.listed.holeDue, time.Now().Add(holeGrace))
+		return kept, held, nil
 	}
-	if r.listed.holeDue.IsZero() {
-		r.listed.holeDue = time.Now().Add(holeGrace)
+	head, err := r.src.Head(r.ctx, r.Room)
+	if err != nil || !slices.ContainsFunc(replicas, func(replica string) bool { return r.hasChanged(replica, head) }) {
+		return current, nil, err
 	}
-	return kept, held, nil
+	for _, found := range held {
+		r.listed.called[found.listedAs()] = true
+	}
+	r.listed.holeDue = time.Now()
+	return kept, nil, nil
 }
 
+func (f *finding) listedAs() identity { return identify(cmp.Or(f.cause, f).Split) }
+
 // logsInDoubt lists the replicas of which such a run may have brought about a finding's state, or applied
-// its skipped event. One that is listed already has been through a roll call.
+// its skipped event.
 func (r *sweptRoom) logsInDoubt(f *findings, found *finding) (replicas []string, _ error) {
-	if found.Kind == judge.Misapplied || r.listed.named[identify(cmp.Or(found.cause, found).Split)] != nil {
+	if found.Kind == judge.Misapplied {
 		return nil, nil
 	}
 	for _, at := range found.At {
