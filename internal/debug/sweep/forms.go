@@ -57,6 +57,7 @@ func alertmanagerBody(findings []Finding) (any, error) {
 			Labels: map[string]string{
 				"alertname": "SplitpointSplit", "severity": "page", "group": f.Group, "kind": string(f.Kind),
 				"build": f.Build, "replica": f.Replica, "room": f.Room, "event": cmp.Or(f.ID, fmt.Sprint("position ", f.Pos)),
+				"incident": fmt.Sprintf("%x.%d", f.Shown, f.Nth),
 			},
 			Annotations: map[string]string{
 				"summary": "Replicas have split: " + headline(f.Kind, f.Cause) + ".",
