@@ -5,7 +5,10 @@ import (
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/send/hook"
+	"example.com/splitpoint/internal/send/uplink"
+	"example.com/splitpoint/recorder"
 )
 
 func TestOpenBugAMoveToAServerThatNoNodeHasHeard(t *testing.T) {
@@ -139,5 +142,24 @@ func TestOpenBugARunOfARecorderThatEndedSinceTheBackup(t *testing.T) {
 		r.record("r", 11, 20, "y")
 		restore()
 		r.expect("r", "x1-10 gap11-20 closed")
+	})
+}
+
+func TestOpenBugRunsThatNeverClosedAreKeptForGood(t *testing.T) {
+	OpenBug(t, "reopening-a-log-often-lags-for-minutes")
+	withCluster(t, 3, func(r *rig) {
+		for n := 1; n <= 10; n++ {
+			config := Must(r.admin.Authority.Issue("record", cluster.RoleRecorder, r.admin.Map))
+			rec := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, r.dialer("record")), Spool: r.TempDir(), Input: hook.Live}))
+			r.save(rec, "r", n, n, "x")
+			Check(rec.Stop(r.soon())) // as when its input ends with no end line
+		}
+		r.outlive()
+		r.record("r", 11, 11, "y")
+		r.record("r", 12, 12, "y")
+		r.expect("r", "expired1-10 y11-12 closed")
+		if runs := len(Must(r.reader.Logs(r.soon(), "r"))[0].Runs); runs > 3 {
+			r.Errorf("the log has %d runs", runs)
+		}
 	})
 }
