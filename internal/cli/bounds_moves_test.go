@@ -175,3 +175,21 @@ func TestANamedReplicasSplitLastsOnItsHeir(t *testing.T) {
 	newShell(t, newCounters("a: x1-2 y1 x3 members=a,b2,c \n c: x1-2 y1 x3 \n b: x1-2 load=a:3! \n b2: load=b:3 x3")).expect("bisect r a b => 1 healed +no")
 	newShell(t, newCounters(peers+"b: x1 x2! y1 load=b:3 \n b2: at=90 load=b:4 load=a:3 x3")).expect("bisect r a b => 1 healed +yes")
 }
+
+func TestARangeAfterAReloadIsWholeOnceTheStayBeforeHasExpired(t *testing.T) {
+	const room = "a: x1-4 from=a:4 x5-9 expire=4 \n b: x1-4 from=b:4 x5 %s x7-9 expire=4"
+	newShell(t, newCounters(fmt.Sprintf(room, "x6"))).expect(`
+		bisect r --until a:8 => 0
+		bisect r --since a:6 --until a:8 => 0
+		bisect r --until a:5 => 0
+		cat r b --until a:8 => 0 positions \[5 6 7 8\]
+		replay r b --until a:8 => 0 6 7 8\]
+		export r --until a:8 => 0
+		bisect r => 0`)
+	newShell(t, newCounters(fmt.Sprintf(room, "x6!"))).expect("bisect r --until a:8 => 1 b misapplied event x:6")
+	for b, until := range map[string]string{"x1-4 from=a:8 x9": "a:6", "x1-4 from=b:4 x5-9": "a:3"} {
+		newShell(t, newCounters("a: x1-9 \n b: "+b+" expire=4")).expect(fmt.Sprintf(`
+			bisect r --until %s => 3 lacks positions 1-4 \(expired\)
+			cat r b --until %[1]s => 3 expired`, until))
+	}
+}

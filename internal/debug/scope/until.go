@@ -65,7 +65,7 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 		if err != nil {
 			return nil, err
 		}
-		if life.Start == timeline.AfterExpiry && (!inside || pos == l.Expired && l.Expired < l.End) {
+		if life.Start == timeline.AfterExpiry && (!inside || pos == l.Expired && pos < life.End) {
 			part.Missing = l.Lacks(1, 1) // all that it had of the range
 		}
 		if !inside {
@@ -88,6 +88,9 @@ func (r *Range) Holding(l *timeline.Log, cut *history.Cut) (*Part, error) {
 	}
 	if part.Open {
 		lacks(history.MaxPos)
+	}
+	if last != nil && last.Start == timeline.AfterExpiry && last.End == l.Expired && l.Expired < l.End { // and no restore went on inside it
+		part.Missing = slices.Concat(l.Lacks(1, 1), part.Missing)
 	}
 	return part, nil
 }
