@@ -193,3 +193,20 @@ func TestARangeAfterAReloadIsWholeOnceTheStayBeforeHasExpired(t *testing.T) {
 			cat r b --until %[1]s => 3 expired`, until))
 	}
 }
+
+func TestACheckMakesNoLineageWholeAcrossAGap(t *testing.T) {
+	page := func(replica string, x int) string {
+		return fmt.Sprintf("bisect r --hash a=%s --hash %s=%s", hashOfCounts(map[string]int{"x": 8}), replica, hashOfCounts(map[string]int{"x": x}))
+	}
+	newShell(t, newCounters("a: x1-8 \n b: x1 x2-4~ check x5 \n c: from=b:6 x6-8")).expect(`
+		bisect r a c => 3 b lacks positions 2-4 \(gap\)
+		bisect r a c --since a:6 => 0
+		` + page("c", 7) + ` => 3 b lacks positions 2-4 \(gap\)
+		` + page("b", 5) + ` => 3 b lacks positions 2-4 \(gap\)
+		` + page("b", 5) + ` --since b:6 => 0 b lacks event x:6`)
+	newShell(t, newCounters("a: x1-8 \n b: x1 x2-4~ check x5 x6! x7 \n c: from=b:8 x8")).expect(`
+		bisect r a c --json => 3 "lead":\{"id":"x:6"
+		` + page("b", 107) + ` => 3 x:6.*proves the lead.*--hash.*--since b:5
+		` + page("b", 107) + ` --since b:5 => 1 b misapplied event x:6`)
+	newShell(t, newCounters("a: x1-8 \n b: x1 x2-4~ check from=a:4 x5 \n c: from=b:7 x6-8")).expect("bisect r a c => 0 \n" + page("b", 5) + " => 0")
+}

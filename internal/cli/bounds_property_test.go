@@ -24,6 +24,7 @@ import (
 	"example.com/splitpoint/internal/format/source"
 	"example.com/splitpoint/internal/lab/memory"
 	"example.com/splitpoint/internal/lab/sim"
+	"example.com/splitpoint/reducer"
 )
 
 var (
@@ -296,6 +297,25 @@ func TestAnExportGivesItsSourcesAnswerOrRefuses(t *testing.T) {
 func TestAnExportAnswersForAnyTwoReplicas(t *testing.T) {
 	for _, seed := range []uint64{100857, 101405, 101845, 200012, 201989} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { newBoundedRoom(t, seed, 3).checkExports() })
+	}
+}
+
+// The program that exports a room seldom has its reducer.
+func TestAnExportNeedsNoReducer(t *testing.T) {
+	t.Run("a split that heals across the bound", func(t *testing.T) { newBoundedRoom(t, 2056, 2).checkExportsWithNoReducer() })
+	t.Run("any", func(t *testing.T) { eachBoundedRoom(t, 2, (*boundedRoom).checkExportsWithNoReducer) })
+}
+
+func (r *boundedRoom) checkExportsWithNoReducer() {
+	src := Must(archive.Open(r.t.Context(), r.whole, nil))
+	defer src.Close()
+	none := reducer.Func("none", func(reducer.Event, reducer.State) error { return reducer.ErrRejected })
+	for range 4 {
+		q, file := verdict.Query{Since: r.bound()}, filepath.Join(r.t.TempDir(), "part")
+		Must(archive.Export(r.t.Context(), file, src, archive.Request{Room: "r", Since: q.Since, Reducer: none}))
+		if got, want := r.bisect(file, q), r.bisect(r.whole, q); reportGist(got) != reportGist(want) && !refused(got) {
+			r.t.Errorf("the export of %v: %s; its source: %s", boundArgs(q), reportGist(got), reportGist(want))
+		}
 	}
 }
 

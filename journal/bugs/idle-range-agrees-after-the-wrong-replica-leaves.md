@@ -1,5 +1,7 @@
 # An idle range agreed once its wrong replica had left
 
+Status: fixed
+
 **Found by** a model developer, by reading.
 
 **How it showed.** A replica misapplied an event, the room stood idle, and the replica was later dropped from the members. `bisect --since --until` on the idle time agreed, and `--until` called the split healed, though the replica was in use and wrong throughout.

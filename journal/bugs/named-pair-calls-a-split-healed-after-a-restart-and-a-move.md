@@ -1,5 +1,7 @@
 # A named pair's split passed for healed after a restart and a move with no `from`
 
+Status: fixed
+
 **Found by** a model tester of the fixes to verdicts and ranges.
 
 **How it showed.** The wrong replica restarted and then moved, with no event between. `bisect ROOM a b` called its lasting split healed, and agreed with `--since`. So it did after a rollback and a move, where a third replica held the same wrong state, and where the other named replica had once loaded the heir's.

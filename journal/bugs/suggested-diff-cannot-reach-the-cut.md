@@ -1,5 +1,7 @@
 # `bisect` suggested a `diff` that could not show its split
 
+Status: fixed
+
 **Found by** the property test of suggested commands, and `ways_of_asking.py`.
 
 **How it showed.** The `diff` exited 2, "can't be brought to this cut", or 3 with no key, or said that no key differs. "The range before this one" agreed where `--since` was a rollback.

@@ -49,13 +49,22 @@ func (q Request) widen(ctx context.Context, src source.Source, room *timeline.Ro
 			margin = history.MaxPos // nothing says what the ranges on either side of a gap rest on
 		} else if err != nil {
 			return err
-		} else if got, err := verdict.Survey(ctx, newFixed(src, file, plan.Marks), query); err == nil && got.Shows(want) || err != nil && !errors.As(err, new(*source.MissingError)) {
+		} else if enough, err := shows(ctx, newFixed(src, file, plan.Marks), query, want); enough || err != nil && !errors.As(err, new(*source.MissingError)) {
 			return err
 		}
 		for i := range plan.Ranges {
 			plan.Ranges[i].From -= min(margin, plan.Ranges[i].From-1)
 		}
 	}
+}
+
+// shows reports whether a view of a room has lost nothing of its outline, nor of what only the replicas' reducer would add to that.
+func shows(ctx context.Context, file source.Source, q verdict.Query, want verdict.Outline) (bool, error) {
+	if got, err := verdict.Survey(ctx, file, q); err != nil || !got.Shows(want) {
+		return false, err
+	}
+	unsurveyed, err := verdict.Unsurveyed(ctx, file, q)
+	return !unsurveyed && err == nil, err
 }
 
 // keepSnapshots goes back to where the whole state at each log's first record can be worked out from.

@@ -504,6 +504,10 @@ func (x *extent) checkRoot(life *lineage.Life) error {
 		at = life.Begins
 	} else if source := x.At(at); source != nil && source.Start == timeline.AfterGap {
 		at = source.Begins
+	} else if gap, err := x.gapBeforeCheck(life); err != nil {
+		return err
+	} else if gap != 0 {
+		at = life.Place(gap)
 	}
 	l, err := x.Log(at.Replica)
 	if at.Replica == "" || err != nil || at.Pos <= l.Expired {
@@ -520,4 +524,17 @@ func (x *extent) checkRoot(life *lineage.Life) error {
 		}
 	}
 	return nil
+}
+
+// gapBeforeCheck returns the end of the gap that a root goes on from, if it begins with a check. That says where the
+// replica stood, and not what it did on the way. It is zero on a log whose own part of the range has its gaps.
+func (x *extent) gapBeforeCheck(life *lineage.Life) (history.Pos, error) {
+	gaps := life.Log.Lacks(life.Log.Expired+1, life.Base)
+	if len(gaps) == 0 || life.Start != timeline.Restored || slices.ContainsFunc(x.logs, func(l *log) bool { return l.Log == life.Log && l.part != nil }) {
+		return 0, nil
+	}
+	if start, err := life.Log.At(life.Base); err != nil || start.Kind != history.Check {
+		return 0, err
+	}
+	return gaps[len(gaps)-1].To, nil
 }

@@ -17,7 +17,7 @@ const leadTries, leadGaps = 8, 100
 // seekLead looks for a split in the whole ranges between what is missing, newest first.
 // It is a service to someone who has been refused, so whatever fails only leaves them without.
 func (in *inquiry) seekLead(r *refusal) {
-	if in.extent == nil || len(in.States) > 0 || r.reason == source.Unavailable || r.reason == source.Expired || countGaps(in.extent.logs) > leadGaps {
+	if in.extent == nil || r.reason == source.Unavailable || r.reason == source.Expired || countGaps(in.extent.logs) > leadGaps {
 		return
 	}
 	type obstacle struct {
@@ -49,7 +49,7 @@ func (in *inquiry) seekLead(r *refusal) {
 		if in.Since, in.Until = query.Since, query.Until; i > 0 {
 			in.Since = Bound{Replica: obstacles[i-1].Replica, Pos: obstacles[i-1].To + 1}
 		}
-		if last := obstacles[i]; last.From == 1 {
+		if last := obstacles[i]; last.From == 1 || last.From > 1 && len(in.States) > 0 { // a page's range ends at its states
 			continue
 		} else if last.From > 1 {
 			in.Until = Bound{Replica: last.Replica, Pos: last.From - 1}
