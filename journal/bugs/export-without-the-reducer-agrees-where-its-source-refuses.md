@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `TestAnExportNeedsNoReducer` in `internal/cli`. The same generator then gave no false `agree` in 1,431 exports.
 
-**Cost.** Such a file is larger. If a busy key, or a whole state, never matches, it holds all that is retained.
+**Cost.** Such a file is larger. If a whole state never matches, it holds all that is retained. A key needs no match once it has had 256 writes, since a busy one may never have one.
 
 **What failed on the way.** Nothing. One of those 1,431 files named another real skip than its source: one that lies across the bound, beside a resync.

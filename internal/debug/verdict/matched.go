@@ -3,12 +3,17 @@ package verdict
 import (
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/format/source"
 )
+
+// busyWrites is how often a key is written before it needs no match, which a busy one may never have.
+// A difference that outlives so many writes is one that the state hashes show. A whole state has no such hash.
+const busyWrites = 256
 
 // Unsurveyed reports whether logs that begin partway may have lost a split that reaches into a range, and that Survey misses.
 // Under another reducer than the replicas', it sees only what the records show at a match. So each key must
@@ -32,7 +37,7 @@ func Unsurveyed(ctx context.Context, src source.Source, q Query) (bool, error) {
 	if fits, err := in.reproducesFirst(ends); fits || err != nil {
 		return false, err
 	}
-	m := keyMatches{lost: lost, seed: maphash.MakeSeed(), tangled: map[string]bool{}, held: map[keyEvents]int{}}
+	m := keyMatches{lost: lost, seed: maphash.MakeSeed(), tangled: map[string]bool{}, busy: map[string]bool{}, held: map[keyEvents]int{}}
 	for _, e := range ends {
 		if reached, err := m.add(in.extent, e); !reached || err != nil {
 			return true, err
@@ -43,6 +48,7 @@ func Unsurveyed(ctx context.Context, src source.Source, q Query) (bool, error) {
 			delete(m.tangled, at.key)
 		}
 	}
+	maps.DeleteFunc(m.tangled, func(key string, _ bool) bool { return m.busy[key] })
 	return len(m.tangled) > 0, nil
 }
 
@@ -97,7 +103,8 @@ type keyEvents struct {
 type keyMatches struct {
 	lost    *history.Cut
 	seed    maphash.Seed
-	tangled map[string]bool   // some lineage applied a lost event to it after another, so the lost ones alone are no match
+	tangled map[string]bool // some lineage applied a lost event to it after another, so the lost ones alone are no match
+	busy    map[string]bool
 	held    map[keyEvents]int // by how many lineages
 }
 
@@ -117,7 +124,9 @@ func (m *keyMatches) add(x *extent, e *end) (bool, error) {
 		}
 		for _, c := range record.Changes {
 			past := sums[c.Key]
-			if n := len(past); m.lost.Has(record.Dot) && n > 0 {
+			if n := len(past); n > busyWrites && !record.Whole() {
+				m.busy[c.Key] = true
+			} else if m.lost.Has(record.Dot) && n > 0 {
 				m.tangled[c.Key], sums[c.Key] = true, past[n-1:]
 			} else if n > 0 {
 				sums[c.Key] = append(past, past[n-1]+maphash.Comparable(m.seed, record.Dot))
