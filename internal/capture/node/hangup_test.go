@@ -220,6 +220,14 @@ func TestAKillIsKnownThoughOneNodeIsCutOff(t *testing.T) {
 	}
 }
 
+// unseenClose is a connection whose close a cut keeps from the other end.
+type unseenClose struct{ *link }
+
+func (c unseenClose) Close() error {
+	c.once.Do(func() { close(c.closed) })
+	return c.SetDeadline(time.Now())
+}
+
 // Each pair of pasts leaves the nodes the same, so whatever they answer is wrong or needless in one of them.
 func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 	for name, past := range map[string]func(r *rig, ends bool){
@@ -232,6 +240,32 @@ func TestNoNodeCanTellAnEndThatItMissedFromACut(t *testing.T) {
 				drop(r.names()...)
 				loadAndSplit(next)
 			}
+		},
+		"a kill just after one node has lost it, or a cut with its other connections closed": func(r *rig, ends bool) {
+			config := Must(r.admin.Authority.Issue("next", cluster.RoleRecorder, r.admin.Map))
+			var others sync.Map
+			dial := func(ctx context.Context, addr string) (net.Conn, error) {
+				conn, err := r.dialer("next")(ctx, addr)
+				if err == nil && addr == "n0:1" {
+					r.Cleanup(func() { _ = conn.Close() })
+					return unseenClose{conn.(*link)}, nil
+				} else if err == nil {
+					others.Store(addr, conn)
+				}
+				return conn, err
+			}
+			next := Must(recorder.Open(recorder.Options{Destination: uplink.Cluster(config, dial), Spool: r.TempDir()}))
+			r.Cleanup(func() { crash(next) })
+			r.unload("a", "b")
+			time.Sleep(time.Second)
+			if r.cut("next", "*"); ends {
+				crash(next)
+				return
+			}
+			for _, conn := range others.Range {
+				_ = conn.(net.Conn).Close()
+			}
+			loadAndSplit(next)
 		},
 		"a close or a cut, while all nodes are down": func(r *rig, ends bool) {
 			next := r.recorder("next")

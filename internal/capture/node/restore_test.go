@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/splitpoint/internal/base/disk"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/capture/node"
 	"example.com/splitpoint/internal/cluster"
@@ -200,4 +202,40 @@ func TestBlocksFromBeforeAnErasureAreErasedAgain(t *testing.T) {
 		r.awaitReady("n0")
 		r.expectErased()
 	})
+}
+
+// dotted lists the working folder, for which a MemFS has no name.
+type dotted struct{ vfs.FS }
+
+func (d dotted) List(dir string) ([]string, error) { return d.FS.List(strings.TrimPrefix(dir, ".")) }
+
+func TestBytesThatComeBackUnknownToTheIndexLoseTheirErasedRooms(t *testing.T) {
+	for name, stamped := range map[string]bool{"a file that has since been rewritten": false, "a longer file, with the backup's stamp": true} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.recordDoomed(r.recorder("recorder"))
+				early := r.snapshot("n0")
+				r.edit(membership.Erase(doomed))
+				r.expectErased()
+				Check(disk.SyncDir(r.hosts["n0"].fs, "")) // or the kill takes its own stamp
+				r.kill("n0")
+				fs, old := r.hosts["n0"].fs, files(early, "data/blocks")[0]
+				if stamped {
+					r.hosts["n0"].wrap = func(fs vfs.FS) vfs.FS { return dotted{fs} }
+					now := Must(fs.OpenReadWrite(files(fs, "data/blocks")[0], ""))
+					Must(now.WriteAt([]byte(secret), Must(now.Stat()).Size()))
+					stamp := Must(fs.Create("data.wear-1-1", ""))
+					Check(errors.Join(now.Sync(), now.Close(), stamp.Close()))
+				} else {
+					Check(vfs.CopyAcrossFS(early, old, fs, strings.Replace(old, ".blocks", "99.blocks", 1)))
+					Check(disk.SyncDir(fs, "data/blocks"))
+				}
+				r.expectTraces(secret, "n0/data/blocks")
+				r.start("n0")
+				r.awaitWhole()
+				r.expectErased()
+				r.expect("kept", "x1-100 y101-200 live")
+			})
+		})
+	}
 }

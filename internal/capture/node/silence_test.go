@@ -143,3 +143,14 @@ func TestASealForOneRecorderSparesTheOthers(t *testing.T) {
 		r.expect("r", "x1-5 restore6-6 y7-11 silent")
 	})
 }
+
+func TestARecorderThatOneNodeAloneMissesIsNotListedAsSilent(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.save(r.recorder("recorder"), "r", 1, 5, "x")
+		r.awaitWhole()
+		r.cut("n0", "n1", "n2", "recorder")
+		time.Sleep(30 * time.Second)
+		Equal(r.T, "what that node lists", r.hosts["n0"].node.Status().SilentLogs, 1)
+		Equal(r.T, "silent logs", len(Must(r.reader.SilentLogs(r.soon()))), 0)
+	})
+}

@@ -16,6 +16,8 @@ type stamp struct {
 	prefix string
 	path   string // empty until there is one
 	moved  time.Time
+	// twice says that there was an older one too at the start, so old files may be back among newer ones.
+	twice bool
 }
 
 const (
@@ -40,6 +42,7 @@ func openStamp(fs disk.FS, dir string) (s stamp, most protocol.Wear) {
 			most, s.path, older = wear, older, s.path
 		}
 		if older != "" {
+			s.twice = true
 			_ = fs.Remove(older) // the next start meets it again
 		}
 	}

@@ -45,7 +45,7 @@ type wear struct {
 	// belied says that a witness has shown it to be behind after it had caught up. Its store has then failed.
 	belied atomic.Bool
 	known  atomic.Pointer[protocol.Incarnations]
-	// unpurged says that it has fallen behind since the erased rooms were last looked for.
+	// unpurged says that it has fallen behind, or had old files put back, since the erased rooms were last looked for.
 	unpurged atomic.Bool
 	// hasFilledWitness says that a peer has answered which isn't protocol.WitnessReply.Unfilled.
 	hasFilledWitness atomic.Bool
@@ -100,6 +100,9 @@ func openWear(fs disk.FS, dir string, view *cluster.View, s *store.Store, log *s
 		var most protocol.Wear
 		if w.stamp, most = openStamp(fs, dir); most.Less(decodeWear(content[:size])) {
 			most = decodeWear(content[:size])
+		}
+		if w.stamp.twice { // the index may have outlived the copy, and with it the count of erasures
+			w.unpurged.Store(true)
 		}
 		err = w.learn(w.name, most)
 	}

@@ -44,6 +44,9 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) (result Scrubbe
 		if err == nil && s.Err() == nil {
 			err = s.shelf.blank(f.id, erased)
 		}
+		if err == nil && s.Err() == nil && f.size == 0 { // the index doesn't know it, so it may be from a backup
+			err = s.blankFile(f.id, false, pace)
+		}
 		if err != nil {
 			return result, err
 		}

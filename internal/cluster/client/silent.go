@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/format/source"
@@ -33,7 +35,24 @@ func (c *Client) SilentLogs(ctx context.Context) (logs []protocol.SilentLog, err
 			}
 		}
 	}
+	logs = c.withoutHeard(ctx, m, logs)
 	// A node that has restarted may know of only a part of a silence.
 	slices.SortFunc(logs, func(a, b protocol.SilentLog) int { return cmp.Or(a.Compare(b), cmp.Compare(b.For, a.For)) })
 	return slices.CompactFunc(logs, func(a, b protocol.SilentLog) bool { return a.Compare(b) == 0 }), cmp.Or(ctx.Err(), err)
+}
+
+// withoutHeard drops the logs whose recorders some node hears. The one that lists them may have been out of touch with its peers too.
+func (c *Client) withoutHeard(ctx context.Context, m *cluster.Map, logs []protocol.SilentLog) []protocol.SilentLog {
+	heard := map[protocol.Session]bool{}
+	for _, log := range logs {
+		heard[log.Session] = false
+	}
+	for batch := range slices.Chunk(slices.Collect(maps.Keys(heard)), protocol.MaxBatch) {
+		for _, answer := range AskEach(ctx, c, m, patience, protocol.Heard, batch) {
+			for i, age := range answer.Reply[:min(len(answer.Reply), len(batch))] {
+				heard[batch[i]] = heard[batch[i]] || (age > 0 && age <= protocol.MaxLag)
+			}
+		}
+	}
+	return slices.DeleteFunc(logs, func(log protocol.SilentLog) bool { return heard[log.Session] })
 }

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"example.com/splitpoint/internal/cluster"
 )
 
 // The methods that find recorders which have gone silent.
 var (
 	// Heard gives the age of each session's last vouch, or zero if the node remembers none.
-	Heard = method[[]Session, []time.Duration](50, "heard", cluster.RoleNode, 1<<20)
+	Heard = method[[]Session, []time.Duration](50, "heard", readers, 1<<20)
 	// SilentLogs lists the next of those that the node is a home to, after the one given. The last page is empty.
 	SilentLogs = method[SilentLog, []SilentLog](51, "silent logs", readers, 0)
 )
