@@ -14,4 +14,6 @@ Status: fixed, with a residue
 
 **Cost.** One more call to each peer every 5 s, for ten minutes after an heir or a seal.
 
+**What failed on the way.** The excuse was first dated by the clock of the vouches, which a leap of the wall clock advances. A leap so brought a dead recorder back, in 2 of 1,500 simulated schedules (`TestALeapOfANodesClockBringsNoExcusedRecorderBack`).
+
 **Residue.** Until the node that has the excuse reaches the recorder or a peer that has met it, the operator's word that it is gone for good stands.

@@ -46,6 +46,7 @@ type rig struct {
 
 // host is one node's machine.
 type host struct {
+	leap    atomic.Int64 // of its wall clock
 	config  *cluster.Config
 	fs      *vfs.MemFS
 	wrap    func(vfs.FS) vfs.FS // if set, makes the disk faulty
@@ -133,7 +134,8 @@ func (r *rig) start(names ...string) {
 		if h.wrap != nil {
 			fs = h.wrap(fs)
 		}
-		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
+		now := func() time.Time { return time.Now().Add(time.Duration(h.leap.Load())) }
+		n := Must(node.Open(node.Options{View: view, Dir: "data", FS: fs, Now: now, Dial: r.dialer(name), Memory: cmp.Or(h.memory, 8<<20)}))
 		server := wire.NewServer(view, nil)
 		n.Register(server)
 		ctx, cancel := context.WithCancel(context.Background())

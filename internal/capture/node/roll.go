@@ -26,7 +26,8 @@ type attendance struct {
 	enrolled bool
 	hearsay  bool // only the node's file tells of it
 	turn     protocol.Turn
-	turned   moment // when that last changed
+	turned   moment    // when that last changed
+	learnt   time.Time // when the node heard of that, which no leap of a wall clock makes older
 	seat     protocol.Seat
 	origin   protocol.Session // as in originOf
 	first    moment           // its first call in this life, or zero
@@ -57,7 +58,7 @@ func (s *session) gone(now moment) bool { return !s.connected() || now-s.last > 
 // advance enrols a session, and raises its turn. Like the next three, it needs v.mu.
 func (v *vouches) advance(s *session, turn protocol.Turn, at moment) {
 	if !s.enrolled || turn > s.turn {
-		s.enrolled, s.turn, s.turned = true, turn, at
+		s.enrolled, s.turn, s.turned, s.learnt = true, turn, at, time.Now()
 		v.noteChange()
 	}
 }

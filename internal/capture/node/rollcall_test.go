@@ -78,3 +78,16 @@ func TestANodeThatWasDownBringsBackNoRecorderThoughManyHaveComeAndGone(t *testin
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
 	})
 }
+
+func TestALeapOfANodesClockBringsNoExcusedRecorderBack(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.recorder("gone")
+		r.unload("a", "b")
+		r.cut("gone", "*")
+		time.Sleep(15 * time.Second)
+		r.excuseAbsent(1)
+		r.hosts["n0"].leap.Store(int64(time.Minute))
+		time.Sleep(20 * time.Second)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}

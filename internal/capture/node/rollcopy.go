@@ -65,11 +65,11 @@ func (v *vouches) recall(sessions []protocol.Session, seen []protocol.Sighting, 
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for i := range min(len(sessions), len(seen)) {
-		s, met := v.sessions[sessions[i]], v.now()-time.Since(asked)-seen[i].Met
-		if s != nil && seen[i].Met > 0 && s.turn.Excused() && s.turn != protocol.Left && met > s.turned {
-			s.last = max(s.last, met)
+		s, met := v.sessions[sessions[i]], asked.Add(-seen[i].Met)
+		if s != nil && seen[i].Met > 0 && s.turn.Excused() && s.turn != protocol.Left && met.After(s.learnt) {
+			s.last = max(s.last, v.now()-time.Since(met))
 			v.setHungUp(s, false)
-			v.advance(s, s.turn+1, met)
+			v.advance(s, s.turn+1, s.last)
 		}
 	}
 }
