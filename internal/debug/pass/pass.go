@@ -31,6 +31,7 @@ import (
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/replay"
 	"example.com/splitpoint/internal/debug/timeline"
+	"example.com/splitpoint/internal/format/source"
 )
 
 const (
@@ -240,6 +241,9 @@ func (p *Pass) round(upTo uint64) (bool, error) {
 		if left := uint64(l.life.Stop - l.At.Pos); left > 0 {
 			// A round ends where a lane does, or thousands of short lives would all be open at once.
 			least, target = min(least, l.Size), min(target, l.Size+max(left, min(leastRound, p.Pace)))
+			if copied := l.crowding(); copied != nil {
+				target = min(target, max(copied.Size, l.Size+1))
+			}
 		}
 	}
 	if least == ^uint64(0) {
@@ -270,6 +274,19 @@ func (p *Pass) round(upTo uint64) (bool, error) {
 		p.kept, p.unkept = append(p.kept[max(len(p.kept)+1-keptStates, 0):], p.Clone()), 0
 	}
 	return true, nil
+}
+
+// crowding returns the copy with which a lane would have begun more than may wait, or nil.
+func (l *lane) crowding() *lineage.Life {
+	begun := 0
+	for _, life := range l.copies {
+		if life.Needed && life.From.Pos > l.At.Pos && !life.Restarts() {
+			if begun++; begun > idleLanes {
+				return life
+			}
+		}
+	}
+	return nil
 }
 
 // join begins each root that must be there before the next match, and each copy that is due.
@@ -381,13 +398,18 @@ func (p *Pass) Unbind() {
 // retireIdle ends the lanes that have no more records, once the others have gone far ahead.
 func (p *Pass) retireIdle() error {
 	idle := slices.DeleteFunc(slices.Clone(p.lanes), func(l *lane) bool { return l.At.Pos < l.life.Stop })
-	reach, spare := p.Reach(), len(idle)-idleLanes
-	if len(idle) == len(p.lanes) && len(p.waiting) == 0 {
-		return nil
+	reach, patient := p.Reach(), len(idle) == len(p.lanes) && len(p.waiting) == 0
+	if patient { // as at the end of each visit of a sweeper, so only those that were left behind are too many
+		idle = slices.DeleteFunc(idle, func(l *lane) bool {
+			return l.Size == reach || !l.life.Replaced && l.life.Log.Tail != source.Closed && l.life.Log.Tail != source.Sealed
+		})
 	}
+	spare := len(idle) - idleLanes
 	slices.SortStableFunc(idle, func(x, y *lane) int { return cmp.Compare(x.Size, y.Size) })
 	for _, l := range idle {
-		if !l.life.Compared {
+		if patient && spare <= 0 {
+			break
+		} else if !l.life.Compared {
 			p.drop(l)
 			continue
 		}
@@ -432,6 +454,9 @@ func (p *Pass) awaited(ended *lane) (bool, error) {
 		// Until it applies an event that the ended lane hasn't heard of, its repeats and checks are in their range.
 		if l.At.Pos < l.life.Stop && heard.Contains(l.Cut) {
 			return true, nil
+		}
+		if l.Cut.Contains(heard) {
+			continue
 		}
 		for dot := range p.Hints.Late {
 			if heard.Has(dot) && !l.Cut.Has(dot) && !l.skipped.Has(dot) {

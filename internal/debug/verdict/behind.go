@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,8 +50,9 @@ func (f *findings) behind() ([]Behind, error) {
 			found = append(found, Behind{Replica: e.life.Begins.Replica, Events: lacking.Size()})
 		}
 	}
+	ladder := ladderOf(placed)
 	return found, each(lacks, func(lacking *history.Cut) error {
-		first, since, err := f.firstLacked(lacking, placed)
+		first, since, err := f.firstLacked(lacking, ladder.beyond(all.Without(lacking)), placed)
 		for _, i := range alike[string(lacking.Bytes())] {
 			found[i].First, found[i].Since = first, since
 		}
@@ -58,13 +60,49 @@ func (f *findings) behind() ([]Behind, error) {
 	})
 }
 
-// firstLacked returns the first of some events that others have, and when one of those first applied it.
-func (f *findings) firstLacked(lacking *history.Cut, others []*end) (id history.ID, since time.Time, _ error) {
-	for _, other := range others {
-		if other.cut.Intersect(lacking).Size() == 0 {
+// ladder has some lineages from the furthest down. Of thousands that were left in turn, each has all that the next has.
+type ladder []rung
+
+type rung struct {
+	*end
+	size   uint64
+	nested bool // in the one before
+}
+
+func ladderOf(ends []*end) (l ladder) {
+	for _, e := range ends {
+		l = append(l, rung{end: e, size: e.cut.Size()})
+	}
+	slices.SortStableFunc(l, func(x, y rung) int { return cmp.Compare(y.size, x.size) })
+	for i := 1; i < len(l); i++ {
+		l[i].nested = l[i-1].cut.Contains(l[i].cut)
+	}
+	return l
+}
+
+// beyond returns those that have an event outside a cut.
+func (l ladder) beyond(cut *history.Cut) (ends []*end) {
+	size, inside := cut.Size(), false
+	for _, r := range l {
+		if inside = inside && r.nested || r.size <= size && cut.Contains(r.cut); !inside {
+			ends = append(ends, r.end)
+		}
+	}
+	return ends
+}
+
+// firstLacked returns the first of some events that some donors among others have, and when one of those first applied it.
+func (f *findings) firstLacked(lacking *history.Cut, donors, others []*end) (id history.ID, since time.Time, _ error) {
+	var found []history.Place // a lineage that passes through one of these has that for its first too
+	for _, other := range donors {
+		if slices.ContainsFunc(found, func(at history.Place) bool { return other.life.Through(other.pos, at) }) || other.cut.Intersect(lacking).Size() == 0 {
 			continue
 		}
-		first, err := earliestOf(other, others, lacking)
+		first, err := firstOf(other, lacking)
+		if first != nil {
+			found = append(found, history.Place{Replica: first.Log.Replica, Pos: first.Pos})
+			first, err = earliestOf(first, others, lacking)
+		}
 		switch {
 		case err != nil:
 			return id, since, err
@@ -121,18 +159,20 @@ func (f *findings) lagging() (lagging []Behind, err error) {
 	return lagging, err
 }
 
-// earliestOf is firstOf, but an event may have been applied before its parents, or without them.
-func earliestOf(donor *end, donors []*end, set *history.Cut) (*timeline.Entry, error) {
-	first, err := firstOf(donor, set)
-	for first != nil && err == nil {
+// earliestOf goes back from a lineage's first record of a set, since an event may have been applied before its parents, or without them.
+func earliestOf(first *timeline.Entry, donors []*end, set *history.Cut) (*timeline.Entry, error) {
+	for {
 		parents := history.NewCut(set.Origins())
 		for _, parent := range append(slices.Clip(first.ParentDots), history.Dot{Origin: first.Dot.Origin, Seq: first.Dot.Seq - 1}) {
 			parents.AddThrough(parent)
 		}
 		lacking := set.Intersect(parents)
+		if lacking.Size() == 0 {
+			return first, nil
+		}
 		holder := slices.IndexFunc(donors, func(e *end) bool { return e.cut.Intersect(lacking).Size() > 0 })
 		if holder < 0 {
-			break
+			return first, nil
 		}
 		earlier, err := firstOf(donors[holder], lacking)
 		if earlier == nil {
@@ -142,7 +182,6 @@ func earliestOf(donor *end, donors []*end, set *history.Cut) (*timeline.Entry, e
 		taken.Add(first.Dot)
 		first, set = earlier, set.Without(taken)
 	}
-	return first, err
 }
 
 // firstOf returns a lineage's first record of any event in a set, or nil if that isn't on record.

@@ -1,0 +1,67 @@
+package verdict_test
+
+import (
+	"fmt"
+	"testing"
+
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/lab/memory"
+)
+
+// loadAndUnload has a new replica load what another holds, exchange two events with it, and leave.
+func loadAndUnload(p *play, stays *actor) *actor {
+	stays.log("check", "hash")
+	guest := p.cast(fmt.Sprint("guest", len(p.actors)))
+	guest.loads(*stays, len(stays.records))
+	run(1, "n+1", guest, stays)
+	run(1, "n+1", stays, guest)
+	guest.log("check", "hash")
+	return guest
+}
+
+// Each pair of the replicas that had left was judged on all the events since, and listed as behind by a search of all.
+func TestReplicasThatLoadARoomInTurnTakeNoWorkByTheirCube(t *testing.T) {
+	const loads, kilobytesEach = 200, 800 // about three times the need
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	for range loads {
+		loadAndUnload(p, a)
+	}
+	last := loadAndUnload(p, a)
+	a.botch(last.make("n+1"), "n+2")
+	src, before := p.capture(), bytesAllocated()
+	report := Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))
+	if each := (bytesAllocated() - before) / 1000 / loads; each > kilobytesEach {
+		t.Errorf("it took %d kB for each load", each)
+	}
+	Equal(t, "the answer", gist(report), "misapplied "+last.name+":1 on a [n]")
+	Equal(t, "the replicas that are behind", len(report.Behind), loads+1)
+	Equal(t, "the first that b lacks", report.Behind[0].First.String(), "kim:2")
+}
+
+func TestASweeperThatKeepsUpEndsTheLanesOfReplicasThatHaveLeft(t *testing.T) {
+	const loads = 40
+	p, a, b := newPlay()
+	run(1, "n+1", a, b)
+	src := p.capture()
+	sweeper, examined := verdict.NewSweeper(src, src, p.reducer()), int64(0)
+	for range loads {
+		captureNews(p, src, func() { loadAndUnload(p, a) })
+		src.SetTail(room, "a", source.Live)
+		examined += sweep(t, sweeper).Examined
+	}
+	if examined < loads {
+		t.Errorf("it has examined %d events of %d, and the rest wait for replicas that have left", examined, 2*loads+1)
+	}
+}
+
+// captureNews adds the records that some steps make.
+func captureNews(p *play, src *memory.Source, steps func()) {
+	for _, a := range p.actors {
+		clear(a.records)
+	}
+	steps()
+	p.captureMore(src, 0)
+}
