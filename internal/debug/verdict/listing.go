@@ -22,7 +22,7 @@ import (
 const (
 	// relistAfter is how stale the listing of a live room may get.
 	relistAfter = 10 * time.Second
-	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
+	// A listing that takes longer than quickListing is followed by a rest of relistAfter, also in an idle room.
 	quickListing = time.Second
 	// ListedSplits is the most that are listed of one room: its earliest, its newest, and others that last.
 	ListedSplits = 64
@@ -86,7 +86,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case (grew || !news && l.took > quickListing) && since < 10*l.took, grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
+	case (grew || !news && l.took > quickListing) && since < min(10*l.took, relistAfter), grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
 		return false, nil
 	}
 	began, before := time.Now(), r.book.Listing

@@ -1,0 +1,51 @@
+package verdict_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/splitpoint/history"
+	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/debug/verdict"
+	"example.com/splitpoint/reducer"
+)
+
+// stalling takes 8 seconds over the call that brings its count to zero.
+type stalling struct {
+	reducer.Reducer
+	left *atomic.Int64
+}
+
+func (s stalling) Apply(event reducer.Event, keys []history.Change) error {
+	if s.left.Add(-1) == 0 {
+		time.Sleep(8 * time.Second)
+	}
+	return s.Reducer.Apply(event, keys)
+}
+
+func TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit(t *testing.T) {
+	for call, stalled := int64(1), true; stalled; call++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld("a: p:1 x+1, p:2 x+1 as x+7\nb: p:1 x+1, p:2 x+1")
+			left := new(atomic.Int64)
+			left.Store(call)
+			s := verdict.NewSweeper(w, w, stalling{calculator, left})
+			Equal(t, "splits at first", len(sweep(t, s).Splits), 1)
+			stalled = left.Swap(0) <= 0
+			w.play("a", "p:3 y+1")
+			w.play("b", "p:3 y+1 as y+7")
+			for seq, began := 4, time.Now(); len(Must(s.Sweep(t.Context(), room)).Splits) < 2; seq++ {
+				if time.Since(began) > 15*time.Second {
+					t.Fatalf("after a stall in call %d, the second split isn't listed", call)
+				}
+				time.Sleep(time.Second)
+				for _, replica := range []string{"a", "b"} {
+					w.play(replica, fmt.Sprintf("p:%d z+1", seq))
+				}
+			}
+		})
+	}
+}
