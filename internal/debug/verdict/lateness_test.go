@@ -191,18 +191,18 @@ func TestAMoveWithNoFromThatFitsAnotherReplicaMakesNoSkip(t *testing.T) {
 	p.want(t, "agree")
 }
 
-// awaiting is a live room in which b's clock is some time slow, and its parent comes a second from now.
-func awaiting(slow time.Duration) (*play, source.Source) {
+// awaiting is a live room in which the replicas' clocks are some time slow, and b's parent comes a second from now.
+func awaiting(slowA, slowB time.Duration) (*play, source.Source) {
 	p, a, b := newPlay()
 	began := time.Now()
 	run(5, "k+1", a, b)
 	parent := a.make("k+1")
 	b.apply(a.make("j+1"), a.make("j+1"))
 	for _, line := range a.records {
-		line["time"] = began
+		line["time"] = began.Add(-slowA)
 	}
 	for _, line := range b.records {
-		line["time"] = began.Add(-slow)
+		line["time"] = began.Add(-slowB)
 	}
 	src := p.capture()
 	src.SetTail(room, "a", source.Live)
@@ -219,14 +219,14 @@ func awaiting(slow time.Duration) (*play, source.Source) {
 
 func TestAQueryWaitsForTheParentOfAReplicaWhoseClockIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, src := awaiting(time.Hour)
+		p, src := awaiting(0, time.Hour)
 		Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "agree")
 	})
 }
 
 func TestAnExportWithABoundWaitsForAParentThatIsOnItsWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, src := awaiting(0)
+		p, src := awaiting(0, 0)
 		path := filepath.Join(t.TempDir(), "part")
 		Must(archive.Export(t.Context(), path, src, archive.Request{Room: room, Until: at("b:6"), Reducer: p.reducer()}))
 		file := Must(archive.Open(t.Context(), path, nil))
