@@ -16,4 +16,4 @@ Status: fixed
 
 **What it rests on.** A run's start is compared with a node's clock, with a second to spare. The slowest of the answering nodes' clocks counts. If the recorder that opened the later run was further behind than that, a stay that lay within its error can be missed.
 
-**What failed on the way.** On paper, calling the roll for every run's start. One paused server would then have refused nearly all rooms, and every verdict would have waited for all recorders.
+**What failed on the way.** On paper, calling the roll for every run's start. One paused server would then have refused nearly all rooms, and every verdict would have waited for all recorders. The first form of the fix crashed on `--hash`, whose range has no part in each log: `TestAPageWaitsOnlyForARunThatMayLieBeforeItsStates`.

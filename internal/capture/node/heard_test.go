@@ -167,6 +167,24 @@ func TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped(t *testing
 	}
 }
 
+func TestAPageWaitsOnlyForARunThatMayLieBeforeItsStates(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, away := r.stayAway(2)
+		addOne(Must(home.Log("r", "b")), 3, 3)
+		r.flush(home)
+		ask := func(a, b history.Pos) verdict.Outcome {
+			states := []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}
+			return Must(verdict.Bisect(r.soon(), r.reader, verdict.Query{Room: "r", Reducer: kv.Reducer{}, States: states})).Outcome
+		}
+		Equal(r.T, "before that run", ask(1, 1), verdict.Agree)
+		Equal(r.T, "after it", ask(3, 2), verdict.Refused)
+		r.heal()
+		r.flush(away)
+		time.Sleep(5 * time.Second)
+		Equal(r.T, "once it has come", ask(3, 3), verdict.Agree)
+	})
+}
+
 func TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after func(a, b *recorder.Log)

@@ -180,24 +180,31 @@ func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing
 // doubtsBetweenRuns lists the places in the range at which one may lie before a later run. They are slight too.
 func (in *inquiry) doubtsBetweenRuns() (doubts []source.Missing, _ error) {
 	for _, l := range in.extent.logs {
-		if len(l.Unproved) == 0 {
-			continue
-		}
-		first, err := in.extent.bounds.First(l.Log)
-		if err != nil {
-			return nil, err
-		}
-		last := l.part.Last()
-		if len(in.States) == 0 && (l.part.Open || in.Until.Replica != l.Replica) {
-			last++ // a run just before the next record may lie in the range, though that doesn't
-		}
 		for _, pos := range l.Unproved {
-			if r := in.report; first <= pos && pos <= last && (r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)) {
+			inside, err := in.takesIn(l, pos)
+			if err != nil {
+				return nil, err
+			}
+			if r := in.report; inside && (r.Culprit == nil || in.mayUndo(l, pos, r.Culprit) || in.mayUndo(l, pos, r.Lasting)) {
 				doubts = append(doubts, unflushedFrom(l.Replica, pos))
 			}
 		}
 	}
 	return doubts, nil
+}
+
+// takesIn reports whether a run just before a position would lie in the range. A page has no parts, but only its states' lineages.
+func (in *inquiry) takesIn(l *log, pos history.Pos) (bool, error) {
+	if l.part == nil {
+		life := in.extent.At(history.Place{Replica: l.Replica, Pos: pos})
+		return life != nil && life.Needed && slices.ContainsFunc(in.States, func(at history.Place) bool { return at.Replica == l.Replica && at.Pos >= pos }), nil
+	}
+	last := l.part.Last()
+	if l.part.Open || in.Until.Replica != l.Replica {
+		last++ // the next record lies outside, but such a run needn't
+	}
+	first, err := in.extent.bounds.First(l.Log)
+	return first <= pos && pos <= last, err
 }
 
 // mayUndo reports whether a run just before a position may explain a culprit, or go wrong on an event before it.
