@@ -177,6 +177,8 @@ func (f *findings) checkCompared() error {
 	}
 	if err := f.checkSealed(); err != nil {
 		return err
+	} else if err := f.checkOpaque(); err != nil {
+		return err
 	}
 	if len(f.States) == 0 && !slices.ContainsFunc(x.ends, func(e *end) bool { return e.life.Log != x.ends[0].life.Log }) {
 		return f.blameRetention(&refusal{reason: source.Disjoint, detail: fmt.Sprintf("only replica %q has records in the range, so it was never compared", x.ends[0].life.Begins.Replica)})

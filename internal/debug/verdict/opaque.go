@@ -1,0 +1,92 @@
+package verdict
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"example.com/splitpoint/history"
+	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/format/source"
+)
+
+// checkOpaque refuses to agree on a whole state that starts blind, and was never held against another's.
+// Its hashes say nothing but at the very same events, and to construct those takes a snapshot.
+func (f *findings) checkOpaque() error {
+	// The sweeper has compared what is gone. And a late log's cut doesn't say all that it has.
+	if f.report.Background.Examined > 0 || slices.ContainsFunc(f.inUse, func(e *end) bool { return e.life.Root().Attached }) {
+		return nil
+	}
+	var met map[*lineage.Life]bool
+	for _, e := range f.inUse {
+		if e.lost == nil {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(f.inUse), func(other *end) bool { return other.life.Log == e.life.Log })
+		whole, err := e.life.Whole()
+		if whole && len(others) > 0 && met == nil {
+			met, err = f.extent.rootsThatMeet()
+		}
+		if err != nil {
+			return err
+		}
+		compared := !whole || len(others) == 0 || met[e.life.Root()]
+		for i := 0; i < len(others) && !compared; i++ {
+			p, err := f.probe([2]*end{e, others[i]}, ^uint64(0)>>2)
+			if compared = p.sure(); err != nil {
+				return err
+			}
+		}
+		if !compared {
+			return f.blameRetention(&refusal{reason: source.Earlier, detail: fmt.Sprintf(
+				"the records of replica %q never have the same events as another's, and no snapshot lets replay bring it there", e.life.Begins.Replica)})
+		}
+	}
+	return nil
+}
+
+// rootsThatMeet returns the roots of the lives that pass through a cut which another replica's does too.
+func (x *extent) rootsThatMeet() (map[*lineage.Life]bool, error) {
+	seed, met, holders := maphash.MakeSeed(), map[*lineage.Life]bool{}, map[uint64]*lineage.Life{}
+	for _, life := range x.Lives {
+		if !life.Needed || life.FollowsGap() {
+			continue
+		}
+		first, err := life.First()
+		if err != nil {
+			return nil, err
+		}
+		var sum uint64 // stands for the cut, with its holes filled
+		tops := map[uint32]history.Dot{}
+		raise := func(dot history.Dot) {
+			if top, known := tops[dot.Origin]; !known {
+				sum, tops[dot.Origin] = sum+maphash.Comparable(seed, dot), dot
+			} else if top.Seq < dot.Seq {
+				sum, tops[dot.Origin] = sum+maphash.Comparable(seed, dot)-maphash.Comparable(seed, top), dot
+			}
+		}
+		pass := func() {
+			if holder := holders[sum]; holder == nil {
+				holders[sum] = life
+			} else if holder.Log != life.Log {
+				met[holder.Root()], met[life.Root()] = true, true
+			}
+		}
+		for top := range first.Cut.Tops() {
+			raise(top)
+		}
+		pass()
+		for e, err := range life.Log.Scan(life.Base+1, life.Stop) {
+			if err != nil {
+				return nil, err
+			} else if e.Kind == history.Event {
+				for _, parent := range e.ParentDots {
+					raise(parent)
+				}
+				raise(e.Dot)
+				pass()
+			}
+		}
+	}
+	return met, nil
+}
