@@ -242,6 +242,8 @@ func (n *Node) Status() protocol.NodeStatus {
 		status.Failure = err.Error()
 	} else if n.store.Full() {
 		status.Failure = store.ErrFull.Error()
+	} else if n.store.Hangs() {
+		status.Failure = "a write to the disk hangs"
 	}
 	return status
 }

@@ -37,6 +37,37 @@ func (f stallingFile) SyncData() error {
 	return f.File.SyncData()
 }
 
+// frozen is a disk on which the write-ahead log's syncs hang.
+type frozen stalling
+
+func (f frozen) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err == nil && strings.Contains(name, "/wal/") {
+		file = stallingFile{file, f.stalled}
+	}
+	return file, err
+}
+
+func TestANodeWhoseDiskHangsSaysThatItTakesNoWrites(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		var hangs atomic.Bool
+		defer hangs.Store(false)
+		h := r.hosts["n0"]
+		h.wrap = func(fs vfs.FS) vfs.FS { return frozen{fs, &hangs} }
+		r.wipe("n0")
+		r.awaitWhole()
+		hangs.Store(true)
+		r.record("r", 1, 10, "x")
+		time.Sleep(5 * time.Second)
+		Equal(t, "while it may only be slow", h.node.Status().Failure, "")
+		time.Sleep(30 * time.Second)
+		Equal(t, "after half a minute", h.node.Status().Failure, "a write to the disk hangs")
+		hangs.Store(false)
+		time.Sleep(time.Second)
+		Equal(t, "once it has returned", h.node.Status().Failure, "")
+	})
+}
+
 // The node has forgotten records that it acknowledged, in a rollback that no witness can have seen.
 func TestARestartedNodeVotesOnceItsPeersHaveRepairedEachOther(t *testing.T) {
 	withCluster(t, 3, func(r *rig) {

@@ -79,6 +79,9 @@ func (s *Store) Full() bool {
 	return s.full.Load() || (!s.space.lastShort.IsZero() && time.Since(s.space.lastShort) < 2*time.Second)
 }
 
+// Hangs reports whether a write has taken so long that the disk is more than slow.
+func (s *Store) Hangs() bool { return s.wal != nil && s.wal.Waiting() > 20*time.Second }
+
 // Refuses reports whether the store takes no writes, for now or for good.
 func (s *Store) Refuses() bool { return s.Err() != nil || s.Full() }
 

@@ -11,7 +11,7 @@ import (
 
 // Healthy implements monitor.Subject. The failure's own text stays in the log: it may name a room.
 func (r *runningNode) Healthy() error {
-	if r.node.Store().Refuses() {
+	if s := r.node.Store(); s.Refuses() || s.Hangs() {
 		return errors.New("the disk takes no writes")
 	}
 	return nil

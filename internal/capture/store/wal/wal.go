@@ -43,6 +43,7 @@ type Log struct {
 	dir       string
 	commits   atomic.Uint64
 	fileBytes int64
+	writing   atomic.Pointer[time.Time] // since when a commit is under way, if one is
 
 	mu     sync.Mutex
 	queue  []*group // waiting to be written; the last takes more entries
@@ -75,6 +76,14 @@ type group struct {
 
 // Commits is the number of the last durable commit.
 func (l *Log) Commits() uint64 { return l.commits.Load() }
+
+// Waiting is how long the commit that is under way has taken, or zero.
+func (l *Log) Waiting() time.Duration {
+	if began := l.writing.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
+}
 
 // Size is the bytes on disk.
 func (l *Log) Size() (size int64) {
@@ -122,7 +131,9 @@ func (l *Log) writeGroups() {
 		for g := l.nextGroup(); g != nil; g = l.nextGroup() {
 			began := time.Now()
 			if failure == nil {
+				l.writing.Store(&began)
 				failure = l.write(g)
+				l.writing.Store(nil)
 			}
 			l.mu.Lock()
 			if l.err == nil {
