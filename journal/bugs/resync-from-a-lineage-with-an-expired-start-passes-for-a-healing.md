@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestAResyncFromALineageWhoseStartHasExpiredHealsNoKeyThatStillDiffers` in `internal/lab/truth`.
 
 **Cost.** If that peer differs on the key by a fault of its own, the first split is reported as not healed too.
+
+**What failed on the way.** The first fix also covered a rollback within the split's own lineages, whose source is known, and kept a healed duplicate open. `TestPinnedTinyRooms` has that room, `retention_restore` 69489253.

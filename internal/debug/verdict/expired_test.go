@@ -88,3 +88,21 @@ func TestACheckDoesNotCountAgainADriftThatHasHealedAndExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenBugAColdKeyDriftsAfterEqualHashesPastRetention(t *testing.T) {
+	OpenBug(t, "cold-drift-after-equal-hash-checks-is-refused-as-expired")
+	p, a, b := newPlay()
+	c := p.cast("c")
+	run(1, "cold=1", a, b, c)
+	run(40, "n+1", a, b, c)
+	for _, each := range p.actors {
+		each.log("check", "hash")
+	}
+	a.secretly("cold=9")
+	run(1, "cold+1", a, b, c)
+	src := p.capture()
+	for _, each := range p.actors {
+		src.Expire(room, each.name, 16)
+	}
+	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift on a [cold] between [42 43]")
+}

@@ -19,8 +19,11 @@ func (f *findings) loadedSince(s sighting) bool {
 	}
 	return slices.ContainsFunc(f.inUse, func(e *end) bool {
 		root := e.life.Root()
-		// The wrong replica may also have loaded a state whose lineage runs back into what has expired.
-		reloaded := root.Start == timeline.AfterExpiry && e.life != root && e.life.Begins.Replica == s.incident.Sides[s.side].Replica
+		// The wrong replica may also have loaded a state from a third lineage, whose start has expired.
+		reloaded := root.Start == timeline.AfterExpiry && e.life != root && e.life.Begins.Replica == s.incident.Sides[s.side].Replica &&
+			!slices.ContainsFunc(s.incident.Sides[:], func(at history.Place) bool {
+				return at.Replica == root.Begins.Replica || f.extent.At(at).Through(at.Pos, root.Begins)
+			})
 		if !root.Restored() && !reloaded || f.holds(e, s.incident, 0) || f.holds(e, s.incident, 1) {
 			return false
 		} else if first, err := root.First(); err != nil || !first.Cut.Has(f.origins.Dot(s.ID)) {

@@ -422,7 +422,7 @@ func (f *family) examine(ctx context.Context, schedules []schedule, number uint6
 
 // These tiny rooms once failed.
 func TestPinnedTinyRooms(t *testing.T) {
-	for name, numbers := range map[string][]uint64{"retention_restore": {989876056}} {
+	for name, numbers := range map[string][]uint64{"retention_restore": {989876056, 69489253}} {
 		f := families[slices.IndexFunc(families, func(f family) bool { return f.name == name })]
 		for _, number := range numbers {
 			if failed := f.examine(t.Context(), f.schedules(), number); failed != nil {
