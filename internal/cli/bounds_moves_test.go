@@ -210,3 +210,12 @@ func TestACheckMakesNoLineageWholeAcrossAGap(t *testing.T) {
 		` + page("b", 107) + ` --since b:5 => 1 b misapplied event x:6`)
 	newShell(t, newCounters("a: x1-8 \n b: x1 x2-4~ check from=a:4 x5 \n c: from=b:7 x6-8")).expect("bisect r a c => 0 \n" + page("b", 5) + " => 0")
 }
+
+func TestAWholeStateWithNoSnapshotDoesNotBlameTheReducer(t *testing.T) {
+	c := capture{t, t.TempDir()}
+	c.run(`{"room":"r","replica":"a","pos":1,"restore":{"cut":{"p":1},"whole":{"hash":"h1"}}}
+{"room":"r","replica":"b","pos":1,"id":"q:1","payload":0,"whole":{"before":"h0","after":"h2","state":0}}
+`, 0, `"saved"`, "record", "--complete")
+	c.run("", 2, "no saved record on the way to position 1 has a snapshot", "state", "r", "a")
+	c.run("", 2, "the reducer doesn't reproduce", "state", "r", "b")
+}

@@ -199,10 +199,26 @@ func (g *gatherer) expandWhole() error {
 	}
 	state, known, err := g.point.replayer.State(value)
 	if err == nil && !known && !g.unsure(history.WholeKey) {
-		return fmt.Errorf("the whole state is unknown, since the reducer doesn't reproduce the log from a snapshot up to position %d", g.whole.Pos)
+		return g.whyNoWhole()
 	}
 	g.values[history.WholeKey] = state
 	return err
+}
+
+// whyNoWhole says why a whole state can't be worked out.
+func (g *gatherer) whyNoWhole() error {
+	basis, err := replay.Basis(g.whole)
+	if err != nil {
+		return err
+	}
+	oldest := basis[len(basis)-1]
+	first, err := g.point.forest.Entry(history.Place{Replica: oldest.Replica, Pos: oldest.From})
+	if err != nil {
+		return err
+	} else if !first.Whole() || first.Extra.Snapshot == nil {
+		return fmt.Errorf("the whole state is unknown, since no saved record on the way to position %d has a snapshot", g.whole.Pos)
+	}
+	return fmt.Errorf("the whole state is unknown, since the reducer doesn't reproduce the log from a snapshot up to position %d", g.whole.Pos)
 }
 
 // shortfall says why some keys are unknown, if any are.
