@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A log that has ended and wholly expired isn't compared, and only the compared logs were looked at for a run that no node knows.
 
-**Fix.** Such a log is in doubt like any closed one that lacks events, unless the lists of members leave it out. So the roll is called, and there is no `agree` while a live peer lists it.
+**Fix.** Such a log is in doubt like any closed one, unless the lists of members leave it out. So the roll is called, and there is no `agree` while it lacks events and a live peer lists it.
 
 **Test.** `TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff` in `internal/capture/node`.
 
 **Cost.** A room whose live replicas go on listing one that has left stays refused after that one's log has expired, as it was before.
+
+**What failed on the way.** At first a peer's list was enough, so an idle room whose replicas expire one by one was refused. Seed 100722437 of the fault simulation showed that.

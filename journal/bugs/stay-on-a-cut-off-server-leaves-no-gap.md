@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The roll was called only for a run that might follow a log's last one. One may as well lie before any later run, and after a rollback no record hints at it.
 
-**Fix.** A node's head says through when every recorder on its roll has vouched for the room. The starts of the runs that began later are `source.Log.Unproved`. A verdict that rests on one calls the roll, and is `unflushed` while a recorder is cut off. An export keeps those positions.
+**Fix.** A node's head says through when every recorder on its roll has vouched for the room. The starts of the runs that began later are `source.Log.Unproved`. A verdict that rests on one calls the roll, and is `unflushed` while a recorder is cut off. So is the answer that a hash is nowhere in such a log. An export keeps those positions.
 
 **Test.** `TestARunOnARecorderThatIsCutOffMayLieBetweenOthers` in `internal/capture/node`. `TestARecorderThatIsCutOffLeavesOtherRoomsTheirVerdicts` has the opposite cases.
 

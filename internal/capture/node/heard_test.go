@@ -3,7 +3,9 @@ package node_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/client"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/render"
 	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
@@ -276,6 +279,32 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 			})
 		})
 	}
+}
+
+func TestAListedReplicaWhoseLogHasExpiredKeepsNoRoomFromAgreeIfItLacksNothing(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b", "c")
+		r.outlive()
+		home := r.recorder("home")
+		for _, replica := range []string{"a", "b"} {
+			Check(Must(home.Log("r", replica, "a", "b", "c")).Restore(counterAt(1, 1)))
+		}
+		r.flush(home)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestAHashMayLieInARunBetweenOthers(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		home, _ := r.stayAway(99)
+		Check(Must(home.Log("r", "b")).Restore(counterAt(3, 3)))
+		r.flush(home)
+		hash := func(count int) string { return Must(recorder.HashState(maps.All(counterAt(2, count).Values))).String() }
+		_, err := inspect.FindHashes(r.soon(), r.reader, inspect.AlertQuery{Room: "r", Hashes: [2]string{"a=" + hash(2), "b=" + hash(99)}})
+		if !errors.As(err, new(*source.MissingError)) {
+			r.Errorf("a hash of the unheard run gives: %v", err)
+		}
+	})
 }
 
 func TestAReportNamesASealedRunThatAnotherHasFollowed(t *testing.T) {

@@ -106,11 +106,13 @@ func (r *Room) Fresh(replicas []string) (*Room, error) {
 // Unwritten reports whether a log has no writer, so that the replica may have gone on in a run that no node knows.
 func (l *Log) Unwritten() bool { return l.Tail == source.Closed || l.Inherited }
 
-// Heard is Fresh, for replicas whose logs may be Unwritten. It then calls the roll,
+// Heard is Fresh, for replicas whose logs may be Unwritten, or have Unproved positions. It then calls the roll,
 // and if that fails with the given error, those logs read as silent.
 func (r *Room) Heard(replicas []string, doubt error) (*Room, error) {
 	var unheard error
-	wanted := func(l *Log) bool { return l.Unwritten() && slices.Contains(replicas, l.Replica) }
+	wanted := func(l *Log) bool {
+		return (l.Unwritten() || len(l.Unproved) > 0) && slices.Contains(replicas, l.Replica)
+	}
 	if caller, can := r.src.(source.RollCaller); can && slices.ContainsFunc(r.Logs, wanted) {
 		unheard = caller.CallRoll(r.ctx, r.Name)
 	} else if !slices.ContainsFunc(r.Logs, func(l *Log) bool { return l.Tail != source.Closed && slices.Contains(replicas, l.Replica) }) {

@@ -127,6 +127,15 @@ func (in *inquiry) mayHaveReturned() (logs []*timeline.Log) {
 	return logs
 }
 
+// lacksEvents reports whether a log that isn't compared may end short of one that is.
+func (in *inquiry) lacksEvents(l *timeline.Log) bool {
+	own, err := in.extent.cutAt(l.Replica, l.End)
+	return err != nil || slices.ContainsFunc(in.extent.logs, func(peer *log) bool {
+		cut, err := in.extent.cutAt(peer.Replica, max(peer.stop, peer.Expired))
+		return err != nil || !own.Contains(cut)
+	})
+}
+
 // doubts lists where the records hint at such a run: after the log of a replica that is in use, lacks
 // events and has no writer, or before a restore that begins a run and shows a drift.
 func (in *inquiry) doubts() (doubts []source.Missing) {
@@ -138,7 +147,7 @@ func (in *inquiry) doubts() (doubts []source.Missing) {
 	}
 	for _, l := range in.mayHaveReturned() {
 		lists := func(peer *log) bool { return peer.Running && slices.Contains(peer.Members, l.Replica) }
-		if r.Outcome == Agree && slices.ContainsFunc(in.extent.logs, lists) {
+		if r.Outcome == Agree && slices.ContainsFunc(in.extent.logs, lists) && in.lacksEvents(l) {
 			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
