@@ -8,12 +8,14 @@ Status: fixed, with a residue
 
 **Cause.** A node forgot such a try after 1.5 s, and nothing put the recorder on the roll.
 
-**Fix.** An old recorder hangs up after the handshake, so a node learns only its address and its credential's name. That pair now goes on the roll, which is stored and shared as before. It is excused by a recorder of this version that first calls from there after the last try, and leaves no unknown spool in its folder, or by `seal --silent-for`. A credential that may also read must keep trying for a second, since an old debugger tries for less.
+**Fix.** An old recorder hangs up after the handshake, so a node learns only its address and its credential's name. That pair now goes on the roll, which is stored and shared as before. It is excused by a recorder of this version that first calls from there, or sends a spool, after the last try, and leaves no unknown spool in its folder, or by `seal --silent-for`. A credential that may also read must keep trying for a second, since an old debugger tries for less.
 
 **Test.** `TestARecorderOfAnotherVersionMayHoldAnyRoom` and `TestWhatEndsTheWaitForARecorderOfAnotherVersion` in `internal/capture/node`. The first wanted `agree` once the tries stop, which is this bug: a pause and an end leave the nodes the same.
 
-**Cost.** If an old recorder's successor has another address or credential, or starts before it stops, or there is none, closed rooms are refused until `seal --silent-for`. So they are after an old sweeper, or a loop of old debuggers, with a credential that may record.
+**Cost.** If an old recorder's successor has another address or credential, or there is none, closed rooms are refused until `seal --silent-for`. So they are [in some other cases](upgrade-refuses-closed-rooms-after-old-programs-have-gone.md).
 
 **What failed on the way.** On paper: to speak enough of the old protocols to learn the session, and to see its end as a closed connection. Old programs would then hang or get new errors where they now name the version.
 
 **Residue.** Old recorders that share an address and a credential count as one, so the upgrade of one excuses another that is paused just then. One that is paused or cut off from before the nodes' upgrade is [a server that has never reached a node](agree-over-unheard-move.md).
+
+**Expected to fail.** `TestOpenBugTwoOldRecordersOfOneOrigin` in `internal/capture/node`.

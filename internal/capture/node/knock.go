@@ -43,10 +43,10 @@ func (v *vouches) noteKnock(from wire.Caller) {
 	}
 }
 
-// tookOver reports whether a recorder began at an origin after the last knock from there,
+// tookOver reports whether a recorder began at an origin, or sent a spool there, after the last knock from there,
 // and has left no spool in its folder that could be the knocker's. It needs v.mu.
 func (v *vouches) tookOver(heir *session, origin protocol.Session) bool {
-	if heir.origin != origin || !heir.inherited || heir.first <= v.sessions[origin].last {
+	if heir.origin != origin || !heir.inherited || max(heir.first, heir.cleared) <= v.sessions[origin].last {
 		return false
 	}
 	unknown := slices.Clone(heir.unsent)

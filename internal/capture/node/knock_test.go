@@ -101,6 +101,16 @@ func TestWhatEndsTheWaitForARecorderOfAnotherVersion(t *testing.T) {
 			r.recorderOn("unheard", spool)
 			r.recorderOn("old", spool)
 		}},
+		"a successor that began beside it has sent its spool": {want: "agree ", past: func(r *rig) {
+			spool, stop := r.TempDir(), r.knock(cluster.RoleRecorder)
+			r.cut("unheard", "*")
+			owner := r.recorderOn("unheard", spool)
+			give(owner, "other", 1, 1, "x")
+			r.recorderOn("old", spool)
+			time.Sleep(3 * time.Second)
+			stop()
+			crash(owner)
+		}},
 		"that owner is of this version": {want: "agree ", past: func(r *rig) {
 			knock(r, cluster.RoleRecorder, time.Second)
 			spool := r.TempDir()
@@ -118,4 +128,31 @@ func TestWhatEndsTheWaitForARecorderOfAnotherVersion(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenBugTwoOldRecordersOfOneOrigin(t *testing.T) {
+	OpenBug(t, "upgrade-agrees-over-a-paused-old-recorder")
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		pause, stop := r.knock(cluster.RoleRecorder), r.knock(cluster.RoleRecorder)
+		time.Sleep(3 * time.Second)
+		pause()
+		stop()
+		time.Sleep(time.Second)
+		r.recorder("old")
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestOpenBugAnOldDebuggerThatKeepsTrying(t *testing.T) {
+	OpenBug(t, "upgrade-refuses-closed-rooms-after-old-programs-have-gone")
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		stop := r.knock(cluster.RoleRecorder | cluster.RoleReader)
+		time.Sleep(3 * time.Second)
+		stop()
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
 }

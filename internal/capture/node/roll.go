@@ -36,6 +36,8 @@ type attendance struct {
 	met      moment           // the last in this life at which it is known to have heard the node, or zero
 	closed   moment           // when its end closed the connection soon after that, or zero
 
+	cleared moment // when it last told of one more spool that it has sent, or zero
+
 	// As in its last protocol.VouchRequest.
 	inherited                bool
 	sent, unsent, unreadable []uint64
@@ -85,6 +87,9 @@ func (v *vouches) note(s *session, request *protocol.VouchRequest) {
 		turn += 2
 	}
 	news := request.Inherited && (!s.inherited || !slices.Equal(request.Sent, s.sent))
+	if news && len(request.Sent) > len(s.sent) {
+		s.cleared = now
+	}
 	v.setHungUp(s, s.hungUp && !fresh)
 	s.hearsay, s.closed, s.seat = false, 0, request.Seat
 	s.waits = len(request.Behind) == cluster.Partitions && !request.Embedded

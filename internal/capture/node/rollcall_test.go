@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/format/source"
 )
 
 func TestARecorderThatOneNodeKnowsIsWaitedFor(t *testing.T) {
@@ -89,5 +91,22 @@ func TestALeapOfANodesClockBringsNoExcusedRecorderBack(t *testing.T) {
 		r.hosts["n0"].leap.Store(int64(time.Minute))
 		time.Sleep(20 * time.Second)
 		Equal(r.T, "the answer", r.answer(r.reader), "agree ")
+	})
+}
+
+func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b")
+		r.cut("next", "n2")
+		r.recorder("next")
+		time.Sleep(3 * time.Second)
+		r.kill("n0")
+		r.cut("next", "*")
+		time.Sleep(15 * time.Second)
+		r.cut("reader", "n1")
+		time.AfterFunc(2*time.Second, func() { r.mend("reader", "n1") })
+		time.AfterFunc(time.Second/10, func() { r.mend("reader", "n2") })
+		r.cut("reader", "n2") // so that the dead node's failure comes first
+		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), true)
 	})
 }

@@ -73,7 +73,7 @@ func (c *Client) CallRoll(ctx context.Context, room string) error {
 			return fmt.Errorf("%w (one of another version of the protocol; restart it on this one)", source.ErrCutOff)
 		}
 		waiting, news = append(waiting, r.value.Waiting...), nil
-		if answered++; len(pending) != 1 {
+		if answered++; answered != len(nodes)-1 || len(pending) == 0 { // a recorder that can save reaches two nodes
 			continue
 		}
 		// The last node may be paused. Or it may be waiting for a recorder that it alone knows, so it is asked for its list.
