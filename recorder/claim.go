@@ -186,7 +186,7 @@ func (r *round) open(w *writer, n *news) bool {
 	}
 	opening := protocol.Opening{
 		Log: w.log.id, Epoch: w.epoch, Tag: w.tag, Began: w.opening, Members: n.members, Revised: uint64(n.roster),
-		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd),
+		First: n.first, Overtaken: w.overtaken, Based: w.based(), Follows: w.follows * bit(w.atEnd && !w.standsIn),
 		Undated: w.recovered && !w.based() && w.log.recall(wordFlags)&flagHostTime != 0,
 	}
 	if w.told.roster = n.roster; !w.asked { // a node may keep the first try's session, which only a declaration outranks

@@ -3,6 +3,7 @@ package recorder
 import (
 	"sync"
 
+	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/cluster/protocol"
 	"example.com/splitpoint/internal/send/hook"
 )
@@ -10,9 +11,14 @@ import (
 // doubts carries a doubt from one run of a log to the next. The record that may have
 // been missed is the log's, so a later run that adds nothing must not close it either.
 type doubts struct {
-	mu sync.Mutex
-	// last has each log in doubt, with its last run that is so, or nil once that has finished.
-	last map[protocol.LogID]*Log
+	mu   sync.Mutex
+	last map[protocol.LogID]doubt
+}
+
+// doubt has a log's last run that is in doubt or, once that has finished, where it left the log.
+type doubt struct {
+	run *Log
+	end history.Pos
 }
 
 // raise puts a run in doubt.
@@ -20,7 +26,7 @@ func (d *doubts) raise(l *Log) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l.doubted.Store(true)
-	d.last[l.id] = l
+	d.last[l.id] = doubt{run: l}
 }
 
 // touches reports whether a run is in doubt, or may come to be by an earlier one.
@@ -31,13 +37,17 @@ func (d *doubts) touches(l *Log) bool {
 	return raised || l.doubted.Load()
 }
 
-// inherit is for a run whose turn has come.
+// inherit is for a run whose turn has come. If another recorder has taken the log further meanwhile, the doubt is over.
 func (d *doubts) inherit(l *Log) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if last, raised := d.last[l.id]; raised && last == nil {
+	switch last, raised := d.last[l.id]; {
+	case !raised || last.run != nil:
+	case l.writer.found > last.end:
+		delete(d.last, l.id)
+	default:
 		l.doubted.Store(true)
-		d.last[l.id] = l
+		d.last[l.id] = doubt{run: l}
 	}
 }
 
@@ -48,7 +58,7 @@ func (d *doubts) clear(l *Log) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if l.doubted.Store(false); d.last[l.id] == l {
+	if l.doubted.Store(false); d.last[l.id].run == l {
 		delete(d.last, l.id)
 	}
 }
@@ -62,7 +72,7 @@ func (d *doubts) bequeath(w *writer) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if last := d.last[l.id]; last == nil || last == l {
-		d.last[l.id] = nil
+	if last := d.last[l.id]; last.run == nil || last.run == l {
+		d.last[l.id] = doubt{end: max(w.found, w.end, last.end)}
 	}
 }

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"slices"
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
@@ -11,30 +12,38 @@ import (
 
 // link ties a log's runs together until the earlier has finished. Recorder.mu guards it.
 type link struct {
-	tag       uint64 // the run's first
-	successor *Log
-	finished  bool
+	tag        uint64 // the run's first
+	successors []*Log // those that name it
+	finished   bool
 }
 
-// releaseSuccessor is for a run that has finished, and whose queue is about to go.
-func (r *Recorder) releaseSuccessor(l *Log) {
+// wouldBeMissed reports whether a run has records with automatic positions. Numbers show a gap by
+// themselves, and the nodes forget a run that added nothing, so its stand-in would make a false one.
+func (l *Log) wouldBeMissed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.counted && l.last > 0
+}
+
+// releaseSuccessors is for a run that has finished, and whose queue is about to go.
+func (r *Recorder) releaseSuccessors(l *Log) {
 	r.mu.Lock()
-	next := l.link.successor
-	if l.link.finished, l.link.successor = true, nil; r.ending[l.id] == l {
+	waiting := slices.DeleteFunc(l.link.successors, func(next *Log) bool { return next.link.finished })
+	if l.link.finished, l.link.successors = true, nil; r.ending[l.id] == l {
 		delete(r.ending, l.id)
 	}
-	waits := next != nil && !next.link.finished
 	r.mu.Unlock()
-	if waits {
+	for _, next := range waiting {
 		next.mu.Lock()
-		defer next.mu.Unlock()
 		next.prior = 0
 		_ = next.queue.SetLabel(label(next.id, next.members, 0)) // a shorter one takes no room
+		next.mu.Unlock()
 	}
 }
 
 // standIn puts an empty, unclosed run in line before a recovered one, if that names a prior run
 // which the spool has lost. It has the lost one's tag, so nothing changes if the nodes know that.
+// Its label names itself, by which the next recorder knows to drop it, and to make its own in the right place.
 func (p *pump) standIn(w *writer, prior uint64) {
 	if prior == 0 || w.based() {
 		return
@@ -44,7 +53,7 @@ func (p *pump) standIn(w *writer, prior uint64) {
 			return
 		}
 	}
-	queue, err := p.recorder.spool.NewQueue(label(w.log.id, nil, 0))
+	queue, err := p.recorder.spool.NewQueue(label(w.log.id, nil, prior))
 	if err != nil {
 		p.report(w.errorAt(0, 0, err))
 		return
@@ -53,7 +62,7 @@ func (p *pump) standIn(w *writer, prior uint64) {
 	queue.SetWord(wordEpoch, protocol.EpochPlus(w.epoch, -time.Microsecond))
 	queue.SetWord(wordFlags, bit(w.hostTime)*flagHostTime|uint64(stopped)<<endingShift)
 	lost := &restoreLog(p.recorder, w.log.id, queue, nil, nil).writer
-	lost.late = w.late
+	lost.late, lost.standsIn = w.late, true
 	p.recovery.left++
 	p.admit(lost, time.Now())
 }

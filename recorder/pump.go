@@ -215,7 +215,7 @@ func (p *pump) resume(w *writer) {
 // finish forgets a run, and lets the next run of its log begin.
 func (p *pump) finish(w *writer) {
 	l := w.log
-	p.recorder.releaseSuccessor(l)
+	p.recorder.releaseSuccessors(l)
 	l.mu.Lock()
 	l.queue.Remove()
 	l.dirty = true

@@ -95,7 +95,7 @@ type Recorder struct {
 
 	mu     sync.Mutex
 	logs   map[protocol.LogID]*Log // nil once the recorder is stopping
-	ending map[protocol.LogID]*Log // the last run of each log that has left logs, until it has finished
+	ending map[protocol.LogID]*Log // each log's last run that has left logs and would be missed, until it has finished
 	dirty  []*writer               // those with news for the pump
 	freed  chan struct{}           // closed when the spool has more room; nil if nobody waits
 	finish sync.Once
@@ -120,7 +120,7 @@ func Open(options Options) (_ *Recorder, err error) {
 		}
 	}
 	r := &Recorder{options: options, logs: map[protocol.LogID]*Log{}, ending: map[protocol.LogID]*Log{}, opened: make(chan struct{}, 1)}
-	r.doubts.last = map[protocol.LogID]*Log{}
+	r.doubts.last = map[protocol.LogID]doubt{}
 	if err := r.createSpool(); err != nil {
 		return nil, errors.Join(fmt.Errorf("can't create a spool: %w", err), options.Destination.Close())
 	}
@@ -214,7 +214,7 @@ func (r *Recorder) open(id protocol.LogID) (*Log, error) {
 	l := newLog(r, id, queue)
 	l.dirty, l.writer.began, l.prior, l.link.tag = true, time.Now(), prior, l.writer.tag
 	if r.logs[id] = l; earlier != nil {
-		earlier.link.successor = l
+		earlier.link.successors = append(earlier.link.successors, l)
 	}
 	r.tell(l)
 	r.noteNewRun(&l.writer)
@@ -230,12 +230,13 @@ func (r *Recorder) tell(l *Log) {
 
 // forget lets the next call of Log start a new run.
 func (r *Recorder) forget(l *Log) {
+	missed := l.wouldBeMissed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.logs[l.id] != l {
 		return
 	}
-	if delete(r.logs, l.id); !l.link.finished {
+	if delete(r.logs, l.id); missed && !l.link.finished {
 		r.ending[l.id] = l
 	}
 }

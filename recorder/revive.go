@@ -17,7 +17,7 @@ const lastRoster = math.MaxUint32
 func (p *pump) revive(q spool.Leftover, late bool) {
 	id, members, prior := readLabel(q.Label)
 	report := func(err error) { p.report(&Error{Room: id.Room, Replica: id.Replica, Recovered: true, Err: err}) }
-	if q.Removed() {
+	if q.Removed() || prior != 0 && prior == q.Word(wordTag) { // or it is a stand-in
 		q.Remove()
 		return
 	}

@@ -77,6 +77,7 @@ type turn struct {
 	listed    bool    // it is on the pump's list for the next round
 	recovered bool    // its recorder is dead
 	late      bool    // and was found so after our start, so our host's runs may be under way beside it
+	standsIn  bool    // see standIn
 	inherited bool    // it is all sent, and only waits to be closed
 }
 

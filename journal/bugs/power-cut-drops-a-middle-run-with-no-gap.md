@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A queue with no head passes for one that was sent and removed, and nothing in the next said that another came before it.
 
-**Fix.** A run's label names the tag of the log's prior run until that one has finished. A recorder that finds such a label, and no such run, first opens an empty, unclosed one under that tag. If the nodes have that run, nothing changes. Otherwise the log has a gap there, until it is sealed.
+**Fix.** A run's label names the tag of the log's last run with automatic positions, until that one has finished. A recorder that finds such a label, and no such run, first opens an empty, unclosed one under that tag. If the nodes have that run, nothing changes. Otherwise the log has a gap there, until it is sealed.
 
 **Test.** `TestARunThatAPowerCutHasLostLeavesAGapBeforeTheNext` in `recorder`.
 
-**Cost.** A label may end with one more number, which earlier releases ignore. If the prior run was empty, and the nodes have forgotten it just as the spool's sender is killed, the gap is needless.
+**Cost.** A label may end with one more number, which earlier releases ignore.
+
+**What failed on the way.** Its first form [made false gaps](stand-in-run-leaves-a-false-gap.md).

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,11 +11,15 @@ import (
 
 	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
+	"example.com/splitpoint/internal/base/wait"
+	"example.com/splitpoint/internal/cluster"
 	"example.com/splitpoint/internal/cluster/membership"
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
 	"example.com/splitpoint/internal/debug/inspect"
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
+	"example.com/splitpoint/internal/send/uplink"
 	"example.com/splitpoint/recorder"
 )
 
@@ -81,6 +87,72 @@ func TestALogInDoubtIsNotVouchedForUntilItGoesOn(t *testing.T) {
 		r.save(rec, "r", 6, 6, "x")
 		Equal(r.T, "after a new position", tail(), source.Live)
 	})
+}
+
+func TestADoubtEndsWhenTheLogGoesOnElsewhere(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.record("r", 1, 5, "x")
+		rec := r.recorder("next")
+		load := func(doubted bool) {
+			log := Must(rec.Log("r", "a"))
+			if doubted {
+				log.Doubt()
+			}
+			Check(log.Close())
+			r.flush(rec)
+		}
+		load(true)
+		load(false)
+		r.expect("r", "x1-5 silent")
+		r.record("r", 6, 9, "y")
+		load(false)
+		r.expect("r", "x1-5 y6-9 closed")
+	})
+}
+
+// Each start gets a little further with the spool, and every other one reaches no node.
+func TestRestartsWhileASpoolIsSentLeaveNoGap(t *testing.T) {
+	for name, empty := range map[string]int{"runs with records": 0, "empty runs between": 2} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, func(r *rig) {
+				r.retain(time.Hour)
+				const runs = 12
+				dir := r.TempDir()
+				first := r.recorderOn("first", dir)
+				r.cut("first", "*")
+				for n := 1; n <= runs; n++ {
+					step(first, n, n, "x")
+					for range 1 + empty {
+						Check(Must(first.Log("r", "a")).Close())
+					}
+				}
+				crash(first)
+				for life := range 40 {
+					name := fmt.Sprint("heir", life)
+					if life%2 == 1 {
+						r.cut(name, "*")
+					}
+					config := Must(r.admin.Authority.Issue(name, cluster.RoleRecorder, r.admin.Map))
+					heir := Must(recorder.Open(recorder.Options{Destination: slowCalls{uplink.Cluster(config, r.dialer(name))}, Spool: dir}))
+					time.Sleep(time.Duration(35+10*(life/2%7)) * time.Millisecond)
+					crash(heir)
+				}
+				last := r.recorderOn("last", dir)
+				r.flush(last)
+				step(last, runs+1, runs+1, "x")
+				Check(last.Close(r.soon()))
+				r.expect("r", fmt.Sprintf("x1-%d closed", runs+1))
+			})
+		})
+	}
+}
+
+// slowCalls holds each answer back for 10 ms.
+type slowCalls struct{ uplink.Destination }
+
+func (s slowCalls) Call(ctx context.Context, node string, method wire.Method, body []byte) ([]byte, error) {
+	reply, err := s.Destination.Call(ctx, node, method, body)
+	return reply, cmp.Or(wait.For(ctx, 10*time.Millisecond), err)
 }
 
 func TestAHostThatHasMissedAllItsEventsLeavesItsLogUnclosed(t *testing.T) {
