@@ -28,6 +28,8 @@ type silence struct {
 	claimed map[string]bool // rooms whose claims have changed since they were reviewed
 
 	holders map[protocol.Session]*holder // only watchSilence uses these
+	// sealed has the rooms of sealed runs, by recorder. One that comes back can undo a seal with no change of a claim.
+	sealed map[protocol.Session]map[string]bool
 	// unowned has when each log was noticed that came open from a dead recorder's spool. Those share the zero session.
 	unowned map[protocol.LogID]time.Time
 	found   atomic.Pointer[silent]
@@ -62,7 +64,7 @@ func (s *silence) takeClaimed() []string {
 }
 
 func newSilence() *silence {
-	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}, unowned: map[protocol.LogID]time.Time{}}
+	s := &silence{claimed: map[string]bool{}, holders: map[protocol.Session]*holder{}, sealed: map[protocol.Session]map[string]bool{}, unowned: map[protocol.LogID]time.Time{}}
 	s.found.Store(new(silent))
 	return s
 }
@@ -121,6 +123,12 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 			if h := holders[run.Session]; h != nil {
 				delete(h.rooms, room)
 			}
+			if sealed := n.silence.sealed; run.Sealed && !run.Closed && run.Ended() {
+				if sealed[run.Session] == nil {
+					sealed[run.Session] = map[string]bool{}
+				}
+				sealed[run.Session][room] = true
+			}
 		}
 		if id := (protocol.LogID{Room: room, Replica: log.Replica}); !slices.ContainsFunc(log.Unsealed(), isUnowned) {
 			delete(n.silence.unowned, id)
@@ -135,12 +143,27 @@ func (n *Node) review(m *cluster.Map, room string) (open []protocol.SilentLog, e
 		}
 	}
 	for _, log := range open {
-		if holders[log.Session] == nil {
-			holders[log.Session] = &holder{noticed: time.Now(), rooms: map[string]bool{}}
-		}
-		holders[log.Session].rooms[room] = true
+		n.silence.holderOf(log.Session).rooms[room] = true
 	}
 	return open, err
+}
+
+func (s *silence) holderOf(session protocol.Session) *holder {
+	if s.holders[session] == nil {
+		s.holders[session] = &holder{noticed: time.Now(), rooms: map[string]bool{}}
+	}
+	return s.holders[session]
+}
+
+// watchReturned has the sealed rooms of recorders that are back reviewed when those next go silent.
+func (n *Node) watchReturned() {
+	sessions := slices.Collect(maps.Keys(n.silence.sealed))
+	for i, age := range n.vouches.ages(sessions) {
+		if age > 0 && age <= protocol.MaxLag {
+			maps.Copy(n.silence.holderOf(sessions[i]).rooms, n.silence.sealed[sessions[i]])
+			delete(n.silence.sealed, sessions[i])
+		}
+	}
 }
 
 func isUnowned(run *succession.Run) bool { return run.Session == protocol.Session{} }
@@ -151,6 +174,7 @@ func (n *Node) findSilent(ctx context.Context, m *cluster.Map) error {
 		n.silence.found.Store(found)
 		return nil
 	}
+	n.watchReturned()
 	for session, silence := range n.silentHolders(ctx, m) {
 		h, before := n.silence.holders[session], len(found.logs)
 		// Records too can end a run, so the rooms are reviewed again.

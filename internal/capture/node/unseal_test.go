@@ -34,3 +34,25 @@ func TestASealThatRecordsHaveUndoneStaysUndone(t *testing.T) {
 		})
 	}
 }
+
+func TestALogWhoseSealWasUndoneIsListedWhenItsRecorderDies(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		rec := r.recorder("recorder")
+		r.save(rec, "r", 1, 5, "x")
+		r.cut("recorder", "*")
+		time.Sleep(15 * time.Second)
+		r.seal()
+		time.Sleep(15 * time.Second)
+		r.heal()
+		time.Sleep(time.Minute)
+		r.save(rec, "r", 6, 10, "x")
+		r.expectSilent(0, 0, 0)
+		r.awaitWhole()
+		crash(rec)
+		time.Sleep(30 * time.Second)
+		r.expectSilent(1, 20*time.Second, time.Minute)
+		r.seal()
+		time.Sleep(15 * time.Second)
+		r.expectSilent(0, 0, 0)
+	})
+}
