@@ -106,3 +106,24 @@ func TestOpenBugAColdKeyDriftsAfterEqualHashesPastRetention(t *testing.T) {
 	}
 	Equal(t, "the answer", gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "drift on a [cold] between [42 43]")
 }
+
+// Only the marks know that the hashes differ by a drift that has healed.
+func TestASweepThatExpiryOvertakesKeepsItsMarks(t *testing.T) {
+	for read, reached := int64(1), true; reached; read++ {
+		p, a, b := newPlay()
+		run(1, "k=1", a, b)
+		a.secretly("k=7")
+		run(1, "k=2", a, b)
+		run(198, "n+1", a, b)
+		src, sent := &expiring{world: &world{Source: p.capture()}}, len(a.records)
+		p.sweep(t, src.Source)
+		src.Expire(room, "a", 32)
+		src.Expire(room, "b", 32)
+		run(1, "n+1", a, b)
+		p.captureMore(src.Source, sent)
+		src.readsLeft.Store(read)
+		sweep(t, verdict.NewSweeper(src, src, p.reducer()))
+		reached = src.readsLeft.Load() <= 0
+		Equal(t, fmt.Sprint("the answer with expiry at read ", read), gist(ask(t, src.Source, verdict.Query{Reducer: p.reducer()})), "agree")
+	}
+}

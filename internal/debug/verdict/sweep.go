@@ -108,7 +108,12 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 	}
 	r.ctx, r.replayer = ctx, replay.New(s.reducer)
 	defer r.replayer.Close()
-	if swept, err = s.visit(r); overtaken(err) || errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) {
+	// Retention may only have moved on during the visit, and the marks know what the records no longer show.
+	if swept, err = s.visit(r); overtaken(err) && r.Pass != nil {
+		r.State, r.logs, r.extent = nil, nil, nil
+		swept, err = s.visit(r)
+	}
+	if overtaken(err) || errors.Is(err, marks.ErrUnusable) && !errors.Is(err, marks.ErrOutOfReach) {
 		// What waited for a match has expired, or what the book names is lost.
 		r.book.Discard()
 		r.Pass, r.logs, r.dirty = r.newPass(), nil, true
