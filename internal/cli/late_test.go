@@ -105,7 +105,8 @@ func TestALogThatIsSealedWithAYoungHoleHasSkippedNothing(t *testing.T) {
 			export r --until b:3 => 0
 			bisect r => 3 \(gap\)`},
 		"two others": {"a: x1-9 \n c: x1-9 \n b: x1-2 x4 sealed", `
-			bisect r => 0 Sealed
+			bisect r => 3 \(gap\)
+			bisect r a c => 0
 			bisect r a b => 3 \(gap\)`},
 		"another split":       {"a: x1-9 \n c: x1-6 x7! x8-9 \n b: x1-2 x4 sealed", "bisect r => 1 c misapplied event x:7"},
 		"after a move":        {"a: x1-9 \n b: x1-2 x4 \n c: from=b:3 sealed", "bisect r => 3 c lacks positions from 2 on"},
@@ -135,4 +136,31 @@ func TestAMoveWhileAnExpiredParentIsLateAgrees(t *testing.T) {
 	const rest = " expire=2 \n c: from=b:4/x:2 x2 x6-8"
 	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1 x3-5"+rest)).expect("bisect r => 0")
 	newShell(t, newCounters("a: x1-8 expire=2 \n b: x1! x3-5"+rest)).expect(`bisect r => 3 \(expired\)`)
+}
+
+func TestOneHeirDoesNotGoOnForAnotherThatNeverGetsTheParent(t *testing.T) {
+	const room = "a: x1-3 \n b: x1 x3 \n c: x1 x3 \n e: load=c:2/x:2 x2 \n "
+	for _, other := range []string{"d: load=b:2/x:2", "b: load=b:2/x:2"} {
+		newShell(t, newCounters(room+other)).expect("bisect r => 1 skipped event x:2")
+	}
+}
+
+func TestAJoinerMakesUpNoSkipOfAMemberThatStays(t *testing.T) {
+	hashes := fmt.Sprintf("--hash a=%s --hash b=%s", hashOfCounts(map[string]int{"x": 3}), hashOfCounts(map[string]int{"x": 2}))
+	for _, restore := range []string{"load=b:2", "from=b:2/x:2"} {
+		for listed, want := range map[string]string{"a,b,j": "1 b skipped event x:2", "a,j": "0"} {
+			room := fmt.Sprintf("a: x1-3 members=%[1]s lists=%[1]s \n b: x1 x3 \n j: %[2]s x2 lists=%[1]s", listed, restore)
+			for _, question := range []string{"", "--until T90", hashes} {
+				newShell(t, newCounters(room)).expect("bisect r " + question + " => " + want)
+			}
+		}
+	}
+}
+
+func TestTheLineOfAReplicaThatHasMovedKeepsNoOtherInUse(t *testing.T) {
+	newShell(t, newCounters(`a: x1-3 members=a,d,e lists=a,d,e
+		b: x1 x3 lists=a,b,e
+		c: x1-3 lists=a,b,c
+		e: from=c:3 lists=a,d,e
+		d: from=b:2/x:2 x2 lists=a,d,e`)).expect("bisect r => 0 \n bisect r --until T90 => 0")
 }

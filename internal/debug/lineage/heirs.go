@@ -78,19 +78,22 @@ func (life *Life) likeLoaders() ([]*Life, error) {
 	if err != nil {
 		return nil, err
 	}
-	least, spare := last.Cut.Size(), len(lives)
-	if life.Size >= least { // one that only passed the state on takes none of them from another
-		return lives, nil
-	}
+	least, most, spare := last.Cut.Size(), last.Cut.Filled().Size(), 0
 	for _, other := range life.tree.forest.Lives {
-		if !other.left() || other.Size >= least {
-			continue
+		var ended, loaded bool
+		if other.left() && other.Size <= most {
+			ended, err = lives[0].couldLoad(other)
 		}
-		if fits, err := lives[0].couldLoad(other); err != nil {
+		// One that names its source takes the place of that alone.
+		if err == nil && other.Source != nil && !other.Restarts() && least <= other.Size && other.Size <= most && (!other.Sure || other.Inferred || other.Source.left()) {
+			loaded, err = other.couldLoad(life)
+		}
+		if spare += count(loaded) - count(ended); err != nil {
 			return nil, err
-		} else if spare -= count(fits); spare < 0 {
-			return nil, nil
 		}
+	}
+	if spare < 0 {
+		return nil, nil
 	}
 	return lives, nil
 }

@@ -25,6 +25,8 @@ type Sequel struct {
 	*lineage.Forest
 	// PastGaps takes a log to have gone on through its gaps with no restore.
 	PastGaps bool
+	// Stays, which is optional, says that a log's replica is known not to have moved, whoever has loaded its state.
+	Stays func(*timeline.Log) (bool, error)
 	// Read, which is optional, saves reading some lives again.
 	Read map[*lineage.Life]Reading
 
@@ -124,6 +126,12 @@ func (s *Sequel) onward(life *lineage.Life) (lives []*lineage.Life, stated bool,
 		}
 	}
 	lives, err := life.Onward()
+	moves := func(next *lineage.Life) bool { return next.Log != life.Log }
+	if err == nil && s.Stays != nil && life.End == life.Log.End && slices.ContainsFunc(lives, moves) {
+		if stays, err := s.Stays(life.Log); stays || err != nil {
+			return nil, false, err
+		}
+	}
 	return lives, false, err
 }
 

@@ -118,12 +118,11 @@ func (f *findings) checkOrphans(e, donor *end) error {
 // checkSealed refuses where the answer rests on a sealed replica that lacks events: one that was named, or without which
 // fewer than two remain. It may have applied them in the part of its log that was lost.
 func (f *findings) checkSealed() error {
-	remaining, unsealed := 0, 0
+	remaining := 0
 	for _, e := range f.inUse {
 		remaining += count(e.life.Log.Tail != source.Sealed || e.pos < e.life.Log.End)
-		unsealed += count(e.life.Log.Tail != source.Sealed)
 	}
-	if lost := scope.Sort(f.sealedHoles); len(lost) > 0 && (len(f.Replicas) > 0 || unsealed < 2) {
+	if lost := scope.Sort(f.sealedHoles); len(lost) > 0 {
 		return &refusal{reason: source.Gap, missing: lost, detail: fmt.Sprintf("the log of replica %q was sealed while a parent may have been on its way", lost[0].Replica)}
 	}
 	if len(f.Replicas) == 0 && remaining >= 2 {

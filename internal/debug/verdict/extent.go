@@ -444,7 +444,7 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 	}
 	err := each(lasts, (*lineage.Life).Measure)
 	for _, life := range lasts {
-		if len(life.Log.Members) > 0 {
+		if len(life.Log.Members) > 0 && !hasLeft(life, lasts) {
 			lines = append(lines, line{life.Log, life.Reach})
 		}
 	}
@@ -462,6 +462,16 @@ func (x *extent) members() (func(*log) (listed, said bool), error) {
 		lives := x.Of(l.Replica)
 		return listed || l.stop < l.End || lives[0].Size >= furthest && slices.Contains(l.Members, l.Replica), said
 	}, err
+}
+
+// hasLeft reports whether a log has ended in a move, by the word of another that has gone as far and hasn't.
+func hasLeft(life *lineage.Life, lasts []*lineage.Life) bool {
+	moved := func(life *lineage.Life) bool {
+		return ended(life.Log) && slices.ContainsFunc(life.Copies, func(next *lineage.Life) bool { return next.From.Pos == life.End })
+	}
+	return moved(life) && slices.ContainsFunc(lasts, func(other *lineage.Life) bool {
+		return other.Reach >= life.Reach && len(other.Log.Members) > 0 && !slices.Contains(other.Log.Members, life.Log.Replica) && !moved(other)
+	})
 }
 
 // endAt compares the lineages of a page's states, on the events that both have.

@@ -3,6 +3,7 @@ package verdict
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
@@ -27,6 +28,8 @@ type findings struct {
 	drifts           *driftIndex
 	arrived          map[string]*history.Cut // by replica, the late parents that came while the query waited
 	sealedHoles      []source.Missing        // the ends of sealed logs, past which a parent may have come
+	lasted           map[string]history.Pos  // by replica, through where the sweeper saw holes last
+	members          func() (func(*log) (listed, said bool), error)
 	read             map[*lineage.Life]scope.Reading
 	differing        map[*end]bool
 	atSince          map[[2]*lineage.Life][2]replay.AtCut
@@ -103,7 +106,7 @@ func (in *inquiry) gather(from *marks.Snapshot, tally pass.Tally, cuts map[histo
 			e.lost = first.Cut
 		}
 	}
-	f.read = in.extent.readings(cuts)
+	f.read, f.members = in.extent.readings(cuts), sync.OnceValues(in.extent.members)
 	lateness, err := f.latenessOf(closed)
 	if err != nil {
 		return nil, err

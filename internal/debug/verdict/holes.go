@@ -64,6 +64,11 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 		}
 		holes = append(holes, h)
 	}
+	for _, h := range l.Holes { // nothing else shows a sealed log's to have lasted
+		if log, err := r.extent.Log(h.At.Replica); err == nil && h.Lasted && log.Tail == source.Sealed && !r.extent.expired(h.At) {
+			holes = append(holes, h)
+		}
+	}
 	l.Holes = merged(holes)
 	kept, held, err := r.holdUnproved(f, kept)
 	return kept, append(unheard, held...), err

@@ -28,7 +28,7 @@ func (f *findings) youth(l lack, moment time.Time) (time.Duration, error) {
 		return left, nil
 	} else if held, err := f.retained(l.held); err != nil {
 		return 0, err
-	} else if held != nil {
+	} else if held != nil && timeOf(held).Sub(moment) < holeGrace { // or that clock is fast
 		age = min(age, moment.Sub(timeOf(held)))
 	}
 	return holeGrace - max(age, shown.Log.Time.Sub(timeOf(shown)), 0), nil
@@ -43,6 +43,7 @@ func (f *findings) retained(at history.Place) (*timeline.Entry, error) {
 }
 
 // pastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
+// In an idle log only a sweeper can have seen it last.
 func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 	if !slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Sealed }) {
 		return nil, nil
@@ -50,6 +51,17 @@ func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) 
 	logs, err := f.goesOnIn(e, source.Sealed)
 	if len(logs) == 0 || err != nil {
 		return nil, err
+	}
+	if f.lasted == nil {
+		f.lasted = map[string]history.Pos{}
+		for _, h := range readListed(f.book.Listing).Holes {
+			if h.Lasted {
+				f.lasted[h.At.Replica] = max(f.lasted[h.At.Replica], h.At.Pos)
+			}
+		}
+	}
+	if l.shown.Pos <= f.lasted[l.shown.Replica] {
+		return nil, nil
 	}
 	shown, err := f.retained(l.shown)
 	for _, log := range logs {

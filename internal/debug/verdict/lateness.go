@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/scope"
+	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -188,7 +189,21 @@ func (x *lateness) comes(e *end, side history.Place, dot history.Dot) (bool, err
 
 // sequel follows the replicas on, with what the pass has read of them. A gap on the way refuses a bound, but not a page.
 func (f *findings) sequel() *scope.Sequel {
-	return &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
+	s := &scope.Sequel{Forest: f.extent.Forest, PastGaps: len(f.States) > 0, Read: f.read}
+	if f.endsEarly() && f.members != nil { // which lineages are in use in the range says nothing of who stayed
+		s.Stays = f.staysListed
+	}
+	return s
+}
+
+// staysListed reports whether the others' last members lines still list a log's replica.
+func (f *findings) staysListed(l *timeline.Log) (bool, error) {
+	current, err := f.members()
+	if err != nil {
+		return false, err
+	}
+	listed, said := current(&log{Log: l, stop: l.End})
+	return listed && said && slices.Contains(f.extent.Room.Members, l.Replica), nil
 }
 
 // readings returns what the pass's last cuts say of the lives that led to them.

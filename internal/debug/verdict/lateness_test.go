@@ -256,3 +256,33 @@ func TestAnExpiredParentThatIsOverwrittenBeforeAMoveLeavesNoDifference(t *testin
 		Equal(t, "the outcome", ask(t, src, verdict.Query{Reducer: p.reducer()}).Outcome, want)
 	}
 }
+
+func TestAPeersFastClockKeepsNoHoleYoung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, src := awaiting(-time.Hour, time.Minute)
+		Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), "skipped a:1 on b [k]")
+	})
+}
+
+func TestASealKeepsASkipThatTheSweeperSawLast(t *testing.T) {
+	for idle, want := range map[time.Duration]string{time.Minute: "skipped a:1 on b [k]", time.Second: "gap"} {
+		synctest.Test(t, func(t *testing.T) {
+			p, a, b := newPlay()
+			c := p.cast("c")
+			run(5, "k+1", a, b, c)
+			parent, child := a.make("k+1"), a.make("j+1")
+			b.apply(child)
+			c.apply(parent, child)
+			src := p.capture()
+			sweeper := verdict.NewSweeper(src, src, p.reducer())
+			var swept verdict.Swept
+			for _, tail := range []source.Tail{source.Live, source.Live, source.Silent, source.Sealed, source.Sealed, source.Sealed} {
+				src.SetTail(room, "b", tail)
+				swept = Must(sweeper.Sweep(t.Context(), room))
+				time.Sleep(idle)
+			}
+			Equal(t, "it is listed", len(swept.Splits) > 0, idle == time.Minute)
+			Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), want)
+		})
+	}
+}
