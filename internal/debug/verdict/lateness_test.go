@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/splitpoint/history"
 	. "example.com/splitpoint/internal/base/expect"
 	"example.com/splitpoint/internal/debug/archive"
 	"example.com/splitpoint/internal/debug/verdict"
@@ -284,5 +285,39 @@ func TestASealKeepsASkipThatTheSweeperSawLast(t *testing.T) {
 			Equal(t, "it is listed", len(swept.Splits) > 0, idle == time.Minute)
 			Equal(t, "the answer", gist(Must(verdict.Bisect(t.Context(), src, verdict.Query{Room: room, Reducer: p.reducer()}))), want)
 		})
+	}
+}
+
+// sealedAfter says that b's run was sealed at a position, and a later one follows.
+type sealedAfter struct {
+	*memory.Source
+	seals []history.Pos
+}
+
+func (s sealedAfter) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	head.Logs[1].Seals = s.seals
+	return head, err
+}
+
+func TestAFailoverAfterASealMakesNoSkipOfAParentInFlight(t *testing.T) {
+	for name, c := range map[string]struct {
+		seals  []history.Pos
+		lasted time.Duration
+		want   string
+	}{
+		"sealed":            {[]history.Pos{7}, time.Second, "agree"},
+		"the hole had aged": {[]history.Pos{7}, time.Minute, "skipped a:1 on b [k] healed"},
+		"not sealed":        {nil, time.Second, "skipped a:1 on b [k] healed"},
+	} {
+		p, a, b := newPlay()
+		run(5, "k+1", a, b)
+		a.make("k+1")
+		b.apply(a.make("j+1"), a.make("j+1"))
+		logged := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+		b.records[5]["time"], b.records[6]["time"] = logged, logged.Add(c.lasted)
+		b.loads(*a, len(a.records))
+		run(5, "n+1", a, b)
+		Equal(t, name, gist(ask(t, sealedAfter{p.capture(), c.seals}, verdict.Query{Reducer: p.reducer()})), c.want)
 	}
 }
