@@ -27,8 +27,11 @@ func TestARecorderThatOneNodeKnowsIsWaitedFor(t *testing.T) {
 			loadAndSplit(next)
 			time.Sleep(15 * time.Second)
 			Equal(r.T, "while it can't save", r.answer(r.reader), "refused unflushed")
-			time.AfterFunc(3*time.Second, func() { r.kill("n0") })
-			Equal(r.T, "if that node fails during the call", r.answer(r.reader), "refused unflushed")
+			answer := make(chan string, 1)
+			go func() { answer <- r.answer(r.reader) }()
+			time.Sleep(3 * time.Second)
+			r.kill("n0")
+			Equal(r.T, "if that node fails during the call", <-answer, "refused unflushed")
 		})
 	}
 }
