@@ -219,3 +219,18 @@ func TestAWholeStateWithNoSnapshotDoesNotBlameTheReducer(t *testing.T) {
 	c.run("", 2, "no saved record on the way to position 1 has a snapshot", "state", "r", "a")
 	c.run("", 2, "the reducer doesn't reproduce", "state", "r", "b")
 }
+
+func TestALaterBoundRevivesNoReplicaThatHasLeft(t *testing.T) {
+	const replaced = "a: x1-3 at=30 check %s lists=a,b2,c \n c: x1-3 at=30 check %[1]s lists=a,b2,c \n b: x1-2 x3! lists=a,b,c \n b2: at=20 from=a:3 check %[1]s lists=a,b2,c"
+	for _, room := range []string{fmt.Sprintf(replaced, ""), fmt.Sprintf(replaced, "x4@900"), "a: x1-3 lists=a,c \n c: x1-3 lists=a,c \n b: x1-2 x3! lists=a,b,c"} {
+		newShell(t, newCounters(room)).expect(`
+			bisect r --until T600 --json => 1 "healed":true
+			bisect r a b --until T600 --json => 1 "healed":true
+			bisect r --since T25 --until T600 => 0
+			export r --until T600 => 0
+			bisect r --since T25 => 0`)
+	}
+	newShell(t, newCounters(fmt.Sprintf(replaced, ""))).expect(`
+		bisect r --until T15 --json => 1 "healed":false
+		bisect r --since T10 --until T15 => 3 earlier`)
+}

@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/lineage"
 	"example.com/splitpoint/internal/debug/marks"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // standIn keeps a state in use that goes on under another name, if that begins past the range.
@@ -46,9 +47,12 @@ func (x *extent) leavers() []*end {
 	})
 }
 
-// keepLeavers keeps a replica in use that had all the events of a range which ends early. A members line has no
-// time, so only an event that it lacks can show it to have left before the bound, and not after.
+// keepLeavers keeps a replica in use that may have left after a range which the logs go on past. A members line
+// has no time, so only an event that it lacks, or a successor, can show it to have left before the bound.
 func (x *extent) keepLeavers() error {
+	if !slices.ContainsFunc(x.logs, func(l *log) bool { return l.stop < l.End }) {
+		return nil
+	}
 	events, leavers := history.NewCut(x.Room.Origins), x.leavers()
 	for i := 0; i < len(x.ends) && len(leavers) > 0; i++ {
 		if e := x.ends[i]; e.inUse {
@@ -67,9 +71,27 @@ func (x *extent) keepLeavers() error {
 			return nil
 		}
 		cut, err := x.cutAt(e.life.Begins.Replica, e.pos)
-		e.inUse = err == nil && cut.Contains(events)
+		if err != nil || !cut.Contains(events) {
+			return err
+		}
+		replaced, err := x.replaced(e.life.Log)
+		e.inUse = !replaced
 		return err
 	})
+}
+
+// replaced reports whether a replica that one never knew of, and that doesn't list it, begins inside the range.
+func (x *extent) replaced(old *timeline.Log) (bool, error) {
+	for _, l := range x.Room.Logs {
+		lives := x.Of(l.Replica)
+		if l == old || len(lives) == 0 || len(old.Members) == 0 || len(l.Members) == 0 || slices.Contains(old.Members, l.Replica) || slices.Contains(l.Members, old.Replica) {
+			continue
+		}
+		if pos, inside, err := x.bounds.StopIn(lives[0], lives[0].End); inside && pos > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // heirs lists the replicas that may load the last state of a life, and reports whether the query reads one that is linked to it.
