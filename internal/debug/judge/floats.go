@@ -214,7 +214,7 @@ func (c *comparison) blame(s *stretch, side int, d drift, repeat bool) *Split {
 	}
 	if k := d.key; !repeat && d.step.Kind == Seen && !c.recall(k.name, d.step.At).Known { // it has expired since the check was read
 		split.Kind, split.Change = Earlier, d.found-d.left
-	} else if !sighted && ((s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() && !c.sighted(side, d, repeat) || !k.start[1-side].Known) {
+	} else if !sighted && ((s.blind || guessed) && !s.last || s.blind && c.unmatched || s.loses(k) || k.start[0].differs(k.start[1]) && len(c.pair.on(k.name)) == 0 && c.blind() && (repeat || !c.sighted(side, d, false)) || !k.start[1-side].Known) {
 		split.Kind = Earlier
 	} else if !repeat {
 		c.place(split, d)

@@ -42,3 +42,8 @@ func TestOpenBugASkipsPositionsAreTheSameHoweverItIsAsked(t *testing.T) {
 	expect.OpenBug(t, "positions-of-a-skip-depend-on-the-way-of-asking")
 	examineSeed(t, "a_fault_among_lives", 11000120)
 }
+
+func TestOpenBugAPageNamesADriftBeforeAKeysFirstUse(t *testing.T) {
+	expect.OpenBug(t, "page-takes-a-drift-for-a-late-start")
+	examineSeed(t, "a_shared_fault_and_another_on_its_key", 25000085)
+}
