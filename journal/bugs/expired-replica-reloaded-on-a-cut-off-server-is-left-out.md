@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A log that has ended and wholly expired isn't compared, and only the compared logs were looked at for a run that no node knows.
 
-**Fix.** Such a log is in doubt like any closed one, unless the lists of members leave it out. So the roll is called, and there is no `agree` while it lacks events and a live peer lists it.
+**Fix.** If it is a member, such a log is in doubt for an `agree` on the whole history. So the roll is called, and there is no `agree` while it lacks events and a live peer lists it.
 
 **Test.** `TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff` in `internal/capture/node`.
 

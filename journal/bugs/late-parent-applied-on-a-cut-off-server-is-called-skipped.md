@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** While a recorder is cut off, a real skip in a closed room is refused, with no lead.
 
-**Limit.** The sweeper lists a hole at once if its log closes with no `check`, with or without a fault. That entry goes when the parent comes.
+**Limit.** The sweeper lists a hole at once if its log closes [with no `check`](sweeper-pages-a-late-parent-on-a-cut-off-server-if-the-log-closed-with-no-check.md), with or without a fault. That entry goes when the parent comes.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The runs before and after [the stay](stay-on-a-cut-off-server-leaves-no-gap.md) were joined with no gap, and the sweeper never called the roll.
 
-**Fix.** `bisect` refuses by that bug's fix. The sweeper calls the roll before it lists anything but a `misapplied` whose state came across an unproved start with no restore. While a recorder is cut off it lists the room as differing, and looks again every 10 seconds.
+**Fix.** `bisect` refuses by that bug's fix. The sweeper calls the roll before it lists a skip or a drift whose state came across an unproved start with no restore. While a recorder is cut off it lists the room as differing, and looks again every 10 seconds.
 
 **Test.** `TestWhatAReplicaAppliedOnARecorderThatIsCutOffIsNotCalledSkipped` in `internal/capture/node`.
 

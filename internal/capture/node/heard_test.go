@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,10 +106,7 @@ func TestALateParentMayBeAppliedOnARecorderThatIsCutOff(t *testing.T) {
 				}
 				home, away := tracking("home"), tracking("away")
 				apply := func(log *recorder.Log, n, found int) {
-					Check(log.Append(&recorder.Event{
-						ID: history.ID{Origin: "u", Seq: uint64(n)}, Parents: []history.ID{{Origin: "u", Seq: uint64(n - 1)}}, Payload: []byte(`{"op":"add","key":"k","n":1}`),
-						Changes: []history.Change{{Key: "k", Before: counterAt(0, found).Values["k"], After: counterAt(0, found+1).Values["k"]}},
-					}))
+					applyFound(log, n, found, history.ID{Origin: "u", Seq: uint64(n - 1)})
 				}
 				move := func(log *recorder.Log, state *recorder.State, to *recorder.Recorder) *recorder.Log {
 					state.Provenance = Must(log.Snapshot(state))
@@ -254,7 +253,7 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 		cut     bool
 		want    string
 	}{
-		"with no lists":                  {nil, true, "refused unflushed"},
+		"no list ever had it":            {nil, true, "agree "},
 		"its peers list it":              {[]string{"a", "b", "c"}, true, "refused unflushed"},
 		"its server is on no roll":       {[]string{"a", "b", "c"}, false, "refused unflushed"},
 		"its peers leave it out":         {[]string{"a", "b"}, true, "agree "},
@@ -276,6 +275,11 @@ func TestAReplicaWhoseLogHasExpiredMayBeLoadedOnARecorderThatIsCutOff(t *testing
 				}
 				Equal(r.T, "the answer", r.answer(r.reader), c.want)
 				Equal(r.T, "an export", r.answer(r.exported()), c.want)
+				bounded := verdict.Query{Room: "r", Reducer: kv.Reducer{}, Until: source.Bound{Replica: "a", Pos: 3}}
+				Equal(r.T, "with a bound", Must(verdict.Bisect(r.soon(), r.reader, bounded)).Outcome, verdict.Agree)
+				addOne(Must(home.Log("r", "a")), 3, 3)
+				addOne(Must(home.Log("r", "b")), 3, 99)
+				Equal(r.T, "a split", r.answer(r.reader), "misapplied on b")
 			})
 		})
 	}
@@ -419,5 +423,115 @@ func TestALogThatIsOpenedAgainAndAgainHasItsSplitListed(t *testing.T) {
 			listed = len(Must(sweeper.Sweep(r.soon(), "r")).Splits)
 		}
 		Equal(r.T, "a split is listed", listed > 0, true)
+	})
+}
+
+func TestARoomThatIsLoadedDuringACutWaitsForAReplicaThatNoListHas(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		r.unload("a", "b", "c")
+		r.outlive()
+		home := r.recorder("home")
+		r.recorder("away")
+		r.cut("away", "*")
+		for _, replica := range []string{"a", "b"} {
+			log := Must(home.Log("r", replica))
+			Check(log.Restore(counterAt(1, 1)))
+			addOne(log, 2, 2)
+		}
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
+}
+
+func TestASplitThatOneRunShowsIsListedWhileARecorderIsCutOff(t *testing.T) {
+	for want, err := range map[verdict.Kind]func(b *recorder.Log){
+		verdict.Duplicate: func(b *recorder.Log) { addOne(b, 3, 3); applyFound(b, 3, 3) },
+		verdict.Drift:     func(b *recorder.Log) { applyFound(b, 3, 50) },
+	} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			home := r.recorder("home")
+			r.recorder("away")
+			r.unload("a", "b")
+			r.cut("away", "*")
+			a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+			addOne(a, 2, 2)
+			addOne(a, 3, 3)
+			addOne(b, 2, 2)
+			err(b)
+			r.flush(home)
+			Equal(r.T, "the answers", r.watch()(), fmt.Sprintf("refused unflushed [%v]", want))
+		})
+	}
+}
+
+// applyFound is addOne, given the count that the event found.
+func applyFound(log *recorder.Log, n, found int, parents ...history.ID) {
+	Check(log.Append(&recorder.Event{
+		ID: history.ID{Origin: "u", Seq: uint64(n)}, Parents: parents, Payload: []byte(`{"op":"add","key":"k","n":1}`),
+		Changes: []history.Change{{Key: "k", Before: counterAt(0, found).Values["k"], After: counterAt(0, found+1).Values["k"]}},
+	}))
+}
+
+// stalled has a recorder that keeps each roll call waiting in vain.
+type stalled struct {
+	*client.Client
+	calls *atomic.Int64
+}
+
+func (s stalled) CallRoll(context.Context, string) error {
+	s.calls.Add(1)
+	time.Sleep(protocol.MaxLag)
+	return source.ErrCutOff
+}
+
+func TestFewVisitsWaitForARollCallOnceOneHasBeenSlow(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		const rooms = 40
+		r.retain(time.Hour)
+		home := r.recorder("home")
+		r.recorder("away")
+		r.cut("away", "*")
+		for i := range rooms {
+			room := fmt.Sprint("r", i)
+			addOne(Must(home.Log(room, "a")), 1, 1)
+			addOne(Must(home.Log(room, "b")), 1, 1)
+			Check(Must(home.Log(room, "b")).Close())
+			r.flush(home)
+			applyFound(Must(home.Log(room, "b")), 2, 50)
+			addOne(Must(home.Log(room, "a")), 2, 2)
+		}
+		r.flush(home)
+		src := stalled{r.reader, new(atomic.Int64)}
+		sweeper := verdict.NewSweeper(src, nil, kv.Reducer{})
+		Must(sweeper.Sweep(r.soon(), "r0"))
+		var visits sync.WaitGroup
+		for i := 1; i < rooms; i++ {
+			visits.Go(func() {
+				Equal(r.T, "listed splits", len(Must(sweeper.Sweep(r.Context(), fmt.Sprint("r", i))).Splits), 0)
+			})
+		}
+		visits.Wait()
+		if calls := src.calls.Load(); calls < 2 || calls > rooms/2 {
+			r.Errorf("the roll was called %d times", calls)
+		}
+	})
+}
+
+func TestOpenBugALateParentIsListedIfItsLogClosedWithNoCheck(t *testing.T) {
+	OpenBug(t, "sweeper-pages-a-late-parent-on-a-cut-off-server-if-the-log-closed-with-no-check")
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		home, away := r.recorder("home"), r.recorder("away")
+		a, b, second := Must(home.Log("r", "a")), Must(home.Log("r", "b")), history.ID{Origin: "u", Seq: 2}
+		addOne(a, 1, 1)
+		addOne(a, 2, 2)
+		applyFound(a, 3, 2, second)
+		addOne(b, 1, 1)
+		applyFound(b, 3, 1, second)
+		Check(b.Close())
+		time.Sleep(5 * time.Second)
+		r.cut("away", "*")
+		applyFound(Must(away.Log("r", "b")), 2, 2)
+		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
 	})
 }

@@ -64,7 +64,7 @@ func (in *inquiry) seekLead(r *refusal) {
 		}
 		whole, err := in.report.Range, in.judge()
 		if err == nil && in.mayBeLate(in.report.Culprit) {
-			continue
+			return // since each further roll call may take as long
 		} else if err == nil && in.report.Culprit != nil {
 			r.lead, refused.Whole = in.report.Culprit, whole
 			return

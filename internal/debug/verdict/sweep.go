@@ -57,6 +57,7 @@ type Sweeper struct {
 	writer  source.MarkWriter
 	reducer reducer.Reducer
 	heavy   *semaphore.Weighted
+	roll    rollGate
 
 	mu     sync.Mutex
 	rooms  map[string]*sweptRoom
@@ -83,6 +84,7 @@ func NewSweeper(src source.Source, writer source.MarkWriter, r reducer.Reducer) 
 type sweptRoom struct {
 	*inquiry
 	*pass.Pass
+	roll     *rollGate
 	examiner marks.Examiner
 	branched int64           // replays by the judge's branches
 	logs     []source.Sequel // where each log goes on, if the pass has read all of them
@@ -104,7 +106,7 @@ func (s *Sweeper) Sweep(ctx context.Context, name string) (swept Swept, err erro
 	defer stop()
 	r := s.take(name)
 	if r == nil {
-		r = &sweptRoom{inquiry: newInquiry(ctx, s.src, Query{Room: name, Reducer: s.reducer, Pace: s.Pace}), opened: time.Now()}
+		r = &sweptRoom{inquiry: newInquiry(ctx, s.src, Query{Room: name, Reducer: s.reducer, Pace: s.Pace}), roll: &s.roll, opened: time.Now()}
 	}
 	r.ctx, r.replayer = ctx, replay.New(s.reducer)
 	defer r.replayer.Close()

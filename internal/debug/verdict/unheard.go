@@ -115,12 +115,15 @@ func unflushedFrom(replica string, from history.Pos) source.Missing {
 	return source.Missing{Range: source.Range{Replica: replica, From: from}, Reason: source.Unflushed}
 }
 
-// mayHaveReturned lists the closed logs that are left out for having expired, unless the members leave them out too.
+// mayHaveReturned lists the closed logs that an agreement on the whole history leaves out for having expired, though they are members.
 func (in *inquiry) mayHaveReturned() (logs []*timeline.Log) {
 	x := in.extent
+	if in.report.Outcome != Agree || len(in.States) > 0 || !in.Until.IsZero() {
+		return nil
+	}
 	for _, replica := range x.departed {
 		l, err := x.Room.Log(replica)
-		if err == nil && len(in.States) == 0 && l.Unwritten() && (len(x.Room.Members) == 0 || slices.Contains(x.Room.Members, replica)) {
+		if err == nil && l.Unwritten() && slices.Contains(x.Room.Members, replica) {
 			logs = append(logs, l)
 		}
 	}
@@ -147,7 +150,7 @@ func (in *inquiry) doubts() (doubts []source.Missing) {
 	}
 	for _, l := range in.mayHaveReturned() {
 		lists := func(peer *log) bool { return peer.Running && slices.Contains(peer.Members, l.Replica) }
-		if r.Outcome == Agree && slices.ContainsFunc(in.extent.logs, lists) && in.lacksEvents(l) {
+		if slices.ContainsFunc(in.extent.logs, lists) && in.lacksEvents(l) {
 			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 		}
 	}
@@ -179,9 +182,7 @@ func (in *inquiry) slightDoubts(shown []source.Missing) (doubts []source.Missing
 		}
 	}
 	for _, l := range in.mayHaveReturned() {
-		if r.Outcome == Agree || !in.Quick {
-			doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
-		}
+		doubts = append(doubts, unflushedFrom(l.Replica, l.End+1))
 	}
 	return doubts
 }

@@ -2,8 +2,10 @@ package verdict
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/splitpoint/history"
@@ -11,6 +13,32 @@ import (
 	"example.com/splitpoint/internal/debug/timeline"
 	"example.com/splitpoint/internal/format/source"
 )
+
+const (
+	// For slowRollsFor after a roll call has taken over slowRoll, only mostSlowRolls visits wait for one at a time.
+	slowRoll, slowRollsFor = 3 * time.Second, 2 * holeGrace
+	mostSlowRolls          = 8
+)
+
+// rollGate keeps the rooms that wait for a stalled recorder from taking up all of a sweeper's workers.
+type rollGate struct {
+	underWay atomic.Int64
+	lastSlow atomic.Pointer[time.Time]
+}
+
+// call fails as if a recorder were cut off where it may not wait.
+func (g *rollGate) call(ctx context.Context, caller source.RollCaller, room string) error {
+	defer g.underWay.Add(-1)
+	if calls, slow := g.underWay.Add(1), g.lastSlow.Load(); calls > mostSlowRolls && slow != nil && time.Since(*slow) < slowRollsFor {
+		return source.ErrCutOff
+	}
+	began := time.Now()
+	err := caller.CallRoll(ctx, room)
+	if errors.Is(err, source.ErrCutOff) && time.Since(began) > slowRoll {
+		g.lastSlow.Store(new(time.Now()))
+	}
+	return err
+}
 
 // holdUnproved returns apart the findings that a run which no node knows may explain, while a
 // recorder is cut off. If such a run may just have come, they are left to the next visit.
@@ -40,7 +68,7 @@ func (r *sweptRoom) holdUnproved(f *findings, current []*finding) (kept, held []
 		return current, nil, nil
 	}
 	began := time.Now()
-	err := caller.CallRoll(r.ctx, r.Room)
+	err := r.roll.call(r.ctx, caller, r.Room)
 	if r.listed.waited = time.Since(began); err != nil && !errors.Is(err, source.ErrUnheard) {
 		return nil, nil, err
 	} else if errors.Is(err, source.ErrCutOff) {
@@ -63,11 +91,12 @@ func (f *finding) listedAs() identity { return identify(cmp.Or(f.cause, f).Split
 // logsInDoubt lists the replicas of which such a run may have brought about a finding's state, or applied
 // its skipped event.
 func (r *sweptRoom) logsInDoubt(f *findings, found *finding) (replicas []string, _ error) {
-	if found.Kind == judge.Misapplied {
+	switch found.Kind {
+	case judge.Misapplied, judge.Duplicate, judge.Content, judge.Order: // their own records show them
 		return nil, nil
 	}
-	for _, at := range found.At {
-		if log, err := r.extent.Log(at.Replica); err == nil && restsOnUnproved(log, at.Pos) {
+	for side, at := range found.At {
+		if log, err := r.extent.Log(at.Replica); err == nil && restsOnUnproved(log, found.Since[side], at.Pos) {
 			replicas = append(replicas, at.Replica)
 		}
 	}
@@ -90,9 +119,10 @@ func (r *sweptRoom) logsInDoubt(f *findings, found *finding) (replicas []string,
 	return replicas, err
 }
 
-// restsOnUnproved reports whether the state that a record found came across an unproved position, with no restore since.
-func restsOnUnproved(log *timeline.Log, at history.Pos) bool {
+// restsOnUnproved reports whether the state that a record found came across an unproved position, with
+// no restore since. For a drift that state was left by the record at since, which is otherwise zero.
+func restsOnUnproved(log *timeline.Log, since, at history.Pos) bool {
 	return slices.ContainsFunc(log.Unproved, func(pos history.Pos) bool {
-		return pos <= at && !slices.ContainsFunc(log.Restores, func(restore history.Pos) bool { return pos <= restore && restore < at })
+		return since < pos && pos <= at && !slices.ContainsFunc(log.Restores, func(restore history.Pos) bool { return pos <= restore && restore < at })
 	})
 }
