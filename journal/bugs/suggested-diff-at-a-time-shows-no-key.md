@@ -1,0 +1,15 @@
+# A suggested `diff` at a time can show no key
+
+Status: open
+
+**Found by** the property test of suggested commands, in 1 of 1,000 generated rooms. It fails on d583ae0 too.
+
+**How it showed.** In a room with a wrong clock, `bisect --since --until TIME` named a lasting split, and the `diff --at TIME` that it suggested said that no key differs.
+
+**Cause.** It was not traced.
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** `TestOpenBugASuggestedDiffAtATimeShowsNoKey` in `internal/cli`, which is expected to fail.
+
+**Cost.** None known.
