@@ -234,3 +234,10 @@ func TestALaterBoundRevivesNoReplicaThatHasLeft(t *testing.T) {
 		bisect r --until T15 --json => 1 "healed":false
 		bisect r --since T10 --until T15 => 3 earlier`)
 }
+
+func TestAPredecessorIsNoSuccessor(t *testing.T) {
+	newShell(t, newCounters("z: x1 lists=a,z,c \n a: x1-3 x4@900 lists=a,c \n c: x1-3 x4@900 lists=a,c \n b: from=z:1 x2 x3! lists=a,b,c")).expect(`
+		bisect r --until T600 --json => 1 "healed":false
+		bisect r --since T25 --until T600 => 3 earlier
+		bisect r a b --since T25 --until T600 => 3 earlier`)
+}

@@ -65,7 +65,7 @@ func (r *sweptRoom) sortOutHoles(f *findings, current []*finding) (kept, unheard
 		holes = append(holes, h)
 	}
 	for _, h := range l.Holes { // nothing else shows a sealed log's to have lasted
-		if log, err := r.extent.Log(h.At.Replica); err == nil && h.Lasted && (log.Tail == source.Sealed || len(log.Seals) > 0) && !r.extent.expired(h.At) {
+		if log, err := r.extent.Log(h.At.Replica); err == nil && h.Lasted && log.Tail == source.Sealed && !r.extent.expired(h.At) {
 			holes = append(holes, h)
 		}
 	}

@@ -43,6 +43,7 @@ func (f *findings) retained(at history.Place) (*timeline.Entry, error) {
 }
 
 // pastSeal returns the rest of the sealed logs that end while a lineage's hole is young, or nothing.
+// In an idle log only a sweeper can have seen it last.
 func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) {
 	if !slices.ContainsFunc(f.extent.Room.Logs, func(l *timeline.Log) bool { return l.Tail == source.Sealed }) {
 		return nil, nil
@@ -51,7 +52,15 @@ func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) 
 	if len(logs) == 0 || err != nil {
 		return nil, err
 	}
-	if f.sawLast(l) {
+	if f.lasted == nil {
+		f.lasted = map[string]history.Pos{}
+		for _, h := range readListed(f.book.Listing).Holes {
+			if h.Lasted {
+				f.lasted[h.At.Replica] = max(f.lasted[h.At.Replica], h.At.Pos)
+			}
+		}
+	}
+	if l.shown.Pos <= f.lasted[l.shown.Replica] {
 		return nil, nil
 	}
 	shown, err := f.retained(l.shown)
@@ -63,30 +72,13 @@ func (f *findings) pastSeal(e *end, l lack) (missing []source.Missing, _ error) 
 	return missing, err
 }
 
-// failedOver reports whether a lineage was sealed while a hole was young, and its replica went on from another state.
-func (f *findings) failedOver(e *end, l lack) (bool, error) {
-	if e.inUse || !e.life.Replaced || !slices.Contains(e.life.Log.Seals, e.pos) || f.sawLast(l) {
+// leftBeforeRange reports whether a lineage is out of use, and has no event in the range.
+func (f *findings) leftBeforeRange(e *end) (bool, error) {
+	if e.inUse || f.extent.since == nil {
 		return false, nil
 	}
-	shown, err := f.retained(l.shown)
-	if shown == nil {
-		return false, err
-	}
-	last, err := f.retained(e.place())
-	return last != nil && timeOf(last).Sub(timeOf(shown)) < holeGrace, err
-}
-
-// sawLast reports whether the sweeper saw a hole last, which the records of an idle log don't show.
-func (f *findings) sawLast(l lack) bool {
-	if f.lasted == nil {
-		f.lasted = map[string]history.Pos{}
-		for _, h := range readListed(f.book.Listing).Holes {
-			if h.Lasted {
-				f.lasted[h.At.Replica] = max(f.lasted[h.At.Replica], h.At.Pos)
-			}
-		}
-	}
-	return l.shown.Pos <= f.lasted[l.shown.Replica]
+	cut, err := f.cutOf(e)
+	return err == nil && f.extent.since.Contains(cut), err
 }
 
 // goesOnIn returns the logs with some kind of tail in which a lineage's replica may yet apply an event.

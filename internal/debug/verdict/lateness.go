@@ -115,16 +115,15 @@ func (x *lateness) came(l lack, incident *judge.Incident) (bool, error) {
 		} else if got {
 			continue
 		}
-		if left, err := x.failedOver(e, l); err != nil {
-			return false, err
-		} else if left {
-			continue
-		}
 		lost, err := x.pastSeal(e, l)
 		if len(lost) == 0 || len(x.States) > 0 {
 			return false, err
 		}
-		sealed = append(sealed, lost...)
+		if gone, err := x.leftBeforeRange(e); err != nil {
+			return false, err
+		} else if !gone {
+			sealed = append(sealed, lost...)
+		}
 	}
 	x.sealedHoles = append(x.sealedHoles, sealed...)
 	return true, nil

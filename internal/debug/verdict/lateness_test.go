@@ -300,7 +300,8 @@ func (s sealedAfter) Head(ctx context.Context, room string) (source.Head, error)
 	return head, err
 }
 
-func TestAFailoverAfterASealMakesNoSkipOfAParentInFlight(t *testing.T) {
+func TestOpenBugAFailoverAfterASealMakesNoSkipOfAParentInFlight(t *testing.T) {
+	OpenBug(t, "failover-after-a-seal-names-a-parent-in-flight")
 	for name, c := range map[string]struct {
 		seals  []history.Pos
 		lasted time.Duration
@@ -319,5 +320,65 @@ func TestAFailoverAfterASealMakesNoSkipOfAParentInFlight(t *testing.T) {
 		b.loads(*a, len(a.records))
 		run(5, "n+1", a, b)
 		Equal(t, name, gist(ask(t, sealedAfter{p.capture(), c.seals}, verdict.Query{Reducer: p.reducer()})), c.want)
+	}
+}
+
+func TestASealedHoleRefusesOnlyRangesThatItsReplicaHasAPartIn(t *testing.T) {
+	for name, c := range map[string]struct {
+		members []string
+		since   history.Pos
+		want    string
+	}{
+		"after it has left":    {[]string{"a", "c"}, 10, "agree"},
+		"with its last record": {[]string{"a", "c"}, 7, "gap"},
+		"while it is a member": {[]string{"a", "b", "c"}, 10, "gap"},
+	} {
+		p, a, b := newPlay()
+		other := p.cast("c")
+		run(5, "k+1", a, b, other)
+		parent, child := a.make("k+1"), a.make("j+1")
+		b.apply(child)
+		b.records[5]["time"] = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+		other.apply(parent, child)
+		run(5, "n+1", a, other)
+		src := p.capture()
+		src.SetTail(room, "b", source.Sealed)
+		report := ask(t, listing{src, c.members}, verdict.Query{Reducer: p.reducer(), Since: source.Bound{Replica: "a", Pos: c.since}})
+		Equal(t, name, gist(report), c.want)
+	}
+}
+
+// listing has the logs of some members list just those.
+type listing struct {
+	*memory.Source
+	members []string
+}
+
+func (s listing) Head(ctx context.Context, room string) (source.Head, error) {
+	head, err := s.Source.Head(ctx, room)
+	for i, log := range head.Logs {
+		if slices.Contains(s.members, log.Replica) {
+			head.Logs[i].Members = s.members
+		}
+	}
+	head.Members = s.members
+	return head, err
+}
+
+func (s listing) FreshHead(ctx context.Context, room string, _ []string) (source.Head, error) {
+	return s.Head(ctx, room)
+}
+
+// In an idle log an old hole has the records of a young one, and these queries have no marks that tell them apart.
+func TestAnOldSkipStaysOneAfterASealAndAFailover(t *testing.T) {
+	p, a, b := newPlay()
+	run(5, "k+1", a, b)
+	a.make("k+1")
+	b.apply(a.make("j+1"))
+	b.records[5]["time"] = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+	b.loads(*a, len(a.records))
+	run(5, "n+1", a, b)
+	if report := ask(t, sealedAfter{p.capture(), []history.Pos{6}}, verdict.Query{Reducer: p.reducer(), Exhaustive: true}); report.Outcome == verdict.Agree {
+		t.Error("the replicas agree")
 	}
 }

@@ -65,3 +65,45 @@ func captureNews(p *play, src *memory.Source, steps func()) {
 	steps()
 	p.captureMore(src, 0)
 }
+
+func TestOpenBugAReplicaThatReturnsCostsAQuietRoomNoMarks(t *testing.T) {
+	OpenBug(t, "returning-replica-costs-the-marks-and-pages-equal-replicas")
+	for _, loads := range []int{6, 11} {
+		p, a, b := newPlay()
+		run(1, "k=1", a, b)
+		a.secretly("k=7")
+		run(1, "k=2", a, b)
+		run(40, "n+1", a, b)
+		src := p.capture()
+		sweeper := verdict.NewSweeper(src, src, p.reducer())
+		step := func(steps func()) {
+			captureNews(p, src, steps)
+			src.SetTail(room, "a", source.Live)
+			src.SetTail(room, "b", source.Live)
+			sweep(t, sweeper)
+		}
+		step(func() {})
+		src.Expire(room, "a", 32)
+		src.Expire(room, "b", 32)
+		var guests []*actor
+		var deeds []deed
+		add := func(to ...*actor) {
+			deeds = append(deeds, a.make("n+1"))
+			for _, other := range to {
+				other.apply(deeds[len(deeds)-1])
+			}
+		}
+		for range loads {
+			step(func() {
+				b.log("check", "hash")
+				guest := p.cast(fmt.Sprint("guest", len(guests)))
+				guest.loads(*b, len(b.records))
+				add(b, guest)
+				add(b)
+				guests = append(guests, guest)
+			})
+		}
+		step(func() { guests[0].apply(deeds[1:]...) })
+		Equal(t, fmt.Sprint("the answer after ", loads, " loads"), gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+	}
+}

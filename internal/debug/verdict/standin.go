@@ -81,10 +81,18 @@ func (x *extent) keepLeavers() error {
 }
 
 // replaced reports whether a replica that one never knew of, and that doesn't list it, begins inside the range.
+// It must be a member still, or it may have left before that one came.
 func (x *extent) replaced(old *timeline.Log) (bool, error) {
+	current, err := x.members()
+	if err != nil {
+		return false, err
+	}
 	for _, l := range x.Room.Logs {
 		lives := x.Of(l.Replica)
 		if l == old || len(lives) == 0 || len(old.Members) == 0 || len(l.Members) == 0 || slices.Contains(old.Members, l.Replica) || slices.Contains(l.Members, old.Replica) {
+			continue
+		}
+		if listed, said := current(&log{Log: l, stop: l.End}); !listed || !said {
 			continue
 		}
 		if pos, inside, err := x.bounds.StopIn(lives[0], lives[0].End); inside && pos > 0 || err != nil {

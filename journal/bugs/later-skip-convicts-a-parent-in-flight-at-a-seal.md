@@ -1,0 +1,15 @@
+# A later skip convicts a parent that was in flight at a seal
+
+Status: a case of an open bug
+
+**Found by.** A model tester of the later fixes to verdicts.
+
+**How it showed.** With the fix that was then in place, the parent was named and posted as soon as that replica really skipped any later event.
+
+**Cause.** It is a case of [the false skip after a seal and a failover](failover-after-a-seal-names-a-parent-in-flight.md).
+
+**Fix.** None. That fix was undone.
+
+**Test.** That bug's test.
+
+**Cost.** None known.
