@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** A room was listed again only after ten times as long as its last listing had taken, waits included, with no bound.
 
-**Fix.** That rest is 10 seconds at most.
+**Fix.** The quicker of its last two listings counts.
 
 **Test.** `TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit` in `internal/debug/verdict`, which stalls each call in turn. The find's script passes.
 
-**Cost.** A room whose listing takes over a second can take more than a tenth of a core: half of one, if it takes 10 s. That wasn't measured.
+**Cost.** Stalls in two listings in a row still delay the next.
+
+**What failed on the way.** A rest of 10 s at most [let slow rooms fill the sweeper](slow-listings-delay-every-other-rooms-page.md).

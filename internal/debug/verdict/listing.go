@@ -22,7 +22,7 @@ import (
 const (
 	// relistAfter is how stale the listing of a live room may get.
 	relistAfter = 10 * time.Second
-	// A listing that takes longer than quickListing is followed by a rest of relistAfter, also in an idle room.
+	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room. One slow one may be a stall, so it takes two in a row.
 	quickListing = time.Second
 	// ListedSplits is the most that are listed of one room: its earliest, its newest, and others that last.
 	ListedSplits = 64
@@ -49,7 +49,8 @@ type listed struct {
 	Holes []hole `json:",omitempty"`
 
 	at, visited  time.Time
-	took, waited time.Duration   // the second for a roll call, which is no work
+	took, waited time.Duration // the second for a roll call, which is no work
+	tookBefore   time.Duration
 	oldest       []history.Place // the steps that had waited longest at the last visit
 	lanes        []history.Place // where the pass stood then
 	owed         bool
@@ -86,7 +87,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case (grew || !news && l.took > quickListing) && since < min(10*l.took, relistAfter), grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
+	case (grew || !news && l.took > quickListing) && since < 10*min(l.took, l.tookBefore), grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
 		return false, nil
 	}
 	began, before := time.Now(), r.book.Listing
@@ -97,7 +98,7 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
-	l.Stir, l.at, l.took = stir, time.Now(), time.Since(began)-l.waited
+	l.Stir, l.at, l.took, l.tookBefore = stir, time.Now(), time.Since(began)-l.waited, l.took
 	l.owed = !l.holeDue.IsZero()
 	if behind {
 		l.Stir++ // so that it is listed again

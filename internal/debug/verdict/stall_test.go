@@ -13,14 +13,15 @@ import (
 	"example.com/splitpoint/reducer"
 )
 
-// stalling takes 8 seconds over the call that brings its count to zero.
+// stalling takes 8 seconds over the call that brings its count to zero, or over every call.
 type stalling struct {
 	reducer.Reducer
-	left *atomic.Int64
+	left   *atomic.Int64
+	always bool
 }
 
 func (s stalling) Apply(event reducer.Event, keys []history.Change) error {
-	if s.left.Add(-1) == 0 {
+	if s.left.Add(-1) == 0 || s.always {
 		time.Sleep(8 * time.Second)
 	}
 	return s.Reducer.Apply(event, keys)
@@ -32,7 +33,7 @@ func TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit(t *testing.T) {
 			w := newWorld("a: p:1 x+1, p:2 x+1 as x+7\nb: p:1 x+1, p:2 x+1")
 			left := new(atomic.Int64)
 			left.Store(call)
-			s := verdict.NewSweeper(w, w, stalling{calculator, left})
+			s := verdict.NewSweeper(w, w, stalling{calculator, left, false})
 			Equal(t, "splits at first", len(sweep(t, s).Splits), 1)
 			stalled = left.Swap(0) <= 0
 			w.play("a", "p:3 y+1")
@@ -48,4 +49,25 @@ func TestOneSlowAnswerOfTheReducerDoesNotDelayTheNextSplit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARoomWhoseListingsAreAllSlowRestsBetweenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld("a: p:1 x+1, p:2 x+1\nb: p:2 x+1")
+		s := verdict.NewSweeper(w, w, stalling{calculator, new(atomic.Int64), true})
+		slow := 0
+		for seq := 3; seq < 200; seq++ {
+			for _, replica := range []string{"a", "b"} {
+				w.play(replica, fmt.Sprintf("p:%d x+1", seq))
+			}
+			time.Sleep(time.Second)
+			began := time.Now()
+			if Must(s.Sweep(t.Context(), room)); time.Since(began) > 0 {
+				slow++
+			}
+		}
+		if slow < 1 || slow > 4 {
+			t.Errorf("%d visits called the reducer", slow)
+		}
+	})
 }
