@@ -4,9 +4,9 @@ Status: open
 
 **Found by.** The project's own benchmarks, before the fixes in this folder. They have not been run again since.
 
-**How it showed.** The drift of a long unused key took about a minute, a split in a partition of an hour 35 to 70 s after that healed, and 60,000 rooms that split at once 52 s. A restarted sweeper needs 100 s to open 60,000 rooms.
+**How it showed.** The drift of a long unused key took about a minute, a split in a partition of an hour 35 to 70 s after that healed, and 60,000 rooms that split at once 52 s. A restarted sweeper needs 100 s to open 60,000 rooms. A model tester later gave 160 live rooms a skip on a busy key, with a reducer of 10 ms an event, and none was posted in 170 s.
 
-**Cause.** A cold key is traced back through the whole history, and a partition is compared only once it has healed. See [big-room.md](../big-room.md).
+**Cause.** A cold key is traced back through the whole history, and a partition is compared only once it has healed. Each listing replays all that waits behind a hole. See [big-room.md](../big-room.md).
 
 **Fix.** None was tried: it takes work on speed. Nothing is lost, and no answer is wrong.
 

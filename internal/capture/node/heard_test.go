@@ -535,3 +535,29 @@ func TestOpenBugALateParentIsListedIfItsLogClosedWithNoCheck(t *testing.T) {
 		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
 	})
 }
+
+func TestOpenBugARollbackOnARecorderThatIsCutOffIsNotListed(t *testing.T) {
+	OpenBug(t, "rollback-on-a-cut-off-server-is-paged-as-a-duplicate")
+	withCluster(t, 3, func(r *rig) {
+		r.retain(time.Hour)
+		home, away := r.recorder("home"), r.recorder("away")
+		a, b := Must(home.Log("r", "a")), Must(home.Log("r", "b"))
+		for n := 1; n <= 3; n++ {
+			addOne(a, n, n)
+			addOne(b, n, n)
+		}
+		Check(b.Close())
+		time.Sleep(5 * time.Second)
+		r.cut("away", "*")
+		b = Must(away.Log("r", "b"))
+		Check(b.Restore(counterAt(1, 1)))
+		addOne(b, 2, 2)
+		Check(b.Close())
+		time.Sleep(5 * time.Second)
+		b = Must(home.Log("r", "b"))
+		addOne(b, 3, 3)
+		addOne(a, 4, 4)
+		addOne(b, 4, 4)
+		Equal(r.T, "the answers", r.watch()(), "refused unflushed []")
+	})
+}

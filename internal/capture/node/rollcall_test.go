@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -112,4 +113,31 @@ func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
 		r.cut("reader", "n2") // so that the dead node's failure comes first
 		Equal(r.T, "cut off", errors.Is(r.reader.CallRoll(r.soon(), "r"), source.ErrCutOff), true)
 	})
+}
+
+func TestOpenBugARestartKeepsNoExcuseThatLaterCallsHaveUndone(t *testing.T) {
+	OpenBug(t, "restarted-node-keeps-an-excuse-that-later-calls-undid")
+	for _, restart := range []bool{false, true} {
+		withCluster(t, 3, func(r *rig) {
+			r.retain(time.Hour)
+			next := r.recorder("next")
+			r.save(next, "other", 1, 1, "x")
+			entry := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0]
+			r.unload("a", "b")
+			r.cut("n0", "n1", "n2", "next")
+			time.Sleep(15 * time.Second)
+			entry.Turn = entry.Turn.Excuse()
+			Must(protocol.Excuse.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.Enrolled{entry}))
+			time.Sleep(15 * time.Second)
+			r.cut("next", "*")
+			loadAndSplit(next)
+			if time.Sleep(15 * time.Second); restart {
+				r.kill("n0")
+				r.start("n0")
+			}
+			r.healAllBut("next")
+			time.Sleep(time.Minute)
+			Equal(r.T, fmt.Sprint("the answer, with a restart: ", restart), r.answer(r.reader), "refused unflushed")
+		})
+	}
 }

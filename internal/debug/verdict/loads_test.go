@@ -2,6 +2,7 @@ package verdict_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	. "example.com/splitpoint/internal/base/expect"
@@ -66,25 +67,31 @@ func captureNews(p *play, src *memory.Source, steps func()) {
 	p.captureMore(src, 0)
 }
 
+// sweptPastAHealedDrift is a room in which only the marks still know of a drift, and a way to go on and sweep.
+func sweptPastAHealedDrift(t *testing.T) (*play, *actor, *actor, *memory.Source, func(func())) {
+	p, a, b := newPlay()
+	run(1, "k=1", a, b)
+	a.secretly("k=7")
+	run(1, "k=2", a, b)
+	run(40, "n+1", a, b)
+	src := p.capture()
+	sweeper := verdict.NewSweeper(src, src, p.reducer())
+	step := func(steps func()) {
+		captureNews(p, src, steps)
+		src.SetTail(room, "a", source.Live)
+		src.SetTail(room, "b", source.Live)
+		sweep(t, sweeper)
+	}
+	step(func() {})
+	src.Expire(room, "a", 32)
+	src.Expire(room, "b", 32)
+	return p, a, b, src, step
+}
+
 func TestOpenBugAReplicaThatReturnsCostsAQuietRoomNoMarks(t *testing.T) {
 	OpenBug(t, "returning-replica-costs-the-marks-and-pages-equal-replicas")
 	for _, loads := range []int{6, 11} {
-		p, a, b := newPlay()
-		run(1, "k=1", a, b)
-		a.secretly("k=7")
-		run(1, "k=2", a, b)
-		run(40, "n+1", a, b)
-		src := p.capture()
-		sweeper := verdict.NewSweeper(src, src, p.reducer())
-		step := func(steps func()) {
-			captureNews(p, src, steps)
-			src.SetTail(room, "a", source.Live)
-			src.SetTail(room, "b", source.Live)
-			sweep(t, sweeper)
-		}
-		step(func() {})
-		src.Expire(room, "a", 32)
-		src.Expire(room, "b", 32)
+		p, a, b, src, step := sweptPastAHealedDrift(t)
 		var guests []*actor
 		var deeds []deed
 		add := func(to ...*actor) {
@@ -105,5 +112,21 @@ func TestOpenBugAReplicaThatReturnsCostsAQuietRoomNoMarks(t *testing.T) {
 		}
 		step(func() { guests[0].apply(deeds[1:]...) })
 		Equal(t, fmt.Sprint("the answer after ", loads, " loads"), gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
+	}
+}
+
+func TestOpenBugAJoinerThatIsSavedBeforeItsSourceCostsAQuietRoomNoMarks(t *testing.T) {
+	OpenBug(t, "joiner-saved-before-its-source-costs-the-marks")
+	for _, early := range []bool{false, true} {
+		p, a, b, src, step := sweptPastAHealedDrift(t)
+		guest := p.cast("guest")
+		steps := []func(){func() { b.log("check", "hash") }, func() { guest.loads(*b, 43) }}
+		if early {
+			slices.Reverse(steps)
+		}
+		for _, next := range append(steps, func() { run(1, "n+1", a, b, guest) }) {
+			step(next)
+		}
+		Equal(t, fmt.Sprint("the answer, with the joiner first: ", early), gist(ask(t, src, verdict.Query{Reducer: p.reducer()})), "agree")
 	}
 }

@@ -1,0 +1,15 @@
+# A joiner whose restore is saved before its source's check costs the sweeper its marks
+
+Status: open
+
+**Found by.** A model tester of the later fixes to verdicts.
+
+**How it showed.** A quiet room had a drift that had healed and expired. A joiner's restore was saved 4 s before the check that its `from` names. The equal replicas were then refused as `expired`, and listed as differing.
+
+**Cause.** By reading, the restore's link changes when its source comes, so the sweeper's state no longer fits. It finds no earlier snapshot within retention, and begins blind, as [after a replica's return](returning-replica-costs-the-marks-and-pages-equal-replicas.md).
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** `TestOpenBugAJoinerThatIsSavedBeforeItsSourceCostsAQuietRoomNoMarks` in `internal/debug/verdict`, which is expected to fail.
+
+**Cost.** None known.
