@@ -45,6 +45,7 @@ Rooms that failed `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1
 - Schedule 720799 of the fault simulation fails each time, on d583ae0 too. Of three nodes, one is removed as lost and another is lost 0.7 s later, and a live log stays `unflushed`. By reading, its recorder's new session can't be declared on one node.
 - Schedule 9720358 fails about one run in six, on d583ae0 too. After a power cut tears a spool, the host sends again from the middle of the gap, and gets `ErrInGap`. The checker still counts those unacknowledged records as owed.
 - A kill may pass for a cut with over 2,000 recorders, a slow `CatchUp`, a log in doubt, or one of two nodes down.
+- By reading: a running recorder that sends any spool may excuse a paused old one with its address and credential. A run by number that a power cut takes may leave no gap before an automatic one. `findSilent` doesn't know of a disk that hangs.
 - After all nodes were restored from a backup from before an upgrade, `bisect` once agreed over a lost split, while a recorder that had started since was paused.
 - After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks.
 - `cat` and `diff` exit 3 as `expired` in about 1 query of 1,000 at a retention of 10 s. Only `bisect` and `export` begin again when expiry overtakes them.

@@ -17,8 +17,9 @@ type doubts struct {
 
 // doubt has a log's last run that is in doubt or, once that has finished, where it left the log.
 type doubt struct {
-	run *Log
-	end history.Pos
+	run   *Log
+	end   history.Pos
+	epoch uint64
 }
 
 // raise puts a run in doubt.
@@ -37,13 +38,14 @@ func (d *doubts) touches(l *Log) bool {
 	return raised || l.doubted.Load()
 }
 
-// inherit is for a run whose turn has come. If another recorder has taken the log further meanwhile, the doubt is over.
+// inherit is for a run whose turn has come. If a later run has taken the log further meanwhile, the doubt is over.
+// An earlier one's late tail says nothing of it.
 func (d *doubts) inherit(l *Log) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch last, raised := d.last[l.id]; {
 	case !raised || last.run != nil:
-	case l.writer.found > last.end:
+	case l.writer.found > last.end && l.writer.base.Epoch > last.epoch:
 		delete(d.last, l.id)
 	default:
 		l.doubted.Store(true)
@@ -73,6 +75,6 @@ func (d *doubts) bequeath(w *writer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if last := d.last[l.id]; last.run == nil || last.run == l {
-		d.last[l.id] = doubt{end: max(w.found, w.end, last.end)}
+		d.last[l.id] = doubt{end: max(w.found, w.end, last.end), epoch: max(w.epoch, last.epoch)}
 	}
 }

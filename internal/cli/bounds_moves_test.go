@@ -241,3 +241,9 @@ func TestAPredecessorIsNoSuccessor(t *testing.T) {
 		bisect r --since T25 --until T600 => 3 earlier
 		bisect r a b --since T25 --until T600 => 3 earlier`)
 }
+
+func TestANamedPairKeepsAReplicaInUseThatTheWholeRoomDoes(t *testing.T) {
+	newShell(t, newCounters("a: x1-3 lists=a,c \n c: x1-3 at=900 check lists=a,c \n b: x1-2 x3! lists=a,b,c")).expect(`
+		bisect r --since T25 --until T600 => 3 earlier
+		bisect r a b --since T25 --until T600 => 3 earlier`)
+}

@@ -101,6 +101,15 @@ func TestALogThatOneEndLineLeavesOpenIsNotClosedByTheNext(t *testing.T) {
 	}
 }
 
+func TestOpenBugAHigherRepeatClosesNoLogWhoseLastLineWasTorn(t *testing.T) {
+	OpenBug(t, "higher-repeat-closes-a-log-whose-last-line-was-torn")
+	const end, torn = `{"room":"r","replica":"a","end":true}` + "\n", `{"room":"r","replica":"a","po` + "\n"
+	c := capture{t, t.TempDir()}
+	c.run(likes(1, 5), 0, "saved", "record")
+	c.pipe(likes(4, 4) + torn + end + likes(5, 5) + end)
+	c.run("", 0, "silent", "replicas", "r")
+}
+
 func TestAcknowledgementsEscapeControls(t *testing.T) {
 	c := capture{t, t.TempDir()}
 	c.run(strings.ReplaceAll(likes(1, 1), `"r"`, "\"r\u009b\u202e\""), 0, `{"room":"r\u009b\u202e"`, "record")

@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** [A fix](one-slow-answer-delays-the-next-page-tenfold.md) cut the rest after a listing to 10 s, and that rest was the only limit on such rooms' share of the workers.
 
-**Fix.** The rest is ten times the quicker of a room's last two listings, so one stall doesn't count and lasting slowness does.
+**Fix.** The rest is ten times the last listing again. Only where the pass has found something new does the quicker of the last two count, so one stall holds up no split.
 
 **Test.** `TestARoomWhoseListingsAreAllSlowRestsBetweenThem` in `internal/debug/verdict`. Both finds' scripts pass.
 
 **Cost.** A room whose listings are all slow is [listed late](some-splits-are-listed-late.md), as before.
+
+**What failed on the way.** With the quicker of two for every room, each slow room was listed twice in a row at first, and the script still showed.

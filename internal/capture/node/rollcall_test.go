@@ -115,23 +115,28 @@ func TestOneNodeDoesNotAnswerTheRollCallAlone(t *testing.T) {
 	})
 }
 
+// excuseOnOneNode has n0 excuse a recorder that goes on calling the others, and is then cut off with a split.
+func (r *rig) excuseOnOneNode() {
+	r.retain(time.Hour)
+	next := r.recorder("next")
+	r.save(next, "other", 1, 1, "x")
+	entry := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0]
+	r.unload("a", "b")
+	r.cut("n0", "n1", "n2", "next")
+	time.Sleep(15 * time.Second)
+	entry.Turn = entry.Turn.Excuse()
+	Must(protocol.Excuse.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.Enrolled{entry}))
+	time.Sleep(15 * time.Second)
+	r.cut("next", "*")
+	loadAndSplit(next)
+	time.Sleep(15 * time.Second)
+}
+
 func TestOpenBugARestartKeepsNoExcuseThatLaterCallsHaveUndone(t *testing.T) {
 	OpenBug(t, "restarted-node-keeps-an-excuse-that-later-calls-undid")
 	for _, restart := range []bool{false, true} {
 		withCluster(t, 3, func(r *rig) {
-			r.retain(time.Hour)
-			next := r.recorder("next")
-			r.save(next, "other", 1, 1, "x")
-			entry := Must(protocol.ListRoll.Call(r.soon(), r.reader.Wire().Peer("n0"), nil))[0]
-			r.unload("a", "b")
-			r.cut("n0", "n1", "n2", "next")
-			time.Sleep(15 * time.Second)
-			entry.Turn = entry.Turn.Excuse()
-			Must(protocol.Excuse.Call(r.soon(), r.reader.Wire().Peer("n0"), []protocol.Enrolled{entry}))
-			time.Sleep(15 * time.Second)
-			r.cut("next", "*")
-			loadAndSplit(next)
-			if time.Sleep(15 * time.Second); restart {
+			if r.excuseOnOneNode(); restart {
 				r.kill("n0")
 				r.start("n0")
 			}
@@ -140,4 +145,17 @@ func TestOpenBugARestartKeepsNoExcuseThatLaterCallsHaveUndone(t *testing.T) {
 			Equal(r.T, fmt.Sprint("the answer, with a restart: ", restart), r.answer(r.reader), "refused unflushed")
 		})
 	}
+}
+
+func TestOpenBugACopiedExcuseOutranksNoLaterCall(t *testing.T) {
+	OpenBug(t, "excuse-that-is-learnt-late-outranks-later-calls")
+	withCluster(t, 3, func(r *rig) {
+		r.excuseOnOneNode()
+		r.mu.Lock()
+		delete(r.blocked, [2]string{"n1", "n0"})
+		delete(r.blocked, [2]string{"n2", "n0"})
+		r.mu.Unlock()
+		time.Sleep(time.Minute)
+		Equal(r.T, "the answer", r.answer(r.reader), "refused unflushed")
+	})
 }

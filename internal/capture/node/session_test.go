@@ -110,6 +110,27 @@ func TestADoubtEndsWhenTheLogGoesOnElsewhere(t *testing.T) {
 	})
 }
 
+func TestAnEarlierRunsLateTailEndsNoDoubt(t *testing.T) {
+	withCluster(t, 3, func(r *rig) {
+		old, rec := r.recorder("old"), r.recorder("next")
+		r.save(old, "r", 1, 5, "x")
+		r.cut("old", "*")
+		give(old, "r", 6, 9, "x")
+		Check(Must(old.Log("r", "a")).Close())
+		time.Sleep(time.Second)
+		log := Must(rec.Log("r", "a"))
+		log.Doubt()
+		Check(log.Close())
+		r.flush(rec)
+		r.heal()
+		r.flush(old)
+		log = Must(rec.Log("r", "a"))
+		Check(log.End())
+		r.flush(rec)
+		Equal(r.T, "the tail", Must(r.reader.FreshHead(r.soon(), "r", nil)).Logs[0].Tail, source.Silent)
+	})
+}
+
 // Each start gets a little further with the spool, and every other one reaches no node.
 func TestRestartsWhileASpoolIsSentLeaveNoGap(t *testing.T) {
 	for name, empty := range map[string]int{"runs with records": 0, "empty runs between": 2} {

@@ -22,7 +22,7 @@ import (
 const (
 	// relistAfter is how stale the listing of a live room may get.
 	relistAfter = 10 * time.Second
-	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room. One slow one may be a stall, so it takes two in a row.
+	// A listing that takes longer than quickListing gets a tenth of the time at most, also in an idle room.
 	quickListing = time.Second
 	// ListedSplits is the most that are listed of one room: its earliest, its newest, and others that last.
 	ListedSplits = 64
@@ -82,12 +82,16 @@ func (r *sweptRoom) list(grew, behind bool) (changed bool, err error) {
 	news := stir != l.Stir || stranger && !l.WrongReducer
 	due := news || stir != 0 || suspense && stuck || !l.empty() || len(l.Holes) > 0
 	l.oldest, l.owed = oldest, due || suspense && grew
+	took := l.took
+	if news { // one slow listing may be a stall, which must not hold up a new split
+		took = min(took, l.tookBefore)
+	}
 	switch since := time.Since(l.at); {
 	case !due:
 		return false, nil
 	case behind && (stir == l.Stir || len(l.Splits) > 0):
 		return false, nil
-	case (grew || !news && l.took > quickListing) && since < 10*min(l.took, l.tookBefore), grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
+	case (grew || !news && l.took > quickListing) && since < 10*took, grew && since < relistAfter && stir == l.Stir && (l.holeDue.IsZero() || time.Now().Before(l.holeDue)):
 		return false, nil
 	}
 	began, before := time.Now(), r.book.Listing

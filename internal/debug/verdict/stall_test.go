@@ -66,7 +66,7 @@ func TestARoomWhoseListingsAreAllSlowRestsBetweenThem(t *testing.T) {
 				slow++
 			}
 		}
-		if slow < 1 || slow > 4 {
+		if slow != 1 {
 			t.Errorf("%d visits called the reducer", slow)
 		}
 	})

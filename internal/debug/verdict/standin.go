@@ -50,11 +50,13 @@ func (x *extent) leavers() []*end {
 // keepLeavers keeps a replica in use that may have left after a range which the logs go on past. A members line
 // has no time, so only an event that it lacks, or a successor, can show it to have left before the bound.
 func (x *extent) keepLeavers() error {
-	if !slices.ContainsFunc(x.logs, func(l *log) bool { return l.stop < l.End }) {
-		return nil
-	}
 	events, leavers := history.NewCut(x.Room.Origins), x.leavers()
-	for i := 0; i < len(x.ends) && len(leavers) > 0; i++ {
+	if len(leavers) == 0 {
+		return nil
+	} else if goesOn, err := x.goesOnPastRange(); !goesOn || err != nil {
+		return err
+	}
+	for i := 0; i < len(x.ends); i++ {
 		if e := x.ends[i]; e.inUse {
 			cut, err := x.cutAt(e.life.Begins.Replica, e.pos)
 			if err != nil {
@@ -78,6 +80,22 @@ func (x *extent) keepLeavers() error {
 		e.inUse = !replaced
 		return err
 	})
+}
+
+// goesOnPastRange reports whether any of the room's logs does, be it named or not.
+func (x *extent) goesOnPastRange() (bool, error) {
+	if slices.ContainsFunc(x.logs, func(l *log) bool { return l.stop < l.End }) {
+		return true, nil
+	}
+	for _, l := range x.Room.Logs {
+		if lives := x.Of(l.Replica); len(lives) > 0 && l.End > l.Expired && !slices.Contains(x.replicas, l.Replica) {
+			last := lives[len(lives)-1]
+			if pos, inside, err := x.bounds.StopIn(last, last.End); !inside || pos < last.End || err != nil {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // replaced reports whether a replica that one never knew of, and that doesn't list it, begins inside the range.

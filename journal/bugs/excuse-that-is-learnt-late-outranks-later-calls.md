@@ -1,0 +1,15 @@
+# Nodes that copy an excuse drop a recorder that they have met since
+
+Status: open
+
+**Found by.** A model tester of the last fixes.
+
+**How it showed.** One node's zone was cut off, and `seal --silent-for` there excused a server that still called the others. The server was then cut off and split a closed room. The zone was joined again, but that node could make no calls, and `bisect` agreed.
+
+**Cause.** [A later call undoes an excuse](excuse-at-a-higher-turn-hides-a-later-call.md) if it came after the node learnt of that. A copied excuse is so newer than every call, and only the node that first had it can undo it. An excuse would have to carry its age, also [on the disk](restarted-node-keeps-an-excuse-that-later-calls-undid.md).
+
+**Fix.** None was tried, for lack of time.
+
+**Test.** `TestOpenBugACopiedExcuseOutranksNoLaterCall` in `internal/capture/node`, which is expected to fail.
+
+**Cost.** None known.
