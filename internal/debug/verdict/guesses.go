@@ -7,6 +7,7 @@ import (
 	"example.com/splitpoint/history"
 	"example.com/splitpoint/internal/debug/judge"
 	"example.com/splitpoint/internal/debug/lineage"
+	"example.com/splitpoint/internal/debug/timeline"
 )
 
 // Two things in a lineage are guesses: that a log with no opening restore began empty, and where a
@@ -74,7 +75,11 @@ func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, erro
 		for _, s := range split.sightings {
 			switch {
 			case s.Kind == judge.Skip:
-				note(skipped, s.Shown(), s.Keys)
+				if later, err := f.followsCapture(s.Split, root); err != nil {
+					return false, err
+				} else if !later {
+					note(skipped, s.Shown(), s.Keys)
+				}
 			case s.Kind == judge.Drift && s.Left.Replica == "":
 				note(found, s.Shown(), s.Keys)
 			case s.Kind == judge.UnequalStart || s.Kind == judge.Earlier:
@@ -100,6 +105,19 @@ func (f *findings) occupied(root *lineage.Life, unseen *history.Cut) (bool, erro
 	}
 	written, err := root.ValuesFound(skipped, 0)
 	return len(written) > 0, err
+}
+
+// followsCapture reports whether a skipped event is a child of one of a root's records, so that it can't precede its capture.
+func (f *findings) followsCapture(skip *judge.Split, root *lineage.Life) (bool, error) {
+	if life := f.extent.At(skip.Shown()); life == nil || life.Root() != root || root.Start != timeline.Born {
+		return false, nil
+	}
+	event, err := f.retained(skip.At[1-skip.Side])
+	if event == nil || event.Kind != history.Event || event.Dot != f.origins.Dot(skip.ID) {
+		return false, err
+	}
+	last, err := root.Last()
+	return err == nil && slices.ContainsFunc(event.ParentDots, last.Cut.Has), err
 }
 
 func (found *finding) restsOnStart() bool {

@@ -90,3 +90,7 @@ func TestASkipPastAPageExcusesNoDrift(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongReducersMarksMakeNoLogLate(t *testing.T) {
+	examineSeed(t, "a_shared_fault_and_another_on_its_key", 24000017)
+}

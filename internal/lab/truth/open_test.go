@@ -28,11 +28,6 @@ func TestOpenBugOwnHashesHealByALastRepeat(t *testing.T) {
 	}
 }
 
-func TestOpenBugAWrongReducersMarksMakeNoLogLate(t *testing.T) {
-	expect.OpenBug(t, "wrong-reducers-marks-take-a-drift-for-a-late-start")
-	examineSeed(t, "a_shared_fault_and_another_on_its_key", 24000017)
-}
-
 func TestOpenBugAHealthyBoardAgreesAtTheEdgeOfRetention(t *testing.T) {
 	expect.OpenBug(t, "passing-difference-at-the-edge-of-retention-is-refused")
 	examineSeed(t, "a_healthy_board", 13000009)
