@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A skipped event that is the child of one of the log's own records can't precede its capture, so it is no such sign. That rule had held only for events past the range.
 
-**Test.** That test, unchanged. It then passed 240 of 240 runs. `TestLateCaptures` fails the same two rooms from seed 32,000,000 with and without the fix.
+**Test.** That test, unchanged. It then passed 240 of 240 runs. `TestLateCaptures` fails the same three of 2,279 rooms from seed 32,000,000 with and without the fix.
 
 **Cost.** One more record is read for each skip, where a log lacks an origin's first event.
