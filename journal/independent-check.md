@@ -227,10 +227,25 @@ The last run's rate was chosen without a trial, and other work took half of the 
 
 Judged without the load's waits, it broke no promise in 1.5 million lines, 2,015 verdicts and 4,530 reads, and the load's 198 million records read back as sent. With one node faulty the probe waited at most 551 ms for an acknowledgement, apart from lines sent just as an outage began.
 
+## After the fixes
+
+A model that wrote none of the code ran these on f8015fe, on one shared machine of 32 cores whose load was 80 to 157. "Rig" is a tester's own load and checker, with kills, pauses, cuts, power cuts, and old and empty disks. **No acknowledged record was lost and no answer was wrong, but three runs of seven failed.** None was repeated.
+
+| Run | Nodes | Records | Requests | Faults | Result |
+| --- | --- | --- | --- | --- | --- |
+| Rig, twice | 3 | 638,000 | 8,480 | 110 | Passed |
+| Rig | 6 | 332,000 | 4,217 | 58 | Passed |
+| Rig | 6 | 317,000 | 4,109 | 55 | **Failed**: one `export` took 13.9 s, against the checker's 12. It [waits twice](open-leads.md#logs-and-nodes) for a server that is half cut off. |
+| `tools/faultcheck` | 3 | 13.7 million | 5,120 | 18 phases | **Failed**: 79 needless refusals of closed rooms, after a recorder was killed as all nodes returned. The timing fits [an open bug](bugs/recorder-that-ends-in-an-outage-refuses-every-closed-room.md). |
+| `tools/faultcheck` | 6 | 13.6 million | 5,158 | 18 phases | Passed |
+| `namespaces.sh --rate 100000` | 4 | 32 million | 4,546 | 18 phases | **Failed**: acknowledgements took up to 26 s [while 240,000 logs opened](bugs/opening-many-logs-at-once-lags.md), and 11 splits were listed late. The load ended before the last nine phases. At half that machine load a start with no fault took 4.8 s, against 4.5 s on d583ae0. |
+
+These runs had no full, frozen or rotten disks, retention, seals, upgrades or wrong clocks, and no change of membership but `replace`. Two small commits to the product came after them, 1091264 and a0cc81f.
+
 ## Not checked
 
 - Two outages in quick succession. In [a rehearsal](choosing-nodes.md#the-rehearsal-of-the-check) at 326d3d3, a power loss on all of three nodes and a sweeper, with one disk emptied, came 27 s after a cut from all. **Acknowledgements then took 11.1 s.** Nothing since has addressed that. Here the outages are four minutes apart.
-- Four nodes after f95e55a, more than four after 9c65d9d, and any commit after 51b6eb6. A later one, e710dfa, changes when a reader polls again.
+- At the full load: four nodes after f95e55a, more than four after 9c65d9d, and any commit after 51b6eb6. A later one, e710dfa, changes when a reader polls again.
 - Nodes of four cores, payloads of the default size, retention, and runs longer than 13 minutes.
 - A history larger than the nodes' memory. These refills were served from the peers' page caches.
 - A node left dead under load for more than 30 s, and a rollback of a whole machine.

@@ -51,6 +51,7 @@ Rooms that failed `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1
 - After a restore of all nodes, a running sweeper went on listing a split in a room that the backup lacks.
 - `cat` and `diff` exit 3 as `expired` in about 1 query of 1,000 at a retention of 10 s. Only `bisect` and `export` begin again when expiry overtakes them.
 - One run in the middle of an upgrade gave four passing refusals as `chain`.
+- An `export` calls the roll and then asks for a fresh head, and each may wait. With a server half cut off and a node's restart it took 12 to 14 s, on d583ae0 too.
 - With `--copies 2`, opening a log again copies its whole earlier run to a spare, and saving took 2.9 s.
 - A `drain` of the second node of four had not ended after 150 s, with a fault every 10 s. A fourth node beside three full ones freed no space in 35 s. With a dead disk, `remove` had not ended after 30 s, and `--lost` refuses while the node answers.
 - On a badly overloaded machine, one of six nodes that was killed for a second took 100 s to be ready.
