@@ -156,7 +156,7 @@ A model that had written none of these changes gave some 60 allowances a switch 
 | A drift in own hashes | Any place | Not before it happened |
 | `restoresFromLost` | Any split, while anything differed | One whose keys still differ. It follows the definition, and has no twins. |
 | `linked` | Nothing | Twins |
-| A late parent that an expired restore claims (`claimedOutOfView`) | Nothing | Twins |
+| A late parent that an expired restore claims (`claimedOutOfView`) | A false `duplicate` | Only a refusal. Twins. |
 | A late parent in a lineage that was left (`awaitsEvent`) | All its unequal matches | Those after the hole, on that event's keys |
 
 Four went, since no room needed them: the replica that others outvote at their start, any keys for a drift with no `from`, a refusal while a parent is awaited at `--until`, and a second reason to refuse a merged room with a fault. `leftUnequal` is needed by 8 of 8,000 rooms with no orderly replica, and the like faults of a log with no opening restore by 2 of 4,500 late captures.
@@ -164,6 +164,20 @@ Four went, since no room needed them: the replica that others outvote at their s
 Judging `healed` showed at once that [a merge healed splits that last](bugs/merge-heals-a-split-that-lasts.md), in about one merged room of 150. So does about one late capture in 1,500.
 
 These have no twins: `outvoted`, `leftUnequal`, `precedingHides`, a merge's drift on its loader or on an outvoted replica, an order that a merge's end shows, and `behindTheMerge`. The widest allowance has none either: once a room's start is out of view, any refusal as `expired` or `earlier` passes, unless the room is sound or all its faults are plainly in view. One late capture in six uses it.
+
+## The changes since d583ae0
+
+A model that wrote none of the changes read each one to a checker or to a test's demands.
+
+| Change | Verdict |
+| --- | --- |
+| A false `duplicate` passed where an expired restore claims a late parent | Looser without a reason, and undone: the twins excuse a refusal, which is right for both, and no false culprit. Three pinned seeds are now expected to fail. |
+| A refusal passes there (`claimedOutOfView`) | Looser, with twins |
+| A page's ends may differ on a late parent's keys (`differ`) | Looser, with a reason: they really do in a healthy room. A test rejects the two cases next to it. |
+| `pos > 0` in `mergedApart` | As strict: it only narrows an allowance. |
+| Two tests of late logs in `internal/cli`, lost to a new file of the same name | Restored. They pass. |
+| One node of two may no longer take the other out | The old demand was [unsafe](bugs/mistyped-second-node-stops-a-cluster-of-one.md). Two tests stand in its place. |
+| The other tests of open bugs that became plain ones, and that of an old recorder's knocks | As strict or stricter |
 
 ## Cost
 

@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Two pasts leave these records: the snapshot lacked the event, or the replica had ignored it and then applied it again.
 
-**Fix.** None is possible. `TestTwinsOfAnExpiredRestartThatClaimsALateParent` in `internal/lab/truth` shows the two pasts. A restore that lists its holes in `except` isn't affected.
+**Fix.** None. No verdict is right for both pasts, as `TestTwinsOfAnExpiredRestartThatClaimsALateParent` in `internal/lab/truth` shows. A refusal would be, so the false `duplicate` could go, at the price of the real ones that look like it. A restore that lists its holes in `except` isn't affected.
 
-**Test.** `TestOpenBugAnExpiredClaimMakesALateParentADuplicate` in `internal/cli`, which is expected to fail.
+**Test.** `TestOpenBugAnExpiredClaimMakesALateParentADuplicate` in `internal/cli` and `TestOpenBugAnExpiredClaimMakesNoFalseDuplicate` in `internal/lab/truth`, which are expected to fail.
 
 **Cost.** None known.

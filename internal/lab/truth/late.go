@@ -156,10 +156,3 @@ func (h *hearing) claimedOutOfView(l *lineage) (late []step) {
 	}
 	return late
 }
-
-// passesForRepeat reports whether a duplicate is one of those records.
-func (h *hearing) passesForRepeat(c *verdict.Culprit, e int) bool {
-	return slices.ContainsFunc(h.compared, func(l *lineage) bool {
-		return slices.ContainsFunc(h.claimedOutOfView(l), func(s step) bool { return s.event == e && s.Replica == c.Replica })
-	})
-}

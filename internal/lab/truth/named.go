@@ -36,7 +36,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 	if h.Merged && !c.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}
-	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) || c.Kind == verdict.Duplicate && h.passesForRepeat(c, e) {
+	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {
 		return []split{{}}, nil
 	}
 	if len(faults) == 0 {
