@@ -34,11 +34,35 @@ The later fixes, in the same way:
 | ... the slowest | 948, 1,638, 1,090 | 1,407, 1,401, 1,387 |
 | The whole run, s | 45, 44, 45 | 45, 45, 43 |
 
+## All the fixes together
+
+The same command with `--events 20000000`, alternately on 34e9928 and f8015fe. No verdict was wrong or needlessly refused. Nothing was tuned.
+
+| Three runs each | 34e9928 | f8015fe |
+| --- | --- | --- |
+| A split in the swept big room: the median, ms | 54, 54, 56 | 64, 78, 69 |
+| ... the 99th percentile | 2,083, 2,019, 2,193 | 2,190, 3,103, 2,147 |
+| ... events replayed, at both | 467 and 294,677 | The same |
+| ... MB read, at the 99th percentile | 7.6, 7.6, 8.7 | 9.5, 9.3, 9.4 |
+| `agree` to its end: the median, ms | 39, 36, 35 | 83, 101, 88 |
+| `agree` on 21 small live rooms: the median, ms | 54, 59, 89 | 61, 73, 84 |
+| ... the slowest | 664, 1,114, 934 | 1,352, 1,312, 1,386 |
+| Node CPU-s per million records: the big room | 6.7, 6.2, 5.9 | 6.4, 6.3, 6.7 |
+| ... 6,000 rooms | 12.2, 9.2, 9.6 | 9.2, 10.2, 9.8 |
+| Sweeper's: the big room | 1.7, 1.6, 1.5 | 1.8, 1.8, 1.8 |
+| ... 6,000 rooms | 5.5, 4.9, 5.4 | 4.7, 4.9, 5.1 |
+| The whole run, s | 141, 140, 135 | 151, 157, 152 |
+
+A split takes about a quarter longer, and `agree` on a big room over twice as long. A node's cost didn't change beyond the noise.
+
 ## Availability
 
 - While any recorder is paused or cut off, or its machine has vanished, no room with a closed log in use gets `agree`, until it is back or `seal --silent-for` covers it.
 - While a recorder is dead with no successor on its spool folder, rooms in which a closed replica is behind are refused, as are unknown names. That lasts until `seal` covers it, and probably covers most Yjs rooms.
 - The same holds for closed rooms after a kill that half the nodes missed, while a recorder of an older release runs, and while a Go server's queue is over 10 s behind.
+- While a recorder is cut off, a room is also refused if a log with automatic positions was opened again since, or if a closed log seems to have skipped an event. The sweeper holds such skips back.
+- While one of a room's nodes is paused or cut off, a roll call takes half a second longer: 0.58 s for a closed room's `bisect`, against 0.07.
+- A hole in the last 10 s of a sealed log refuses its room, unless the other replicas are named or the range begins after that one has left.
 - A query that meets a hole younger than 10 s at a live end waits for it, and an export that ends in one refuses.
 - A node whose folder was copied or restored needs every peer once before it is ready.
 - A cluster of one node answers nothing between `admin add` and the second node's start.

@@ -142,6 +142,8 @@ The wipe between two acknowledgements had only been suspected, and the spin was 
 
 ### What they found in the fixes
 
+On the last code, 2,000 new schedules passed at a0cc81f (1,000 aimed from 830,001 and 1,000 plain from 9,830,001), and 7,000 at 0884175. Two older seeds [still fail](open-leads.md#logs-and-nodes).
+
 The fixes were written by other models, and fresh schedules ran as each landed. The plain ones were worth running again too: only they found four of these.
 
 | What was wrong | Seeds | State |

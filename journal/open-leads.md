@@ -16,6 +16,7 @@ Rooms that failed `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1
 | | `most_replicas_repeat_an_event` 4059 | A real repeat is named, where the other's opening restore lies just before its own. |
 | | `one_key_drifts_on_most_replicas` 402, `shared_faults_of_any_kind` 428, `one_fault` 1066 and 2017 | The judge rejects a `drift` with no replica at an opening restore. In the first, a replica had really drifted just there. |
 | | `a_run_of_skipped_events` 22000016, `bad_restore` 22000001 | Healed, though never equal; an innocent replica for a drift |
+| | Three rooms at 32000004, 32000018 and 32000036, of `a_fleet_that_deploys` and `three_faults_on_one_key` | A false drift, a needless `earlier`, and not the earliest |
 | | `a_fault_among_lives` 70035, `merge_bug_here_and_there` 70088, `a_fault_with_own_hashes` 70114, `a_merge_bug_among_lives` 70141 | Not read |
 | `TestMergedSnapshots` | `a_run_of_skipped_events` 22000019, `bad_restore` 41066 | Healed, though never equal; whether a replica is named, by the way of asking |
 
