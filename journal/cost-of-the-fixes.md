@@ -63,7 +63,7 @@ A split takes about a quarter longer, and `agree` on a big room over twice as lo
 - While a recorder is cut off, a room is also refused if a log with automatic positions was opened again since, or if a closed log seems to have skipped an event. The sweeper holds such skips back.
 - While one of a room's nodes is paused or cut off, a roll call takes half a second longer: 0.58 s for a closed room's `bisect`, against 0.07.
 - A hole in the last 10 s of a sealed log refuses its room, unless the other replicas are named or the range begins after that one has left.
-- A query that meets a hole younger than 10 s at a live end waits for it, and an export that ends in one refuses.
+- A query that meets a hole younger than 10 s at a live end waits for it, and an export that ends in one refuses. The week's pages take 10 s at the 99th percentile, probably for that.
 - A node whose folder was copied or restored needs every peer once before it is ready.
 - A cluster of one node answers nothing between `admin add` and the second node's start.
 - After the upgrade every room is swept again.

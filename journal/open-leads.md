@@ -40,6 +40,7 @@ Rooms that failed `go test ./internal/lab/truth -run 'TEST$/^SCENARIO$' -rooms 1
 - Whole states that were never compared are refused past retention. That wasn't checked beside a late log with no restore, nor once a sweeper has compared anything.
 - A split doesn't wait for a run between two others if its replica already had all before the culprit. So an earlier repeat or rollback on a server that is cut off may be missed until that is back. Nor does it wait for an expired replica that joins a running room there.
 - `Pass.Finish` doesn't look at its context, so a long one ignores SIGTERM.
+- By reading: in a log with no opening restore, a child that was applied before capture, and whose parent came late, is no longer a sign of a late start, so it could be named as skipped. An unnamed log that goes on past `--until` could get a healthy named pair refused as `earlier`.
 - A sweeper under a wrong reducer may still [take a log for one that began late](bugs/wrong-reducers-marks-take-a-drift-for-a-late-start.md), if the event that it skips has no parent in that log.
 
 ## Logs and nodes
