@@ -189,7 +189,7 @@ func reportGist(r *verdict.Report) string {
 		return "a wrong call"
 	}
 	text := fmt.Sprintf("%s %s %s, lasting %s", r.Outcome, r.Reason, culpritGist(r.Culprit), culpritGist(r.Lasting))
-	if r.Culprit != nil && r.Culprit.Healed {
+	if r.Culprit != nil && r.Culprit.Healed == verdict.Healed {
 		text += ", healed"
 	}
 	return text

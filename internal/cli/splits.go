@@ -79,11 +79,7 @@ func printSplits(w io.Writer, summary sweep.Summary, all, grouped bool) error {
 		})
 	}
 	printTable(out, "ROOM\tKIND\tEVENT\tREPLICA\tFOUND\tHEALED\tBUILDS\tPAYLOAD\tKEYS", summary.Splits, func(f sweep.Finding) []string {
-		healed := "no"
-		if f.Healed {
-			healed = "yes"
-		}
-		return []string{nameCell(f.Room), nameCell(string(f.Kind)), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), healed, buildsCell(f.Cause), shapeCell(f.Cause), render.Names(f.Keys)}
+		return []string{nameCell(f.Room), nameCell(string(f.Kind)), nameCell(f.ID), nameCell(f.Replica), timeCell(f.Found), f.Healed.String(), buildsCell(f.Cause), shapeCell(f.Cause), render.Names(f.Keys)}
 	})
 	printTable(out, "ROOM\tREPLICA BEHIND\tEVENTS\tFIRST\tSINCE", summary.Behind, func(l sweep.Laggard) []string {
 		return []string{nameCell(l.Room), nameCell(l.Replica), comma(int(l.Events)), nameCell(l.First), timeCell(l.Since)}

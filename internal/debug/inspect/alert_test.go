@@ -158,7 +158,7 @@ func (s *countingSource) Checkpoint(ctx context.Context, room, replica string, p
 }
 
 func TestSettle(t *testing.T) {
-	healed, lags := &verdict.Culprit{Healed: true}, []verdict.Behind{{Replica: "a", Events: 2}}
+	healed, lags := &verdict.Culprit{Healed: verdict.Healed}, []verdict.Behind{{Replica: "a", Events: 2}}
 	for _, c := range []struct {
 		report verdict.Report
 		want   string

@@ -47,7 +47,7 @@ func TestEachIncidentIsListedAndPostedOnce(t *testing.T) {
 
 func TestAnEventThatSplitsARoomAgainIsPostedAgain(t *testing.T) {
 	repeat := func(second int64, healed bool) *verdict.Culprit {
-		return &verdict.Culprit{Kind: verdict.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: healed}
+		return &verdict.Culprit{Kind: verdict.Duplicate, ID: &history.ID{Origin: "x", Seq: 1}, Replica: "b", Time: time.Unix(second, 0), Healed: verdict.HealedIf(healed)}
 	}
 	skip := func(replica string) *verdict.Culprit {
 		c := repeat(1, false)
@@ -86,12 +86,12 @@ func TestAllThatOneRecordShowsToHaveDriftedIsOneIncident(t *testing.T) {
 	withWorld(t, func(w *world) {
 		w.startSweeper()
 		healed, lasting := drift("b", 1), drift("b", 1)
-		healed.Keys, healed.Healed, lasting.Keys = []string{"x"}, true, []string{"x", "y"}
+		healed.Keys, healed.Healed, lasting.Keys = []string{"x"}, verdict.Healed, []string{"x", "y"}
 		w.change("r", func(r *counters) { r.found.Splits = []*verdict.Culprit{healed, lasting} })
 		time.Sleep(promise)
 		w.wantSplits("r")
 		w.wantPosted("r ")
-		Equal(t, "healed", w.survey().Splits[0].Healed, false)
+		Equal(t, "healed", w.survey().Splits[0].Healed, verdict.Unhealed)
 		Equal(t, "keys", w.survey().Splits[0].Keys, []string{"x", "y"})
 	})
 }

@@ -42,11 +42,11 @@ type Laggard struct {
 type Finding struct {
 	Room string `json:"room"`
 	Incident
-	With   string    `json:"with,omitempty"` // order: the other event
-	Keys   []string  `json:"keys"`           // the first few
-	Healed bool      `json:"healed"`
-	Time   time.Time `json:"time,omitzero"` // of the record that shows it
-	Found  time.Time `json:"found"`
+	With   string          `json:"with,omitempty"` // order: the other event
+	Keys   []string        `json:"keys"`           // the first few
+	Healed verdict.Healing `json:"healed"`
+	Time   time.Time       `json:"time,omitzero"` // of the record that shows it
+	Found  time.Time       `json:"found"`
 	Cause
 }
 
@@ -123,7 +123,7 @@ func (f Finding) addTo(found []Finding) []Finding {
 			f.Nth++
 		} else if same.Incident == f.Incident {
 			keys := append(slices.Clone(same.Keys), slices.DeleteFunc(f.Keys, func(key string) bool { return slices.Contains(same.Keys, key) })...)
-			same.Keys, same.Healed = keys[:min(len(keys), maxFindingKeys)], same.Healed && f.Healed
+			same.Keys, same.Healed = keys[:min(len(keys), maxFindingKeys)], same.Healed.And(f.Healed)
 			return found
 		}
 	}

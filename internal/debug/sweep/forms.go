@@ -94,7 +94,21 @@ type templateData struct {
 	Payload, Room, First string
 	Splits, Rooms        int
 	Servers              []Server
-	Findings             []Finding
+	Findings             []templateFinding
+}
+
+// templateFinding lets a template ask `if .Healed`, which holds only where the records prove it.
+type templateFinding struct {
+	Finding
+	Healed bool
+}
+
+func templateFindings(findings []Finding) []templateFinding {
+	all := make([]templateFinding, len(findings))
+	for i, f := range findings {
+		all[i] = templateFinding{f, f.Healed == verdict.Healed}
+	}
+	return all
 }
 
 // Template returns the form of a JSON document whose strings are Go templates.
@@ -114,7 +128,7 @@ func Template(document []byte) (Form, error) {
 		return expand(value, execute, &templateData{
 			Summary: fmt.Sprintf("%s in %s: %s", render.Count(g.Splits, "new split"), render.Count(g.Rooms, "room"), headline(g.Kind, g.Cause)),
 			Command: bisectCommand(g.Room), Group: g.Group, Kind: string(g.Kind), Build: g.Build, Builds: g.Builds, Payload: g.Payload,
-			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: findings,
+			Room: g.Room, First: g.First.UTC().Format(time.RFC3339), Splits: g.Splits, Rooms: g.Rooms, Servers: g.Servers, Findings: templateFindings(findings),
 		})
 	}
 	form := Form{Groups: true, body: func(findings []Finding) (any, error) { return body(findings, executeOrSummarize) }}

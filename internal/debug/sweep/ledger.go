@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/debug/verdict"
 	"example.com/splitpoint/internal/format/source"
 )
 
@@ -58,7 +59,7 @@ func (l *ledger) enter(ctx context.Context, nodes Cluster, found, crowded []Find
 		if l.entries[f.Incident] == nil && l.add(f, unlisted) {
 			fresh = append(fresh, f)
 		}
-		l.setOver(l.entries[f.Incident], f.Healed)
+		l.setOver(l.entries[f.Incident], f.Healed == verdict.Healed)
 		l.entries[f.Incident].Owed = nil
 	}
 	for _, f := range crowded {
@@ -101,7 +102,7 @@ func (l *ledger) add(f Finding, unlisted map[Incident]*entry) (isNew bool) {
 	added := &entry{Incident: f.Incident, Found: time.Now().Truncate(time.Second)}
 	l.entries[f.Incident], l.unsaved = added, true
 	for old, e := range unlisted {
-		if again := e.Over && !f.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again || !e.Over && f.explains(old) {
+		if again := e.Over && f.Healed != verdict.Healed && old.Shown != 0 && old.Shown != f.Shown; f.restates(old) && !again || !e.Over && f.explains(old) {
 			added.Found, added.Announced, added.inherited = e.Found, e.Announced, e.inherited
 			delete(unlisted, old)
 			delete(l.entries, old)

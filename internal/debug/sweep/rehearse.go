@@ -8,6 +8,8 @@ import (
 	"text/template"
 	"text/template/parse"
 	"time"
+
+	"example.com/splitpoint/internal/debug/verdict"
 )
 
 // sampleFindings fills every field, and every list with more than a template would pick from.
@@ -18,7 +20,7 @@ func sampleFindings() []Finding {
 	for i := range findings {
 		findings[i] = Finding{
 			Room: text, Incident: Incident{Kind: "order", ID: text, Replica: fmt.Sprint(text, i), Pos: 1}, With: text, Keys: list,
-			Healed: true, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text},
+			Healed: verdict.Healed, Time: time.Now(), Found: time.Now(), Cause: Cause{Group: text, Build: text, Builds: list, Payload: text},
 		}
 	}
 	return findings

@@ -148,7 +148,7 @@ func TestAReplicaThatStoppedBeforeRetentionLeavesTwoPasts(t *testing.T) {
 		b.botch(a.make("j=1"), "j=7")
 		run(3, "j=2", a, b)
 		src := p.capture()
-		Equal(t, "with all retained, it has healed", ask(t, src, verdict.Query{Reducer: p.reducer()}).Culprit.Healed, work == "k=1")
+		Equal(t, "with all retained, it has healed", ask(t, src, verdict.Query{Reducer: p.reducer()}).Culprit.Healed, verdict.HealedIf(work == "k=1"))
 		for _, peer := range []*actor{a, b} {
 			peer.records = peer.records[src.Expire(room, peer.name, 16):]
 		}

@@ -196,7 +196,7 @@ func TestABadMergeOfALateParentIsNoLastingSkip(t *testing.T) {
 		delete(b.state, "y")
 		b.log("restore", form)
 		b.apply(a.make("x+1"), a.make("y+1"))
-		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && !r.Culprit.Healed {
+		if r := ask(t, p.capture(), verdict.Query{Reducer: p.reducer()}); r.Outcome == verdict.Agree || r.Culprit != nil && r.Culprit.Kind == verdict.Skipped && r.Culprit.Healed != verdict.Healed {
 			t.Errorf("by its %s it got %s", form, gist(r))
 		}
 	}

@@ -201,7 +201,7 @@ func TestManyHealedSplitsDoNotHideThoseThatLast(t *testing.T) {
 	Equal(t, "listed", len(splits), verdict.ListedSplits)
 	Equal(t, "the earliest", splits[0].ID.String(), "a:1")
 	for _, c := range splits {
-		if !c.Healed {
+		if c.Healed != verdict.Healed {
 			got = append(got, *c.ID)
 		}
 	}

@@ -229,7 +229,8 @@ func spell(c *verdict.Culprit) string {
 	for _, o := range c.Outcomes {
 		add(true, strings.Join(o.Replicas, "+"), "/", strings.Join(o.Builds, "+"), strings.ReplaceAll(string(Must(json.Marshal(o.After))), `"`, ""))
 	}
-	add(c.Healed, "healed")
+	add(c.Healed == verdict.Healed, "healed")
+	add(c.Healed == verdict.HealingUnknown && !c.Unfollowed, "healing unknown")
 	add(!c.Witnessed, "unwitnessed")
 	return text
 }

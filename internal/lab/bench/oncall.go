@@ -110,10 +110,10 @@ func (o *onCall) compare(b *board) (paged bool) {
 // position wasn't known yet can't be told from an equal one of another replica.
 func (p *page) judge() error {
 	c := cmp.Or(p.report.Lasting, p.report.Culprit)
-	if (c == nil || c.Healed) && len(p.report.Behind) > 0 { // a dropped event with no descendant yet
+	if (c == nil || c.Healed == verdict.Healed) && len(p.report.Behind) > 0 { // a dropped event with no descendant yet
 		c = &verdict.Culprit{Kind: verdict.Skipped, ID: &p.report.Behind[0].First}
 	}
-	if p.failed != nil || c == nil || c.Healed {
+	if p.failed != nil || c == nil || c.Healed == verdict.Healed {
 		return cmp.Or(p.failed, errors.New("it names nothing that lasts"))
 	}
 	at := slices.IndexFunc(p.causes, func(f fault) bool {

@@ -19,7 +19,7 @@ func TestAPageIsRightOnlyWithItsEarliestCause(t *testing.T) {
 		return fault{event: &busEvent{Event: recorder.Event{ID: *id(seq)}, past: map[string]uint64{"u": seq - 1}}, replica: "b"}
 	}
 	named := func(seq uint64, replica string, healed bool) *verdict.Culprit {
-		return &verdict.Culprit{ID: id(seq), Replica: replica, Healed: healed}
+		return &verdict.Culprit{ID: id(seq), Replica: replica, Healed: verdict.HealedIf(healed)}
 	}
 	for name, c := range map[string]struct {
 		report verdict.Report

@@ -63,7 +63,7 @@ func (q *question) judge(report *verdict.Report) error {
 		return fmt.Errorf("want %s, got %s", q.wanted(), describe(report.Culprit))
 	}
 	healed := !slices.Contains(q.want.Lasting, q.want.Earliest[at])
-	if report.Culprit.Healed != healed {
+	if report.Culprit.Healed != verdict.HealedIf(healed) {
 		return fmt.Errorf("want healed %v for %s", healed, describe(report.Culprit))
 	}
 	if report.Lasting == nil && healed && len(q.want.FirstLasting) > 0 {

@@ -77,7 +77,7 @@ func TestJudge(t *testing.T) {
 		"another event":      {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &other, Replica: "c"}), false},
 		"another replica":    {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "b"}), false},
 		"another kind":       {split, naming(verdict.Culprit{Kind: verdict.Skipped, ID: &id, Replica: "c"}), false},
-		"wrongly healed":     {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c", Healed: true}), false},
+		"wrongly healed":     {split, naming(verdict.Culprit{Kind: verdict.Misapplied, ID: &id, Replica: "c", Healed: verdict.Healed}), false},
 		"a missed split":     {split, verdict.Report{Outcome: verdict.Agree}, false},
 		"a false culprit":    {question{}, naming(culprit), false},
 		"a needless refusal": {question{}, refusal(source.Unflushed), false},

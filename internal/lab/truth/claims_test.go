@@ -26,7 +26,7 @@ func TestTwinsOfAnExpiredRestartThatClaimsALateParent(t *testing.T) {
 		refusal           = verdict.Report{Outcome: verdict.Refused, Reason: "expired"}
 	)
 	duplicate := func(replica string) *verdict.Report {
-		return &verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Duplicate, ID: &u1.ID, Replica: replica, Keys: []string{"k"}, Healed: true}}
+		return &verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Duplicate, ID: &u1.ID, Replica: replica, Keys: []string{"k"}, Healed: verdict.Healed}}
 	}
 	var texts [2][]byte
 	for i, story := range []sim.Story{repeated, late} {

@@ -78,7 +78,7 @@ func TestDamageThatPassesBetweenKeys(t *testing.T) {
 		if failed != nil {
 			t.Fatalf("seed %d: %s", seed, failed.String())
 		}
-		if c := report.Culprit; c.Kind != kind || c.Healed {
+		if c := report.Culprit; c.Kind != kind || c.Healed != verdict.Unhealed {
 			t.Errorf("seed %d: %s, want a lasting %s", seed, answer(report), kind)
 		}
 	}
@@ -174,7 +174,7 @@ func TestRealCausalGraphs(t *testing.T) {
 				}, sim.Style{})}
 				how := pick(room.plan, unswept, swept)
 				report := expect.Must(verdict.Bisect(t.Context(), expect.Must(room.capture(t.Context(), truth.View{}, how)), query(room.room, truth.View{})))
-				if c := report.Culprit; fault == "" && report.Outcome != verdict.Agree || fault != "" && (c == nil || c.Kind != fault || *c.ID != tr.ids[e] || c.Healed) {
+				if c := report.Culprit; fault == "" && report.Outcome != verdict.Agree || fault != "" && (c == nil || c.Kind != fault || *c.ID != tr.ids[e] || c.Healed != verdict.Unhealed) {
 					t.Errorf("planted %q at %s, and got %s: %s", fault, tr.ids[e], how, answer(report))
 				}
 			}

@@ -11,7 +11,7 @@ import (
 func (h *hearing) checkHealedWithHeirs(c *verdict.Culprit, s split) *Mistake {
 	wider := h.withHeirs()
 	m := h.checkHealed(c, s)
-	if wider == nil || c.Healed == (m != nil) {
+	if wider == nil || (c.Healed == verdict.Healed) == (m != nil) {
 		return m
 	}
 	return wider.checkHealed(c, s)

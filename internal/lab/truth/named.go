@@ -33,7 +33,7 @@ func (h *hearing) recognize(c *verdict.Culprit) ([]split, *Mistake) {
 		return h.recognizeOrder(c, e)
 	}
 	faults := h.faults(func(f *fault) bool { return f.event == e && h.isKind(f, c.Kind) && !f.comes })
-	if h.Merged && !c.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
+	if h.Merged && c.Healed != verdict.Healed && h.flawless() { // a parent that a merge brings is also a skip that a resync mends
 		return nil, mistake("not healed, though a merge brought it", "%s", c.ID)
 	}
 	if len(faults) == 0 && c.Kind == verdict.Misapplied && h.divertedCascade(c, e) || c.Kind == verdict.Skipped && h.cameLate(c, e) {

@@ -58,7 +58,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		apart    = twoReplicas(sim.Style{}, acts{x}, acts{y})
 
 		agree = report{Outcome: verdict.Agree}
-		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: true, Witnessed: true}
+		first = culprit{Kind: verdict.Misapplied, ID: &u1.ID, Replica: "b", Keys: []string{"title"}, Healed: verdict.Healed, Witnessed: true}
 		last  = culprit{Kind: verdict.Misapplied, ID: &u3.ID, Replica: "b", Keys: []string{"likes"}, Witnessed: true}
 		onA   = culprit{Kind: verdict.Misapplied, ID: &x.ID, Replica: "a", Keys: []string{"k"}, Witnessed: true}
 		onB   = culprit{Kind: verdict.Drift, Replica: "b", Keys: []string{"k"}, Between: &[2]history.Pos{0, 1}}
@@ -82,7 +82,7 @@ func TestWrongReportsAreCaught(t *testing.T) {
 	page := func(a, b history.Pos) truth.View {
 		return truth.View{States: []history.Place{{Replica: "a", Pos: a}, {Replica: "b", Pos: b}}}
 	}
-	flip := func(c *culprit) { c.Healed = !c.Healed }
+	flip := func(c *culprit) { c.Healed = verdict.HealedIf(c.Healed == verdict.Unhealed) }
 	for i, c := range []struct {
 		room   *sim.Reality
 		report report
@@ -113,11 +113,11 @@ func TestWrongReportsAreCaught(t *testing.T) {
 		{room: alike, report: split(onA), class: "no split, though misapplied"},
 		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID})},
 		{room: crossed, report: agree, class: "agree despite an unequal match"},
-		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: true}), class: "all healed, though they end unequal"},
+		{room: crossed, report: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: verdict.Healed}), class: "all healed, though they end unequal"},
 		{room: resynced, report: split(but(onA, flip))},
 		{room: resynced, report: split(onA), class: "not healed, though equal again"},
 		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b"})},
-		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b", Healed: true}), class: "healed, though never equal again"},
+		{room: skipping, report: split(culprit{Kind: verdict.Skipped, ID: &u2.ID, Replica: "b", Healed: verdict.Healed}), class: "healed, though never equal again"},
 		{room: skipping, report: agree, class: "agree despite a skipped fault"},
 		{room: sim.Enact(copied, sim.Style{From: true}), report: split(onB)}, // no log can tell
 		{room: sim.Enact(copied, sim.Style{From: true, Checked: true}), report: split(onB), class: "an innocent replica for drift"},

@@ -103,8 +103,8 @@ func TestTwinRoomsAllowTheSameReport(t *testing.T) {
 		"two orders end at a match, or an expired event ties them to later ones": {
 			rooms: [2][]acts{{{w, e, p, q, last, f}, {w, f, e, q, p, last}}, {{w, tie, p, q, last, f}, {w, f, tie, q, p, last}}},
 			view:  truth.View{Expired: map[string]history.Pos{"a": 2, "b": 3}},
-			right: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: true}),
-			wrong: split(culprit{Kind: verdict.Order, ID: &f.ID, With: &last.ID, Healed: true}),
+			right: split(culprit{Kind: verdict.Order, ID: &p.ID, With: &q.ID, Healed: verdict.Healed}),
+			wrong: split(culprit{Kind: verdict.Order, ID: &f.ID, With: &last.ID, Healed: verdict.Healed}),
 		},
 		"a check fails for a key that is never used, or for one that drifts again": {
 			rooms:  [2][]acts{{{drift("c", "j"), check, drift("d", "k"), set}, {set}}, {{drift("c", "k"), check, drift("d", "k"), set}, {set}}},

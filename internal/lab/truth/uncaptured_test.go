@@ -60,7 +60,7 @@ func TestTwinsOfEventsThatNoRecordHolds(t *testing.T) {
 		r          = write(id("r", 1), "put", "o")
 	)
 	skipped := func(healed bool) verdict.Report {
-		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Keys: []string{"k"}, Healed: healed}}
+		return verdict.Report{Outcome: verdict.Split, Culprit: &verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Keys: []string{"k"}, Healed: verdict.HealedIf(healed)}}
 	}
 	late, unplaced := begunAfter(at{"b": 6}, false), begunAfter(at{"c": 2}, true)
 	for name, c := range map[string]struct {
@@ -154,7 +154,7 @@ func TestAnAllowanceEndsWithItsReason(t *testing.T) {
 		},
 		"the late parent has a record of its own": {
 			room: []acts{{x1, x2, x3, y, z}, {x1, x3, x2, y, z}}, view: mergedAt(4),
-			report: split(verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Healed: true}), class: "a false skipped",
+			report: split(verdict.Culprit{Kind: verdict.Skipped, ID: &x2.ID, Replica: "b", Healed: verdict.Healed}), class: "a false skipped",
 		},
 		"the split comes and heals after a merge": {
 			room: []acts{{y, z, set, again}, {y, z, ignored(set), again}}, view: mergedAt(2),
@@ -182,7 +182,7 @@ func TestASplitThatMovesOutOfSightHasNotHealed(t *testing.T) {
 	story[1].Left = true
 	judge := truth.NewJudge(sim.Enact(story, sim.Style{From: true, Members: true}))
 	for _, healed := range []bool{false, true} {
-		culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: healed}
+		culprit := verdict.Culprit{Kind: verdict.Misapplied, ID: &x1.ID, Replica: "b", Keys: []string{"k"}, Witnessed: true, Healed: verdict.HealedIf(healed)}
 		if m := judge.Check(&verdict.Report{Outcome: verdict.Split, Culprit: &culprit}, truth.View{Replicas: []string{"a", "b"}}); (m != nil) != healed {
 			t.Errorf("healed %v: %v", healed, m)
 		}
