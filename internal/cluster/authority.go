@@ -20,14 +20,14 @@ type Authority struct {
 
 // Create makes a new cluster from its first map. It returns the admin's Config,
 // which holds the authority, and each node's, in the order of first.Nodes.
-// Nodes with no state are active, and zero settings get their defaults.
+// Nodes with no state are active, and zero settings get their defaults. The level is TopLevel.
 func Create(first *Map) (admin *Config, nodes []*Config, err error) {
 	authority, err := newAuthority()
 	if err != nil {
 		return nil, nil, err
 	}
 	m := first.Next()
-	m.Version = 1
+	m.Version, m.Level = 1, TopLevel
 	if m.Copies == 0 {
 		m.Copies = DefaultCopies
 	}

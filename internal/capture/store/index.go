@@ -35,14 +35,10 @@ const (
 	pastKeys   = 'p' // room: the runs that others have succeeded
 	roomKeys   = 'r' // room: each log's newest run (runs.go)
 	probeKey   = "u" // only ever deleted: see checkNumbering
-	versionKey = "v" // indexVersion
+	versionKey = "v" // of the whole folder (level.go)
 	floorKeys  = 'x' // room, replica, epoch, position: a checkpoint that outlives its records
 
 	indexFormat = pebble.FormatVirtualSSTables
-	// indexVersion stands for the whole folder, since a program that doesn't know it opens nothing.
-	// So it is raised with the format of anything that is logged or indexed.
-	indexVersion       = 3
-	oldestIndexVersion = 2
 )
 
 // index is a Pebble database without a log of its own. What it loses in a

@@ -111,7 +111,7 @@ func TestChosenButUnannouncedMapIsCompleted(t *testing.T) {
 	orphan := c.admin.Map.Next()
 	orphan.Revoked = []string{"first"}
 	for _, voter := range c.all[:2] {
-		if _, err := voter.cast(ballot{Version: 2, Number: 1 << 60, Proposal: encode(orphan)}); err != nil {
+		if _, err := voter.cast(ballot{Format: formatAt(cluster.TopLevel), Version: 2, Number: 1 << 60, Proposal: encode(orphan)}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -146,21 +146,21 @@ func TestVoterKeepsItsPromiseAcrossRestart(t *testing.T) {
 	var saved []byte
 	save := func(b []byte) error { saved = b; return nil }
 	before, _ := NewVoter(cluster.NewView(c.admin), nil, save)
-	if _, err := before.cast(ballot{Version: 2, Number: 9}); err != nil {
+	if _, err := before.cast(ballot{Format: formatAt(cluster.TopLevel), Version: 2, Number: 9}); err != nil {
 		t.Fatal(err)
 	}
 	after, err := NewVoter(cluster.NewView(c.admin), saved, save)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v, _ := after.cast(ballot{Version: 2, Number: 8, Proposal: []byte("{}")}); v.Promised != 9 || v.Proposal != nil {
+	if v, _ := after.cast(ballot{Format: formatAt(cluster.TopLevel), Version: 2, Number: 8, Proposal: []byte("{}")}); v.Promised != 9 || v.Proposal != nil {
 		t.Fatalf("voted %+v", v)
 	}
 }
 
 func FuzzBallot(f *testing.F) {
 	admin, _, _ := cluster.Create(&cluster.Map{Nodes: []cluster.Node{{Name: "a", Addr: "a:1"}}})
-	f.Add(encode(ballot{Format: format, Version: 2, Number: 1, Proposal: encode(admin.Map.Next())}))
+	f.Add(encode(ballot{Format: formatAt(cluster.TopLevel), Version: 2, Number: 1, Proposal: encode(admin.Map.Next())}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, err := decode[ballot](data)
 		if err != nil {

@@ -119,7 +119,7 @@ func TestOnlyAChangeThatMovesRoomsPlacesThemAnew(t *testing.T) {
 
 func TestManyCommandsThatChangeNothingUseUpNoBallots(t *testing.T) {
 	c := startVoters(t, 1)
-	Must(c.all[0].cast(ballot{Version: 2, Number: 1<<64 - 1<<48})) // what 65,535 of an earlier release's have left
+	Must(c.all[0].cast(ballot{Format: formatAt(cluster.TopLevel), Version: 2, Number: 1<<64 - 1<<48})) // what 65,535 of an earlier release's have left
 	client := wire.NewClient(c.view(c.admin), wire.ClientOptions{})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -23,6 +23,8 @@ func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
 // ClientOptions are all optional.
 type ClientOptions struct {
 	Dial Dialer
+	// Unleveled has the client pass for a program of level 0, so that a test can play one.
+	Unleveled bool
 }
 
 // Client calls a cluster's nodes. It is safe for concurrent use.

@@ -10,6 +10,7 @@
 //     [ErrUnreachable], and may or may not have taken effect.
 //   - No message arrives before the cluster map that its sender had. That is
 //     how maps spread.
+//   - Nothing is taken from a node whose program doesn't know the map's [cluster.Level].
 //
 // The protocol's version is its ALPN name, "splitpoint/3". Each end sends frames:
 //
@@ -96,7 +97,7 @@ func (e *Error) Is(target error) bool {
 type frameKind uint8
 
 const (
-	frameHeartbeat frameKind = iota + 1 // empty
+	frameHeartbeat frameKind = iota + 1 // empty; if it is the first frame, its code is the sender's level
 	frameMap                            // a signed cluster map
 	frameRequest                        // a whole request
 	frameCancel                         // empty: the caller no longer waits

@@ -1,0 +1,47 @@
+package store
+
+import "fmt"
+
+// The index's version stands for the whole folder, since a program that doesn't know it opens nothing.
+// It is levelZeroVersion plus the highest level of the cluster under which the folder has been used.
+const (
+	oldestIndexVersion = 2
+	levelZeroVersion   = 3
+	indexVersion       = 4 // the newest that this program reads
+)
+
+// Raise durably gives the folder a level, unless it has that or a higher one.
+// If it fails, so has the store, which then writes nothing that needs the level.
+func (s *Store) Raise(level uint8) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.leave()
+	return s.raise(level)
+}
+
+func (s *Store) raise(level uint8) error {
+	version, err := s.version()
+	if err != nil {
+		return s.fail(err)
+	}
+	if version >= levelZeroVersion+level {
+		return nil
+	}
+	if err := s.index.set([]byte(versionKey), []byte{levelZeroVersion + level}); err != nil {
+		return s.fail(err)
+	}
+	return s.flushIndex()
+}
+
+// version returns zero for an index that has yet to be completed, and an error for one that this program can't read.
+func (s *Store) version() (byte, error) {
+	version, err := s.index.get([]byte(versionKey))
+	if err != nil || version == nil {
+		return 0, err
+	}
+	if len(version) != 1 || version[0] < oldestIndexVersion || version[0] > indexVersion {
+		return 0, fmt.Errorf("its index has version %v, and this program reads versions %d to %d", version, oldestIndexVersion, indexVersion)
+	}
+	return version[0], nil
+}

@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"fmt"
+
+	"example.com/splitpoint/internal/cluster"
+)
+
+// Level returns the highest level that the client's program knows. It may be lower than the cluster's.
+func (s *Session) Level() cluster.Level { return s.link.remoteLevel }
+
+// greeting is the first frame of a connection: a heartbeat whose code is the sender's level.
+// Programs of level 0 send none, and take it for any other heartbeat.
+func (l *link) greeting() []byte {
+	if l.level == 0 {
+		return nil
+	}
+	return appendFrame(nil, frameHeartbeat, uint8(l.level), 0, nil)
+}
+
+// levelOf reads the other end's level from its first frame.
+func levelOf(first header) cluster.Level {
+	if first.kind != frameHeartbeat {
+		return 0
+	}
+	return cluster.Level(first.code)
+}
+
+// checkLevel refuses a node that doesn't know the cluster's level, which then counts as down.
+// Its own folder can't be relied on to stop it, since an empty one has no version.
+func (l *link) checkLevel() error {
+	if level := l.view.Map().Level; l.remote.Role&cluster.RoleNode != 0 && l.remoteLevel < level {
+		return fmt.Errorf("it runs an older release, of level %d, and the cluster is at level %d", l.remoteLevel, level)
+	}
+	return nil
+}
