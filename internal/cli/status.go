@@ -27,7 +27,8 @@ func newStatus(app *App) *cobra.Command {
 every node up and no copy missing, and 3 if not.
 
 CAPTURE LAG is the age of the oldest vouch from a connected recorder. REPAIR LAG is
-how long ago the node last held all that its peers had for it.
+how long ago the node last held all that its peers had for it. LEVEL is the highest
+that its program knows: see "admin upgrade".
 
 A recorder that is frozen, cut off or dead is listed as silent, with the number of logs
 that it has left open. Their rooms refuse as "unflushed". That is no fault of the
@@ -104,13 +105,13 @@ func checkHealth(ctx context.Context, c *client.Client, wait bool, timeout time.
 
 func printHealth(w io.Writer, health clusterStatus) error {
 	table := render.Table(w)
-	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS")
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tRECORDERS\tCAPTURE LAG\tREPAIR LAG\tMISSING RECORDS\tLEVEL")
 	for _, node := range health.Nodes {
-		state, figures := "down", "-\t-\t-\t-"
+		state, figures := "down", "-\t-\t-\t-\t-"
 		if s := node.Status; s != nil {
 			const precision = 100 * time.Millisecond
 			state = string(node.State)
-			figures = fmt.Sprintf("%d\t%v\t%v\t%d", s.Recorders+s.Stalled, s.RecorderLag.Round(precision), s.Lag.Round(precision), s.Missing)
+			figures = fmt.Sprintf("%d\t%v\t%v\t%d\t%d", s.Recorders+s.Stalled, s.RecorderLag.Round(precision), s.Lag.Round(precision), s.Missing, s.Level)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", render.Name(node.Name), render.Line(node.Addr), render.Line(node.Zone), state, figures)
 	}
@@ -128,6 +129,7 @@ func printHealth(w io.Writer, health clusterStatus) error {
 			fmt.Fprintf(w, "%s: still taking erased rooms off its disk\n", render.Name(node.Name))
 		}
 	}
+	printLevel(w, health.Health)
 	verdict := "whole"
 	if !health.Whole {
 		verdict = "not whole"

@@ -5,7 +5,15 @@ import (
 
 	"example.com/splitpoint/internal/capture/store"
 	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
 )
+
+func (n *Node) reportLevel(status *protocol.NodeStatus) {
+	status.Level = cluster.TopLevel
+	if server := n.server.Load(); server != nil {
+		status.OldRecorders = server.Outdated(protocol.Vouch.Method)
+	}
+}
 
 // raiser returns what gives a store's folder the cluster's level. The node takes the map even if that fails,
 // since the store then takes no writes, and gets the level when it is opened again.

@@ -13,7 +13,10 @@ import (
 
 // Health is the state of the whole cluster.
 type Health struct {
-	Map uint64 `json:"map"`
+	Map   uint64        `json:"map"`
+	Level cluster.Level `json:"level"`
+	// OldRecorders is the most that any node counts. Each recorder connects to every node.
+	OldRecorders int `json:"old_recorders"`
 	// Whole says that every node is up, and holds every copy that it should.
 	Whole bool         `json:"whole"`
 	Nodes []NodeHealth `json:"nodes"`
@@ -67,13 +70,14 @@ func (c *Client) health(ctx context.Context, maxLag, maxSilence time.Duration) (
 	if ctx.Err() == nil && c.Map().Version != m.Version {
 		return c.health(ctx, maxLag, maxSilence)
 	}
-	health := Health{Map: m.Version, Whole: true}
+	health := Health{Map: m.Version, Level: m.Level, Whole: true}
 	for i, node := range m.Nodes {
 		h := NodeHealth{Name: node.Name, Addr: node.Addr, Zone: node.Zone, State: node.State}
 		if err := answers[i].Err; err != nil {
 			h.Problem = err.Error()
 		} else {
 			h.Status = &answers[i].Reply
+			health.OldRecorders = max(health.OldRecorders, h.Status.OldRecorders)
 			h.Problem = problem(m, node, h.Status, maxLag, maxSilence)
 		}
 		health.Nodes, health.Whole = append(health.Nodes, h), health.Whole && h.Problem == ""

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"fmt"
 
 	"example.com/splitpoint/internal/cluster"
@@ -33,4 +34,17 @@ func (l *link) checkLevel() error {
 		return fmt.Errorf("it runs an older release, of level %d, and the cluster is at level %d", l.remoteLevel, level)
 	}
 	return nil
+}
+
+// Outdated counts the open connections on which a program of a lower level than the server's has called m.
+func (s *Server) Outdated(m Method) int { return int(s.routes[m.ID].outdated.Load()) }
+
+// noteCall counts the session for Outdated, until it ends. Only the reader calls it.
+func (s *Session) noteCall(r *route) {
+	if s.Level() >= cluster.TopLevel || s.called[r.ID] {
+		return
+	}
+	s.called[r.ID] = true
+	r.outdated.Add(1)
+	context.AfterFunc(s.Context(), func() { r.outdated.Add(-1) })
 }

@@ -1,0 +1,42 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.com/splitpoint/internal/cluster"
+	"example.com/splitpoint/internal/cluster/protocol"
+	"example.com/splitpoint/internal/cluster/wire"
+)
+
+// ErrNotUpgradable reports a node that is down, or runs an older release.
+var ErrNotUpgradable = errors.New("every node must be up, and run this release")
+
+// Upgrade raises the cluster to this program's level, if every node knows it. It may be repeated.
+//
+// A node that goes back to an older program after it was asked can't vote, and
+// counts as down from then on. Such a node, or one that has just died, is named in lagging.
+func Upgrade(ctx context.Context, client *wire.Client) (lagging []string, err error) {
+	unable := func(_ cluster.Node, status *protocol.NodeStatus) string {
+		if status.Level < cluster.TopLevel {
+			return "running an older release"
+		}
+		return ""
+	}
+	m, err := Change(ctx, client, func(next *cluster.Map) error {
+		if next.Level == cluster.TopLevel {
+			return nil
+		}
+		if reasons := unsettled(ctx, client, client.View().Map(), unable); len(reasons) > 0 {
+			return fmt.Errorf("%w: %s", ErrNotUpgradable, strings.Join(reasons, "; "))
+		}
+		next.Level = cluster.TopLevel
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unsettled(ctx, client, m, unable), nil
+}
