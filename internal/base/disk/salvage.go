@@ -3,7 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
-	"syscall"
+	"slices"
 )
 
 // sectorBytes is the unit in which a disk fails to read.
@@ -11,7 +11,7 @@ const sectorBytes = 4096
 
 // Unreadable reports whether a read or an opening has failed for lack of sound bytes on the disk.
 func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) // the second is a file system's own checksum
+	return slices.ContainsFunc(damageErrors, func(damage error) bool { return errors.Is(err, damage) })
 }
 
 // Salvage reads a file whose content has checksums. What the disk can't read

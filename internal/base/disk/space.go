@@ -6,10 +6,9 @@ import (
 )
 
 // Space returns the bytes that an unprivileged process can still write to path's file system, and its size.
-func Space(path string) (free, size uint64, err error) {
-	var stat syscall.Statfs_t
-	err = syscall.Statfs(path, &stat)
-	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), err
+func Space(fs FS, path string) (free, size uint64, err error) {
+	usage, err := fs.GetDiskUsage(path) // it knows each system's unit of blocks, which on Linux isn't Bsize
+	return usage.AvailBytes, usage.TotalBytes, err
 }
 
 // Full reports whether a write has failed for lack of bytes, of inodes or of quota.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -47,6 +48,7 @@ type index struct {
 	db      *pebble.DB
 	closing chan struct{}
 	brake   *brake
+	broken  *atomic.Pointer[error] // set once Pebble's results can't be trusted
 }
 
 func (s *Store) openIndex() error {
@@ -74,7 +76,7 @@ func (s *Store) openIndex() error {
 			_ = s.options.FS.Remove(s.options.FS.PathJoin(s.path(indexDir), name)) // it writes another
 		}
 	}
-	s.index.closing = make(chan struct{})
+	s.index.closing, s.index.broken = make(chan struct{}), new(atomic.Pointer[error])
 	s.index.brake = &brake{failed: s.failed, batch: max(s.options.Memory/16, 1<<20), turn: newTurn()}
 	db, err := pebble.Open(s.path(indexDir), options)
 	if s.index.db = db; s.fatal() != nil {
@@ -114,7 +116,7 @@ func (x index) checkNumbering() error {
 	levels, err := x.db.SSTables()
 	probe := x.db.NewBatch()
 	defer probe.Close()
-	if err = errors.Join(err, probe.Delete([]byte(probeKey), nil), probe.Commit(pebble.NoSync)); err != nil {
+	if err = errors.Join(err, probe.Delete([]byte(probeKey), nil), x.commit(probe)); err != nil {
 		return classify(err)
 	}
 	for _, table := range slices.Concat(levels...) {
@@ -137,20 +139,6 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrIndex, err)
 	}
 	return err
-}
-
-// indexLogger turns Pebble's fatal errors, which are failed writes of its
-// manifest, into a store that takes no more writes.
-type indexLogger struct{ store *Store }
-
-func (indexLogger) Infof(string, ...any) {}
-
-func (l indexLogger) Errorf(format string, args ...any) {
-	l.store.options.Logger.Error("index: " + fmt.Sprintf(format, args...))
-}
-
-func (l indexLogger) Fatalf(format string, args ...any) {
-	_ = l.store.fail(fmt.Errorf(format, args...))
 }
 
 // SyncMeta makes all that NoteMeta has been given durable.
@@ -187,12 +175,12 @@ func (s *Store) flushIndex() error {
 func (x index) get(key []byte) ([]byte, error) {
 	value, closer, err := x.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil, x.checked(nil)
 	} else if err != nil {
 		return nil, classify(err)
 	}
 	defer closer.Close()
-	return bytes.Clone(value), nil
+	return bytes.Clone(value), x.checked(nil)
 }
 
 func (x index) set(key, value []byte) error {
@@ -208,7 +196,7 @@ func (x index) write(fill func(*pebble.Batch)) error {
 	if err := x.awaitRoom(batch.Len() + keyCost*int(batch.Count())); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return x.commit(batch)
 }
 
 // walk says which keys to visit: those with a prefix, from a start on.
@@ -234,7 +222,7 @@ func (x index) walk(w walk, visit func(key, value []byte) bool) error {
 	}
 	for more := seek(slices.Concat(w.prefix, w.start)); more && visit(it.Key()[len(w.prefix):], it.Value()); more = step() {
 	}
-	return classify(it.Close())
+	return x.checked(it.Close())
 }
 
 // list is a forward walk on a caller's behalf. It reads a page at a time, so

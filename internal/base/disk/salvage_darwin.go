@@ -1,0 +1,5 @@
+package disk
+
+import "syscall"
+
+var damageErrors = []error{syscall.EIO, syscall.EBADMSG}
